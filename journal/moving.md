@@ -59,12 +59,12 @@ A move writes to two logs. Of ten kills spread over one, four left a dossier of 
 | Sign the pointer first | A crash or a full disk would send every member to a dossier that does not exist, and pause their typing. |
 | Always finish the first attempt | Days later it would let in someone who has since been removed, and leave the newer text behind. |
 | Delete the first attempt | Its owner may have written in it, and nothing else in the program deletes a log. |
-| **Record each attempt's salt before founding** | The same people and text give the same dossier, and each step skips what is done. Otherwise the outdated attempt is pointed at the new one, like any dossier that has moved. |
+| **Write the new dossier whole, and record the attempt first** | If the people are the same and the mover has signed nothing since, only the pointer is left to sign. Otherwise the outdated attempt is pointed at the new one, unless something was written in it. |
 
 ## What remains
 
-- A removal that missed the move is named in the old dossier, and nothing in the new one mentions it.
-- Work that missed the move is named, and must be copied across by hand.
+- A removal that missed the move bars its subject only on laptops that hold it, until an admin repeats it. See [the bug](bugs/removal_that_missed_a_move_does_not_hold.md).
+- Work that missed the move is copied across on request, beside the first copy, and is not merged with it.
 - Only the mover holds the new dossier at first, so they must be reachable until someone has followed.
 - Until an interrupted move is run again, the two dossiers share a name and must be given by id. An outdated attempt stays in the list.
 - The two dossiers have one name. Once the new one is complete the name means that, and the old one goes by its id.

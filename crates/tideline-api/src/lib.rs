@@ -71,7 +71,10 @@ pub use history::{
     why::{Explanation, Ground},
 };
 pub use hubs::{ChangeHubs, Hubs, parse_hub};
-pub use moving::{Follow, Move, MovePreview, Moved};
+pub use moving::{
+    Follow, Move, MovePreview, Moved,
+    settling::{Settled, Settlement},
+};
 pub use network::{Contact, Contacts, Invitation, Progress, Refreshed, SyncWith, Synced};
 pub use permissions::{
     acts::{Acted, Consent, Granted},

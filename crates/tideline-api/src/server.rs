@@ -100,6 +100,7 @@ fn routes() -> OpenApiRouter<Service> {
         .routes(routes!(moving::preview_move))
         .routes(routes!(moving::move_dossier))
         .routes(routes!(moving::follow))
+        .routes(routes!(moving::settling::settle_move))
         .routes(routes!(moving::call_off_move))
         .routes(routes!(log::log))
         .routes(routes!(why::why))

@@ -274,7 +274,7 @@ impl Desk<'_> {
         let Permissions { roster, applied_roster, .. } = self.dossier().permissions();
         if applied_roster.role(self.me).is_some() && roster.role(self.me).is_none() {
             Some("A removal of you has been seen, so this may be excluded.".into())
-        } else if self.dossier().now().moved_to().is_some() {
+        } else if self.dossier().now().sound_pointer().is_some() {
             Some("This dossier has moved, and this will not go to the new one.".into())
         } else {
             self.open.is_own_work_waiting().then(|| quotas::OWN_WORK_WAITS.into())

@@ -153,11 +153,13 @@ pub(crate) async fn status(
     };
     let (copy, circumstances) = service.with(&dossier, observe).await?;
     let surveys = service.surveys.clone();
-    service
-        .queues
-        .of(copy.id())
-        .run(move || Json(survey(&copy, &surveys, circumstances, detail, reviewing)))
-        .await
+    let (id, moves) = (copy.id(), service.move_alerts(&copy.id().to_string()).await?);
+    let describe = move || {
+        let mut status = survey(&copy, &surveys, circumstances, detail, reviewing);
+        status.alerts.extend(moves.list(&copy));
+        Json(status)
+    };
+    service.queues.of(id).run(describe).await
 }
 
 /// What a status says beyond the dossier itself.
@@ -199,7 +201,7 @@ fn survey(
         unfinished: Unfinished::all(&view),
         dossier: dossier.id().to_string(),
         name: view.title().map(String::from),
-        moved: Moved::of(&view, &peer),
+        moved: Moved::of(dossier, &peer),
         standing: describe.standing().map(Standing::from),
         complete: report.complete,
         caveats: caveats::of_copy(&view, me, &report),

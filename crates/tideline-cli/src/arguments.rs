@@ -208,6 +208,9 @@ pub enum Request {
     /// Join the dossier that this one has moved to
     Follow {
         dossier: String,
+        /// Join this dossier although its mover was removed, or the move lost or was called off
+        #[arg(long, value_name = "NEW_DOSSIER")]
+        despite_doubt: Option<String>,
         #[command(flatten)]
         consent: Consent,
     },
@@ -397,6 +400,9 @@ pub struct New {
     pub hubs: Vec<String>,
 }
 
+/// The options of `move` that describe a new dossier.
+const MOVING: [&str; 4] = ["trustees", "without", "only", "despite_earlier_move"];
+
 #[derive(Args)]
 pub struct Move {
     pub dossier: String,
@@ -406,9 +412,24 @@ pub struct Move {
     /// A member who is not to come along
     #[arg(long, value_name = "WHO")]
     pub without: Vec<String>,
+    /// A member who is to come along; list them all [default: everyone]
+    #[arg(long, value_name = "WHO")]
+    pub only: Vec<String>,
+    /// Go ahead although an admin has moved it already, which splits the members
+    #[arg(long)]
+    pub despite_earlier_move: bool,
     /// Instead, stop pointing the members at the dossier that this one was moved to
-    #[arg(long, conflicts_with_all = ["trustees", "without"])]
+    #[arg(long, group = "instead", conflicts_with_all = MOVING)]
     pub call_off: bool,
+    /// Instead, in the new dossier, let someone stay whose removal missed the move
+    #[arg(long, value_name = "WHO", group = "instead", conflicts_with_all = MOVING)]
+    pub waive: Option<String>,
+    /// Instead, in the new dossier, copy across the work that missed the move
+    #[arg(long, group = "instead", conflicts_with_all = MOVING)]
+    pub copy_missed: bool,
+    /// Instead, stop showing the present alerts about a move on this laptop
+    #[arg(long, group = "instead", conflicts_with_all = MOVING)]
+    pub dismiss: bool,
     #[command(flatten)]
     pub consent: Consent,
 }

@@ -83,12 +83,14 @@
 mod dossier;
 mod error;
 mod exhibits;
+mod founding;
 mod invitation;
 mod limits;
 mod mail;
 mod network;
 mod peer;
 
+pub use dossier::origin::Inheritance;
 pub use dossier::{
     mailboxes::Deposit,
     open::{Event, OpenDossier, Report},
@@ -96,6 +98,7 @@ pub use dossier::{
 };
 pub use error::Error;
 pub use exhibits::{Availability, ExhibitReader, Intake, Segments, blob_id};
+pub use founding::Founded;
 pub use invitation::{Decision, Invitation, Link};
 pub use limits::HUBS;
 pub use mail::{LastVisit, MailError};

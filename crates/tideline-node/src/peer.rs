@@ -7,7 +7,7 @@ use std::{
     time::{Instant, SystemTime, UNIX_EPOCH},
 };
 
-use tideline_core::{Dossier, Founding, Key, Op, OpId, Refusal, Setting, Signer};
+use tideline_core::{Key, OpId, Signer};
 use tideline_net::Endpoint;
 use tideline_store::{Durability, LockedHome};
 use tideline_sync::Millis;
@@ -82,9 +82,16 @@ pub(crate) struct Slot {
     pub streams: BTreeMap<Key, Stream>,
     /// The admins with whom there has been no stream since the user last signed something.
     pub unmet_admins: BTreeSet<Key>,
+    /// The dossier from which it was moved, once it has asked after that one.
+    pub consulted: Option<OpId>,
 }
 
 impl Slot {
+    /// The dossier from which it was moved, as far as is known without loading it.
+    pub fn origin(&self) -> Option<OpId> {
+        self.consulted.or(self.summary.as_ref().and_then(|summary| summary.moved_from))
+    }
+
     pub fn open_worker(&self) -> Option<&Worker> {
         self.worker.as_ref().filter(|worker| !worker.is_stopping())
     }
@@ -263,24 +270,6 @@ impl Peer {
         }
     }
 
-    /// Makes a dossier with these settings, all in one write. The founding's first admin must be this
-    /// peer.
-    pub async fn create(&self, founding: Founding, settings: Vec<Setting>) -> Result<OpId, Error> {
-        let mut dossier = Dossier::create(founding, self.signer(), unix_seconds())?;
-        let edits = Vec::from_iter(settings.into_iter().map(|it| dossier.now().set(it)));
-        let mut author = dossier.author(self.signer(), unix_seconds());
-        for edit in &edits {
-            author.edit(edit)?;
-        }
-        author.seal()?.commit();
-        let block = dossier.graph().block(Op(0)..dossier.graph().end()).map_err(Refusal::from)?;
-        let log = self.home().log(&dossier.id().0)?;
-        let begin = move || log.begin(&block.pack);
-        tokio::task::spawn_blocking(begin).await.map_err(|_| Error::ShuttingDown)??;
-        self.expect(dossier.id());
-        Ok(dossier.id())
-    }
-
     /// Makes room for a dossier that is about to be imported. If nothing is, nothing is kept.
     pub fn expect(&self, id: OpId) {
         self.state().dossiers.entry(id).or_default();
@@ -336,6 +325,20 @@ impl Peer {
             job = returned;
         }
         answered.await.unwrap_or(Err(Error::ShuttingDown))
+    }
+
+    /// Has a dossier's thread do some work in its turn, unless the dossier cannot be loaded.
+    pub(crate) fn post_job(&self, id: OpId, work: impl FnOnce(&mut OpenDossier) + Send + 'static) {
+        let mut work = Some(work);
+        let mut job: Job = Box::new(move |open| {
+            if let (Ok(open), Some(work)) = (open, work.take()) {
+                work(open);
+            }
+            true
+        });
+        while let Ok(Err(returned)) = self.worker(id, ()).map(|it| it.submit(Urgency::User, job)) {
+            job = returned;
+        }
     }
 
     /// The user is looking at this dossier: it is loaded now, kept open, synced first, and loaded

@@ -1,5 +1,7 @@
 //! Whom a replica serves. It goes by the access roster, which includes the notices that are held.
 
+use std::collections::BTreeSet;
+
 use tideline_core::{
     Key, Notice,
     codec::{Put, Reader},
@@ -14,7 +16,20 @@ impl<D: Disk> Replica<D> {
         // With no roster there is nothing to give away. Any later, and damage would open the door.
         let is_believed = self.dossier.graph().ledger().is_empty();
         let is_member = is_believed || self.dossier.permissions().roster.role(peer).is_some();
+        let is_member = is_member && !self.barred_by_host.contains(&peer);
         if is_member && !self.is_barred(peer) { Access::Member } else { Access::Outsider }
+    }
+
+    /// Treats these members as outsiders, and no others, because of what the host knows of another
+    /// dossier. Like any outsider they are still heard, and told their standing. Says whether that
+    /// is a change.
+    pub fn bar(&mut self, members: BTreeSet<Key>, now: Millis) -> bool {
+        let is_change = self.barred_by_host != members;
+        if is_change {
+            self.barred_by_host = members;
+            self.review_access(now);
+        }
+        is_change
     }
 
     /// Whether to dial someone unasked, which shows them where this laptop is. Someone whose removal

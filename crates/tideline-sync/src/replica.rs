@@ -109,6 +109,8 @@ pub struct Replica<D> {
     pub(crate) rollback: Rollback,
     /// See [`Replica::sendable`].
     pub(crate) sendable: Option<Cut>,
+    /// The members whom the host bars, for a removal in another dossier.
+    pub(crate) barred_by_host: BTreeSet<Key>,
     pub(crate) set_aside: SetAside,
     pub(crate) is_complete: bool,
     pub(crate) lists_changes: bool,
@@ -140,6 +142,7 @@ impl<D: Disk> Replica<D> {
             signer,
             is_complete: is_complete && !dossier.graph().ledger().is_empty(),
             lists_changes: false,
+            barred_by_host: BTreeSet::new(),
             essentials: Essentials::new(dossier.now().essentials()),
             dossier,
             disk,

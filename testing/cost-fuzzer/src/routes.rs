@@ -101,6 +101,7 @@ fn bodies(history: &History) -> Vec<(&'static str, Value)> {
         ("hubs", json!({})),
         ("preview-move", json!({})),
         ("call-off-move", json!({})),
+        ("settle-move", json!("dismiss")),
         ("choose", json!({"collision": "", "wording": 0})),
         ("unfinished", json!({"who": attacker})),
         ("unchoose", json!({"choice": ""})),

@@ -1007,6 +1007,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/api/dossiers/{dossier}/settle-move": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** Settles something that a move missed. */
+        post: operations["settle_move"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/api/dossiers/{dossier}/sign": {
         parameters: {
             query?: never;
@@ -1805,7 +1822,7 @@ export interface components {
          * @description What an alert is about.
          * @enum {string}
          */
-        Concern: "removed" | "removal_expected" | "suspended" | "served_on_notice" | "waived" | "excluded_under_waiver" | "lost_charter" | "contestable" | "dispute" | "lapsed" | "lapsed_demotion" | "crossed_demotions" | "no_admin" | "can_still_revoke" | "vote_short" | "proposal" | "overtaken" | "dropped" | "heavy_writer" | "work_waiting" | "damaged_exhibit";
+        Concern: "removed" | "removal_expected" | "suspended" | "served_on_notice" | "waived" | "excluded_under_waiver" | "lost_charter" | "contestable" | "dispute" | "lapsed" | "lapsed_demotion" | "crossed_demotions" | "no_admin" | "can_still_revoke" | "vote_short" | "proposal" | "overtaken" | "dropped" | "heavy_writer" | "work_waiting" | "damaged_exhibit" | "doubtful_move" | "barred" | "missed_removal" | "work_left_behind" | "withdrawn_work";
         /** @description A yes to a preview. */
         Consent: {
             /** @description What was previewed. */
@@ -2193,6 +2210,8 @@ export interface components {
         };
         /** @description Joins the dossier that this one has moved to. */
         Follow: {
+            /** @description Whether to join although that pointer is in doubt. The start of the id is then enough. */
+            despite_doubt?: boolean;
             /** @description The id that the status gave. If the dossier points elsewhere by now, nothing is joined. */
             to: string;
         };
@@ -2513,6 +2532,10 @@ export interface components {
         };
         /** @description Moves the work to a new dossier. People are given by key, the start of one, or name. */
         Move: {
+            /** @description Whether to go ahead although an admin has moved the dossier already. */
+            despite_earlier_move?: boolean;
+            /** @description If any are given, nobody else comes along but the mover. */
+            only?: string[];
             /**
              * @description The admins who are to be its trustees, of whom a majority will decide. By default, those of
              *     the present trustees who come along.
@@ -2523,6 +2546,8 @@ export interface components {
         };
         /** @description What a move would make. */
         MovePreview: {
+            /** @description How many collisions. They stay marked, but the wordings to choose from stay in the old dossier. */
+            collisions: number;
             /** @description How many comments, not counting replies. */
             comments: number;
             /** @description How many documents would be copied. */
@@ -2543,6 +2568,8 @@ export interface components {
             quorum: number;
             /** @description The new dossier's trustees. */
             trustees: components["schemas"]["Person"][];
+            /** @description The large changes of which only a part would be copied. */
+            unfinished: components["schemas"]["Unfinished"][];
             /** @description What is unsafe about so many trustees. */
             weakness?: string | null;
         };
@@ -2555,12 +2582,14 @@ export interface components {
             /** @description The work here that was not copied, since it was written later or had not reached the mover. */
             left_behind: components["schemas"]["Work"][];
             /**
-             * @description The people whose removal or demotion here missed the move in the same way. It has no effect in
-             *     the new dossier, so an admin must repeat it there.
+             * @description The people whose removal or demotion here missed the move in the same way. An admin must
+             *     repeat or waive it in the new dossier.
              */
             missed_removals: components["schemas"]["Person"][];
             /** @description The id of the new dossier. */
             to: string;
+            /** @description The work that was copied, and has since been excluded here. */
+            withdrawn: components["schemas"]["Work"][];
         };
         /**
          * @description Why a reader might mistake who someone is.
@@ -3027,6 +3056,16 @@ export interface components {
             /** @description The passphrase from now on, unless `keychain` is set. */
             passphrase?: string | null;
         };
+        /** @description What came of that. */
+        Settled: {
+            /** @description The names of the documents and exhibits that were copied. */
+            copied: string[];
+        };
+        /** @description What to do about a move's alerts. */
+        Settlement: {
+            /** @description Lets this person stay, despite their removal from the old dossier. Only an admin can. */
+            waive: string;
+        } | "copy_missed" | "dismiss";
         /** @description Operations that are signed and durable. */
         Signed: {
             /** @description Why colleagues will not get them soon, if that is known. */
@@ -3524,6 +3563,8 @@ export type Revoke = components['schemas']['Revoke'];
 export type Role = components['schemas']['Role'];
 export type Run = components['schemas']['Run'];
 export type Seal = components['schemas']['Seal'];
+export type Settled = components['schemas']['Settled'];
+export type Settlement = components['schemas']['Settlement'];
 export type Signed = components['schemas']['Signed'];
 export type Span = components['schemas']['Span'];
 export type Standing = components['schemas']['Standing'];
@@ -5685,6 +5726,40 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Hit"][];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    settle_move: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                dossier: string;
+            };
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["Settlement"];
+            };
+        };
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Settled"];
                 };
             };
             /** @description Why it failed, and what to try */

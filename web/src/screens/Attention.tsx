@@ -10,8 +10,17 @@ import { situationOf } from "./situations";
 
 /** What keeps the user's own work from their colleagues is shown above every page instead. */
 export function hasBanner({ concern }: Alert): boolean {
-  return concern === "removed" || concern === "removal_expected" || concern === "work_waiting";
+  return ["removed", "removal_expected", "work_waiting", ...MOVE_CONCERNS].includes(concern);
 }
+
+/** The alerts about a move, which every member must see before they write. */
+export const MOVE_CONCERNS: Alert["concern"][] = [
+  "doubtful_move",
+  "barred",
+  "missed_removal",
+  "withdrawn_work",
+  "work_left_behind",
+];
 
 export function WorkWaiting({ dossier }: Within) {
   const alert = dossier.status.value?.alerts.find((alert) => alert.concern === "work_waiting");

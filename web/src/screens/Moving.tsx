@@ -7,11 +7,12 @@ import { Details, Gist } from "../parts/Gist";
 import { useAction, useAnswer } from "../parts/hooks";
 import { PeopleChoice } from "../parts/PeopleChoice";
 import type { Dossier } from "../peer/dossier";
-import type { Moved } from "../peer/types";
+import type { Moved, Settlement } from "../peer/types";
 import { go, link } from "../route";
 import { isOut, sentence, Voice } from "../trustees/sentences";
 import { count } from "../words";
 import { refresh } from "./Act";
+import { MOVE_CONCERNS } from "./Attention";
 import { Fate } from "./Consequences";
 import type { Within } from "./Shell";
 
@@ -73,6 +74,15 @@ function Move({ dossier }: Within) {
         choose={setChosen}
       />
       <Failure message={preview.isStale ? "" : preview.failure} />
+      {!!plan?.collisions && (
+        <p class="note">
+          {count(plan.collisions, "marked sentence")} will stay marked there, but the wordings to
+          choose from stay here.
+        </p>
+      )}
+      {plan?.unfinished.map(({ message }) => (
+        <p class="note warning">{message}</p>
+      ))}
       {plan?.weakness && <p class="note warning">{plan.weakness}</p>}
       <Details>
         <p>
@@ -94,7 +104,7 @@ function Move({ dossier }: Within) {
 
 /** Above every page of a dossier that has moved. Nothing is joined until its button is pressed. */
 export function MovedAway({ dossier, moved }: Within & { moved: Moved }) {
-  const { to, by, is_joined, left_behind, missed_removals } = moved;
+  const { to, by, is_joined, left_behind, withdrawn, missed_removals } = moved;
   const voice = new Voice(dossier);
   const { isBusy, failure, run } = useAction();
   const there = { dossier: to, page: "write" } as const;
@@ -113,11 +123,16 @@ export function MovedAway({ dossier, moved }: Within & { moved: Moved }) {
           <Fate work={work} fate="did not get copied to the new dossier" />
         </p>
       ))}
-      {left_behind.length > 0 && <p>To keep that work, copy it from here and paste it there.</p>}
+      {left_behind.length > 0 && <p>The new dossier offers to copy that work across.</p>}
+      {withdrawn.map((work) => (
+        <p>
+          <Fate work={work} fate="got copied to the new dossier, and was then excluded here" />
+        </p>
+      ))}
       {missed_removals.length > 0 && (
         <p>
           The removal or demotion of {voice.names(missed_removals)} missed the move. An admin must
-          repeat it in the new dossier, before anyone writes there.
+          repeat or waive it in the new dossier.
         </p>
       )}
       <div class="buttons start">
@@ -149,6 +164,44 @@ export function MovedAway({ dossier, moved }: Within & { moved: Moved }) {
           )}
         </div>
       </Details>
+    </section>
+  );
+}
+
+/** Above every page of a dossier whose move is in doubt, or has missed something. */
+export function MoveAlerts({ dossier }: Within) {
+  const { isBusy, failure, run } = useAction();
+  const alerts = dossier.status.value?.alerts.filter((it) => MOVE_CONCERNS.includes(it.concern));
+  if (!alerts?.length) return null;
+  const button = (label: string, settlement: Settlement) => (
+    <button
+      disabled={isBusy}
+      onClick={() =>
+        run(() => dossier.post("settle-move", settlement).then(() => dossier.refreshStatus()))
+      }
+    >
+      {label}
+    </button>
+  );
+  const barred = alerts.filter((it) => it.concern === "barred").map((it) => it.person);
+  const voice = new Voice(dossier);
+  return (
+    <section class="banner stacked" aria-label="About the move">
+      {alerts.map(({ message }) => (
+        <p role="status">{message}</p>
+      ))}
+      {barred.length > 0 && (
+        <p>An admin must remove them here too, under People, or let them stay.</p>
+      )}
+      <div class="buttons start">
+        {dossier.isAdmin.value &&
+          barred.map((person) => button(`Let ${voice.name(person)} stay`, { waive: person.key }))}
+        {dossier.canEdit.value &&
+          alerts.some((it) => it.concern === "work_left_behind") &&
+          button("Copy the missed work here", "copy_missed")}
+        {barred.length < alerts.length && button("Dismiss", "dismiss")}
+      </div>
+      <Failure message={failure} />
     </section>
   );
 }

@@ -15,7 +15,7 @@ import { Excluded } from "./Excluded";
 import { Exhibits } from "./Exhibits";
 import { importDocuments, newDocument } from "./Filing";
 import { History } from "./History";
-import { MovedAway } from "./Moving";
+import { MoveAlerts, MovedAway } from "./Moving";
 import { Notices, RemovalExpected, Removed } from "./Notices";
 import { People } from "./People";
 import { Search } from "./Search";
@@ -66,6 +66,7 @@ export function Shell({ id, me }: { id: string; me: string }) {
         {dossier.isRemovalExpected.value && <RemovalExpected dossier={dossier} />}
         <UnfinishedChanges dossier={dossier} />
         {moved && <MovedAway dossier={dossier} moved={moved} />}
+        <MoveAlerts dossier={dossier} />
         {damage && <Damaged dossier={dossier} damage={damage} />}
         <WorkWaiting dossier={dossier} />
         <Content dossier={dossier} />

@@ -1,53 +1,48 @@
 //! The dossiers that a move has begun to make, so that one which is interrupted can be run again.
 //!
-//! A move writes to two logs, and a crash can come between them. Each attempt is therefore recorded
-//! before its dossier is founded. The next attempt finishes that same dossier if it would copy the same
-//! things. Otherwise it makes another, and points the outdated one there.
+//! A move writes the new dossier whole, and then a pointer in the old one, and a crash can come between
+//! the two. Each attempt is therefore recorded before its dossier is written. The next one signs the
+//! pointer that is missing, if the people are the same and the mover has signed nothing since.
 
 use serde::{Deserialize, Serialize};
-use tideline_core::{Founding, OpId, Refusal};
+use tideline_core::OpId;
 use tideline_store::{Durability, Records};
 
-use super::company::Company;
-use crate::{Problem, service::random_bytes};
+use super::cut::CopiedCut;
+use crate::Problem;
 
 /// The record, beside the old dossier's log. It exists only while a move is unfinished.
 const RECORD: &str = "move";
 
-#[derive(Serialize, Deserialize)]
-struct Attempt {
-    /// Stands for all that it was to copy.
-    source: String,
-    salt: [u8; 32],
-    dossier: [u8; 32],
+/// One attempt at a move. An earlier version recorded only its dossier.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Attempt {
+    pub dossier: [u8; 32],
+    /// How many operations that dossier began with.
+    #[serde(default)]
+    pub operations: u32,
+    /// Stands for the people who came along.
+    #[serde(default)]
+    pub outline: String,
+    #[serde(default)]
+    pub cut: CopiedCut,
 }
 
-/// What an attempt is to make, and what the earlier ones may have left.
-pub(super) struct Destination {
-    pub founding: Founding,
-    pub id: OpId,
-    pub outdated: Vec<OpId>,
+impl Attempt {
+    pub fn id(&self) -> OpId {
+        OpId(self.dossier)
+    }
 }
 
-/// Records an attempt to move `company` and the contents that `source` stands for.
-pub(super) fn begin(
-    records: &Records,
-    company: &Company,
-    source: String,
-) -> Result<Destination, Problem> {
+/// The attempts that are on record, the latest last.
+pub(super) fn read(records: &Records) -> Result<Vec<Attempt>, Problem> {
     let recorded = records.get(RECORD)?.and_then(|bytes| serde_json::from_slice(&bytes).ok());
-    let mut attempts: Vec<Attempt> = recorded.unwrap_or_default();
-    let salt = match attempts.pop_if(|last| last.source == source) {
-        Some(last) => last.salt,
-        None => random_bytes()?,
-    };
-    let founding = company.founding(salt);
-    let id = founding.clone().create().map_err(Refusal::from)?.dossier_id();
-    let outdated = attempts.iter().map(|it| OpId(it.dossier)).collect();
-    attempts.push(Attempt { source, salt, dossier: id.0 });
-    let bytes = serde_json::to_vec(&attempts).map_err(Problem::unexpected)?;
-    records.put(RECORD, &bytes, Durability::Durable)?;
-    Ok(Destination { founding, id, outdated })
+    Ok(recorded.unwrap_or_default())
+}
+
+pub(super) fn write(records: &Records, attempts: &[Attempt]) -> Result<(), Problem> {
+    let bytes = serde_json::to_vec(attempts).map_err(Problem::unexpected)?;
+    Ok(records.put(RECORD, &bytes, Durability::Durable)?)
 }
 
 /// Forgets the attempts, once the old dossier points at the last.

@@ -3,7 +3,9 @@
 use std::cmp::Reverse;
 
 use serde_json::json;
-use tideline_core::{Author, Deed, Edit, Founding, Key, Refusal, Role, Setting, View};
+use tideline_core::{
+    Author, Deed, Edit, Founding, Key, OpId, Refusal, Role, Setting, View, limits,
+};
 
 use super::Move;
 use crate::{Kind, Person, Problem, lookup};
@@ -32,12 +34,20 @@ impl Company {
             typed.iter().map(|it| lookup::person(view, it)).collect::<Result<Vec<_>, _>>()
         };
         let (access, unwanted) = (view.permissions().roster, find(&request.without)?);
+        let only = find(&request.only)?;
+        let is_wanted = |key| !unwanted.contains(&key) && (only.is_empty() || only.contains(&key));
         let (mut left_out, mut coming) = (Vec::new(), Vec::new());
         for (key, role) in roster.members() {
-            match access.role(key).filter(|_| key == me || !unwanted.contains(&key)) {
+            match access.role(key).filter(|_| key == me || is_wanted(key)) {
                 Some(noticed) => coming.push((key, role.min(noticed))),
                 None => left_out.push(key),
             }
+        }
+        if coming.iter().all(|&it| it != (me, Role::Admin)) {
+            let hint = "`tideline status` says what you can do about it";
+            return Err(
+                Kind::Conflict.because("word has come that you are no longer an admin", hint)
+            );
         }
         coming.sort_by_cached_key(|&(key, role)| {
             let seats = ledger.seats_of(key).iter();
@@ -46,7 +56,7 @@ impl Company {
         });
 
         let admins = coming.iter().filter(|(_, role)| *role == Role::Admin).map(|&(key, _)| key);
-        let admins = Vec::from_iter(admins);
+        let admins = Vec::from_iter(admins.take(limits::FOUNDERS));
         let chosen = find(&request.trustees)?;
         if let Some(&unfit) = chosen.iter().find(|key| !admins.contains(key)) {
             let cause = format!("{} cannot be a trustee there", Person::of(view, unfit));
@@ -79,14 +89,18 @@ impl Company {
     pub fn founding(&self, salt: [u8; 32]) -> Founding {
         let admins = self.members.iter().filter(|it| it.role == Role::Admin).map(|it| it.key);
         let (trustees, quorum) = (self.trustees.clone(), self.quorum);
-        Founding { salt, admins: admins.collect(), trustees, quorum }
+        Founding { salt, admins: admins.take(limits::FOUNDERS).collect(), trustees, quorum }
     }
 
-    /// Gives those who are not founders their roles, and everyone their names.
-    pub fn admit(&self, author: &mut Author) -> Result<(), Refusal> {
-        for Member { key, role, .. } in self.members.iter().filter(|it| it.role != Role::Admin) {
+    /// Gives those who are not founders their roles, says that they all came from the dossier `old`,
+    /// and gives everyone their names.
+    pub fn admit(&self, author: &mut Author, old: OpId) -> Result<(), Refusal> {
+        let founders =
+            self.members.iter().filter(|it| it.role == Role::Admin).take(limits::FOUNDERS);
+        for Member { key, role, .. } in self.members.iter().skip(founders.count()) {
             author.deed(&Deed::Grant(*key, *role))?;
         }
+        author.edit(&Edit::Set { setting: Setting::MovedFrom(old), replaces: None })?;
         for Member { key, name, .. } in &self.members {
             if let Some(name) = name {
                 let setting = Setting::PersonName(*key, name.clone());

@@ -1,16 +1,23 @@
 //! What is copied to a new dossier: its name, hubs and exhibits, and the documents and comments as they read now.
 //!
 //! A signature is good for one dossier only, so all of it becomes the work of whoever moves it. Each
-//! remark therefore begins with the name of the person who made it.
+//! remark therefore begins with the name of the person who made it, and each sentence that nobody
+//! wrote is marked again, lest it pass for the mover's own.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use tideline_core::{
-    Anchor, Attachment, Author, Char, Dossier, Edit, Exhibit, Op, Refusal, Remark, Setting, Spans,
+    Anchor, Author, Char, Digest, Dossier, Edit, Exhibit, Op, Refusal, Remark, Setting, Spans,
     Thread, View, limits,
 };
 
-use crate::Person;
+use crate::{Person, content::surveys::Place};
+
+/// What follows the name of a document that is copied for the second time.
+const MISSED: &str = " (missed the move)";
 
 /// The content of a dossier, apart from the dossier.
 pub(super) struct Contents {
@@ -23,6 +30,8 @@ struct Document {
     text: String,
     spans: Spans,
     comments: Vec<Comment>,
+    /// The position of each collision.
+    collisions: Vec<u32>,
 }
 
 struct Comment {
@@ -33,11 +42,12 @@ struct Comment {
 }
 
 impl Contents {
-    pub fn of(dossier: &Dossier) -> Self {
+    pub fn of(dossier: &Dossier, collisions: &[Place]) -> Self {
         let view = dossier.now();
         let copy = |it: tideline_core::Document| {
             let (text, spans) = (view.text(it.root), view.spans(it.root));
-            (it.op, Document { text, spans, name: it.name, comments: Vec::new() })
+            let name = fitting(it.name, view.document_name(it.root));
+            (it.op, Document { text, spans, name, comments: Vec::new(), collisions: Vec::new() })
         };
         let mut documents = BTreeMap::from_iter(view.documents().into_iter().map(copy));
         for thread in view.threads() {
@@ -45,9 +55,17 @@ impl Contents {
                 document.comments.push(Comment::of(dossier, &view, &thread));
             }
         }
+        for Place { document, first, .. } in collisions {
+            if let Some(document) = documents.get_mut(&document.op) {
+                document.collisions.push(dossier.position_of(*first));
+            }
+        }
         let mut settings = Vec::from_iter(view.title().map(|title| Setting::Title(title.into())));
         settings.extend(view.hubs().map(|address| Setting::Hub(address.into(), true)));
-        settings.extend(view.exhibits().into_iter().map(Exhibit::into_setting));
+        settings.extend(view.exhibits().into_iter().map(|exhibit| {
+            let signed = view.exhibit(exhibit.id).map(|it| it.name).unwrap_or_default();
+            Exhibit { name: fitting(exhibit.name.clone(), &signed), ..exhibit }.into_setting()
+        }));
         Self { settings, documents }
     }
 
@@ -59,16 +77,55 @@ impl Contents {
         self.documents.values().map(|document| document.comments.len()).sum()
     }
 
-    /// The files of its exhibits.
-    pub fn attachments(&self) -> Vec<Attachment> {
-        let attachments = self.settings.iter().filter_map(|setting| match setting {
-            Setting::Exhibit { attachment, .. } => Some(**attachment),
-            _ => None,
+    /// Those of these contents, as they are `now`, that were not so `then` and that the `new` dossier
+    /// lacks. Each document is renamed, to stand beside its first copy.
+    pub fn missed(
+        mut self,
+        then: &View,
+        now: &View,
+        new: &View,
+        listed: &BTreeSet<Digest>,
+    ) -> Self {
+        self.settings.retain(|setting| {
+            matches!(setting, Setting::Exhibit { attachment, .. } if !listed.contains(&attachment.id()))
         });
-        attachments.collect()
+        let remarks = |view: &View| {
+            let mut all = BTreeMap::<Op, Vec<String>>::new();
+            for Thread { document, remarks, .. } in view.threads() {
+                all.entry(document).or_default().extend(remarks.iter().map(|it| it.text.into()));
+            }
+            all
+        };
+        let (said_then, said_now) = (remarks(then), remarks(now));
+        let mut here = BTreeSet::new();
+        let said_here = remarks(new);
+        for it in new.documents() {
+            let said = said_here.get(&it.op).map_or(0, Vec::len);
+            here.insert((new.document_name(it.root), new.text(it.root), said));
+        }
+        self.documents.retain(|op, document| {
+            let root = now.graph().chars_of(*op).start;
+            let was_copied = then.lists(*op)
+                && (then.text(root), then.spans(root)) == (now.text(root), now.spans(root))
+                && said_then.get(op) == said_now.get(op);
+            let room = document.name.floor_char_boundary(limits::NAME_BYTES - MISSED.len());
+            document.name.replace_range(room.., MISSED);
+            let said = document.comments.iter().map(|it| it.remarks.len()).sum();
+            !was_copied && !here.contains(&(document.name.as_str(), document.text.clone(), said))
+        });
+        self
     }
 
-    /// Signs all of it in a dossier that has nothing yet.
+    /// The names of its documents and exhibits.
+    pub fn names(&self) -> Vec<String> {
+        let exhibits = self.settings.iter().filter_map(|setting| match setting {
+            Setting::Exhibit { name, .. } => Some(name.clone()),
+            _ => None,
+        });
+        self.documents.values().map(|it| it.name.clone()).chain(exhibits).collect()
+    }
+
+    /// Signs all of it in a dossier that has none of it yet.
     pub fn write(self, author: &mut Author) -> Result<(), Refusal> {
         for setting in self.settings {
             author.edit(&Edit::Set { setting, replaces: None })?;
@@ -86,6 +143,11 @@ impl Document {
             author.insert(Anchor::after(root), &self.text)?;
         }
         author.format_new(root, text.len() as u32, &self.spans)?;
+        for at in self.collisions.iter().map(|it| text.start + it).filter(|it| text.contains(it)) {
+            // With no side a mark would be only a doubt, and the sides here are in the old dossier.
+            let sides = vec![author.graph().origin(at).0];
+            author.edit(&Edit::Mark { at, sides })?;
+        }
         self.comments.iter().try_for_each(|comment| comment.write(author, root, &text))
     }
 }
@@ -119,6 +181,11 @@ impl Comment {
         }
         Ok(())
     }
+}
+
+/// A name as it is shown, unless the number of a namesake has made it too long to be signed.
+fn fitting(shown: String, signed: &str) -> String {
+    if shown.len() <= limits::NAME_BYTES { shown } else { signed.into() }
 }
 
 /// Inserts a character at a position and deletes it, for a comment whose text has gone to hang on.

@@ -4,23 +4,27 @@
 //! pointer in the old one. No peer follows a pointer unasked, since whoever signed it is the most
 //! senior admin of what it points to, and chose the people and trustees there.
 
+mod alerts;
 mod attempts;
 mod company;
 mod contents;
+mod cut;
+mod making;
 mod pointer;
+pub(crate) mod settling;
 
 use axum::{
     Json,
     extract::{Path, Query, State},
 };
 use serde::{Deserialize, Serialize};
-use tideline_core::{Dossier, Key, Op, Role, Setting};
+use tideline_core::{Key, Pointer, Role, Setting};
 use utoipa::{IntoParams, ToSchema};
 
+use self::contents::Contents;
 pub use self::pointer::Moved;
-use self::{attempts::Destination, company::Company, contents::Contents, pointer::Pointer};
 use crate::{
-    Answer, Created, Kind, Person, Problem, Service, Signed, permissions::charters::weakness,
+    Answer, Created, Kind, Person, Service, Signed, Unfinished, permissions::charters::weakness,
     service::Desk,
 };
 
@@ -35,6 +39,12 @@ pub struct Move {
     /// The members who are not to come along.
     #[serde(default)]
     pub without: Vec<String>,
+    /// If any are given, nobody else comes along but the mover.
+    #[serde(default)]
+    pub only: Vec<String>,
+    /// Whether to go ahead although an admin has moved the dossier already.
+    #[serde(default)]
+    pub despite_earlier_move: bool,
 }
 
 /// What a move would make.
@@ -44,6 +54,10 @@ pub struct MovePreview {
     pub documents: usize,
     /// How many comments, not counting replies.
     pub comments: usize,
+    /// How many collisions. They stay marked, but the wordings to choose from stay in the old dossier.
+    pub collisions: usize,
+    /// The large changes of which only a part would be copied.
+    pub unfinished: Vec<Unfinished>,
     /// Who would come along, this person first and then the other admins by seniority.
     pub members: Vec<Person>,
     /// The members who would not, by request or because word of their removal has come.
@@ -65,6 +79,9 @@ pub struct MovePreview {
 pub struct Follow {
     /// The id that the status gave. If the dossier points elsewhere by now, nothing is joined.
     pub to: String,
+    /// Whether to join although that pointer is in doubt. The start of the id is then enough.
+    #[serde(default)]
+    pub despite_doubt: bool,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -83,13 +100,17 @@ pub(crate) async fn preview_move(
     Json(request): Json<Move>,
 ) -> Answer<MovePreview> {
     let (old, company) = service.plan_move(&dossier, request).await?;
+    let (surveys, queue) = (service.surveys.clone(), service.queues.of(old.id()));
     let describe = move || {
         let view = old.now();
         let people = |keys: &[Key]| Vec::from_iter(keys.iter().map(|&it| Person::of(&view, it)));
-        let contents = Contents::of(&old);
+        let collisions = surveys.places(&old);
+        let contents = Contents::of(&old, &collisions);
         Json(MovePreview {
             documents: contents.documents(),
             comments: contents.comments(),
+            collisions: collisions.len(),
+            unfinished: Unfinished::all(&view),
             members: people(&Vec::from_iter(company.members.iter().map(|it| it.key))),
             left_out: people(&company.left_out),
             trustees: people(&company.trustees),
@@ -98,7 +119,7 @@ pub(crate) async fn preview_move(
             outline: company.outline(),
         })
     };
-    service.aside(describe).await
+    queue.run(describe).await
 }
 
 /// Makes a new dossier with the documents, comments, people and hubs of this one, and points the
@@ -112,45 +133,10 @@ pub(crate) async fn move_dossier(
     Query(agreement): Query<Agreement>,
     Json(request): Json<Move>,
 ) -> Answer<Created> {
-    let queue = service.queues.of(service.find(&dossier).await?);
+    let old = service.find(&dossier).await?;
+    let queue = service.queues.of(old);
     let _one_at_a_time = queue.planning.lock().await;
-    let (old, company) = service.plan_move(&dossier, request).await?;
-    if agreement.shown.is_some_and(|shown| shown != company.outline()) {
-        return Err(Kind::Conflict.because(
-            "the people have changed, and this would no longer do what you were shown",
-            "nothing was made; ask again to see anew",
-        ));
-    }
-    let (old_id, records) = (old.id(), service.peer.home().dossier_records(&old.id().0));
-    let prepare = {
-        let records = records.clone();
-        move || {
-            let source = format!("{} {}", company.outline(), old.now().digest());
-            let destination = attempts::begin(&records, &company, source)?;
-            Ok::<_, Problem>((destination, company, Contents::of(&old), Pointer::of(&old)))
-        }
-    };
-    let (Destination { founding, id: new, outdated }, company, contents, pointer) =
-        service.aside(prepare).await??;
-
-    // Each step leaves alone what an interrupted attempt has done. The pointer comes last, so that
-    // nobody hears of a dossier that is unfinished.
-    service.peer.create(founding, Vec::new()).await?;
-    let attachments = contents.attachments();
-    let fill = move |desk: &mut Desk| {
-        if desk.dossier().graph().end() > Op(1) {
-            return Ok(());
-        }
-        desk.sign(|author| company.admit(author).and_then(|()| contents.write(author)))
-    };
-    service.with(&new.to_string(), fill).await?;
-    for id in outdated.into_iter().filter(|id| service.peer.dossiers().contains(id)) {
-        let point = move |desk: &mut Desk| Pointer::of(desk.dossier()).sign(desk, new);
-        service.with(&id.to_string(), point).await?;
-    }
-    service.with(&old_id.to_string(), move |desk| pointer.sign(desk, new)).await?;
-    service.peer.availability(new, attachments).await?;
-    service.aside(move || attempts::finish(&records)).await??;
+    let new = service.make_move(old, request, agreement.shown).await?;
     Ok(Json(Created { dossier: new.to_string() }))
 }
 
@@ -160,22 +146,31 @@ pub(crate) async fn move_dossier(
 pub(crate) async fn follow(
     State(service): State<Service>,
     Path(dossier): Path<String>,
-    Json(Follow { to }): Json<Follow>,
+    Json(Follow { to, despite_doubt }): Json<Follow>,
 ) -> Answer<Created> {
     let old = service.copy(&dossier).await?;
-    let Some((pointer, new)) = old.now().moved_to().filter(|(_, new)| new.to_string() == to) else {
+    let mut pointers = old.now().pointers();
+    pointers.retain(|it| {
+        it.to.to_string() == to || despite_doubt && it.to.to_string().starts_with(&to)
+    });
+    let is_ambiguous = pointers.windows(2).any(|pair| pair[0].to != pair[1].to);
+    let best = pointers.into_iter().min_by_key(|it| it.doubt.is_some()).filter(|_| !is_ambiguous);
+    let Some(Pointer { op, to: new, doubt }) = best else {
         return Err(Kind::Conflict
             .because("the dossier has not moved there", "`tideline status` says where it points"));
     };
+    if let Some(doubt) = doubt.filter(|_| !despite_doubt) {
+        let cause = format!("someone moved the work there, but {}", alerts::why(doubt));
+        return Err(
+            Kind::Conflict.because(cause, "nothing was joined; `tideline status` says more")
+        );
+    }
     if !service.peer.has_complete_copy(new) {
-        let ticket = service.peer.ticket_after_move(old.id(), new, old.graph().author(pointer));
+        let ticket = service.peer.ticket_after_move(old.id(), new, old.graph().author(op));
         service.join(&ticket).await?;
     }
-    // Only the files that the new dossier lists go along, since its members may be other people.
-    let copy = service.copy(&to).await?;
-    let listed = move || copy.now().exhibits().into_iter().map(|it| it.attachment).collect();
-    service.peer.availability(new, service.aside(listed).await?).await?;
-    Ok(Json(Created { dossier: to }))
+    service.share_exhibits(old.id(), new).await?;
+    Ok(Json(Created { dossier: new.to_string() }))
 }
 
 /// Stops pointing the members at another dossier, which itself is left as it is. Only an admin can.
@@ -197,24 +192,4 @@ pub(crate) async fn call_off_move(
         Ok(Json(desk.signed(op)))
     };
     service.with(&dossier, carry_out).await
-}
-
-impl Service {
-    /// A copy of the dossier that is to be moved, and who would come along.
-    async fn plan_move(&self, dossier: &str, request: Move) -> Result<(Dossier, Company), Problem> {
-        let observe = |desk: &mut Desk| {
-            desk.require(Role::Admin)?;
-            // A second copy would lack all that was written in the first, and split the members.
-            if desk.dossier().now().moved_to().is_some() {
-                let hint = "join the new one with `tideline follow`, or first undo that move with \
-                            `tideline move --call-off`";
-                return Err(Kind::Conflict.because("that dossier has moved already", hint));
-            }
-            Ok(desk.dossier().clone())
-        };
-        let old = self.with(dossier, observe).await?;
-        let me = self.peer.key();
-        let plan = move || Company::of(&old.now(), me, &request).map(|it| (old, it));
-        self.aside(plan).await?
-    }
 }

@@ -1,18 +1,14 @@
-//! The edit that points the members at a new dossier.
-//!
-//! Its past is exactly what was copied. So every peer can tell which work was left behind, even work
-//! that was written offline days before the move and arrives days after it.
+//! What a pointer says, and how the old dossier now differs from what was copied.
 
 use serde::{Deserialize, Serialize};
 use tideline_core::{
-    Dossier, Edit, Log, OpId, Role, Setting, View,
-    graph::{Effect, Name, Piece},
-    rule::Roster,
+    Dossier, Edit, Op, Pointer, Setting, View,
+    graph::{Effect, Piece},
 };
 use tideline_node::Peer;
 use utoipa::ToSchema;
 
-use crate::{Person, Problem, Work, permissions::consequences::by_author, service::Desk};
+use crate::{Person, Work, permissions::consequences::by_author};
 
 /// Where a dossier's work has moved to.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -25,61 +21,54 @@ pub struct Moved {
     pub is_joined: bool,
     /// The work here that was not copied, since it was written later or had not reached the mover.
     pub left_behind: Vec<Work>,
-    /// The people whose removal or demotion here missed the move in the same way. It has no effect in
-    /// the new dossier, so an admin must repeat it there.
+    /// The work that was copied, and has since been excluded here.
+    pub withdrawn: Vec<Work>,
+    /// The people whose removal or demotion here missed the move in the same way. An admin must
+    /// repeat or waive it in the new dossier.
     pub missed_removals: Vec<Person>,
 }
 
 impl Moved {
-    pub(crate) fn of(view: &View, peer: &Peer) -> Option<Self> {
-        let (graph, (pointer, to)) = (view.graph(), view.moved_to()?);
-        let copied = graph.history([pointer]);
-        let logs = graph.branches().filter(|(_, branch)| branch.log == Log::Edits);
-        let pieces = logs.flat_map(|(branch, _)| {
-            let copied_to = copied.end(branch);
-            let counted = view.counted(branch).filter(move |seqs| seqs.end > copied_to);
-            counted
-                .flat_map(move |seqs| graph.pieces_on(branch, seqs.start.max(copied_to)..seqs.end))
-        });
+    pub(crate) fn of(dossier: &Dossier, peer: &Peer) -> Option<Self> {
+        let view = dossier.now();
+        let Pointer { op, to, .. } = view.sound_pointer()?;
+        let copied = copied(dossier, op);
+        let Divergence { left_behind, withdrawn } = Divergence::between(&copied, &view);
+        let members = copied.roster().members();
+        let lowered =
+            members.filter(|&(who, role)| view.permissions().roster.role(who) < Some(role));
+        Some(Self {
+            to: to.to_string(),
+            by: Person::of(&view, view.graph().author(op)),
+            is_joined: peer.has_complete_copy(to),
+            left_behind,
+            withdrawn,
+            missed_removals: lowered.map(|(who, _)| Person::of(&view, who)).collect(),
+        })
+    }
+}
+
+/// The version of the old dossier that was copied for this pointer.
+pub(super) fn copied(old: &Dossier, pointer: Op) -> View<'_> {
+    old.at(old.graph().past(pointer))
+}
+
+/// The work that counts in only one of what was copied and the old dossier as it is now.
+pub(super) struct Divergence {
+    pub left_behind: Vec<Work>,
+    pub withdrawn: Vec<Work>,
+}
+
+impl Divergence {
+    pub fn between(copied: &View, now: &View) -> Self {
         let is_work = |piece: &Piece| {
             !matches!(piece.effect(), Effect::Edit(Edit::Set { setting: Setting::MovedTo(_), .. }))
         };
-        let edits = Vec::from_iter(pieces.filter(is_work).map(|it| (it.branch(), it.seqs())));
-        let then =
-            Roster::decide_among(view.ledger(), &|it| copied.contains(graph, graph.op_of(it)));
-        let lowered = then.members().filter(|&(who, role)| view.roster().role(who) < Some(role));
-        Some(Self {
-            to: to.to_string(),
-            by: Person::of(view, graph.author(pointer)),
-            is_joined: peer.has_complete_copy(to),
-            left_behind: by_author(view, &edits),
-            missed_removals: lowered.map(|(who, _)| Person::of(view, who)).collect(),
-        })
-    }
-}
-
-/// A pointer that is yet to be signed.
-pub(super) struct Pointer {
-    /// The last edits that were copied. They are named, as handles do not outlast a reload.
-    copied: Vec<Name>,
-}
-
-impl Pointer {
-    pub fn of(copy: &Dossier) -> Self {
-        let (view, graph) = (copy.now(), copy.graph());
-        let tips = view.essentials().tips(graph).into_iter();
-        let edits = tips.filter(|&tip| graph.entry_of(tip).is_none());
-        Self { copied: edits.map(|tip| graph.name(tip)).collect() }
-    }
-
-    pub fn sign(self, desk: &mut Desk, to: OpId) -> Result<(), Problem> {
-        desk.require(Role::Admin)?;
-        let graph = desk.dossier().graph();
-        let copied = self.copied.iter().filter_map(|name| graph.locate(name)).collect();
-        let edit = desk.dossier().now().set(Setting::MovedTo(Some(to)));
-        desk.sign(|author| {
-            author.put_after(copied);
-            author.edit(&edit).map(drop)
-        })
+        let (mut left_behind, mut withdrawn) = (Vec::new(), Vec::new());
+        for piece in now.edits_that_differ(copied).into_iter().filter(is_work) {
+            let list = if now.counts(piece.first()) { &mut left_behind } else { &mut withdrawn };
+            list.push((piece.branch(), piece.seqs()));
+        }
+        Self { left_behind: by_author(now, &left_behind), withdrawn: by_author(now, &withdrawn) }
     }
 }

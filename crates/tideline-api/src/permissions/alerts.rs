@@ -84,6 +84,16 @@ pub enum Concern {
     WorkWaiting,
     /// The disk has damaged part of an exhibit.
     DamagedExhibit,
+    /// A move from this dossier, or to it, is one that the members should not follow.
+    DoubtfulMove,
+    /// A member is sent nothing new, because their removal from the old dossier missed the move.
+    Barred,
+    /// A removal or demotion missed the move, and has no effect here.
+    MissedRemoval,
+    /// Work that counts in the old dossier was not copied here.
+    WorkLeftBehind,
+    /// Work that was copied here no longer counts in the old dossier.
+    WithdrawnWork,
 }
 
 /// Works out the alerts for one reader.

@@ -172,7 +172,9 @@ impl Context {
                 self.act(&dossier, Intention::Repair(Repair { undo, drop, uphold }), consent).await
             }
             Request::Move(request) => self.move_dossier(request).await,
-            Request::Follow { dossier, consent } => self.follow(&dossier, consent).await,
+            Request::Follow { dossier, despite_doubt, consent } => {
+                self.follow(&dossier, despite_doubt, consent).await
+            }
             Request::Permissions { dossier } => self.permission_history(&dossier).await,
             Request::Edit(edit) => self.edit(edit).await,
             Request::Cat { dossier, document } => self.cat(&dossier, &document).await,

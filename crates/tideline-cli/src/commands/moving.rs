@@ -1,7 +1,8 @@
 //! `tideline move` and `tideline follow`: taking the work to a new dossier, and joining it there.
 
 use tideline_api::{
-    self as api, Created, Follow, Kind, MovePreview, Moved, Signed, Status, Work, count, list,
+    self as api, Concern, Created, Follow, Kind, MovePreview, Moved, Settled, Settlement, Signed,
+    Status, Work, count, list,
 };
 
 use super::{Context, Outcome};
@@ -12,12 +13,28 @@ use crate::{
 
 impl Context {
     pub async fn move_dossier(&mut self, arguments: Move) -> Outcome {
-        let Move { dossier, trustees, without, call_off, consent } = arguments;
+        let Move {
+            dossier,
+            trustees,
+            without,
+            only,
+            despite_earlier_move,
+            call_off,
+            waive,
+            copy_missed,
+            dismiss,
+            consent,
+        } = arguments;
+        let settlement = (waive.map(Settlement::Waive))
+            .or(copy_missed.then_some(Settlement::CopyMissed))
+            .or(dismiss.then_some(Settlement::Dismiss));
         if call_off {
             return self.call_off_move(&dossier).await;
+        } else if let Some(settlement) = settlement {
+            return self.settle_move(&dossier, settlement).await;
         }
         self.refresh(&dossier).await?;
-        let request = api::Move { trustees, without };
+        let request = api::Move { trustees, without, only, despite_earlier_move };
         let old = self.brief_status(&dossier).await?.dossier;
         let preview: MovePreview =
             self.client.post(&within(&old, "preview-move"), &request).await?;
@@ -33,27 +50,48 @@ impl Context {
         })
     }
 
-    pub async fn follow(&mut self, dossier: &str, consent: Consent) -> Outcome {
+    pub async fn follow(
+        &mut self,
+        dossier: &str,
+        despite_doubt: Option<String>,
+        consent: Consent,
+    ) -> Outcome {
         let status = self.brief_status(dossier).await?;
-        let Some(moved) = status.moved else {
-            let hint =
-                "if it should have, sync it; if you have followed already, there is no more to do";
-            return Err(Kind::Conflict.because("that dossier has not moved", hint));
+        let doubts = status.alerts.iter().filter(|it| it.concern == Concern::DoubtfulMove);
+        let doubts = Vec::from_iter(doubts.map(|it| it.message.clone()));
+        let moved = status.moved.as_ref().filter(|_| despite_doubt.is_none());
+        let follow = match (despite_doubt, moved) {
+            (Some(to), _) => Follow { to, despite_doubt: true },
+            (None, Some(moved)) => Follow { to: moved.to.clone(), despite_doubt: false },
+            (None, None) => return Err(unmoved(&doubts)),
         };
-        self.console.say([
-            format!("{} has moved the work to a new dossier, {:.12}.", moved.by, moved.to),
-            "They chose its people and trustees, so follow only if you expected this of them."
-                .into(),
-        ])?;
-        self.console.say(missed_removals(&moved))?;
+        self.console.say(doubts)?;
+        if let Some(moved) = moved {
+            self.console.say([
+                format!("{} has moved the work to a new dossier, {:.12}.", moved.by, moved.to),
+                "They chose its people and trustees, so follow only if you expected this of them."
+                    .into(),
+            ])?;
+            self.console.say(missed_removals(moved))?;
+        }
         self.console.ask("Join it?", "nothing was joined", consent)?;
-        let (path, follow) = (within(&status.dossier, "follow"), Follow { to: moved.to.clone() });
+        let path = within(&status.dossier, "follow");
         let request = self.client.post(&path, &follow);
         let joined = self.client.with_progress("Fetching the dossier", request).await?;
         self.console.report(&joined, |Created { dossier }| {
             let joined =
                 format!("Joined {dossier}. The old dossier stays, as {:.12}.", status.dossier);
-            [joined].into_iter().chain(left_behind(&moved)).collect()
+            [joined].into_iter().chain(moved.into_iter().flat_map(differences)).collect()
+        })
+    }
+
+    async fn settle_move(&self, dossier: &str, settlement: Settlement) -> Outcome {
+        let settled = self.client.post(&within(dossier, "settle-move"), &settlement).await?;
+        self.console.report(&settled, |Settled { copied }| match settlement {
+            Settlement::Waive(_) => vec!["That removal bars them no more.".into()],
+            Settlement::Dismiss => vec!["Those alerts are dismissed, until they change.".into()],
+            Settlement::CopyMissed if copied.is_empty() => vec!["Nothing is left to copy.".into()],
+            Settlement::CopyMissed => copied.iter().map(|it| format!("Copied {it:?}.")).collect(),
         })
     }
 
@@ -75,23 +113,36 @@ pub fn notice(Status { moved, dossier, .. }: &Status) -> Vec<String> {
         format!("! {} has moved the work to a new dossier, {:.12}.", moved.by, moved.to),
         "  What is written here does not go there.".into(),
     ];
-    lines.extend(left_behind(moved).chain(missed_removals(moved)).map(|line| format!("  {line}")));
+    lines.extend(differences(moved).chain(missed_removals(moved)).map(|line| format!("  {line}")));
     lines.extend((!moved.is_joined).then(|| format!("  your step: tideline follow {dossier:.12}")));
     lines
 }
 
-fn left_behind(moved: &Moved) -> impl Iterator<Item = String> {
-    moved.left_behind.iter().map(|Work { author, edits, excerpt, .. }| {
-        let excerpt = excerpt.as_ref().map_or(".".into(), |it| format!(": {it}"));
-        format!("Only the old dossier has {} by {author}{excerpt}", count(*edits, "edit"))
-    })
+fn unmoved(doubts: &[String]) -> api::Problem {
+    let hint = match doubts.first() {
+        Some(doubt) => format!("{doubt} Nothing was joined; `tideline status` says more"),
+        None => "if it should have, sync it; if you have followed already, there is no more to do"
+            .into(),
+    };
+    Kind::Conflict.because("that dossier has not moved", hint)
+}
+
+fn differences(moved: &Moved) -> impl Iterator<Item = String> {
+    let quote = |lead: &'static str| {
+        move |Work { author, edits, excerpt, .. }: &Work| {
+            let excerpt = excerpt.as_ref().map_or(".".into(), |it| format!(": {it}"));
+            format!("{lead} {} by {author}{excerpt}", count(*edits, "edit"))
+        }
+    };
+    let withdrawn = moved.withdrawn.iter().map(quote("Excluded here, but copied there:"));
+    moved.left_behind.iter().map(quote("Only the old dossier has")).chain(withdrawn)
 }
 
 fn missed_removals(moved: &Moved) -> Option<String> {
     (!moved.missed_removals.is_empty()).then(|| {
         format!(
-            "The removal or demotion of {} missed the move. An admin must repeat it in the new \
-             dossier, before anyone writes there.",
+            "The removal or demotion of {} missed the move. An admin must repeat or waive it in \
+             the new dossier.",
             list(&moved.missed_removals, "and")
         )
     })
@@ -111,6 +162,11 @@ fn describe(preview: &MovePreview) -> Vec<String> {
     lines.extend(
         (!left_out.is_empty()).then(|| format!("It leaves out {}.", list(left_out, "and"))),
     );
+    lines.extend((preview.collisions > 0).then(|| {
+        let collisions = count(preview.collisions, "collision");
+        format!("{collisions} will stay marked there, but the wordings to choose from stay here.")
+    }));
+    lines.extend(preview.unfinished.iter().map(|it| it.message.clone()));
     lines.extend(preview.weakness.clone());
     lines
 }

@@ -1,17 +1,16 @@
 //! Moving the work to a new dossier, and following it there.
 
-use std::{fs, process::Stdio};
+use std::{fs, path::PathBuf, process::Stdio, thread};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use serde_json::json;
-use tideline_core::{OpId, Setting};
-use tideline_disk_faults::copy_home;
+use tideline_core::{Anchor, OpId, Setting};
 use tideline_harness::{Laptop, Sandbox};
 use tideline_store::Home;
 
 use crate::{colleague, founder, refusal, trustees::trustees, write_unchecked};
 
-fn id_of(laptop: &Laptop) -> Result<String> {
+pub fn id_of(laptop: &Laptop) -> Result<String> {
     laptop.field("status d", "dossier")
 }
 
@@ -146,28 +145,53 @@ fn only_a_sitting_admin_points_the_members_anywhere() -> Result<()> {
     Ok(())
 }
 
-/// A founder whose `move` was killed when the new dossier was on the disk, but before the old one
-/// pointed at it. Also gives the id of the old one.
+/// The files that `laptop` keeps for one dossier.
+fn files_of(laptop: &Laptop, id: &str) -> Result<Vec<PathBuf>> {
+    let mut files = Vec::new();
+    for folder in ["dossiers", "records"] {
+        files.extend(fs::read_dir(laptop.home().join(folder))?.flatten().map(|it| it.path()));
+    }
+    files.retain(|path| path.to_string_lossy().contains(id));
+    Ok(files)
+}
+
+/// Leaves a home as a kill would that came when the new dossier was on the disk, but before the old
+/// one pointed at it. That moment is too short to hit, so the old one's files are put back as they were.
+pub fn die_before_pointing(laptop: &Laptop, old: &str) -> Result<()> {
+    let read = |path: PathBuf| Ok((fs::read(&path)?, path));
+    let before = files_of(laptop, old)?.into_iter().map(read).collect::<Result<Vec<_>>>()?;
+    let (record, home) =
+        (laptop.home().join(format!("records/{old}.move.record")), Home::open(laptop.home())?);
+    let dossiers = home.dossiers()?;
+    for _ in 0..20 {
+        let mut moving =
+            laptop.command(&format!("move {old} --yes"))?.stdout(Stdio::null()).spawn()?;
+        let mut attempt = None;
+        while moving.try_wait()?.is_none() {
+            attempt = fs::read(&record).ok().or(attempt);
+        }
+        files_of(laptop, old)?.iter().try_for_each(fs::remove_file)?;
+        before.iter().try_for_each(|(bytes, path)| fs::write(path, bytes))?;
+        if let Some(attempt) = attempt {
+            return Ok(fs::write(record, attempt)?);
+        }
+        for new in home.dossiers()?.into_iter().filter(|id| !dossiers.contains(id)) {
+            files_of(laptop, &OpId(new).to_string())?.iter().try_for_each(fs::remove_file)?;
+        }
+    }
+    bail!("no move was seen to record its attempt")
+}
+
+/// A founder whose `move` was killed in that way, and the id of the old dossier.
 fn killed_in_mid_move(sandbox: &Sandbox) -> Result<(Laptop<'_>, String)> {
     let ann = founder(sandbox)?;
     colleague(sandbox, &ann, "Ben", "editor")?;
     ann.run(&format!("edit d long --at 0 --insert {}", "ebb".repeat(40_000)))?;
-    let (old, home) = (id_of(&ann)?, Home::open(ann.home())?);
-    let backup = sandbox.path().join("backup");
-    copy_home(ann.home(), &backup)?;
-    for _ in 0..20 {
-        let mut moving = ann.command("move d --yes")?.stdout(Stdio::null()).spawn()?;
-        while home.dossiers()?.len() < 2 && moving.try_wait()?.is_none() {}
-        moving.kill()?;
-        moving.wait()?;
-        if ann.json(&format!("status {old}"))?["moved"].is_null() {
-            assert_eq!(home.dossiers()?.len(), 2);
-            return Ok((ann, old));
-        }
-        fs::remove_dir_all(ann.home())?;
-        copy_home(&backup, ann.home())?;
-    }
-    bail!("every move finished before it could be killed")
+    let old = id_of(&ann)?;
+    die_before_pointing(&ann, &old)?;
+    assert!(ann.json(&format!("status {old}"))?["moved"].is_null());
+    assert_eq!(Home::open(ann.home())?.dossiers()?.len(), 2);
+    Ok((ann, old))
 }
 
 #[test]
@@ -197,5 +221,152 @@ fn a_killed_move_is_not_finished_with_people_or_text_that_are_out_of_date() -> R
             assert!(id == new || ann.json(&format!("status {id}"))?["moved"]["to"] == new);
         }
     }
+    Ok(())
+}
+
+#[test]
+fn a_killed_move_is_finished_by_a_running_peer_whatever_was_typed_in_the_new_dossier() -> Result<()>
+{
+    let sandbox = Sandbox::new()?;
+    let (mut ann, old) = killed_in_mid_move(&sandbox)?;
+    let mut ids = Home::open(ann.home())?.dossiers()?.into_iter().map(|id| OpId(id).to_string());
+    let made = ids.find(|id| *id != old).unwrap();
+    ann.up()?;
+    ann.run(&format!("edit {made} aside --at 0 --insert 'Is it all here?'"))?;
+    assert!(ann.run(&format!("status {made}"))?.contains("no word of the move"));
+    assert_eq!(ann.field(&format!("move {old} --yes"), "dossier")?, made);
+    assert_eq!(ann.run("cat d notes")? + &ann.run("cat d aside")?, "The tideIs it all here?");
+    assert!(ann.run("members d")?.contains("Ben") && !ann.run("status d")?.contains("no word"));
+    Ok(())
+}
+
+#[test]
+fn what_others_sign_after_the_cut_is_listed_and_does_not_hold_up_a_move() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let ben = colleague(&sandbox, &ann, "Ben", "admin")?;
+    let old = id_of(&ann)?;
+    die_before_pointing(&ann, &old)?;
+    ben.run("edit d notes --at 0 --insert Late")?;
+    // This brings his edit into the past of the permissions, but changes nobody's role.
+    let cat = colleague(&sandbox, &ben, "Cat", "reader")?;
+    ben.run(&format!("revoke d {} --yes", cat.key))?;
+    ann.receive(&old, &ben)?;
+    ann.run(&format!("move {old} --yes"))?;
+    assert_eq!(ann.json("list")?.as_array().map(Vec::len), Some(2));
+    assert!(ann.run("cat d notes")? == "The tide" && ann.run("status d")?.contains("“Late”"));
+    Ok(())
+}
+
+/// Moves Ann's large dossier, and runs a command while it is being copied. Gives the new one's id.
+fn move_during(sandbox: &Sandbox, ann: &mut Laptop, line: &str) -> Result<String> {
+    crate::import(sandbox, ann, "transcript", 4 << 20)?;
+    let old = id_of(ann)?;
+    ann.up()?;
+
+    let api = ann.process()?.api();
+    let new = thread::scope(|scope| {
+        let moving = scope
+            .spawn(|| api.post::<serde_json::Value>(&format!("/dossiers/{old}/move"), &json!({})));
+        let outcome = ann.run(&line.replace("OLD", &old));
+        outcome.and_then(|_| moving.join().ok().context("the request panicked"))
+    })??;
+    Ok(new["dossier"].as_str().context("no dossier")?.into())
+}
+
+#[test]
+fn what_the_mover_saves_during_a_move_is_copied_or_listed() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let new = move_during(&sandbox, &mut ann, "edit OLD notes --at 0 --insert Pier")?;
+    assert_eq!(id_of(&ann)?, new);
+    assert!(ann.run("cat d notes")?.contains("Pier") != ann.run("status d")?.contains("“Pier”"));
+    assert_eq!(ann.json("list")?.as_array().map(Vec::len), Some(2));
+    Ok(())
+}
+
+#[test]
+fn someone_whom_the_mover_removes_during_a_move_reads_nothing_new() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let mal = colleague(&sandbox, &ann, "Mal", "editor")?;
+    let new = move_during(&sandbox, &mut ann, "revoke OLD Mal --yes")?;
+    assert!(!crate::moving_origin::gets_news(&mal, &ann, &new)?);
+    Ok(())
+}
+
+#[test]
+fn a_damaged_copy_is_not_moved_until_it_is_mended() -> Result<()> {
+    for line in ["edit d notes --at 0 --insert Pier", "revoke d Mal --yes"] {
+        let sandbox = Sandbox::new()?;
+        let ann = founder(&sandbox)?;
+        let mal = colleague(&sandbox, &ann, "Mal", "editor")?;
+        let ben = colleague(&sandbox, &ann, "Ben", "reader")?;
+        let log = Home::open(ann.home())?.log_path(&id_of(&ann)?.parse::<OpId>()?.0);
+        let earlier = fs::read(&log)?;
+        ann.run(line)?;
+        ben.receive("d", &ann)?;
+        fs::write(log, earlier)?;
+        assert!(refusal(&ann, "move d --yes")?.contains("damaged"));
+        assert_eq!(ann.json("list")?.as_array().map(Vec::len), Some(1));
+
+        ann.receive("d", &ben)?;
+        ann.run("move d --yes")?;
+        let is_member = ann.json("members d")?["members"][&mal.key].is_string();
+        assert_eq!(
+            [ann.run("cat d notes")?.contains("Pier"), is_member],
+            [line.contains("Pier"); 2]
+        );
+    }
+    Ok(())
+}
+
+#[test]
+fn a_collision_stays_marked_in_the_new_dossier_until_someone_chooses() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    ann.run("edit d deed --at 0 --insert 'It is sold. The fee is 400 pounds. It is due.'")?;
+    let ben = colleague(&sandbox, &ann, "Ben", "editor")?;
+    ann.run("edit d deed --at 23 --delete 3 --insert 500")?;
+    ben.run("edit d deed --at 23 --delete 3 --insert 900")?;
+    ann.receive("d", &ben)?;
+    let garbled = ann.json("collisions d")?["listed"][0]["text"].clone();
+    assert!(ann.run("move d --yes")?.contains("1 collision will stay marked"));
+
+    let collisions = ann.json("collisions d")?;
+    assert_eq!((&collisions["total"], &collisions["listed"][0]["text"]), (&json!(1), &garbled));
+    ann.run(&format!(
+        "choose d {} --text 'The fee is 500 pounds.'",
+        collisions["listed"][0]["id"]
+    ))?;
+    assert_eq!(ann.json("collisions d")?["total"], 0);
+    Ok(())
+}
+
+#[test]
+fn namesakes_with_the_longest_names_are_moved() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, name) = (founder(&sandbox)?, "n".repeat(1024));
+    let ben = colleague(&sandbox, &ann, "Ben", "editor")?;
+    fs::write(sandbox.path().join("scan"), "scanned")?;
+    for laptop in [&ann, &ben] {
+        laptop.run(&format!("edit d {name} --at 0 --insert {}", laptop.name))?;
+        laptop.run(&format!("attach d scan --name {name}"))?;
+    }
+    ann.receive("d", &ben)?;
+    ann.run("move d --yes")?;
+    assert_eq!(ann.json("list d")?.as_array().map(Vec::len), Some(3));
+    assert_eq!(ann.json("exhibits d")?["exhibits"].as_array().map(Vec::len), Some(2));
+    Ok(())
+}
+
+#[test]
+fn nothing_can_be_signed_that_refers_to_a_character_which_does_not_exist() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let mut dossier = crate::copy_of(&sandbox, &ann)?;
+    let signer = tideline_core::Signer::from_seed(Home::open(ann.home())?.seed()?);
+    let beyond = dossier.graph().char_count();
+    assert!(dossier.author(&signer, 0).insert(Anchor::after(beyond), "x").is_err());
     Ok(())
 }

@@ -104,6 +104,7 @@ impl<'a> Author<'a> {
 
     /// Signs an edit.
     pub fn edit(&mut self, edit: &Edit) -> Result<Op, Refusal> {
+        self.graph().check_references(edit)?;
         if !self.lapsed.is_empty() {
             // What an edit refers to has a past of its own, which the permission heads need not reach.
             self.claim_lapsed(self.graph().references(edit));
@@ -131,6 +132,17 @@ impl<'a> Author<'a> {
         self.claim_lapsed(edits.clone());
         let after = BTreeSet::from_iter(self.links.after.iter().copied().chain(edits));
         self.links.after = self.graph().fair_share(Vec::from_iter(after));
+    }
+
+    /// Gives the next edit the history of these operations as its past, and nothing that has come
+    /// since but the signer's own edits.
+    pub fn put_only_after(&mut self, ops: Vec<Op>) {
+        let graph = self.draft.graph();
+        let past = graph.history(ops.iter().copied());
+        self.links.claims.retain(|&grant| past.contains(graph, grant));
+        self.links.basis.retain(|&head| past.contains(graph, head));
+        self.links.after.clear();
+        self.put_after(ops);
     }
 
     /// Inserts text of any length, in as few operations as the limit allows, and returns the last.

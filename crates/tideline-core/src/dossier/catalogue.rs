@@ -20,6 +20,9 @@ pub(super) enum Subject {
     /// A digest of the hub's address.
     Hub([u8; 32]),
     MovedTo,
+    MovedFrom,
+    /// A digest of the person and the revocation.
+    Waived([u8; 32]),
     /// The id of the attachment.
     Exhibit(Digest),
     /// A digest of the version's name.
@@ -40,6 +43,8 @@ impl Subject {
             Setting::Version(ref name, _) => Self::Version(blake3::hash(name.as_bytes()).into()),
             Setting::Remark(remark, _) => Self::Remark(remark),
             Setting::MovedTo(_) => Self::MovedTo,
+            Setting::MovedFrom(_) => Self::MovedFrom,
+            Setting::Waived(who, id) => Self::Waived(blake3::hash(&[who.0, id.0].concat()).into()),
             Setting::Exhibit { ref attachment, .. } => Self::Exhibit(attachment.id()),
         }
     }

@@ -40,7 +40,7 @@ pub struct Thread<'a> {
     pub document: Op,
     /// The first character commented on.
     pub first: Char,
-    /// The last.
+    /// The last, which is in the same document.
     pub last: Char,
     /// Whether it is resolved.
     pub resolved: bool,
@@ -156,11 +156,14 @@ impl<'a> View<'a> {
         let Effect::Edit(&Edit::Comment { first, last, .. }) = graph.piece(op).effect() else {
             return None;
         };
+        // Anyone can sign a comment that ends in another document, where its end means nothing.
+        let root = self.dossier.text.root_of(first);
+        let last = if self.dossier.text.root_of(last) == root { last } else { first };
         let ops = [op].into_iter().chain(self.dossier.catalogue.replies(op));
         let remarks = Vec::from_iter(ops.filter_map(|op| self.remark(op)));
         (!remarks.is_empty()).then(|| Thread {
             op,
-            document: graph.origin(self.dossier.text.root_of(first)).0,
+            document: graph.origin(root).0,
             first,
             last,
             resolved: self.flag(Subject::Resolved(op)),

@@ -37,7 +37,31 @@ impl LinkWriter for Collect<'_> {
     }
 }
 
+/// Notes whether every link leads to something in the graph, instead of writing them.
+struct Exist<'a> {
+    graph: &'a Graph,
+    do_all: bool,
+}
+
+impl LinkWriter for Exist<'_> {
+    fn op(&mut self, op: Op, _: &mut Vec<u8>) {
+        self.do_all &= op < self.graph.end();
+    }
+
+    fn char(&mut self, char: Char, _: &mut Vec<u8>) {
+        self.do_all &= char < self.graph.char_count();
+    }
+}
+
 impl Graph {
+    /// Fails if an edit refers to something that is not here. A pack cannot say such a thing, so if
+    /// it were signed, its block could never be loaded.
+    pub(crate) fn check_references(&self, edit: &Edit) -> Result<(), Malformed> {
+        let mut exist = Exist { graph: self, do_all: true };
+        edit.encode(&mut exist, &mut Vec::new());
+        require(exist.do_all, "an edit can refer only to what exists")
+    }
+
     /// The id of an edit. `out` is left holding its canonical encoding.
     pub(crate) fn edit_id(
         &self,
@@ -159,6 +183,7 @@ impl Graph {
     fn check_setting(&self, setting: &Setting) -> Result<(), Malformed> {
         match *setting {
             Setting::Title(_) | Setting::Hub(..) | Setting::MovedTo(_) => Ok(()),
+            Setting::MovedFrom(_) | Setting::Waived(..) => Ok(()),
             Setting::PersonName(_, ref name) => require(
                 !name.is_empty() && !name.contains(char::is_control),
                 "a person's name must be one line of text",

@@ -81,6 +81,11 @@ pub enum Setting {
     Remark(Op, String),
     /// The dossier that this one has moved to, if any, which only an admin can say.
     MovedTo(Option<OpId>),
+    /// The dossier from which this one was moved. It means that only as the founder's first edit.
+    MovedFrom(OpId),
+    /// That this revocation, in the dossier from which this one was moved, is not to bar this person
+    /// here. Only an admin can say so.
+    Waived(Key, OpId),
     /// How an attached file is listed.
     Exhibit {
         /// The file.
@@ -349,7 +354,7 @@ impl Edit {
 impl Setting {
     /// Whether it takes effect only if an admin seat covers it.
     pub fn needs_admin(&self) -> bool {
-        matches!(self, Self::PersonName(..) | Self::Hub(..) | Self::MovedTo(_))
+        matches!(self, Self::PersonName(..) | Self::Hub(..) | Self::MovedTo(_) | Self::Waived(..))
     }
 
     fn encode(&self, links: &mut impl LinkWriter, out: &mut Vec<u8>) {
@@ -402,6 +407,15 @@ impl Setting {
                 out.put_byte(7);
                 out.put_option(*dossier, |dossier, out| out.put(&dossier.0));
             }
+            Self::MovedFrom(dossier) => {
+                out.put_byte(12);
+                out.put(&dossier.0);
+            }
+            Self::Waived(who, revocation) => {
+                out.put_byte(13);
+                out.put(&who.0);
+                out.put(&revocation.0);
+            }
             Self::Exhibit { attachment, name, is_deleted } => {
                 out.put_byte(10);
                 attachment.encode(out);
@@ -428,6 +442,8 @@ impl Setting {
             },
             9 => Self::Version(name(from)?, from.flag()?),
             11 => Self::Remark(links.op(from)?, remark(from)?),
+            12 => Self::MovedFrom(OpId::decode(from)?),
+            13 => Self::Waived(Key::decode(from)?, OpId::decode(from)?),
             _ => return Err(Malformed::Unknown("setting").into()),
         })
     }

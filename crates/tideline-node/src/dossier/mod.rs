@@ -8,6 +8,7 @@ pub(crate) mod lease;
 pub(crate) mod mailboxes;
 mod notices;
 pub(crate) mod open;
+pub(crate) mod origin;
 mod room;
 pub(crate) mod sending;
 pub(crate) mod set_aside;

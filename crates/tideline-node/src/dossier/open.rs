@@ -17,6 +17,7 @@ use super::{
     disk::LogDisk,
     mailboxes::Mailboxes,
     notices::NoticeRecords,
+    origin::Inheritance,
     sending::Sender,
     set_aside::{SNAPSHOT, SetAsideWork},
 };
@@ -86,6 +87,7 @@ pub struct OpenDossier {
     pub(crate) damage_records: DamageRecords,
     pub(crate) set_aside: SetAsideWork,
     pub(super) mailboxes: Mailboxes,
+    pub(super) inheritance: Option<Inheritance>,
     /// Whether it was damaged when its summary was last made.
     was_damaged: bool,
     /// Whether permissions have changed since it was last asked if a second endorsement is due.
@@ -161,6 +163,7 @@ impl OpenDossier {
             damage_records,
             set_aside,
             mailboxes: Mailboxes::default(),
+            inheritance: None,
             may_owe_endorsement: true,
         };
         open.damage_records.follow(&mut open.replica, true, open.peer.now());
@@ -168,6 +171,7 @@ impl OpenDossier {
             // What may be sent is settled before anything more is signed.
             open.damage_records.save_inventory(&mut open.replica);
         }
+        open.review_bars();
         tracing::debug!(%id, snapshot_covers, took = ?start.elapsed(), "a dossier was loaded");
         Ok(open)
     }
@@ -341,7 +345,9 @@ impl OpenDossier {
     pub(crate) fn publish(&mut self) {
         let (mut is_outdated, mut has_permissions) = (false, false);
         let (mut has_news, mut is_inventory_due) = (false, false);
+        let mut has_notices = false;
         while let Some(event) = self.next_event() {
+            has_notices |= event == tideline_sync::Event::NoticesChanged;
             has_news |= matches!(
                 event,
                 tideline_sync::Event::Updated(_) | tideline_sync::Event::NoticesChanged
@@ -413,7 +419,11 @@ impl OpenDossier {
             self.damage_records.save_inventory(&mut self.replica);
         }
         if is_outdated {
+            self.review_bars();
             self.peer.set_summary(self.summary());
+        }
+        if has_permissions || has_notices {
+            self.tell_successors();
         }
         if has_news {
             self.peer.post_later(self.dossier().id());

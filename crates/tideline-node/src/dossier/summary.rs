@@ -27,8 +27,10 @@ pub struct Summary {
     pub id: OpId,
     /// Its name.
     pub title: Option<String>,
-    /// The dossier that an admin says it has moved to.
+    /// The dossier that a sitting admin says it has moved to.
     pub moved_to: Option<OpId>,
+    /// The dossier from which it was moved.
+    pub moved_from: Option<OpId>,
     /// This peer's role, unless it is no member.
     pub role: Option<Role>,
     /// How many operations are here.
@@ -70,7 +72,8 @@ impl Summary {
         Self {
             id: dossier.id(),
             title: dossier.now().title().map(String::from),
-            moved_to: dossier.now().moved_to().map(|(_, id)| id),
+            moved_to: dossier.now().sound_pointer().map(|it| it.to),
+            moved_from: dossier.now().moved_from().map(|(_, id)| id),
             role: roster.role(me),
             operations: dossier.graph().end().0 + replica.operations_set_aside() as u32,
             complete: replica.is_complete(),
@@ -123,6 +126,7 @@ impl Summary {
             out.put_list(keys, |key, out| out.put(&key.0));
         }
         out.put_list(&self.hubs, encode_hub);
+        out.put_option(self.moved_from, |id, out| out.put(&id.0));
         home.dossier_records(&self.id.0).put(RECORD, &out, Durability::Cache)
     }
 
@@ -168,6 +172,7 @@ impl Summary {
             named: from.list(usize::MAX, WHAT, Key::decode)?,
             dialled: from.list(usize::MAX, WHAT, Key::decode)?,
             hubs: from.list(usize::MAX, WHAT, decode_hub)?,
+            moved_from: from.option(OpId::decode)?,
         })
     }
 }

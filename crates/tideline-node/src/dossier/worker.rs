@@ -101,6 +101,8 @@ impl Worker {
             if let Some(predecessor) = predecessor {
                 own.runtime.block_on(predecessor.stopped());
             }
+            // A dossier that was moved opens the old one, and the old one opens it.
+            let _may_open_others = own.runtime.enter();
             let loaded = OpenDossier::load(peer.clone(), id);
             drop(permit);
             match loaded {

@@ -96,6 +96,17 @@ impl Peer {
         Ok(ExhibitReader { blob: Arc::new(blob), key: attachment.key, unread: 0..id.segments() })
     }
 
+    /// Gives the dossier `new` those of these attachments that are here for `old`, without copying them.
+    pub async fn share_attachments(
+        &self,
+        old: OpId,
+        new: OpId,
+        attachments: Vec<Attachment>,
+    ) -> Result<(), Error> {
+        let (old, new) = (self.blobs(old), self.blobs(new));
+        on_disk(move || attachments.iter().try_for_each(|it| new.share(blob_id(it), &old))).await
+    }
+
     /// Opens whatever is here of an attachment, be it whole, damaged or half fetched.
     pub async fn read_segments(
         &self,

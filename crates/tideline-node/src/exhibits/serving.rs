@@ -28,8 +28,10 @@ impl Upload {
     /// Accepts a stream that begins with `frame`, if that is a member's header.
     pub async fn accept(peer: &Peer, remote: Key, frame: &[u8]) -> Option<Self> {
         let dossier = wire::decode_header(frame)?;
-        // A dossier that was not closed properly has no summary until it has been loaded.
-        if peer.state().dossiers.get(&dossier)?.summary.is_none() {
+        // A dossier that was not closed properly has no summary until it has been loaded. Nor
+        // does one that was moved know until then whom the old dossier has removed.
+        let summary = peer.state().dossiers.get(&dossier)?.summary.clone();
+        if summary.is_none_or(|summary| summary.moved_from.is_some()) {
             peer.with(dossier, |_| {}).await.ok()?;
         }
         let _counted = is_served(peer, dossier, remote).then(|| peer.count_stream(remote))?;

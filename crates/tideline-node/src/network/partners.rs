@@ -404,6 +404,7 @@ mod tests {
             id,
             title: None,
             moved_to: None,
+            moved_from: None,
             role: None,
             operations: 1,
             complete: true,

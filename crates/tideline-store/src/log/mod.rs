@@ -161,16 +161,16 @@ impl Log {
         Ok(positions)
     }
 
-    /// Makes the file of a new log with `block` already in it, so that no crash leaves it empty.
+    /// Makes the file of a new log with `blocks` already in it, so that no crash leaves it empty.
     /// A log that has a file has begun already, and is left alone.
-    pub fn begin(mut self, block: Block) -> Result<(), Error> {
+    pub fn begin(mut self, blocks: &[Block]) -> Result<(), Error> {
         if self.path.try_exists().at(&self.path)? {
             return Ok(());
         }
         let mut first = Replacement::new(&self.path, self.cipher, 0)?;
-        first.append(&[block])?;
+        first.append(blocks)?;
         first.finish(0)?.publish(&self.path, Durability::Durable).at(&self.path)?;
-        self.acknowledged.raise(1);
+        self.acknowledged.raise(blocks.len() as Position);
         Ok(())
     }
 

@@ -1,0 +1,192 @@
+//! What the members of the old dossier and of the new must know about a move.
+
+use std::collections::BTreeSet;
+
+use tideline_core::{Dossier, Doubt, Key, MissedRemoval, Pointer, View};
+use tideline_node::Inheritance;
+use tideline_store::{Durability, Records};
+
+use super::pointer::{Divergence, copied};
+use crate::{Alert, Concern, Person, Problem, Service, Work, count, list, service::Desk};
+
+/// The digests of the alerts that this person has dismissed.
+const DISMISSED: &str = "dismissed-move-alerts";
+/// How many pointers in doubt are listed. A removed admin can sign any number.
+const POINTERS_LISTED: usize = 10;
+
+/// All that a dossier's alerts about moves are worked out from, but for the dossier itself.
+pub(crate) struct MoveAlerts {
+    inheritance: Option<Inheritance>,
+    /// The dossier from which it was moved, if that is here and can be read.
+    old: Option<Dossier>,
+    records: Records,
+}
+
+impl Service {
+    pub(crate) async fn move_alerts(&self, dossier: &str) -> Result<MoveAlerts, Problem> {
+        let observe = |desk: &mut Desk| Ok((desk.open.inheritance().cloned(), desk.open.records()));
+        let (inheritance, records) = self.with(dossier, observe).await?;
+        let mut old = None;
+        if let Some(Inheritance { origin, .. }) = &inheritance {
+            old = self.copy(&origin.dossier.to_string()).await.ok();
+        }
+        Ok(MoveAlerts { inheritance, old, records })
+    }
+}
+
+impl MoveAlerts {
+    /// The alerts, but for those that have been dismissed. One that changes is shown again.
+    pub fn list(&self, dossier: &Dossier) -> Vec<Alert> {
+        let mut alerts = self.all(dossier);
+        if !alerts.is_empty() {
+            let dismissed = self.records.get(DISMISSED).ok().flatten().unwrap_or_default();
+            let dismissed = BTreeSet::from_iter(dismissed.as_chunks().0);
+            alerts.retain(|it| it.concern == Concern::Barred || !dismissed.contains(&digest(it)));
+        }
+        alerts
+    }
+
+    /// Stops showing the present alerts on this laptop, but for those about someone who is barred.
+    pub(super) fn dismiss(&self, dossier: &Dossier) -> Result<(), Problem> {
+        let digests = Vec::from_iter(self.all(dossier).iter().flat_map(digest));
+        Ok(self.records.put(DISMISSED, &digests, Durability::Durable)?)
+    }
+
+    fn all(&self, dossier: &Dossier) -> Vec<Alert> {
+        let mut alerts = of_own_pointers(dossier);
+        if let (Some(inheritance), Some(old)) = (&self.inheritance, &self.old) {
+            alerts.extend(of_missed_removals(dossier, old, inheritance));
+            alerts.extend(of_origin(dossier, old, inheritance.origin.mover));
+        }
+        alerts
+    }
+}
+
+/// The pointers in a dossier that nobody has called off, and that should not be followed.
+fn of_own_pointers(dossier: &Dossier) -> Vec<Alert> {
+    let view = dossier.now();
+    let in_force = view.sound_pointer().map(|it| it.to);
+    let describe = |Pointer { op, to, doubt }| {
+        let doubt = doubt.filter(|&it| it != Doubt::Replaced && in_force != Some(to))?;
+        let mover = Person::of(&view, view.graph().author(op));
+        let message =
+            format!("{mover} moved the work to the dossier {to:.12}, but {}.", why(doubt));
+        let hint = format!(
+            "Whoever has followed should be told. Join it only if you trust them all the same, with \
+             a ticket or `tideline follow {:.12} --despite-doubt {to:.12}`.",
+            dossier.id()
+        );
+        Some(alert(Concern::DoubtfulMove, mover, message, hint))
+    };
+    view.pointers().into_iter().rev().filter_map(describe).take(POINTERS_LISTED).collect()
+}
+
+/// Whether the old dossier still points at this one, and what differs between the two.
+fn of_origin(new: &Dossier, old: &Dossier, mover: Key) -> Vec<Alert> {
+    let (view, (from, here)) = (old.now(), (old.id(), new.id()));
+    let is_its_own = |it: &Pointer| it.to == here && view.graph().author(it.op) == mover;
+    let pointer = view.pointers().into_iter().find(is_its_own);
+    let (mover, in_force) = (Person::of(&new.now(), mover), view.sound_pointer().map(|it| it.to));
+    let dismissal = format!("`tideline move {here:.12} --dismiss` ends this alert.");
+    let mut alerts = Vec::new();
+    if in_force != Some(here) && new.now().sound_pointer().is_none() {
+        let doubt = pointer.and_then(|it| it.doubt);
+        let reason = doubt.map_or("your copy of that has no word of the move", why);
+        let message = format!("{mover} moved the work here from {from:.12}, but {reason}.");
+        let elsewhere = in_force.map_or("here no more".into(), |to| format!("at {to:.12}"));
+        let hint = format!(
+            "Its members are pointed {elsewhere}, so what is written here may not reach them, and \
+             is read by whomever the mover chose. If the move was cut short, the mover can run it \
+             again. If you mean to stay here, {dismissal}"
+        );
+        alerts.push(alert(Concern::DoubtfulMove, mover, message, hint));
+    }
+    let Some(pointer) = pointer else { return alerts };
+    let Divergence { left_behind, withdrawn } =
+        Divergence::between(&copied(old, pointer.op), &view);
+    alerts.extend(withdrawn.into_iter().map(|work| {
+        let message =
+            format!("The move copied work that has since been excluded: {}", quote(&work));
+        let hint = format!(
+            "It stands here as the mover's own. `tideline excluded {from:.12}` shows all of it. \
+             Take out what should not stay, and then {dismissal}"
+        );
+        alert(Concern::WithdrawnWork, work.author, message, hint)
+    }));
+    alerts.extend(left_behind.into_iter().map(|work| {
+        let message = format!("Only the old dossier, {from:.12}, has {}", quote(&work));
+        let hint = format!(
+            "It missed the move. `tideline move {here:.12} --copy-missed` brings it here, in \
+             documents of its own. After that, {dismissal}"
+        );
+        alert(Concern::WorkLeftBehind, work.author, message, hint)
+    }));
+    alerts
+}
+
+fn of_missed_removals(new: &Dossier, old: &Dossier, inheritance: &Inheritance) -> Vec<Alert> {
+    let (view, old_view, Inheritance { missed, barred, .. }) = (new.now(), old.now(), inheritance);
+    let unsettled = missed.iter().filter(|it| view.is_unsettled(it, barred));
+    let (mut binding, others): (Vec<&MissedRemoval>, Vec<_>) =
+        unsettled.partition(|it| view.is_binding(it));
+    binding.dedup_by_key(|it| it.who);
+    let bar = |missed: &MissedRemoval| {
+        let (who, author) = (Person::of(&view, missed.who), Person::of(&view, missed.author));
+        let message = format!(
+            "{author} removed {who} from the old dossier, and that missed the move. Nothing new is \
+             sent to them, or to anyone whom only they have let in, by those who hold that removal."
+        );
+        let hint = format!(
+            "An admin must repeat it with `tideline revoke {0:.12} {1}`, or waive it with `tideline \
+             move {0:.12} --waive {1}`.",
+            new.id(),
+            missed.who
+        );
+        alert(Concern::Barred, who, message, hint)
+    };
+    let mut alerts = Vec::from_iter(binding.into_iter().map(bar));
+    if let Some(first) = others.first() {
+        let subjects = people(&view, others.iter().map(|it| it.who));
+        let authors = people(&old_view, others.iter().map(|it| it.author));
+        let message = format!(
+            "In the old dossier, {authors} removed or demoted {subjects}, and that missed the move."
+        );
+        let hint = format!(
+            "It has no effect here unless an admin repeats it. If it should have none, `tideline \
+             move {:.12} --dismiss` ends this alert.",
+            new.id()
+        );
+        alerts.push(alert(Concern::MissedRemoval, Person::of(&view, first.who), message, hint));
+    }
+    alerts
+}
+
+/// Ends a sentence that begins "They moved the work, but".
+pub(super) fn why(doubt: Doubt) -> &'static str {
+    match doubt {
+        Doubt::Excluded => "a removal of them has excluded that move",
+        Doubt::AuthorRemoved => "they are no longer an admin of the old dossier",
+        Doubt::Outdone => "another admin moved it at the same time, and that move won",
+        Doubt::Replaced => "an admin has called that move off",
+    }
+}
+
+fn people(view: &View, keys: impl Iterator<Item = Key>) -> String {
+    list(
+        &Vec::from_iter(BTreeSet::from_iter(keys).into_iter().map(|it| Person::of(view, it))),
+        "and",
+    )
+}
+
+fn quote(Work { author, edits, excerpt, .. }: &Work) -> String {
+    let excerpt = excerpt.as_ref().map_or(".".into(), |it| format!(": {it}"));
+    format!("{} by {author}{excerpt}", count(*edits, "edit"))
+}
+
+fn digest(alert: &Alert) -> [u8; 32] {
+    blake3::hash(alert.message.as_bytes()).into()
+}
+
+fn alert(concern: Concern, person: Person, message: String, hint: String) -> Alert {
+    Alert { concern, person, message, hint, remedy: None, step: None }
+}

@@ -1,0 +1,158 @@
+//! Carrying out a move: one exact and whole cut is copied, written at once, and pointed at.
+
+use tideline_core::{Dossier, OpId, Role};
+use tideline_node::{Founded, Peer};
+use tideline_store::Records;
+
+use super::{
+    Move,
+    attempts::{self, Attempt},
+    company::Company,
+    contents::Contents,
+    cut::CopiedCut,
+};
+use crate::{
+    Kind, Problem, Service,
+    content::surveys::Surveys,
+    service::{Desk, random_bytes},
+};
+
+/// How often a move begins again because the mover has signed something while it was copying.
+const RESTARTS: usize = 4;
+
+/// A move that lacks only its writes.
+struct Prepared {
+    attempt: Attempt,
+    /// The new dossier, unless an interrupted attempt has written it.
+    founded: Option<Founded>,
+    /// The attempts whose dossiers were written, and are out of date.
+    outdated: Vec<Attempt>,
+}
+
+impl Service {
+    /// A copy of the dossier that is to be moved, and who would come along.
+    pub(super) async fn plan_move(
+        &self,
+        dossier: &str,
+        request: Move,
+    ) -> Result<(Dossier, Company), Problem> {
+        let observe = move |desk: &mut Desk| {
+            desk.require_sound()?;
+            desk.require(Role::Admin)?;
+            // A second copy would lack all that was written in the first, and split the members.
+            if desk.dossier().now().sound_pointer().is_some() && !request.despite_earlier_move {
+                let hint = "join the new one with `tideline follow`, or first undo that move with \
+                            `tideline move --call-off`; to split from it, give --despite-earlier-move";
+                return Err(Kind::Conflict.because("that dossier has moved already", hint));
+            }
+            Ok(desk.dossier().clone())
+        };
+        let old = self.with(dossier, observe).await?;
+        let me = self.peer.key();
+        let plan = move || Company::of(&old.now(), me, &request).map(|it| (old, it));
+        self.aside(plan).await?
+    }
+
+    /// Moves the dossier `old`, if its people would be those whose outline was `shown`.
+    pub(super) async fn make_move(
+        &self,
+        old: OpId,
+        request: Move,
+        shown: Option<String>,
+    ) -> Result<OpId, Problem> {
+        let (name, records) = (old.to_string(), self.peer.home().dossier_records(&old.0));
+        for _ in 0..=RESTARTS {
+            let (copy, company) = self.plan_move(&name, request.clone()).await?;
+            if shown.as_ref().is_some_and(|shown| *shown != company.outline()) {
+                return Err(Kind::Conflict.because(
+                    "the people have changed, and this would no longer do what you were shown",
+                    "nothing was made; ask again to see anew. With --only, nobody else can be added",
+                ));
+            }
+            let (peer, surveys, kept) = (self.peer.clone(), self.surveys.clone(), records.clone());
+            let prepare = move || Prepared::of(&peer, &surveys, &kept, &copy, &company);
+            let Prepared { attempt, founded, outdated } =
+                self.queues.of(old).run(prepare).await??;
+            let (peer, new) = (self.peer.clone(), attempt.id());
+            // Both writes are in one turn of the old dossier, so nothing is signed between them. The
+            // pointer comes last, so that nobody hears of a dossier that does not exist.
+            let write = move |desk: &mut Desk| {
+                desk.require_sound()?;
+                if !attempt.cut.is_current(desk.dossier(), desk.me()) {
+                    return Ok(false);
+                }
+                founded.map_or(Ok(()), |founded| peer.establish(&founded))?;
+                attempt
+                    .cut
+                    .point(desk, new)
+                    .map(|()| true)
+                    .map_err(|problem| unpointed(problem, old))
+            };
+            if self.with(&name, write).await? {
+                // The move is made, and the files follow when they are next wanted.
+                _ = self.share_exhibits(old, new).await;
+                self.retire(outdated, new).await?;
+                return self.aside(move || attempts::finish(&records)).await?.map(|()| new);
+            }
+        }
+        let cause = "you kept changing the dossier while it was being copied";
+        Err(Kind::Conflict.because(cause, "nothing was made; stop typing, and move it again"))
+    }
+
+    /// Gives `new` the files of `old` that it lists. Its members may be other people, so no others go.
+    pub(super) async fn share_exhibits(&self, old: OpId, new: OpId) -> Result<(), Problem> {
+        let copy = self.copy(&new.to_string()).await?;
+        let listed = move || copy.now().exhibits().into_iter().map(|it| it.attachment).collect();
+        Ok(self.peer.share_attachments(old, new, self.aside(listed).await?).await?)
+    }
+
+    /// Points the dossiers of outdated attempts at `new`. One in which anything has been written is
+    /// left as it is, with an alert, because that work is nowhere else.
+    async fn retire(&self, outdated: Vec<Attempt>, new: OpId) -> Result<(), Problem> {
+        for attempt in outdated {
+            let point = move |desk: &mut Desk| {
+                if desk.dossier().graph().end().0 > attempt.operations.max(1) {
+                    return Ok(());
+                }
+                CopiedCut::of(desk.dossier(), desk.me()).point(desk, new)
+            };
+            self.with(&OpId(attempt.dossier).to_string(), point).await?;
+        }
+        Ok(())
+    }
+}
+
+impl Prepared {
+    fn of(
+        peer: &Peer,
+        surveys: &Surveys,
+        records: &Records,
+        copy: &Dossier,
+        company: &Company,
+    ) -> Result<Self, Problem> {
+        let (me, outline) = (peer.key(), company.outline());
+        let mut outdated = attempts::read(records)?;
+        outdated.retain(|it| peer.home().log_path(&it.dossier).exists());
+        let fits = |it: &mut Attempt| it.outline == outline && it.cut.is_current(copy, me);
+        if let Some(attempt) = outdated.pop_if(fits) {
+            return Ok(Self { attempt, founded: None, outdated });
+        }
+        let contents = Contents::of(copy, &surveys.places(copy));
+        let founded = peer.found(company.founding(random_bytes()?), |author| {
+            company.admit(author, copy.id()).and_then(|()| contents.write(author))
+        })?;
+        let (dossier, operations) = (founded.id.0, founded.operations);
+        let attempt = Attempt { dossier, operations, outline, cut: CopiedCut::of(copy, me) };
+        attempts::write(records, &[outdated.as_slice(), std::slice::from_ref(&attempt)].concat())?;
+        Ok(Self { attempt, founded: Some(founded), outdated })
+    }
+}
+
+/// Adds to the reason why a pointer could not be signed that the new dossier has been made.
+fn unpointed(problem: Problem, old: OpId) -> Problem {
+    let hint = format!(
+        "the new dossier is made, but nobody is pointed at it; put that right, and run `tideline \
+         move {old:.12}` again"
+    );
+    Problem { hint, ..problem }
+}

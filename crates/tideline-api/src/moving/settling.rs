@@ -1,0 +1,109 @@
+//! Settling, in the new dossier, what a move missed.
+
+use std::collections::BTreeSet;
+
+use axum::{
+    Json,
+    extract::{Path, State},
+};
+use serde::{Deserialize, Serialize};
+use tideline_core::{Dossier, Edit, Role, Setting};
+use tideline_node::Inheritance;
+use utoipa::ToSchema;
+
+use super::{contents::Contents, pointer::copied};
+use crate::{Answer, Kind, Problem, Service, lookup, service::Desk};
+
+/// What to do about a move's alerts.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Settlement {
+    /// Lets this person stay, despite their removal from the old dossier. Only an admin can.
+    Waive(String),
+    /// Copies each document that has changed in the old dossier since the move, beside the one that is
+    /// here, and lists the exhibits that were attached there since.
+    CopyMissed,
+    /// Stops showing the present alerts about the move on this laptop, unless someone is barred.
+    Dismiss,
+}
+
+/// What came of that.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct Settled {
+    /// The names of the documents and exhibits that were copied.
+    pub copied: Vec<String>,
+}
+
+/// Settles something that a move missed.
+#[utoipa::path(post, path = "/api/dossiers/{dossier}/settle-move",
+    request_body = Settlement, responses((status = OK, body = Settled)))]
+pub(crate) async fn settle_move(
+    State(service): State<Service>,
+    Path(dossier): Path<String>,
+    Json(settlement): Json<Settlement>,
+) -> Answer<Settled> {
+    match settlement {
+        Settlement::Waive(who) => service.with(&dossier, move |desk| waive(desk, &who)).await?,
+        Settlement::CopyMissed => return service.copy_missed(&dossier).await.map(Json),
+        Settlement::Dismiss => {
+            let (alerts, copy) =
+                (service.move_alerts(&dossier).await?, service.copy(&dossier).await?);
+            service.aside(move || alerts.dismiss(&copy)).await??;
+        }
+    }
+    Ok(Json(Settled::default()))
+}
+
+fn waive(desk: &mut Desk, typed: &str) -> Result<(), Problem> {
+    desk.require(Role::Admin)?;
+    let (view, Inheritance { missed, barred, .. }) = (desk.dossier().now(), inheritance(desk)?);
+    if barred.contains(&desk.me()) {
+        let cause = "a removal of you missed the move";
+        return Err(Kind::Forbidden.because(cause, "only another admin can waive anything"));
+    }
+    let who = lookup::person(&view, typed)?;
+    let theirs = missed.iter().filter(|it| it.who == who && view.is_unsettled(it, barred));
+    let edits: Vec<Edit> = theirs.map(|it| view.set(Setting::Waived(who, it.revocation))).collect();
+    if edits.is_empty() {
+        let cause = "no removal of them is waiting to be repeated or waived";
+        return Err(Kind::NotFound.because(cause, "`tideline status` lists those that are"));
+    }
+    desk.sign(|author| edits.iter().try_for_each(|edit| author.edit(edit).map(drop)))
+}
+
+fn inheritance<'a>(desk: &'a Desk) -> Result<&'a Inheritance, Problem> {
+    let hint = "give the id of the new dossier, which `tideline list` shows";
+    let unmoved = || Kind::Conflict.because("that dossier was not made by a move", hint);
+    desk.open.inheritance().ok_or_else(unmoved)
+}
+
+impl Service {
+    /// Merging the work into the text could make sentences that nobody wrote, with nothing to mark
+    /// them. So each document comes whole, for a person to compare.
+    async fn copy_missed(&self, dossier: &str) -> Result<Settled, Problem> {
+        let observe =
+            |desk: &mut Desk| Ok((desk.dossier().id(), inheritance(desk)?.origin.dossier));
+        let (new, from) = self.with(dossier, observe).await?;
+        let copy = |desk: &mut Desk| desk.require_sound().map(|()| desk.dossier().clone());
+        let (old, surveys) = (self.with(&from.to_string(), copy).await?, self.surveys.clone());
+        let plan = move |here: &Dossier| {
+            let Some(pointer) = old.now().pointers().into_iter().find(|it| it.to == new) else {
+                let cause = "your copy of the old dossier has no word of the move";
+                return Err(Kind::Conflict.because(cause, "sync it with the mover"));
+            };
+            let (then, now) = (copied(&old, pointer.op), old.now());
+            let listed = here.now().exhibits().into_iter().map(|it| it.id);
+            let contents = Contents::of(&old, &surveys.places(&old));
+            Ok(contents.missed(&then, &now, &here.now(), &BTreeSet::from_iter(listed)))
+        };
+        let sign = |desk: &mut Desk, contents: Contents| {
+            let copied = contents.names();
+            if !copied.is_empty() {
+                desk.sign(|author| contents.write(author))?;
+            }
+            Ok(Settled { copied })
+        };
+        let settled = self.plan_and_sign(&new.to_string(), plan, sign).await?;
+        self.share_exhibits(from, new).await.map(|()| settled)
+    }
+}

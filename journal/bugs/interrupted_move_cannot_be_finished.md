@@ -1,0 +1,11 @@
+# An interrupted move could not be finished by a running peer
+
+**How it showed.** In the story `stops/interrupted_move_cannot_be_finished`, each repetition failed with "in use by another tideline process".
+
+**Cause.** The repetition opened the half-made dossier's log a second time.
+
+**Fix.** It shares the fix of [resumed_move_copies_nothing](resumed_move_copies_nothing.md). A dossier that an earlier attempt wrote is whole, and is not opened or written again.
+
+**Cost.** None of its own.
+
+**Test.** `moving::a_killed_move_is_finished_by_a_running_peer_whatever_was_typed_in_the_new_dossier`. Only the story was seen to fail without the fix.

@@ -1,0 +1,11 @@
+# A resumed move copied nothing
+
+**How it showed.** In the story `lost/resumed_move_copies_nothing`, one note in a half-made dossier made the next attempt skip the copy.
+
+**Cause.** The dossier was founded in one write and filled in another, and any second operation was taken for the filling.
+
+**Fix.** A move now signs the whole new dossier in memory, checks that it loads, and then writes it and the pointer in one turn of the old dossier (`moving/making.rs`, and `founding.rs` in the node). No dossier is ever half made, and running a killed move again signs the missing pointer.
+
+**Cost.** Saves in the old dossier wait for the new one's write.
+
+**Test.** `moving::a_killed_move_is_finished_by_a_running_peer_whatever_was_typed_in_the_new_dossier`. Only the story was seen to fail without the fix.
