@@ -70,6 +70,18 @@ pub const PARCEL_TENURE_S: u32 = 24 * 3600;
 pub const EXPIRY_PERIOD: Duration = Duration::from_secs(3600);
 /// What a parcel is charged besides its label and body, for its row and its indexes.
 pub const PARCEL_OVERHEAD_BYTES: usize = 256;
+/// It is also charged its own size again, up to this much, for the room that it wastes in a page of the file.
+pub const PAGE_SLACK_BYTES: usize = 4096;
+/// What a parcel key is charged besides its wraps, for its rows and those of a mailbox of its own.
+pub const KEY_OVERHEAD_BYTES: usize = 768;
+/// The most recipients of one post, counting each once for each of its keys. That bounds its turn.
+pub const POST_RECIPIENTS: usize = tideline_mailbox::limits::RECIPIENTS + 256;
+/// New keys' urgent parcels are sheltered in one part of the disk in this many, and old keys' in another.
+pub const SHELTER_PARTS_BY_AGE: u64 = 8;
+/// Of each of those, one network has at most one part of the disk in this many.
+pub const SHELTER_PARTS_BY_NETWORK: u64 = 32;
+/// One key has at most one part of the disk in this many.
+pub const SHELTER_PARTS_BY_KEY: u64 = 64;
 /// What a wrap is charged, with its recipient's key and alarm.
 pub const WRAP_BYTES: usize = 256;
 /// A key is new for a week after its first post.
@@ -82,12 +94,6 @@ pub const LISTED_ALARMS: usize = 256;
 pub const SCANNED_ALARMS: usize = 4096;
 /// The most parcels that one page looks at, those from posters whom it passes over included.
 pub const SCANNED_PARCELS: usize = 32_768;
-/// How many large requests to the mailboxes are read at once.
-pub const MAILBOX_REQUESTS: usize = 32;
-/// How many of those may be from one network.
-pub const MAILBOX_REQUESTS_EACH: usize = 8;
-/// A request of at most this size does not wait for one of those places.
-pub const SMALL_REQUEST_BYTES: usize = 64 << 10;
 /// How long one request may take. A full pack takes 70 s to leave the field link.
 pub const MAILBOX_REQUEST_TIMEOUT: Duration = Duration::from_secs(180);
 /// A connection to the mailboxes is closed after this long without a request.

@@ -1,7 +1,5 @@
 //! Taking in one parcel: admitting its pack at its poster's expense, and noting what its label says.
 
-use std::collections::BTreeMap;
-
 use tideline_core::{
     Digest, Key, OpId, Permissions,
     graph::Name,
@@ -11,10 +9,11 @@ use tideline_sync::{Access, Disk, Millis, Rejection, Replica};
 
 use crate::{
     Mailbox, VisitError,
-    coverage::Recipient,
+    coverage::{Addition, Recipient},
     label::{Label, Report, Served},
     limits, removals,
     sealer::{Body, BodyKey, Received, Unsealed},
+    wire::Serial,
 };
 
 /// A mailbox and its replica, at one moment.
@@ -31,7 +30,7 @@ impl<D: Disk> Collector<'_, D> {
         let contents = contents.as_ref().filter(|_| !self.mailbox.shuns(self.replica, *poster))?;
         let Body::Absent(key) = contents.body else { return None };
         let is_wanted = match &contents.label {
-            Label::Notices { removals } => !self.knows(removals),
+            Label::Notices { removals, .. } => !self.knows(removals),
             Label::Pack { served, ends, .. } => {
                 self.serves_user(*poster, served, contents) && !self.lacking(ends).is_empty()
             }
@@ -40,17 +39,21 @@ impl<D: Disk> Collector<'_, D> {
         is_wanted.then_some(key)
     }
 
-    /// Has the mailbox shun each finally removed poster who has cost more than their share, given the
-    /// bytes that have come from each. Padding and labels escape every other budget.
-    pub fn shun_floods(&mut self, collected_bytes: &BTreeMap<Key, usize>) {
+    /// Has the mailbox shun a finally removed poster who has cost more than their share, given the
+    /// bytes of theirs that were of no use. Padding and labels escape every other budget.
+    pub fn shun_flood(&mut self, poster: Key, wasted_bytes: usize) {
         let roster = self.replica.dossier().permissions().roster;
-        for (&poster, &bytes) in collected_bytes {
-            if bytes > limits::REMOVED_POSTER_BYTES
-                && roster.standing(poster) == Some(Standing::Removed(Removal::Final))
-            {
-                self.mailbox.repair.doubt(poster);
-            }
+        if wasted_bytes > limits::REMOVED_POSTER_BYTES
+            && roster.standing(poster) == Some(Standing::Removed(Removal::Final))
+        {
+            self.mailbox.repair.doubt(poster);
         }
+    }
+
+    /// Whether a parcel is a pack that brings anything new, and is not shunned.
+    pub fn needs_pack(&self, Received { poster, contents, .. }: &Received) -> bool {
+        matches!(contents, Some(Unsealed { label: Label::Pack { ends, .. }, .. })
+            if !self.mailbox.shuns(self.replica, *poster) && !self.lacking(ends).is_empty())
     }
 
     /// Holds the notices in some parcels, as far as their past is here, and says whether any was new.
@@ -58,7 +61,7 @@ impl<D: Disk> Collector<'_, D> {
     pub fn take_notices<'p>(&mut self, parcels: impl Iterator<Item = &'p Received>) -> bool {
         let (mut frames, mut required) = (Vec::new(), Vec::new());
         for Received { poster, contents, .. } in parcels {
-            if let Some(Unsealed { label: Label::Notices { removals }, body, .. }) = contents
+            if let Some(Unsealed { label: Label::Notices { removals, .. }, body, .. }) = contents
                 && let Body::Checked(frame) = body
                 && !self.knows(removals)
             {
@@ -120,7 +123,7 @@ impl<D: Disk> Collector<'_, D> {
                 self.note_failure(poster, None)
             }
             // Colleagues believe a member who says that they have told the user, and so do not.
-            Label::Notices { removals } if !self.knows(removals) && self.is_member(poster) => {
+            Label::Notices { removals, .. } if !self.knows(removals) && self.is_member(poster) => {
                 self.mailbox.repair.doubt(poster)
             }
             Label::Notices { .. } => {}
@@ -138,9 +141,9 @@ impl<D: Disk> Collector<'_, D> {
                 }
             }
             Label::Copy { .. } => {}
-            Label::Report(report) => self.take_report(poster, report),
+            Label::Report(report) => self.take_report(parcel, report),
         }
-        self.credit(poster, contents);
+        self.credit(poster, parcel.serial, contents);
         Ok(is_whole)
     }
 
@@ -160,7 +163,7 @@ impl<D: Disk> Collector<'_, D> {
             Body::Checked(frame) => {
                 self.replica.take_posted_pack(poster, frame, is_needed, is_source, self.now)
             }
-            Body::Absent(_) | Body::Bad => Err(Rejection::Unusable),
+            Body::Absent(_) | Body::Packed(_) | Body::Bad => Err(Rejection::Unusable),
         };
         let lacking = self.lacking(ends);
         match outcome {
@@ -178,13 +181,19 @@ impl<D: Disk> Collector<'_, D> {
         Ok(())
     }
 
-    fn take_report(&mut self, poster: Key, report: &Report) {
-        let (me, mailbox) = (self.replica.owner(), &mut *self.mailbox);
-        if poster == me {
+    fn take_report(&mut self, parcel: &Received, report: &Report) {
+        let (me, poster, lacking) = (self.replica.owner(), parcel.poster, self.lacking(&report.tips));
+        let mailbox = &mut *self.mailbox;
+        if poster == me && parcel.is_receipt() {
             mailbox.repair.note_reported(self.now_s);
             mailbox.passed_over_at = None;
+        } else if poster == me {
+            // It may be from before a disk was lost or restored. Then it asks for nothing, and
+            // colleagues will not leave what it claims until another takes its place.
+            mailbox.repair.note_missing(lacking);
         } else if self.replica.dossier().permissions().roster.standing(poster).is_some() {
-            mailbox.coverage.note_report(self.replica.dossier().graph(), poster, report);
+            let graph = self.replica.dossier().graph();
+            mailbox.coverage.note_report(graph, poster, parcel.serial, report);
             mailbox.outsiders_served_at = None;
             // The hub may have spoilt their wrap, and would go on handing it out.
             mailbox.generation =
@@ -192,34 +201,51 @@ impl<D: Disk> Collector<'_, D> {
         }
     }
 
-    /// Notes what a label says that its poster holds, and that others have been left. Only members
-    /// are believed about others.
-    fn credit(&mut self, poster: Key, Unsealed { label, audience, .. }: &Unsealed) {
-        let (me, is_believed) = (self.replica.owner(), self.is_member(poster));
+    /// Notes what a label says that its poster holds, and that others have been left, by
+    /// [the rules of coverage](crate::coverage).
+    fn credit(&mut self, poster: Key, serial: Serial, contents: &Unsealed) {
+        let Unsealed { label, grounds, audience, .. } = contents;
+        let (me, is_member) = (self.replica.owner(), self.is_member(poster));
         let Permissions { graph, roster, .. } = self.replica.dossier().permissions();
-        let (named, ends) = match label {
-            Label::Notices { .. } => (audience.keys().to_vec(), &[][..]),
-            Label::Pack { served, ends, .. } => (served.keys(audience).collect(), &ends[..]),
-            Label::Copy { served, tips } => (served.keys(audience).collect(), &tips[..]),
+        let (served, ends, told) = match label {
+            Label::Notices { served, removals } => (served, &[][..], Some(removals)),
+            Label::Pack { served, ends, .. } => (served, &ends[..], None),
+            Label::Copy { served, tips } => (served, &tips[..], None),
             Label::Report(_) => return,
         };
-        let ends = Vec::from_iter(ends.iter().filter_map(|name| graph.locate(name)));
-        let others = named.into_iter().filter(|_| is_believed || poster == me);
-        for key in others.chain([poster]).filter(|&key| key != me && roster.standing(key).is_some())
-        {
-            let recipient = self.mailbox.coverage.recipients.entry(key).or_insert_with(|| {
-                // A former member who posts must be told their standing, however long ago they left.
-                self.mailbox.outsiders_served_at = None;
-                Recipient::default()
-            });
-            // The user's own parcels always count, or a repair would be posted for ever.
-            if poster == me || !recipient.doubts.contains(&poster) {
-                ends.iter().for_each(|&end| recipient.covered.insert(graph, end));
-                recipient.has_copy |= key == poster || matches!(label, Label::Copy { .. });
-                if let Label::Notices { removals } = label {
-                    recipient.told = Digest::of_set(removals.iter().copied()).0;
+        let mut addition = Addition {
+            ends: ends.iter().filter_map(|name| graph.locate(name)).collect(),
+            has_copy: matches!(label, Label::Copy { .. }),
+            told: told.map(|removals| Digest::of_set(removals.iter().copied()).0),
+        };
+        let is_other = |key: &Key| *key != me && roster.standing(*key).is_some();
+        let Mailbox { coverage, outsiders_served_at, .. } = &mut *self.mailbox;
+        // The user's own parcels always count, or a repair would be posted for ever.
+        if (is_member || poster == me) && coverage.is_standing(serial, grounds) {
+            let reached = Vec::from_iter(grounds.reached.keys(audience));
+            for key in served.keys(audience).filter(is_other) {
+                let recipient = coverage.recipients.entry(key).or_default();
+                let is_doubted = poster != me && recipient.doubts.contains(&poster);
+                if is_doubted || grounds.read_through < recipient.reported_at {
+                    continue;
+                }
+                recipient.addressed.add(graph, &addition);
+                if reached.binary_search(&key).is_ok() {
+                    recipient.reachable.add(graph, &addition);
+                }
+                coverage.rely_on((poster != me).then_some(poster), serial, grounds);
+                if let Some(removals) = told.filter(|_| poster == me && roster.role(key).is_some()) {
+                    coverage.announced_by_user.clone_from(removals);
                 }
             }
+        }
+        if is_other(&poster) {
+            let recipient = coverage.recipients.entry(poster).or_default();
+            // A former member who posts must be told their standing, however long ago they left.
+            outsiders_served_at.take_if(|_| !recipient.has_addressed_user);
+            (recipient.has_addressed_user, addition.has_copy) = (true, true);
+            let Recipient { reported, reachable, addressed, .. } = recipient;
+            [reported, reachable, addressed].into_iter().for_each(|it| it.add(graph, &addition));
         }
     }
 
@@ -258,7 +284,7 @@ impl<D: Disk> Collector<'_, D> {
 
 fn named_removals(parcel: &Received) -> &[OpId] {
     match parcel.contents.as_ref().map(|contents| &contents.label) {
-        Some(Label::Notices { removals } | Label::Pack { removals, .. }) => removals,
+        Some(Label::Notices { removals, .. } | Label::Pack { removals, .. }) => removals,
         _ => &[],
     }
 }

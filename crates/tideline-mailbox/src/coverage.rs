@@ -1,103 +1,233 @@
 //! What each colleague holds, or can collect from one mailbox, as far as this laptop has read.
 //!
 //! Only labels change it, this laptop's own among them, and every member reads the same labels. So
-//! each sees what the others have left, and posts only the rest. A report replaces all that was
-//! believed of its poster. The difference then looks as if it had never been left, and is posted
-//! like any other: that is the only repair.
+//! each sees what the others have left, and posts only the rest. These rules keep it true:
+//!
+//! 1. What people say that they hold themselves stands until their next report replaces it.
+//! 2. What a label says that others can collect counts only while its [grounds](Grounds) stand: the
+//!    hub has lost no parcel that it builds on, and its poster had read the recipient's last report.
+//! 3. It counts only if the recipient knows its poster, since nobody collects from a stranger.
+//! 4. It counts only while its poster is a member.
+//!
+//! When a rule fails, coverage goes back to the recipient's own word. The difference then looks as
+//! if it had never been left, and is posted like any other: that is the only repair.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use tideline_core::{
-    Key, Malformed,
+    Key, Malformed, Op, OpId,
     codec::{Put, Reader},
     graph::{Cut, Graph, Name},
 };
 
 use crate::{
-    label::{Report, encode_keys},
+    label::{Grounds, Report, encode_keys},
     limits,
+    wire::Serial,
 };
+
+const WHAT: &str = "a mailbox's record";
+
+/// Some of a dossier, which someone has or has been left.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Holding {
+    pub operations: Cut,
+    /// Whether that is a complete copy, or comes with a parcel which says so.
+    pub has_copy: bool,
+    /// The digest of the latest permission operations that came ahead of their content.
+    pub told: [u8; 32],
+}
+
+/// What one parcel adds to a [`Holding`].
+pub(crate) struct Addition {
+    pub ends: Vec<Op>,
+    pub has_copy: bool,
+    pub told: Option<[u8; 32]>,
+}
+
+impl Holding {
+    pub fn add(&mut self, graph: &Graph, addition: &Addition) {
+        addition.ends.iter().for_each(|&end| self.operations.insert(graph, end));
+        self.has_copy |= addition.has_copy;
+        self.told = addition.told.unwrap_or(self.told);
+    }
+}
 
 /// What is known of one recipient.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Recipient {
-    /// The operations that they hold or have been left.
-    pub covered: Cut,
-    /// Whether they have a complete copy, or have been left one and a parcel that says so.
-    pub has_copy: bool,
-    /// The digest of the latest removals that they were last left notices of.
-    pub told: [u8; 32],
+    /// What they hold by their own word.
+    pub reported: Holding,
+    /// That, and what they will collect at their next visit.
+    pub reachable: Holding,
+    /// That, and what has been left for them by posters whom they may not know yet.
+    pub addressed: Holding,
+    /// The serial of their latest report, or 0.
+    pub reported_at: Serial,
+    /// Whether they have sealed a parcel for the user, and so know the user.
+    pub has_addressed_user: bool,
     /// Whether they are finally removed, and have been left all that they are owed.
     pub is_finished: bool,
     /// The posters whose labels do not count for them.
     pub doubts: Vec<Key>,
 }
 
+impl Recipient {
+    /// Goes back to their own word.
+    pub fn withdraw(&mut self) {
+        (self.reachable, self.addressed) = (self.reported.clone(), self.reported.clone());
+    }
+}
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Coverage {
     pub recipients: BTreeMap<Key, Recipient>,
+    /// The hub may have lost any parcel up to this one.
+    pub lost_through: Serial,
+    /// The earliest parcel on which anything beyond the recipients' own word rests.
+    pub rests_on: Option<Serial>,
+    /// The colleagues whose labels have counted for others, each with the latest of those parcels.
+    pub relied_on: BTreeMap<Key, Serial>,
+    /// What the user's own latest parcel of notices made known to the members.
+    pub announced_by_user: Vec<OpId>,
 }
 
 impl Coverage {
     /// Replaces all that was believed of a report's poster.
-    pub fn note_report(&mut self, graph: &Graph, poster: Key, report: &Report) {
-        let mut covered = graph.cut_of(report.tips.iter().filter_map(|name| graph.locate(name)));
-        // A tip that is further along than our whole log is presumed to extend it. If it is on a
-        // fork, its poster will leave that for us, and we can then place their next report.
-        let ahead = report.tips.iter().filter(|name| name.seq >= graph.longest_log_like(name));
-        let ahead = BTreeSet::from_iter(ahead.map(|name| (name.author, name.log)));
-        for (_, branch) in graph.branches() {
-            let name = graph.name(branch.tip());
-            if ahead.contains(&(name.author, name.log)) {
-                covered.insert(graph, branch.tip());
+    pub fn note_report(&mut self, graph: &Graph, poster: Key, serial: Serial, report: &Report) {
+        let recipient = self.recipients.entry(poster).or_default();
+        let mut operations = graph.cut_of(report.tips.iter().filter_map(|name| graph.locate(name)));
+        // A tip that is not here may be on a fork, so of its log only their earlier word is known.
+        let unplaced = Vec::from_iter(report.tips.iter().filter(|it| graph.locate(it).is_none()));
+        let earlier = &recipient.reported.operations;
+        for last in earlier.branches().filter_map(|branch| earlier.last(graph, branch)) {
+            let goes_beyond = |tip: &&Name| {
+                let name = graph.name(last);
+                (tip.author, tip.log) == (name.author, name.log) && tip.seq > name.seq
+            };
+            if unplaced.iter().any(goes_beyond) {
+                operations.insert(graph, last);
             }
         }
-        let (has_copy, doubts) = (report.is_complete, report.doubts.clone());
-        self.recipients
-            .insert(poster, Recipient { covered, has_copy, doubts, ..Recipient::default() });
+        *recipient = Recipient {
+            reported: Holding { operations, has_copy: report.is_complete, told: [0; 32] },
+            reported_at: serial,
+            has_addressed_user: true,
+            doubts: report.doubts.clone(),
+            ..Recipient::default()
+        };
+        recipient.withdraw();
+    }
+
+    /// Notes how far the hub has lost parcels, and says whether any of them was relied on.
+    pub fn note_loss(&mut self, lost_through: Serial) -> bool {
+        self.lost_through = lost_through;
+        let has_lapsed = self.rests_on.is_some_and(|serial| serial <= lost_through);
+        if has_lapsed {
+            self.recipients.values_mut().for_each(Recipient::withdraw);
+            self.rests_on = None;
+            self.relied_on.clear();
+            self.announced_by_user.clear();
+        }
+        has_lapsed
+    }
+
+    /// Forgets all that was believed to be at the hub. The records stay, since they say which former
+    /// members have used this mailbox, and who knows the user.
+    pub fn forget(&mut self) {
+        let blank = |(&key, &Recipient { has_addressed_user, .. })| {
+            (key, Recipient { has_addressed_user, ..Recipient::default() })
+        };
+        *self = Self { recipients: self.recipients.iter().map(blank).collect(), ..Self::default() };
+    }
+
+    /// Whether the hub still has the parcel with this serial, and all that its label builds on.
+    pub fn is_standing(&self, serial: Serial, grounds: &Grounds) -> bool {
+        serial.min(grounds.rests_on) > self.lost_through
+    }
+
+    /// Notes that the label of this parcel has counted for someone.
+    pub fn rely_on(&mut self, colleague: Option<Key>, serial: Serial, grounds: &Grounds) {
+        let earliest = serial.min(grounds.rests_on);
+        self.rests_on = Some(self.rests_on.map_or(earliest, |it| it.min(earliest)));
+        self.relied_on.extend(colleague.map(|key| (key, serial)));
+    }
+
+    /// The latest parcel that was relied on and whose poster is no longer a member, or 0.
+    pub fn last_from_former_member(&self, is_member: impl Fn(Key) -> bool) -> Serial {
+        let former = self.relied_on.iter().filter(|&(&key, _)| !is_member(key));
+        former.map(|(_, &serial)| serial).max().unwrap_or(0)
+    }
+
+    /// Takes back what rests on the word of those who are no longer members.
+    pub fn withdraw_former_members(&mut self, is_member: impl Fn(Key) -> bool) {
+        let last = self.last_from_former_member(&is_member);
+        let affected = self.recipients.values_mut().filter(|it| it.reported_at < last);
+        affected.for_each(Recipient::withdraw);
+        self.relied_on.retain(|&key, _| is_member(key));
     }
 
     /// Appends the encoding. Most recipients are covered alike, so each distinct cut is named once.
     pub fn encode(&self, graph: &Graph, out: &mut Vec<u8>) {
         let mut cuts = Vec::<&Cut>::new();
         out.put_list(&Vec::from_iter(&self.recipients), |&(key, recipient), out| {
-            let is_same =
-                |cut: &&Cut| cut.covers(&recipient.covered) && recipient.covered.covers(cut);
-            let index = cuts.iter().position(is_same).unwrap_or(cuts.len());
             out.put(&key.0);
-            out.put_count(index);
-            if index == cuts.len() {
-                cuts.push(&recipient.covered);
-                out.put_list(&recipient.covered.tips(graph), |&tip, out| {
-                    graph.name(tip).encode(out)
-                });
+            for holding in [&recipient.reported, &recipient.reachable, &recipient.addressed] {
+                let own = &holding.operations;
+                let index = cuts.iter().position(|cut| cut.covers(own) && own.covers(cut));
+                out.put_count(index.unwrap_or(cuts.len()));
+                if index.is_none() {
+                    cuts.push(own);
+                    out.put_list(&own.tips(graph), |&tip, out| graph.name(tip).encode(out));
+                }
+                out.put_byte(holding.has_copy.into());
+                out.put(&holding.told);
             }
-            out.put_byte(recipient.has_copy.into());
-            out.put(&recipient.told);
-            out.put_byte(recipient.is_finished.into());
+            out.put_number(recipient.reported_at);
+            out.put(&[recipient.has_addressed_user, recipient.is_finished].map(u8::from));
             encode_keys(&recipient.doubts, out);
         });
+        out.put_number(self.lost_through);
+        out.put_option(self.rests_on, |serial, out| out.put_number(serial));
+        out.put_list(&Vec::from_iter(&self.relied_on), |&(key, &serial), out| {
+            out.put(&key.0);
+            out.put_number(serial);
+        });
+        out.put_list(&self.announced_by_user, |id, out| out.put(&id.0));
     }
 
     /// Reads what [`Coverage::encode`] wrote. An operation that is no longer here is not covered.
     pub fn decode(graph: &Graph, from: &mut Reader) -> Result<Self, Malformed> {
-        const WHAT: &str = "a mailbox's record";
         let mut cuts = Vec::new();
-        let recipients = from.list(usize::MAX, WHAT, |from| {
-            let (key, index) = (Key::decode(from)?, from.count(cuts.len(), WHAT)?);
+        let mut holding = |from: &mut Reader| {
+            let index = from.count(cuts.len(), WHAT)?;
             if index == cuts.len() {
                 let names = from.list(usize::MAX, WHAT, Name::decode)?;
                 cuts.push(graph.cut_of(names.iter().filter_map(|name| graph.locate(name))));
             }
+            let operations = cuts[index].clone();
+            Ok::<_, Malformed>(Holding { operations, has_copy: from.flag()?, told: from.array()? })
+        };
+        let recipients = from.list(usize::MAX, WHAT, |from| {
+            let key = Key::decode(from)?;
             let recipient = Recipient {
-                covered: cuts[index].clone(),
-                has_copy: from.flag()?,
-                told: from.array()?,
+                reported: holding(from)?,
+                reachable: holding(from)?,
+                addressed: holding(from)?,
+                reported_at: from.number()?,
+                has_addressed_user: from.flag()?,
                 is_finished: from.flag()?,
                 doubts: from.list(limits::DOUBTS, WHAT, Key::decode)?,
             };
             Ok::<_, Malformed>((key, recipient))
         })?;
-        Ok(Self { recipients: recipients.into_iter().collect() })
+        let relied = |from: &mut Reader| Ok::<_, Malformed>((Key::decode(from)?, from.number()?));
+        Ok(Self {
+            recipients: recipients.into_iter().collect(),
+            lost_through: from.number()?,
+            rests_on: from.option(Reader::number)?,
+            relied_on: from.list(usize::MAX, WHAT, relied)?.into_iter().collect(),
+            announced_by_user: from.list(limits::REMOVALS, WHAT, OpId::decode)?,
+        })
     }
 }

@@ -6,13 +6,30 @@ use tideline_core::{
     graph::{Cut, Graph, Name},
 };
 
-use crate::{limits, wire::Audience};
+use crate::{
+    limits,
+    wire::{Audience, Serial},
+};
+
+/// The byte before the [`Grounds`], with which a label begins. Those of older builds have none.
+const GROUNDS_TAG: u8 = 5;
+
+/// What a poster went by in saying whom a parcel serves, so that readers can tell if that still holds.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Grounds {
+    /// Those of its audience who know its poster, and so will collect it if it serves them.
+    pub reached: Served,
+    /// The last parcel that the poster had read.
+    pub read_through: Serial,
+    /// The earliest parcel that those served may need before this one.
+    pub rests_on: Serial,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Label {
     /// The body holds permission operations, ahead of their content. With the rest of its post, and
-    /// what the audience was left before, it makes these `removals` known.
-    Notices { removals: Vec<OpId> },
+    /// what those served were left before, it makes these `removals` known.
+    Notices { served: Served, removals: Vec<OpId> },
     /// The body is a pack, with these last operations. `is_needed` is false for excluded work.
     /// It may be taken only by someone who knows of the `removals`, which its poster has heeded.
     Pack { served: Served, ends: Vec<Name>, removals: Vec<OpId>, is_needed: bool },
@@ -31,7 +48,7 @@ pub(crate) struct Report {
 }
 
 /// Those of a parcel's audience who have been left all that it builds on: a bit for each.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Served(Vec<u8>);
 
 impl Served {
@@ -64,12 +81,16 @@ pub(crate) fn encode_keys(keys: &[Key], out: &mut Vec<u8>) {
 }
 
 impl Label {
-    pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = Vec::new();
+    pub fn encode(&self, grounds: &Grounds) -> Vec<u8> {
+        let mut bytes = vec![GROUNDS_TAG];
         let out = &mut bytes;
+        out.put_bytes(&grounds.reached.0);
+        out.put_number(grounds.read_through);
+        out.put_number(grounds.rests_on);
         match self {
-            Self::Notices { removals } => {
-                out.put_byte(4);
+            Self::Notices { served, removals } => {
+                out.put_byte(6);
+                out.put_bytes(&served.0);
                 out.put_list(removals, |id, out| out.put(&id.0));
             }
             Self::Pack { served, ends, removals, is_needed } => {
@@ -94,13 +115,22 @@ impl Label {
         bytes
     }
 
-    pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
+    pub fn decode(bytes: &[u8]) -> Result<(Self, Grounds), Malformed> {
         let mut reader = Reader::new(bytes);
         let from = &mut reader;
         let served = |from: &mut Reader| {
             from.bytes(limits::RECIPIENTS / 8, "a label").map(|bits| Served(bits.into()))
         };
         let removals = |from: &mut Reader| from.list(limits::REMOVALS, "a label", OpId::decode);
+        let mut grounds = Grounds::default();
+        if bytes.first() == Some(&GROUNDS_TAG) {
+            from.byte()?;
+            grounds = Grounds {
+                reached: served(from)?,
+                read_through: from.number()?,
+                rests_on: from.number()?,
+            };
+        }
         let label = match from.byte()? {
             1 => Self::Pack {
                 served: served(from)?,
@@ -114,9 +144,10 @@ impl Label {
                 is_complete: from.flag()?,
                 doubts: from.list(limits::DOUBTS, "a report", Key::decode)?,
             }),
-            4 => Self::Notices { removals: removals(from)? },
+            4 => Self::Notices { served: Served::default(), removals: removals(from)? },
+            6 => Self::Notices { served: served(from)?, removals: removals(from)? },
             _ => return Err(Malformed::Unknown("kind of parcel")),
         };
-        reader.finish().map(|()| label)
+        reader.finish().map(|()| (label, grounds))
     }
 }

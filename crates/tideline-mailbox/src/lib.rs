@@ -14,6 +14,8 @@
 //!
 //! The hub itself uses only [`wire`], and holds no key that opens anything.
 
+mod announcing;
+mod backoff;
 mod cipher;
 mod collecting;
 mod coverage;
@@ -22,6 +24,7 @@ mod label;
 pub mod limits;
 mod mailbox;
 mod posting;
+mod reach;
 mod removals;
 mod repair;
 mod sealer;
@@ -29,6 +32,7 @@ mod visit;
 pub mod wire;
 
 pub use mailbox::{Bookmark, Mailbox};
+pub use reach::{Reach, Shortfall};
 pub use sealer::{Draft, KeyDraft, Opened, Sealer};
 pub use visit::{Outcome, Step, Visit, VisitError};
 pub use wire::{Reply, Request};

@@ -18,7 +18,7 @@ pub(crate) const NAMES: usize = 4096;
 /// The most removals that one label names, none of them in another's past. A laptop that knows of
 /// more posts no work until an admin has signed something that follows them.
 pub(crate) const REMOVALS: usize = 512;
-/// The most posters whose parcels one laptop says that it could not use.
+/// The most posters whose parcels one report says that its poster could not use.
 pub(crate) const DOUBTS: usize = 64;
 /// The most posters whose parcels a page passes over and says so.
 pub const SKIPPED_POSTERS: usize = 64;
@@ -42,6 +42,12 @@ pub(crate) const STRETCH_SIZE: u64 = 4 * MIB as u64;
 pub(crate) const NOTICES_BYTES: usize = 256 * KIB;
 /// The most parcels of notices for one audience in a post, which hold some 40,000 permission operations.
 pub(crate) const NOTICES_PARCELS: usize = 32;
+/// The most notices that members are left at once, which is well within any key's pace. A longer
+/// history of permissions is posted in stages.
+pub(crate) const ANNOUNCED_BYTES: usize = MIB;
+/// Packs of this much work are unpacked as a reply is opened. The rest wait until they are taken,
+/// since a few kilobytes can unpack to megabytes.
+pub(crate) const UNPACKED_WORK: u64 = 2 * PACK_BYTES as u64;
 /// The most parcels in a post.
 pub const POST_PARCELS: usize = 64;
 /// What a hub holds for one poster in one mailbox.
@@ -52,8 +58,8 @@ pub(crate) const RESERVED_BYTES: u64 = QUOTA_BYTES / 2;
 pub(crate) const OPTIONAL_SIZE: u64 = MIB as u64;
 /// How many of the latest people to be removed are told so, though they have never used the mailbox.
 pub(crate) const LATEST_REMOVED: usize = 8;
-/// A finally removed poster is shunned once a visit has collected this much from them. That is two
-/// fetches, so that the first is always taken.
+/// A finally removed poster is shunned once a visit has collected this much from them that was of no
+/// use. That is two fetches, so that the first is always taken.
 pub(crate) const REMOVED_POSTER_BYTES: usize = 2 * PAGE_BYTES;
 /// The most round trips in a visit, so that a hub with endless pages cannot keep a laptop busy.
 pub(crate) const VISIT_ROUNDS: u32 = 256;
@@ -70,9 +76,11 @@ pub(crate) const JOINED_PACKS: usize = 128;
 /// A page is opened on two threads if each would have this many parcels.
 pub(crate) const PARCELS_FOR_A_THREAD: usize = 16;
 /// A visit ends after this many posts that had room to spare, or it would last as long as the user types.
-pub(crate) const VISIT_POSTS: u32 = 3;
+pub(crate) const VISIT_POSTS: u32 = 4;
+/// How many times a visit goes back to a pack whose ancestors may have come after it.
+pub(crate) const VISIT_RETRIES: u32 = 2;
 
-/// A laptop asks for repair this many times without a pause.
+/// A laptop asks for repair, or posts again what a hub has lost, this many times without a pause.
 pub(crate) const PROMPT_REQUESTS: u32 = 3;
 /// The pause before each further request then starts at this many seconds, and doubles.
 pub(crate) const REQUEST_PAUSE_SHORTEST_S: u32 = 4;
@@ -83,6 +91,13 @@ pub(crate) const REQUESTS_FORGOTTEN_S: u32 = 24 * 3600;
 /// A laptop that sees nothing amiss still reports its tips once in this long for each member, so a
 /// mailbox gets about four reports a day. That finds parcels which a hub dropped without a trace.
 pub(crate) const REPORT_PERIOD_S: u32 = 6 * 3600;
+
+/// But it reports at least this often, so that its own word is newer than the parcels that expire.
+pub(crate) const REPORT_PERIOD_LONGEST_S: u32 = 7 * 24 * 3600;
+/// A backlog of at most this size is posted even during a pause.
+pub(crate) const UNPAUSED_SIZE: u64 = 16 * KIB as u64;
+/// What a visit found is believed for this long. The hub may lose parcels meanwhile.
+pub const VISIT_BELIEVED_S: u32 = 24 * 3600;
 
 /// The longest note about an invitation: two keys and a signature, with room to spare.
 pub const NOTE_BYTES: usize = 160;

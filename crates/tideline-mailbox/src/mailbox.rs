@@ -5,11 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use tideline_core::{
     Digest, Key, Malformed, OpId,
     codec::{Put, Reader},
-    graph::Cut,
 };
 use tideline_sync::{Access, Disk, Replica};
 
 use crate::{
+    Shortfall,
+    backoff::Backoff,
     coverage::Coverage,
     label::encode_keys,
     limits,
@@ -21,7 +22,7 @@ use crate::{
 };
 
 const WHAT: &str = "a mailbox's record";
-const RECORD_VERSION: &[u8; 8] = b"mailbox2";
+const RECORD_VERSION: &[u8; 8] = b"mailbox3";
 
 /// What one laptop knows of one dossier's parcels at one hub. It belongs with one loaded replica,
 /// and a host saves it after each visit. Losing it costs only a longer visit.
@@ -34,6 +35,14 @@ pub struct Mailbox {
     pub(crate) skipped: BTreeMap<PosterHint, Serial>,
     pub(crate) coverage: Coverage,
     pub(crate) repair: Repair,
+    /// The times that the hub has lost parcels which were relied on.
+    pub(crate) losses: Backoff,
+    /// Why the last post left out something that members lack, if it did.
+    pub(crate) held_back: Option<Shortfall>,
+    /// The user's latest parcel of notices, if the hub may let it be pushed out. Otherwise 0.
+    pub(crate) exposed: Serial,
+    /// When everything was last collected, in Unix seconds.
+    pub(crate) visited_at_s: u32,
     /// Counts the times that the user's parcel keys were replaced because someone doubted them.
     pub(crate) generation: u32,
     /// The user's latest parcel keys that the hub was seen to hold.
@@ -67,14 +76,9 @@ impl Mailbox {
         self.sources = peers.into_iter().collect();
     }
 
-    /// The operations that every other member holds or can collect here. There is no answer for a
-    /// dossier with no other member.
-    pub fn left<D: Disk>(&self, replica: &Replica<D>) -> Option<Cut> {
-        let covered = |key| self.coverage.recipients.get(&key).map(|it| it.covered.clone());
-        colleagues(replica).map(|key| covered(key).unwrap_or_default()).reduce(|mut all, one| {
-            all.intersect(&one);
-            all
-        })
+    /// Whether the last visit was recent enough to be believed, at this time in Unix seconds.
+    pub fn is_recent(&self, now_s: u32) -> bool {
+        self.visited_at_s.abs_diff(now_s) <= limits::VISIT_BELIEVED_S
     }
 
     /// Whether some parcels were lost or spoilt, so that colleagues must leave their work again.
@@ -84,11 +88,14 @@ impl Mailbox {
             || self.passed_over_at.is_some_and(|size| size as usize != ledger.len())
     }
 
-    /// Notes what a page says besides its parcels.
-    pub(crate) fn begin_page(&mut self, page: &Page) {
+    /// Notes what a page says besides its parcels, and says whether any that was relied on is lost.
+    pub(crate) fn begin_page(&mut self, page: &Page) -> bool {
+        let had_parcels = self.coverage.rests_on.is_some();
         if page.is_restart {
             self.forget_contents();
         }
+        self.exposed = page.exposed;
+        let has_lapsed = self.coverage.note_loss(page.lost_through);
         // A newcomer may be among the strangers who are forgotten, or whom a page has no room to name.
         let is_crowded = self.skipped.len() + page.skipped.len() > limits::REMEMBERED_STRANGERS;
         if is_crowded {
@@ -100,16 +107,21 @@ impl Mailbox {
         for &(hint, serial) in &page.skipped {
             self.skipped.entry(hint).or_insert(serial);
         }
+        has_lapsed || (page.is_restart && had_parcels)
     }
 
     /// Forgets all that was believed to be at the hub, which has lost some of it.
     fn forget_contents(&mut self) {
-        // The records stay, since they say which former members have used this mailbox.
-        self.coverage.recipients.values_mut().for_each(|it| *it = Default::default());
+        self.coverage.forget();
         self.skipped.clear();
         self.posted_keys.clear();
         self.outsiders_served_at = None;
         self.repair.forget_reports();
+    }
+
+    /// Takes back what others were believed to have been left by someone who has since been removed.
+    pub(crate) fn withdraw_former_members<D: Disk>(&mut self, replica: &Replica<D>) {
+        self.coverage.withdraw_former_members(|key| replica.access(key) == Access::Member);
     }
 
     /// When the user's tips are next to be reported, in Unix seconds.
@@ -157,12 +169,17 @@ impl Mailbox {
         out.put_list(&Vec::from_iter(self.posters(replica)), |hint, out| out.put(hint));
         out.put_option(self.settled, |digest, out| out.put(&digest.0));
         out.put_number(self.report_due_at_s(replica));
+        out.put_number(self.coverage.lost_through);
         out.put_list(&Vec::from_iter(&self.skipped), |&(hint, &serial), out| {
             out.put(hint);
             out.put_number(serial);
         });
         self.coverage.encode(replica.dossier().graph(), out);
         self.repair.encode(out);
+        self.losses.encode(out);
+        out.put_option(self.held_back, |why, out| out.put_byte((why == Shortfall::Paused).into()));
+        out.put_number(self.exposed);
+        out.put_number(self.visited_at_s);
         out.put_number(self.generation);
         out.put_list(&self.posted_keys, |id, out| out.put(id));
         encode_keys(&self.sources, out);
@@ -174,6 +191,7 @@ impl Mailbox {
         let from = &mut Reader::new(saved);
         let Bookmark { cursor, alarm, settled, .. } = Bookmark::read(from)?;
         let skipped = |from: &mut Reader| Ok::<_, Malformed>((from.array()?, from.number()?));
+        let held_back = |is_paused| if is_paused { Shortfall::Paused } else { Shortfall::Rationed };
         Ok(Self {
             cursor,
             alarm,
@@ -181,6 +199,10 @@ impl Mailbox {
             skipped: from.list(usize::MAX, WHAT, skipped)?.into_iter().collect(),
             coverage: Coverage::decode(replica.dossier().graph(), from)?,
             repair: Repair::decode(from)?,
+            losses: Backoff::decode(from)?,
+            held_back: from.option(Reader::flag)?.map(held_back),
+            exposed: from.number()?,
+            visited_at_s: from.number()?,
             generation: from.number()?,
             posted_keys: from.list(usize::MAX, WHAT, Reader::array)?,
             sources: from.list(usize::MAX, WHAT, Key::decode)?,
@@ -210,6 +232,7 @@ pub struct Bookmark {
     posters: Vec<PosterHint>,
     settled: Option<Digest>,
     report_due_at_s: u32,
+    lost_through: Serial,
 }
 
 impl Bookmark {
@@ -228,20 +251,27 @@ impl Bookmark {
             posters: from.list(limits::RECIPIENTS, WHAT, Reader::array)?,
             settled: from.option(|from| from.array().map(Digest))?,
             report_due_at_s: from.number()?,
+            lost_through: from.number()?,
         })
     }
 
+    /// Whether the hub has been told to heed the alarms of all these members.
+    pub fn heeds(&self, members: &[Key]) -> bool {
+        members.iter().all(|&key| self.posters.binary_search(&poster_hint(key)).is_ok())
+    }
+
     /// A request for news, if a dossier with this [digest](tideline_sync::Hello::digest) has nothing to post.
-    pub fn peek(self, dossier: OpId, digest: Digest, now_s: u32) -> Option<Request> {
-        let collect = Collect { cursor: self.cursor, posters: self.posters, ..Collect::default() };
+    pub fn peek(&self, dossier: OpId, digest: Digest, now_s: u32) -> Option<Request> {
+        let collect = Collect { cursor: self.cursor, posters: self.posters.clone(), ..Collect::default() };
         let (mailbox, keys, parcels) = (MailboxId::of(dossier), Vec::new(), Vec::new());
         (self.settled == Some(digest) && now_s < self.report_due_at_s)
             .then_some(Request::Exchange { mailbox, keys, parcels, is_urgent: false, collect })
     }
 
     /// Whether the reply to a peek shows that a visit would change nothing.
-    pub fn is_quiet(reply: &Reply) -> bool {
-        matches!(reply, Reply::Page(page)
-            if page.parcels.is_empty() && !page.is_restart && !page.has_lost && !page.has_more)
+    pub fn is_quiet(&self, reply: &Reply) -> bool {
+        matches!(reply, Reply::Page(page) if page.parcels.is_empty()
+            && page.lost_through == self.lost_through
+            && !(page.is_restart || page.has_lost || page.has_more))
     }
 }

@@ -10,11 +10,13 @@ use tideline_core::{
 use tideline_sync::{Access, Disk, Message, Replica};
 
 use crate::{
-    Mailbox,
-    coverage::Recipient,
-    label::{Label, Report, Served, ends_beyond},
+    Mailbox, Shortfall,
+    announcing::Announcements,
+    coverage::{Holding, Recipient},
+    label::{Grounds, Label, Report, Served, ends_beyond},
     limits,
     mailbox::{audience, colleagues},
+    reach::knows_user,
     removals,
     wire::Audience,
 };
@@ -24,6 +26,7 @@ use crate::{
 pub(crate) struct Outgoing {
     pub audience: Audience,
     pub label: Label,
+    pub grounds: Grounds,
     pub body: Option<Message>,
 }
 
@@ -32,19 +35,30 @@ pub(crate) struct Post<'a, D> {
     replica: &'a Replica<D>,
     members: Audience,
     /// What each other member will have been left, once these parcels are.
-    covered: BTreeMap<Key, Cut>,
+    covered: BTreeMap<Key, Holding>,
+    /// Those of them who may not know the user, and so may not collect these parcels yet.
+    unacquainted: BTreeSet<Key>,
+    /// What every label says of the mailbox as it was read.
+    grounds: Grounds,
+    announcements: Announcements<'a>,
     /// The latest removals that are known here, without which no pack may be taken.
     removals: Vec<OpId>,
     bytes: usize,
     /// Whether this is the time for work that can wait, or be left to someone else.
     is_volunteer: bool,
-    /// Whether some such work was put off.
+    /// Whether the hub has lost so many posts lately that a backlog must wait.
+    is_paused: bool,
+    held_back: Option<Shortfall>,
+    /// Whether it is a post of notices for the members.
+    pub is_urgent: bool,
+    /// Whether some work was put off for a volunteer.
     pub has_deferred: bool,
     pub parcels: Vec<Outgoing>,
 }
 
 impl<'a, D: Disk> Post<'a, D> {
-    /// The next post: notices, then new work, then what only some lack, and last the user's report.
+    /// The next post. Notices go in one of their own, which is small enough for a hub to keep safe.
+    /// Otherwise it has new work, then what only some lack, and last the user's report.
     /// Repairs are left out unless the hub has `room_bytes` to spare.
     pub fn choose(
         mailbox: &mut Mailbox,
@@ -62,24 +76,47 @@ impl<'a, D: Disk> Post<'a, D> {
         {
             recipient.is_finished = false;
         }
-        let covered = |key| mailbox.coverage.recipients.get(&key).map(|it| it.covered.clone());
-        let members = audience(replica);
-        let others = colleagues(replica).filter(|&key| members.position(key).is_some());
-        let covered = others.map(|key| (key, covered(key).unwrap_or_default())).collect();
+        mailbox.withdraw_former_members(replica);
+        let (members, stranger) = (audience(replica), Recipient::default());
+        let (mut covered, mut unacquainted) = (BTreeMap::new(), BTreeSet::new());
+        for key in colleagues(replica).filter(|&key| members.position(key).is_some()) {
+            let recipient = mailbox.coverage.recipients.get(&key).unwrap_or(&stranger);
+            // What a stranger to them has left is left again only by someone who can do better.
+            if knows_user(replica, key, recipient) {
+                covered.insert(key, recipient.reachable.clone());
+            } else {
+                covered.insert(key, recipient.addressed.clone());
+                unacquainted.insert(key);
+            }
+        }
+        let (read_through, announcements) = (mailbox.cursor.serial, Announcements::of(replica));
+        let rests_on = mailbox.coverage.rests_on.unwrap_or(read_through.saturating_add(1));
         let mut post = Self {
             replica,
             members,
             covered,
-            removals: replica.latest_removals(),
+            unacquainted,
+            grounds: Grounds { reached: Served::default(), read_through, rests_on },
+            removals: announcements.latest_removals(),
+            announcements,
             bytes: 0,
             is_volunteer,
+            is_paused: mailbox.losses.is_pausing(now_s),
+            held_back: None,
+            is_urgent: false,
             has_deferred: false,
             parcels: Vec::new(),
         };
         // Half a first copy lists people whose removal is in the other half, so it posts no work.
         if replica.is_complete() && post.removals.len() <= limits::REMOVALS {
+            post.add_members_notices(mailbox);
+            post.is_urgent = !post.parcels.is_empty();
+            if post.is_urgent {
+                return post;
+            }
             post.add_work(mailbox, room_bytes > limits::RESERVED_BYTES);
         }
+        mailbox.held_back = post.held_back;
         if !post.is_full() && mailbox.report_due_at_s(replica) <= now_s {
             post.add_report(mailbox);
         }
@@ -91,6 +128,11 @@ impl<'a, D: Disk> Post<'a, D> {
         self.bytes >= limits::POST_BYTES || self.parcels.len() >= limits::POST_PARCELS
     }
 
+    /// Whether it holds anything that a removed person must not read.
+    pub fn holds_packs(&self) -> bool {
+        self.parcels.iter().any(|it| matches!(it.label, Label::Pack { .. }))
+    }
+
     fn graph(&self) -> &'a Graph {
         self.replica.dossier().graph()
     }
@@ -100,39 +142,63 @@ impl<'a, D: Disk> Post<'a, D> {
     }
 
     fn add_work(&mut self, mailbox: &mut Mailbox, may_repair: bool) {
-        self.add_members_notices(mailbox);
         if self.replica.sendable().is_some() {
             return;
         }
         // Today's edits must not wait behind one newcomer's first copy.
-        self.usual_coverage().into_iter().for_each(|usual| self.add_packs_beyond(usual));
+        let usual = median(self.graph(), self.covered.values().map(|it| &it.operations));
+        usual.into_iter().for_each(|usual| self.add_packs_beyond(usual));
         if may_repair {
             self.add_outsiders(mailbox);
-            common(self.covered.values())
-                .into_iter()
-                .for_each(|least| self.add_packs_beyond(least));
+            let least = common(self.covered.values().map(|it| &it.operations));
+            least.into_iter().for_each(|least| self.add_packs_beyond(least));
+        } else if self.covered.keys().any(|&key| !self.is_covered(key, self.replica.essentials())) {
+            self.held_back.get_or_insert(Shortfall::Rationed);
         }
-        self.add_copy(mailbox);
+        self.add_copy();
     }
 
-    /// Adds the latest removals for whoever has not been told of them, with as much of their past as
-    /// the least covered of those people lacks.
+    /// Adds the latest announcements for whoever has not been told of them, with as much of their past
+    /// as the least covered of those people lacks. If that is too much, the usual member is told first.
     fn add_members_notices(&mut self, mailbox: &Mailbox) {
-        let digest = Digest::of_set(self.removals.iter().copied()).0;
-        let is_told =
-            |key| mailbox.coverage.recipients.get(key).is_some_and(|it| it.told == digest);
-        let untold = self.covered.iter().filter(|(key, _)| !is_told(key));
-        if let Some(least) = common(untold.map(|(_, covered)| covered)) {
-            let notices = self.replica.notices_for_members(&least);
-            self.add_notices(self.members.clone(), self.removals.clone(), notices);
+        let (latest, untold) = (self.announcements.latest(), self.untold(mailbox));
+        let cuts = || untold.values();
+        for base in common(cuts()).into_iter().chain(median(self.graph(), cuts())) {
+            let Some(notices) = self.announcements.notices(&base) else { continue };
+            let is_served = |key| untold.get(&key).is_some_and(|cut| cut.covers(&base));
+            let served = Served::new(&self.members, is_served);
+            return self.add_notices(self.members.clone(), served, latest, notices);
         }
     }
 
-    /// What the median member has been left.
-    fn usual_coverage(&self) -> Option<Cut> {
-        let mut cuts = Vec::from_iter(self.covered.values());
-        cuts.sort_by_cached_key(|cut| cut.count(self.graph()));
-        cuts.get(cuts.len() / 2).copied().cloned()
+    /// The members who may not have heard the latest announcements, and what each holds. A colleague
+    /// may have lied about leaving the user's own, so of those only each member's own word is taken.
+    fn untold(&self, mailbox: &Mailbox) -> BTreeMap<Key, Cut> {
+        let (permissions, me) = (self.permissions(), self.replica.owner());
+        let latest = self.announcements.latest();
+        let digest = Digest::of_set(latest.iter().copied()).0;
+        let is_users = |entry| permissions.ledger.get(entry).author == me;
+        let own = self.announcements.unannounced(is_users, &mailbox.coverage.announced_by_user);
+        let own = own.and_then(|entry| permissions.op_of(entry));
+        let mut untold = BTreeMap::new();
+        for (&key, Holding { operations, told, .. }) in &self.covered {
+            let reported = mailbox.coverage.recipients.get(&key).map(|it| &it.reported.operations);
+            let base = match own {
+                Some(own) if operations.contains(self.graph(), own) => reported,
+                None if *told == digest => continue,
+                _ => Some(operations),
+            };
+            let base = base.cloned().unwrap_or_default();
+            // Someone who holds it all would only hide, as the median, those who do not.
+            let holds = |id| {
+                let op = permissions.ledger.find(id).and_then(|entry| permissions.op_of(entry));
+                op.is_some_and(|op| base.contains(self.graph(), op))
+            };
+            if !latest.iter().copied().all(holds) {
+                untold.insert(key, base);
+            }
+        }
+        untold
     }
 
     /// Adds what counts and its past, and then excluded work, one author at a time so that a
@@ -147,9 +213,16 @@ impl<'a, D: Disk> Post<'a, D> {
             self.has_deferred = true;
             return;
         }
+        if self.is_paused && !fits(graph.pieces_between(&have, essentials), limits::UNPAUSED_SIZE) {
+            self.held_back = Some(Shortfall::Paused);
+            return;
+        }
+        if !self.is_full() && !have.covers(essentials) && self.add_stage(&mut have) {
+            return;
+        }
         while !self.is_full() && !have.covers(essentials) {
             let want = next_stretch(graph, &have, essentials);
-            self.add_packs(&mut have, &want, true);
+            self.add_packs(&mut have, &want, &self.removals.clone(), true);
             if !have.covers(&want) {
                 return;
             }
@@ -166,34 +239,50 @@ impl<'a, D: Disk> Post<'a, D> {
             let mut want = have.clone();
             graph.add_provable_history(&mut want, tips);
             if author == self.replica.owner() || is_small(graph.pieces_between(&have, &want)) {
-                self.add_packs(&mut have, &want, false);
+                self.add_packs(&mut have, &want, &self.removals.clone(), false);
             }
         }
     }
 
-    fn add_packs(&mut self, have: &mut Cut, want: &Cut, is_needed: bool) {
+    /// Adds the next stage of the history, if the removals cannot go as notices to someone who holds
+    /// `have`. Says whether it did so, after which the rest must wait for another post.
+    fn add_stage(&mut self, have: &mut Cut) -> bool {
+        let Some(stage) = self.announcements.stage(have) else { return false };
+        let mut want = have.clone();
+        self.graph().add_provable_history(&mut want, [stage.last]);
+        let (members, bytes) = (self.members.clone(), self.bytes);
+        self.add_notices(members, Served::default(), stage.removals.clone(), stage.notices);
+        // Notices that filled every post would never let their packs follow.
+        self.bytes = bytes;
+        self.add_packs(have, &want, &stage.removals, true);
+        self.bytes = self.bytes.max(limits::POST_BYTES);
+        true
+    }
+
+    /// Adds packs that lead from `have` to `want`, which nobody may take without knowing of `removals`.
+    fn add_packs(&mut self, have: &mut Cut, want: &Cut, removals: &[OpId], is_needed: bool) {
         while !self.is_full() {
             let base = have.clone();
             let Ok(Some(pack)) = self.graph().next_pack(have, want) else { return };
             let served = Served::new(&self.members, |key| self.is_covered(key, &base));
             for key in served.keys(&self.members) {
-                self.covered.entry(key).or_default().merge(have);
+                self.covered.entry(key).or_default().operations.merge(have);
             }
             let ends = ends_beyond(self.graph(), have, &base);
-            let removals = removals::not_brought(self.permissions(), &self.removals, (&base, have));
+            let removals = removals::not_brought(self.permissions(), removals, (&base, have));
             let label = Label::Pack { served, ends, removals, is_needed };
             self.add_pack(self.members.clone(), label, pack);
         }
     }
 
     fn is_covered(&self, key: Key, cut: &Cut) -> bool {
-        self.covered.get(&key).is_some_and(|covered| covered.covers(cut))
+        self.covered.get(&key).is_some_and(|covered| covered.operations.covers(cut))
     }
 
     /// Tells those who have now been left a whole copy for the first time that it is whole.
-    fn add_copy(&mut self, mailbox: &Mailbox) {
+    fn add_copy(&mut self) {
         let essentials = self.replica.essentials();
-        let has_copy = |key| mailbox.coverage.recipients.get(&key).is_some_and(|it| it.has_copy);
+        let has_copy = |key| self.covered.get(&key).is_some_and(|it| it.has_copy);
         let served =
             Served::new(&self.members, |key| !has_copy(key) && self.is_covered(key, essentials));
         let can_vouch = !self.replica.is_damaged()
@@ -203,7 +292,7 @@ impl<'a, D: Disk> Post<'a, D> {
                 served,
                 tips: ends_beyond(self.graph(), essentials, &Cut::default()),
             };
-            self.parcels.push(Outgoing { audience: self.members.clone(), label, body: None });
+            self.push(self.members.clone(), label, None);
         }
     }
 
@@ -243,10 +332,12 @@ impl<'a, D: Disk> Post<'a, D> {
         let audience = Audience::new([key, self.replica.owner()]);
         let mut latest = removals::latest_among(self.permissions(), &owed.notices);
         latest.truncate(limits::REMOVALS);
-        if recipient.told != Digest::of_set(latest.iter().copied()).0 {
-            self.add_notices(audience.clone(), latest.clone(), std::mem::take(&mut owed.notices));
+        let served = Served::new(&audience, |it| it == key);
+        if recipient.addressed.told != Digest::of_set(latest.iter().copied()).0 {
+            let notices = std::mem::take(&mut owed.notices);
+            self.add_notices(audience.clone(), served.clone(), latest.clone(), notices);
         }
-        let mut have = recipient.covered.clone();
+        let mut have = recipient.addressed.operations.clone();
         have.intersect(owed.operations());
         // Someone of whom nothing is known probably has their past, and is not sent a long one.
         let is_worth_sending = have.branches().next().is_some()
@@ -254,8 +345,7 @@ impl<'a, D: Disk> Post<'a, D> {
         while is_worth_sending && !self.is_full() {
             let base = have.clone();
             let Some(pack) = owed.next_pack(graph, &mut have) else { break };
-            let (served, ends) =
-                (Served::new(&audience, |it| it == key), ends_beyond(graph, &have, &base));
+            let (served, ends) = (served.clone(), ends_beyond(graph, &have, &base));
             let removals = removals::not_brought(self.permissions(), &latest, (&base, &have));
             let label = Label::Pack { served, ends, removals, is_needed: true };
             self.add_pack(audience.clone(), label, pack);
@@ -273,14 +363,16 @@ impl<'a, D: Disk> Post<'a, D> {
             false => Audience::new(mailbox.sources.iter().copied().chain([self.replica.owner()])),
         };
         if audience.keys().len() > 1 {
-            let label =
-                Label::Report(Report { tips, is_complete, doubts: mailbox.repair.doubts.clone() });
-            self.parcels.push(Outgoing { audience, label, body: None });
+            // Only members' labels count for anything, so doubts of them come first.
+            let mut doubts = mailbox.repair.doubts.clone();
+            doubts.sort_by_key(|&key| self.members.position(key).is_none());
+            doubts.truncate(limits::DOUBTS);
+            self.push(audience, Label::Report(Report { tips, is_complete, doubts }), None);
         }
     }
 
     /// Adds `notices`, ancestors first. They are of use only together, so they may overfill the post.
-    fn add_notices(&mut self, audience: Audience, removals: Vec<OpId>, notices: Vec<Notice>) {
+    fn add_notices(&mut self, audience: Audience, served: Served, removals: Vec<OpId>, notices: Vec<Notice>) {
         let mut notices = notices.into_iter().peekable();
         let room = limits::NOTICES_PARCELS.min(limits::POST_PARCELS - self.parcels.len());
         for _ in 0..room {
@@ -293,17 +385,28 @@ impl<'a, D: Disk> Post<'a, D> {
             if frame.is_empty() {
                 return;
             }
-            let label = Label::Notices { removals: removals.clone() };
-            let body = Some(Message::Notices(frame));
-            self.parcels.push(Outgoing { audience: audience.clone(), label, body });
+            let label = Label::Notices { served: served.clone(), removals: removals.clone() };
+            self.push(audience.clone(), label, Some(Message::Notices(frame)));
         }
     }
 
     fn add_pack(&mut self, audience: Audience, label: Label, bytes: Vec<u8>) {
         self.bytes += bytes.len();
-        let body = Some(Message::Pack { epoch: 0, spare: None, bytes });
-        self.parcels.push(Outgoing { audience, label, body });
+        self.push(audience, label, Some(Message::Pack { epoch: 0, spare: None, bytes }));
     }
+
+    fn push(&mut self, audience: Audience, label: Label, body: Option<Message>) {
+        let reached = Served::new(&audience, |key| !self.unacquainted.contains(&key));
+        let grounds = Grounds { reached, ..self.grounds.clone() };
+        self.parcels.push(Outgoing { audience, label, grounds, body });
+    }
+}
+
+/// The one of some cuts that is in the middle by size, if there are any.
+fn median<'a>(graph: &Graph, cuts: impl Iterator<Item = &'a Cut>) -> Option<Cut> {
+    let mut cuts = Vec::from_iter(cuts);
+    cuts.sort_by_cached_key(|cut| cut.count(graph));
+    cuts.get(cuts.len() / 2).copied().cloned()
 }
 
 /// What all of some cuts hold, if there are any.
@@ -341,10 +444,14 @@ fn next_stretch(graph: &Graph, have: &Cut, essentials: &Cut) -> Cut {
 }
 
 /// Whether some operations are few enough to post though they may not be needed.
-fn is_small<'a>(mut pieces: impl Iterator<Item = Piece<'a>>) -> bool {
+fn is_small<'a>(pieces: impl Iterator<Item = Piece<'a>>) -> bool {
+    fits(pieces, limits::OPTIONAL_SIZE)
+}
+
+fn fits<'a>(mut pieces: impl Iterator<Item = Piece<'a>>, most: u64) -> bool {
     let mut size = 0;
     pieces.all(|piece| {
         size += piece.size();
-        size <= limits::OPTIONAL_SIZE
+        size <= most
     })
 }

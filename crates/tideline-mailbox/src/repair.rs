@@ -7,6 +7,7 @@ use tideline_core::{
 };
 
 use crate::{
+    backoff::Backoff,
     label::{decode_names, encode_keys},
     limits,
 };
@@ -19,10 +20,8 @@ pub(crate) struct Repair {
     has_unknown_gap: bool,
     /// The posters whose parcels could not be used.
     pub doubts: Vec<Key>,
-    /// When the last report was posted, or else the first visit made, in Unix seconds.
-    reported_at_s: u32,
-    /// How many reports have followed each other closely.
-    reports: u32,
+    /// The reports that were posted. Before the first, its time is that of the first visit.
+    reports: Backoff,
 }
 
 impl Repair {
@@ -39,7 +38,7 @@ impl Repair {
     }
 
     pub fn doubt(&mut self, poster: Key) {
-        if !self.doubts.contains(&poster) && self.doubts.len() < limits::DOUBTS {
+        if !self.doubts.contains(&poster) && self.doubts.len() < limits::RECIPIENTS {
             self.doubts.push(poster);
         }
     }
@@ -50,57 +49,53 @@ impl Repair {
     }
 
     pub fn has_reported(&self) -> bool {
-        self.reports > 0
+        self.reports.times > 0
     }
 
     /// The hub has lost the reports, so that a first copy must be asked for again.
     pub fn forget_reports(&mut self) {
-        self.reports = 0;
+        self.reports.times = 0;
     }
 
     /// When the next report is due, in a dossier with so many members.
     pub fn due_at_s(&self, has_gap: bool, members: usize) -> u32 {
-        let pause_s = match self.reports.checked_sub(limits::PROMPT_REQUESTS) {
-            _ if !has_gap => limits::REPORT_PERIOD_S.saturating_mul(members.max(1) as u32),
-            None => 0,
-            Some(more) => limits::REQUEST_PAUSE_LONGEST_S
-                .min(limits::REQUEST_PAUSE_SHORTEST_S << more.min(16)),
-        };
-        self.reported_at_s.saturating_add(pause_s)
+        let period_s = limits::REPORT_PERIOD_S.saturating_mul(members.max(1) as u32);
+        match has_gap {
+            true => self.reports.ends_at_s(),
+            false => {
+                self.reports.last_at_s.saturating_add(period_s.min(limits::REPORT_PERIOD_LONGEST_S))
+            }
+        }
     }
 
     /// Starts the clock at the first visit, and again if it has been set back.
     pub fn note_time(&mut self, now_s: u32) {
-        if self.reported_at_s == 0 || self.reported_at_s > now_s {
-            self.reported_at_s = now_s;
+        if self.reports.last_at_s == 0 || self.reports.last_at_s > now_s {
+            self.reports.last_at_s = now_s;
         }
     }
 
-    /// A report has been read back from the hub, so the next colleague who visits will see it.
+    /// The report that was just posted has been read back, so the next colleague who visits will see it.
     pub fn note_reported(&mut self, now_s: u32) {
-        let is_lone = now_s.saturating_sub(self.reported_at_s) > limits::REQUESTS_FORGOTTEN_S;
-        let (reports, doubts) = match is_lone {
-            true => (1, Vec::new()),
-            false => (self.reports.saturating_add(1), std::mem::take(&mut self.doubts)),
-        };
-        *self = Self { reported_at_s: now_s, reports, doubts, ..Self::default() };
+        let is_lone = now_s.saturating_sub(self.reports.last_at_s) > limits::REQUESTS_FORGOTTEN_S;
+        let doubts = if is_lone { Vec::new() } else { std::mem::take(&mut self.doubts) };
+        self.reports.note(now_s);
+        *self = Self { reports: self.reports, doubts, ..Self::default() };
     }
 
     pub fn encode(&self, out: &mut Vec<u8>) {
         out.put_list(&self.missing, Name::encode);
         out.put_byte(self.has_unknown_gap.into());
         encode_keys(&self.doubts, out);
-        out.put_number(self.reported_at_s);
-        out.put_number(self.reports);
+        self.reports.encode(out);
     }
 
     pub fn decode(from: &mut Reader) -> Result<Self, Malformed> {
         Ok(Self {
             missing: decode_names(from)?,
             has_unknown_gap: from.flag()?,
-            doubts: from.list(limits::DOUBTS, "a list of posters", Key::decode)?,
-            reported_at_s: from.number()?,
-            reports: from.number()?,
+            doubts: from.list(limits::RECIPIENTS, "a list of posters", Key::decode)?,
+            reports: Backoff::decode(from)?,
         })
     }
 }

@@ -3,13 +3,13 @@
 
 use std::collections::BTreeMap;
 
-use tideline_core::{Key, OpId, Signature, Signer, verify, verify_all};
+use tideline_core::{Key, OpId, Signature, Signer, limits::PACK_WORK, verify, verify_all};
 use tideline_sync::Incoming;
 
 use crate::{
     cipher::{self, Entropy, Part},
     key::ParcelKey,
-    label::Label,
+    label::{Grounds, Label},
     limits,
     posting::Outgoing,
     wire::{
@@ -26,6 +26,7 @@ pub struct Draft(pub(crate) Drafted);
 pub(crate) enum Drafted {
     Exchange {
         parcels: Vec<Outgoing>,
+        is_urgent: bool,
         generation: u32,
         /// The keys whose wraps need not be sent.
         posted_keys: Vec<KeyId>,
@@ -60,15 +61,20 @@ pub(crate) enum Contents {
 /// A parcel from a page.
 #[derive(Debug)]
 pub(crate) struct Received {
+    pub serial: Serial,
     /// Who the hub says posted it, which is proven if there are `contents`.
     pub poster: Key,
-    /// The size of its sealed label, and of its body if that came with it.
+    /// The size of its sealed label, and of its body once that has come.
     pub size_bytes: usize,
     /// There are none if its signature, its wrap or its label was bad.
     pub contents: Option<Unsealed>,
 }
 
 impl Received {
+    pub fn is_receipt(&self) -> bool {
+        self.contents.as_ref().is_some_and(|it| it.is_receipt)
+    }
+
     pub fn holds_pack(&self) -> bool {
         self.contents.as_ref().is_some_and(|it| matches!(it.label, Label::Pack { .. }))
     }
@@ -83,6 +89,7 @@ pub(crate) struct Unsealed {
     pub key: KeyId,
     pub audience: Audience,
     pub label: Label,
+    pub grounds: Grounds,
     pub body: Body,
     /// Whether this is the last parcel of the user's latest post.
     pub is_receipt: bool,
@@ -92,9 +99,33 @@ pub(crate) struct Unsealed {
 pub(crate) enum Body {
     /// It is still at the hub.
     Absent(BodyKey),
+    /// It is a pack that has been decrypted, and is unpacked only when its turn comes.
+    Packed(Vec<u8>),
     Checked(Incoming),
     /// There was none, or it was gone, altered or malformed.
     Bad,
+}
+
+impl Body {
+    /// Checks a frame, unless it is a pack and the `allowance` of work for those is used up.
+    fn of(dossier: OpId, frame: Vec<u8>, allowance: &mut u64) -> Self {
+        let is_pack = Incoming::is_pack(&frame);
+        if is_pack && *allowance == 0 {
+            return Self::Packed(frame);
+        }
+        let checked = Incoming::check(dossier, &frame).ok();
+        if is_pack {
+            *allowance = allowance.saturating_sub(checked.as_ref().map_or(PACK_WORK, Incoming::work));
+        }
+        checked.map_or(Self::Bad, Self::Checked)
+    }
+
+    /// Checks it, if that was put off.
+    pub fn unpack(&mut self, dossier: OpId) {
+        if let Self::Packed(frame) = self {
+            *self = Incoming::check(dossier, frame).map_or(Self::Bad, Self::Checked);
+        }
+    }
 }
 
 /// What it takes to fetch a body and open it.
@@ -175,14 +206,14 @@ impl Sealer {
             }
             Drafted::Exchange {
                 parcels: outgoing,
+                is_urgent,
                 generation,
                 mut posted_keys,
                 collect,
                 members,
             } => {
                 let (mut keys, mut parcels) = (Vec::new(), Vec::new());
-                let is_urgent = outgoing.iter().any(|it| matches!(it.label, Label::Notices { .. }));
-                for Outgoing { audience, label, body } in outgoing {
+                for Outgoing { audience, label, grounds, body } in outgoing {
                     let key = self.own_key(&audience, generation);
                     if !posted_keys.contains(&key.id) {
                         posted_keys.push(key.id);
@@ -191,7 +222,7 @@ impl Sealer {
                     }
                     parcels.push(self.seal_parcel(
                         &key,
-                        &label,
+                        &label.encode(&grounds),
                         body.map(|it| it.encode()),
                         entropy,
                     ));
@@ -206,13 +237,13 @@ impl Sealer {
     fn seal_parcel(
         &self,
         key: &ParcelKey,
-        label: &Label,
+        label: &[u8],
         frame: Option<Vec<u8>>,
         entropy: &mut Entropy,
     ) -> Parcel {
         let body =
             frame.map(|it| cipher::seal(&key.secret, Part::Body, &it, entropy)).unwrap_or_default();
-        let label = cipher::seal(&key.secret, Part::Label, &label.encode(), entropy);
+        let label = cipher::seal(&key.secret, Part::Label, label, entropy);
         let mut parcel = Parcel {
             key: key.id,
             label,
@@ -229,15 +260,16 @@ impl Sealer {
         Opened(match reply {
             Reply::Refused(refusal) => Contents::Refused(refusal),
             Reply::Bodies(bodies) => {
-                let pairs = self.fetching.iter().zip(bodies);
-                Contents::Bodies(
-                    pairs
-                        .map(|(key, body)| (key.serial, self.open_body(key, &body), body.len()))
-                        .collect(),
-                )
+                let mut allowance = limits::UNPACKED_WORK;
+                let open = |(key, body): (&BodyKey, Vec<u8>)| {
+                    (key.serial, self.open_body(key, &body, &mut allowance), body.len())
+                };
+                Contents::Bodies(self.fetching.iter().zip(bodies).map(open).collect())
             }
             Reply::Page(mut page) => {
                 let parcels = self.open_parcels(std::mem::take(&mut page.parcels), &page);
+                // A parcel is a receipt only once, though a visit may go back and read it again.
+                self.last_posted.take_if(|_| parcels.iter().any(Received::is_receipt));
                 Contents::Page(page, parcels)
             }
         })
@@ -269,13 +301,15 @@ impl Sealer {
             (*poster, it.parcel.message(), it.parcel.signature)
         };
         let are_all_genuine = verify_all(listed.clone().map(signed));
+        let mut allowance = limits::UNPACKED_WORK;
         let open =
             |((poster, key), Listed { serial, parcel, .. }): (&(Key, Option<_>), &Listed)| {
                 let is_genuine =
                     are_all_genuine || verify(*poster, &parcel.message(), &parcel.signature);
                 let key = key.as_ref().filter(|_| is_genuine);
-                let contents = key.and_then(|key| self.open_parcel(*serial, parcel, key));
+                let contents = key.and_then(|key| self.open_parcel(*serial, parcel, key, &mut allowance));
                 Received {
+                    serial: *serial,
                     poster: *poster,
                     size_bytes: parcel.label.len() + parcel.body.len(),
                     contents,
@@ -308,30 +342,31 @@ impl Sealer {
         serial: Serial,
         parcel: &Parcel,
         (key, audience): &(ParcelKey, Audience),
+        allowance: &mut u64,
     ) -> Option<Unsealed> {
         let label = cipher::open(&key.secret, Part::Label, &parcel.label)
             .filter(|_| parcel.key == key.id)?;
+        let (label, grounds) = Label::decode(&label).ok()?;
         let body_key = BodyKey { serial, secret: key.secret, hash: parcel.body_hash };
         let body = if parcel.body.is_empty() {
             Body::Absent(body_key)
         } else {
-            self.open_body(&body_key, &parcel.body)
+            self.open_body(&body_key, &parcel.body, allowance)
         };
         let is_receipt = self.last_posted == Some(parcel.signature);
         Some(Unsealed {
             key: key.id,
             audience: audience.clone(),
-            label: Label::decode(&label).ok()?,
+            label,
+            grounds,
             body,
             is_receipt,
         })
     }
 
-    fn open_body(&self, key: &BodyKey, sealed: &[u8]) -> Body {
+    fn open_body(&self, key: &BodyKey, sealed: &[u8], allowance: &mut u64) -> Body {
         let frame = cipher::open(&key.secret, Part::Body, sealed)
             .filter(|_| blake3::hash(sealed) == key.hash);
-        frame
-            .and_then(|it| Incoming::check(self.dossier, &it).ok())
-            .map_or(Body::Bad, Body::Checked)
+        frame.map_or(Body::Bad, |frame| Body::of(self.dossier, frame, allowance))
     }
 }

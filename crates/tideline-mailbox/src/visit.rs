@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use tideline_core::Key;
+use tideline_core::{Key, Op};
 use tideline_sync::{Access, Disk, Millis, Replica};
 
 use crate::{
@@ -12,7 +12,7 @@ use crate::{
     limits,
     mailbox::audience,
     posting::{Outgoing, Post},
-    sealer::{Body, Contents, Drafted, Received},
+    sealer::{Body, Contents, Drafted, Received, Unsealed},
     wire::{Alarm, Cursor, Refusal, Serial},
 };
 
@@ -43,6 +43,9 @@ pub enum Step {
     /// Make the replica's notices durable, and poll again. A pack is about to be stored that must
     /// not outlast them in a crash.
     SaveNotices,
+    /// Wait until the dossier's other hubs have been heard for removals, and poll again. Packs are
+    /// about to be sealed. Only a visit [beside others](Visit::beside_others) says this, and only once.
+    AwaitOtherHubs,
     /// Seal and send this, and give the reply to [`Visit::handle`].
     Send(Draft),
     /// Save the mailbox. The visit is over.
@@ -86,8 +89,18 @@ pub struct Visit {
     phase: Phase,
     /// The parcels of notices, which are tried again once the packs that they build on have come.
     notices: Vec<Received>,
-    /// How much has come from each poster.
-    collected_bytes: BTreeMap<Key, usize>,
+    /// How much has come from each poster that was of no use.
+    wasted_bytes: BTreeMap<Key, usize>,
+    /// The first sound pack that could not be taken, and the end of the graph then. A later parcel
+    /// may have brought what it builds on.
+    stuck: Option<(Serial, Op)>,
+    retries: u32,
+    /// The audience that the hub was last told of, and whose alarms it heeds for the user.
+    heeded: [u8; 32],
+    /// Whether the last page showed a loss of parcels that were relied on, and that is not yet counted.
+    has_new_loss: bool,
+    /// Whether packs must wait for the dossier's other hubs.
+    awaits_other_hubs: bool,
     /// Whether a member has said that what is here is a whole copy.
     has_whole_copy: bool,
     /// Whether the latest post has yet to be seen in a page.
@@ -117,6 +130,11 @@ impl Visit {
         Self { is_volunteer, ..Self::default() }
     }
 
+    /// The same, for a dossier that has other hubs, at which a removal may be waiting.
+    pub fn beside_others(is_volunteer: bool) -> Self {
+        Self { awaits_other_hubs: true, ..Self::new(is_volunteer) }
+    }
+
     /// Whether every removal that was waiting at the start is enforced. That is usually so as soon as
     /// the last page has come, before any pack is fetched or taken.
     pub fn has_heard_removals(&self) -> bool {
@@ -132,21 +150,17 @@ impl Visit {
             }
             (Contents::Refused(refusal), _) => return Err(VisitError::Refused(refusal)),
             (Contents::Page(page, parcels), Phase::Listing | Phase::Posting) => {
-                mailbox.begin_page(&page);
+                self.has_new_loss |= mailbox.begin_page(&page);
+                self.awaits_receipt &= !page.is_restart;
                 self.room_bytes = page.room_bytes.into();
                 self.has_skipped |= !page.skipped.is_empty();
-                for parcel in &parcels {
-                    *self.collected_bytes.entry(parcel.poster).or_default() += parcel.size_bytes;
-                }
                 let end =
                     PageEnd { cursor: page.cursor, alarm: page.alarm, has_more: page.has_more };
                 self.phase = Phase::Taking { parcels: parcels.into(), end };
             }
             (Contents::Bodies(bodies), Phase::Taking { parcels, .. }) if !bodies.is_empty() => {
                 for (serial, body, size_bytes) in bodies {
-                    if let Some(poster) = fill_in(parcels, serial, body) {
-                        *self.collected_bytes.entry(poster).or_default() += size_bytes;
-                    }
+                    fill_in(parcels, serial, body, size_bytes);
                 }
             }
             _ => return Err(VisitError::OutOfTurn),
@@ -166,15 +180,27 @@ impl Visit {
     ) -> Result<Step, VisitError> {
         mailbox.repair.note_time(now_s);
         mailbox.settled = None;
-        let parcels = match self.phase {
-            Phase::Taking { .. } => {
-                return self.take_parcel(Collector { mailbox, replica, now, now_s });
-            }
-            Phase::Listing => Some(Vec::new()),
-            Phase::Posting => self.next_post(mailbox, replica, now_s),
-        };
-        let draft = parcels.map(|parcels| exchange(mailbox, replica, parcels));
-        Ok(draft.map_or(Step::Over(self.outcome), |draft| self.send(draft)))
+        if std::mem::take(&mut self.has_new_loss) {
+            mailbox.losses.note(now_s);
+        }
+        match self.phase {
+            Phase::Taking { .. } => self.take_parcel(Collector { mailbox, replica, now, now_s }),
+            Phase::Listing => Ok(self.exchange(mailbox, replica, Vec::new(), false)),
+            Phase::Posting => Ok(self.post(mailbox, replica, now_s)),
+        }
+    }
+
+    fn exchange<D: Disk>(
+        &mut self,
+        mailbox: &Mailbox,
+        replica: &Replica<D>,
+        parcels: Vec<Outgoing>,
+        is_urgent: bool,
+    ) -> Step {
+        let (collect, members) = (mailbox.collect(replica), audience(replica));
+        let (generation, posted_keys) = (mailbox.generation, mailbox.posted_keys.clone());
+        self.heeded = members.id();
+        self.send(Drafted::Exchange { parcels, is_urgent, generation, posted_keys, collect, members })
     }
 
     fn send(&mut self, draft: Drafted) -> Step {
@@ -185,21 +211,27 @@ impl Visit {
         }
     }
 
-    fn next_post<D: Disk>(
-        &mut self,
-        mailbox: &mut Mailbox,
-        replica: &Replica<D>,
-        now_s: u32,
-    ) -> Option<Vec<Outgoing>> {
+    fn post<D: Disk>(&mut self, mailbox: &mut Mailbox, replica: &Replica<D>, now_s: u32) -> Step {
         let post = Post::choose(mailbox, replica, self.room_bytes, self.is_volunteer, now_s);
         if post.parcels.is_empty() {
+            // Until the hub hears of a new member, that member's removals would raise no alarm.
+            if self.heeded != audience(replica).id() {
+                return self.exchange(mailbox, replica, Vec::new(), false);
+            }
             self.outcome = if post.has_deferred { Outcome::Deferred } else { Outcome::Settled };
-            mailbox.settled = replica.hello().digest.filter(|_| !post.has_deferred);
-            return None;
+            let is_done = !post.has_deferred && mailbox.held_back.is_none();
+            mailbox.settled = replica.hello().digest.filter(|_| is_done);
+            return Step::Over(self.outcome);
+        }
+        if post.holds_packs() && std::mem::take(&mut self.awaits_other_hubs) {
+            return Step::AwaitOtherHubs;
         }
         self.short_posts += u32::from(!post.is_full());
+        if self.short_posts > limits::VISIT_POSTS {
+            return Step::Over(self.outcome);
+        }
         self.awaits_receipt = true;
-        (self.short_posts <= limits::VISIT_POSTS).then_some(post.parcels)
+        self.exchange(mailbox, replica, post.parcels, post.is_urgent)
     }
 
     /// Takes the notices that are at hand, and then the next parcel, unless something must come first.
@@ -213,7 +245,8 @@ impl Visit {
             self.notices_tried_at = Some(ledger_size);
             self.has_unsaved_notices |=
                 collector.take_notices(self.notices.iter().chain(&*parcels));
-            collector.shun_floods(&self.collected_bytes);
+            collector.mailbox.withdraw_former_members(collector.replica);
+            self.wasted_bytes.iter().for_each(|(&key, &bytes)| collector.shun_flood(key, bytes));
             let is_lacking =
                 self.notices.iter().chain(&*parcels).any(|it| collector.lacks_removals(it));
             if !(self.has_heard || is_lacking || end.has_more || self.has_skipped) {
@@ -233,6 +266,11 @@ impl Visit {
             self.has_unsaved_notices = false;
             return Ok(Step::SaveNotices);
         }
+        if let Some(front) = parcels.front_mut().filter(|it| collector.needs_pack(it))
+            && let Some(Unsealed { body, .. }) = &mut front.contents
+        {
+            body.unpack(collector.replica.dossier().id());
+        }
         // A first copy's packs are full, and are taken from its sources without a quota.
         let is_at_pack = parcels.front().is_some_and(Received::holds_pack);
         if is_at_pack && self.tried_packs == 0 && collector.replica.is_complete() {
@@ -242,9 +280,11 @@ impl Visit {
             let end = *end;
             return self.end_page(collector, end).map(|()| Step::Again);
         };
+        let was_needed = is_at_pack && (self.tried_packs > 0 || collector.needs_pack(&parcel));
         self.tried_packs = self.tried_packs.saturating_sub(is_at_pack.into());
         self.has_whole_copy |= collector.take(&parcel)?;
-        self.awaits_receipt &= !parcel.contents.as_ref().is_some_and(|it| it.is_receipt);
+        self.awaits_receipt &= !parcel.is_receipt();
+        self.account_for(&mut collector, &parcel, was_needed);
         let is_pending = parcel.holds_notices() && collector.lacks_removals(&parcel);
         if is_pending && self.notices.len() < limits::RETRIED_NOTICES {
             self.notices.push(parcel);
@@ -252,35 +292,56 @@ impl Visit {
         Ok(Step::Again)
     }
 
+    /// Notes whether a parcel that has been taken was of use. Admission has charged for a pack that was.
+    fn account_for<D: Disk>(&mut self, collector: &mut Collector<D>, parcel: &Received, was_needed: bool) {
+        let mut useful_bytes = 0;
+        if let Some(Unsealed { body: Body::Checked(frame), .. }) = &parcel.contents
+            && was_needed
+        {
+            if collector.needs_pack(parcel) {
+                self.stuck.get_or_insert((parcel.serial, collector.replica.dossier().graph().end()));
+            } else {
+                useful_bytes = 2 * frame.work() as usize;
+            }
+        }
+        let wasted_bytes = self.wasted_bytes.entry(parcel.poster).or_default();
+        *wasted_bytes += parcel.size_bytes.saturating_sub(useful_bytes);
+        collector.shun_flood(parcel.poster, *wasted_bytes);
+    }
+
+    /// Goes back to a pack that could not be taken, if more has come since. Says whether it did.
+    fn retry<D: Disk>(&mut self, mailbox: &mut Mailbox, replica: &Replica<D>) -> bool {
+        let Some((serial, end)) = self.stuck.take() else { return false };
+        let is_worth_it = end != replica.dossier().graph().end()
+            && mailbox.has_gap(replica)
+            && self.retries < limits::VISIT_RETRIES;
+        if is_worth_it {
+            self.retries += 1;
+            mailbox.cursor.serial = mailbox.cursor.serial.min(serial.saturating_sub(1));
+        }
+        is_worth_it
+    }
+
     fn end_page<D: Disk>(
         &mut self,
         collector: Collector<D>,
         PageEnd { cursor, alarm, has_more }: PageEnd,
     ) -> Result<(), VisitError> {
-        let Collector { mailbox, replica, now, .. } = collector;
+        let Collector { mailbox, replica, now, now_s } = collector;
         mailbox.cursor = cursor;
         // Someone who is back with an empty disk must not sign before all their own work is here.
         if !has_more && self.has_whole_copy && replica.access(replica.owner()) == Access::Member {
             replica.complete();
         }
-        if mailbox.rewind(replica) || has_more {
+        if mailbox.rewind(replica) || has_more || self.retry(mailbox, replica) {
             self.phase = Phase::Listing;
             return Ok(());
         }
         (self.phase, self.has_heard, mailbox.alarm) = (Phase::Posting, true, alarm);
         replica.note_listened(now);
+        mailbox.visited_at_s = now_s;
         self.notices.clear();
         if self.awaits_receipt { Err(VisitError::Dropped) } else { Ok(()) }
-    }
-}
-
-fn exchange<D: Disk>(mailbox: &Mailbox, replica: &Replica<D>, parcels: Vec<Outgoing>) -> Drafted {
-    Drafted::Exchange {
-        parcels,
-        generation: mailbox.generation,
-        posted_keys: mailbox.posted_keys.clone(),
-        collect: mailbox.collect(replica),
-        members: audience(replica),
     }
 }
 
@@ -295,12 +356,13 @@ fn wrap_ahead<D: Disk>(mailbox: &Mailbox, replica: &Replica<D>) -> Step {
     Step::WrapAhead(KeyDraft { audience: audience(replica), generation, posted_keys })
 }
 
-/// Gives a body to the parcel that awaits it, and returns its poster.
-fn fill_in(parcels: &mut VecDeque<Received>, serial: Serial, body: Body) -> Option<Key> {
-    let (poster, place) = parcels
-        .iter_mut()
-        .filter_map(|it| Some((it.poster, &mut it.contents.as_mut()?.body)))
-        .find(|(_, place)| matches!(place, Body::Absent(key) if key.serial == serial))?;
-    *place = body;
-    Some(poster)
+/// Gives a body to the parcel that awaits it.
+fn fill_in(parcels: &mut VecDeque<Received>, serial: Serial, body: Body, size_bytes: usize) {
+    for parcel in parcels.iter_mut().filter(|it| it.serial == serial) {
+        if let Some(Unsealed { body: place @ Body::Absent(_), .. }) = &mut parcel.contents {
+            *place = body;
+            parcel.size_bytes += size_bytes;
+            return;
+        }
+    }
 }

@@ -2,7 +2,7 @@
 
 use tideline_core::{Key, OpId, Pack, Refusal, VerifiedPack};
 
-use crate::{Hello, Message, SignatureCache};
+use crate::{Hello, Message, SignatureCache, message::tag};
 
 /// A frame that has been decoded, and whose signatures are good. Making one is most of the work of
 /// receiving, so a host does it before taking any lock.
@@ -18,6 +18,19 @@ pub(crate) enum Content {
 }
 
 impl Incoming {
+    /// Whether a frame claims to be a pack, the only kind that can unpack to far more than its size.
+    pub fn is_pack(frame: &[u8]) -> bool {
+        frame.first() == Some(&tag::PACK)
+    }
+
+    /// The work of the pack that it is, which bounds its memory, or else 0.
+    pub fn work(&self) -> u64 {
+        match &self.content {
+            Content::Pack { pack, .. } => pack.work(),
+            Content::Other(_) => 0,
+        }
+    }
+
     /// Checks a frame about `dossier`. No honest peer sends one that fails.
     pub fn check(dossier: OpId, frame: &[u8]) -> Result<Self, Refusal> {
         Self::check_with(&SignatureCache::default(), dossier, frame)

@@ -9,7 +9,7 @@ use tideline_core::{
 use crate::{Millis, Notice, compression, limits};
 
 /// The first byte of a frame.
-mod tag {
+pub(crate) mod tag {
     pub const HELLO: u8 = 0;
     pub const TIPS: u8 = 1;
     pub const PROBE: u8 = 2;

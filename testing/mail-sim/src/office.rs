@@ -144,7 +144,7 @@ impl Office {
         let mut converse = || loop {
             let Person { laptop, mailbox, sabotage } = &mut person;
             match visit.poll(mailbox, &mut laptop.replica, 0, self.now_s)? {
-                Step::Again | Step::SaveNotices => {}
+                Step::Again | Step::SaveNotices | Step::AwaitOtherHubs => {}
                 // This draws nothing from the story's source, so its seeds keep their meaning.
                 Step::WrapAhead(key) => {
                     let random =

@@ -147,7 +147,7 @@ impl Graph {
     }
 
     /// The `after` of `edit`, or else of the nearest edit before it that has one, in ascending order.
-    pub(crate) fn last_after(&self, edit: Op) -> &[Op] {
+    pub fn last_after(&self, edit: Op) -> &[Op] {
         let (branch, seq) = self.position(edit);
         self.after(self.branch(branch).last_after.at(seq).copied()).ops
     }

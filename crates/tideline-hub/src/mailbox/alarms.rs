@@ -1,7 +1,9 @@
-//! Keeping each recipient's [alarm](tideline_mailbox::wire::Alarm), which changes with every urgent post.
+//! Keeping each recipient's [alarm](tideline_mailbox::wire::Alarm), which changes with the urgent posts of members.
 //!
-//! There is one for each parcel key, and the latest counts. So nobody can silence another's alarm by
-//! raising their own and then having it removed.
+//! A hub knows no roster, but each visitor names the audience of the members whom they know. They
+//! become a *listener*, whose alarm only those members change. For anyone else there is an alarm for
+//! each parcel key, and the latest counts. So nobody can silence another's alarm by raising their own
+//! and then having it removed.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,17 +13,66 @@ use tideline_mailbox::wire::{Alarm, Alarms, MailboxId};
 
 use crate::limits;
 
-/// Draws a new alarm for every recipient of the parcel keys in these rows.
-pub(super) fn raise(database: &Connection, mailbox: i64, keys: &BTreeSet<i64>) -> Result<()> {
+/// Draws a new alarm for the recipients of the parcel keys in these rows.
+pub(super) fn raise(
+    database: &Connection,
+    mailbox: i64,
+    poster: Key,
+    keys: &BTreeSet<i64>,
+) -> Result<()> {
     let mut replace = database.prepare_cached(
         "INSERT OR REPLACE INTO alarms SELECT NULL, key, recipient, ?, ? FROM wraps WHERE key = ?",
     )?;
+    let mut update = database.prepare_cached(
+        "UPDATE listeners SET alarm = ?2
+         WHERE mailbox = ?1 AND recipient IN (SELECT recipient FROM wraps WHERE key = ?3)
+         AND EXISTS (SELECT 1 FROM wraps WHERE key = listeners.key AND recipient = ?4)",
+    )?;
     let alarm: Alarm = rand::random();
-    keys.iter().try_for_each(|key| replace.execute(params![mailbox, alarm, key]).map(drop))
+    keys.iter().try_for_each(|key| {
+        replace.execute(params![mailbox, alarm, key])?;
+        update.execute(params![mailbox, alarm, key, poster.0]).map(drop)
+    })
 }
 
-/// Someone's alarm in the mailbox with this row.
-pub(super) fn one(database: &Connection, mailbox: i64, recipient: Key) -> Result<Alarm> {
+/// Has `recipient` heed only the members of `audience` from now on, and returns their alarm. An
+/// audience of zeros changes nothing, and with one that the hub does not know they heed everyone.
+pub(super) fn listen(
+    database: &Connection,
+    id: MailboxId,
+    recipient: Key,
+    audience: [u8; 32],
+) -> Result<Alarm> {
+    let mut find = database.prepare_cached("SELECT row FROM mailboxes WHERE id = ?")?;
+    let Some(mailbox): Option<i64> = find.query_row([id.0], |row| row.get(0)).optional()? else {
+        return Ok(Alarm::default());
+    };
+    let listener: Option<(Alarm, [u8; 32])> = database
+        .prepare_cached(
+            "SELECT alarm, audience FROM listeners CROSS JOIN keys ON keys.row = listeners.key
+             WHERE recipient = ? AND listeners.mailbox = ?",
+        )?
+        .query_row(params![recipient.0, mailbox], |row| row.try_into())
+        .optional()?;
+    let alarm = match listener {
+        Some((alarm, heeded)) if [heeded, [0; 32]].contains(&audience) => return Ok(alarm),
+        _ => latest(database, mailbox, recipient)?,
+    };
+    database
+        .prepare_cached("DELETE FROM listeners WHERE recipient = ? AND mailbox = ?")?
+        .execute(params![recipient.0, mailbox])?;
+    // A listener's row goes with a wrap of theirs, which someone has been charged for.
+    database
+        .prepare_cached(
+            "INSERT INTO listeners SELECT recipient, ?2, key, ?3 FROM wraps WHERE recipient = ?1
+             AND key = (SELECT max(row) FROM keys WHERE mailbox = ?2 AND audience = ?4)",
+        )?
+        .execute(params![recipient.0, mailbox, alarm, audience])?;
+    Ok(alarm)
+}
+
+/// The latest alarm that anyone has raised for `recipient` in the mailbox with this row.
+fn latest(database: &Connection, mailbox: i64, recipient: Key) -> Result<Alarm> {
     database
         .prepare_cached(
             "SELECT alarm FROM alarms WHERE recipient = ? AND mailbox = ? ORDER BY row DESC",
@@ -31,17 +82,30 @@ pub(super) fn one(database: &Connection, mailbox: i64, recipient: Key) -> Result
         .map(Option::unwrap_or_default)
 }
 
-/// All of someone's alarms, unless there are too many. A part would seem to rule out the rest.
-pub(super) fn all(database: &Connection, recipient: Key) -> Result<Option<Alarms>> {
-    let mut find = database.prepare_cached(
+/// Someone's alarms. Those of the mailboxes that they visit come first, so that alarms in mailboxes
+/// which a stranger has made up crowd out none of them.
+pub(super) fn all(database: &Connection, recipient: Key) -> Result<Alarms> {
+    let read = |query, most: usize| {
+        let mut find = database.prepare_cached(query)?;
+        let rows = find.query_map(params![recipient.0, most as i64], |row| {
+            Ok((MailboxId(row.get(0)?), row.get(1)?))
+        })?;
+        rows.collect::<Result<Vec<(MailboxId, Alarm)>>>()
+    };
+    let heeded = read(
+        "SELECT id, alarm FROM listeners CROSS JOIN mailboxes ON mailboxes.row = mailbox
+         WHERE recipient = ? LIMIT ?",
+        limits::LISTED_ALARMS,
+    )?;
+    let raised = read(
         "SELECT id, alarm FROM alarms CROSS JOIN mailboxes ON mailboxes.row = mailbox
          WHERE recipient = ? ORDER BY mailbox, alarms.row LIMIT ?",
+        limits::SCANNED_ALARMS,
     )?;
-    let rows = find.query_map(params![recipient.0, limits::SCANNED_ALARMS as i64], |row| {
-        Ok((MailboxId(row.get(0)?), row.get(1)?))
-    })?;
-    let rows = rows.collect::<Result<Vec<(MailboxId, Alarm)>>>()?;
-    let is_whole = rows.len() < limits::SCANNED_ALARMS;
-    let latest = BTreeMap::from_iter(rows);
-    Ok((is_whole && latest.len() <= limits::LISTED_ALARMS).then(|| latest.into_iter().collect()))
+    let is_whole = raised.len() < limits::SCANNED_ALARMS;
+    let latest = BTreeMap::from_iter(raised.into_iter().chain(heeded.iter().copied()));
+    Ok(match is_whole && latest.len() < limits::LISTED_ALARMS {
+        true => latest.into_iter().collect(),
+        false => Alarms::from_iter(heeded).and_others(),
+    })
 }

@@ -12,7 +12,7 @@ use tideline_mailbox::{
     },
 };
 
-use super::alarms;
+use super::shelter;
 use crate::limits;
 
 /// The next page for `caller`, who has this much room to post.
@@ -33,16 +33,14 @@ pub(super) fn page(
             ..Page::default()
         });
     };
-    let mut timelines = database
-        .prepare_cached("SELECT id, after_serial FROM timelines WHERE mailbox = ? ORDER BY row")?;
-    let timelines =
-        timelines.query_map([mailbox], |row| row.try_into())?.collect::<Result<Vec<_>>>()?;
+    let timelines = timelines(database, mailbox)?;
     let is_restart = !is_known(collect.cursor, &timelines, last_serial);
     let serial = if is_restart { 0 } else { collect.cursor.serial };
     let cursor =
         Cursor { timeline: timelines.last().map(|&(id, _)| id).unwrap_or_default(), serial };
-    let (has_lost, alarm) = (serial < lost_through, alarms::one(database, mailbox, caller)?);
-    let page = Page { cursor, is_restart, has_lost, alarm, room_bytes, ..Page::default() };
+    let (has_lost, exposed) = (serial < lost_through, shelter::exposed(database, id, caller)?);
+    let page =
+        Page { cursor, is_restart, has_lost, lost_through, exposed, room_bytes, ..Page::default() };
 
     let mut listing =
         Listing { database, caller, page, keys: BTreeMap::new(), body_sizes: Vec::new(), bytes: 0 };
@@ -53,6 +51,22 @@ pub(super) fn page(
         page.cursor.serial = page.cursor.serial.max(lost_through);
     }
     Ok(page)
+}
+
+/// Whether the hub still has the history of a mailbox up to a cursor.
+pub(super) fn knows_cursor(database: &Connection, id: MailboxId, cursor: Cursor) -> Result<bool> {
+    let mut find = database.prepare_cached("SELECT row, last_serial FROM mailboxes WHERE id = ?")?;
+    match find.query_row([id.0], |row| row.try_into()).optional()? {
+        Some((mailbox, last)) => Ok(is_known(cursor, &timelines(database, mailbox)?, last)),
+        None => Ok(cursor == Cursor::default()),
+    }
+}
+
+/// A mailbox's timelines, each with the serial after which it begins.
+fn timelines(database: &Connection, mailbox: i64) -> Result<Vec<([u8; 8], Serial)>> {
+    let mut timelines = database
+        .prepare_cached("SELECT id, after_serial FROM timelines WHERE mailbox = ? ORDER BY row")?;
+    timelines.query_map([mailbox], |row| row.try_into())?.collect()
 }
 
 /// Whether a cursor lies within one of a mailbox's timelines, each of which ends where the next begins.

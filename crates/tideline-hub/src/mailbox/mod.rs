@@ -6,8 +6,10 @@ mod listing;
 mod posting;
 mod service;
 mod shares;
+mod shelter;
 mod slots;
 mod store;
+mod turns;
 
 pub(crate) use service::Service;
 pub use shares::Caller;

@@ -8,7 +8,7 @@ use tideline_mailbox::{
     wire::{MailboxId, Parcel, Refusal, Serial, WrappedKey},
 };
 
-use super::{Caller, alarms, shares};
+use super::{Caller, alarms, shares, shelter::{Claim, IS_LOOSE}};
 use crate::limits;
 
 /// One poster's dealings with one mailbox, inside a transaction.
@@ -16,6 +16,7 @@ pub(super) struct Post<'a> {
     pub database: &'a Connection,
     pub mailbox: MailboxId,
     pub poster: Caller,
+    pub capacity_bytes: u64,
     pub now_s: u32,
 }
 
@@ -28,19 +29,32 @@ impl Post<'_> {
         is_urgent: bool,
         run: i64,
     ) -> Result<Result<(), Refusal>> {
-        if parcels.is_empty() {
-            return Ok(Ok(()));
+        let Self { database, poster, capacity_bytes, now_s, .. } = *self;
+        let widths = self.widths(keys, parcels)?;
+        if widths.iter().sum::<usize>() > limits::POST_RECIPIENTS {
+            return Ok(Err(Refusal::TooWide));
+        }
+        let claim = |_| {
+            let parcels = parcels.iter().map(shares::parcel_bytes);
+            let bytes: usize = widths.iter().copied().map(shares::key_bytes).chain(parcels).sum();
+            Claim::of(database, poster, bytes as u64, capacity_bytes, now_s)
+        };
+        let claim = is_urgent.then_some(()).map(claim).transpose()?;
+        // A removal must get in even if its poster is the one who holds most.
+        let spared = Some(poster.key).filter(|_| !claim.as_ref().is_some_and(|it| it.is_sheltered));
+        if !shares::make_room(database, spared, capacity_bytes, now_s)? {
+            return Ok(Err(Refusal::NoSpace));
         }
         let (mailbox, mut serial) = self.open_mailbox(run)?;
-        let mut used_keys = BTreeSet::new();
+        let (mut used_keys, mut rows) = (BTreeSet::new(), Vec::new());
         for parcel in parcels {
-            let mut bytes = limits::PARCEL_OVERHEAD_BYTES + parcel.label.len() + parcel.body.len();
+            let mut bytes = shares::parcel_bytes(parcel);
             let key =
                 match (self.find_key(mailbox, parcel)?, keys.iter().find(|it| it.id == parcel.key))
                 {
                     (Some(known), _) => known,
                     (None, Some(new)) => {
-                        bytes += new.wraps.len() * limits::WRAP_BYTES;
+                        bytes += shares::key_bytes(new.wraps.len());
                         self.store_key(mailbox, new)?
                     }
                     (None, None) => return Ok(Err(Refusal::UnknownKey)),
@@ -50,9 +64,9 @@ impl Post<'_> {
             used_keys.insert(key);
             shares::charge(self.database, self.poster, bytes, self.now_s)?;
             let Parcel { body_hash, signature, label, body, .. } = parcel;
-            self.database
+            let row = self.database
                 .prepare_cached("INSERT INTO parcels VALUES (NULL, ?, ?, ?, ?, ?, ?, ?, ?, ?)")?
-                .execute(params![
+                .insert(params![
                     mailbox,
                     serial,
                     key,
@@ -63,13 +77,15 @@ impl Post<'_> {
                     label,
                     body
                 ])?;
+            rows.push(row);
         }
         self.database.execute(
             "UPDATE mailboxes SET last_serial = ? WHERE row = ?",
             params![serial, mailbox],
         )?;
-        if is_urgent {
-            alarms::raise(self.database, mailbox, &used_keys)?;
+        if let Some(claim) = claim {
+            claim.record(database, &rows)?;
+            alarms::raise(database, mailbox, poster.key, &used_keys)?;
         }
         self.keep_within_quota(mailbox)
     }
@@ -78,6 +94,27 @@ impl Post<'_> {
     pub fn room_bytes(&self) -> Result<u32> {
         let recent = self.bytes_since(self.now_s.saturating_sub(limits::PARCEL_TENURE_S))?;
         Ok(QUOTA_BYTES.saturating_sub(recent).try_into().unwrap_or(u32::MAX))
+    }
+
+    /// How many recipients each of the keys of `parcels` has.
+    fn widths(&self, keys: &[WrappedKey], parcels: &[Parcel]) -> Result<Vec<usize>> {
+        let mut count = self.database.prepare_cached(
+            "SELECT count(*) FROM mailboxes CROSS JOIN keys ON keys.mailbox = mailboxes.row
+             CROSS JOIN wraps ON wraps.key = keys.row
+             WHERE mailboxes.id = ? AND poster = ? AND keys.id = ?",
+        )?;
+        let (mut widths, mut total) = (Vec::new(), 0);
+        for id in BTreeSet::from_iter(parcels.iter().map(|parcel| parcel.key)) {
+            let names = params![self.mailbox.0, self.poster.key.0, id];
+            let stored = count.query_row(names, |row| row.get::<_, u32>(0))? as usize;
+            let new = keys.iter().find(|key| key.id == id).map_or(0, |key| key.wraps.len());
+            widths.push(stored.max(new));
+            total += stored.max(new);
+            if total > limits::POST_RECIPIENTS {
+                break;
+            }
+        }
+        Ok(widths)
     }
 
     /// The mailbox's row and last serial. It is made if need be, and so is this run's timeline.
@@ -126,16 +163,17 @@ impl Post<'_> {
     }
 
     /// Removes the poster's oldest parcels until they are within their quota. A recent one is never
-    /// removed, or a backlog that is larger than the quota would push out its own beginning.
+    /// removed, or a backlog that is larger than the quota would push out its own beginning. Nor is a sheltered one.
     fn keep_within_quota(&self, mailbox: i64) -> Result<Result<(), Refusal>> {
         let mut excess = self.bytes_since(0)?.saturating_sub(QUOTA_BYTES);
         if excess == 0 {
             return Ok(Ok(()));
         }
-        let mut old = self.database.prepare_cached(
+        let mut old = self.database.prepare_cached(&format!(
             "SELECT serial, bytes FROM keys JOIN parcels ON parcels.key = keys.row
-             WHERE keys.mailbox = ? AND poster = ? AND posted_at_s < ? ORDER BY serial",
-        )?;
+             WHERE keys.mailbox = ? AND poster = ? AND posted_at_s < ?
+             AND {IS_LOOSE} ORDER BY serial",
+        ))?;
         let before_s = self.now_s.saturating_sub(limits::PARCEL_TENURE_S);
         let old =
             old.query_map(params![mailbox, self.poster.key.0, before_s], |row| row.try_into())?;

@@ -2,9 +2,9 @@
 //! reach over UDP on the port after the hub's, or else through the hub's own relay.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeSet,
     net::{Ipv4Addr, Ipv6Addr, SocketAddr},
-    sync::{Arc, Mutex, MutexGuard, PoisonError, Weak},
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
     time::{SystemTime, UNIX_EPOCH},
 };
 
@@ -14,22 +14,18 @@ use tideline_net::{
     BindError, Config, Connection, Endpoint, FrameReceiver, FrameSender, Hub, Password,
 };
 use tokio::{
-    sync::Semaphore,
     task::spawn_blocking,
     time::{interval, timeout},
 };
 
-use super::{Caller, Store};
+use super::{Caller, Store, turns::Turns};
 use crate::{identity::Identity, limits, metrics::Metrics};
 
 pub(crate) struct Service {
     pub endpoint: Endpoint,
     password: Password,
     store: Mutex<Store>,
-    /// Bounds the memory of the requests that are being read and answered.
-    places: Semaphore,
-    /// Each network's part of those places, while any of its requests has or awaits one.
-    places_by_network: Mutex<BTreeMap<Vec<u8>, Weak<Semaphore>>>,
+    turns: Turns,
     metrics: Arc<Metrics>,
 }
 
@@ -59,9 +55,8 @@ impl Service {
         let own_relay =
             Hub::new(identity.key(), identity.password, vec![from_this_machine(listen)]);
         endpoint.set_hubs(own_relay.into_iter().map(|hub| (hub, BTreeSet::new())).collect());
-        let (password, places) = (identity.password, Semaphore::new(limits::MAILBOX_REQUESTS));
-        let (store, places_by_network) = (Mutex::new(store), Mutex::default());
-        Ok(Self { endpoint, password, store, places, places_by_network, metrics })
+        let (password, store) = (identity.password, Mutex::new(store));
+        Ok(Self { endpoint, password, store, turns: Turns::default(), metrics })
     }
 
     /// Answers callers until the endpoint is closed.
@@ -98,17 +93,6 @@ impl Service {
         blake3::hash(shown) == blake3::hash(&self.password.0)
     }
 
-    /// The places that a caller's network may take, so that its slow uploads hold up no other's.
-    fn places_of(&self, caller: Caller) -> Arc<Semaphore> {
-        let mut networks = self.places_by_network.lock().unwrap_or_else(PoisonError::into_inner);
-        networks.retain(|_, places| places.strong_count() > 0);
-        let known = networks.entry(caller.network()).or_default();
-        let places = known.upgrade();
-        let places = places.unwrap_or_else(|| Semaphore::new(limits::MAILBOX_REQUESTS_EACH).into());
-        *known = Arc::downgrade(&places);
-        places
-    }
-
     /// Removes expired parcels now and then, for ever.
     pub async fn expire(self: Arc<Self>) {
         let mut period = interval(limits::EXPIRY_PERIOD);
@@ -118,12 +102,16 @@ impl Service {
         }
     }
 
-    /// Answers one caller's requests in turn, so that each caller holds at most one place.
+    /// Answers one caller's requests in turn, so that each connection has at most one in a queue.
     async fn serve_caller(self: Arc<Self>, connection: Connection) {
         while let Ok(Ok(halves)) = timeout(limits::MAILBOX_IDLE, connection.accept_stream()).await {
-            let answered =
-                timeout(limits::MAILBOX_REQUEST_TIMEOUT, self.clone().answer(&connection, halves));
-            if !matches!(answered.await, Ok(Some(()))) {
+            let answer = timeout(limits::MAILBOX_REQUEST_TIMEOUT, self.answer(&connection, halves));
+            // A request whose connection has been cut off must not stay in a queue.
+            let is_answered = tokio::select! {
+                answered = answer => answered == Ok(Some(())),
+                _ = connection.closed() => false,
+            };
+            if !is_answered {
                 return connection.close("that was not a whole request with the password");
             }
         }
@@ -131,7 +119,7 @@ impl Service {
     }
 
     async fn answer(
-        self: Arc<Self>,
+        self: &Arc<Self>,
         connection: &Connection,
         (mut sender, mut receiver): (FrameSender, FrameReceiver),
     ) -> Option<()> {
@@ -139,18 +127,14 @@ impl Service {
         self.is_password(&shown).then(|| connection.admit())?;
         let caller =
             Caller { key: Key(connection.remote_key()), address: connection.remote_address() };
-        // Polls and keystrokes are small, and must not queue behind slow uploads.
-        let is_large = receiver.peek_if_longer(limits::SMALL_REQUEST_BYTES).await.ok()?.is_some();
-        let _places = match is_large {
-            true => {
-                Some((self.places_of(caller).acquire_owned().await, self.places.acquire().await))
-            }
-            false => None,
-        };
-        let request = Request::decode(&receiver.receive(FRAME_BYTES).await.ok()??).ok()?;
+        let frame = receiver.receive(FRAME_BYTES).await.ok()??;
+        let (request, charge) = (Request::decode(&frame).ok()?, connection.account().charge(frame.len()));
+        drop(frame);
+        let turn = self.turns.take(caller, request.is_adding()).await;
         let reply =
             self.clone().with_store(move |store| store.answer(caller, &request, unix_seconds()));
         let reply = reply.await?.encode();
+        drop((charge, turn));
         self.metrics.mailbox_requests.inc();
         sender.send(connection.account().charged(reply)).await.ok()
     }

@@ -3,13 +3,16 @@
 //! Keys and mailboxes cost nothing to make, so neither can be given a share. What a flooder cannot
 //! make up is age and addresses. Room is therefore taken first from the keys that are new here, while
 //! those hold more than their part; among them from the network that holds most; and there from the
-//! key that holds most. If that is the caller's own, the post is refused.
+//! key that holds most. If that is the caller's own, the post is refused. What is in
+//! [the shelter](super::shelter) is never taken.
 
 use std::net::{IpAddr, SocketAddr};
 
 use rusqlite::{Connection, OptionalExtension, Result, params};
 use tideline_core::Key;
+use tideline_mailbox::wire::Parcel;
 
+use super::shelter::IS_LOOSE;
 use crate::limits;
 
 /// Who makes a request.
@@ -38,13 +41,27 @@ impl Caller {
     }
 }
 
-/// What a poster holds: parcels, wraps and notes, with the rows around them.
-const HELD_BYTES: &str = "(
-    SELECT coalesce(sum(?1 + length(label) + length(body)), 0)
-    FROM keys JOIN parcels ON parcels.key = keys.row WHERE poster = posters.key
-) + (SELECT count(*) * ?2 FROM keys JOIN wraps ON wraps.key = keys.row WHERE poster = posters.key)
-  + (SELECT count(*) * ?1 FROM slots WHERE author = posters.key)";
-const ROW_BYTES: [i64; 2] = [limits::PARCEL_OVERHEAD_BYTES as i64, limits::WRAP_BYTES as i64];
+/// What a parcel takes of the file, with the rows around it.
+pub(super) fn parcel_bytes(parcel: &Parcel) -> usize {
+    let bytes = parcel.label.len() + parcel.body.len();
+    limits::PARCEL_OVERHEAD_BYTES + bytes + bytes.min(limits::PAGE_SLACK_BYTES)
+}
+
+/// What a parcel key with so many recipients takes.
+pub(super) fn key_bytes(recipients: usize) -> usize {
+    limits::KEY_OVERHEAD_BYTES + recipients * limits::WRAP_BYTES
+}
+
+/// The same in SQL: what the row of `keys` at hand takes, with its wraps and parcels.
+fn held_by_key() -> String {
+    use limits::{KEY_OVERHEAD_BYTES, PAGE_SLACK_BYTES, PARCEL_OVERHEAD_BYTES, WRAP_BYTES};
+    let size = "length(label) + length(body)";
+    format!(
+        "{KEY_OVERHEAD_BYTES} + (SELECT count(*) * {WRAP_BYTES} FROM wraps WHERE key = keys.row)
+         + (SELECT coalesce(sum({PARCEL_OVERHEAD_BYTES} + {size} + min({size}, {PAGE_SLACK_BYTES})), 0)
+            FROM parcels WHERE key = keys.row)"
+    )
+}
 
 /// Adds to what a caller holds. A key stays with the network from which it first posted.
 pub(super) fn charge(
@@ -62,21 +79,26 @@ pub(super) fn charge(
 /// Counts afresh what everyone holds, and forgets those who hold nothing.
 pub(super) fn recount(database: &Connection) -> Result<()> {
     database.execute("INSERT OR IGNORE INTO posters SELECT poster, x'', 0, 0 FROM keys", [])?;
-    database.execute(&format!("UPDATE posters SET bytes = {HELD_BYTES}"), ROW_BYTES)?;
+    let (held, note_bytes) = (held_by_key(), limits::PARCEL_OVERHEAD_BYTES);
+    let recount = format!(
+        "UPDATE posters SET bytes = (SELECT coalesce(sum({held}), 0) FROM keys WHERE poster = posters.key)
+             + (SELECT count(*) * {note_bytes} FROM slots WHERE author = posters.key)"
+    );
+    database.execute(&recount, [])?;
     database.execute("DELETE FROM posters WHERE bytes = 0", []).map(drop)
 }
 
-/// Removes others' parcels until the file is within its capacity, and says whether that
-/// could be done. If not, the transaction must be rolled back.
+/// Removes parcels until the file is within its capacity, and says whether that could be done
+/// without coming to the `spared` poster. If not, the transaction must be rolled back.
 pub(super) fn make_room(
     database: &Connection,
-    caller: Key,
+    spared: Option<Key>,
     capacity_bytes: u64,
     now_s: u32,
 ) -> Result<bool> {
     while used_bytes(database)? >= capacity_bytes {
         match greediest(database, capacity_bytes, now_s)? {
-            Some(poster) if poster != caller => evict(database, poster)?,
+            Some(poster) if Some(poster) != spared => evict(database, poster)?,
             _ => return Ok(false),
         }
     }
@@ -100,36 +122,60 @@ fn greediest(database: &Connection, capacity_bytes: u64, now_s: u32) -> Result<O
         .query_row([new_since_s], |row| row.get(0))?;
     let are_new_over = new_bytes.unsigned_abs() > capacity_bytes / limits::NEW_POSTERS_PARTS;
     let mut find = database.prepare_cached(
-        "SELECT key FROM posters WHERE since_s >= ?1 AND network = (
+        "SELECT key FROM posters WHERE since_s >= ?1 AND bytes > 0 AND network = (
              SELECT network FROM posters WHERE since_s >= ?1
              GROUP BY network ORDER BY sum(bytes) DESC LIMIT 1)
          ORDER BY bytes DESC LIMIT 1",
     )?;
-    find.query_row([if are_new_over { new_since_s } else { 0 }], |row| row.get(0).map(Key))
-        .optional()
+    let mut since = |since_s: u32| find.query_row([since_s], |row| row.get(0).map(Key)).optional();
+    match are_new_over {
+        true => since(new_since_s)?.map_or_else(|| since(0), |key| Ok(Some(key))),
+        false => since(0),
+    }
 }
 
-/// Removes a poster's oldest parcel key with its parcels, or if they have none, their notes.
+/// Removes what can be of a poster's oldest parcel key, or if they have no such key, their notes.
+/// From then on they count as holding nothing, though what is sheltered stays.
 fn evict(database: &Connection, poster: Key) -> Result<()> {
-    let oldest = "SELECT row, mailbox FROM keys WHERE poster = ? ORDER BY row LIMIT 1";
-    let oldest: Option<(i64, i64)> =
-        database.query_row(oldest, [poster.0], |row| row.try_into()).optional()?;
-    if let Some((key, mailbox)) = oldest {
-        database.execute(
-            "UPDATE mailboxes SET lost_through = max(lost_through,
-                 (SELECT coalesce(max(serial), 0) FROM parcels WHERE key = ?)) WHERE row = ?",
-            [key, mailbox],
-        )?;
-        database.execute("DELETE FROM parcels WHERE key = ?", [key])?;
-        database.execute("DELETE FROM keys WHERE row = ?", [key])?;
-        database.execute(
-            "DELETE FROM mailboxes WHERE row = ?1 AND NOT EXISTS (SELECT 1 FROM keys WHERE mailbox = ?1)",
-            [mailbox],
-        )?;
-    } else {
+    let held = held_by_key();
+    let oldest = format!(
+        "SELECT row, mailbox, {held} FROM keys WHERE poster = ?
+         AND EXISTS (SELECT 1 FROM parcels WHERE key = keys.row AND {IS_LOOSE}) ORDER BY row LIMIT 1"
+    );
+    let oldest: Option<(i64, i64, i64)> =
+        database.prepare_cached(&oldest)?.query_row([poster.0], |row| row.try_into()).optional()?;
+    let Some((key, mailbox, before_bytes)) = oldest else {
         database.execute("DELETE FROM slots WHERE author = ?", [poster.0])?;
-    }
-    let recount = format!("UPDATE posters SET bytes = {HELD_BYTES} WHERE key = ?3");
-    database.execute(&recount, params![ROW_BYTES[0], ROW_BYTES[1], poster.0])?;
-    database.execute("DELETE FROM posters WHERE key = ? AND bytes = 0", [poster.0]).map(drop)
+        database.execute("UPDATE posters SET bytes = 0 WHERE key = ?", [poster.0])?;
+        return forget_if_gone(database, poster);
+    };
+    let lose = format!(
+        "UPDATE mailboxes SET lost_through = max(lost_through,
+             (SELECT max(serial) FROM parcels WHERE key = ? AND {IS_LOOSE})) WHERE row = ?"
+    );
+    database.execute(&lose, [key, mailbox])?;
+    database.execute(&format!("DELETE FROM parcels WHERE key = ? AND {IS_LOOSE}"), [key])?;
+    database.execute(
+        "DELETE FROM keys WHERE row = ?1 AND NOT EXISTS (SELECT 1 FROM parcels WHERE key = ?1)",
+        [key],
+    )?;
+    database.execute(
+        "DELETE FROM mailboxes WHERE row = ?1 AND NOT EXISTS (SELECT 1 FROM keys WHERE mailbox = ?1)",
+        [mailbox],
+    )?;
+    let refund = format!(
+        "UPDATE posters SET bytes = max(0, bytes - ?1 + coalesce((SELECT {held} FROM keys WHERE row = ?2), 0))
+         WHERE key = ?3"
+    );
+    database.prepare_cached(&refund)?.execute(params![before_bytes, key, poster.0])?;
+    forget_if_gone(database, poster)
+}
+
+/// Forgets a poster who holds nothing. One with sheltered parcels keeps their age.
+fn forget_if_gone(database: &Connection, poster: Key) -> Result<()> {
+    let mut forget = database.prepare_cached(
+        "DELETE FROM posters WHERE key = ?1 AND bytes = 0
+         AND NOT EXISTS (SELECT 1 FROM keys WHERE poster = ?1)",
+    )?;
+    forget.execute([poster.0]).map(drop)
 }

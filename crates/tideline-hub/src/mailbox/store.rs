@@ -44,6 +44,17 @@ const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS posters (
         key BLOB PRIMARY KEY, network BLOB NOT NULL, since_s INTEGER NOT NULL,
         bytes INTEGER NOT NULL) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS listeners (
+        recipient BLOB NOT NULL, mailbox INTEGER NOT NULL,
+        key INTEGER NOT NULL REFERENCES keys ON DELETE CASCADE, alarm BLOB NOT NULL,
+        PRIMARY KEY (recipient, mailbox)) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS urgent (
+        parcel INTEGER PRIMARY KEY REFERENCES parcels ON DELETE CASCADE, poster BLOB NOT NULL,
+        network BLOB NOT NULL, is_new INTEGER NOT NULL, bytes INTEGER NOT NULL,
+        is_sheltered INTEGER NOT NULL);
+    CREATE INDEX IF NOT EXISTS listeners_by_key ON listeners (key);
+    CREATE INDEX IF NOT EXISTS urgent_by_poster ON urgent (poster, is_sheltered);
+    CREATE INDEX IF NOT EXISTS keys_by_audience ON keys (mailbox, audience);
     CREATE INDEX IF NOT EXISTS alarms_by_recipient ON alarms (recipient, mailbox);
     CREATE INDEX IF NOT EXISTS keys_by_poster ON keys (poster);
     CREATE INDEX IF NOT EXISTS slots_by_author ON slots (author);
@@ -83,38 +94,44 @@ impl Store {
     /// Answers a request from `caller`, at this time in Unix seconds.
     pub fn answer(&mut self, caller: impl Into<Caller>, request: &Request, now_s: u32) -> Reply {
         let (caller, run, capacity_bytes) = (caller.into(), self.run, self.capacity_bytes);
-        let is_adding = match request {
-            Request::Exchange { parcels, .. } => !parcels.is_empty(),
-            Request::Slot { note, .. } => !note.is_empty(),
-            Request::Fetch { .. } => false,
-        };
-        let answered = self.transact(|database| {
-            if is_adding && !shares::make_room(database, caller.key, capacity_bytes, now_s)? {
-                return Ok(Err(Refusal::NoSpace));
+        let answered = self.transact(|database| match request {
+            Request::Slot { slot, note } => {
+                let spared = Some(caller.key);
+                if request.is_adding() && !shares::make_room(database, spared, capacity_bytes, now_s)? {
+                    return Ok(Err(Refusal::NoSpace));
+                }
+                slots::exchange(database, *slot, caller, note, now_s).map(Ok)
             }
-            match request {
-                Request::Slot { slot, note } => {
-                    slots::exchange(database, *slot, caller, note, now_s).map(Ok)
+            Request::Fetch { mailbox, serials } => {
+                listing::bodies(database, *mailbox, caller.key, serials).map(Ok)
+            }
+            Request::Exchange { mailbox, keys, parcels, is_urgent, collect } => {
+                let post = Post { database, mailbox: *mailbox, poster: caller, capacity_bytes, now_s };
+                // Parcels that build on a history which the hub has lost would mislead their readers.
+                if request.is_adding()
+                    && listing::knows_cursor(database, *mailbox, collect.cursor)?
+                    && let Err(refusal) = post.store(keys, parcels, *is_urgent, run)?
+                {
+                    return Ok(Err(refusal));
                 }
-                Request::Fetch { mailbox, serials } => {
-                    listing::bodies(database, *mailbox, caller.key, serials).map(Ok)
-                }
-                Request::Exchange { mailbox, keys, parcels, is_urgent, collect } => {
-                    let post = Post { database, mailbox: *mailbox, poster: caller, now_s };
-                    if let Err(refusal) = post.store(keys, parcels, *is_urgent, run)? {
-                        return Ok(Err(refusal));
-                    }
-                    listing::page(database, *mailbox, caller.key, collect, post.room_bytes()?)
-                        .map(|page| Ok(Reply::Page(page)))
-                }
+                listing::page(database, *mailbox, caller.key, collect, post.room_bytes()?)
+                    .map(|page| Ok(Reply::Page(page)))
             }
         });
-        answered.unwrap_or_else(Reply::Refused)
+        let mut reply = answered.unwrap_or_else(Reply::Refused);
+        if let (Request::Exchange { mailbox, collect, .. }, Reply::Page(page)) = (request, &mut reply) {
+            // A disk that cannot be written must still hand out parcels. An alarm that matches no
+            // other then has the caller wait for a visit next time.
+            let audience = collect.known_audience;
+            let alarm = self.transact(|it| alarms::listen(it, *mailbox, caller.key, audience).map(Ok));
+            page.alarm = alarm.unwrap_or_else(|_| rand::random());
+        }
+        reply
     }
 
-    /// Someone's alarms in every mailbox, unless there are too many or they cannot be read.
+    /// Someone's alarms, unless they cannot be read.
     pub fn alarms(&self, recipient: Key) -> Option<Alarms> {
-        alarms::all(&self.database, recipient).ok()?
+        alarms::all(&self.database, recipient).ok()
     }
 
     /// Removes the parcels and notes that have expired by this time, and the keys and mailboxes that have none left.

@@ -1,7 +1,7 @@
 //! A hub's first answer, which says in one round trip where a removal may be waiting.
 //!
 //! A post that holds notices of removals is marked urgent, and the hub then draws a new [`Alarm`] for
-//! each of its recipients. A laptop remembers the alarm of the last page that it has read. When it
+//! each of its recipients who takes its poster for a member. A laptop remembers the alarm of the last page that it has read. When it
 //! dials, it asks in its first packet for its alarms in every mailbox, and those that are unchanged
 //! rule out any new removal.
 
@@ -16,6 +16,8 @@ pub type Alarm = [u8; 8];
 /// So much of a mailbox's id tells it from the caller's others.
 const PREFIX_BYTES: usize = 8;
 const ENTRY_BYTES: usize = PREFIX_BYTES + size_of::<Alarm>();
+/// The entry which says that there were too many to list.
+const OTHERS: [u8; ENTRY_BYTES] = [0; ENTRY_BYTES];
 
 /// One caller's alarms, in every mailbox that has one.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -34,10 +36,17 @@ impl FromIterator<(MailboxId, Alarm)> for Alarms {
 }
 
 impl Alarms {
-    /// Whether anything urgent has been left for a dossier since the page with the alarm `known`.
+    /// The same, but of the mailboxes that are not listed it rules out nothing.
+    pub fn and_others(mut self) -> Self {
+        self.0.push(OTHERS);
+        self
+    }
+
+    /// Whether anything urgent may have been left for a dossier since the page with the alarm `known`.
     pub fn has_news(&self, dossier: OpId, known: Alarm) -> bool {
         let prefix = &MailboxId::of(dossier).0[..PREFIX_BYTES];
-        self.0.iter().any(|entry| entry.strip_prefix(prefix).is_some_and(|alarm| alarm != known))
+        let alarm = self.0.iter().find_map(|entry| entry.strip_prefix(prefix));
+        alarm.map_or(self.0.contains(&OTHERS), |alarm| alarm != known)
     }
 
     /// The answer's bytes.

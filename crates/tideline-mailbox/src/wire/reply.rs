@@ -28,9 +28,12 @@ pub enum Refusal {
     /// The poster has left too much in this mailbox within the last day.
     #[error("you have left as much there as it takes from one person in a day")]
     OverQuota,
+    /// The post is for more recipients than any dossier has.
+    #[error("it takes no post for so many recipients")]
+    TooWide = 3,
     /// The hub's disk is full, or is failing.
     #[error("its disk is full or failing")]
-    NoSpace,
+    NoSpace = 2,
 }
 
 /// Some of the parcels that are addressed to the caller, oldest first.
@@ -38,10 +41,15 @@ pub enum Refusal {
 pub struct Page {
     /// Where the next page begins.
     pub cursor: Cursor,
-    /// The hub did not know the caller's cursor, so this page begins at the beginning.
+    /// The hub did not know the caller's cursor, so it stored nothing, and this page begins at the beginning.
     pub is_restart: bool,
     /// Some parcels after the caller's cursor have expired.
     pub has_lost: bool,
+    /// Any parcel up to this one may have expired or been pushed out, whoever has read it.
+    pub lost_through: Serial,
+    /// The caller's latest urgent parcel, if that found no room among those that cannot be pushed
+    /// out. Otherwise it is 0.
+    pub exposed: Serial,
     /// There is a next page already.
     pub has_more: bool,
     /// The caller's alarm in this mailbox, when the page was made.
@@ -113,6 +121,7 @@ impl Reply {
                 0 => Refusal::UnknownKey,
                 1 => Refusal::OverQuota,
                 2 => Refusal::NoSpace,
+                3 => Refusal::TooWide,
                 _ => return Err(Malformed::Unknown("refusal by a mailbox")),
             }),
             _ => return Err(Malformed::Unknown("reply from a mailbox")),
@@ -125,6 +134,8 @@ impl Page {
     fn encode(&self, out: &mut Vec<u8>) {
         self.cursor.encode(out);
         out.put(&[self.is_restart, self.has_lost, self.has_more].map(u8::from));
+        out.put_number(self.lost_through);
+        out.put_number(self.exposed);
         out.put(&self.alarm);
         out.put_number(self.room_bytes);
         out.put_list(&self.skipped, |(hint, serial), out| {
@@ -163,6 +174,8 @@ impl Page {
             is_restart: from.flag()?,
             has_lost: from.flag()?,
             has_more: from.flag()?,
+            lost_through: from.number()?,
+            exposed: from.number()?,
             alarm: from.array()?,
             room_bytes: from.number()?,
             skipped: from.list(limits::SKIPPED_POSTERS, "a page", skipped)?,

@@ -46,7 +46,8 @@ pub struct Collect {
     pub cursor: Cursor,
     /// Only those from these posters, unless this is empty.
     pub posters: Vec<PosterHint>,
-    /// The id of an audience that the page need not spell out.
+    /// The id of the audience of the members whom the caller knows. The page need not spell it out,
+    /// and from now on only those members' posts change the caller's alarm.
     pub known_audience: [u8; 32],
 }
 
@@ -65,7 +66,8 @@ pub enum Request {
         keys: Vec<WrappedKey>,
         /// What to store.
         parcels: Vec<Parcel>,
-        /// Whether that may hold a removal, so that its recipients' [alarms](super::Alarm) must change.
+        /// Whether that may hold a removal, so that its recipients' [alarms](super::Alarm) must change,
+        /// and it must not be pushed out.
         is_urgent: bool,
         /// What to list.
         collect: Collect,
@@ -87,6 +89,15 @@ pub enum Request {
 }
 
 impl Request {
+    /// Whether it asks the hub to store anything.
+    pub fn is_adding(&self) -> bool {
+        match self {
+            Self::Exchange { parcels, .. } => !parcels.is_empty(),
+            Self::Slot { note, .. } => !note.is_empty(),
+            Self::Fetch { .. } => false,
+        }
+    }
+
     /// The frame.
     pub fn encode(&self) -> Vec<u8> {
         let mut frame = Vec::new();

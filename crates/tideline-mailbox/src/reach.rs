@@ -1,0 +1,100 @@
+//! Whom the user's work reaches through one mailbox. Every statement that it is left at a hub comes
+//! from here.
+
+use tideline_core::{Key, Log, graph::Cut, rule::Entry};
+use tideline_sync::{Access, Disk, Replica};
+
+use crate::{Mailbox, coverage::Recipient, mailbox::colleagues};
+
+/// What one hub does for the other members.
+#[derive(Clone, Debug, Default)]
+pub struct Reach {
+    /// The operations that each of them holds or can collect there, if there is anyone else.
+    pub left: Option<Cut>,
+    /// Those who cannot collect all that counts, and why.
+    pub unreached: Vec<(Key, Shortfall)>,
+}
+
+/// Why a member cannot collect all that counts from a hub.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
+pub enum Shortfall {
+    /// It has not been posted.
+    #[error("it has yet to be posted")]
+    Unposted,
+    /// The hub may have lost it since it was last heard.
+    #[error("the hub has not been heard from lately")]
+    Unconfirmed,
+    /// It is posted, but nobody collects from someone whom they do not know for a member.
+    #[error("they may not have heard that you are a member, until a colleague tells them")]
+    UnknownPoster,
+    /// What only some members lack has used its part of the user's quota.
+    #[error("you have left as many copies there as it takes from one person in a day")]
+    Rationed,
+    /// The hub has lost it several times running.
+    #[error("the hub keeps losing it, so it will be posted again after a pause")]
+    Paused,
+    /// The hub's room for notices from this network is full.
+    #[error("the hub has no room to keep your change of permissions safe from being pushed out")]
+    Exposed,
+}
+
+impl Mailbox {
+    /// The operations that every other member holds or can collect here, as of the last visit.
+    pub fn left<D: Disk>(&self, replica: &Replica<D>) -> Option<Cut> {
+        self.reach(replica, true).left
+    }
+
+    /// Whom the work reaches. Unless the last visit `is_current`, only members' own word counts.
+    pub fn reach<D: Disk>(&self, replica: &Replica<D>, is_current: bool) -> Reach {
+        let (mut reach, stranger) = (Reach::default(), Recipient::default());
+        let withdrawn =
+            self.coverage.last_from_former_member(|key| replica.access(key) == Access::Member);
+        for key in colleagues(replica) {
+            let recipient = self.coverage.recipients.get(&key).unwrap_or(&stranger);
+            let (holding, why) = match () {
+                () if !is_current => (&recipient.reported, Shortfall::Unconfirmed),
+                () if recipient.reported_at < withdrawn => {
+                    (&recipient.reported, Shortfall::Unposted)
+                }
+                () if recipient.reported_at < self.exposed => {
+                    (&recipient.reported, Shortfall::Exposed)
+                }
+                () if recipient.addressed.operations.covers(replica.essentials())
+                    && !knows_user(replica, key, recipient) =>
+                {
+                    (&recipient.reachable, Shortfall::UnknownPoster)
+                }
+                () => (&recipient.reachable, self.held_back.unwrap_or(Shortfall::Unposted)),
+            };
+            // Someone with no copy can use nothing until they are told that theirs is whole.
+            let usable = if holding.has_copy { holding } else { &stranger.reported };
+            if !usable.operations.covers(replica.essentials()) {
+                reach.unreached.push((key, why));
+            }
+            let left = reach.left.get_or_insert_with(|| usable.operations.clone());
+            left.intersect(&usable.operations);
+        }
+        reach
+    }
+}
+
+/// Whether someone is sure to ask the hub for the user's parcels at their next visit. They are if
+/// they have shown that they know of a grant to the user, or can collect it from someone else.
+pub(crate) fn knows_user<D: Disk>(replica: &Replica<D>, who: Key, recipient: &Recipient) -> bool {
+    let permissions = replica.dossier().permissions();
+    let (graph, ledger) = (permissions.graph, permissions.ledger);
+    let grants = || ledger.seats_of(replica.owner()).iter().map(|seat| seat.grant);
+    let is_reachable = |grant| {
+        let op = permissions.op_of(grant);
+        op.is_some_and(|op| recipient.reachable.operations.contains(graph, op))
+    };
+    let follows_a_grant =
+        |seen: Entry| grants().any(|grant| grant == seen || ledger.in_past(grant, seen));
+    // Nobody joins without their first grant, but they may not have heard of a later one.
+    let own_grant = ledger.seats_of(who).first().map(|seat| seat.grant);
+    let last_edit = graph.branches_of(who, Log::Edits).last().map(|&id| graph.branch(id).tip());
+    let seen_by_edit = last_edit.into_iter().flat_map(|edit| graph.last_after(edit));
+    let mut seen = (own_grant.into_iter().chain(ledger.authored_by(who).last().copied()))
+        .chain(seen_by_edit.filter_map(|&op| graph.entry_of(op)));
+    recipient.has_addressed_user || grants().any(is_reachable) || seen.any(follows_a_grant)
+}
