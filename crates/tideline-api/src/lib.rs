@@ -18,6 +18,7 @@
 mod caveats;
 mod content;
 mod damage;
+mod deposits;
 mod dossiers;
 mod editor;
 mod entry;

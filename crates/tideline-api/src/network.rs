@@ -257,7 +257,15 @@ impl Service {
             return Err(Error::NoMailbox.into());
         }
         self.peer.visit_hubs(id).await?;
-        Ok("You have collected what was waiting at a hub, and left your work there.".into())
+        let (shortfall, troubles) =
+            (self.shortfall_at_hubs(id).await?, self.troubles_at_hubs(id).await?);
+        let collected = "You have collected what was waiting at a hub";
+        Ok(match shortfall {
+            None => format!("{collected}, and left your work there.{troubles}"),
+            Some(why) => {
+                format!("{collected}, but not all of your work is there: {why}.{troubles}")
+            }
+        })
     }
 
     pub(crate) fn contacts(&self) -> Contacts {

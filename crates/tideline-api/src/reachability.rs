@@ -5,7 +5,7 @@ use tideline_core::{Key, View};
 use tideline_node::{Deposit, Hub, HubState, Peer};
 use utoipa::ToSchema;
 
-use crate::count;
+use crate::{count, deposits};
 
 /// One of a dossier's hubs.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -19,6 +19,9 @@ pub struct HubStatus {
     /// How many of the operations that count are not yet there for every other member to collect.
     /// Nothing is said of a plain relay, or of a dossier with nobody else in it.
     pub unposted: Option<usize>,
+    /// Who cannot collect those, and why.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub shortfall: Option<String>,
 }
 
 /// Why no colleague is connected.
@@ -94,6 +97,7 @@ impl Reachability<'_> {
             connected: state == Some(HubState::Connected),
             problem,
             unposted,
+            shortfall: deposit.and_then(|it| deposits::shortfall(self.view, it)),
         }
     }
 
@@ -127,6 +131,10 @@ impl Reachability<'_> {
             IsolationCause::NobodyOnline if self.deposits.is_empty() => (
                 "The relay answers, but no colleague is online.".into(),
                 "Your work goes out when one is. A Tideline hub, unlike a plain relay, would keep it for them meanwhile.",
+            ),
+            IsolationCause::NobodyOnline if !self.deposits.iter().any(|it| it.unreached.is_empty()) => (
+                "The hub answers, but no colleague is online.".into(),
+                "Not all of your work is there for them yet. Keep this peer running until it is, or until a colleague comes.",
             ),
             IsolationCause::NobodyOnline => (
                 "The hub answers, but no colleague is online.".into(),

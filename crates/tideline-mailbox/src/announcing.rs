@@ -3,11 +3,7 @@
 //! They are the removals, and the grants that make admins: a laptop heeds only the alarms of members
 //! whom it knows, so it must hear of a new admin before that admin removes anyone.
 
-use tideline_core::{
-    Action, Notice, Op, OpId, Permissions, Role,
-    graph::Cut,
-    rule::Entry,
-};
+use tideline_core::{Action, Notice, Op, OpId, Permissions, Role, graph::Cut, rule::Entry};
 use tideline_sync::{Disk, Replica};
 
 use crate::limits;
@@ -53,13 +49,12 @@ impl<'a> Announcements<'a> {
         self.heads(&self.all)
     }
 
-    /// The latest of the removals.
-    pub fn latest_removals(&self) -> Vec<OpId> {
-        self.heads(&self.removals)
-    }
-
     /// The last that `is_users`, unless it is among those `announced` or in their past.
-    pub fn unannounced(&self, is_users: impl Fn(Entry) -> bool, announced: &[OpId]) -> Option<Entry> {
+    pub fn unannounced(
+        &self,
+        is_users: impl Fn(Entry) -> bool,
+        announced: &[OpId],
+    ) -> Option<Entry> {
         let ledger = self.permissions.ledger;
         let last = self.all.iter().copied().filter(|&entry| is_users(entry)).max()?;
         let mut announced = announced.iter().filter_map(|&id| ledger.find(id));

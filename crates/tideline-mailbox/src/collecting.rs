@@ -182,7 +182,8 @@ impl<D: Disk> Collector<'_, D> {
     }
 
     fn take_report(&mut self, parcel: &Received, report: &Report) {
-        let (me, poster, lacking) = (self.replica.owner(), parcel.poster, self.lacking(&report.tips));
+        let (me, poster, lacking) =
+            (self.replica.owner(), parcel.poster, self.lacking(&report.tips));
         let mailbox = &mut *self.mailbox;
         if poster == me && parcel.is_receipt() {
             mailbox.repair.note_reported(self.now_s);
@@ -234,7 +235,8 @@ impl<D: Disk> Collector<'_, D> {
                     recipient.reachable.add(graph, &addition);
                 }
                 coverage.rely_on((poster != me).then_some(poster), serial, grounds);
-                if let Some(removals) = told.filter(|_| poster == me && roster.role(key).is_some()) {
+                if let Some(removals) = told.filter(|_| poster == me && roster.role(key).is_some())
+                {
                     coverage.announced_by_user.clone_from(removals);
                 }
             }

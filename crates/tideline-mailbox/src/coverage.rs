@@ -143,7 +143,7 @@ impl Coverage {
 
     /// Whether the hub still has the parcel with this serial, and all that its label builds on.
     pub fn is_standing(&self, serial: Serial, grounds: &Grounds) -> bool {
-        serial.min(grounds.rests_on) > self.lost_through
+        serial.min(grounds.rests_on) > self.lost_through && grounds.read_through < serial
     }
 
     /// Notes that the label of this parcel has counted for someone.

@@ -262,7 +262,8 @@ impl Bookmark {
 
     /// A request for news, if a dossier with this [digest](tideline_sync::Hello::digest) has nothing to post.
     pub fn peek(&self, dossier: OpId, digest: Digest, now_s: u32) -> Option<Request> {
-        let collect = Collect { cursor: self.cursor, posters: self.posters.clone(), ..Collect::default() };
+        let collect =
+            Collect { cursor: self.cursor, posters: self.posters.clone(), ..Collect::default() };
         let (mailbox, keys, parcels) = (MailboxId::of(dossier), Vec::new(), Vec::new());
         (self.settled == Some(digest) && now_s < self.report_due_at_s)
             .then_some(Request::Exchange { mailbox, keys, parcels, is_urgent: false, collect })

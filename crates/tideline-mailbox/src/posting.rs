@@ -97,7 +97,7 @@ impl<'a, D: Disk> Post<'a, D> {
             covered,
             unacquainted,
             grounds: Grounds { reached: Served::default(), read_through, rests_on },
-            removals: announcements.latest_removals(),
+            removals: replica.latest_removals(),
             announcements,
             bytes: 0,
             is_volunteer,
@@ -372,7 +372,13 @@ impl<'a, D: Disk> Post<'a, D> {
     }
 
     /// Adds `notices`, ancestors first. They are of use only together, so they may overfill the post.
-    fn add_notices(&mut self, audience: Audience, served: Served, removals: Vec<OpId>, notices: Vec<Notice>) {
+    fn add_notices(
+        &mut self,
+        audience: Audience,
+        served: Served,
+        removals: Vec<OpId>,
+        notices: Vec<Notice>,
+    ) {
         let mut notices = notices.into_iter().peekable();
         let room = limits::NOTICES_PARCELS.min(limits::POST_PARCELS - self.parcels.len());
         for _ in 0..room {

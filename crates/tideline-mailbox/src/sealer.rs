@@ -115,7 +115,8 @@ impl Body {
         }
         let checked = Incoming::check(dossier, &frame).ok();
         if is_pack {
-            *allowance = allowance.saturating_sub(checked.as_ref().map_or(PACK_WORK, Incoming::work));
+            *allowance =
+                allowance.saturating_sub(checked.as_ref().map_or(PACK_WORK, Incoming::work));
         }
         checked.map_or(Self::Bad, Self::Checked)
     }
@@ -307,7 +308,8 @@ impl Sealer {
                 let is_genuine =
                     are_all_genuine || verify(*poster, &parcel.message(), &parcel.signature);
                 let key = key.as_ref().filter(|_| is_genuine);
-                let contents = key.and_then(|key| self.open_parcel(*serial, parcel, key, &mut allowance));
+                let contents =
+                    key.and_then(|key| self.open_parcel(*serial, parcel, key, &mut allowance));
                 Received {
                     serial: *serial,
                     poster: *poster,
@@ -354,14 +356,7 @@ impl Sealer {
             self.open_body(&body_key, &parcel.body, allowance)
         };
         let is_receipt = self.last_posted == Some(parcel.signature);
-        Some(Unsealed {
-            key: key.id,
-            audience: audience.clone(),
-            label,
-            grounds,
-            body,
-            is_receipt,
-        })
+        Some(Unsealed { key: key.id, audience: audience.clone(), label, grounds, body, is_receipt })
     }
 
     fn open_body(&self, key: &BodyKey, sealed: &[u8], allowance: &mut u64) -> Body {

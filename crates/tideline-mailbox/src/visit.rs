@@ -44,7 +44,7 @@ pub enum Step {
     /// not outlast them in a crash.
     SaveNotices,
     /// Wait until the dossier's other hubs have been heard for removals, and poll again. Packs are
-    /// about to be sealed. Only a visit [beside others](Visit::beside_others) says this, and only once.
+    /// about to be sealed. A visit says this only once.
     AwaitOtherHubs,
     /// Seal and send this, and give the reply to [`Visit::handle`].
     Send(Draft),
@@ -99,8 +99,8 @@ pub struct Visit {
     heeded: [u8; 32],
     /// Whether the last page showed a loss of parcels that were relied on, and that is not yet counted.
     has_new_loss: bool,
-    /// Whether packs must wait for the dossier's other hubs.
-    awaits_other_hubs: bool,
+    /// Whether the host has been told to wait for the dossier's other hubs.
+    has_awaited_hubs: bool,
     /// Whether a member has said that what is here is a whole copy.
     has_whole_copy: bool,
     /// Whether the latest post has yet to be seen in a page.
@@ -128,11 +128,6 @@ impl Visit {
     /// Former members too are served only by a volunteer.
     pub fn new(is_volunteer: bool) -> Self {
         Self { is_volunteer, ..Self::default() }
-    }
-
-    /// The same, for a dossier that has other hubs, at which a removal may be waiting.
-    pub fn beside_others(is_volunteer: bool) -> Self {
-        Self { awaits_other_hubs: true, ..Self::new(is_volunteer) }
     }
 
     /// Whether every removal that was waiting at the start is enforced. That is usually so as soon as
@@ -200,7 +195,14 @@ impl Visit {
         let (collect, members) = (mailbox.collect(replica), audience(replica));
         let (generation, posted_keys) = (mailbox.generation, mailbox.posted_keys.clone());
         self.heeded = members.id();
-        self.send(Drafted::Exchange { parcels, is_urgent, generation, posted_keys, collect, members })
+        self.send(Drafted::Exchange {
+            parcels,
+            is_urgent,
+            generation,
+            posted_keys,
+            collect,
+            members,
+        })
     }
 
     fn send(&mut self, draft: Drafted) -> Step {
@@ -223,7 +225,7 @@ impl Visit {
             mailbox.settled = replica.hello().digest.filter(|_| is_done);
             return Step::Over(self.outcome);
         }
-        if post.holds_packs() && std::mem::take(&mut self.awaits_other_hubs) {
+        if post.holds_packs() && !std::mem::replace(&mut self.has_awaited_hubs, true) {
             return Step::AwaitOtherHubs;
         }
         self.short_posts += u32::from(!post.is_full());
@@ -293,13 +295,19 @@ impl Visit {
     }
 
     /// Notes whether a parcel that has been taken was of use. Admission has charged for a pack that was.
-    fn account_for<D: Disk>(&mut self, collector: &mut Collector<D>, parcel: &Received, was_needed: bool) {
+    fn account_for<D: Disk>(
+        &mut self,
+        collector: &mut Collector<D>,
+        parcel: &Received,
+        was_needed: bool,
+    ) {
         let mut useful_bytes = 0;
         if let Some(Unsealed { body: Body::Checked(frame), .. }) = &parcel.contents
             && was_needed
         {
             if collector.needs_pack(parcel) {
-                self.stuck.get_or_insert((parcel.serial, collector.replica.dossier().graph().end()));
+                self.stuck
+                    .get_or_insert((parcel.serial, collector.replica.dossier().graph().end()));
             } else {
                 useful_bytes = 2 * frame.work() as usize;
             }

@@ -189,7 +189,12 @@ pub const MAIL_ANSWER_PATIENCE: Duration = Duration::from_millis(1500);
 pub const MAIL_SECOND_HUB_PATIENCE: Duration = Duration::from_millis(500);
 /// They wait this long in all for a hub that has answered, and may hold a removal.
 pub const MAIL_REMOVAL_PATIENCE: Duration = Duration::from_secs(30);
-/// How often they look whether a hub has turned out to be down, or their patience has run out.
+/// A visit that began at most this long before another is of the same round, and its word will do.
+/// It is less than [`MAIL_OWN_DELAY`], so that word is newer than the edit that is to be posted.
+pub const MAIL_ROUND: Duration = Duration::from_millis(100);
+/// Once a `sync` has settled with one hub, the others have this long, or as long again as that took.
+pub const MAIL_STRAGGLER_PATIENCE: Duration = Duration::from_secs(5);
+/// How often those who wait look whether a hub has turned out to be down, or their patience has run out.
 pub const MAIL_REVIEW: Duration = Duration::from_millis(20);
 /// How long one request to a mailbox may take. A full pack takes 70 s to leave the field link.
 pub const MAIL_REQUEST_TIMEOUT: Duration = Duration::from_secs(180);

@@ -5,10 +5,12 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result};
 use rand::Rng;
 use tideline_core::{Founding, Key, Notice, OpId, Role, Signer, codec::Put};
-use tideline_mailbox::{Mailbox, Sealer, Step, Visit, VisitError};
+use tideline_mailbox::{
+    Mailbox, Sealer, Step, Visit, VisitError, limits::BODY_BYTES, wire::MailboxId,
+};
 use tideline_sim::laptop::{Home, Laptop};
 
-use crate::{HostileHub, Sabotage};
+use crate::{HostileHub, Sabotage, junk};
 
 /// The seconds in a day.
 pub const DAY_S: u32 = 24 * 3600;
@@ -126,6 +128,34 @@ impl Office {
         *laptop = Laptop::start(laptop.signer.clone(), dossier, laptop.home(), 0);
         *mailbox = Mailbox::restore(&saved, &laptop.replica);
         Ok(())
+    }
+
+    /// Puts a home, and the record of the mailbox that was saved with it, in the place of someone's own.
+    pub fn restore(&mut self, name: &str, home: Home, record: &[u8]) -> Result<()> {
+        let (dossier, Person { laptop, mailbox, .. }) = (self.dossier, self.person(name)?);
+        *laptop = Laptop::start(laptop.signer.clone(), dossier, home, 0);
+        *mailbox = Mailbox::restore(record, &laptop.replica);
+        mailbox.trust_for_first_copy([key("ann"), key("ben")]);
+        Ok(())
+    }
+
+    /// Whether someone's editor says "Everything is left at the hub".
+    pub fn says_all_is_left(&self, name: &str) -> bool {
+        let Person { laptop, mailbox, .. } = &self.people[name];
+        mailbox.left(&laptop.replica).is_some_and(|left| left.covers(laptop.replica.essentials()))
+    }
+
+    /// Whether one person takes another for no member.
+    pub fn knows_of_removal(&self, name: &str, of: &str) -> bool {
+        self.people[name].laptop.dossier().permissions().roster.role(key(of)).is_none()
+    }
+
+    /// Uses up so much of someone's quota at the hub, with parcels that are for nobody.
+    pub fn spend_quota(&mut self, name: &str, bytes: u64) {
+        let request = junk(MailboxId::of(self.dossier), &[], BODY_BYTES, false);
+        for _ in 0..bytes.div_ceil(BODY_BYTES as u64) {
+            self.hub.store.answer(key(name), &request, self.now_s);
+        }
     }
 
     /// Has each of these people visit the hub, in turn.

@@ -2,8 +2,26 @@
 
 use tideline_attacks::Loot;
 use tideline_core::{Key, Signer};
-use tideline_mailbox::{Request, wire::Parcel};
+use tideline_mailbox::{
+    Request,
+    wire::{Audience, Collect, MailboxId, Parcel, WrappedKey},
+};
 use tideline_sync::Message;
+
+use crate::key;
+
+/// A post of one parcel that nobody can open, with a body of this size.
+pub fn junk(mailbox: MailboxId, recipients: &[&str], bytes: usize, is_urgent: bool) -> Request {
+    let audience = Audience::new(recipients.iter().map(|name| key(name)));
+    let (label, body) = (Vec::new(), vec![0; bytes]);
+    Request::Exchange {
+        mailbox,
+        keys: vec![WrappedKey { id: [2; 32], audience, wraps: vec![[0; 80]; recipients.len()] }],
+        parcels: vec![Parcel { key: [2; 32], label, body_hash: [0; 32], signature: [0; 64], body }],
+        is_urgent,
+        collect: Collect::default(),
+    }
+}
 
 /// How a member spoils what they post. The labels stay good, so colleagues think the work is left.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

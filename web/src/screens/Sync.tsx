@@ -90,7 +90,7 @@ function obstacles(status: Status, isReachable: boolean): string[] {
   ].filter((obstacle) => typeof obstacle === "string");
 }
 
-function AtHub({ place, problem, unposted }: HubStatus) {
+function AtHub({ place, problem, unposted, shortfall }: HubStatus) {
   if (problem)
     return (
       <p class="note warning">
@@ -101,7 +101,7 @@ function AtHub({ place, problem, unposted }: HubStatus) {
   return (
     <p class="soft">
       {unposted
-        ? `${count(unposted, "edit")} not yet left at the hub at ${place}.`
+        ? `${count(unposted, "edit")} not yet left at the hub at ${place}${shortfall ? `: ${shortfall}` : ""}.`
         : `Everything is left at the hub at ${place}, sealed, for colleagues who are away. That does not mean that they have it.`}
     </p>
   );

@@ -179,7 +179,11 @@ pub(crate) async fn approve(
     let is_told = !has_hubs
         || (service.peer.visit_hubs(id).await.is_ok() && service.check_invitations(id).await?);
     let caveat = "No hub could be told. They can join once Tideline has run here while online.";
-    Ok(Json(Approved { acted, caveat: (!is_told).then(|| caveat.into()) }))
+    let caveat = match is_told {
+        true => service.lack_of_copy_at_hubs(id, who).await?,
+        false => Some(caveat.into()),
+    };
+    Ok(Json(Approved { acted, caveat }))
 }
 
 impl JoinRequest {

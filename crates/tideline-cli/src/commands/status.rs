@@ -77,7 +77,7 @@ fn peers(status: &Status) -> Vec<String> {
     lines
 }
 
-fn hub(HubStatus { place, connected, problem, unposted }: &HubStatus) -> String {
+fn hub(HubStatus { place, connected, problem, unposted, shortfall }: &HubStatus) -> String {
     let link = if *connected { "is connected" } else { "is not connected" };
     let mailbox = match unposted {
         None => String::new(),
@@ -85,7 +85,8 @@ fn hub(HubStatus { place, connected, problem, unposted }: &HubStatus) -> String 
         Some(number) => format!("; {} not yet left there", count(*number, "operation")),
     };
     let problem = problem.as_ref().map(|why| format!("; {why}")).unwrap_or_default();
-    format!("{place} {link}{mailbox}{problem}")
+    let shortfall = shortfall.as_ref().map(|who| format!(": {who}")).unwrap_or_default();
+    format!("{place} {link}{mailbox}{shortfall}{problem}")
 }
 
 fn partner(Partner { person, state, relayed, lacks, expected, stuck, .. }: &Partner) -> String {

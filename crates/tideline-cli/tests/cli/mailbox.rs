@@ -21,7 +21,11 @@ use tideline_store::Home;
 use crate::{await_digest, count, founder, refusal};
 
 /// Ann's dossier, which lists `hub`, and two people who have joined it through that hub alone.
-fn office<'a>(sandbox: &'a Sandbox, hub: &HubProcess, roles: [&str; 2]) -> Result<[Laptop<'a>; 3]> {
+pub fn office<'a>(
+    sandbox: &'a Sandbox,
+    hub: &HubProcess,
+    roles: [&str; 2],
+) -> Result<[Laptop<'a>; 3]> {
     let ann = founder(sandbox)?;
     ann.run(&format!("hubs d --add {}", hub.address()))?;
     let [ben, cy] = [("Ben", roles[0]), ("Cy", roles[1])]

@@ -55,7 +55,8 @@ pub(super) fn page(
 
 /// Whether the hub still has the history of a mailbox up to a cursor.
 pub(super) fn knows_cursor(database: &Connection, id: MailboxId, cursor: Cursor) -> Result<bool> {
-    let mut find = database.prepare_cached("SELECT row, last_serial FROM mailboxes WHERE id = ?")?;
+    let mut find =
+        database.prepare_cached("SELECT row, last_serial FROM mailboxes WHERE id = ?")?;
     match find.query_row([id.0], |row| row.try_into()).optional()? {
         Some((mailbox, last)) => Ok(is_known(cursor, &timelines(database, mailbox)?, last)),
         None => Ok(cursor == Cursor::default()),

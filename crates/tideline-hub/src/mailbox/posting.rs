@@ -8,7 +8,10 @@ use tideline_mailbox::{
     wire::{MailboxId, Parcel, Refusal, Serial, WrappedKey},
 };
 
-use super::{Caller, alarms, shares, shelter::{Claim, IS_LOOSE}};
+use super::{
+    Caller, alarms, shares,
+    shelter::{Claim, IS_LOOSE},
+};
 use crate::limits;
 
 /// One poster's dealings with one mailbox, inside a transaction.
@@ -64,7 +67,8 @@ impl Post<'_> {
             used_keys.insert(key);
             shares::charge(self.database, self.poster, bytes, self.now_s)?;
             let Parcel { body_hash, signature, label, body, .. } = parcel;
-            let row = self.database
+            let row = self
+                .database
                 .prepare_cached("INSERT INTO parcels VALUES (NULL, ?, ?, ?, ?, ?, ?, ?, ?, ?)")?
                 .insert(params![
                     mailbox,

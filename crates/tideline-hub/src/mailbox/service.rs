@@ -128,7 +128,8 @@ impl Service {
         let caller =
             Caller { key: Key(connection.remote_key()), address: connection.remote_address() };
         let frame = receiver.receive(FRAME_BYTES).await.ok()??;
-        let (request, charge) = (Request::decode(&frame).ok()?, connection.account().charge(frame.len()));
+        let (request, charge) =
+            (Request::decode(&frame).ok()?, connection.account().charge(frame.len()));
         drop(frame);
         let turn = self.turns.take(caller, request.is_adding()).await;
         let reply =

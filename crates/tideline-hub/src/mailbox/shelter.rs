@@ -52,7 +52,8 @@ impl Claim {
             (of_network, limits::SHELTER_PARTS_BY_NETWORK),
             (of_key, limits::SHELTER_PARTS_BY_KEY),
         ];
-        let fits = |(used, parts): (i64, u64)| used.unsigned_abs() + bytes <= capacity_bytes / parts;
+        let fits =
+            |(used, parts): (i64, u64)| used.unsigned_abs() + bytes <= capacity_bytes / parts;
         Ok(Self { poster, network, is_new, bytes, is_sheltered: shares.into_iter().all(fits) })
     }
 

@@ -97,7 +97,9 @@ impl Store {
         let answered = self.transact(|database| match request {
             Request::Slot { slot, note } => {
                 let spared = Some(caller.key);
-                if request.is_adding() && !shares::make_room(database, spared, capacity_bytes, now_s)? {
+                if request.is_adding()
+                    && !shares::make_room(database, spared, capacity_bytes, now_s)?
+                {
                     return Ok(Err(Refusal::NoSpace));
                 }
                 slots::exchange(database, *slot, caller, note, now_s).map(Ok)
@@ -106,7 +108,8 @@ impl Store {
                 listing::bodies(database, *mailbox, caller.key, serials).map(Ok)
             }
             Request::Exchange { mailbox, keys, parcels, is_urgent, collect } => {
-                let post = Post { database, mailbox: *mailbox, poster: caller, capacity_bytes, now_s };
+                let post =
+                    Post { database, mailbox: *mailbox, poster: caller, capacity_bytes, now_s };
                 // Parcels that build on a history which the hub has lost would mislead their readers.
                 if request.is_adding()
                     && listing::knows_cursor(database, *mailbox, collect.cursor)?
@@ -119,11 +122,14 @@ impl Store {
             }
         });
         let mut reply = answered.unwrap_or_else(Reply::Refused);
-        if let (Request::Exchange { mailbox, collect, .. }, Reply::Page(page)) = (request, &mut reply) {
+        if let (Request::Exchange { mailbox, collect, .. }, Reply::Page(page)) =
+            (request, &mut reply)
+        {
             // A disk that cannot be written must still hand out parcels. An alarm that matches no
             // other then has the caller wait for a visit next time.
             let audience = collect.known_audience;
-            let alarm = self.transact(|it| alarms::listen(it, *mailbox, caller.key, audience).map(Ok));
+            let alarm =
+                self.transact(|it| alarms::listen(it, *mailbox, caller.key, audience).map(Ok));
             page.alarm = alarm.unwrap_or_else(|_| rand::random());
         }
         reply

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tideline_core::{Key, graph::Cut};
-use tideline_mailbox::{Mailbox, Opened, Step, Visit, VisitError};
+use tideline_mailbox::{Mailbox, Opened, Reach, Shortfall, Step, Visit, VisitError};
 use tideline_net::Hub;
 use tideline_store::{Durability, Records};
 use tideline_sync::Replica;
@@ -18,6 +18,8 @@ pub struct Deposit {
     pub hub: Hub,
     /// The operations that each of them holds or can collect there, if there is anyone else.
     pub left: Option<Cut>,
+    /// Those who cannot collect all that counts there, and why.
+    pub unreached: Vec<(Key, Shortfall)>,
     /// Whether parcels there were lost or spoilt, and colleagues have yet to be asked for them again.
     pub has_gap: bool,
 }
@@ -47,11 +49,10 @@ impl OpenDossier {
         let (records, hubs) = (self.records(), self.peer.state().mailbox_hubs(self.dossier().id()));
         let deposit = |(key, hub)| {
             let mailbox = self.mailboxes.get(key, &records, &self.replica);
-            Deposit {
-                hub,
-                left: mailbox.left(&self.replica),
-                has_gap: mailbox.has_gap(&self.replica),
-            }
+            let is_current = self.peer.is_visit_current(self.replica.dossier().id(), &hub);
+            let is_current = is_current.unwrap_or_else(|| mailbox.is_recent(unix_seconds()));
+            let Reach { left, unreached } = mailbox.reach(&self.replica, is_current);
+            Deposit { hub, left, unreached, has_gap: mailbox.has_gap(&self.replica) }
         };
         hubs.into_iter().map(deposit).collect()
     }

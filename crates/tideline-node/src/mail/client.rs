@@ -6,7 +6,7 @@ use tideline_core::OpId;
 use tideline_mailbox::{
     Reply, Request, VisitError,
     limits::FRAME_BYTES,
-    wire::{Alarm, Alarms},
+    wire::{Alarm, Alarms, MailboxId},
 };
 use tideline_net::{Connection, DialError, Endpoint, Hub};
 use tokio::{
@@ -25,6 +25,9 @@ pub enum MailError {
     /// The connection failed or stalled in the middle, or the dossier was closed.
     #[error("the visit was interrupted")]
     Interrupted,
+    /// Another hub had settled, and this one was not waited for.
+    #[error("it was too slow")]
+    Slow,
     /// The hub answered, but not as it should.
     #[error(transparent)]
     Visit(#[from] VisitError),
@@ -75,6 +78,15 @@ impl Client {
         let reply = exchange(&connection, hub, frame).await?;
         *idle = Some(connection);
         Ok(reply)
+    }
+
+    /// Asks for the alarms afresh, on a connection of its own, so that no long request is in the way.
+    pub async fn greet(&self, endpoint: &Endpoint, hub: &Hub, dossier: OpId) {
+        let Ok(connection) = self.dial(endpoint, hub).await else { return };
+        // A caller who makes no request stays a stranger, whose next dial the hub may not answer.
+        let nothing = Request::Fetch { mailbox: MailboxId::of(dossier), serials: Vec::new() };
+        _ = timeout(limits::MAIL_ANSWER_PATIENCE, exchange(&connection, hub, nothing.encode()))
+            .await;
     }
 
     /// Closes the connection, unless a request is using it.

@@ -1,5 +1,6 @@
 //! Holding peers back on a new network until the dossier's hubs have been heard, so that a removal
-//! which was left at one is enforced before anything is sent.
+//! which was left at one is enforced before anything is sent. A post of packs to one hub waits for
+//! the others in the same way, in every round of visits.
 //!
 //! A hub's first answer comes with its handshake, in the round trip that a colleague's takes anyway,
 //! and usually rules out a removal. Otherwise the gate opens once a visit has enforced what is there.
@@ -10,13 +11,13 @@ use std::{
 };
 
 use tideline_core::OpId;
-use tideline_net::HubState;
+use tideline_net::{Endpoint, HubState};
 use tokio::time::timeout;
 
 use super::route::Route;
 use crate::{Peer, limits};
 
-/// What one hub has said on this network.
+/// What one hub has said on this network, or in this round.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Word {
     /// Every removal that was left there is enforced, or none was.
@@ -34,6 +35,36 @@ impl Peer {
         loop {
             let news = self.0.mail_heard.notified();
             if !self.is_mail_awaited(id) {
+                return;
+            }
+            _ = timeout(limits::MAIL_REVIEW, news).await;
+        }
+    }
+
+    /// Waits until no removal that was left by the time of `round` can be waiting at any of these hubs
+    /// that answers. The caller has heard one of them already.
+    pub(super) async fn await_round(
+        &self,
+        endpoint: &Endpoint,
+        routes: &[Arc<Route>],
+        round: Instant,
+    ) {
+        let (since, began) =
+            (round.checked_sub(limits::MAIL_ROUND).unwrap_or(round), Instant::now());
+        for route in routes.iter().filter(|route| self.word(route, since) == Word::Silent) {
+            let (endpoint, route) = (endpoint.clone(), route.clone());
+            tokio::spawn(
+                async move { route.client.greet(&endpoint, &route.hub, route.dossier).await },
+            );
+        }
+        let mut unvisited = Vec::from_iter(routes);
+        loop {
+            let news = self.0.mail_heard.notified();
+            let words = Vec::from_iter(routes.iter().map(|route| self.word(route, since)));
+            let pending =
+                unvisited.extract_if(.., |route| self.word(route, since) == Word::Pending);
+            pending.for_each(|route| self.visit_at_once(route));
+            if began.elapsed() >= patience(&words) {
                 return;
             }
             _ = timeout(limits::MAIL_REVIEW, news).await;
@@ -99,7 +130,7 @@ impl Peer {
     }
 }
 
-/// How long after the network came up peers are held back, given the word of each hub.
+/// How long peers or posts are held back, given the word of each hub.
 fn patience(words: &[Word]) -> Duration {
     let patience_with = |word: &Word| match word {
         Word::Heard | Word::Failed => Duration::ZERO,

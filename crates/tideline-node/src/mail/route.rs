@@ -7,9 +7,9 @@ use std::{
 };
 
 use tideline_core::{Key, OpId};
-use tideline_mailbox::{Reply, Request, Sealer, wire::Alarm};
+use tideline_mailbox::{Reply, Request, Sealer, VisitError, limits::VISIT_BELIEVED_S, wire::Alarm};
 use tideline_net::Hub;
-use tokio::sync::{Mutex, watch};
+use tokio::sync::{Mutex, Notify, watch};
 
 use super::client::{Client, MailError};
 use crate::{Peer, peer::State};
@@ -46,6 +46,8 @@ pub(super) struct Route {
     pub sealer: Arc<Mutex<Sealer>>,
     /// When to visit for the sake of news on this side, if there is any.
     pub due: watch::Sender<Option<Instant>>,
+    /// Told when a visit cannot wait for the pause after the last.
+    pub summons: Notify,
     pub progress: watch::Sender<Progress>,
 }
 
@@ -54,12 +56,21 @@ pub(super) struct Route {
 pub(super) struct Progress {
     /// The latest visit that has enforced all the removals that were waiting.
     pub heard: Option<Instant>,
-    /// The alarm that was saved with the mailbox when the latest visit began, once one has.
+    /// The alarm that was last saved with the mailbox, once a visit has begun, unless the hub has yet
+    /// to be told of some member whose posts must change it.
     pub alarm: Option<Alarm>,
     pub last: Option<LastVisit>,
+    /// When the link to the hub last dropped or came back. It may have lost its disk in between.
+    pub relinked: Option<Instant>,
 }
 
 impl Route {
+    /// Asks for a visit at once.
+    pub fn summon(&self) {
+        self.hasten(Duration::ZERO);
+        self.summons.notify_one();
+    }
+
     /// Asks for a visit within `delay`.
     pub fn hasten(&self, delay: Duration) {
         let due = Instant::now() + delay;
@@ -82,6 +93,17 @@ impl Peer {
     /// How the latest visit to a dossier's mailbox at `hub` ended, if one has since this peer started.
     pub fn last_visit(&self, id: OpId, hub: &Hub) -> Option<LastVisit> {
         self.state().mail.routes.get(&(id, hub.clone()))?.progress.borrow().last
+    }
+
+    /// Whether what the last visit found at `hub` can still be believed, if this run of the peer can tell.
+    pub(crate) fn is_visit_current(&self, id: OpId, hub: &Hub) -> Option<bool> {
+        let route = self.state().mail.routes.get(&(id, hub.clone()))?.clone();
+        let Progress { last, relinked, .. } = *route.progress.borrow();
+        let Some(LastVisit { began, failure }) = last else { return relinked.map(|_| false) };
+        // A hub refuses a post only after the visit has read all that it lists.
+        let has_listed = matches!(failure, None | Some(MailError::Visit(VisitError::Refused(_))));
+        let is_recent = began.elapsed().as_secs() <= VISIT_BELIEVED_S.into();
+        Some(has_listed && is_recent && Some(began) > relinked)
     }
 
     /// Makes one request of a hub's mailboxes, apart from any visit.
@@ -115,6 +137,7 @@ impl Peer {
             client: self.client(clients, &hub),
             sealer: Arc::new(Mutex::new(Sealer::new(self.0.seed, dossier))),
             due: watch::Sender::new(Some(Instant::now())),
+            summons: Notify::new(),
             progress: watch::Sender::default(),
         };
         Some(routes.entry((dossier, hub.clone())).or_insert_with(|| Arc::new(new())).clone())

@@ -1,5 +1,5 @@
 //! When mailboxes are visited: on coming online, soon after the user signs something, a while after
-//! a colleague's work arrives, once a minute, and on the way out.
+//! a colleague's work arrives, when the link to a hub comes back, once a minute, and on the way out.
 
 use std::{
     collections::BTreeMap,
@@ -14,10 +14,10 @@ use tideline_mailbox::{Outcome, VisitError};
 use tideline_net::{Endpoint, HubState};
 use tokio::{
     task::JoinSet,
-    time::{sleep, timeout, timeout_at},
+    time::{timeout, timeout_at},
 };
 
-use super::route::Route;
+use super::route::{Progress, Route};
 use crate::{MailError, Peer, limits};
 
 /// Keeps a task for each listed mailbox, until the peer shuts down.
@@ -29,8 +29,12 @@ pub(crate) async fn keep_routes(peer: Peer, endpoint: Endpoint) {
         let mut running = std::mem::take(&mut tasks);
         for route in peer.automatic_routes() {
             let key = (route.dossier, route.hub.clone());
-            let start =
-                || JoinSet::from_iter([keep_visiting(peer.clone(), endpoint.clone(), route)]);
+            let start = || {
+                let mut tasks = JoinSet::new();
+                tasks.spawn(watch_link(endpoint.clone(), route.clone()));
+                tasks.spawn(keep_visiting(peer.clone(), route));
+                tasks
+            };
             let task = running.remove(&key).unwrap_or_else(start);
             tasks.insert(key, task);
         }
@@ -47,7 +51,7 @@ pub(crate) async fn keep_routes(peer: Peer, endpoint: Endpoint) {
     }
 }
 
-async fn keep_visiting(peer: Peer, endpoint: Endpoint, route: Arc<Route>) {
+async fn keep_visiting(peer: Peer, route: Arc<Route>) {
     let (mut pause, mut volunteer_at) = (limits::MAIL_PAUSE, None::<Instant>);
     loop {
         let is_volunteer = volunteer_at.is_some_and(|at| at <= Instant::now());
@@ -65,7 +69,7 @@ async fn keep_visiting(peer: Peer, endpoint: Endpoint, route: Arc<Route>) {
             }
             Err(why) => {
                 tracing::debug!(%why, hub = route.hub.place(), "a mailbox could not be visited");
-                _ = timeout(pause, reconnection(&endpoint, &route)).await;
+                _ = timeout(pause, route.summons.notified()).await;
                 // Room may be made at any moment, and the hub is not what needs a rest.
                 let is_ours = why == MailError::Visit(VisitError::Disk);
                 pause = if is_ours { limits::MAIL_ROOM_PAUSE } else { limits::MAIL_POLL }
@@ -74,7 +78,7 @@ async fn keep_visiting(peer: Peer, endpoint: Endpoint, route: Arc<Route>) {
             }
         }
         pause = limits::MAIL_PAUSE;
-        sleep(pause).await;
+        _ = timeout(pause, route.summons.notified()).await;
         next_visit(&route).await;
     }
 }
@@ -92,13 +96,23 @@ async fn next_visit(route: &Route) {
     }
 }
 
-/// Resolves when the link to a route's hub, which is down now or goes down, is up again.
-async fn reconnection(endpoint: &Endpoint, route: &Route) {
+/// Calls for a visit whenever the link to a route's hub comes back, and until then has the last one doubted.
+async fn watch_link(endpoint: Endpoint, route: Arc<Route>) {
     let mut changes = endpoint.changes();
     let is_up = || endpoint.hubs().contains(&(route.hub.clone(), HubState::Connected));
-    for is_awaited in [false, true] {
-        while is_up() != is_awaited {
+    let mut was_up = is_up();
+    loop {
+        while is_up() == was_up {
             _ = changes.recv().await;
+        }
+        was_up = !was_up;
+        // The link's first coming is no news, unless a visit has failed for want of it.
+        let Progress { last, relinked, .. } = *route.progress.borrow();
+        if !was_up || relinked.is_some() || last.is_some_and(|it| it.failure.is_some()) {
+            route.progress.send_modify(|progress| progress.relinked = Some(Instant::now()));
+            if was_up {
+                route.summon();
+            }
         }
     }
 }
@@ -128,9 +142,9 @@ impl Peer {
         for route in self.automatic_routes() {
             let peer = self.clone();
             visits.spawn(async move {
-                let has_failed =
-                    || route.progress.borrow().last.is_some_and(|it| it.failure.is_some());
-                if !has_failed() {
+                // A hub whose last visit failed is not waited for, unless it has come back since.
+                let Progress { last, relinked, .. } = *route.progress.borrow();
+                if last.is_none_or(|it| it.failure.is_none() || Some(it.began) < relinked) {
                     // A visit that is under way may be enough.
                     drop(route.sealer.lock().await);
                     if route.due.borrow().is_some() {

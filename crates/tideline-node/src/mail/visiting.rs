@@ -1,14 +1,18 @@
 //! Carrying out one visit. The dossier's thread chooses and takes, other threads seal and open, and
 //! this task waits for the hub.
 
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use tideline_core::{Key, OpId};
-use tideline_mailbox::{Bookmark, Opened, Outcome, Sealer, Step, Visit};
+use tideline_mailbox::{Bookmark, Opened, Outcome, Sealer, Step, Visit, wire::Alarm};
 use tideline_net::Endpoint;
 use tokio::{
     sync::{OwnedMutexGuard, oneshot},
     task::{JoinSet, spawn_blocking},
+    time::timeout,
 };
 
 use super::{LastVisit, MailError, route::Route};
@@ -19,14 +23,42 @@ use crate::{
     peer::{Slot, unix_seconds},
 };
 
+/// The visits of one round, each to one hub.
+type Visits = JoinSet<Result<(), Error>>;
+
 impl Peer {
     /// Collects what is waiting for a dossier at each of its hubs, and leaves there what its other
-    /// members lack. It is enough that one hub does both.
+    /// members lack. It is enough that one hub does both, and the others then have only a while.
     pub async fn visit_hubs(&self, id: OpId) -> Result<(), Error> {
         // A dossier that was not closed properly must be loaded to say which hubs it has.
         self.with(id, |_| ()).await?;
-        let outcomes = self.visit_each(self.routes(id)).join_all().await;
-        outcomes.into_iter().reduce(Result::or).unwrap_or(Err(Error::NoMailbox))
+        let (routes, began) = (self.routes(id), Instant::now());
+        let (mut visits, mut outcome) = (self.visit_each(routes.clone()), None);
+        while outcome.as_ref().is_none_or(Result::is_err)
+            && let Some(Ok(visited)) = visits.join_next().await
+        {
+            outcome = outcome.into_iter().chain([visited]).reduce(Result::or);
+        }
+        let patience = began.elapsed().max(limits::MAIL_STRAGGLER_PATIENCE);
+        if timeout(patience, async { while visits.join_next().await.is_some() {} }).await.is_err() {
+            self.leave_stragglers(visits, &routes, began).await;
+        }
+        outcome.unwrap_or(Err(Error::NoMailbox))
+    }
+
+    /// Ends the visits of a round that are still under way, once they have been heard for removals.
+    async fn leave_stragglers(&self, mut visits: Visits, routes: &[Arc<Route>], began: Instant) {
+        if let Some(endpoint) = self.0.endpoint.get() {
+            self.await_round(endpoint, routes, began).await;
+        }
+        visits.shutdown().await;
+        for route in
+            routes.iter().filter(|it| it.progress.borrow().last.is_none_or(|it| it.began < began))
+        {
+            let last = LastVisit { began, failure: Some(MailError::Slow) };
+            route.progress.send_modify(|progress| progress.last = Some(last));
+            route.hasten(Duration::ZERO);
+        }
     }
 
     /// Fetches a first copy from the mailboxes on a ticket, or else leaves a request for one there.
@@ -57,7 +89,7 @@ impl Peer {
         outcome.and(Err(Error::NoCopyYet))
     }
 
-    fn visit_each(&self, routes: Vec<Arc<Route>>) -> JoinSet<Result<(), Error>> {
+    fn visit_each(&self, routes: Vec<Arc<Route>>) -> Visits {
         let mut visits = JoinSet::new();
         for route in routes {
             let peer = self.clone();
@@ -74,6 +106,19 @@ impl Peer {
         visits
     }
 
+    /// Has a mailbox visited at once, or as soon as the visit that is under way has ended.
+    pub(super) fn visit_at_once(&self, route: &Arc<Route>) {
+        if route.sealer.try_lock().is_err() {
+            return route.summon();
+        }
+        let (peer, route) = (self.clone(), route.clone());
+        tokio::spawn(async move {
+            if peer.visit(&route, false).await != Ok(Outcome::Settled) {
+                route.hasten(Duration::ZERO);
+            }
+        });
+    }
+
     /// Makes one [visit](Visit::new) to a mailbox.
     pub(super) async fn visit(
         &self,
@@ -85,10 +130,7 @@ impl Peer {
         let began = Instant::now();
         route.due.send_replace(None);
         let trip = Trip { peer: self, endpoint, route, began, is_volunteer };
-        let records = self.home().dossier_records(&route.dossier.0);
-        let bookmark = Bookmark::decode(&saved_mailbox(&records, route.hub_key));
-        let alarm = bookmark.as_ref().map(|bookmark| bookmark.alarm).unwrap_or_default();
-        route.progress.send_modify(|progress| progress.alarm = Some(alarm));
+        let bookmark = trip.read_bookmark();
         let outcome = match trip.peek(bookmark).await {
             Ok(false) => trip.converse(sealer).await,
             peeked => peeked.map(|_| trip.note_heard()).map(|()| Outcome::Settled),
@@ -115,14 +157,29 @@ impl Trip<'_> {
         self.peer.0.mail_heard.notify_waiters();
     }
 
+    /// Reads what the last visit saved, and tells the gate which alarm rules out a removal.
+    fn read_bookmark(&self) -> Option<Bookmark> {
+        let Route { dossier, hub_key, progress, .. } = self.route;
+        let records = self.peer.home().dossier_records(&dossier.0);
+        let bookmark = Bookmark::decode(&saved_mailbox(&records, *hub_key));
+        let summary = self.peer.state().summary(*dossier);
+        let alarm = match bookmark.as_ref().zip(summary) {
+            Some((bookmark, summary)) => bookmark.heeds(&summary.members).then_some(bookmark.alarm),
+            None => Some(Alarm::default()),
+        };
+        progress.send_modify(|progress| progress.alarm = alarm);
+        bookmark
+    }
+
     /// Says whether a closed dossier can stay closed, because neither side has news.
     async fn peek(&self, bookmark: Option<Bookmark>) -> Result<bool, MailError> {
         let Route { dossier, hub, client, .. } = self.route;
         let summary = self.peer.state().dossiers.get(dossier).and_then(Slot::dormant);
-        let request = summary
-            .and_then(|summary| bookmark?.peek(*dossier, summary.hello.digest?, unix_seconds()));
-        let Some(request) = request else { return Ok(false) };
-        Ok(Bookmark::is_quiet(&client.ask(self.endpoint, hub, &request).await?))
+        let request = summary.and_then(|summary| {
+            bookmark.as_ref()?.peek(*dossier, summary.hello.digest?, unix_seconds())
+        });
+        let Some((request, bookmark)) = request.zip(bookmark) else { return Ok(false) };
+        Ok(bookmark.is_quiet(&client.ask(self.endpoint, hub, &request).await?))
     }
 
     async fn converse(&self, sealer: OwnedMutexGuard<Sealer>) -> Result<Outcome, MailError> {
@@ -130,6 +187,7 @@ impl Trip<'_> {
         let (worker, hub) = (worker.map_err(|_| MailError::Interrupted)?, self.route.hub_key);
         let outcome = self.take_turns(&worker, sealer).await;
         on_thread(&worker, move |open| open.save_mailbox(hub)).await?;
+        self.read_bookmark();
         outcome
     }
 
@@ -151,6 +209,11 @@ impl Trip<'_> {
                     let second = Sealer::new(self.peer.0.seed, self.route.dossier);
                     wrapping =
                         Some(spawn_blocking(move || second.wrap_ahead(&key, &rand::random())));
+                    continue;
+                }
+                Step::AwaitOtherHubs => {
+                    let routes = self.peer.routes(self.route.dossier);
+                    self.peer.await_round(self.endpoint, &routes, self.began).await;
                     continue;
                 }
                 Step::Send(draft) => draft,

@@ -1,8 +1,9 @@
 //! What a hub's first answer rules out.
 
 use anyhow::{Context, Result};
-use tideline_mail_sim::{Office, key};
-use tideline_mailbox::Bookmark;
+use tideline_core::Role;
+use tideline_mail_sim::{Office, junk, key};
+use tideline_mailbox::{Bookmark, wire::MailboxId};
 
 fn has_news(office: &Office, name: &str) -> Result<bool> {
     let person = &office.people[name];
@@ -24,5 +25,35 @@ fn each_removal_is_news_until_it_has_been_collected_and_an_edit_is_none() -> Res
         office.visits(&["ben"])?;
         assert!(!has_news(&office, "ben")?);
     }
+    Ok(())
+}
+
+#[test]
+fn only_a_member_can_raise_an_alarm() -> Result<()> {
+    let mut office = Office::of_editors(&["ben", "mal"])?;
+    office.remove("ann", "mal")?;
+    office.visits(&["ann", "ben"])?;
+    let made_up = (0..300_u32).map(|nth| MailboxId(blake3::hash(&nth.to_le_bytes()).into()));
+    for mailbox in made_up.chain([MailboxId::of(office.dossier)]) {
+        for poster in ["mal", "a stranger"] {
+            office.hub.store.answer(key(poster), &junk(mailbox, &["ben"], 0, true), office.now_s);
+        }
+    }
+    assert!(!has_news(&office, "ben")?);
+    Ok(())
+}
+
+#[test]
+fn a_new_admin_is_news_and_so_is_her_first_removal() -> Result<()> {
+    let mut office = Office::of_editors(&["ben", "mal"])?;
+    office.visits(&["ben"])?;
+    office.invite("ann", "cy", Role::Admin)?;
+    office.visits(&["ann", "cy"])?;
+    assert!(has_news(&office, "ben")?);
+    office.visits(&["ben"])?;
+    assert!(!has_news(&office, "ben")?);
+    office.remove("cy", "mal")?;
+    office.visits(&["cy"])?;
+    assert!(has_news(&office, "ben")?);
     Ok(())
 }

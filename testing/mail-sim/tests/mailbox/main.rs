@@ -1,7 +1,17 @@
 //! Real replicas visiting a hub's real store, with no network and on a clock of their own.
 
 mod alarms;
+mod delivery;
 mod hostile;
 mod keeping;
+mod left;
 mod secrecy;
+mod shelter;
 mod stories;
+
+use rand::{Rng, distr::Alphanumeric};
+
+/// So many letters, which hardly compress.
+fn noise(letters: usize) -> String {
+    rand::rng().sample_iter(Alphanumeric).take(letters).map(char::from).collect()
+}

@@ -1,25 +1,13 @@
-//! Work that is said to be left at an honest hub, and does not arrive.
+//! Work and removals arrive through an honest hub, whoever has joined, left or lost a disk.
 
 use anyhow::{Result, ensure};
-use rand::{Rng, distr::Alphanumeric};
-use tideline_core::{Deed, Role, Signer};
+use tideline_core::{Deed, Role};
 use tideline_hub::{Caller, Store};
-use tideline_mail_sim::{DAY_S, Office, Person, key, seed};
-use tideline_mailbox::{
-    Mailbox, Reply, Request,
-    wire::{Audience, Collect, MailboxId, Parcel, WrappedKey},
-};
-use tideline_sim::laptop::{Home, Laptop};
+use tideline_mail_sim::{DAY_S, Office, junk, key, seed};
+use tideline_mailbox::{Reply, Request, wire::MailboxId};
+use tideline_sim::laptop::Home;
 
-/// Whether the editor says "Everything is left at the hub".
-fn says_all_is_left(office: &Office, name: &str) -> bool {
-    let Person { laptop, mailbox, .. } = &office.people[name];
-    mailbox.left(&laptop.replica).is_some_and(|left| left.covers(laptop.replica.essentials()))
-}
-
-fn knows_of_removal(office: &Office, name: &str, of: &str) -> bool {
-    office.people[name].laptop.dossier().permissions().roster.role(key(of)).is_none()
-}
+use crate::noise;
 
 /// Has these people visit in turn, every ten minutes for an hour.
 fn keep_visiting(office: &mut Office, names: &[&str]) -> Result<()> {
@@ -27,14 +15,6 @@ fn keep_visiting(office: &mut Office, names: &[&str]) -> Result<()> {
         office.now_s += 600;
         office.visits(names)
     })
-}
-
-/// Puts a home, and the record of the mailbox that was saved with it, in the place of someone's own.
-fn restore(office: &mut Office, name: &'static str, home: Home, record: &[u8]) {
-    let laptop = Laptop::start(Signer::from_seed(seed(name)), office.dossier, home, 0);
-    let mut mailbox = Mailbox::restore(record, &laptop.replica);
-    mailbox.trust_for_first_copy([key("ann"), key("ben")]);
-    office.people.insert(name, Person { laptop, mailbox, sabotage: None });
 }
 
 #[test]
@@ -46,8 +26,8 @@ fn a_newcomer_who_posts_before_the_admin_does_not_hide_her_work_or_her_removal()
     office.hand_over("ann", "cy")?;
     office.person("cy")?.laptop.replica.complete();
     keep_visiting(&mut office, &["cy", "ann", "ben"])?;
-    ensure!(says_all_is_left(&office, "ann"));
-    let heard = (office.text("ben"), knows_of_removal(&office, "ben", "mal"));
+    ensure!(office.says_all_is_left("ann"));
+    let heard = (office.text("ben"), office.knows_of_removal("ben", "mal"));
     office.write("ben", "Secret. ")?;
     office.visits(&["ben"])?;
     let has_leaked = office.hub.loot.read_with(&seed("mal")).contains("Secret");
@@ -55,7 +35,7 @@ fn a_newcomer_who_posts_before_the_admin_does_not_hide_her_work_or_her_removal()
     Ok(())
 }
 
-/// Each load of half a first copy reads the mailbox afresh, and takes the old Report for a new one.
+/// Each load of half a first copy reads the mailbox afresh, and must not take the old Report for a new one.
 #[test]
 fn a_founder_with_an_empty_disk_can_join_again_though_an_old_report_of_hers_is_there() -> Result<()>
 {
@@ -64,7 +44,7 @@ fn a_founder_with_an_empty_disk_can_join_again_though_an_old_report_of_hers_is_t
     office.visits(&["ann", "ben"])?;
     office.now_s += DAY_S;
     office.visits(&["ann", "ben"])?;
-    restore(&mut office, "ann", Home::default(), &[]);
+    office.restore("ann", Home::default(), &[])?;
     for _ in 0..14 {
         office.now_s += DAY_S;
         office.restart("ann")?;
@@ -74,7 +54,7 @@ fn a_founder_with_an_empty_disk_can_join_again_though_an_old_report_of_hers_is_t
     Ok(())
 }
 
-/// Ben's Report names a tip beyond the restored log, so all of that log is presumed to be his.
+/// Ben's Report names a tip beyond the restored log, which says nothing of what is written on that log now.
 #[test]
 fn what_is_written_on_an_old_backup_is_not_said_to_be_left_without_being_posted() -> Result<()> {
     let mut office = Office::of_editors(&["ben"])?;
@@ -87,10 +67,10 @@ fn what_is_written_on_an_old_backup_is_not_said_to_be_left_without_being_posted(
         office.hub.store.expire(office.now_s);
         office.visits(&["ann", "ben"])?;
     }
-    restore(&mut office, "ann", home, &record);
+    office.restore("ann", home, &record)?;
     office.write("ann", "Urgent")?;
     keep_visiting(&mut office, &["ann", "ben"])?;
-    let (is_left, text) = (says_all_is_left(&office, "ann"), office.text("ben"));
+    let (is_left, text) = (office.says_all_is_left("ann"), office.text("ben"));
     assert!(
         text.contains("Urgent"),
         "all is left: {is_left}; after six visits each Ben has {text:?}"
@@ -98,7 +78,7 @@ fn what_is_written_on_an_old_backup_is_not_said_to_be_left_without_being_posted(
     Ok(())
 }
 
-/// The gap is noted, and then forgotten when his own earlier Report is read.
+/// The gap must not be forgotten when his own earlier Report is read.
 #[test]
 fn a_laptop_that_is_restored_from_an_old_backup_asks_for_what_has_expired() -> Result<()> {
     let mut office = Office::of_editors(&["ben"])?;
@@ -111,7 +91,7 @@ fn a_laptop_that_is_restored_from_an_old_backup_asks_for_what_has_expired() -> R
         office.hub.store.expire(office.now_s);
         office.visits(&["ben", "ann"])?;
     }
-    restore(&mut office, "ben", home, &record);
+    office.restore("ben", home, &record)?;
     keep_visiting(&mut office, &["ben", "ann"])?;
     let ben = &office.people["ben"];
     let has_gap = ben.mailbox.has_gap(&ben.laptop.replica);
@@ -119,35 +99,22 @@ fn a_laptop_that_is_restored_from_an_old_backup_asks_for_what_has_expired() -> R
     Ok(())
 }
 
-/// Cy leaves on good terms, and her import still counts. Ben shuns her parcels as a flood, and Ann relies on them.
+/// Cy leaves on good terms, and her import still counts. Ben must not shun her parcels as a flood while Ann relies on them.
 #[test]
 fn a_former_members_large_import_is_not_said_to_be_left_and_then_shunned() -> Result<()> {
     let mut office = Office::of_editors(&["ben", "cy"])?;
     for _ in 0..12 {
-        let letters = rand::rng().sample_iter(Alphanumeric).take(1_000_000);
-        office.write("cy", &String::from_iter(letters.map(char::from)))?;
+        office.write("cy", &noise(1_000_000))?;
     }
     office.visits(&["cy", "ann"])?;
     office.remove("ann", "cy")?;
     office.write("ann", "Urgent. ")?;
     office.visits(&["ann"])?;
-    let is_left = says_all_is_left(&office, "ann");
+    let is_left = office.says_all_is_left("ann");
     keep_visiting(&mut office, &["ben"])?;
     let (anns, bens) = (office.text("ann").len(), office.text("ben").len());
     assert!(!is_left || anns == bens, "all is left, but Ben collects {bens} letters of {anns}");
     Ok(())
-}
-
-fn junk(mailbox: MailboxId, recipients: &[&str], bytes: usize) -> Request {
-    let audience = Audience::new(recipients.iter().map(|name| key(name)));
-    let (label, body) = (Vec::new(), vec![0; bytes]);
-    Request::Exchange {
-        mailbox,
-        keys: vec![WrappedKey { id: [2; 32], audience, wraps: vec![[0; 80]; recipients.len()] }],
-        parcels: vec![Parcel { key: [2; 32], label, body_hash: [0; 32], signature: [0; 64], body }],
-        is_urgent: false,
-        collect: Collect::default(),
-    }
 }
 
 fn made_up(nth: u32) -> MailboxId {
@@ -163,26 +130,28 @@ fn a_removed_member_cannot_push_his_removal_out_of_a_hub_by_filling_it() -> Resu
     office.visits(&["ann"])?;
     for nth in 0..3000 {
         let puppet = key(&format!("puppet {nth}"));
-        office.hub.store.answer(puppet, &junk(made_up(nth), &[], 1000), office.now_s);
+        office.hub.store.answer(puppet, &junk(made_up(nth), &[], 1000, false), office.now_s);
     }
     office.write("ben", "Secret. ")?;
     _ = office.visit("ben");
     let has_leaked = office.hub.loot.read_with(&seed("mal")).contains("Secret");
-    assert_eq!((knows_of_removal(&office, "ben", "mal"), has_leaked), (true, false));
+    assert_eq!((office.knows_of_removal("ben", "mal"), has_leaked), (true, false));
     Ok(())
 }
 
-/// "Keys that have used the hub for a week keep three quarters of it." But an empty parcel in a new
-/// mailbox is charged 256 bytes, and takes over twice that.
+/// "Keys that have used the hub for a week keep three quarters of it." So an empty parcel in a new
+/// mailbox must be charged for all the rows that it takes.
 #[test]
 fn new_keys_take_no_more_than_a_quarter_of_a_hub_from_old_ones() -> Result<()> {
     const CAPACITY_BYTES: u64 = 8_000_000;
     let store = &mut Store::open(None, CAPACITY_BYTES)?;
     let at = |name, host| Caller { key: key(name), address: Some(([192, 0, 2, host], 1).into()) };
     let mailbox = MailboxId([1; 32]);
-    (0..5).for_each(|_| _ = store.answer(at("ann", 1), &junk(mailbox, &["ben"], 1_000_000), DAY_S));
+    (0..5).for_each(|_| {
+        _ = store.answer(at("ann", 1), &junk(mailbox, &["ben"], 1_000_000, false), DAY_S)
+    });
     for nth in 0..10_000 {
-        store.answer(at("mal", 66), &junk(made_up(nth), &[], 0), 9 * DAY_S);
+        store.answer(at("mal", 66), &junk(made_up(nth), &[], 0, false), 9 * DAY_S);
     }
     let fetch = Request::Fetch { mailbox, serials: vec![1, 5] };
     let Reply::Bodies(bodies) = store.answer(key("ben"), &fetch, 9 * DAY_S) else { panic!() };

@@ -1,0 +1,66 @@
+//! Putting into words whom the user's work does not reach through the hubs, and why.
+
+use std::collections::BTreeMap;
+
+use tideline_core::{Key, OpId, View};
+use tideline_node::{Deposit, Shortfall};
+
+use crate::{Person, Problem, Service, count};
+
+/// How many people a sentence names, before it only counts the rest.
+const NAMED_PEOPLE: usize = 5;
+
+/// Who cannot collect all that counts from one hub, and why, if anyone cannot.
+pub(crate) fn shortfall(view: &View, deposit: &Deposit) -> Option<String> {
+    let mut by_cause = BTreeMap::<Shortfall, Vec<Key>>::new();
+    deposit.unreached.iter().for_each(|&(key, why)| by_cause.entry(why).or_default().push(key));
+    let clause = |(why, keys): (Shortfall, Vec<Key>)| {
+        let named = keys.iter().take(NAMED_PEOPLE).map(|&key| Person::of(view, key).plain());
+        let mut people = Vec::from_iter(named).join(", ");
+        if keys.len() > NAMED_PEOPLE {
+            people += &format!(" and {}", count(keys.len() - NAMED_PEOPLE, "other"));
+        }
+        format!("{people} may not get it, because {why}")
+    };
+    by_cause.into_iter().map(clause).reduce(|all, one| format!("{all}; {one}"))
+}
+
+impl Service {
+    /// The shortfall at the hub that reaches most members, if even that has one.
+    pub(crate) async fn shortfall_at_hubs(&self, id: OpId) -> Result<Option<String>, Problem> {
+        let find = |open: &mut tideline_node::OpenDossier| {
+            let best = open.deposits().into_iter().min_by_key(|it| it.unreached.len());
+            shortfall(&open.dossier().now(), &best?)
+        };
+        Ok(self.peer.with(id, find).await?)
+    }
+
+    /// A sentence, after a space, for each hub whose last visit failed.
+    pub(crate) async fn troubles_at_hubs(&self, id: OpId) -> Result<String, Problem> {
+        let trouble = |Deposit { hub, .. }| {
+            let why = self.peer.last_visit(id, &hub)?.failure?;
+            Some(format!(" The hub at {} could not be used, because {why}.", hub.place()))
+        };
+        Ok(self
+            .peer
+            .with(id, |open| open.deposits())
+            .await?
+            .into_iter()
+            .filter_map(trouble)
+            .collect())
+    }
+
+    /// Why a newcomer will find no copy at any hub, if the dossier has hubs and they will not.
+    pub(crate) async fn lack_of_copy_at_hubs(
+        &self,
+        id: OpId,
+        who: Key,
+    ) -> Result<Option<String>, Problem> {
+        let cause = |it: &Deposit| it.unreached.iter().find(|(key, _)| *key == who).map(|it| it.1);
+        let deposits = self.peer.with(id, |open| open.deposits()).await?;
+        let why = deposits.iter().map(cause).min().flatten();
+        Ok(why.map(|why| {
+            format!("No copy is waiting for them at a hub, because {why}. They can join while a member is online.")
+        }))
+    }
+}

@@ -1,0 +1,70 @@
+//! What `status` and `sync` say of the work that is left at a hub is true.
+
+use std::{fs, thread::sleep, time::Duration};
+
+use anyhow::Result;
+use serde_json::json;
+use tideline_harness::{HubProcess, Laptop, Sandbox};
+
+use crate::{
+    founder,
+    mailbox::{await_status, office},
+};
+
+#[test]
+fn work_that_the_hub_refuses_is_not_said_to_be_left() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let full = ["--listen", "127.0.0.1:0", "--mailbox-gigabytes", "0"];
+    let hub = HubProcess::start_with(&sandbox, "hub", |command| command.args(full))?;
+    let (mut ann, ben) = (founder(&sandbox)?, Laptop::new(&sandbox, "Ben")?);
+    ann.run(&format!("hubs d --add {}", hub.address()))?;
+    ann.run(&format!("grant d {} --role editor --name Ben", ben.key))?;
+    ann.up_with(|as_usual| as_usual)?;
+    await_status(&ann, "/isolation/cause", &json!("nobody_online"))?;
+    let status = ann.run("status d")?;
+    assert!(!status.contains("is left") && status.contains("Ben may not get it"), "{status}");
+    Ok(())
+}
+
+#[test]
+fn a_running_peer_leaves_its_work_again_as_soon_as_a_wiped_hub_is_back() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let hub = HubProcess::start(&sandbox, "hub")?;
+    let [mut ann, ben, _] = office(&sandbox, &hub, ["editor", "editor"])?;
+    ann.up_with(|as_usual| as_usual)?;
+    ann.run("edit d notes --at 0 --insert 'Urgent. '")?;
+    await_status(&ann, "/hubs/0/unposted", &json!(0))?;
+    await_status(&ann, "/hubs/0/connected", &json!(true))?;
+    drop(hub);
+    await_status(&ann, "/hubs/0/connected", &json!(false))?;
+    // The visits that her edit called for are over by now, so only the link can prompt another.
+    sleep(Duration::from_secs(2));
+    for ending in ["", "-wal", "-shm"] {
+        _ = fs::remove_file(sandbox.path().join(format!("hub/mailboxes.db{ending}")));
+    }
+    let _hub = HubProcess::start(&sandbox, "hub")?;
+    await_status(&ann, "/hubs/0/connected", &json!(true))?;
+    await_status(&ann, "/hubs/0/unposted", &json!(0))?;
+    drop(ann.take_process());
+    ben.run("sync d")?;
+    assert_eq!(ben.run("cat d notes")?, "Urgent. The tide");
+    Ok(())
+}
+
+#[test]
+fn sync_names_whoever_cannot_collect_the_work_and_says_why() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let hub = HubProcess::start(&sandbox, "hub")?;
+    let [ann, _, _] = office(&sandbox, &hub, ["editor", "editor"])?;
+    let dee = Laptop::new(&sandbox, "Dee")?;
+    ann.run(&format!("grant d {} --role editor --name Dee", dee.key))?;
+    let bundle = sandbox.path().join("copy");
+    ann.run(&format!("bundle write d {}", bundle.display()))?;
+    dee.run(&format!("bundle read {}", bundle.display()))?;
+    let said = dee.run("sync d")?;
+    let parts = ["Ben", "Cy", "may not have heard that you are a member"];
+    assert!(parts.iter().all(|it| said.contains(it)) && !said.contains("left your work"), "{said}");
+    ann.run("sync d")?;
+    assert!(dee.run("sync d")?.contains("and left your work there."));
+    Ok(())
+}

@@ -1,0 +1,124 @@
+//! "Left at the hub" means that every member can collect it now.
+
+use anyhow::{Context, Result, ensure};
+use tideline_core::Role;
+use tideline_hub::Store;
+use tideline_mail_sim::{DAY_S, Office, Sabotage, departure, key};
+use tideline_mailbox::Shortfall;
+
+use crate::noise;
+
+fn unreached(office: &Office, name: &str) -> Vec<(tideline_core::Key, Shortfall)> {
+    let person = &office.people[name];
+    person.mailbox.reach(&person.laptop.replica, true).unreached
+}
+
+fn days_pass(office: &mut Office, days: u32) {
+    office.now_s += days * DAY_S;
+    office.hub.store.expire(office.now_s);
+}
+
+/// `SEEDS=100` tries a hundred times as many.
+#[test]
+fn whenever_an_author_is_told_so_each_member_can_collect_it_all_without_her() -> Result<()> {
+    let times = std::env::var("SEEDS").ok().and_then(|it| it.parse().ok()).unwrap_or(1);
+    let play = |seed| departure::play(seed).with_context(|| format!("seed {seed}"));
+    let collectors = (0..60 * times).map(play).sum::<Result<usize>>()?;
+    ensure!(collectors as u64 > 60 * times, "only {collectors} had anything to collect");
+    Ok(())
+}
+
+#[test]
+fn an_author_hears_that_her_parcels_have_expired_and_posts_again_only_what_is_lacking() -> Result<()>
+{
+    let mut office = Office::of_editors(&["ben"])?;
+    office.write("ann", &noise(200_000))?;
+    days_pass(&mut office, 1);
+    office.visits(&["ann", "ben"])?;
+    let posted_bytes = |office: &Office| office.hub.loot.bodies.iter().map(Vec::len).sum::<usize>();
+    let before = posted_bytes(&office);
+    for text in ["One. ", "Two. ", "Three. ", "Four. "] {
+        days_pass(&mut office, 16);
+        office.write("ann", text)?;
+        office.visits(&["ann"])?;
+        assert!(office.says_all_is_left("ann"));
+    }
+    assert!(posted_bytes(&office) - before < 20_000, "Ben had reported holding the archive");
+    office.visits(&["ben"])?;
+    assert!(office.text("ben") == office.text("ann"));
+    Ok(())
+}
+
+#[test]
+fn a_hub_that_keeps_losing_a_backlog_is_sent_it_after_growing_pauses() -> Result<()> {
+    let mut office = Office::of_editors(&["ben"])?;
+    office.write("ann", &noise(100_000))?;
+    let mut paused = 0;
+    for _ in 0..20 {
+        office.hub.store = Store::open(None, u64::MAX)?;
+        office.visits(&["ann"])?;
+        paused += usize::from(unreached(&office, "ann") == [(key("ben"), Shortfall::Paused)]);
+    }
+    assert!(paused > 10, "only {paused} of 20 visits kept a pause");
+    office.now_s += 3600;
+    office.visits(&["ann", "ben"])?;
+    assert!(office.text("ben") == office.text("ann"));
+    Ok(())
+}
+
+#[test]
+fn a_newcomer_is_told_that_a_colleague_has_yet_to_hear_of_her() -> Result<()> {
+    let mut office = Office::of_editors(&["ben"])?;
+    office.invite("ann", "cy", Role::Editor)?;
+    office.hand_over("ann", "cy")?;
+    office.person("cy")?.laptop.replica.complete();
+    office.write("cy", "New here")?;
+    office.visits(&["cy"])?;
+    assert_eq!(unreached(&office, "cy"), [(key("ben"), Shortfall::UnknownPoster)]);
+    office.visits(&["ann", "cy"])?;
+    assert!(office.says_all_is_left("cy"));
+    Ok(())
+}
+
+#[test]
+fn what_a_member_claimed_to_have_left_is_posted_again_once_he_is_removed() -> Result<()> {
+    let mut office = Office::of_editors(&["ben", "mal"])?;
+    office.person("mal")?.sabotage = Some(Sabotage::Garbage);
+    office.write("ann", "Urgent")?;
+    office.hand_over("ann", "mal")?;
+    _ = office.visit("mal");
+    office.visits(&["ann"])?;
+    office.remove("ann", "mal")?;
+    office.visits(&["ann"])?;
+    assert!(office.says_all_is_left("ann"));
+    office.visits(&["ben"])?;
+    assert_eq!(office.text("ben"), "Urgent");
+    Ok(())
+}
+
+#[test]
+fn an_admin_posts_her_own_removal_though_a_member_says_that_he_has() -> Result<()> {
+    for sabotage in [Sabotage::Garbage, Sabotage::EmptyNotices] {
+        let mut office = Office::of_editors(&["ben", "cy", "mal"])?;
+        office.person("mal")?.sabotage = Some(sabotage);
+        office.remove("ann", "cy")?;
+        office.hand_over("ann", "mal")?;
+        _ = office.visit("mal");
+        office.visits(&["ann", "ben"])?;
+        assert!(office.knows_of_removal("ben", "cy"), "{sabotage:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_newcomer_for_whom_the_quota_has_no_copy_is_named() -> Result<()> {
+    let mut office = Office::of_editors(&["ben"])?;
+    office.spend_quota("ann", tideline_mailbox::limits::QUOTA_BYTES / 2);
+    office.invite("ann", "cy", Role::Editor)?;
+    office.visits(&["ann"])?;
+    assert_eq!(unreached(&office, "ann"), [(key("cy"), Shortfall::Rationed)]);
+    office.now_s += 2 * DAY_S;
+    office.visits(&["ann", "cy"])?;
+    assert!(office.says_all_is_left("ann") && office.people["cy"].laptop.replica.is_complete());
+    Ok(())
+}

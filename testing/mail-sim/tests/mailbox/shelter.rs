@@ -1,0 +1,71 @@
+//! Nobody can push a removal out of an honest hub, even with posts that are marked urgent.
+
+use anyhow::Result;
+use tideline_hub::{Caller, Store};
+use tideline_mail_sim::{Office, junk, key, seed};
+use tideline_mailbox::{Shortfall, wire::MailboxId};
+
+/// An office whose hub is small, and which has heard that.
+fn office() -> Result<Office> {
+    let mut office = Office::of_editors(&["ben", "mal"])?;
+    office.hub.store = Store::open(None, 2_000_000)?;
+    office.visits(&["ann", "ben"])?;
+    Ok(office)
+}
+
+/// Fills the hub with urgent junk under made-up keys, from this host or else through the relay.
+fn flood(office: &mut Office, host: Option<u8>) {
+    for nth in 0..1500_u32 {
+        let address = host.map(|host| ([192, 0, 2, host], 1).into());
+        let puppet = Caller { key: key(&format!("puppet {} {nth}", office.now_s)), address };
+        let mailbox = MailboxId(blake3::hash(&nth.to_le_bytes()).into());
+        office.hub.store.answer(puppet, &junk(mailbox, &[], 500, true), office.now_s);
+    }
+}
+
+fn assert_that_ben_hears(office: &mut Office) -> Result<()> {
+    office.write("ben", "Secret. ")?;
+    _ = office.visit("ben");
+    assert!(office.knows_of_removal("ben", "mal"));
+    assert!(!office.hub.loot.read_with(&seed("mal")).contains("Secret"));
+    Ok(())
+}
+
+#[test]
+fn urgent_junk_does_not_push_out_a_removal() -> Result<()> {
+    let mut office = office()?;
+    office.remove("ann", "mal")?;
+    office.visits(&["ann"])?;
+    flood(&mut office, None);
+    assert_that_ben_hears(&mut office)
+}
+
+#[test]
+fn nor_does_it_keep_out_one_from_another_network_or_from_an_older_key() -> Result<()> {
+    for (host, days) in [(Some(66), 0), (None, 8)] {
+        let mut office = office()?;
+        office.now_s += days * tideline_mail_sim::DAY_S;
+        flood(&mut office, host);
+        office.remove("ann", "mal")?;
+        office.visits(&["ann"])?;
+        assert!(office.says_all_is_left("ann"));
+        flood(&mut office, None);
+        assert_that_ben_hears(&mut office)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_admin_whose_share_is_full_is_told_and_her_removal_is_still_handed_out() -> Result<()> {
+    let mut office = office()?;
+    for nth in 0..100 {
+        let request = junk(MailboxId([nth; 32]), &[], 0, true);
+        office.hub.store.answer(key(&format!("puppet {nth}")), &request, office.now_s);
+    }
+    office.remove("ann", "mal")?;
+    office.visits(&["ann"])?;
+    let ann = &office.people["ann"];
+    let unreached = ann.mailbox.reach(&ann.laptop.replica, true).unreached;
+    assert_eq!(unreached, [(key("ben"), Shortfall::Exposed)]);
+    assert_that_ben_hears(&mut office)
+}
