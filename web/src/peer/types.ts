@@ -2272,6 +2272,8 @@ export interface components {
             place: string;
             /** @description Why it cannot be reached, or why its mailbox could not be used. */
             problem?: string | null;
+            /** @description Who cannot collect those, and why. */
+            shortfall?: string | null;
             /**
              * @description How many of the operations that count are not yet there for every other member to collect.
              *     Nothing is said of a plain relay, or of a dossier with nobody else in it.

@@ -108,10 +108,15 @@ impl Peer {
         else {
             return false;
         };
+        // A post can afford to wait for a hub whose relay is down, but a colleague cannot.
+        let word_for_peers = |route: &Arc<Route>| match self.word(route, since) {
+            Word::Silent if self.is_down(route) => Word::Failed,
+            word => word,
+        };
         let words = match summary {
             None => vec![Word::Silent],
             Some(summary) if !summary.complete => Vec::new(),
-            Some(_) => self.routes(id).iter().map(|route| self.word(route, since)).collect(),
+            Some(_) => self.routes(id).iter().map(word_for_peers).collect(),
         };
         since.elapsed() < patience(&words)
     }
@@ -124,7 +129,6 @@ impl Peer {
             Some(false) => Word::Heard,
             _ if has_failed => Word::Failed,
             _ if route.client.has_answered(since) => Word::Pending,
-            _ if self.is_down(route) => Word::Failed,
             _ => Word::Silent,
         }
     }
