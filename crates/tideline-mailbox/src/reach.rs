@@ -21,6 +21,9 @@ pub enum Shortfall {
     /// It has not been posted.
     #[error("it has yet to be posted")]
     Unposted,
+    /// The user's copy may lack a removal, and so sends nothing new.
+    #[error("this copy is damaged or was restored, and sends nothing new for now")]
+    Withheld,
     /// The hub may have lost it since it was last heard.
     #[error("the hub has not been heard from lately")]
     Unconfirmed,
@@ -59,6 +62,7 @@ impl Mailbox {
                 () if recipient.reported_at < self.exposed => {
                     (&recipient.reported, Shortfall::Exposed)
                 }
+                () if replica.sendable().is_some() => (&recipient.reachable, Shortfall::Withheld),
                 () if recipient.addressed.operations.covers(replica.essentials())
                     && !knows_user(replica, key, recipient) =>
                 {
