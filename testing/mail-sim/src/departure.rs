@@ -43,7 +43,8 @@ impl Weeks {
         let mut office = Office::with(&FOUNDED_WITH, random_seed)?;
         let mut other = HostileHub::new(random_seed)?;
         other.store = Store::open(None, CAPACITY_BYTES)?;
-        office.person("mal")?.sabotage = (random_seed % 4 == 0).then_some(Sabotage::Garbage);
+        office.person("mal")?.sabotage =
+            (random_seed.is_multiple_of(4)).then_some(Sabotage::Garbage);
         let (backups, lost, steps, place) = Default::default();
         let random = ChaCha8Rng::seed_from_u64(random_seed);
         Ok(Self { office, other: (other, BTreeMap::new()), place, backups, lost, random, steps })
@@ -77,7 +78,7 @@ impl Weeks {
                     .office
                     .remove("ann", ["mal", "cy", "eve"].choose(&mut self.random).context("nobody")?)
             }
-            73..77 => self.welcome(if number % 2 == 0 { "ann" } else { "ben" })?,
+            73..77 => self.welcome(if number.is_multiple_of(2) { "ann" } else { "ben" })?,
             77..81 if self.serves(name, other) => self.office.hand_over(name, other)?,
             81..85 => _ = self.backups.insert(name, self.back_up(name)),
             85..88 => self.restore(name, self.backups.get(name).cloned().unwrap_or_default())?,
@@ -116,9 +117,9 @@ impl Weeks {
 
     fn back_up(&self, name: &str) -> Backup {
         let (person, mut records) = (&self.office.people[name], <[Vec<u8>; 2]>::default());
-        let encode = |mailbox: &Mailbox| mailbox.encode(&person.laptop.replica);
-        records[self.place] = encode(&person.mailbox);
-        records[self.place ^ 1] = self.other.1.get(name).map(encode).unwrap_or_default();
+        let (replica, other) = (&person.laptop.replica, self.other.1.get(name));
+        records[self.place] = person.mailbox.encode(replica);
+        records[self.place ^ 1] = other.map(|it| it.encode(replica)).unwrap_or_default();
         Backup(person.laptop.home(), records)
     }
 
