@@ -5,14 +5,17 @@
 
 use std::{
     fmt::Display,
-    io::{self, IsTerminal, Write},
+    io::{self, IsTerminal},
 };
 
 use serde::Serialize;
 use serde_json::json;
 use tideline_api::{Kind, Problem};
 
-use crate::arguments::Consent;
+use crate::{
+    arguments::Consent,
+    spool::{self, Stream},
+};
 
 const REPLACEMENT: &str = "\u{fffd}";
 
@@ -60,6 +63,14 @@ impl Console {
         }
     }
 
+    /// Waits until the reader has taken all that was [spooled](spool).
+    pub fn finish(self) -> Result<(), Problem> {
+        match spool::finish() {
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+            outcome => outcome.map_err(Problem::unexpected),
+        }
+    }
+
     /// Prints a failure.
     pub fn complain(self, problem: &Problem) {
         self.write_error(problem, "error", &problem.cause, &problem.hint);
@@ -74,24 +85,19 @@ impl Console {
         let json = harmless_json(whole).ok().filter(|_| self.json);
         let plain = || format!("{label}: {}\n hint: {}", harmless(&cause), harmless(&hint));
         // With standard error gone there is nowhere left to complain.
-        _ = writeln!(io::stderr(), "{}", json.unwrap_or_else(plain));
+        _ = spool::write(Stream::Error, (json.unwrap_or_else(plain) + "\n").as_bytes());
     }
 
     /// Tells a person something beside the result.
     pub fn warn(self, warning: &str) {
         if !self.json {
-            _ = writeln!(io::stderr(), "note: {}", harmless(&warning));
+            _ = spool::write(Stream::Error, format!("note: {}\n", harmless(&warning)).as_bytes());
         }
     }
 
     /// Whether there is someone to ask.
     pub fn is_attended(self) -> bool {
         !self.json && io::stdin().is_terminal()
-    }
-
-    /// Fails unless the user agrees to sign what was just shown.
-    pub fn ask_to_sign(self, consent: Consent) -> Result<(), Problem> {
-        self.ask("Sign this?", "nothing was signed", consent)
     }
 
     /// Fails, saying `otherwise`, unless the user answers yes to `question`.
@@ -103,7 +109,9 @@ impl Console {
             let cause = format!("{otherwise}, since there is no terminal at which to ask");
             return Err(Kind::Conflict.because(cause, "if that is what you want, add --yes"));
         }
-        print(format!("{question} [y/N] ").as_bytes()).map_err(|error| {
+        // Nobody is asked until all that the question is about has been shown.
+        let shown = spool::finish().and_then(|()| print(format!("{question} [y/N] ").as_bytes()));
+        shown.map_err(|error| {
             let cause = format!("{otherwise}, since the question could not be shown: {error}");
             Kind::Conflict.because(cause, "run it again without the pipe, or add --yes")
         })?;
@@ -117,8 +125,7 @@ impl Console {
 }
 
 fn print(bytes: &[u8]) -> io::Result<()> {
-    let mut output = io::stdout().lock();
-    output.write_all(bytes).and_then(|()| output.flush())
+    spool::write(Stream::Output, bytes)
 }
 
 /// Prints what a command has to say beside its work. If the reader has gone, the work goes on, so

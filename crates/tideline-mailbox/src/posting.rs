@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tideline_core::{
-    Digest, Key, Notice, Op, OpId, Permissions, Role,
+    Digest, Key, Notice, Op, OpId, PackOptions, Permissions, Role,
     graph::{Cut, Graph, Piece},
 };
 use tideline_sync::{Access, Disk, Message, Replica};
@@ -261,9 +261,11 @@ impl<'a, D: Disk> Post<'a, D> {
 
     /// Adds packs that lead from `have` to `want`, which nobody may take without knowing of `removals`.
     fn add_packs(&mut self, have: &mut Cut, want: &Cut, removals: &[OpId], is_needed: bool) {
+        let most_forks = Some((self.replica.owner(), tideline_sync::limits::OWN_FORKS_A_PACK));
+        let options = PackOptions { most_forks, ..PackOptions::default() };
         while !self.is_full() {
             let base = have.clone();
-            let Ok(Some(pack)) = self.graph().next_pack(have, want) else { return };
+            let Ok(Some(pack)) = self.graph().next_pack_with(have, want, options) else { return };
             let served = Served::new(&self.members, |key| self.is_covered(key, &base));
             for key in served.keys(&self.members) {
                 self.covered.entry(key).or_default().operations.merge(have);

@@ -38,6 +38,9 @@ use crate::{
 /// under different rules would show different text for the same operations.
 const PROTOCOL: &[u8] = b"tideline/5";
 
+/// A test of a caller's key.
+pub type Knows = Arc<dyn Fn(Key) -> bool + Send + Sync>;
+
 /// How to start an [`Endpoint`].
 #[derive(Clone)]
 pub struct Config {
@@ -58,6 +61,8 @@ pub struct Config {
     pub first_flight_bytes: u32,
     /// What its connections are charged to, with whatever else the process holds for remote parties.
     pub budget: Budget,
+    /// Whether a key is known here, so that it is answered even during a flood of strangers.
+    pub knows: Knows,
 }
 
 impl Config {
@@ -71,6 +76,7 @@ impl Config {
             port_mapping: false,
             first_flight_bytes: limits::FIRST_CONGESTION_WINDOW_BYTES,
             budget: Budget::new(limits::BUDGET_BYTES),
+            knows: Arc::new(|_| true),
         }
     }
 
@@ -126,7 +132,15 @@ impl Endpoint {
             );
         let own = Addressee { quic: quic.clone(), listen, advertise: config.advertise };
         let (narrow, budget) = (Arc::new(narrow.build()), config.budget.clone());
-        tasks.spawn(lobby::run(own, hubs.clone(), narrow, budget, arrived, asked));
+        tasks.spawn(lobby::run(
+            own,
+            hubs.clone(),
+            narrow,
+            budget,
+            config.knows.clone(),
+            arrived,
+            asked,
+        ));
         if config.advertise.is_none() {
             tasks.spawn(hubs.clone().help_to_punch_holes(quic.clone()));
         }
@@ -290,6 +304,11 @@ impl Endpoint {
     /// Waits for a question from a peer that is dialling us, or returns `None` once closed.
     pub async fn next_question(&self) -> Option<Question> {
         self.shared.questions.lock().await.recv().await
+    }
+
+    /// Whether [`Endpoint::discover`] finds anyone.
+    pub fn discovers(&self) -> bool {
+        self.shared.discovers
     }
 
     /// Starts a search of the local network, unless discovery is off.

@@ -28,6 +28,14 @@ pub(crate) const NARROW_WINDOW_BYTES: u32 = 2 * KIB;
 pub(crate) const STRANGER_IGNORED: Duration = Duration::from_secs(4);
 /// How many such sockets are remembered.
 pub(crate) const REMEMBERED_STRANGERS: usize = 16_384;
+/// How long iroh remembers a key whose connections have ended.
+pub(crate) const DEPARTED_KEPT: Duration = Duration::from_secs(60);
+/// How many strangers it may be made to remember, in some 24 MB,
+pub(crate) const DEPARTED: usize = 1536;
+/// and how many of those may be from one host.
+pub(crate) const DEPARTED_OF_A_HOST: usize = 512;
+/// How often a handshake that only a known key may complete is looked at for its key.
+pub(crate) const KEY_REVIEW: Duration = Duration::from_millis(10);
 const STRANGER_STREAMS: u32 = 32;
 /// Unread bytes that an admitted peer may have us hold, and unconfirmed bytes that we hold for it.
 pub(crate) const ADMITTED_WINDOW_BYTES: u32 = 8 * MIB;

@@ -22,9 +22,10 @@ use tokio::{
 };
 
 use crate::{
-    Budget, Connection, Key, Question,
+    Budget, Connection, Key, Knows, Origin, Question,
     addressee::Addressee,
     connection::socket_address,
+    departed::Departed,
     hubs::{self, Hubs},
     limits,
     question::PendingAnswer,
@@ -37,6 +38,7 @@ pub(crate) async fn run(
     hubs: Arc<Hubs>,
     narrow: Arc<ServerConfig>,
     budget: Budget,
+    knows: Knows,
     arrivals: mpsc::Sender<Connection>,
     questions: mpsc::Sender<Question>,
 ) {
@@ -50,7 +52,7 @@ pub(crate) async fn run(
             continue;
         }
         while let Some(ended) = visits.try_join_next() {
-            ended.ok().flatten().into_iter().for_each(|stranger| lobby.remember(stranger));
+            ended.into_iter().for_each(|(source, departure)| lobby.remember(source, departure));
         }
         let source = Source::of(&incoming.remote_addr().into(), &hubs);
         let wide_window = wide_windows.clone().try_acquire_owned().ok();
@@ -72,9 +74,10 @@ pub(crate) async fn run(
         if let Ok(handshake) = handshake {
             let answer =
                 question.and_then(|(it, answer)| questions.try_send(it).ok().map(|()| answer));
-            let handshake = shake_hands(handshake, answer);
+            let guest_list = (!lobby.departed.has_room_for(source.origin())).then(|| knows.clone());
+            let handshake = shake_hands(handshake, answer, guest_list);
             let visit = attend(handshake, lobby.enter(source), budget.clone(), arrivals.clone());
-            visits.spawn(async move { settle(visit.await, source, wide_window) });
+            visits.spawn(async move { (source, settle(visit.await, wide_window)) });
         }
     }
 }
@@ -85,32 +88,33 @@ enum Departure {
     Admitted,
     /// It proved its key and its socket, and its connection ended with nobody having admitted it.
     Stranger,
-    /// It was pushed out before anyone had judged it, or it never finished the handshake, in which
-    /// case its source address may have been someone else's.
+    /// It proved its key, and was pushed out before anyone had judged it.
+    PushedOut,
+    /// It never finished the handshake, so its source address may have been someone else's.
     Unproven,
 }
 
-/// Takes back a caller's wide window, at once only if it was admitted, and returns its source if it
-/// proved to be a stranger.
-fn settle(
-    departure: Departure,
-    source: Source,
-    wide_window: Option<OwnedSemaphorePermit>,
-) -> Option<Source> {
+/// Takes back a caller's wide window, at once only if it was admitted.
+fn settle(departure: Departure, wide_window: Option<OwnedSemaphorePermit>) -> Departure {
     if let Some(wasted) = wide_window.filter(|_| departure != Departure::Admitted) {
         tokio::spawn(async move {
             sleep(limits::WASTED_WINDOW_REST).await;
             drop(wasted);
         });
     }
-    (departure == Departure::Stranger).then_some(source)
+    departure
 }
 
-/// Finishes a handshake. If the caller asked a question, the answer goes as soon as it is ready.
+/// Finishes a handshake. If the caller asked a question, the answer goes as soon as it is ready. If
+/// there is a `guest_list`, nobody else's is finished.
 async fn shake_hands(
     handshake: Accepting,
     answer: Option<PendingAnswer>,
+    guest_list: Option<Knows>,
 ) -> Result<endpoint::Connection, ConnectingError> {
+    if let Some(knows) = guest_list {
+        return shake_hands_if_known(handshake, knows).await;
+    }
     let Some(answer) = answer else { return handshake.await };
     let unproven = handshake.into_0rtt();
     let quic = tokio::select! {
@@ -119,6 +123,24 @@ async fn shake_hands(
     }?;
     // iroh takes the end of a handshake for its success, as long as the caller has shown a key.
     quic.close_reason().map_or(Ok(quic), |reason| Err(reason.into()))
+}
+
+/// iroh remembers a caller once it is asked for the handshake's outcome, so the key is awaited without that.
+async fn shake_hands_if_known(
+    handshake: Accepting,
+    knows: Knows,
+) -> Result<endpoint::Connection, ConnectingError> {
+    let unproven = handshake.into_0rtt();
+    loop {
+        match (unproven.close_reason(), unproven.remote_id()) {
+            (Some(reason), _) => return Err(reason.into()),
+            (None, Ok(key)) if knows(*key.as_bytes()) => {
+                return unproven.handshake_completed().await;
+            }
+            (None, Ok(_)) => unproven.close(0_u32.into(), b"too many strangers"),
+            (None, Err(_)) => sleep(limits::KEY_REVIEW).await,
+        }
+    }
 }
 
 /// Holds one caller's place, which is given up by dropping `eviction`.
@@ -154,7 +176,7 @@ async fn attend(
             if let Some(quic) = handle.upgrade() {
                 quic.close(0_u32.into(), b"too many strangers");
             }
-            Departure::Unproven
+            Departure::PushedOut
         }
     }
 }
@@ -181,6 +203,13 @@ impl Source {
         }
     }
 
+    fn origin(self) -> Origin {
+        match self {
+            Self::Socket(socket) => Origin::of(Some(socket)),
+            Self::Colleague(_) | Self::Relayed(_) => Origin::Relayed,
+        }
+    }
+
     /// What is left of it without the part that costs an attacker nothing: a port, or a fresh key.
     fn host(self) -> Self {
         match self {
@@ -202,14 +231,20 @@ struct Lobby {
     places: Vec<Place>,
     /// The sources that proved to be strangers, and when.
     strangers: HashMap<Source, Instant>,
+    departed: Departed,
 }
 
 impl Lobby {
-    fn remember(&mut self, stranger: Source) {
-        if self.strangers.len() >= limits::REMEMBERED_STRANGERS {
-            self.strangers.clear();
+    fn remember(&mut self, source: Source, departure: Departure) {
+        if matches!(departure, Departure::Stranger | Departure::PushedOut) {
+            self.departed.note(source.origin());
         }
-        self.strangers.insert(stranger, Instant::now());
+        if departure == Departure::Stranger {
+            if self.strangers.len() >= limits::REMEMBERED_STRANGERS {
+                self.strangers.clear();
+            }
+            self.strangers.insert(source, Instant::now());
+        }
     }
 
     fn is_known_stranger(&self, source: Source) -> bool {

@@ -169,6 +169,8 @@ pub const HUBS: usize = 8;
 pub const ADDRESSES: usize = 8;
 /// How often the colleagues who are sought on the local network are brought up to date.
 pub const NEIGHBOUR_REVIEW: Duration = Duration::from_millis(500);
+/// How long a join waits for an answer there, from a peer whose ticket gives no address.
+pub const NEIGHBOUR_PATIENCE: Duration = Duration::from_secs(4);
 
 /// How often a mailbox is visited if nothing calls for it. Colleagues who are online sync directly.
 pub const MAIL_POLL: Duration = Duration::from_secs(60);

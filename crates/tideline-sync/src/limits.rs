@@ -85,6 +85,9 @@ pub const RELAYED_BYTES: u64 = 4 * FIRST_HAND_BYTES;
 /// The bucket for work that its author sends. Each restored backup makes one fork, and nobody honest
 /// makes a hundred in a day, so a high price keeps a flood of forks small and costs others nothing.
 pub(crate) const FIRST_HAND: Quota = Quota::daily(FIRST_HAND_BYTES, MIB);
+/// The most of the user's own forks in one pack. A pack is taken or declined whole, so it must cost
+/// well under that bucket.
+pub const OWN_FORKS_A_PACK: usize = 16;
 /// The bucket for work that a member relays. A fork costs only what it takes to hold and to name in
 /// each sync, so that the forks which 300 peers were shown apart all fit.
 pub(crate) const RELAYED: Quota = Quota::daily(RELAYED_BYTES, 8 << 10);

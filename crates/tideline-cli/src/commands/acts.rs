@@ -143,13 +143,9 @@ impl Context {
         self.client.post(&(within(dossier, "preview") + &consent.query()), act).await
     }
 
-    /// A question may go unanswered for hours, and other commands must not wait for that.
+    /// Fails unless the user agrees to sign what was just shown.
     pub async fn ask_to_sign(&mut self, consent: Consent) -> Outcome {
-        let console = self.console;
-        if consent.yes || !console.is_attended() {
-            return console.ask_to_sign(consent);
-        }
-        self.client.release_during(&self.home, || console.ask_to_sign(consent)).await?
+        self.ask("Sign this?", "nothing was signed", consent).await
     }
 }
 

@@ -70,8 +70,8 @@ impl Context {
         })
     }
 
-    pub async fn read_bundle(&self, path: &Path) -> Outcome {
-        let (history, rest) = open(path)?;
+    pub async fn read_bundle(&mut self, path: &Path) -> Outcome {
+        let (history, rest) = self.read_input(path, || open(path)).await?;
         let dossier = Bundle::decode(&history)?.dossier.to_string();
         let route = within(&dossier, "bundle");
         let request = self.client.post_bytes(&route, history);

@@ -32,7 +32,7 @@ impl Context {
         Ok(())
     }
 
-    pub async fn accept_loss(&self, dossier: &str, readmit: bool, consent: Consent) -> Outcome {
+    pub async fn accept_loss(&mut self, dossier: &str, readmit: bool, consent: Consent) -> Outcome {
         let status: Status = self.client.get(&within(dossier, "status?digest=false")).await?;
         if let Some(Damage { message, barred, .. }) = status.damage {
             let fate = match readmit {
@@ -43,7 +43,7 @@ impl Context {
             };
             let fates = barred.iter().map(|person| format!("{person} {fate}."));
             self.console.say(std::iter::once(message).chain(fates))?;
-            self.console.ask("Accept the loss?", "nothing was changed", consent)?;
+            self.ask("Accept the loss?", "nothing was changed", consent).await?;
         }
         let path = within(&status.dossier, "accept-loss");
         let accepted: Damage = self.client.post(&path, &AcceptLoss { readmit }).await?;

@@ -1,6 +1,6 @@
 //! Attaching files, listing them, and getting them back.
 
-use std::{convert::Infallible, io::Write, path::Path, time::Duration};
+use std::{convert::Infallible, io::Read as _, io::Write, path::Path, time::Duration};
 
 use axum::body::Body;
 use indicatif::{BinaryBytes, ProgressBar, ProgressStyle};
@@ -23,10 +23,9 @@ pub const READ_BYTES: usize = 256 << 10;
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(300);
 
 impl Context {
-    pub async fn attach(&self, dossier: &str, path: &Path, name: Option<String>) -> Outcome {
+    pub async fn attach(&mut self, dossier: &str, path: &Path, name: Option<String>) -> Outcome {
         let unusable = |error| file_problem(path, &error);
-        let file = tokio::fs::File::open(path).await.map_err(unusable)?;
-        let metadata = file.metadata().await.map_err(unusable)?;
+        let metadata = std::fs::metadata(path).map_err(unusable)?;
         if metadata.is_dir() {
             let cause = format!("{} is a folder", path.display());
             return Err(Kind::Invalid.because(cause, "attach its files one at a time, or zip it"));
@@ -38,6 +37,14 @@ impl Context {
         let name =
             name.unwrap_or_else(|| path.file_name().unwrap_or_default().display().to_string());
         let route = within(dossier, &format!("attach?name={}", segment(&name)));
+        // Whatever feeds a pipe may need the home before it can write anything.
+        let begin = || {
+            let (file, mut head) = (std::fs::File::open(path)?, Vec::new());
+            (&file).take(READ_BYTES as u64).read_to_end(&mut head).map(|_| (head, file))
+        };
+        let (head, rest) = self.read_input(path, || begin().map_err(unusable)).await?;
+        let file =
+            tokio::io::AsyncReadExt::chain(std::io::Cursor::new(head), tokio::fs::File::from(rest));
         let body = Body::from_stream(ReaderStream::with_capacity(file, READ_BYTES));
         let attached: Attached =
             self.client.with_progress("Attaching", self.client.post_bytes(&route, body)).await?;

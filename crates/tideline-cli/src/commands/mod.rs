@@ -21,6 +21,7 @@ mod text;
 mod trustees;
 mod up;
 mod verify;
+mod waiting;
 
 use clap::CommandFactory;
 use tideline_api::{
@@ -33,7 +34,7 @@ use crate::{
     arguments::{Arguments, Bundle, Command, Motions, Request},
     client::Client,
     console::Console,
-    home, passphrase,
+    home, passphrase, spool,
 };
 
 type Outcome = Result<(), Problem>;
@@ -69,11 +70,14 @@ pub async fn run(arguments: Arguments, console: Console) -> Outcome {
             let is_sealing = matches!(request, Request::Seal { .. }) && !home.is_sealed()?;
             home::unlock(&home, passphrase.as_deref().filter(|_| !is_sealing), console).await?;
             let client = Client::connect(&home).await?;
+            if matches!(client, Client::Own { .. }) {
+                spool::begin();
+            }
             let mut context = Context { home, passphrase, client, console };
             let outcome = context.run(request).await;
             let outcome = context.warn_of_damage(outcome).await;
             context.client.close().await;
-            outcome
+            outcome.and(console.finish())
         }
         Command::Completions { shell } => {
             let mut script = Vec::new();

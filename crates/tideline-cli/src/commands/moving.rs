@@ -74,7 +74,7 @@ impl Context {
             ])?;
             self.console.say(missed_removals(moved))?;
         }
-        self.console.ask("Join it?", "nothing was joined", consent)?;
+        self.ask("Join it?", "nothing was joined", consent).await?;
         let path = within(&status.dossier, "follow");
         let request = self.client.post(&path, &follow);
         let joined = self.client.with_progress("Fetching the dossier", request).await?;

@@ -11,19 +11,25 @@ use super::{Context, Outcome};
 use crate::{console::Console, passphrase};
 
 impl Context {
-    pub async fn seal(&self, new_passphrase_file: Option<&Path>, keychain: bool) -> Outcome {
+    pub async fn seal(&mut self, new_passphrase_file: Option<&Path>, keychain: bool) -> Outcome {
         let can_ask = self.console.is_attended() && !keychain::is_in_use(&self.home)?;
         let current = match &self.passphrase {
             None if self.home.is_sealed()? && can_ask => {
-                Some(passphrase::ask("The present passphrase")?)
+                Some(self.wait_if(true, || passphrase::ask("The present passphrase")).await?)
             }
             given => given.clone(),
         };
         let passphrase = match (new_passphrase_file, &self.passphrase) {
             _ if keychain => None,
-            (Some(file), _) => Some(passphrase::read(file)?),
+            (Some(file), _) => Some(self.read_input(file, || passphrase::read(file)).await?),
             (None, Some(given)) => Some(given.clone()),
-            (None, None) => Some(passphrase::ask_for_new(self.console)?),
+            (None, None) => {
+                let console = self.console;
+                Some(
+                    self.wait_if(console.is_attended(), || passphrase::ask_for_new(console))
+                        .await?,
+                )
+            }
         };
         let recovery =
             self.client.post("/api/seal", &Seal { passphrase, keychain, current }).await?;

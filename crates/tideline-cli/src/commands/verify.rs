@@ -23,7 +23,7 @@ struct VerifiedFile<'a> {
 }
 
 impl Context {
-    pub async fn verify(&self, Verify { subject, file, dossier }: Verify) -> Outcome {
+    pub async fn verify(&mut self, Verify { subject, file, dossier }: Verify) -> Outcome {
         match (file, subject) {
             (Some(file), _) => self.verify_file(&file).await,
             (None, Some(word)) if self.means_file(&word).await? => {
@@ -49,8 +49,8 @@ impl Context {
         }
     }
 
-    async fn verify_file(&self, file: &Path) -> Outcome {
-        let (history, rest) = bundles::open(file)?;
+    async fn verify_file(&mut self, file: &Path) -> Outcome {
+        let (history, rest) = self.read_input(file, || bundles::open(file)).await?;
         let request = self.client.post_bytes("/api/verify", history);
         let verified: Verified = self.client.with_progress("Verifying", request).await?;
         let listed = verified.exhibits.iter().map(|it| (it.name.clone(), it.blob.clone()));

@@ -1,8 +1,13 @@
 //! Folders of Markdown, bundles, and the privacy of a home.
 
-use std::{fs, os::unix::fs::PermissionsExt};
+use std::{
+    fs,
+    io::{Read, Write},
+    os::unix::fs::PermissionsExt,
+    process::Stdio,
+};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use serde_json::json;
 use tideline_harness::{Laptop, Sandbox};
 
@@ -144,5 +149,27 @@ fn an_import_takes_capital_extensions_and_says_what_it_left_out() -> Result<()> 
     let warnings = String::from_utf8(ann.command("import d in")?.output()?.stderr)?;
     assert!(warnings.contains("left out 1 file") && warnings.contains("witness.txt"), "{warnings}");
     assert_eq!(ann.run("cat d DEED")?, "Signed");
+    Ok(())
+}
+
+#[test]
+fn a_command_that_waits_for_a_pipe_leaves_the_home_to_others() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, long) = (founder(&sandbox)?, "The tide. ".repeat(100_000));
+    fs::create_dir(sandbox.path().join("in"))?;
+    fs::write(sandbox.path().join("in/long.md"), &long)?;
+    ann.run("import d in")?;
+    let mut attach = ann.command("attach d /dev/stdin --name piped")?;
+    let mut attach = attach.stdin(Stdio::piped()).stdout(Stdio::null()).spawn()?;
+    let mut cat = ann.command("cat d long")?.stdout(Stdio::piped()).spawn()?;
+    let (mut output, mut text) = (cat.stdout.take().context("no pipe")?, vec![0]);
+    output.read_exact(&mut text)?;
+
+    ann.run("edit d notes --at 0 --insert x")?;
+    output.read_to_end(&mut text)?;
+    attach.stdin.take().context("no pipe")?.write_all(&text)?;
+    assert!(cat.wait()?.success() && attach.wait()?.success() && text == long.as_bytes());
+    ann.run("fetch d piped fetched")?;
+    assert!(fs::read(sandbox.path().join("fetched"))? == text);
     Ok(())
 }

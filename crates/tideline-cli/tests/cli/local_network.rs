@@ -41,6 +41,21 @@ fn members_meet_on_each_new_network_though_one_has_never_heard_of_the_other() ->
 }
 
 #[test]
+fn a_ticket_that_was_made_before_its_peer_had_any_address_works_on_one_network() -> Result<()> {
+    let Some(_internet) = Internet::start_or_skip(0)? else { return Ok(()) };
+    let sandbox = Sandbox::new()?;
+    let (ann, dee) = (founder(&sandbox)?, Laptop::new(&sandbox, "Dee")?);
+    let ticket = ann.field(&format!("grant d {} --role editor --name Dee", dee.key), "ticket")?;
+    let (mut anns, mut dees, office) = (Host::new()?, Host::new()?, Router::isolated()?);
+    anns.join(&office)?;
+    dees.join(&office)?;
+    let _peers = [up(&sandbox, &ann, &anns)?, up(&sandbox, &dee, &dees)?];
+    dees.enter(|| dee.run(&format!("join {ticket}")))?;
+    assert_eq!(dees.enter(|| dee.run("cat d notes"))?, "The tide");
+    Ok(())
+}
+
+#[test]
 fn status_tells_a_laptop_with_its_wifi_off_from_one_that_lacks_a_hub() -> Result<()> {
     let Some(_internet) = Internet::start_or_skip(0)? else { return Ok(()) };
     let sandbox = Sandbox::new()?;

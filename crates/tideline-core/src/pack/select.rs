@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::{work, write::Naming};
 use crate::{
-    Op, Unprovable,
+    Key, Op, Unprovable,
     graph::{BranchId, Cut, Graph, Piece},
     limits,
 };
@@ -19,11 +19,13 @@ pub struct PackOptions<'a> {
     /// The pack takes no more work than this, unless it cannot end sooner for want of signatures.
     /// Ordinary typing comes to about one byte for every forty units, and pasted text one for seven.
     pub work: u64,
+    /// It has no more than so many new forks by this author, unless it cannot end sooner either.
+    pub most_forks: Option<(Key, usize)>,
 }
 
 impl Default for PackOptions<'_> {
     fn default() -> Self {
-        Self { signed: None, work: limits::PACK_WORK }
+        Self { signed: None, work: limits::PACK_WORK, most_forks: None }
     }
 }
 
@@ -47,7 +49,7 @@ impl Graph {
         if have.covers(want) {
             return Ok(None);
         }
-        let pieces = self.provable_beginning(have, want, options.work).ok_or(Unprovable)?;
+        let pieces = self.provable_beginning(have, want, options).ok_or(Unprovable)?;
         let mut needed = self.proofs_needed(&pieces);
         if let Some(signed) = options.signed {
             needed.retain(|&op| signed.last(self, self.position(op).0) != Some(op));
@@ -73,8 +75,13 @@ impl Graph {
     }
 
     /// Of the operations that the peer lacks, in order of arrival: the longest beginning within
-    /// `preferred` work in which every branch ends in a kept signature, or else the shortest.
-    fn provable_beginning(&self, have: &Cut, want: &Cut, preferred: u64) -> Option<Vec<Piece<'_>>> {
+    /// the `options` in which every branch ends in a kept signature, or else the shortest.
+    fn provable_beginning(
+        &self,
+        have: &Cut,
+        want: &Cut,
+        options: PackOptions,
+    ) -> Option<Vec<Piece<'_>>> {
         let mut lacking = self.pieces_between(have, want).peekable();
         let first = lacking.peek()?.first();
         let mut signed = self.proofs.range(first..).map(|(&op, _)| op).peekable();
@@ -84,10 +91,19 @@ impl Graph {
         // The best place to end so far: after so many whole pieces, and this part of the next.
         let mut end = None;
         let limit = |has_end: bool| {
-            if has_end { preferred.min(limits::PACK_WORK) } else { limits::PACK_WORK }
+            if has_end { options.work.min(limits::PACK_WORK) } else { limits::PACK_WORK }
         };
 
+        let (forker, mut forks_left) = options.most_forks.unzip();
+
         for piece in lacking {
+            let branch = self.branch(piece.branch());
+            if piece.seqs().start == branch.seqs.start && Some(branch.author) == forker {
+                forks_left = forks_left.and_then(|left| left.checked_sub(1));
+            }
+            if forker.is_some() && forks_left.is_none() && end.is_some() {
+                break;
+            }
             if piece.seqs().start == have.seqs(self, piece.branch()).end {
                 work += work::BRANCH;
                 // A fork proves the operation that it leaves from.

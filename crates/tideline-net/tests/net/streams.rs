@@ -1,6 +1,6 @@
 //! Frames, windows and the lobby.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use tideline_net::{Budget, Config, Connection, Disconnected, Endpoint, FrameSender, StreamError};
@@ -179,4 +179,24 @@ async fn a_throttled_caller_gets_its_full_window_only_once_the_junk_has_stopped(
         to_ana.throttle();
     }
     Ok(sending.await?)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn after_a_flood_of_strangers_from_one_host_only_known_keys_are_answered() -> Result<()> {
+    let ana = Endpoint::bind(loopback(1)).await?;
+    let anas_key = ana.key();
+    let knows = Arc::new(move |key| key == anas_key);
+    let ben = Endpoint::bind(Config { knows, ..loopback(2) }).await?;
+    let mut answered = 0;
+    while answered < 1000 {
+        let stranger = Endpoint::bind(Config { secret: rand::random(), ..loopback(0) }).await?;
+        let Ok(to_ben) = stranger.dial(ben.key(), &ben.addresses()).await else { continue };
+        tokio::select! {
+            _ = ben.accept() => answered += 1,
+            _ = to_ben.closed() => break,
+        }
+    }
+    assert!((512..1000).contains(&answered), "{answered}");
+    let (to_ben, to_ana) = connect(&ana, &ben).await?;
+    carries_a_frame(&to_ben, &to_ana).await
 }

@@ -9,7 +9,7 @@ use std::{
 
 use tideline_core::{Key, OpId};
 use tideline_net::{Config, Connection, Endpoint, Traffic};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{
     neighbours, partners,
@@ -112,10 +112,12 @@ impl Peer {
         if let Some(endpoint) = self.0.endpoint.get() {
             return Ok(endpoint.listen_address());
         }
+        let knower = self.clone();
         let bound = Endpoint::bind(Config {
             advertise,
             discovery,
             port_mapping,
+            knows: Arc::new(move |key| knower.knows(Key(key))),
             ..Config::new(self.0.seed, listen)
         })
         .await?;
@@ -249,6 +251,22 @@ impl Peer {
         Ok(self.keep(connection, request.map(|it| it.dossier)))
     }
 
+    /// As [`Peer::connect`]. But someone whose address is unknown is given time to answer on the local
+    /// network, if they are being sought there.
+    pub(crate) async fn connect_or_call_for(&self, key: Key) -> Result<Link, Error> {
+        let tried = self.state().book.of(key);
+        let outcome = self.connect(key, None).await;
+        let may_answer = tried.is_empty() && self.0.endpoint.get().is_some_and(Endpoint::discovers);
+        let answer = self.hears_of_another_address(key, &tried);
+        if outcome.is_err()
+            && may_answer
+            && timeout(limits::NEIGHBOUR_PATIENCE, answer).await.is_ok()
+        {
+            return self.connect(key, None).await;
+        }
+        outcome
+    }
+
     /// Adopts and serves a connection that was dialled from here.
     pub(crate) fn keep(&self, connection: Connection, previewed: Option<OpId>) -> Link {
         let link = Link { connection, since: Instant::now(), previewed };
@@ -303,6 +321,12 @@ impl Peer {
             let oldest = contact.connections[0].since;
             contact.close("replaced", |known| known.since == oldest);
         }
+    }
+
+    /// Whether some dossier or ticket here has named a key.
+    fn knows(&self, key: Key) -> bool {
+        let state = self.state();
+        state.names(key) || state.book.knows(key)
     }
 
     async fn answer_calls(self, endpoint: Endpoint) {

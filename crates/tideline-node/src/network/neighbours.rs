@@ -38,5 +38,11 @@ fn circles(state: &State, me: Key) -> Vec<Circle> {
         let colleagues = keys.into_iter().filter(|&key| key != me).map(|key| key.0).collect();
         Circle { dossier: id.0, colleagues }
     };
-    state.dossiers.iter().map(circle).collect()
+    // A ticket may have been made before its peers had any address.
+    let unfetched = state.tickets.iter().filter(|it| !state.dossiers.contains_key(&it.dossier));
+    let invited = unfetched.map(|ticket| Circle {
+        dossier: ticket.dossier.0,
+        colleagues: ticket.peers.iter().filter(|it| it.key != me).map(|it| it.key.0).collect(),
+    });
+    state.dossiers.iter().map(circle).chain(invited).collect()
 }

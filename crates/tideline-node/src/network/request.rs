@@ -139,7 +139,7 @@ impl Peer {
         for source in ticket.peers.iter().filter(|it| it.key != self.key()).cloned() {
             self.hang_up_elsewhere(source.key, &source.addresses);
             let peer = self.clone();
-            dials.spawn(async move { peer.connect(source.key, None).await.map(|_| source) });
+            dials.spawn(async move { peer.connect_or_call_for(source.key).await.map(|_| source) });
         }
         let mut failure = None;
         while let Some(Ok(dialled)) = dials.join_next().await {

@@ -258,3 +258,26 @@ fn setting_a_former_editors_junk_aside_gives_it_no_second_half_of_a_small_disk()
     assert_eq!(held, [8, 0]);
     Ok(())
 }
+
+#[test]
+fn more_forks_of_ones_own_than_a_quota_holds_go_over_two_days() -> Result<()> {
+    let mut office = Office::of_editors(&["dee"])?;
+    let (backup, signer) = (office.copy("dee"), office.peer("dee").signer.clone());
+    for nth in 0..130 {
+        let (mut restored, now) = (backup.clone(), office.fleet.now);
+        let root = restored.now().documents()[0].root;
+        let mut author = restored.author(&signer, 0);
+        author.insert(Anchor::after(root), &format!("Note {nth}. "))?;
+        author.seal()?.commit();
+        let graph = restored.graph();
+        for pack in graph.packs(&mut backup.graph().whole(), &graph.whole())? {
+            office.fleet.laptop(key("dee"))?.replica.import(&pack, now)?;
+        }
+    }
+    office.sync("dee", "ann")?;
+    assert!((100..=128).contains(&forks(&office, "ann", "dee")));
+    office.fleet.run(DAY)?;
+    office.sync("dee", "ann")?;
+    assert!(office.agree(&["ann", "dee"]) && forks(&office, "ann", "dee") == 130);
+    Ok(())
+}

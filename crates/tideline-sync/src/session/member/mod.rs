@@ -519,7 +519,7 @@ impl Member {
         if mark.is_some_and(|mark| !upload.may_send(conversation, local, mark, underway)) {
             return Next::Later;
         }
-        let Some(pack) = backlog.pack(local.graph, holdings, conversation, choice) else {
+        let Some(pack) = backlog.pack(local, holdings, conversation, choice) else {
             return Next::Nothing;
         };
         if let Some(&last) = mark.and(pack.ends.iter().max()) {

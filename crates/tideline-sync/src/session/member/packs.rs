@@ -146,7 +146,7 @@ impl Backlog {
         let heavy = self.window.heavy_author.filter(|&it| it != local.me);
         tips.retain(|&tip| Some(graph.author(tip)) != heavy);
         graph.add_provable_history(&mut want, tips);
-        let options = PackOptions { signed: Some(&signed), ..PackOptions::default() };
+        let options = pack_options(local, Some(&signed));
         let bytes = graph.next_pack_with(&mut result, &want, options).ok()??;
         removals.extend(ends_beyond(graph, &result, &base));
         let needs_preface = !imply_all_removals(local.permissions, removals);
@@ -295,14 +295,14 @@ impl Backlog {
     /// The pack for a choice.
     pub fn pack(
         &mut self,
-        graph: &Graph,
+        local: Local,
         holdings: &mut Holdings,
         conversation: &mut Conversation,
         Choice { mut estimate, want, spare, .. }: Choice,
     ) -> Option<Outgoing> {
-        let before = estimate.held.clone();
+        let (graph, before) = (local.graph, estimate.held.clone());
         let signed = (!self.is_careful).then_some(&holdings.signed);
-        let options = PackOptions { signed, ..PackOptions::default() };
+        let options = pack_options(local, signed);
         // A provable history can always be packed. If not, the digests differ and say so.
         let bytes = graph.next_pack_with(&mut estimate.held, &want, options).ok()??;
         holdings.note_sent(graph, &estimate);
@@ -342,6 +342,15 @@ impl Backlog {
             }
         }
         want
+    }
+}
+
+/// No pack is made that a full quota could not take.
+fn pack_options<'a>(local: Local, signed: Option<&'a Cut>) -> PackOptions<'a> {
+    PackOptions {
+        signed,
+        most_forks: Some((local.me, limits::OWN_FORKS_A_PACK)),
+        ..PackOptions::default()
     }
 }
 

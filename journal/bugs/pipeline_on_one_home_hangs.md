@@ -1,0 +1,11 @@
+# A command that wrote to a full pipe stopped every other
+
+**How it showed.** `stops/pipeline_on_one_home_hangs`: with no peer running, `tideline cat … | script` kept the script's own command waiting for two minutes, and then it failed.
+
+**Cause.** A command held the home's lock while it wrote its result. So did `follow`, `accept-loss` and `seal` while they asked a question, and any command that read its file from a pipe.
+
+**Fix.** While a command holds the home, its output waits in memory and a thread writes it (`tideline-cli/src/spool.rs`). Questions, and the wait for a pipe's beginning, let go of the home (`commands/waiting.rs`).
+
+**Cost.** Output that its reader has not taken is held in memory. The home is still held while the rest of a long exhibit comes through a pipe, and while `sync` or `join` is online with no running peer.
+
+**Test.** `cli files::a_command_that_waits_for_a_pipe_leaves_the_home_to_others`. Only the story was seen to fail without the fix.

@@ -1,0 +1,11 @@
+# Strangers who dialled a laptop and hung up held 108 MB
+
+**How it showed.** `hub_abuse::strangers_who_dial_a_laptop_and_hang_up_cost_it_no_more_than_its_lobby`.
+
+**Cause.** iroh keeps a task of some 16 kB for a minute for each key whose handshake it has completed.
+
+**Fix.** Once 512 strangers from one host have left within a minute, or 1,536 in all, a handshake from there is completed only for a key that some dossier names (`tideline-net/src/departed.rs`).
+
+**Cost.** During such a flood, a newcomer whose grant has not come is turned away, and a member's dial gets no preview. **Not fixed:** iroh also keeps about 100 bytes for good for each key that gets that far, and a hub's mailboxes know no keys, so they complete every handshake.
+
+**Test.** The one that showed it, and `net streams::after_a_flood_of_strangers_from_one_host_only_known_keys_are_answered`.
