@@ -131,6 +131,8 @@ pub const SWEEP_FIRST_BATCH: usize = 16;
 pub const SWEEP_LARGEST_BATCH: usize = 128;
 /// How often a sweep is repeated without a hub, since a member who comes online cannot say so.
 pub const SWEEP_PERIOD: Duration = Duration::from_secs(30);
+/// The same while an open dossier has nobody, so that whoever comes is found within ten seconds.
+pub const SWEEP_PERIOD_OPEN: Duration = Duration::from_secs(6);
 /// A sweep's dial is given up after this, which is three packets.
 pub const SHORT_DIAL: Duration = Duration::from_secs(1);
 /// How many of those who answered last a peer with nobody keeps dialling in that way.

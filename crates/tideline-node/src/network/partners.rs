@@ -20,7 +20,7 @@ use super::{
     connections::{Contact, Link},
     incidental::{IncidentalStreams, needed_links},
     rotation::Rotation,
-    search::Search,
+    search::{Search, is_lonely},
     stream::{self, Stream},
 };
 use crate::{
@@ -144,7 +144,8 @@ impl Company {
                     let errand = if rotates { Errand::Rotate(id) } else { Errand::Fill };
                     let picks = self.choose(state, slot, summary, rotates, review);
                     review.chosen.extend(picks.into_iter().map(|key| (key, errand)));
-                    lonely.extend(is_lonely(state, summary, review).then_some(&**summary));
+                    let is_lonely = is_lonely(state, summary, review.has_hub, review.is_present);
+                    lonely.extend(is_lonely.then_some(&**summary));
                 }
                 None if slot.open_worker().is_none() => unloaded = unloaded.or(Some(id)),
                 None => {}
@@ -242,15 +243,6 @@ impl Company {
         }
         picks
     }
-}
-
-/// Whether a dossier has other members, and none of them is connected or present at a hub.
-fn is_lonely(state: &State, summary: &Summary, review: &Review) -> bool {
-    let is_at_hand = |&key: &Key| {
-        state.contacts.get(&key).is_some_and(|contact| !contact.connections.is_empty())
-            || (review.is_present)(key)
-    };
-    summary.members.len() > 1 && !summary.members.iter().any(is_at_hand)
 }
 
 /// How many more partners this peer should choose for a dossier.

@@ -1,9 +1,9 @@
-//! Looking for anyone at all, for the dossiers that have nobody.
+//! Looking for colleagues, for the dossiers that have nobody or too few.
 //!
 //! Without a hub, nothing says which of 300 members is online, and dialling a few at a time can take
 //! a minute. So a lonely peer *sweeps*: it gives every member one short dial, in batches that grow, and
-//! stops as soon as someone answers. It does that on each new network, and without a hub twice a minute.
-//! Meanwhile it keeps up short dials to the few who answered last, since a router can come back online
+//! stops once enough have answered. It does that on each new network, and without a hub twice a minute, or
+//! without a break while an open dossier has nobody. Meanwhile such a peer keeps up short dials to the few who answered last, since a router can come back online
 //! with no sign on this machine.
 
 use std::{
@@ -28,6 +28,30 @@ struct Sweep {
     batch_size: usize,
 }
 
+/// Whether a dossier has other members, and none is connected or present at a hub. With no hub, an open
+/// dossier is also lonely with under half its partners: the few whom it has may be a group apart.
+pub(super) fn is_lonely(
+    state: &State,
+    summary: &Summary,
+    has_hub: bool,
+    is_present: &dyn Fn(Key) -> bool,
+) -> bool {
+    let others = summary.members.len().saturating_sub(1);
+    let is_strict = !has_hub && summary.complete && is_open(state, summary);
+    let enough = if is_strict { limits::partners(summary.members.len()) / 2 } else { 1 };
+    count_connected(state, summary) < enough.min(others)
+        && !summary.members.iter().any(|&key| is_present(key))
+}
+
+fn count_connected(state: &State, summary: &Summary) -> usize {
+    let connected = state.contacts.iter().filter(|(_, contact)| !contact.connections.is_empty());
+    connected.filter(|(key, _)| summary.is_member(**key)).count()
+}
+
+fn is_open(state: &State, summary: &Summary) -> bool {
+    state.dossiers.get(&summary.id).is_some_and(|slot| slot.open_worker().is_some())
+}
+
 impl Search {
     /// Whom to give a short dial at `now`, on behalf of the `lonely` dossiers. Each wait for an
     /// answer is longer by `slack`.
@@ -46,13 +70,16 @@ impl Search {
         }
         let is_idle =
             |key: &Key| state.contacts.get(key).is_none_or(|it| it.dialling_since.is_none());
-        let is_wanted = |&key: &Key| lonely.iter().any(|summary| summary.is_member(key));
+        let alone = Vec::from_iter(lonely.iter().filter(|it| count_connected(state, it) == 0));
+        let is_wanted = |&key: &Key| alone.iter().any(|summary| summary.is_member(key));
         let likely = state.book.likely_to_answer().filter(is_wanted).take(limits::KEPT_TRYING);
         let mut dials = Vec::from_iter(likely.filter(is_idle));
 
+        let is_urgent = alone.iter().any(|summary| is_open(state, summary));
+        let period = if is_urgent { limits::SWEEP_PERIOD_OPEN } else { limits::SWEEP_PERIOD };
         self.sweep.take_if(|sweep| {
             state.network_since > Some(sweep.began)
-                || (!has_hub && now >= sweep.began + limits::SWEEP_PERIOD)
+                || (!has_hub && now >= sweep.began + period + 4 * slack)
         });
         let sweep = self.sweep.get_or_insert_with(|| Sweep {
             began: now,

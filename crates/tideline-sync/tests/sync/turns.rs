@@ -1,0 +1,188 @@
+//! No partner can hold the turn: whatever two readers say or leave unsaid, in whichever phase,
+//! colleagues who are connected agree within ten seconds.
+
+use anyhow::{Result, ensure};
+use tideline_core::{Digest, Key, Log, OpId, Role, graph::Name};
+use tideline_sync::{
+    CopyState, End, Incoming, Message, Millis, Opening, Place, Query, Status, Tie, Tips,
+};
+
+use crate::office::{Office, ROUND_TRIP, key};
+
+const PROMISED: Millis = 10_000;
+const PULSE: Millis = 100;
+const HONEST: [&str; 3] = ["ann", "bob", "cy"];
+
+/// What a hostile reader may do at each pulse. Whatever is not among his tricks, he leaves unsaid.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Trick {
+    /// He answers tips, queries and `Flushed`, and claims to hold all that he is asked about.
+    Answer,
+    Flush,
+    /// He flushes with a new digest each time.
+    FlushFalsely,
+    BeginAgain,
+    /// He offers what does not exist, and ends each pull before it falls due.
+    Offer,
+    AskToSend,
+    BeTheRoot,
+    /// He sends so many bytes a second of a frame that never ends.
+    Trickle(usize),
+}
+
+/// One hostile reader's stream to one colleague. He dials again whenever it is closed.
+struct Stream {
+    from: &'static str,
+    to: &'static str,
+    tricks: Vec<Trick>,
+    /// There is none while the stream is closed.
+    epoch: Option<u32>,
+    has_flushed: bool,
+}
+
+impl Stream {
+    fn pulse(&mut self, office: &mut Office) -> Result<()> {
+        let (now, hello) = (office.fleet.now, office.peer(self.from).replica.hello());
+        let (from, replica) = (key(self.from), &mut office.fleet.laptop(key(self.to))?.replica);
+        let mut said = Vec::new();
+        if self.epoch.is_none() {
+            replica.attach(from, Opening::Accepted, ROUND_TRIP / 2, now);
+            said.extend([Message::Hello(hello), self.begin(0)]);
+        }
+        while let Some(heard) = replica.poll_message(from, now) {
+            if self.tricks.contains(&Trick::Answer) {
+                said.extend(self.answers(heard));
+            }
+        }
+        for trick in self.tricks.clone() {
+            if let Trick::Trickle(bytes_a_second) = trick {
+                replica.handle_arrival(from, bytes_a_second * PULSE as usize / 1000, now);
+            }
+            said.extend(self.play(trick, now));
+        }
+        for message in said {
+            let frame = Incoming::check(replica.dossier().id(), &message.encode())?;
+            if replica.handle_frame(from, frame, now).is_err() {
+                replica.detach(from, now);
+                self.epoch = None;
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn begin(&mut self, epoch: u32) -> Message {
+        (self.epoch, self.has_flushed) = (Some(epoch), false);
+        let names = Some(Query { number: 0, names: Vec::new() });
+        Message::Tips(Tips { epoch, pull: true, names, ..Tips::default() })
+    }
+
+    fn answers(&mut self, heard: Message) -> Vec<Message> {
+        let all = |it: Query| Message::Holds(it.number, vec![255; it.names.len().div_ceil(8)]);
+        match heard {
+            Message::Tips(Tips { epoch, names: Some(query), .. }) => {
+                let tips = (Some(epoch) > self.epoch).then(|| self.begin(epoch));
+                tips.into_iter().chain([all(query)]).collect()
+            }
+            Message::Probe(query) => vec![all(query)],
+            Message::Flushed(end) => vec![Message::Stored(End { status: None, ..end })],
+            _ => Vec::new(),
+        }
+    }
+
+    fn play(&mut self, trick: Trick, now: Millis) -> Vec<Message> {
+        let (epoch, mut id) = (self.epoch.unwrap_or(0), [7; 32]);
+        id[..8].copy_from_slice(&now.to_le_bytes());
+        let made_up = Name::new(key("bob"), Log::Edits, 999, OpId(id));
+        match trick {
+            Trick::Flush | Trick::FlushFalsely if !self.has_flushed => {
+                self.has_flushed = true;
+                let copy = CopyState::Complete;
+                let status = Status { digest: Digest(id), copy, has_other_news: false };
+                let status = (trick == Trick::FlushFalsely).then_some(status);
+                vec![Message::Flushed(End { epoch, status })]
+            }
+            Trick::BeginAgain => vec![self.begin(epoch + 1)],
+            Trick::Offer => vec![Message::Got(vec![made_up]), Message::RequestToSend(None)],
+            Trick::AskToSend => vec![Message::RequestToSend(Some(made_up))],
+            Trick::BeTheRoot => {
+                vec![Message::Place(Place { root: Key([0; 32]), hops: 0, tie: Tie::None })]
+            }
+            _ => Vec::new(),
+        }
+    }
+}
+
+fn run(
+    office: &mut Office,
+    streams: &mut [Stream],
+    span: Millis,
+    is_done: fn(&Office) -> bool,
+) -> Result<()> {
+    let end = office.fleet.now + span;
+    while office.fleet.now < end && !is_done(office) {
+        streams.iter_mut().try_for_each(|stream| stream.pulse(office))?;
+        office.fleet.run(PULSE)?;
+    }
+    Ok(())
+}
+
+/// The colleagues meet, then one types, and then one pastes, while both readers are at each of them.
+fn colleagues_agree_beside(mals: &[Trick], eves: &[Trick]) -> Result<()> {
+    let people =
+        [("bob", Role::Editor), ("cy", Role::Editor), ("mal", Role::Reader), ("eve", Role::Reader)];
+    let (mut office, mut streams) = (Office::with(&people)?, Vec::new());
+    for (from, tricks) in [("mal", mals), ("eve", eves)] {
+        let stream =
+            |to| Stream { from, to, tricks: tricks.into(), epoch: None, has_flushed: false };
+        streams.extend(HONEST.map(stream));
+    }
+    office.write("cy", &"Written apart. ".repeat(4000))?;
+    run(&mut office, &mut streams, 2000, |_| false)?;
+    for (from, to) in [("ann", "bob"), ("bob", "cy"), ("cy", "ann")] {
+        office.fleet.connect(key(from), key(to), Opening::Chosen, tideline_sim::Link::OFFICE)?;
+    }
+    for (step, text) in [("meeting", ""), ("keystroke", "x"), ("paste", &"Evidence. ".repeat(4000))]
+    {
+        if !text.is_empty() {
+            office.write("bob", text)?;
+        }
+        run(&mut office, &mut streams, PROMISED, |office| office.agree(&HONEST))?;
+        ensure!(office.agree(&HONEST), "apart after the {step}, beside {mals:?} and {eves:?}");
+        run(&mut office, &mut streams, 2000, |_| false)?;
+    }
+    Ok(())
+}
+
+fn every_mix_of_tricks_beside(eves: &[Trick]) -> Result<()> {
+    use Trick::*;
+    let tricks = [Answer, Flush, FlushFalsely, BeginAgain, Offer, AskToSend, BeTheRoot];
+    let failures = (0..1 << tricks.len()).filter_map(|mix| {
+        let chosen = tricks.iter().enumerate().filter(|(nth, _)| mix >> nth & 1 == 1);
+        colleagues_agree_beside(&Vec::from_iter(chosen.map(|(_, &it)| it)), eves).err()
+    });
+    let failures = Vec::from_iter(failures.map(|error| error.to_string()));
+    ensure!(failures.is_empty(), "{} mixes: {failures:#?}", failures.len());
+    Ok(())
+}
+
+#[test]
+fn no_mix_of_tricks_keeps_colleagues_apart_beside_a_silent_reader() -> Result<()> {
+    every_mix_of_tricks_beside(&[])
+}
+
+#[test]
+fn no_mix_of_tricks_keeps_colleagues_apart_beside_a_reader_who_trickles() -> Result<()> {
+    every_mix_of_tricks_beside(&[Trick::Trickle(2000)])
+}
+
+#[test]
+fn no_mix_of_tricks_keeps_colleagues_apart_beside_a_reader_who_seems_to_fill_the_line() -> Result<()>
+{
+    every_mix_of_tricks_beside(&[Trick::Trickle(60_000)])
+}
+
+#[test]
+fn no_mix_of_tricks_keeps_colleagues_apart_beside_a_reader_who_keeps_offering() -> Result<()> {
+    every_mix_of_tricks_beside(&[Trick::Answer, Trick::Flush, Trick::Offer, Trick::BeTheRoot])
+}
