@@ -2,7 +2,8 @@
 //! colleagues who are connected agree within ten seconds.
 
 use anyhow::{Result, ensure};
-use tideline_core::{Digest, Key, Log, OpId, Role, graph::Name};
+use tideline_core::{Digest, Key, Log, Op, OpId, Role, graph::Name};
+use tideline_sim::Link;
 use tideline_sync::{
     CopyState, End, Incoming, Message, Millis, Opening, Place, Query, Status, Tie, Tips,
 };
@@ -19,7 +20,7 @@ enum Trick {
     /// He answers tips, queries and `Flushed`, and claims to hold all that he is asked about.
     Answer,
     Flush,
-    /// He flushes with a new digest each time.
+    /// He flushes last, with a new digest each time, so that the catch-up is at once done over.
     FlushFalsely,
     BeginAgain,
     /// He offers what does not exist, and ends each pull before it falls due.
@@ -38,6 +39,7 @@ struct Stream {
     /// There is none while the stream is closed.
     epoch: Option<u32>,
     has_flushed: bool,
+    has_stored: bool,
 }
 
 impl Stream {
@@ -72,7 +74,7 @@ impl Stream {
     }
 
     fn begin(&mut self, epoch: u32) -> Message {
-        (self.epoch, self.has_flushed) = (Some(epoch), false);
+        (self.epoch, self.has_flushed, self.has_stored) = (Some(epoch), false, false);
         let names = Some(Query { number: 0, names: Vec::new() });
         Message::Tips(Tips { epoch, pull: true, names, ..Tips::default() })
     }
@@ -85,7 +87,10 @@ impl Stream {
                 tips.into_iter().chain([all(query)]).collect()
             }
             Message::Probe(query) => vec![all(query)],
-            Message::Flushed(end) => vec![Message::Stored(End { status: None, ..end })],
+            Message::Flushed(end) => {
+                self.has_stored = true;
+                vec![Message::Stored(End { status: None, ..end })]
+            }
             _ => Vec::new(),
         }
     }
@@ -95,6 +100,7 @@ impl Stream {
         id[..8].copy_from_slice(&now.to_le_bytes());
         let made_up = Name::new(key("bob"), Log::Edits, 999, OpId(id));
         match trick {
+            Trick::FlushFalsely if !self.has_stored => Vec::new(),
             Trick::Flush | Trick::FlushFalsely if !self.has_flushed => {
                 self.has_flushed = true;
                 let copy = CopyState::Complete;
@@ -113,18 +119,32 @@ impl Stream {
     }
 }
 
+/// Runs for a while, or until all the colleagues hold an operation. Says whether they do. Bob keeps
+/// typing, since a dossier that is still is repaired by its digests anyway.
 fn run(
     office: &mut Office,
     streams: &mut [Stream],
     span: Millis,
-    is_done: fn(&Office) -> bool,
-) -> Result<()> {
-    let end = office.fleet.now + span;
-    while office.fleet.now < end && !is_done(office) {
+    awaited: Option<Name>,
+) -> Result<bool> {
+    for pulse in 0..span / PULSE {
         streams.iter_mut().try_for_each(|stream| stream.pulse(office))?;
+        if pulse % 5 == 4 {
+            office.insert("bob", Some(0), "x")?;
+        }
         office.fleet.run(PULSE)?;
+        let holds = |name, op| office.peer(name).dossier().graph().locate(op).is_some();
+        if awaited.as_ref().is_some_and(|op| HONEST.iter().all(|name| holds(name, op))) {
+            return Ok(true);
+        }
     }
-    Ok(())
+    Ok(false)
+}
+
+fn write(office: &mut Office, name: &str, text: &str) -> Result<Name> {
+    office.write(name, text)?;
+    let graph = office.peer(name).dossier().graph();
+    Ok(graph.name(Op(graph.end().0 - 1)))
 }
 
 /// The colleagues meet, then one types, and then one pastes, while both readers are at each of them.
@@ -133,23 +153,27 @@ fn colleagues_agree_beside(mals: &[Trick], eves: &[Trick]) -> Result<()> {
         [("bob", Role::Editor), ("cy", Role::Editor), ("mal", Role::Reader), ("eve", Role::Reader)];
     let (mut office, mut streams) = (Office::with(&people)?, Vec::new());
     for (from, tricks) in [("mal", mals), ("eve", eves)] {
-        let stream =
-            |to| Stream { from, to, tricks: tricks.into(), epoch: None, has_flushed: false };
+        let stream = |to| Stream {
+            from,
+            to,
+            tricks: tricks.into(),
+            epoch: None,
+            has_flushed: false,
+            has_stored: false,
+        };
         streams.extend(HONEST.map(stream));
     }
-    office.write("cy", &"Written apart. ".repeat(4000))?;
-    run(&mut office, &mut streams, 2000, |_| false)?;
+    let paste = "Evidence. ".repeat(4000);
+    let written_apart = write(&mut office, "cy", &paste)?;
+    run(&mut office, &mut streams, 2000, None)?;
     for (from, to) in [("ann", "bob"), ("bob", "cy"), ("cy", "ann")] {
-        office.fleet.connect(key(from), key(to), Opening::Chosen, tideline_sim::Link::OFFICE)?;
+        office.fleet.connect(key(from), key(to), Opening::Chosen, Link::OFFICE)?;
     }
-    for (step, text) in [("meeting", ""), ("keystroke", "x"), ("paste", &"Evidence. ".repeat(4000))]
-    {
-        if !text.is_empty() {
-            office.write("bob", text)?;
-        }
-        run(&mut office, &mut streams, PROMISED, |office| office.agree(&HONEST))?;
-        ensure!(office.agree(&HONEST), "apart after the {step}, beside {mals:?} and {eves:?}");
-        run(&mut office, &mut streams, 2000, |_| false)?;
+    for (step, text) in [("meeting", None), ("keystroke", Some("x")), ("paste", Some(&paste))] {
+        let op = text.map_or(Ok(written_apart), |text| write(&mut office, "bob", text))?;
+        let has_spread = run(&mut office, &mut streams, PROMISED, Some(op))?;
+        ensure!(has_spread, "apart after the {step}, beside {mals:?} and {eves:?}");
+        run(&mut office, &mut streams, 2000, None)?;
     }
     Ok(())
 }
