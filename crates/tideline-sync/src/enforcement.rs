@@ -82,6 +82,15 @@ impl<D: Disk> Replica<D> {
         }
     }
 
+    /// Holds the notices that were over their pace, if it is time and they no longer are.
+    pub(crate) fn retry_notices(&mut self, now: Millis) {
+        if self.notice_pacer.retry_at.take_if(|at| *at <= now).is_some()
+            && Vec::from_iter(self.peers()).into_iter().any(|it| self.hold_notices_from(it, now))
+        {
+            self.review_access(now);
+        }
+    }
+
     /// Has every session act on the access roster, which may have changed.
     pub(crate) fn review_access(&mut self, now: Millis) {
         self.notice_pacer.review(self.dossier.permissions());

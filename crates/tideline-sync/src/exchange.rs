@@ -457,6 +457,7 @@ impl<D: Disk> Replica<D> {
             .chain(room)
             .chain(self.next_clearance(now))
             .chain(self.next_overdue(now))
+            .chain(self.notice_pacer.retry_at)
             .min()
     }
 
@@ -469,6 +470,7 @@ impl<D: Disk> Replica<D> {
             sessions.values_mut().filter_map(|session| session.tick(local)).min()
         });
         earliest.into_iter().for_each(|due| self.load.on_timer(now - due));
+        self.retry_notices(now);
         self.review_shortage(now);
         self.pull_news(now);
     }

@@ -62,6 +62,10 @@ pub(crate) const NOTICES_A_BATCH: usize = 256;
 pub(crate) const CACHED_SIGNATURES: usize = 4 * NOTICES;
 /// How many bytes of one account's notices come to be held: 10,000 at once, and then one in three seconds.
 pub(crate) const NOTICE_PACE: Rate = Rate { burst: 2 * MIB, per_second: 64 };
+/// How often the notices that were over that pace are tried again.
+pub(crate) const NOTICE_RETRY: Millis = 3000;
+/// Of how many authors a stream remembers that it dropped notices, while they were not live.
+pub(crate) const DROPPED_AUTHORS: usize = 64;
 /// The live keys' notices, with their past, that may wait with one stream. That is 150,000 or so.
 pub(crate) const WAITING_LIVE_NOTICES_BYTES: usize = 32 * MIB as usize;
 /// The other notices that may wait with one stream.

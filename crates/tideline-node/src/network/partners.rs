@@ -132,6 +132,8 @@ impl Company {
             unmet_admins.retain(|admin| !streams.contains_key(admin));
         }
         let mut slots = Vec::from_iter(&state.dossiers);
+        let open = slots.iter().filter(|(_, slot)| !review.has_hub && slot.open_worker().is_some());
+        self.search.urgent = open.map(|&(&id, _)| id).collect();
         // Whoever is drawn for a small dossier can often serve a larger one too, on one connection.
         let members = |slot: &Slot| slot.summary.as_ref().map(|summary| summary.members.len());
         slots.sort_by_key(|(id, slot)| (state.focus != Some(**id), members(slot)));
@@ -144,7 +146,12 @@ impl Company {
                     let errand = if rotates { Errand::Rotate(id) } else { Errand::Fill };
                     let picks = self.choose(state, slot, summary, rotates, review);
                     review.chosen.extend(picks.into_iter().map(|key| (key, errand)));
-                    let is_lonely = is_lonely(state, summary, review.has_hub, review.is_present);
+                    let is_lonely = is_lonely(
+                        state,
+                        summary,
+                        self.search.urgent.contains(&id),
+                        review.is_present,
+                    );
                     lonely.extend(is_lonely.then_some(&**summary));
                 }
                 None if slot.open_worker().is_none() => unloaded = unloaded.or(Some(id)),
@@ -460,6 +467,19 @@ mod tests {
             };
             assert_eq!(sweep(began), 250);
             assert_eq!(sweep(began + limits::SWEEP_PERIOD), expected_later);
+        }
+    }
+
+    #[test]
+    fn a_peer_with_nobody_sweeps_within_ten_seconds_while_the_dossier_is_open() {
+        let (summary, state, began) = (summary(), knowing_everyone(), Instant::now());
+        let mut search = Search::default();
+        search.urgent.insert(summary.id);
+        let mut last_dialled = BTreeMap::from_iter(summary.members.iter().map(|&it| (it, began)));
+        for now in (0..300).map(|nth| began + REVIEW_SEARCHING * nth) {
+            let dials = search.next_dials(&state, &[&summary], false, Duration::ZERO, now);
+            last_dialled.extend(dials.into_iter().map(|key| (key, now)));
+            assert!(last_dialled.values().all(|&at| now - at < Duration::from_secs(9)));
         }
     }
 

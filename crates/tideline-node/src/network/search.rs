@@ -12,12 +12,14 @@ use std::{
 };
 
 use rand::seq::IteratorRandom;
-use tideline_core::Key;
+use tideline_core::{Key, OpId};
 
 use crate::{Summary, limits, peer::State};
 
 #[derive(Default)]
 pub(super) struct Search {
+    /// The dossiers that are open, while there is no hub to find anyone for them.
+    pub urgent: BTreeSet<OpId>,
     sweep: Option<Sweep>,
 }
 
@@ -28,28 +30,26 @@ struct Sweep {
     batch_size: usize,
 }
 
-/// Whether a dossier has other members, and none is connected or present at a hub. With no hub, an open
-/// dossier is also lonely with under half its partners: the few whom it has may be a group apart.
+/// Whether a dossier has other members, and none is connected or present at a hub. One that `is_urgent`
+/// is also lonely with under half its partners: the few whom it has may be a group apart.
 pub(super) fn is_lonely(
     state: &State,
     summary: &Summary,
-    has_hub: bool,
+    is_urgent: bool,
     is_present: &dyn Fn(Key) -> bool,
 ) -> bool {
-    let others = summary.members.len().saturating_sub(1);
-    let is_strict = !has_hub && summary.complete && is_open(state, summary);
-    let enough = if is_strict { limits::partners(summary.members.len()) / 2 } else { 1 };
-    count_connected(state, summary) < enough.min(others)
+    count_connected(state, summary) < enough(summary.members.len(), is_urgent && summary.complete)
         && !summary.members.iter().any(|&key| is_present(key))
+}
+
+fn enough(members: usize, is_urgent: bool) -> usize {
+    let wanted = if is_urgent { limits::partners(members) / 2 } else { 1 };
+    wanted.min(members.saturating_sub(1))
 }
 
 fn count_connected(state: &State, summary: &Summary) -> usize {
     let connected = state.contacts.iter().filter(|(_, contact)| !contact.connections.is_empty());
     connected.filter(|(key, _)| summary.is_member(**key)).count()
-}
-
-fn is_open(state: &State, summary: &Summary) -> bool {
-    state.dossiers.get(&summary.id).is_some_and(|slot| slot.open_worker().is_some())
 }
 
 impl Search {
@@ -75,7 +75,7 @@ impl Search {
         let likely = state.book.likely_to_answer().filter(is_wanted).take(limits::KEPT_TRYING);
         let mut dials = Vec::from_iter(likely.filter(is_idle));
 
-        let is_urgent = alone.iter().any(|summary| is_open(state, summary));
+        let is_urgent = alone.iter().any(|summary| self.urgent.contains(&summary.id));
         let period = if is_urgent { limits::SWEEP_PERIOD_OPEN } else { limits::SWEEP_PERIOD };
         self.sweep.take_if(|sweep| {
             state.network_since > Some(sweep.began)
@@ -98,5 +98,16 @@ impl Search {
             dials.extend(batch);
         }
         dials
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_colleague_is_not_enough_for_an_open_dossier_that_has_more() {
+        assert_eq!([1, 2, 4, 300].map(|members| enough(members, true)), [0, 1, 2, 3]);
+        assert_eq!(enough(300, false), 1);
     }
 }

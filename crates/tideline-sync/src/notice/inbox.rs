@@ -15,6 +15,8 @@ pub(crate) struct NoticeInbox {
     waiting: BTreeMap<OpId, Waiting>,
     /// The notices that count as a live key's, because a member's work may not be taken without them.
     required: BTreeSet<OpId>,
+    /// Who signed notices that were dropped because no live key needed them.
+    dropped_authors: BTreeSet<Key>,
 }
 
 #[derive(Debug)]
@@ -72,7 +74,7 @@ impl NoticeInbox {
         in_order.filter_map(|id| Some(self.waiting.remove(id)?.notice)).collect()
     }
 
-    /// Drops what exceeds the limits. The peer tells it all again on its next stream.
+    /// Drops what exceeds the limits. The peer tells it all again in the next epoch.
     pub fn trim(&mut self, permissions: Permissions) {
         let live = Vec::from_iter(self.signed_by_live_keys(permissions));
         let named = self.with_past(live, &BTreeSet::new());
@@ -83,8 +85,17 @@ impl NoticeInbox {
                 false => (&mut other_bytes, limits::WAITING_OTHER_NOTICES_BYTES),
             };
             *used += waiting.size_bytes;
+            let is_needless = *used > most && !named.contains(id);
+            if is_needless && self.dropped_authors.len() < limits::DROPPED_AUTHORS {
+                self.dropped_authors.insert(waiting.notice.permission.author);
+            }
             *used <= most
         });
+    }
+
+    /// Says, once, that someone whose notices were dropped has turned out to be live.
+    pub fn has_dropped_too_much(&mut self, permissions: Permissions) -> bool {
+        self.dropped_authors.extract_if(.., |&author| permissions.is_live(author)).count() > 0
     }
 
     /// The create counts among them, since it is the root of every key's authority.

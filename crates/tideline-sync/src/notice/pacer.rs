@@ -18,11 +18,14 @@ use crate::{
 #[derive(Debug, Default)]
 pub(crate) struct NoticePacer {
     buckets: BTreeMap<Account, Bucket>,
+    /// When to try again, if some notice has been refused.
+    pub retry_at: Option<Millis>,
 }
 
 /// The charges for one lot of notices.
 pub(super) struct Charges<'a> {
     buckets: &'a mut BTreeMap<Account, Bucket>,
+    retry_at: &'a mut Option<Millis>,
     accounts: BTreeMap<Key, Account>,
     /// The accounts that have been refused once, and are not tried again for this lot.
     refused: BTreeSet<Account>,
@@ -59,7 +62,12 @@ impl NoticePacer {
                 accounts.entry(who).or_insert(Account::PuppetsOf(sponsor));
             }
         }
-        Charges { buckets: &mut self.buckets, accounts, refused: BTreeSet::new() }
+        Charges {
+            buckets: &mut self.buckets,
+            retry_at: &mut self.retry_at,
+            accounts,
+            refused: BTreeSet::new(),
+        }
     }
 }
 
@@ -85,6 +93,7 @@ impl Charges<'_> {
             self.buckets.insert(account, bucket);
         } else {
             self.refused.insert(account);
+            self.retry_at.get_or_insert(now + limits::NOTICE_RETRY);
         }
         is_allowed
     }

@@ -325,6 +325,9 @@ impl Session {
 
     /// The peer's notices that can be held now. If there are none, the others are cut down to size.
     pub fn take_notices(&mut self, local: Local, pacer: &mut NoticePacer) -> Option<Vec<Notice>> {
+        if self.access() == Access::Member && self.notices.has_dropped_too_much(local.permissions) {
+            self.restart(local, Request::Everything);
+        }
         let (Local { permissions, now, .. }, inbox) = (local, &mut self.notices);
         let ready = match &mut self.treatment {
             _ if inbox.is_empty() => return None,

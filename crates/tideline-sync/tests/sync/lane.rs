@@ -325,3 +325,42 @@ fn a_live_edit_overtakes_a_long_transfer() -> Result<()> {
     assert!(count("bob") + 50 < count("ann"), "it came behind the transfer");
     Ok(())
 }
+
+/// Grants to so many made-up keys, and then the removal of Eve.
+fn padded_removal(padding: usize) -> Vec<Deed> {
+    let grants = (0..padding).map(|nth| Deed::Grant(key(&nth.to_string()), Role::Reader));
+    grants.chain(revocation("eve")).collect()
+}
+
+#[test]
+fn a_removal_that_was_over_its_pace_is_enforced_in_time_with_nothing_more_said() -> Result<()> {
+    let mut office = Office::of_editors(&["bob", "dee", "eve"])?;
+    office.connect("bob", "dee")?;
+    office.fleet.run(1000)?;
+    // The padding is just over the burst of 2 MiB.
+    let size = sign_notices("ann", office.copy("ann"), &padded_removal(3))?[2].size_bytes();
+    let notices = sign_notices("ann", office.copy("ann"), &padded_removal((2 << 20) / size + 10))?;
+    deliver(&mut office, "bob", &notices, "dee")?;
+    assert!(serves(&office, "dee", "eve"));
+    office.fleet.run(60_000)?;
+    assert!(!serves(&office, "dee", "eve"));
+    Ok(())
+}
+
+#[test]
+fn a_removal_by_an_admin_whose_grant_lies_over_a_frame_back_is_enforced() -> Result<()> {
+    let mut office = Office::of_editors(&["cy", "dee", "eve"])?;
+    office.grant("ann", "new", Role::Admin)?;
+    let (anns, mut notices) = (office.copy("ann"), Vec::new());
+    notices
+        .extend(anns.graph().ledger().entries().last().and_then(|it| Notice::of(anns.graph(), it)));
+    notices.extend(sign_notices("new", anns, &padded_removal(5000))?);
+    office.connect("cy", "dee")?;
+    office.fleet.run(1000)?;
+    let now = office.fleet.now;
+    office.fleet.laptop(key("cy"))?.replica.import_notices(notices, now);
+    assert!(!serves(&office, "cy", "eve"));
+    office.fleet.run(10_000)?;
+    assert!(!serves(&office, "dee", "eve"));
+    Ok(())
+}

@@ -24,6 +24,8 @@ pub(super) struct Upload {
     clearance: Clearance,
     /// The operation by which we know the bulk that waits, if one does.
     waiting: Option<Op>,
+    /// Since when it has waited with no part of it arriving from elsewhere.
+    waiting_since: Millis,
     hold: Option<Hold>,
     flight: Flight,
     /// Until when a flood waits for the permission operations that the receiver's tips named.
@@ -106,8 +108,17 @@ impl Upload {
         op: Op,
         underway_elsewhere: &Cut,
     ) -> bool {
-        let has_moved_on = self.waiting.replace(op).is_some_and(|earlier| earlier != op);
-        if local.graph.author(op) == local.me && underway_elsewhere.contains(local.graph, op) {
+        let earlier = self.waiting.replace(op);
+        let has_moved_on = earlier.is_some_and(|earlier| earlier != op);
+        if earlier != Some(op) {
+            self.waiting_since = local.now;
+        }
+        // A hold gives up the clearance, so an overdue bulk would have to wait for it all over again.
+        let may_hold = self.hold.is_some() || local.now < self.waiting_since + limits::BACKSTOP;
+        if may_hold
+            && local.graph.author(op) == local.me
+            && underway_elsewhere.contains(local.graph, op)
+        {
             let hold = self.hold.get_or_insert_with(|| Hold::begin(conversation, local.now));
             if has_moved_on {
                 hold.since = local.now;
