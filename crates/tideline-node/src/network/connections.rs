@@ -254,13 +254,14 @@ impl Peer {
     /// As [`Peer::connect`]. But someone whose address is unknown is given time to answer on the local
     /// network, if they are being sought there.
     pub(crate) async fn connect_or_call_for(&self, key: Key) -> Result<Link, Error> {
-        let tried = self.state().book.of(key);
+        let tried = self.state().addresses_of(key);
         let outcome = self.connect(key, None).await;
         let may_answer = tried.is_empty() && self.0.endpoint.get().is_some_and(Endpoint::discovers);
         let answer = self.hears_of_another_address(key, &tried);
         if outcome.is_err()
             && may_answer
-            && timeout(limits::NEIGHBOUR_PATIENCE, answer).await.is_ok()
+            && (timeout(limits::NEIGHBOUR_PATIENCE, answer).await.is_ok()
+                || self.link_to(key).is_some())
         {
             return self.connect(key, None).await;
         }
