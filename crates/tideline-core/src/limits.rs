@@ -87,3 +87,6 @@ pub const SKIM_LEAST_WORK: u64 = 1 << 16;
 pub const SKIM_SHORTEST_TEXT_BYTES: usize = 4;
 /// How many of its latest guesses may be to blame when such a reading fails.
 pub const SKIM_DOUBTS: usize = 16;
+/// The most size of its author's own unlinked edits that a permission operation takes into its past
+/// without need: about 340 keystrokes, which can travel in one small pack with it.
+pub(crate) const OWN_BACKLOG_SIZE: u64 = 16 << 10;

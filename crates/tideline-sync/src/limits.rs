@@ -165,6 +165,9 @@ pub(crate) const LIVE_OPERATIONS: usize = 256;
 /// The most size of one of those, with what it reaches by `prev` that the peer lacks. Anything
 /// larger is a bulk.
 pub(crate) const LIVE_SIZE: u64 = 64 << 10;
+/// The most size of the user's own removals, with what they need, that goes ahead of everything. A
+/// revocation among 300 authors is 77 KiB by itself.
+pub(crate) const OWN_REMOVALS_SIZE: u64 = 120 << 10;
 /// An outsider's session ends after it has been silent for this long.
 pub(crate) const OUTSIDER_SILENCE: Millis = 120_000;
 /// The most links between a member and its root. When a root has gone, the others find that out by

@@ -276,6 +276,8 @@ impl<D: Disk> Replica<D> {
             return Err(SaveError::Incomplete);
         }
         let mut author = self.dossier.author(&self.signer, claimed_at_s);
+        let members = self.sessions.values().filter(|it| it.access() == Access::Member);
+        members.for_each(|session| author.note_shared(session.holdings()));
         let written = write(&mut author)?;
         let batch = author.seal()?;
         self.index.store(&mut self.disk, &batch).map_err(SaveError::Disk)?;

@@ -18,6 +18,7 @@ fn a_revocation_after_a_large_import_reaches_a_connected_colleague() -> Result<(
     let mal = colleague(&sandbox, &ann, "Mal", "editor")?;
     connect(&mut bob, &mut ann)?;
     import(&sandbox, &ann, "archive", 10_000_000)?;
+    crate::link_backlog(&sandbox, &ann)?;
     ann.run(&format!("revoke d {} --yes", mal.key))?;
     await_agreement(&bob, &ann)?;
     assert_eq!(bob.json("members d")?["removed"][&mal.key], "final");

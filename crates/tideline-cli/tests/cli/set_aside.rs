@@ -328,6 +328,7 @@ fn a_preview_shows_what_work_that_is_set_aside_would_do_once_it_counts_again() -
     let chapter = dee.field("edit d notes --at 0 --insert Chapter", "op")?;
     [&ann, &ben, &vic].into_iter().try_for_each(|admin| admin.receive("d", &dee))?;
     litter(&sandbox, &vic, &vic, Junk::Pastes)?;
+    crate::link_backlog(&sandbox, &vic)?;
     vic.run(&format!("revoke d Dee --since {chapter} --yes"))?;
     let removal = ben.field("revoke d Vic", "op")?;
     ann.receive("d", &ben)?;

@@ -26,6 +26,8 @@ pub struct Author<'a> {
     lapsed: Vec<Op>,
     /// What the replica will remember having signed, unless the links were chosen by the caller.
     signed: Option<LastSigned>,
+    /// What some colleague is known to hold.
+    shared: Cut,
     recorder: Recorder,
     /// The characters that [`Author::insert`] has signed, in order.
     inserted: Vec<Range<Char>>,
@@ -58,6 +60,7 @@ impl Dossier {
             links,
             lapsed,
             signed: None,
+            shared: Cut::default(),
             recorder,
             inserted: Vec::new(),
         };
@@ -174,6 +177,11 @@ impl<'a> Author<'a> {
         !self.draft.added().contains(&self.graph().origin(char).0)
     }
 
+    /// Notes that a colleague holds these operations, so they are no part of a backlog.
+    pub fn note_shared(&mut self, held: &Cut) {
+        self.shared.merge(held);
+    }
+
     /// Signs a grant, revocation, charter or endorsement.
     pub fn deed(&mut self, deed: &Deed) -> Result<Op, Refusal> {
         let mut linked = Vec::new();
@@ -181,7 +189,11 @@ impl<'a> Author<'a> {
             self.forget_unkept(*who, keep);
             linked.extend(keep);
         }
-        linked.extend(self.links.seen.tips(self.graph()));
+        let lightened = self.without_own_backlog(deed);
+        linked.extend(lightened.as_ref().unwrap_or(&self.links.seen).tips(self.graph()));
+        if lightened.is_some() && matches!(deed, Deed::Revoke(..)) {
+            self.prove_own_ends(&linked);
+        }
         let basis = self.graph().complete_basis(&self.links.basis, &linked);
         let after = match deed {
             Deed::Revoke(..) => self.unpinned_ends(&basis, linked),
@@ -270,6 +282,32 @@ impl<'a> Author<'a> {
         let graph = self.draft.graph();
         let kept = graph.cut_of(keep.iter().copied());
         self.links.seen.intersect_on(graph.branches_of(who, Log::Edits), &kept);
+    }
+
+    /// What has been seen, less the author's own edits that are not known to be shared or linked, if
+    /// those are a [heavy backlog](super::own_backlog) that this deed can do without.
+    fn without_own_backlog(&self, deed: &Deed) -> Option<Cut> {
+        let (graph, me) = (self.graph(), self.key());
+        let mut linked = graph.cut_of(self.afters_behind(&self.links.basis, |_| true));
+        linked.merge(&self.shared);
+        let is_spared = graph.is_heavy_backlog(me, &linked, &self.links.seen)
+            && !self.dossier().needs_own_work(me, deed);
+        is_spared.then(|| {
+            let mut seen = self.links.seen.clone();
+            seen.intersect_on(graph.branches_of(me, Log::Edits), &linked);
+            seen
+        })
+    }
+
+    /// Signs the author's last edits in the history of `linked`. A revocation's past otherwise runs
+    /// on to the next signature that is kept, which may be at the far end of the backlog.
+    fn prove_own_ends(&mut self, linked: &[Op]) {
+        let graph = self.graph();
+        let past = graph.history(linked.iter().chain(&self.links.basis).copied());
+        let branches = graph.branches_of(self.key(), Log::Edits).iter();
+        for end in Vec::from_iter(branches.filter_map(|&branch| past.last(graph, branch))) {
+            self.keep_proof(end);
+        }
     }
 
     /// Those of `edits` that no permission operation in the history of `basis` links already.

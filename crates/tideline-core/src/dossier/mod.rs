@@ -23,6 +23,7 @@ mod moving;
 mod names;
 mod next_links;
 mod notices;
+mod own_backlog;
 mod passage;
 mod reason;
 mod rehearsal;

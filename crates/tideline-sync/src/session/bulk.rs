@@ -11,10 +11,15 @@ use crate::limits;
 
 /// If `wanted` has a bulk beyond `held`: an operation near its start, by which to name it.
 pub(super) fn bulk_mark(graph: &Graph, held: &Cut, wanted: &Cut) -> Option<Op> {
+    first_beyond(limits::LIVE_SIZE, graph, held, wanted)
+}
+
+/// The operation at which what `wanted` has beyond `held` comes to more than `most_size`, if it does.
+pub(super) fn first_beyond(most_size: u64, graph: &Graph, held: &Cut, wanted: &Cut) -> Option<Op> {
     let mut size = 0;
     let mark = graph.pieces_between(held, wanted).find(|piece| {
         size += rough_size(piece);
-        size > limits::LIVE_SIZE
+        size > most_size
     });
     mark.map(|piece| piece.first())
 }

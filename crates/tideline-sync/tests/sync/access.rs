@@ -275,6 +275,7 @@ fn a_member_whose_grant_comes_last_brings_a_long_history_at_full_speed() -> Resu
     for has_old_copy in [true, false] {
         let mut office = Office::of_editors(&["bob"])?;
         office.type_keys("ann", 'a', 900_000)?;
+        office.link_backlog("ann")?;
         office.grant("ann", "cy", Role::Reader)?;
         office.start("cy", office.peer("ann").home());
         if !has_old_copy {

@@ -27,6 +27,7 @@ fn someone_who_is_let_back_in_is_sent_a_large_import() -> Result<()> {
     office.sync("bob", "ann")?;
     office.sync("dee", "ann")?;
     office.write("ann", &"The tide. ".repeat(500_000))?;
+    office.link_backlog("ann")?;
     office.grant("ann", "dee", Role::Editor)?;
     office.connect("dee", "bob")?;
     office.fleet.run(1000)?;
@@ -100,6 +101,7 @@ fn an_import_does_not_wait_for_nearer_colleagues_who_lack_only_the_latest_keystr
 fn the_winner_of_a_duel_can_bring_all_that_they_wrote_before_it() -> Result<()> {
     let mut office = Office::with(&[("bob", Role::Admin)])?;
     office.write("ann", &"The tide. ".repeat(5_200_000))?;
+    office.link_backlog("ann")?;
     office.remove("ann", "bob")?;
     office.remove("bob", "ann")?;
     office.connect("ann", "bob")?;

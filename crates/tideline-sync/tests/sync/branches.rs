@@ -98,6 +98,7 @@ fn a_removed_person_is_sent_a_past_that_leaves_a_branch_where_no_signature_is_ke
     office.start("bob", backup);
     office.write("bob", "Restored. ")?;
     office.sync("ann", "bob")?;
+    office.link_backlog("ann")?;
     office.remove("ann", "mal")?;
     give_cy(&mut office, "ann")?;
 

@@ -86,7 +86,7 @@ fn a_remembered_signature_vouches_for_nothing_else() -> Result<()> {
 
 #[test]
 fn a_revocation_overtakes_a_long_import_and_is_passed_on() -> Result<()> {
-    let mut office = Office::of_editors(&["bob", "cy", "mal"])?;
+    let mut office = Office::of_editors(&["bob", "cy", "dee", "mal"])?;
     office.fleet.connect(
         key("ann"),
         key("bob"),
@@ -96,7 +96,12 @@ fn a_revocation_overtakes_a_long_import_and_is_passed_on() -> Result<()> {
     office.connect("bob", "cy")?;
     office.connect("mal", "cy")?;
     office.fleet.run(2000)?;
-    office.type_keys("ann", 'a', 400_000)?;
+    // The import is a colleague's that only Ann holds, since a removal would leave her own out.
+    office.type_keys("dee", 'a', 400_000)?;
+    let (dees, now) = (office.copy("dee"), office.fleet.now);
+    for pack in dees.graph().packs(&mut Default::default(), &dees.graph().whole())? {
+        office.fleet.laptop(key("ann"))?.replica.import(&pack, now)?;
+    }
     office.fleet.run(10)?;
     office.remove("ann", "mal")?;
     office.fleet.run(3 * ROUND_TRIP)?;
@@ -266,6 +271,7 @@ fn a_restart_does_not_let_an_admins_notices_come_faster() -> Result<()> {
 fn a_first_copy_knows_of_a_removal_before_its_content_has_come() -> Result<()> {
     let mut office = Office::of_editors(&["bob", "mal"])?;
     office.type_keys("ann", 'a', 400_000)?;
+    office.link_backlog("ann")?;
     office.remove("ann", "mal")?;
     office.start("bob", Home::default());
     let link = Link { bytes_per_ms: 3, ..Link::OFFICE };

@@ -120,6 +120,12 @@ impl Office {
         self.act(by, |view, by| view.plan_removal(by, key(who), None))
     }
 
+    /// Has an admin appoint another, which puts all of her own work in the past of whatever she signs
+    /// next. A removal would otherwise leave a long import of hers out, and not have to wait for it.
+    pub fn link_backlog(&mut self, admin: &str) -> Result<()> {
+        self.grant(admin, "deputy", Role::Admin)
+    }
+
     pub fn connect(&mut self, from: &str, to: &str) -> Result<()> {
         self.fleet.connect(key(from), key(to), Opening::Requested, Link::OFFICE)
     }

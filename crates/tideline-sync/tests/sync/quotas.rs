@@ -139,6 +139,7 @@ fn a_revocation_after_an_import_is_applied_within_a_second() -> Result<()> {
     office.connect("ann", "bob")?;
     office.fleet.run(1000)?;
     office.write("ann", &prose(10))?;
+    office.link_backlog("ann")?;
     office.remove("ann", "mal")?;
     assert!(office.converge(&["ann", "bob"], 1000)?.is_some());
     Ok(())

@@ -69,6 +69,7 @@ fn no_pack_goes_ahead_of_a_removal_that_was_applied_after_its_text_was_written()
     let mut office = Office::of_editors(&["bob", "mal"])?;
     office.write("ann", "secret")?;
     office.type_keys("ann", 'a', 400_000)?;
+    office.link_backlog("ann")?;
     office.remove("ann", "mal")?;
     // Whoever carries their packets lets the main stream through up to its first pack, and no lane.
     for (name, other, opening) in

@@ -185,6 +185,7 @@ fn asking_for_a_turn_does_not_show_that_an_import_is_under_way() -> Result<()> {
     let answers = |is_busy: bool| -> Result<Vec<Message>> {
         let mut office = Office::of_editors(&["bob", "cy", "out"])?;
         office.write("ann", &"Before. ".repeat(10_000))?;
+        office.link_backlog("ann")?;
         for name in ["bob", "cy"] {
             office.sync(name, "ann")?;
             office.connect(name, "ann")?;

@@ -152,6 +152,7 @@ fn a_removed_editors_settings_and_scattered_keystrokes_are_listed_in_one_short_a
 {
     let sandbox = Sandbox::new()?;
     let mut ann = founder_with_a_story(&sandbox)?;
+    crate::link_backlog(&sandbox, &ann)?;
     let mut intruder = removed(&sandbox, &mut ann, "editor")?;
     let (me, (_, last)) = (intruder.key(), scatter_keystrokes(&mut intruder, 48_000)?);
     let setting = Setting::PersonName(me, "M".into());

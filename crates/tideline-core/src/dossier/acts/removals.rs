@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::{Act, ActError};
 use crate::{
-    Deed, Key, Op, Permissions, Role, View,
+    Deed, Key, Log, Op, Permissions, Role, View,
     graph::Cut,
     limits,
     rule::{Entry, Seat, Standing},
@@ -75,10 +75,20 @@ impl View<'_> {
     }
 
     /// All that came before an operation. An edit does not say which of other people's edits its
-    /// author had seen, so for one it goes by the order of arrival here.
+    /// author had seen, so for one it goes by the order of arrival here. So it does for the backlog of
+    /// their own that the author of a permission operation may have left out.
     fn version_before(&self, since: Op) -> Cut {
         let graph = self.graph();
-        if graph.entry_of(since).is_none() { graph.before(since) } else { graph.past(since) }
+        let (earlier, author) = (graph.before(since), graph.author(since));
+        if graph.entry_of(since).is_none() {
+            return earlier;
+        }
+        let mut past = graph.past(since);
+        if graph.is_heavy_backlog(author, &past, &earlier) {
+            let own = graph.branches_of(author, Log::Edits).iter();
+            past.merge(&graph.cut_of(own.filter_map(|&branch| earlier.last(graph, branch))));
+        }
+        past
     }
 
     fn removal(&self, who: Key, since: Option<Op>) -> Deed {

@@ -3,6 +3,7 @@
 mod agreement;
 mod closure;
 mod lane;
+mod own_removals;
 mod pace;
 mod packs;
 mod preface;
@@ -412,25 +413,26 @@ impl Member {
         local: Local,
         may_serve: bool,
     ) -> Option<(Message, usize)> {
-        let Epoch { holdings, upload, their_request, standing_outbox, .. } = &self.epoch;
+        let Epoch { holdings, backlog, upload, their_request, standing_outbox, .. } =
+            &mut self.epoch;
         let is_welcome = their_request.is_some() && standing_outbox.is_none();
         if matches!(self.lane, Lane::Closed) && is_welcome && !holdings.is_waiting() {
             self.lane.open(&holdings.confirmed);
         }
-        if let Some(notices) = self.lane.poll(local.permissions, &holdings.confirmed) {
-            return Some((Message::Notices(notices), 0));
-        }
-        // Nothing may overtake our tips, and until those are answered they may still be on their way.
-        let is_open = is_welcome && matches!(self.lane, Lane::Open { .. });
-        if !(is_open && upload.fills_stream() && holdings.has_answered_tips()) {
+        // No pack may overtake our tips, and until those are answered they may still be on their way.
+        let is_open =
+            is_welcome && matches!(self.lane, Lane::Open { .. }) && holdings.has_answered_tips();
+        let may_send = is_open && may_serve && local.sendable.is_none() && conversation.may_send();
+        let own_removals =
+            || may_send.then(|| backlog.own_removals_pack(local, holdings, conversation))?;
+        if let Some(next) = self.lane.poll(local.permissions, &holdings.confirmed, own_removals) {
+            return Some(next);
+        } else if !(is_open && upload.fills_stream()) {
             return None;
         }
         self.spread(conversation, local);
         let Epoch { holdings, backlog, .. } = &mut self.epoch;
-        if may_serve
-            && local.sendable.is_none()
-            && conversation.may_send()
-            && let Some(pack) = backlog.overtaking_pack(local.graph, holdings, conversation)
+        if may_send && let Some(pack) = backlog.overtaking_pack(local.graph, holdings, conversation)
         {
             return Some(pack);
         }
@@ -649,7 +651,7 @@ impl Member {
     /// Whether nothing is owed to them or under way, so that only some event can call for a message.
     pub fn is_settled(&self) -> bool {
         let Epoch { holdings, backlog, upload, standing_outbox, .. } = &self.epoch;
-        matches!(&self.lane, Lane::Open { outbox, .. } if !outbox.is_due())
+        self.lane.is_idle()
             && standing_outbox.is_none()
             && !upload.fills_stream()
             && backlog.is_empty(holdings)

@@ -15,6 +15,7 @@ use tideline_core::{
 
 use super::{
     closure::Closure,
+    own_removals::with_own_removals,
     preface::{Outgoing, imply_all_removals},
     relaying::independent_of,
 };
@@ -192,6 +193,29 @@ impl Backlog {
         Some((Message::Pack { epoch: conversation.epoch(), spare: None, bytes }, cost))
     }
 
+    /// A pack of the user's own removals for the lane. It is not counted as sent, so the main stream
+    /// brings them too, and never has a pack that builds on what the lane may not have delivered.
+    pub fn own_removals_pack(
+        &mut self,
+        local: Local,
+        holdings: &Holdings,
+        conversation: &Conversation,
+    ) -> Option<Outgoing> {
+        let mut before = holdings.confirmed.clone();
+        before.merge(&self.overtaken);
+        let (want, mut held) = (with_own_removals(local, &before)?, before.clone());
+        let signed = (!self.is_careful).then_some(&holdings.signed);
+        let options = PackOptions { signed, ..PackOptions::default() };
+        let bytes = local.graph.next_pack_with(&mut held, &want, options).ok()??;
+        (bytes.len() as u64 <= limits::OWN_REMOVALS_SIZE).then(|| {
+            let cost = served_bytes(held.count_beyond(local.graph, &before), &bytes);
+            let ends = ends_beyond(local.graph, &held, &before);
+            self.overtaken = held;
+            let message = Message::Pack { epoch: conversation.epoch(), spare: None, bytes };
+            Outgoing { message, cost, ends }
+        })
+    }
+
     /// What to send next. If it is not clear what the peer holds of that, probes go instead.
     pub fn choose(
         &mut self,
@@ -258,7 +282,12 @@ impl Backlog {
             doubts = holdings.doubts(graph, held, &want);
             if doubts.is_empty() {
                 let mark = bulk_mark(graph, held, &want);
-                if mark.is_some() {
+                // Otherwise a bulk's preface would bring word of these long before the operations.
+                let own = mark.filter(|_| !is_in_part).and_then(|_| with_own_removals(local, held));
+                if let Some(want) = own {
+                    let (spare, mark, is_relayed_flood) = (None, None, false);
+                    return Some(Choice { estimate, want, spare, mark, is_relayed_flood });
+                } else if mark.is_some() {
                     self.chosen_from.clone_from(&self.requested);
                 }
                 return Some(Choice { estimate, want, spare, mark, is_relayed_flood });
