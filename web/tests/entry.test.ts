@@ -8,6 +8,7 @@ import { createServer } from "node:http";
 import { dirname, join } from "node:path";
 import { pathToFileURL } from "node:url";
 import { expect } from "@playwright/test";
+import { knownBug } from "./support/known-bug";
 import { TIDELINE } from "./support/laptop";
 import { press, test, truth } from "./support/office";
 
@@ -101,3 +102,32 @@ test("what a page sends to whoever has its port is of no use afterwards", async 
   await expect.poll(() => office.text(ann)).toBe("Text. More.");
   await expect(truth(page)).toHaveText(/^Saved/);
 });
+
+knownBug(
+  "a page that was loaded from whoever had the port cannot get in once the peer is back",
+  /his page was let in/,
+  async ({ office }) => {
+    const [ann] = await office.found("Text.");
+    const page = await office.open(ann);
+    await ann.kill();
+    await page.route(`${ann.origin}/`, (it) =>
+      it.fulfill({ contentType: "text/html", body: "His" }),
+    );
+    await page.reload();
+    await ann.up();
+    const isLetIn = await page.evaluate(async () => {
+      const result = <T>(request: IDBRequest<T>) =>
+        new Promise<T>((resolve) => (request.onsuccess = () => resolve(request.result)));
+      const database = await result(indexedDB.open("tideline"));
+      const key = await result(database.transaction("keys").objectStore("keys").get("entry"));
+      const { challenge } = await (await fetch("/api/reentry")).json();
+      const message = new TextEncoder().encode(`${location.host} ${challenge}`);
+      const signed = new Uint8Array(await crypto.subtle.sign("HMAC", key, message));
+      const proof = Array.from(signed, (byte) => byte.toString(16).padStart(2, "0")).join("");
+      const headers = { "content-type": "application/json" };
+      const body = JSON.stringify({ proof });
+      return (await fetch("/api/reentry", { method: "POST", headers, body })).ok;
+    });
+    expect(isLetIn, "his page was let in").toBe(false);
+  },
+);
