@@ -110,8 +110,12 @@ impl<D: Disk> Replica<D> {
             }
         }
         let next = self.waiters().min_by_key(|(_, waiter)| waiter.place).map(|it| it.0.peer);
-        if let Some(session) = next.and_then(|peer| self.sessions.get_mut(&peer)) {
-            session.ping(answer, sending / 2, now);
+        // Otherwise each accomplice who waited in front of a colleague would cost them a ping's rest.
+        let is_passed_over = |it: &Waiter| !it.was_pinged && it.marked_at + limits::BACKSTOP <= now;
+        for session in self.sessions.values_mut() {
+            if Some(session.peer) == next || session.download.waiter().is_some_and(is_passed_over) {
+                session.ping(answer, sending / 2, now);
+            }
         }
     }
 

@@ -25,6 +25,8 @@ pub(crate) struct Waiter {
     /// When it first asked, or was last pinged. Waiters are served and pinged in this order.
     pub place: Millis,
     pub pong: Option<Pong>,
+    /// Whether it has been pinged at all while it has waited.
+    pub was_pinged: bool,
     /// When the [backstop](crate::backstop) clears it, unless it names its bulk afresh. It does that
     /// whenever it hears that a part has come from elsewhere.
     pub due: Millis,
@@ -82,12 +84,15 @@ impl Download {
             marked_at: now,
             place: now,
             pong: None,
+            was_pinged: false,
             due: now + limits::BACKSTOP + round_trip,
             latest_due: now + limits::LONGEST_WAIT,
             has_given_way: false,
         };
         *self = Self::Requested(match *self {
-            Self::Requested(Waiter { place, pong, .. }) => Waiter { place, pong, ..fresh },
+            Self::Requested(Waiter { place, pong, was_pinged, .. }) => {
+                Waiter { place, pong, was_pinged, ..fresh }
+            }
             Self::Idle | Self::Cleared(_) => fresh,
         });
     }

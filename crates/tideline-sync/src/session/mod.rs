@@ -583,7 +583,7 @@ impl Session {
     pub fn ping(&mut self, bytes: usize, within: Millis, now: Millis) {
         if let Download::Requested(waiter) = &mut self.download {
             waiter.pong = Some(Pong { bytes, due: now + self.round_trip + within });
-            waiter.place = now;
+            (waiter.place, waiter.was_pinged) = (now, true);
             self.conversation.say(Message::Ping { padding: 0, answer: bytes });
         }
     }

@@ -366,7 +366,11 @@ fn a_removal_by_an_admin_whose_grant_lies_over_a_frame_back_is_enforced() -> Res
     let now = office.fleet.now;
     office.fleet.laptop(key("cy"))?.replica.import_notices(notices, now);
     assert!(!serves(&office, "cy", "eve"));
-    office.fleet.run(10_000)?;
+    // A dossier that is still is repaired by its digests anyway.
+    for _ in 0..20 {
+        office.write("dee", "x")?;
+        office.fleet.run(500)?;
+    }
     assert!(!serves(&office, "dee", "eve"));
     Ok(())
 }

@@ -1,4 +1,4 @@
-//! No partner can hold the turn: whatever two readers say or leave unsaid, in whichever phase,
+//! No partner can hold the turn: whatever readers say or leave unsaid, in whichever phase,
 //! colleagues who are connected agree within ten seconds.
 
 use anyhow::{Result, ensure};
@@ -147,12 +147,12 @@ fn write(office: &mut Office, name: &str, text: &str) -> Result<Name> {
     Ok(graph.name(Op(graph.end().0 - 1)))
 }
 
-/// The colleagues meet, then one types, and then one pastes, while both readers are at each of them.
-fn colleagues_agree_beside(mals: &[Trick], eves: &[Trick]) -> Result<()> {
-    let people =
-        [("bob", Role::Editor), ("cy", Role::Editor), ("mal", Role::Reader), ("eve", Role::Reader)];
+/// The colleagues meet, then one types, and then one pastes, while all the readers are at each of them.
+fn colleagues_agree_beside(readers: &[(&'static str, &[Trick])]) -> Result<()> {
+    let mut people = vec![("bob", Role::Editor), ("cy", Role::Editor)];
+    people.extend(readers.iter().map(|&(name, _)| (name, Role::Reader)));
     let (mut office, mut streams) = (Office::with(&people)?, Vec::new());
-    for (from, tricks) in [("mal", mals), ("eve", eves)] {
+    for &(from, tricks) in readers {
         let stream = |to| Stream {
             from,
             to,
@@ -172,7 +172,7 @@ fn colleagues_agree_beside(mals: &[Trick], eves: &[Trick]) -> Result<()> {
     for (step, text) in [("meeting", None), ("keystroke", Some("x")), ("paste", Some(&paste))] {
         let op = text.map_or(Ok(written_apart), |text| write(&mut office, "bob", text))?;
         let has_spread = run(&mut office, &mut streams, PROMISED, Some(op))?;
-        ensure!(has_spread, "apart after the {step}, beside {mals:?} and {eves:?}");
+        ensure!(has_spread, "apart after the {step}, beside {readers:?}");
         run(&mut office, &mut streams, 2000, None)?;
     }
     Ok(())
@@ -183,7 +183,11 @@ fn every_mix_of_tricks_beside(eves: &[Trick]) -> Result<()> {
     let tricks = [Answer, Flush, FlushFalsely, BeginAgain, Offer, AskToSend, BeTheRoot];
     let failures = (0..1 << tricks.len()).filter_map(|mix| {
         let chosen = tricks.iter().enumerate().filter(|(nth, _)| mix >> nth & 1 == 1);
-        colleagues_agree_beside(&Vec::from_iter(chosen.map(|(_, &it)| it)), eves).err()
+        colleagues_agree_beside(&[
+            ("mal", &Vec::from_iter(chosen.map(|(_, &it)| it))),
+            ("eve", eves),
+        ])
+        .err()
     });
     let failures = Vec::from_iter(failures.map(|error| error.to_string()));
     ensure!(failures.is_empty(), "{} mixes: {failures:#?}", failures.len());
@@ -209,4 +213,12 @@ fn no_mix_of_tricks_keeps_colleagues_apart_beside_a_reader_who_seems_to_fill_the
 #[test]
 fn no_mix_of_tricks_keeps_colleagues_apart_beside_a_reader_who_keeps_offering() -> Result<()> {
     every_mix_of_tricks_beside(&[Trick::Answer, Trick::Flush, Trick::Offer, Trick::BeTheRoot])
+}
+
+#[test]
+fn accomplices_who_wait_to_send_beside_a_trickle_do_not_keep_colleagues_apart() -> Result<()> {
+    let waiting: &[Trick] = &[Trick::Answer, Trick::Flush, Trick::AskToSend];
+    let mut readers = Vec::from(["one", "two", "three", "four", "five"].map(|it| (it, waiting)));
+    readers.push(("eve", &[Trick::Trickle(60_000)]));
+    colleagues_agree_beside(&readers)
 }
