@@ -11,5 +11,5 @@
 **Test.** The one that showed it, and `sync turns::`, which plays every mix of seven tricks beside a second reader. Two of its four tests fail without
 the backstop. It also found that an author who was cleared at last could begin a hold, and so lose the clearance: an overdue bulk is no longer held.
 
-**What remains.** A clock cannot tell a trickle of 32 kB a second from a thin line, so the waiters are pinged, one in about four seconds. Beside such a trickle,
-each accomplice who waits ahead of a colleague's bulk delays it by that much, up to 20 s. Live edits are not affected.
+**What remains.** A clock cannot tell a trickle of 32 kB a second from a thin line, so only a ping ends such a wait. Every waiter gets one once it has waited three
+seconds, however many accomplices wait in front. If that one is answered late, it waits its turn for the next, and for 20 s at most. Live edits are not affected.

@@ -219,6 +219,6 @@ fn no_mix_of_tricks_keeps_colleagues_apart_beside_a_reader_who_keeps_offering() 
 fn accomplices_who_wait_to_send_beside_a_trickle_do_not_keep_colleagues_apart() -> Result<()> {
     let waiting: &[Trick] = &[Trick::Answer, Trick::Flush, Trick::AskToSend];
     let mut readers = Vec::from(["one", "two", "three", "four", "five"].map(|it| (it, waiting)));
-    readers.push(("eve", &[Trick::Trickle(60_000)]));
+    readers.insert(0, ("eve", &[Trick::Trickle(60_000)]));
     colleagues_agree_beside(&readers)
 }
