@@ -18,6 +18,9 @@ pub const CHAINED_SENTENCES: usize = 64;
 pub const DOUBTS_COMPARED: usize = 8;
 /// The most comparisons of one note with another in one sentence. Beyond that it stays marked.
 pub const NOTES_COMPARED: usize = 4096;
+/// If more pairs of edits than this deleted the same text in one sentence, unseen by each other, it
+/// is marked without comparing them.
+pub const CLASHES: usize = 1024;
 /// The most moves that are followed back from one sentence.
 pub const MOVES_FOLLOWED: usize = 16;
 /// The most rivals whose wordings are read for one sentence. A choice brings up the rest.

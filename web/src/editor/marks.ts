@@ -114,6 +114,8 @@ export function drawCollisions(state: EditorState, collisions: Collision[]) {
   for (const mark = state.field(collided.field).iter(); mark.value; mark.next())
     drawn.set(mark.value.spec.id, mark.value.range(mark.from, mark.to));
   const marks = collisions.flatMap(({ id, at, text }) => {
+    // A document whose only sentence was lost has nothing to outline.
+    if (!text) return [];
     const from = toUnits(state.doc, at);
     const isThere = state.sliceDoc(from, from + text.length) === text;
     const mark = Decoration.mark({ class: "collided", id });

@@ -230,7 +230,7 @@ impl Collisions {
         for (index, found) in dossier.collisions_at(places.iter().map(|it| it.first)) {
             let is_within = |it: &&Place| {
                 it.document.root == found.root
-                    && dossier.position_of(it.first) < found.positions.end
+                    && dossier.position_of(it.first) < found.positions.end.max(1)
             };
             unlisted -= places[index..].iter().take_while(is_within).count();
             let described = describe(dossier, &places[index], &found);

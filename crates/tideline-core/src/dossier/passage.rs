@@ -201,6 +201,7 @@ impl Dossier {
                     left: *left,
                     anchor: self.anchor_between(*left, Some(chars[0])),
                     text: self.spell(chars),
+                    original: chars.into(),
                     spans: formatting.of(Some(*author), *left, chars),
                 }
             });
@@ -278,6 +279,7 @@ struct RestoredText {
     left: Char,
     anchor: Anchor,
     text: String,
+    original: Vec<Char>,
     spans: Spans,
 }
 
@@ -286,12 +288,18 @@ impl Author<'_> {
     pub fn restore(&mut self, restoration: &Restoration) -> Result<(), Refusal> {
         self.announce_restoring(&restoration.notes)?;
         for RestoredPassage { deleted, insertions } in &restoration.passages {
-            for ranges in deleted.chunks(limits::DELETE_RANGES) {
-                self.edit(&Edit::Delete { ranges: ranges.into() })?;
-            }
-            for RestoredText { left, anchor, text, spans } in insertions {
+            // The deletion comes last, so that whoever reads the text as of it sees the copy.
+            let (mut copies, mut cut) = (Vec::new(), None);
+            for RestoredText { left, anchor, text, original, spans } in insertions {
                 self.insert(*anchor, text)?;
-                self.format_copy(*left, text.chars().count() as u32, spans)?;
+                self.format_copy(*left, original.len() as u32, spans)?;
+                copies.push((original, self.last_inserted(original.len() as u32)));
+            }
+            for ranges in deleted.chunks(limits::DELETE_RANGES) {
+                cut = Some(self.edit(&Edit::Delete { ranges: ranges.into() })?);
+            }
+            for (original, copy) in copies {
+                cut.map_or(Ok(()), |cut| self.note_restored(original, &copy, cut))?;
             }
         }
         Ok(())

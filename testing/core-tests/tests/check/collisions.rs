@@ -606,7 +606,7 @@ fn undoing_a_random_choice_leaves_the_same_text_with_all_of_it_marked_again() ->
 }
 
 /// A replica that receives everyone's keystrokes interleaved, and so cuts them into other runs.
-fn copy_in_random_order(source: &Dossier, dice: &mut impl Rng) -> Result<Dossier> {
+pub fn copy_in_random_order(source: &Dossier, dice: &mut impl Rng) -> Result<Dossier> {
     let graph = source.graph();
     let mut order = Vec::from_iter((0..graph.end().0).map(Op));
     order.sort_by_cached_key(|op| op.0 + dice.random_range(0..graph.end().0) / 4);
@@ -620,7 +620,7 @@ fn copy_in_random_order(source: &Dossier, dice: &mut impl Rng) -> Result<Dossier
 }
 
 /// Signs one operation at a time, so that the history can be cut into packs anywhere.
-fn replace_at_random(writer: &mut Writer, dice: &mut impl Rng) -> Result<()> {
+pub fn replace_at_random(writer: &mut Writer, dice: &mut impl Rng) -> Result<()> {
     let length = writer.text().len() as u32;
     let at = dice.random_range(0..=length);
     if dice.random_bool(0.2) {
@@ -642,7 +642,7 @@ fn replace_at_random(writer: &mut Writer, dice: &mut impl Rng) -> Result<()> {
 }
 
 /// Returns how many choices it made: one, or none if there is no collision.
-fn choose_at_random(writer: &mut Writer, dice: &mut impl Rng) -> Result<usize> {
+pub fn choose_at_random(writer: &mut Writer, dice: &mut impl Rng) -> Result<usize> {
     let collisions = writer.dossier.collisions();
     let Some(collision) = collisions.choose(dice) else { return Ok(0) };
     let (wording, mut expected) = (collision.wordings.choose(dice), writer.text());

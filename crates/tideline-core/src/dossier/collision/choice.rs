@@ -186,6 +186,9 @@ impl Author<'_> {
     pub fn choose(&mut self, choice: &Choice) -> Result<Op, Refusal> {
         let Collision { landmark: at, ref sides, ref open_marks, ref other_places, .. } =
             choice.collision;
+        let (recorder, dossier) = self.recorder_and_dossier();
+        let records = recorder.records(dossier, choice.collision.contributions.clone());
+        records.iter().try_for_each(|record| self.edit(record).map(drop))?;
         let mut marks = open_marks.clone();
         for &place in other_places.iter().filter(|&&it| it != at) {
             marks.push(self.edit(&self.dossier().firm_mark(place, sides.clone()))?);

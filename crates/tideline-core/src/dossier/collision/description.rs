@@ -8,20 +8,21 @@ use std::{
 use super::{
     Wording,
     excerpt::Excerpt,
-    inquiry::{Inquiry, is_collision},
+    inquiry::{Inquiry, examine},
+    loss::Loss,
     reader::Reader,
     relocation::{Origins, Rival},
     sentence::is_space,
-    stretch::Stretch,
+    stretch::{Contribution, Stretch},
 };
-use crate::{Char, Dossier, Op, limits};
+use crate::{Char, Dossier, Op, graph::BranchId, limits};
 
 /// A sentence that reads as nobody who changed it ever saw it, or that was marked when it did.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Collision {
     /// The root of its document.
     pub root: Char,
-    /// Its positions in the present text. There is at least one. If one side cut the sentence in
+    /// Its positions in the present text. There are none if the document is blank. If one side cut the sentence in
     /// two, they cover both halves. They also cover any space beside it that is within a wording.
     pub positions: Range<u32>,
     /// The other ways in which people left it. There are none if too many changed it at once.
@@ -36,9 +37,11 @@ pub struct Collision {
     pub(super) landmark: Char,
     /// The first character of each of its sentences.
     pub(super) firsts: Vec<Char>,
-    /// Where else a choice signs a mark: at each copy in it whose source a side changed, and in each
-    /// of its marked sentences if it has several.
+    /// Where else a choice signs a mark: at each copy in it whose source a side changed, at each
+    /// loss, and in each of its marked sentences if it has several.
     pub(super) other_places: BTreeSet<Char>,
+    /// Who has done what to it. A choice records having seen all that.
+    pub(super) contributions: Vec<(BranchId, Contribution)>,
 }
 
 /// The [reach](Excerpt::reach_of_mark) of each sentence that has been read, by root and position.
@@ -53,6 +56,9 @@ struct Parties {
     is_local: bool,
     /// Those who changed it before it was moved here.
     rivals: Vec<Rival>,
+    /// The wordings that have left no trace, and the cells at which a choice answers them.
+    losses: Vec<Loss>,
+    loss_places: BTreeSet<usize>,
     open_marks: Vec<Op>,
 }
 
@@ -123,16 +129,18 @@ impl Dossier {
 
         let inquiry = Inquiry::spanning(&stretch, &excerpt, whole.clone());
         let sides = parties.sides(&inquiry);
-        let Parties { mut rivals, open_marks, .. } = parties;
+        let Parties { mut rivals, open_marks, losses, loss_places, .. } = parties;
         let marked =
             whole.clone().filter(|&it| whole.len() > 1 && excerpt.is_marked(self, it, reader));
         let marked = marked.map(|it| excerpt.chars[excerpt.sentences[it].start]);
-        let other_places = rivals.iter().map(|it| it.copy.start).chain(marked).collect();
+        let lost = loss_places.into_iter().map(|cell| stretch.chars[cell]);
+        let other_places =
+            rivals.iter().map(|it| it.copy.start).chain(marked).chain(lost).collect();
         // A rival saw nothing of this place, unless the sentence was put back where it had been.
         rivals.retain(|it| sides.contains(&it.edit) && !inquiry.holds_remains_of(it));
         let is_local = |side: &&Op| rivals.iter().all(|it| it.edit != **side);
         let sights = Vec::from_iter(sides.iter().filter(is_local).map(|&it| stretch.sight(it)));
-        let (landmark, cells) = (inquiry.landmark(&sights), inquiry.with_margins(&sights));
+        let (landmark, cells) = (inquiry.landmark(&sights), inquiry.with_margins(&sights, &losses));
         let start = self.position_of(stretch.chars[cells.start]);
         let shown = cells.clone().filter(|&cell| stretch.is_shown(cell));
         let text = Vec::from_iter(shown.map(|cell| stretch.letter(cell)));
@@ -140,11 +148,19 @@ impl Dossier {
         Some(Collision {
             root,
             positions: start..start + text.len() as u32,
-            wordings: inquiry.wordings(&sights, &rivals),
+            wordings: inquiry.wordings(&sights, &rivals, &losses),
             follows_exclusion: sights.iter().any(|it| it.sees_excluded(&inquiry.contributions)),
             follows_move: !rivals.is_empty(),
             landmark,
-            firsts: whole.map(|it| excerpt.chars[excerpt.sentences[it].start]).collect(),
+            firsts: whole
+                .filter_map(|it| excerpt.chars.get(excerpt.sentences[it].start).copied())
+                .collect(),
+            contributions: stretch
+                .branches
+                .iter()
+                .copied()
+                .zip(inquiry.contributions.clone())
+                .collect(),
             other_places,
             sides,
             open_marks,
@@ -164,6 +180,9 @@ impl Parties {
         self.is_local |=
             rivals.is_empty() || !inquiry.is_plain() && !inquiry.reads_as_someone_left_it();
         self.rivals.extend(rivals);
+        let losses = inquiry.losses(reader);
+        self.losses.extend(losses.wordings);
+        self.loss_places.extend(losses.places);
         self.open_marks.extend(open_marks.into_iter().chain(inquiry.doubts().map(|it| it.1)));
     }
 
@@ -171,6 +190,7 @@ impl Parties {
     fn sides(&self, inquiry: &Inquiry) -> Vec<Op> {
         let mut sides = if self.is_local { inquiry.sides() } else { Vec::new() };
         sides.extend(self.rivals.iter().map(|it| &it.edit).chain(&self.marked));
+        sides.extend(self.losses.iter().map(|it| it.edit));
         sides.sort_by_cached_key(|&side| inquiry.stretch.dossier.graph.id(side));
         sides.dedup();
         sides.truncate(if inquiry.stretch.is_crowded { 0 } else { limits::SIDES });
@@ -181,8 +201,7 @@ impl Parties {
 impl Excerpt {
     fn is_marked(&self, dossier: &Dossier, sentence: usize, reader: &mut Reader) -> bool {
         let narrow = self.narrow(dossier, sentence, reader);
-        !self.text(sentence).is_empty()
-            && narrow.is_some_and(|narrow| is_collision(&narrow, self, sentence, reader))
+        narrow.is_some_and(|narrow| examine(&narrow, self, sentence, reader).is_collision)
     }
 
     /// The positions that the wordings of a marked sentence cover.

@@ -54,22 +54,36 @@ impl Excerpt {
     }
 }
 
+/// What a survey needs to know of one sentence.
+pub(super) struct Finding {
+    pub is_collision: bool,
+    /// See [`Losses::follow_moves`](super::loss::Losses::follow_moves).
+    pub follows_moves: bool,
+}
+
 /// Whether a sentence is marked, given its [narrow](Excerpt::narrow) stretch.
-pub(super) fn is_collision(
+pub(super) fn examine(
     narrow: &Stretch,
     excerpt: &Excerpt,
     sentence: usize,
     reader: &mut Reader,
-) -> bool {
+) -> Finding {
     let inquiry = Inquiry::new(narrow, excerpt, sentence);
-    if !inquiry.open_marks().is_empty() || inquiry.origins(reader).are_disputed() {
-        return true;
-    }
-    let is_plain = inquiry.is_plain();
-    if is_plain && inquiry.doubts().next().is_none() {
+    let losses = inquiry.losses(reader);
+    let is_collision = !losses.places.is_empty()
+        || !inquiry.open_marks().is_empty()
+        || inquiry.origins(reader).are_disputed()
+        || is_unwritten(&inquiry, excerpt, sentence, reader);
+    Finding { is_collision, follows_moves: losses.follow_moves }
+}
+
+/// Whether a sentence reads as nobody left it, or did when someone signed a doubt there.
+fn is_unwritten(narrow: &Inquiry, excerpt: &Excerpt, sentence: usize, reader: &mut Reader) -> bool {
+    let is_plain = narrow.text.is_empty() || narrow.is_plain();
+    if is_plain && narrow.doubts().next().is_none() {
         return false;
     }
-    excerpt.wide(narrow.dossier, sentence..sentence + 1, reader).is_some_and(|wide| {
+    excerpt.wide(narrow.stretch.dossier, sentence..sentence + 1, reader).is_some_and(|wide| {
         let inquiry = Inquiry::new(&wide, excerpt, sentence);
         !is_plain && !inquiry.reads_as_someone_left_it() || inquiry.doubted_sides().is_some()
     })
@@ -104,7 +118,7 @@ impl Stretch<'_> {
 }
 
 impl<'a> Inquiry<'a> {
-    /// Begins an inquiry into a sentence of an excerpt, which is not empty.
+    /// Begins an inquiry into a sentence of an excerpt. That of a blank document has no cells.
     pub fn new(stretch: &'a Stretch<'a>, excerpt: &'a Excerpt, sentence: usize) -> Self {
         Self::spanning(stretch, excerpt, sentence..sentence + 1)
     }
@@ -120,7 +134,7 @@ impl<'a> Inquiry<'a> {
         Self {
             stretch,
             text: &excerpt.letters[this.clone()],
-            cells: cell(this.start)..cell(this.end - 1) + 1,
+            cells: if this.is_empty() { 0..0 } else { cell(this.start)..cell(this.end - 1) + 1 },
             with_gaps: before.map_or(0, |it| cell(it.end - 1) + 1)
                 ..after.map_or(all, |it| cell(it.start)),
             own: before.map_or(0, |it| cell(it.end))..after.map_or(all, |_| cell(this.end)),

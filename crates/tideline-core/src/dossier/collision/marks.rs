@@ -78,9 +78,9 @@ impl Dossier {
         earlier.rev().take(limits::MOVES_FOLLOWED).filter(move |it| it.1.copy.end > chars.start)
     }
 
-    /// The first counted move whose source begins among some characters of one insertion.
-    pub(super) fn move_out_of(&self, chars: Range<Char>) -> Option<&Move> {
-        self.counted_moves(&self.collision_index.marks.sources, chars).next().map(|it| it.1)
+    /// The counted moves whose sources begin among some characters of one insertion, with their ids.
+    pub(super) fn moves_out_of(&self, chars: Range<Char>) -> impl Iterator<Item = (OpId, &Move)> {
+        self.counted_moves(&self.collision_index.marks.sources, chars)
     }
 
     /// Excluded notes are left out before any bound is applied, so that they can crowd nothing out.

@@ -17,16 +17,21 @@
 //!    An author who cannot tell in time signs a [`doubt`].
 //! 5. An author who [`moves`] a sentence signs a note of that. Whatever a colleague did to it
 //!    meanwhile then follows it to its new place: see [`relocation`].
-//! 6. A [`Survey`] remembers the answers, and asks again only where the text has changed.
+//! 6. A change can also vanish inside a colleague's deletion, or two [`contrary`] choices can delete
+//!    each other's wording. Such a [`loss`] marks the nearest sentence, or else the blank document.
+//! 7. A [`Survey`] remembers the answers, and asks again only where the text has changed.
 
+mod answers;
 mod change;
 mod choice;
+mod contrary;
 mod crossing;
 mod deletions;
 mod description;
 mod doubt;
 mod excerpt;
 mod inquiry;
+mod loss;
 mod marks;
 mod moves;
 mod reader;

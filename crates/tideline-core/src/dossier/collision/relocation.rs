@@ -12,6 +12,7 @@ use std::{
 use super::{
     change::{Cells, Change},
     deletions::Manner,
+    excerpt::Excerpt,
     inquiry::Inquiry,
     reader::Reader,
     stretch::{Reading, Stretch, summarize},
@@ -124,6 +125,26 @@ impl Inquiry<'_> {
         })
     }
 
+    /// The edits whose wordings of some cells here are offered where those were moved to, or have been.
+    /// The sentence there is asked, so a move that its bounds do not reach hides nothing.
+    pub fn rivals_elsewhere(
+        &self,
+        cells: &Cells,
+        known: &mut BTreeMap<[Char; 3], Vec<Op>>,
+        reader: &mut Reader,
+    ) -> impl Iterator<Item = Op> + use<> {
+        let holds = |source: &Cells| source.start <= cells.start && cells.end <= source.end;
+        let moves = Vec::from_iter(self.moves_away().filter(|it| holds(&it.0)).map(|it| it.1));
+        let mut rivals = Vec::new();
+        for moved in moves.iter().filter(|_| moves.len() <= limits::MOVES_FOLLOWED) {
+            let ask = || self.stretch.dossier.rivals_at_destination(moved, reader);
+            rivals.extend_from_slice(
+                known.entry([moved.first, moved.copy.start, moved.copy.end]).or_insert_with(ask),
+            );
+        }
+        rivals.into_iter()
+    }
+
     /// Whether the sentence holds some of what was typed in a source after it was cut.
     pub fn holds_remains_of(&self, rival: &Rival) -> bool {
         let is_remains = |cell| !rival.copy.contains(&self.stretch.chars[cell]);
@@ -212,6 +233,20 @@ impl Dossier {
         }
     }
 
+    fn rivals_at_destination(&self, moved: &Move, reader: &mut Reader) -> Vec<Op> {
+        let offered = self.onward(moved).flat_map(|it| self.offered_at(it.copy.start));
+        let waiting = self.destination(moved).and_then(|char| {
+            let (root, position) = (self.root_of(char), self.position_of(char));
+            let excerpt = Excerpt::around(self, root, &(position..position + 1), 0, reader)?;
+            let mut sentences = 0..excerpt.sentences.len();
+            let sentence = sentences.find(|&it| excerpt.positions(it).contains(&position))?;
+            let stretch = excerpt.narrow(self, sentence, reader)?;
+            Some(Inquiry::new(&stretch, &excerpt, sentence).origins(reader).rivals)
+        });
+        let waiting = waiting.into_iter().flatten().filter(|it| it.source == moved.first);
+        waiting.map(|it| it.edit).chain(offered).collect()
+    }
+
     /// The sides of the marks that count at the first character of a copy.
     fn offered_at(&self, start: Char) -> impl Iterator<Item = Op> {
         let notes = self.collision_index.marks.at(start..start + 1).map(|(_, op)| op);
@@ -225,8 +260,10 @@ impl Dossier {
     }
 
     /// A move, and then those that took its copy further, as far as they are followed.
-    pub(super) fn onward<'a>(&'a self, moved: &'a Move) -> impl Iterator<Item = &'a Move> {
-        let moves = std::iter::successors(Some(moved), |it| self.move_out_of(it.copy.clone()));
+    fn onward<'a>(&'a self, moved: &'a Move) -> impl Iterator<Item = &'a Move> {
+        let moves = std::iter::successors(Some(moved), |it| {
+            Some(self.moves_out_of(it.copy.clone()).next()?.1)
+        });
         moves.take(limits::MOVES_FOLLOWED / 2)
     }
 

@@ -3,15 +3,21 @@
 //! The person who restores has seen every change that counts, so nothing in their own edits would
 //! show that the result is a merge. They therefore sign a mark.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use super::{
     excerpt::Excerpt,
     inquiry::Inquiry,
     reader::Reader,
+    sentence::sentences,
     stretch::{Contribution, Sight},
 };
-use crate::{Author, Char, Dossier, Edit, Key, Op, Passage, Refusal, graph::BranchId, limits};
+use crate::{
+    Author, Char, Dossier, Edit, Key, Move, Op, Passage, Refusal, graph::BranchId, limits,
+};
 
 /// What to sign before restoring some passages. It is planned beforehand, so that no save waits
 /// while their sentences are read.
@@ -68,6 +74,30 @@ impl Author<'_> {
         let (recorder, dossier) = self.recorder_and_dossier();
         let records = recorder.records(dossier, notes.contributions.clone());
         notes.marks.iter().chain(&records).try_for_each(|edit| self.edit(edit).map(drop))
+    }
+
+    /// Notes each sentence of a restored text as moved from its original, which `cut` has deleted.
+    /// If a colleague restores it too, both copies are then marked, as when two people move it.
+    pub(in crate::dossier) fn note_restored(
+        &mut self,
+        original: &[Char],
+        copy: &[Char],
+        cut: Op,
+    ) -> Result<(), Refusal> {
+        let letters = Vec::from_iter(self.dossier().spell(original).chars());
+        for Range { start, end } in sentences(&letters) {
+            let insertion = self.graph().origin(copy[start]).1;
+            let room = limits::COPY_CHARS.min((insertion.end - copy[start]) as usize);
+            let last = end.min(start + room) - 1;
+            let copy = copy[start]..copy[last] + 1;
+            self.edit(&Edit::Moved(Move {
+                first: original[start],
+                last: original[last],
+                cut,
+                copy,
+            }))?;
+        }
+        Ok(())
     }
 }
 

@@ -164,6 +164,11 @@ impl Dossier {
         let (branch, seq) = self.graph.position(other);
         seq < self.collision_index.sightings.horizon(&self.graph, edit, branch)
     }
+
+    /// Whether neither of two edits had seen the other.
+    pub(super) fn are_concurrent(&self, [one, other]: [Op; 2]) -> bool {
+        !self.had_seen(one, other) && !self.had_seen(other, one)
+    }
 }
 
 #[cfg(test)]

@@ -201,6 +201,20 @@ impl<'a> Stretch<'a> {
         Sight { edit, stretch: self, horizons: vec![OnceCell::new(); self.branches.len()] }
     }
 
+    /// How it reads to someone who has seen each of its branches up to a seq.
+    pub fn reading(&self, horizon: impl Fn(usize) -> u32) -> Reading {
+        let Self { chars, changes, .. } = self;
+        let mut is_shown = vec![false; chars.len()];
+        // A character's insertion comes before its deletions in the list.
+        for change in changes.iter().filter_map(|it| it.during(0..horizon(it.slot))) {
+            is_shown[change.cells].fill(!change.deletes);
+        }
+        let mut cells = Vec::with_capacity(is_shown.iter().filter(|&&it| it).count());
+        cells.extend((0..chars.len()).filter(|&cell| is_shown[cell]));
+        let letters = Vec::from_iter(cells.iter().map(|&cell| self.letter(cell)));
+        Reading { sentences: sentences(&letters), cells, letters, end: chars.len() }
+    }
+
     pub fn is_shown(&self, cell: usize) -> bool {
         self.dossier.text.shown().contains(self.chars[cell])
     }
@@ -239,16 +253,7 @@ impl Sight<'_> {
     }
 
     pub fn reading(&self) -> Reading {
-        let Stretch { chars, changes, .. } = self.stretch;
-        let mut is_shown = vec![false; chars.len()];
-        // A character's insertion comes before its deletions in the list.
-        for change in changes.iter().filter_map(|it| it.during(0..self.horizon(it.slot))) {
-            is_shown[change.cells].fill(!change.deletes);
-        }
-        let mut cells = Vec::with_capacity(is_shown.iter().filter(|&&it| it).count());
-        cells.extend((0..chars.len()).filter(|&cell| is_shown[cell]));
-        let letters = Vec::from_iter(cells.iter().map(|&cell| self.stretch.letter(cell)));
-        Reading { sentences: sentences(&letters), cells, letters, end: chars.len() }
+        self.stretch.reading(|slot| self.horizon(slot))
     }
 }
 

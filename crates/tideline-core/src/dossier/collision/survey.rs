@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, ops::Range};
 
-use super::{Collision, excerpt::Excerpt, inquiry::is_collision, marks::places_of, reader::Reader};
+use super::{Collision, excerpt::Excerpt, inquiry::examine, marks::places_of, reader::Reader};
 use crate::{
     Char, Dossier, Edit, Move, Op, OpId,
     graph::{Effect, Piece},
@@ -22,8 +22,11 @@ const PREVIEWED_CHARS: u32 = 3 << 20;
 pub struct Survey {
     /// The last operation of that version, with its id.
     last: Option<(Op, OpId)>,
-    /// The first character of each.
+    /// The first character of each, or the root of a blank document.
     found: BTreeSet<Char>,
+    /// A character of each sentence that is marked or not according to what becomes of text that was
+    /// moved away from it. They are few, so every update examines them again.
+    dependent: BTreeSet<Char>,
 }
 
 impl Survey {
@@ -39,7 +42,7 @@ impl Survey {
         if self.try_update(dossier) {
             return;
         }
-        self.found.clear();
+        *self = Self::default();
         let reader = &mut Reader::unlimited();
         for &document in dossier.catalogue.documents.iter() {
             if let Some(excerpt) = Excerpt::whole(dossier, dossier.graph.chars_of(document).start) {
@@ -51,12 +54,16 @@ impl Survey {
 
     /// Moves on to a later version, unless that would mean surveying everything afresh.
     pub fn try_update(&mut self, dossier: &Dossier) -> bool {
-        let Some(changed) = self.changed_chars(dossier) else { return false };
+        let Some(mut changed) = self.changed_chars(dossier) else { return false };
+        if !changed.is_empty() {
+            let dependent = std::mem::take(&mut self.dependent).into_iter();
+            changed = union(changed.into_iter().chain(dependent.map(|it| it..it + 1)));
+        }
         if self.examine_near(dossier, changed).is_none() {
             self.last = None;
             return false;
         }
-        self.found.retain(|&char| dossier.shows(char));
+        self.found.retain(|&char| dossier.shows(char) || dossier.root_of(char) == char);
         self.note_version(dossier);
         true
     }
@@ -132,7 +139,8 @@ impl Survey {
         notes
     }
 
-    /// The first character of each marked sentence. [`Dossier::collisions_at`] describes them.
+    /// The first character of each marked sentence, or the root of a blank document that is marked.
+    /// [`Dossier::collisions_at`] describes them.
     pub fn places(&self) -> impl Iterator<Item = Char> {
         self.found.iter().copied()
     }
@@ -177,9 +185,12 @@ impl Survey {
             if !self.found.is_empty() {
                 chars.iter().for_each(|char| _ = self.found.remove(char));
             }
-            if !chars.is_empty() && is_collision(&narrow, excerpt, sentence, reader) {
-                self.found.insert(chars[0]);
-            }
+            self.found.remove(&excerpt.root);
+            let finding = examine(&narrow, excerpt, sentence, reader);
+            let first = chars.first().copied();
+            self.found.extend(finding.is_collision.then(|| first.unwrap_or(excerpt.root)));
+            let hidden = narrow.chars.first().copied();
+            self.dependent.extend(first.or(hidden).filter(|_| finding.follows_moves));
         }
         notes
     }

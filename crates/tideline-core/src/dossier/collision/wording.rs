@@ -3,6 +3,7 @@
 use super::{
     change::{Cells, overlap},
     inquiry::Inquiry,
+    loss::Loss,
     relocation::Rival,
     sentence::is_space,
     stretch::{Reading, Sight},
@@ -25,9 +26,11 @@ pub struct Wording {
 impl Inquiry<'_> {
     /// The different wordings of these sides and rivals, leaving out any that reads as the sentence
     /// does now.
-    pub fn wordings(&self, sides: &[Sight], rivals: &[Rival]) -> Vec<Wording> {
-        let has_left = self.departed_cells();
-        let here = sides.iter().map(|side| self.wording(side, sides, &has_left));
+    pub fn wordings(&self, sides: &[Sight], rivals: &[Rival], losses: &[Loss]) -> Vec<Wording> {
+        let has_left = self.departed_cells(losses);
+        let here = sides
+            .iter()
+            .map(|side| self.wording(side, self.cells_of(side, sides, losses, &has_left)));
         let mut wordings = Vec::<Wording>::new();
         for wording in here.chain(rivals.iter().filter_map(|it| self.wording_of(it))) {
             match wordings.iter_mut().find(|it| it.text == wording.text) {
@@ -42,14 +45,14 @@ impl Inquiry<'_> {
 
     /// Its cells, and any space beside it that lies within a side's wording, as when a rival deleted
     /// the first word or emptied the first cell of a row. A choice would otherwise repeat that space.
-    pub fn with_margins(&self, sides: &[Sight]) -> Cells {
+    pub fn with_margins(&self, sides: &[Sight], losses: &[Loss]) -> Cells {
         let Cells { start, end } = self.with_gaps;
         let is_shown = |cell: &usize| self.stretch.is_shown(*cell);
         if (start..self.cells.start).chain(self.cells.end..end).all(|cell| is_shown(&cell)) {
             return self.cells.clone();
         }
-        let has_left = self.departed_cells();
-        let cells = sides.iter().flat_map(|side| self.cells_of(side, sides, &has_left));
+        let has_left = self.departed_cells(losses);
+        let cells = sides.iter().flat_map(|side| self.cells_of(side, sides, losses, &has_left));
         let shown = cells.filter(|cell| (start..end).contains(cell) && is_shown(cell));
         let mut all = shown.fold(self.cells.clone(), |all, cell| hull(&all, &(cell..cell + 1)));
         if all.start < self.cells.start {
@@ -61,15 +64,17 @@ impl Inquiry<'_> {
         all
     }
 
-    /// Text that has been moved is offered where it went. To offer it here too would repeat it.
-    fn departed_cells(&self) -> Vec<bool> {
+    /// Text that has been moved is offered where it went. To offer it here too would repeat it. But a
+    /// wording that is lost is offered nowhere else.
+    fn departed_cells(&self, losses: &[Loss]) -> Vec<bool> {
         let mut has_left = vec![false; self.stretch.chars.len()];
         self.departures().for_each(|(source, _)| has_left[source].fill(true));
+        losses.iter().for_each(|it| has_left[it.cells.clone()].fill(false));
         has_left
     }
 
-    fn wording(&self, side: &Sight, all: &[Sight], has_left: &[bool]) -> Wording {
-        let (stretch, cells) = (self.stretch, self.cells_of(side, all, has_left));
+    fn wording(&self, side: &Sight, cells: Vec<usize>) -> Wording {
+        let stretch = self.stretch;
         let shown = Vec::from_iter(self.shown_cells());
         let offset = |cell: &usize| shown.binary_search(cell).ok().map(|offset| offset as u32);
         Wording {
@@ -82,10 +87,16 @@ impl Inquiry<'_> {
 
     /// An author records what they saw only of the sentences that they change. So those are read as
     /// the author saw them, and whatever else the merge has joined to them is read as it is now.
-    fn cells_of(&self, side: &Sight, all: &[Sight], has_left: &[bool]) -> Vec<usize> {
+    fn cells_of(
+        &self,
+        side: &Sight,
+        all: &[Sight],
+        losses: &[Loss],
+        has_left: &[bool],
+    ) -> Vec<usize> {
         let (stretch, reading) = (self.stretch, side.reading());
         let shown = Vec::from_iter(self.shown_cells());
-        let mut theirs = self.sentences_at(&reading, &self.disputed_by(side, all));
+        let mut theirs = self.sentences_at(&reading, &self.disputed_by(side, all, losses));
         // Whatever a rival did to join the two parts lies next to the seam, and is left out too.
         let common = || shown.iter().filter(|cell| reading.cells.binary_search(cell).is_ok());
         theirs.start = common().rfind(|&&it| it < theirs.start).map_or(theirs.start, |it| it + 1);
@@ -109,9 +120,9 @@ impl Inquiry<'_> {
         cells.split_off(cells.iter().position(is_kept).unwrap_or(0))
     }
 
-    /// The cells from the first to the last that a side changed unseen by another, or else the
-    /// sentence's own.
-    fn disputed_by(&self, side: &Sight, all: &[Sight]) -> Cells {
+    /// The cells from the first to the last that a side changed unseen by another, or has lost;
+    /// or else the sentence's own.
+    fn disputed_by(&self, side: &Sight, all: &[Sight], losses: &[Loss]) -> Cells {
         let (graph, branches) = (&self.stretch.dossier.graph, &self.stretch.branches);
         let author = graph.author(side.edit);
         let disputed = self.stretch.changes_in(&self.with_gaps).filter(|it| {
@@ -119,7 +130,9 @@ impl Inquiry<'_> {
                 && side.sees(it.slot, it.seq)
                 && all.iter().any(|other| !other.sees(it.slot, it.seq))
         });
-        let cells = disputed.map(|change| change.cells).reduce(|it, next| hull(&it, &next));
+        let lost = losses.iter().filter(|it| it.edit == side.edit).map(|it| it.cells.clone());
+        let cells =
+            disputed.map(|change| change.cells).chain(lost).reduce(|it, next| hull(&it, &next));
         cells.map_or(self.cells.clone(), |cells| {
             cells.start.max(self.with_gaps.start)..cells.end.min(self.with_gaps.end)
         })

@@ -1,0 +1,196 @@
+//! Wordings that the merge has left no trace of.
+//!
+//! Ben deletes "not" from a clause while Ann deletes or retypes all of it. What is left reads just as
+//! Ann saw it, so the [inquiry](super::inquiry) would pass it. The same happens when two
+//! [choices](super::contrary) each delete what the other kept. Such a loss is found from hidden text
+//! alone, so no typing can clear it. It marks the sentence that the hidden text lies in or beside,
+//! until it is [answered](Answers).
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{
+    answers::Answers,
+    change::{Cells, Change, overlap},
+    deletions::Manner,
+    inquiry::Inquiry,
+    reader::Reader,
+    sentence::is_space,
+    stretch::Reading,
+};
+use crate::{Op, limits};
+
+/// Some text as the author of an edit left it.
+pub(super) struct Loss {
+    pub edit: Op,
+    pub cells: Cells,
+}
+
+/// What has been lost in one sentence, or beside it.
+#[derive(Default)]
+pub(super) struct Losses {
+    pub wordings: Vec<Loss>,
+    /// The cells at which a choice must sign a mark to answer them. There are some, though no
+    /// wordings, if there was too much to compare.
+    pub places: BTreeSet<usize>,
+    /// Whether this depends on what has become of text that was moved elsewhere.
+    pub follow_moves: bool,
+}
+
+/// Two deletions of the same cells, neither of which had seen the other.
+#[derive(Clone)]
+struct Clash {
+    deletions: [Op; 2],
+    cells: Cells,
+}
+
+impl Losses {
+    pub fn add(&mut self, edit: Op, cells: Cells, place: usize) {
+        self.wordings.push(Loss { edit, cells });
+        self.places.insert(place);
+    }
+}
+
+impl Inquiry<'_> {
+    pub fn losses(&self, reader: &mut Reader) -> Losses {
+        let (mut losses, answers) = (Losses::default(), &mut Answers::to(self));
+        // A crowded stretch lacks many of its deletions, and is marked for being crowded.
+        if !self.stretch.is_crowded {
+            let clashes = self.clashes(answers);
+            if self.add_swallowed(&clashes, &mut losses, reader).is_none() {
+                losses.places.extend(clashes.iter().map(|it| it.cells.start).min());
+            }
+            self.add_contrary_choices(answers, &mut losses);
+            self.add_vanished_twins(answers, &mut losses, reader);
+        }
+        losses
+    }
+
+    /// The clashes here that are not answered. It stops once there are too many to compare.
+    fn clashes(&self, answers: &mut Answers) -> Vec<Clash> {
+        let dossier = self.stretch.dossier;
+        let rows = self.stretch.rows_in(&self.own).filter(|it| it.counts && it.deletes);
+        let mut rows = Vec::from_iter(rows);
+        rows.sort_unstable_by_key(|it| it.cells.start);
+        let (mut clashes, mut pairs) = (Vec::new(), BTreeSet::new());
+        for (index, one) in rows.iter().enumerate() {
+            let others = rows[index + 1..].iter().take_while(|it| it.cells.start < one.cells.end);
+            for mut clash in others.flat_map(|other| Clash::between(one, other)) {
+                clash.deletions.sort_unstable();
+                if dossier.are_concurrent(clash.deletions) && !answers.cover(clash.deletions) {
+                    pairs.insert(clash.deletions);
+                    clashes.push(clash);
+                }
+                if pairs.len() > limits::CLASHES {
+                    return clashes;
+                }
+            }
+        }
+        clashes
+    }
+
+    /// Adds each sentence from which one person deleted something while another deleted that and
+    /// more; unless there are too many to compare.
+    fn add_swallowed(
+        &self,
+        clashes: &[Clash],
+        losses: &mut Losses,
+        reader: &mut Reader,
+    ) -> Option<()> {
+        let stretch = self.stretch;
+        let mut heard = BTreeMap::new();
+        for (sides, clashes) in self.by_sides(clashes)? {
+            let sights = sides.map(|side| stretch.sight(side));
+            let before =
+                stretch.reading(|slot| sights[0].horizon(slot).min(sights[1].horizon(slot)));
+            let after = [0, 1].map(|index| sights[index].reading().cells);
+            let shows = |index: usize, cell: &usize| after[index].binary_search(cell).is_ok();
+            for (index, clashes) in before.sentences_with(&clashes) {
+                let sentence = &before.sentences[index];
+                let cells = &before.cells[sentence.clone()];
+                for (loser, taker) in [(0, 1), (1, 0)] {
+                    let is_taken = |cell: &usize| {
+                        !is_space(stretch.letter(*cell))
+                            && !stretch.is_shown(*cell)
+                            && shows(loser, cell)
+                            && !shows(taker, cell)
+                    };
+                    if !cells.iter().any(is_taken) {
+                        continue;
+                    }
+                    let unheard = clashes.iter().filter(|Clash { deletions, cells }| {
+                        let mut rivals = self.rivals_elsewhere(cells, &mut heard, reader);
+                        !rivals.any(|rival| stretch.dossier.had_seen(rival, deletions[loser]))
+                    });
+                    if let Some(place) = unheard.map(|it| it.cells.start).min() {
+                        losses.add(sides[loser], before.extent(sentence), place);
+                    }
+                }
+            }
+        }
+        losses.follow_moves = !heard.is_empty();
+        Some(())
+    }
+
+    /// Groups clashes by the last changes that their two authors made here before either saw the
+    /// other's deletion; unless there are too many.
+    fn by_sides(&self, clashes: &[Clash]) -> Option<BTreeMap<[Op; 2], Vec<Clash>>> {
+        let (dossier, graph) = (self.stretch.dossier, &self.stretch.dossier.graph);
+        let mut pairs = BTreeMap::from_iter(clashes.iter().map(|it| (it.deletions, it.deletions)));
+        if pairs.is_empty() || pairs.len() > limits::CLASHES {
+            return pairs.is_empty().then(BTreeMap::new);
+        }
+        let rows = self.stretch.rows_in(&self.surroundings).filter(|it| it.counts);
+        let mut latest_first = Vec::from_iter(rows.map(|it| it.last()));
+        latest_first.sort_by_cached_key(|&(seq, op)| std::cmp::Reverse((seq, graph.id(op))));
+        latest_first.dedup();
+        let last_apart = |own: Op, other: Op| {
+            let (branch, seq) = graph.position(own);
+            let later = latest_first.iter().take_while(|it| it.0 > seq).map(|it| it.1);
+            let mut theirs = later.filter(|&op| seq < graph.end_reached(op, branch));
+            theirs.find(|&op| !dossier.had_seen(op, other)).unwrap_or(own)
+        };
+        for (&[one, other], sides) in &mut pairs {
+            *sides = [last_apart(one, other), last_apart(other, one)];
+        }
+
+        let mut groups = BTreeMap::<_, Vec<Clash>>::new();
+        for mut clash in clashes.iter().cloned() {
+            let mut sides = pairs[&clash.deletions];
+            if sides[0] > sides[1] {
+                sides.reverse();
+                clash.deletions.reverse();
+            }
+            groups.entry(sides).or_default().push(clash);
+        }
+        (groups.len() <= limits::RIVALS).then_some(groups)
+    }
+}
+
+impl Clash {
+    /// One for each pair of operations with which two rows delete the same cells.
+    fn between<'a>(one: &'a Change, other: &'a Change) -> impl Iterator<Item = Self> + 'a {
+        let shared = one.cells.start.max(other.cells.start)..one.cells.end.min(other.cells.end);
+        let is_one_pair = one.manner == Manner::AtOnce && other.manner == Manner::AtOnce;
+        let length = if is_one_pair { shared.len().max(1) } else { 1 };
+        shared.step_by(length).filter_map(move |start| {
+            let cells = start..start + length;
+            Some(Self { deletions: [one.at(&cells)?.op, other.at(&cells)?.op], cells })
+        })
+    }
+}
+
+impl Reading {
+    /// The indexes of its sentences that have clashes, each with the parts of them that it has.
+    fn sentences_with(&self, clashes: &[Clash]) -> BTreeMap<usize, Vec<Clash>> {
+        let mut found = BTreeMap::<_, Vec<_>>::new();
+        for Clash { deletions, cells } in clashes {
+            let first = self.sentences.partition_point(|it| self.extent(it).end <= cells.start);
+            let extents = (first..).zip(self.sentences[first..].iter().map(|it| self.extent(it)));
+            for (index, extent) in extents.take_while(|it| overlap(&it.1, cells)) {
+                let cells = cells.start.max(extent.start)..cells.end.min(extent.end);
+                found.entry(index).or_default().push(Clash { deletions: *deletions, cells });
+            }
+        }
+        found
+    }
+}

@@ -1,0 +1,147 @@
+//! A wording that the merge has left no trace of is marked, and on offer.
+
+use anyhow::{Context, Result};
+use tideline_core::{Ruling, Survey, limits};
+
+use crate::{
+    collisions::{NONE, meet, team},
+    seeds,
+    writer::Writer,
+};
+
+const CLAUSE: &str = "The tenant shall not sublet the flat. ";
+const BENS: &str = "The tenant shall sublet the flat.";
+
+fn lease() -> String {
+    format!("Rent is due monthly. {CLAUSE}Pets are allowed. Keys are kept by the agent. ")
+}
+
+impl Writer {
+    /// Chooses the wording that holds some text, in the first collision that has one.
+    fn choose_with(&mut self, text: &str) -> Result<tideline_core::Op> {
+        let collisions = self.dossier.collisions();
+        let mut all = collisions.iter().flat_map(|it| it.wordings.iter().map(move |one| (it, one)));
+        let (collision, wording) =
+            all.find(|it| it.1.text.contains(text)).context("not offered")?;
+        self.rule(collision, Ruling::Wording(wording))
+    }
+
+    fn move_clause(&mut self) -> Result<()> {
+        let is_first = self.text().starts_with(CLAUSE);
+        self.type_over(CLAUSE, "")?;
+        self.splice(if is_first { self.text().len() as u32 } else { 0 }, 0, CLAUSE)
+    }
+}
+
+#[test]
+fn a_word_deleted_from_a_clause_that_is_deleted_or_moved_unnoticed_is_offered() -> Result<()> {
+    let ways: [fn(&mut Writer) -> Result<()>; 7] = [
+        |ann| ann.type_over(CLAUSE, ""),
+        |ann| ann.backspace(CLAUSE).map(drop),
+        |ann| ann.type_over(&lease(), ""),
+        |ann| ann.type_over("shall not sublet", "should not let"),
+        |ann| ann.type_over(CLAUSE, "").and_then(|()| ann.type_word(0, CLAUSE, false)),
+        |ann| (0..=limits::MOVES_FOLLOWED).try_for_each(|_| ann.move_clause()),
+        |ann| {
+            ann.splice(32, 0, &"x".repeat(5000))?;
+            ann.splice(32, 5000, "")?;
+            ann.move_clause()
+        },
+    ];
+    for (index, way) in ways.into_iter().enumerate() {
+        let [mut ann, mut ben, mut cy] = team(0, &lease())?;
+        way(&mut ann)?;
+        ben.type_over(" not", "")?;
+        let mut survey = Survey::of(&ann.dossier);
+        meet([&mut ann, &mut ben, &mut cy])?;
+        survey.update(&ann.dossier);
+        assert_eq!(survey.places().count(), 1, "way {index}");
+
+        let mut typist = cy.clone();
+        typist.splice(cy.dossier.collisions()[0].positions.start, 0, "So. Well, ")?;
+        assert!(typist.wordings().concat().iter().any(|it| it.contains(BENS)), "way {index}");
+        cy.choose(None)?;
+        assert_eq!((cy.text(), cy.wordings().len()), (ann.text(), 0), "way {index}");
+
+        let choice = ann.choose_with(BENS)?;
+        assert!(ann.text().contains(BENS) && ann.wordings().is_empty(), "way {index}");
+        ann.unchoose(choice)?;
+        assert!(ann.wordings().concat().iter().any(|it| it.contains(BENS)), "way {index}");
+    }
+    Ok(())
+}
+
+#[test]
+fn two_people_who_both_just_delete_a_clause_get_no_mark() -> Result<()> {
+    let more = format!("{CLAUSE}Pets are allowed. ");
+    for (anns, bens) in
+        [(CLAUSE, CLAUSE), (CLAUSE.trim(), CLAUSE), (&more, CLAUSE), (" not", "not ")]
+    {
+        let [mut ann, mut ben, _] = team(0, &lease())?;
+        ann.type_over(anns, "")?;
+        ben.backspace(bens)?;
+        meet([&mut ann, &mut ben])?;
+        // Between them, the last two delete both spaces, which neither did.
+        assert_eq!(ann.wordings().len(), usize::from(anns == " not"), "{anns:?} and {bens:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn two_choices_that_delete_each_others_wording_collide_even_if_no_text_is_left() -> Result<()> {
+    let (fee, anns, bens) = ("The fee is 400.", "Nothing is owed by Ann.", "Ben must pay 900.");
+    let texts = [format!("Rent is due. {fee} Pets are allowed."), fee.into()];
+    for (seed, text) in seeds(4).flat_map(|seed| texts.iter().map(move |it| (seed, it))) {
+        let [mut ann, mut ben, _] = team(seed, text)?;
+        ann.type_over(fee, anns)?;
+        ben.type_over(fee, bens)?;
+        meet([&mut ann, &mut ben])?;
+        ann.choose_with(anns)?;
+        ben.choose_with(bens)?;
+        meet([&mut ann, &mut ben])?;
+        for kept in [anns, bens] {
+            let mut chooser = ann.clone();
+            chooser.choose_with(kept)?;
+            assert_eq!((chooser.text(), chooser.wordings().len()), (text.replace(fee, kept), 0));
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_clause_that_stood_twice_is_offered_if_two_people_each_delete_one_copy() -> Result<()> {
+    for is_restored in [false, true] {
+        let text = if is_restored { lease().replace(CLAUSE, "") } else { lease() };
+        let [mut ann, mut ben, mut dee] = team(0, &text)?;
+        if is_restored {
+            dee.splice(21, 0, CLAUSE)?;
+            ann.remove(&dee)?;
+            meet([&mut ann, &mut ben, &mut dee])?;
+            ann.restore_all(&dee)?;
+            ben.restore_all(&dee)?;
+        } else {
+            ann.move_clause()?;
+            ben.type_over(CLAUSE, "")?;
+            ben.splice(ben.text().len() as u32, 0, CLAUSE)?;
+        }
+        meet([&mut ann, &mut ben])?;
+        assert_eq!(ann.wordings(), [[""], [""]]);
+        let mut survey = Survey::of(&ann.dossier);
+        for (index, chooser) in [&mut ann, &mut ben].into_iter().enumerate() {
+            let collision = chooser.dossier.collisions().remove(index);
+            chooser.rule(&collision, Ruling::Wording(&collision.wordings[0]))?;
+            assert_eq!(
+                (chooser.text().matches("sublet").count(), chooser.wordings().len()),
+                (1, 0)
+            );
+        }
+        survey.update(&ann.dossier);
+        meet([&mut ann, &mut ben])?;
+        survey.update(&ann.dossier);
+        assert!(survey.places().eq(Survey::of(&ann.dossier).places()));
+        ann.choose_with(CLAUSE.trim())?;
+        assert_eq!(ann.wordings(), NONE);
+        assert_eq!(ann.text().matches(CLAUSE.trim()).count(), 1);
+    }
+    Ok(())
+}

@@ -1,0 +1,103 @@
+//! Marks follow from the operations that are held and from which of them count, and from nothing else.
+//!
+//! In each session people type, move text, import, choose and restore. One of them works from a
+//! backup as well, and another is removed part of the way through, unknown to the rest.
+
+use anyhow::Result;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tideline_core::{Dossier, Revision, Survey, graph::Cut};
+use tideline_core_tests::delivery::{deliver, packs, restore};
+
+use crate::{
+    collisions::{
+        LEASE, choose_at_random, copy_in_random_order, meet, portable, replace_at_random, team,
+    },
+    seeds,
+    writer::Writer,
+};
+
+const STEPS: usize = 40;
+
+#[test]
+fn marks_are_the_same_in_any_order_of_arrival_and_without_the_excluded_work() -> Result<()> {
+    let mut marks = 0;
+    for seed in seeds(100) {
+        let dice = &mut ChaCha8Rng::seed_from_u64(seed);
+        let [ann, bob, cy] = team(seed, LEASE)?;
+        let (blank, mut writers) = (ann.clone(), [ann, bob.clone(), cy, bob]);
+        let (removal, mut survey) = (dice.random_range(0..STEPS), Survey::default());
+        for step in 0..STEPS {
+            let (other, cy) = (writers[dice.random_range(0..4)].clone(), writers[2].clone());
+            if step == removal {
+                writers[0].remove(&cy)?;
+            }
+            act_at_random(&mut writers[dice.random_range(0..4)], &other, &cy, dice)?;
+            survey.update(&writers[0].dossier);
+            assert!(survey.places().eq(Survey::of(&writers[0].dossier).places()), "seed {seed}");
+        }
+
+        let mut orders = [blank.clone(), blank];
+        writers.iter().try_for_each(|it| orders[0].hear(it))?;
+        writers.iter().rev().try_for_each(|it| orders[1].hear(it))?;
+        meet(writers.each_mut())?;
+        let whole = &writers[0].dossier;
+        let copies = [
+            ("forward", orders[0].dossier.clone()),
+            ("backward", orders[1].dossier.clone()),
+            ("shuffled", copy_in_random_order(whole, dice)?),
+            ("restarted", restore(&whole.snapshot(), whole)?),
+            ("essential", essentials_of(whole)?),
+        ];
+        for (name, copy) in copies {
+            assert_eq!(portable(&copy), portable(whole), "seed {seed}, {name}");
+        }
+        marks += whole.collisions().len();
+        while choose_at_random(&mut writers[0], dice)? > 0 {}
+    }
+    assert!(marks > 0, "the sessions must make some collisions");
+    Ok(())
+}
+
+fn act_at_random(
+    writer: &mut Writer,
+    other: &Writer,
+    removed: &Writer,
+    dice: &mut impl Rng,
+) -> Result<()> {
+    let may_edit = writer.dossier.permissions().roster.role(writer.signer.key()).is_some();
+    match dice.random_range(0..10) {
+        0..3 => writer.hear(other),
+        _ if !may_edit => Ok(()),
+        3 | 4 => choose_at_random(writer, dice).map(drop),
+        5 if !writer.dossier.excluded_passages(removed.signer.key()).is_empty() => {
+            writer.restore_all(removed)
+        }
+        6 => import_at_random(writer, dice),
+        _ => replace_at_random(writer, dice),
+    }
+}
+
+/// Replaces a stretch in each half of the text, in one change.
+fn import_at_random(writer: &mut Writer, dice: &mut impl Rng) -> Result<()> {
+    let (root, half) = (writer.dossier.now().documents()[0].root, writer.text().len() as u32 / 2);
+    let mut replacements = Vec::new();
+    for start in [0, half] {
+        let at = dice.random_range(0..=half);
+        let splice = writer.dossier.splice(root, start + at, dice.random_range(0..=half - at))?;
+        replacements.push((splice, format!("{} ", dice.random_range(0..1000))));
+    }
+    let mut author = writer.dossier.author(&writer.signer, 0);
+    author.revise(&[Revision::Replace { root, replacements }])?;
+    author.seal()?.commit();
+    Ok(())
+}
+
+/// A replica that holds no more of the excluded work than the rest refers to.
+fn essentials_of(source: &Dossier) -> Result<Dossier> {
+    let (graph, mut wanted) = (source.graph(), Cut::default());
+    graph.add_provable_history(&mut wanted, source.now().essentials().tips(graph));
+    let mut copy = Dossier::new(source.id());
+    deliver(&mut copy, &packs(graph, &mut Cut::default(), &wanted), |_, _| {})?;
+    Ok(copy)
+}
