@@ -642,7 +642,7 @@ pub fn replace_at_random(writer: &mut Writer, dice: &mut impl Rng) -> Result<()>
 }
 
 /// Returns how many choices it made: one, or none if there is no collision.
-pub fn choose_at_random(writer: &mut Writer, dice: &mut impl Rng) -> Result<usize> {
+fn choose_at_random(writer: &mut Writer, dice: &mut impl Rng) -> Result<usize> {
     let collisions = writer.dossier.collisions();
     let Some(collision) = collisions.choose(dice) else { return Ok(0) };
     let (wording, mut expected) = (collision.wordings.choose(dice), writer.text());

@@ -4,15 +4,13 @@
 //! backup as well, and another is removed part of the way through, unknown to the rest.
 
 use anyhow::Result;
-use rand::{Rng, SeedableRng};
+use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
-use tideline_core::{Dossier, Revision, Survey, graph::Cut};
+use tideline_core::{Dossier, Revision, Ruling, Survey, graph::Cut};
 use tideline_core_tests::delivery::{deliver, packs, restore};
 
 use crate::{
-    collisions::{
-        LEASE, choose_at_random, copy_in_random_order, meet, portable, replace_at_random, team,
-    },
+    collisions::{LEASE, copy_in_random_order, meet, portable, replace_at_random, team},
     seeds,
     writer::Writer,
 };
@@ -53,7 +51,8 @@ fn marks_are_the_same_in_any_order_of_arrival_and_without_the_excluded_work() ->
             assert_eq!(portable(&copy), portable(whole), "seed {seed}, {name}");
         }
         marks += whole.collisions().len();
-        while choose_at_random(&mut writers[0], dice)? > 0 {}
+        (0..STEPS).try_for_each(|_| choose_at_random(&mut writers[0], dice))?;
+        assert_eq!(writers[0].dossier.collisions(), [], "seed {seed}");
     }
     assert!(marks > 0, "the sessions must make some collisions");
     Ok(())
@@ -69,13 +68,20 @@ fn act_at_random(
     match dice.random_range(0..10) {
         0..3 => writer.hear(other),
         _ if !may_edit => Ok(()),
-        3 | 4 => choose_at_random(writer, dice).map(drop),
+        3 | 4 => choose_at_random(writer, dice),
         5 if !writer.dossier.excluded_passages(removed.signer.key()).is_empty() => {
             writer.restore_all(removed)
         }
         6 => import_at_random(writer, dice),
         _ => replace_at_random(writer, dice),
     }
+}
+
+fn choose_at_random(writer: &mut Writer, dice: &mut impl Rng) -> Result<()> {
+    let collisions = writer.dossier.collisions();
+    let Some(collision) = collisions.choose(dice) else { return Ok(()) };
+    let ruling = collision.wordings.choose(dice).map_or(Ruling::MERGED, Ruling::Wording);
+    writer.rule(collision, ruling).map(drop)
 }
 
 /// Replaces a stretch in each half of the text, in one change.

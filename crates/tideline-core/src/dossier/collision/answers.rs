@@ -1,38 +1,57 @@
 //! Which pairs of edits a choice has already been made between.
 //!
-//! A [loss](super::loss) stays in the hidden text for good. It is answered by a settled mark in its
-//! sentence that sees both of the edits that caused it, either itself or through its sides.
+//! A [loss](super::loss) stays in the hidden text for good. It is answered by a settled mark that is at
+//! the same position and sees both of the edits that caused it. A mark elsewhere in its sentence will
+//! do if its sides see both, since choices that were signed before losses were found have no others.
 
-use std::{cmp::Reverse, collections::BTreeMap, collections::BTreeSet};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use super::inquiry::Inquiry;
 use crate::{Op, graph::BranchId, limits};
 
 pub(super) struct Answers<'a> {
     inquiry: &'a Inquiry<'a>,
-    /// The settled marks. Few sentences need them, so they are listed when first asked for.
-    marks: Option<Vec<Op>>,
-    /// For each branch, the end of the seqs there that each of those marks sees.
+    /// The settled marks, each after its cell. Few sentences need them, so they are listed on demand.
+    marks: Option<Vec<(usize, Op)>>,
+    /// For each branch, the end of the seqs there that the sides of each of those marks see.
     horizons: BTreeMap<BranchId, Vec<u32>>,
+    /// For each position, the latest of those marks that are at it.
+    by_position: BTreeMap<u32, Vec<Op>>,
 }
 
 impl<'a> Answers<'a> {
     pub fn to(inquiry: &'a Inquiry<'a>) -> Self {
-        Self { inquiry, marks: None, horizons: BTreeMap::new() }
+        Self { inquiry, marks: None, horizons: BTreeMap::new(), by_position: BTreeMap::new() }
     }
 
-    /// Whether one settled mark sees both of these edits.
-    pub fn cover(&mut self, edits: [Op; 2]) -> bool {
-        let dossier = self.inquiry.stretch.dossier;
-        let marks = self.marks.get_or_insert_with(|| self.inquiry.settled_marks());
+    /// Whether what two edits did at a cell is answered.
+    pub fn cover(&mut self, edits: [Op; 2], cell: usize) -> bool {
+        let (dossier, chars) = (self.inquiry.stretch.dossier, &self.inquiry.stretch.chars);
+        let marks = self.marks.get_or_insert_with(|| {
+            let marks = self.inquiry.settled_marks();
+            for &(cell, mark) in &marks {
+                self.by_position.entry(dossier.position_of(chars[cell])).or_default().push(mark);
+            }
+            marks
+        });
+        let here = self.by_position.get(&dossier.position_of(chars[cell]));
+        let sees_both = |&mark: &Op| edits.iter().all(|&edit| dossier.had_seen(mark, edit));
+        if here.into_iter().flatten().take(limits::SIDES).any(sees_both) {
+            return true;
+        }
+
         let [one, other] = edits.map(|edit| dossier.graph.position(edit));
         for (branch, _) in [one, other] {
-            let horizon = |&mark: &Op| {
-                let edits = dossier.sides_of(mark).into_iter().flatten().copied().chain([mark]);
+            let horizon = |&(_, mark): &(usize, Op)| {
+                let sides = dossier.sides_of(mark).into_iter().flatten();
                 let sightings = &dossier.collision_index.sightings;
-                edits.map(|it| sightings.horizon(&dossier.graph, it, branch)).max().unwrap_or(0)
+                sides.map(|&it| sightings.horizon(&dossier.graph, it, branch)).max().unwrap_or(0)
             };
-            self.horizons.entry(branch).or_insert_with(|| marks.iter().map(horizon).collect());
+            let latest = || marks.iter().take(limits::SIDES).map(horizon).collect();
+            self.horizons.entry(branch).or_insert_with(latest);
         }
         let mut ends = self.horizons[&one.0].iter().zip(&self.horizons[&other.0]);
         ends.any(|ends| one.1 < *ends.0 && other.1 < *ends.1)
@@ -40,15 +59,15 @@ impl<'a> Answers<'a> {
 }
 
 impl Inquiry<'_> {
-    /// The latest settled marks here, but for those of a choice that was undone by signing them again.
-    fn settled_marks(&self) -> Vec<Op> {
+    /// The settled marks here, the latest first; but not those of a choice that has been undone, which
+    /// signs them again.
+    fn settled_marks(&self) -> Vec<(usize, Op)> {
         let (dossier, graph) = (self.stretch.dossier, &self.stretch.dossier.graph);
-        let marks = self.firm_marks().map(|it| it.1);
-        let (mut settled, open): (Vec<_>, Vec<_>) = marks.partition(|&it| dossier.is_settled(it));
-        let reopened = BTreeSet::from_iter(open.into_iter().map(|it| dossier.sides_of(it)));
-        settled.retain(|&it| !reopened.contains(&dossier.sides_of(it)));
-        settled.sort_by_cached_key(|&it| (Reverse(graph.position(it).1), graph.id(it)));
-        settled.truncate(limits::SIDES);
+        let (mut settled, open): (Vec<_>, Vec<_>) =
+            self.firm_marks().partition(|it| dossier.is_settled(it.1));
+        let reopened = BTreeSet::from_iter(open.into_iter().map(|it| dossier.sides_of(it.1)));
+        settled.retain(|it| !reopened.contains(&dossier.sides_of(it.1)));
+        settled.sort_by_cached_key(|it| (Reverse(graph.position(it.1).1), graph.id(it.1)));
         settled
     }
 }

@@ -190,6 +190,10 @@ impl Author<'_> {
         let records = recorder.records(dossier, choice.collision.contributions.clone());
         records.iter().try_for_each(|record| self.edit(record).map(drop))?;
         let mut marks = open_marks.clone();
+        for (&at, rivals) in &choice.collision.quiet_rivals {
+            let sides = rivals.iter().copied().take(limits::SIDES).collect();
+            marks.push(self.edit(&Edit::Mark { at, sides })?);
+        }
         for &place in other_places.iter().filter(|&&it| it != at) {
             marks.push(self.edit(&self.dossier().firm_mark(place, sides.clone()))?);
         }

@@ -3,34 +3,50 @@
 //! A choice deletes what it does not keep, so two choices can delete everything. Both are then
 //! [losses](super::loss), whatever text is left.
 
-use super::{answers::Answers, inquiry::Inquiry, loss::Losses, reader::Reader, stretch::Stretch};
-use crate::{Char, Dossier, Edit, Move, Op, graph::Effect, limits};
+use std::collections::BTreeMap;
+
+use super::{
+    answers::Answers,
+    inquiry::Inquiry,
+    loss::Losses,
+    reader::Reader,
+    stretch::{Contribution, Stretch},
+};
+use crate::{
+    Dossier, Edit, Fingerprint, Move, Op, OpId,
+    graph::{BranchId, Effect},
+    limits,
+};
 
 impl Inquiry<'_> {
-    /// Adds the choices here that changed the text, to different wordings, unseen by each other.
-    pub fn add_contrary_choices(&self, answers: &mut Answers, losses: &mut Losses) {
-        let (dossier, graph) = (self.stretch.dossier, &self.stretch.dossier.graph);
+    /// The choices here that changed the text: the cell of each, its last change, and what it chose.
+    pub fn choices(&self) -> impl Iterator<Item = (usize, Op, &Fingerprint)> {
+        let dossier = self.stretch.dossier;
         let notes = self.stretch.notes.iter().filter(|it| self.own.contains(&it.0));
-        let choices = notes.filter_map(|&(cell, op)| match graph.piece(op).effect() {
+        notes.filter_map(|&(cell, op)| match dossier.graph.piece(op).effect() {
             Effect::Edit(Edit::Choose { marks, text, .. }) if !marks.is_empty() => {
                 Some((cell, dossier.last_change_of(op)?, text))
             }
             _ => None,
-        });
-        let choices = Vec::from_iter(choices);
+        })
+    }
+
+    /// Adds the choices here that changed the text, to different wordings, unseen by each other.
+    pub fn add_contrary_choices(&self, answers: &mut Answers, losses: &mut Losses) {
+        let (dossier, choices) = (self.stretch.dossier, Vec::from_iter(self.choices()));
         if choices.len().pow(2) > limits::NOTES_COMPARED {
             // They are too many to compare in pairs, so only a choice that saw them all will do.
             let last = choices.iter().map(|it| it.1).max();
             let is_seen = |edit| last.is_some_and(|last| dossier.had_seen(last, edit));
             let mut edits = choices.iter().map(|it| it.1);
-            if !edits.all(is_seen) && !choices.iter().all(|it| answers.cover([it.1; 2])) {
+            if !edits.all(is_seen) && !choices.iter().all(|it| answers.cover([it.1; 2], it.0)) {
                 losses.places.extend(choices.iter().map(|it| it.0).min());
             }
             return;
         }
         for &(cell, edit, text) in &choices {
             let mut others = choices.iter().filter(|it| it.2 != text).map(|it| [edit, it.1]);
-            if others.any(|both| dossier.are_concurrent(both) && !answers.cover(both)) {
+            if others.any(|both| dossier.are_concurrent(both) && !answers.cover(both, cell)) {
                 losses.add(edit, cell..cell + 1, cell);
             }
         }
@@ -44,30 +60,52 @@ impl Inquiry<'_> {
         losses: &mut Losses,
         reader: &mut Reader,
     ) {
-        let Stretch { dossier, chars, notes, .. } = self.stretch;
-        for &(cell, note) in notes.iter().filter(|it| self.own.contains(&it.0)) {
-            let Some(moved) = dossier.move_of(note).filter(|it| it.copy.start == chars[cell])
-            else {
-                continue;
-            };
-            let is_gone = |moved| dossier.destination(moved).is_none();
-            let mut twins = dossier.twins_after(note, moved).filter(|&it| is_gone(it)).peekable();
-            if dossier.first_shown(&moved.copy).is_some()
-                || twins.peek().is_none()
-                || !is_gone(moved)
-            {
+        let Stretch { dossier, chars, .. } = self.stretch;
+        for (cell, note, moved) in
+            self.copies().filter(|it| dossier.first_letter(&it.2.copy).is_none())
+        {
+            // Of each pair, only the one that comes first is marked.
+            let is_first =
+                |id, twin: &Move| (moved.first, dossier.graph.id(note)) < (twin.first, id);
+            let twins = dossier.vanished_twins(moved).filter(|&(id, twin)| is_first(id, twin));
+            let others = Vec::from_iter(twins.map(|it| dossier.deletions_of(it.1, reader)));
+            if others.is_empty() || !dossier.has_vanished(moved) {
                 continue;
             }
-            let Some(deletion) = dossier.deletion_of(moved.copy.start, reader) else { continue };
-            let mut others = twins.filter_map(|it| dossier.deletion_of(it.copy.start, reader));
-            if others.any(|it| dossier.are_concurrent([deletion, it]))
-                && !answers.cover([deletion; 2])
+            let own = dossier.deletions_of(moved, reader);
+            let knew_of = |some: &[Op], others: &[Op]| {
+                others
+                    .first()
+                    .is_none_or(|&other| some.iter().any(|&it| dossier.had_seen(it, other)))
+            };
+            if others.iter().any(|other| !knew_of(&own, other) && !knew_of(other, &own))
+                && own.iter().any(|&it| !answers.cover([it; 2], cell))
             {
                 let end = dossier.text.address(moved.copy.end - 1);
                 let length = chars[cell..].partition_point(|&it| dossier.text.address(it) <= end);
                 losses.add(note, cell..cell + length, cell);
             }
         }
+    }
+
+    /// The deletions of the twins of the copies here, for a choice to record that it knew of them.
+    pub fn deletions_of_twins(&self, reader: &mut Reader) -> Vec<(BranchId, Contribution)> {
+        let dossier = self.stretch.dossier;
+        let twins = self.copies().flat_map(|it| dossier.vanished_twins(it.2));
+        let deletions = twins.filter_map(|it| dossier.deletions_of(it.1, reader).first().copied());
+        let contribution = |op| {
+            let (branch, seq) = dossier.graph.position(op);
+            (branch, Contribution { last_counted: Some((seq, op)), first_excluded: None })
+        };
+        deletions.map(contribution).collect()
+    }
+
+    /// The moves whose copies begin here, each after its cell and its note.
+    fn copies(&self) -> impl Iterator<Item = (usize, Op, &Move)> {
+        let Stretch { dossier, chars, notes, .. } = self.stretch;
+        notes.iter().filter(|it| self.own.contains(&it.0)).filter_map(|&(cell, note)| {
+            Some((cell, note, dossier.move_of(note).filter(|it| it.copy.start == chars[cell])?))
+        })
     }
 }
 
@@ -82,26 +120,39 @@ impl Dossier {
         edits.find(|&(index, op)| index == limits::SIDES || is_change(op)).map(|it| it.1)
     }
 
-    /// The moves of the same text that were made unseen by one, and that come after it in an order
-    /// which all peers share. Each pair is thus found once.
-    fn twins_after<'a>(&'a self, note: Op, moved: &'a Move) -> impl Iterator<Item = &'a Move> {
-        let insertion = self.graph.origin(moved.first).1;
-        let end = if insertion.contains(&moved.last) { moved.last + 1 } else { insertion.end };
-        let others = self.moves_out_of(moved.first..end.max(moved.first + 1));
-        others.take(limits::MOVES_FOLLOWED).filter_map(move |(id, it)| {
-            let is_later = it.first > moved.first || id > self.graph.id(note);
-            (is_later && self.are_concurrent([moved.cut, it.cut])).then_some(it)
+    /// The moves of the same text that were made unseen by one, and whose copies are gone.
+    fn vanished_twins<'a>(&'a self, moved: &'a Move) -> impl Iterator<Item = (OpId, &'a Move)> {
+        // Two notes of one sentence may begin a word or two apart, if a mover changed its start.
+        let (insertion, reach) = (self.graph.origin(moved.first).1, moved.copy.len() as u32 / 2);
+        let start = moved.first.saturating_sub(reach).max(insertion.start);
+        let near = self.moves_out_of(start..insertion.end.min(moved.first + reach + 1));
+        let address = |char| self.text.address(char);
+        near.take(limits::MOVES_FOLLOWED).filter(move |(_, it)| {
+            address(moved.first) <= address(it.last)
+                && address(it.first) <= address(moved.last)
+                && self.are_concurrent([moved.cut, it.cut])
+                && self.has_vanished(it)
         })
     }
 
-    /// One of the counted edits that deleted a character: the same on every peer.
-    fn deletion_of(&self, char: Char, reader: &mut Reader) -> Option<Op> {
-        let stretch = Stretch::read(self, self.root_of(char), [Some(char); 2], reader)?;
-        let deletions = stretch
-            .rows_in(&(0..1))
-            .filter(|it| it.counts && it.deletes)
-            .map(|it| it.op)
-            .min_by_key(|&it| self.graph.id(it));
-        deletions.filter(|_| !stretch.is_crowded)
+    /// Whether the copy of a move has been deleted, and not just moved on.
+    fn has_vanished(&self, Move { copy, .. }: &Move) -> bool {
+        self.first_letter(copy).is_none() && self.moves_out_of(copy.clone()).next().is_none()
+    }
+
+    /// The last counted deletion by each author within the copy of a move, in order of their keys.
+    fn deletions_of(&self, moved: &Move, reader: &mut Reader) -> Vec<Op> {
+        let ends = [moved.copy.start, moved.copy.end - 1].map(Some);
+        let stretch = Stretch::read(self, self.root_of(moved.copy.start), ends, reader);
+        let Some(stretch) = stretch.filter(|it| !it.is_crowded) else { return Vec::new() };
+        let (all, mut lasts) = (0..stretch.chars.len(), BTreeMap::new());
+        for (seq, op) in
+            stretch.rows_in(&all).filter(|it| it.counts && it.deletes).map(|it| it.last())
+        {
+            let found = (seq, self.graph.id(op), op);
+            let last = lasts.entry(self.graph.author(op)).or_insert(found);
+            *last = found.max(*last);
+        }
+        lasts.into_values().map(|it| it.2).collect()
     }
 }

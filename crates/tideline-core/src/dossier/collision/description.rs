@@ -12,8 +12,8 @@ use super::{
     loss::Loss,
     reader::Reader,
     relocation::{Origins, Rival},
-    sentence::is_space,
-    stretch::{Contribution, Stretch},
+    sentence::{is_space, runs_into},
+    stretch::{Contribution, Sight, Stretch},
 };
 use crate::{Char, Dossier, Op, graph::BranchId, limits};
 
@@ -40,7 +40,10 @@ pub struct Collision {
     /// Where else a choice signs a mark: at each copy in it whose source a side changed, at each
     /// loss, and in each of its marked sentences if it has several.
     pub(super) other_places: BTreeSet<Char>,
-    /// Who has done what to it. A choice records having seen all that.
+    /// For each copy in it, the rivals that are not in dispute. A choice names them as well, or else
+    /// their changes would be [lost](super::loss) if it deleted the copy.
+    pub(super) quiet_rivals: BTreeMap<Char, BTreeSet<Op>>,
+    /// Who has done what to it and its neighbours, which a wording may join to it. A choice records having seen all that.
     pub(super) contributions: Vec<(BranchId, Contribution)>,
 }
 
@@ -56,6 +59,7 @@ struct Parties {
     is_local: bool,
     /// Those who changed it before it was moved here.
     rivals: Vec<Rival>,
+    quiet_rivals: BTreeMap<Char, BTreeSet<Op>>,
     /// The wordings that have left no trace, and the cells at which a choice answers them.
     losses: Vec<Loss>,
     loss_places: BTreeSet<usize>,
@@ -129,17 +133,18 @@ impl Dossier {
 
         let inquiry = Inquiry::spanning(&stretch, &excerpt, whole.clone());
         let sides = parties.sides(&inquiry);
-        let Parties { mut rivals, open_marks, losses, loss_places, .. } = parties;
+        let Parties { mut rivals, mut open_marks, losses, loss_places, quiet_rivals, .. } = parties;
+        // A mark may have left with text that was moved from one of these sentences to another.
+        open_marks.extend(inquiry.open_marks().into_iter().filter(|_| whole.len() > 1));
+        open_marks.sort_unstable();
+        open_marks.dedup();
         let marked =
             whole.clone().filter(|&it| whole.len() > 1 && excerpt.is_marked(self, it, reader));
         let marked = marked.map(|it| excerpt.chars[excerpt.sentences[it].start]);
         let lost = loss_places.into_iter().map(|cell| stretch.chars[cell]);
         let other_places =
             rivals.iter().map(|it| it.copy.start).chain(marked).chain(lost).collect();
-        // A rival saw nothing of this place, unless the sentence was put back where it had been.
-        rivals.retain(|it| sides.contains(&it.edit) && !inquiry.holds_remains_of(it));
-        let is_local = |side: &&Op| rivals.iter().all(|it| it.edit != **side);
-        let sights = Vec::from_iter(sides.iter().filter(is_local).map(|&it| stretch.sight(it)));
+        let sights = inquiry.local_sights(&sides, &mut rivals);
         let (landmark, cells) = (inquiry.landmark(&sights), inquiry.with_margins(&sights, &losses));
         let start = self.position_of(stretch.chars[cells.start]);
         let shown = cells.clone().filter(|&cell| stretch.is_shown(cell));
@@ -155,13 +160,9 @@ impl Dossier {
             firsts: whole
                 .filter_map(|it| excerpt.chars.get(excerpt.sentences[it].start).copied())
                 .collect(),
-            contributions: stretch
-                .branches
-                .iter()
-                .copied()
-                .zip(inquiry.contributions.clone())
-                .collect(),
+            contributions: [stretch.everything(), inquiry.deletions_of_twins(reader)].concat(),
             other_places,
+            quiet_rivals,
             sides,
             open_marks,
         })
@@ -176,13 +177,16 @@ impl Parties {
         let open_marks = [inquiry.open_marks(), carried].concat();
         self.marked.extend(open_marks.iter().filter_map(|&mark| dossier.sides_of(mark)).flatten());
         self.marked.extend(inquiry.doubted_sides().into_iter().flatten());
-        rivals.retain(|rival| rival.is_unheard || self.marked.contains(&rival.edit));
+        for rival in rivals.extract_if(.., |it| !it.is_unheard && !self.marked.contains(&it.edit)) {
+            self.quiet_rivals.entry(rival.copy.start).or_default().insert(rival.edit);
+        }
         self.is_local |=
             rivals.is_empty() || !inquiry.is_plain() && !inquiry.reads_as_someone_left_it();
         self.rivals.extend(rivals);
         let losses = inquiry.losses(reader);
         self.losses.extend(losses.wordings);
-        self.loss_places.extend(losses.places);
+        self.loss_places.extend(inquiry.choices().map(|it| it.0));
+        self.loss_places.extend(losses.places.into_iter().chain(inquiry.places_of_all_clashes()));
         self.open_marks.extend(open_marks.into_iter().chain(inquiry.doubts().map(|it| it.1)));
     }
 
@@ -195,6 +199,16 @@ impl Parties {
         sides.dedup();
         sides.truncate(if inquiry.stretch.is_crowded { 0 } else { limits::SIDES });
         sides
+    }
+}
+
+impl<'a> Inquiry<'a> {
+    /// The sights of the sides who saw this place. The other sides are left among the rivals.
+    fn local_sights(&self, sides: &[Op], rivals: &mut Vec<Rival>) -> Vec<Sight<'a>> {
+        // A rival saw nothing of this place, unless the sentence was put back where it had been.
+        rivals.retain(|it| sides.contains(&it.edit) && !self.holds_remains_of(it));
+        let is_local = |side: &&Op| rivals.iter().all(|it| it.edit != **side);
+        sides.iter().filter(is_local).map(|&it| self.stretch.sight(it)).collect()
     }
 }
 
@@ -217,15 +231,36 @@ impl Excerpt {
         let stretch = self.wide(dossier, sentence..sentence + 1, reader)?;
         let (own, mut parties) = (Inquiry::new(&stretch, self, sentence), Parties::default());
         parties.add(&own, reader);
-        let whole = stretch.uncut(self, sentence, &parties.sides(&own));
+        let sights = own.local_sights(&parties.sides(&own), &mut parties.rivals);
+        let mut whole =
+            stretch.uncut(self, sentence, &sights, &own.cells_of_all(&sights, &parties.losses));
+        // A wording with no stop would join the next sentence, which must not happen to another collision.
+        let next = self.sentences.get(whole.end).filter(|_| whole.end == sentence + 1);
+        let runs_on = |wording: &Wording| {
+            let Some(next) = next else { return false };
+            let text = Vec::from_iter(wording.text.chars());
+            let space = &self.letters[self.sentences[sentence].end..next.start];
+            runs_into(&text, space, self.letters[next.start])
+        };
+        if own.wordings(&sights, &parties.rivals, &parties.losses).iter().any(runs_on)
+            && self.is_marked(dossier, whole.end, reader)
+        {
+            whole.end += 1;
+        }
         Some(self.positions(whole.start).start..self.positions(whole.end - 1).end)
     }
 }
 
 impl Stretch<'_> {
-    /// A sentence, out to the neighbours that a side had as one with it. That side's wording holds
-    /// their words too, so a choice that replaced only the one sentence would repeat them.
-    fn uncut(&self, excerpt: &Excerpt, sentence: usize, sides: &[Op]) -> Range<usize> {
+    /// A sentence, out to the neighbours that a side had as one with it, or that have words
+    /// in a wording. A choice that replaced only the one sentence would repeat those words.
+    fn uncut(
+        &self,
+        excerpt: &Excerpt,
+        sentence: usize,
+        sides: &[Sight],
+        wordings: &[Vec<usize>],
+    ) -> Range<usize> {
         let reach = limits::NEIGHBOURING_SENTENCES - 1;
         let near =
             sentence.saturating_sub(reach)..excerpt.sentences.len().min(sentence + reach + 1);
@@ -239,12 +274,14 @@ impl Stretch<'_> {
                 owners[cell] = (!is_space(letter)).then_some(index);
             }
         }
-        let mut whole = sentence..sentence + 1;
-        for reading in sides.iter().map(|&side| self.sight(side).reading()) {
+        let widen = |all: Range<usize>, it: usize| all.start.min(it)..all.end.max(it + 1);
+        let offered = wordings.iter().flatten().filter_map(|&cell| owners[cell]);
+        let mut whole = offered.fold(sentence..sentence + 1, widen);
+        for reading in sides.iter().map(Sight::reading) {
             for cells in reading.sentences.iter().map(|it| &reading.cells[it.clone()]) {
                 let shared = || cells.iter().filter_map(|&cell| owners[cell]);
                 if shared().any(|it| it == sentence) {
-                    whole = shared().fold(whole, |all, it| all.start.min(it)..all.end.max(it + 1));
+                    whole = shared().fold(whole, widen);
                 }
             }
         }

@@ -14,7 +14,7 @@ use super::{
     inquiry::Inquiry,
     stretch::{Contribution, Sight, Stretch},
 };
-use crate::{Op, limits};
+use crate::{Edit, Op, graph::Effect, limits};
 
 /// The changes to some cells, arranged so that what any one person had seen of them is quick to tell.
 struct Timeline {
@@ -33,7 +33,8 @@ impl Inquiry<'_> {
         signed.chain(self.implied_doubts()).filter(|&(_, op)| !dossier.is_settled(op))
     }
 
-    /// For each author, the edit before their first change here that had seen excluded work here.
+    /// For each author, the edit before their first change here that had seen excluded work here,
+    /// unless a choice has been made since.
     fn implied_doubts(&self) -> Vec<(usize, Op)> {
         let (stretch, graph) = (self.stretch, &self.stretch.dossier.graph);
         if stretch.is_crowded || self.contributions.iter().all(|it| it.first_excluded.is_none()) {
@@ -48,7 +49,13 @@ impl Inquiry<'_> {
                 && authors.insert(graph.author(it.op))
         });
         let firsts = rows.iter().filter_map(|it| it.during(it.seq..it.seq + 1));
-        firsts.filter_map(|it| Some((it.cells.start, graph.prev(it.op)?))).collect()
+        let is_choice = |op| matches!(graph.piece(op).effect(), Effect::Edit(Edit::Choose { .. }));
+        let choices =
+            stretch.notes.iter().filter(|it| self.with_gaps.contains(&it.0) && is_choice(it.1));
+        let choices = Vec::from_iter(choices.map(|it| it.1));
+        let open = firsts
+            .filter(|it| !choices.iter().any(|&choice| stretch.dossier.had_seen(choice, it.op)));
+        open.filter_map(|it| Some((it.cells.start, graph.prev(it.op)?))).collect()
     }
 
     /// The sides of the collisions that doubters typed in, if any did. This needs a wide stretch.

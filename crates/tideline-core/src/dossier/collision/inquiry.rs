@@ -69,7 +69,10 @@ pub(super) fn examine(
     reader: &mut Reader,
 ) -> Finding {
     let inquiry = Inquiry::new(narrow, excerpt, sentence);
-    let losses = inquiry.losses(reader);
+    let wide = inquiry.may_have_losses(reader);
+    let wide = wide.then(|| excerpt.wide(narrow.dossier, sentence..sentence + 1, reader)).flatten();
+    let losses =
+        wide.map(|it| Inquiry::new(&it, excerpt, sentence).losses(reader)).unwrap_or_default();
     let is_collision = !losses.places.is_empty()
         || !inquiry.open_marks().is_empty()
         || inquiry.origins(reader).are_disputed()
@@ -149,7 +152,9 @@ impl<'a> Inquiry<'a> {
         let dossier = self.stretch.dossier;
         let mut marks = Vec::from_iter(self.unsettled_marks());
         if !marks.is_empty() && marks.len() * self.moves_away().count() <= limits::NOTES_COMPARED {
-            for (source, cut) in self.departures() {
+            // A narrow stretch and a wide one must agree, so sources that begin further off are left out.
+            let near = self.departures().filter(|it| self.surroundings.contains(&it.0.start));
+            for (source, cut) in near {
                 marks.retain(|(cell, op)| !source.contains(cell) || !dossier.had_seen(cut, *op));
             }
         }

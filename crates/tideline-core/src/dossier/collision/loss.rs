@@ -15,9 +15,9 @@ use super::{
     inquiry::Inquiry,
     reader::Reader,
     sentence::is_space,
-    stretch::Reading,
+    stretch::{Reading, Sight},
 };
-use crate::{Op, limits};
+use crate::{Op, limits, ranges::union};
 
 /// Some text as the author of an edit left it.
 pub(super) struct Loss {
@@ -51,11 +51,21 @@ impl Losses {
 }
 
 impl Inquiry<'_> {
+    /// Whether there may be any loss here. That is seldom so, and a narrow stretch is enough to tell.
+    pub fn may_have_losses(&self, reader: &mut Reader) -> bool {
+        let (mut losses, answers) = (Losses::default(), &mut Answers::to(self));
+        self.add_contrary_choices(answers, &mut losses);
+        self.add_vanished_twins(answers, &mut losses, reader);
+        !losses.places.is_empty()
+            || !self.clashes(|it| !answers.cover(it.deletions, it.cells.start)).is_empty()
+    }
+
+    /// This needs a wide stretch, since what was one sentence may be several by now.
     pub fn losses(&self, reader: &mut Reader) -> Losses {
         let (mut losses, answers) = (Losses::default(), &mut Answers::to(self));
         // A crowded stretch lacks many of its deletions, and is marked for being crowded.
         if !self.stretch.is_crowded {
-            let clashes = self.clashes(answers);
+            let clashes = self.clashes(|it| !answers.cover(it.deletions, it.cells.start));
             if self.add_swallowed(&clashes, &mut losses, reader).is_none() {
                 losses.places.extend(clashes.iter().map(|it| it.cells.start).min());
             }
@@ -65,8 +75,19 @@ impl Inquiry<'_> {
         losses
     }
 
-    /// The clashes here that are not answered. It stops once there are too many to compare.
-    fn clashes(&self, answers: &mut Answers) -> Vec<Clash> {
+    /// The first cell of each run of clashes here, answered or not. A choice signs a mark at each, since
+    /// it may itself turn a clash into a loss, or leave it in another sentence than its answer.
+    pub fn places_of_all_clashes(&self) -> Vec<usize> {
+        let clashes = self.clashes(|_| true).into_iter();
+        let cells = clashes.map(|it| it.cells.start as u32..it.cells.end as u32);
+        union(cells).into_iter().map(|run| run.start as usize).collect()
+    }
+
+    /// Those of the clashes here that are wanted. It stops once there are too many to compare.
+    fn clashes(&self, mut is_wanted: impl FnMut(&Clash) -> bool) -> Vec<Clash> {
+        if self.stretch.is_crowded {
+            return Vec::new();
+        }
         let dossier = self.stretch.dossier;
         let rows = self.stretch.rows_in(&self.own).filter(|it| it.counts && it.deletes);
         let mut rows = Vec::from_iter(rows);
@@ -76,7 +97,7 @@ impl Inquiry<'_> {
             let others = rows[index + 1..].iter().take_while(|it| it.cells.start < one.cells.end);
             for mut clash in others.flat_map(|other| Clash::between(one, other)) {
                 clash.deletions.sort_unstable();
-                if dossier.are_concurrent(clash.deletions) && !answers.cover(clash.deletions) {
+                if dossier.are_concurrent(clash.deletions) && is_wanted(&clash) {
                     pairs.insert(clash.deletions);
                     clashes.push(clash);
                 }
@@ -102,17 +123,16 @@ impl Inquiry<'_> {
             let sights = sides.map(|side| stretch.sight(side));
             let before =
                 stretch.reading(|slot| sights[0].horizon(slot).min(sights[1].horizon(slot)));
-            let after = [0, 1].map(|index| sights[index].reading().cells);
-            let shows = |index: usize, cell: &usize| after[index].binary_search(cell).is_ok();
+            let after = sights.each_ref().map(|sight| sight.reading().cells);
+            let deleted = sights.each_ref().map(Sight::own_deletions);
             for (index, clashes) in before.sentences_with(&clashes) {
                 let sentence = &before.sentences[index];
                 let cells = &before.cells[sentence.clone()];
                 for (loser, taker) in [(0, 1), (1, 0)] {
                     let is_taken = |cell: &usize| {
                         !is_space(stretch.letter(*cell))
-                            && !stretch.is_shown(*cell)
-                            && shows(loser, cell)
-                            && !shows(taker, cell)
+                            && deleted[taker][*cell]
+                            && after[loser].binary_search(cell).is_ok()
                     };
                     if !cells.iter().any(is_taken) {
                         continue;
@@ -139,7 +159,8 @@ impl Inquiry<'_> {
         if pairs.is_empty() || pairs.len() > limits::CLASHES {
             return pairs.is_empty().then(BTreeMap::new);
         }
-        let rows = self.stretch.rows_in(&self.surroundings).filter(|it| it.counts);
+        let all = 0..self.stretch.chars.len();
+        let rows = self.stretch.rows_in(&all).filter(|it| it.counts);
         let mut latest_first = Vec::from_iter(rows.map(|it| it.last()));
         latest_first.sort_by_cached_key(|&(seq, op)| std::cmp::Reverse((seq, graph.id(op))));
         latest_first.dedup();
@@ -176,6 +197,21 @@ impl Clash {
             let cells = start..start + length;
             Some(Self { deletions: [one.at(&cells)?.op, other.at(&cells)?.op], cells })
         })
+    }
+}
+
+impl Sight<'_> {
+    /// For each cell, whether its author had deleted that cell, by an edit that counts.
+    fn own_deletions(&self) -> Vec<bool> {
+        let all = 0..self.stretch.chars.len();
+        let mut is_deleted = vec![false; all.end];
+        let reached =
+            |slot| self.stretch.dossier.graph.end_reached(self.edit, self.stretch.branches[slot]);
+        let rows = self.stretch.rows_in(&all).filter(|it| it.counts && it.deletes);
+        for row in rows.filter_map(|it| it.during(0..reached(it.slot))) {
+            is_deleted[row.cells].fill(true);
+        }
+        is_deleted
     }
 }
 

@@ -15,6 +15,7 @@ use super::{
     excerpt::Excerpt,
     inquiry::Inquiry,
     reader::Reader,
+    sentence::is_space,
     stretch::{Reading, Stretch, summarize},
     wording::Wording,
 };
@@ -56,7 +57,7 @@ impl Inquiry<'_> {
             self.stretch.arrivals(self.stretch.rows_in(&self.cells).filter(|it| !it.deletes));
         // A copy that has been cut in two since is offered back in place of its first part.
         let here = arrivals.into_iter().filter(|it| {
-            let first = dossier.first_shown(&it.copy);
+            let first = dossier.first_letter(&it.copy);
             first.is_some_and(|first| self.offsets_of(&(first..first + 1)).is_some())
         });
         // The latest moves are all read before any that led to them, which may go round in a circle.
@@ -234,7 +235,17 @@ impl Dossier {
     }
 
     fn rivals_at_destination(&self, moved: &Move, reader: &mut Reader) -> Vec<Op> {
-        let offered = self.onward(moved).flat_map(|it| self.offered_at(it.copy.start));
+        // A copy may have been moved on in several parts.
+        let mut moves = VecDeque::from([moved]);
+        let all = std::iter::from_fn(|| {
+            let next = moves.pop_front()?;
+            moves.extend(
+                self.moves_out_of(next.copy.clone()).take(limits::MOVES_FOLLOWED).map(|it| it.1),
+            );
+            Some(next)
+        });
+        let offered =
+            all.take(limits::MOVES_FOLLOWED).flat_map(|it| self.offered_at(it.copy.start));
         let waiting = self.destination(moved).and_then(|char| {
             let (root, position) = (self.root_of(char), self.position_of(char));
             let excerpt = Excerpt::around(self, root, &(position..position + 1), 0, reader)?;
@@ -256,15 +267,16 @@ impl Dossier {
 
     /// The first shown character of a move's copy, or of where that has been moved on to.
     pub(super) fn destination(&self, moved: &Move) -> Option<Char> {
-        self.onward(moved).find_map(|it| self.first_shown(&it.copy))
+        let onward = |it: &&Move| Some(self.moves_out_of(it.copy.clone()).next()?.1);
+        let mut moves = std::iter::successors(Some(moved), onward).take(limits::MOVES_FOLLOWED / 2);
+        moves.find_map(|it| self.first_letter(&it.copy))
     }
 
-    /// A move, and then those that took its copy further, as far as they are followed.
-    fn onward<'a>(&'a self, moved: &'a Move) -> impl Iterator<Item = &'a Move> {
-        let moves = std::iter::successors(Some(moved), |it| {
-            Some(self.moves_out_of(it.copy.clone()).next()?.1)
-        });
-        moves.take(limits::MOVES_FOLLOWED / 2)
+    /// The first of some characters that is shown and is not a space, and so is within a sentence.
+    pub(super) fn first_letter(&self, chars: &Range<Char>) -> Option<Char> {
+        let next = |&char: &Char| self.first_shown(&(char + 1..chars.end));
+        let mut shown = std::iter::successors(self.first_shown(chars), next);
+        shown.find(|&char| !self.graph.chars(char..char + 1).all(is_space))
     }
 
     /// The first of some characters that is shown.

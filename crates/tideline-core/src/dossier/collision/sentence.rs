@@ -57,6 +57,17 @@ pub(super) fn ends_before_anything(text: &[char], space: &[char]) -> bool {
     ['a', 'A', '0', '"'].into_iter().all(|next| ends_between(text, space, next))
 }
 
+/// Whether the last sentence of a text would go on through some space, and into the `next` letter.
+pub(super) fn runs_into(text: &[char], space: &[char], next: char) -> bool {
+    let Some(last) = text.iter().rposition(|&it| !is_space(it)) else { return false };
+    let (text, own_space) = text.split_at(last + 1);
+    !ends_between(
+        &text[text.len().saturating_sub(CONTEXT_CHARS)..],
+        &[own_space, space].concat(),
+        next,
+    )
+}
+
 /// Whether the `next` letter begins another sentence, after some text and then some space.
 fn ends_between(text: &[char], space: &[char], next: char) -> bool {
     if space.is_empty() {

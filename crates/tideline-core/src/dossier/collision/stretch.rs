@@ -44,7 +44,7 @@ pub(super) struct Contribution {
 /// The changes to a stretch that the author of one edit had seen on making it, that edit included.
 pub(super) struct Sight<'a> {
     pub edit: Op,
-    stretch: &'a Stretch<'a>,
+    pub stretch: &'a Stretch<'a>,
     horizons: Vec<OnceCell<u32>>,
 }
 
@@ -195,6 +195,18 @@ impl<'a> Stretch<'a> {
     /// What each of its branches has done to some cells.
     pub fn contributions(&self, cells: &Cells) -> Vec<Contribution> {
         summarize(self.rows_in(cells), self.branches.len())
+    }
+
+    /// What each branch has done anywhere in it, with each note taken for a change.
+    pub fn everything(&self) -> Vec<(BranchId, Contribution)> {
+        let changes = self.contributions(&(0..self.chars.len()));
+        let mut all = BTreeMap::from_iter(self.branches.iter().copied().zip(changes));
+        for &(_, note) in &self.notes {
+            let (branch, seq) = self.dossier.graph.position(note);
+            let last = &mut all.entry(branch).or_default().last_counted;
+            *last = Some((seq, note)).max(*last);
+        }
+        all.into_iter().collect()
     }
 
     pub fn sight(&self, edit: Op) -> Sight<'_> {

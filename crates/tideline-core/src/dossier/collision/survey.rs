@@ -98,7 +98,7 @@ impl Survey {
                 }
                 // Deleting one of two copies of a sentence settles the other.
                 let is_withdrawn =
-                    is_changed(copy.start, copy.end - 1) && dossier.first_shown(copy).is_none();
+                    is_changed(copy.start, copy.end - 1) && dossier.first_letter(copy).is_none();
                 (is_withdrawn && followed.insert((op, first))).then_some(first..first + 1)
             };
             changed = few(moves.into_iter().filter_map(other_end).collect())?;

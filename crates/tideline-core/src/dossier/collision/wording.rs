@@ -27,10 +27,8 @@ impl Inquiry<'_> {
     /// The different wordings of these sides and rivals, leaving out any that reads as the sentence
     /// does now.
     pub fn wordings(&self, sides: &[Sight], rivals: &[Rival], losses: &[Loss]) -> Vec<Wording> {
-        let has_left = self.departed_cells(losses);
-        let here = sides
-            .iter()
-            .map(|side| self.wording(side, self.cells_of(side, sides, losses, &has_left)));
+        let here = sides.iter().zip(self.cells_of_all(sides, losses));
+        let here = here.map(|(side, cells)| self.wording(side, cells));
         let mut wordings = Vec::<Wording>::new();
         for wording in here.chain(rivals.iter().filter_map(|it| self.wording_of(it))) {
             match wordings.iter_mut().find(|it| it.text == wording.text) {
@@ -51,8 +49,7 @@ impl Inquiry<'_> {
         if (start..self.cells.start).chain(self.cells.end..end).all(|cell| is_shown(&cell)) {
             return self.cells.clone();
         }
-        let has_left = self.departed_cells(losses);
-        let cells = sides.iter().flat_map(|side| self.cells_of(side, sides, losses, &has_left));
+        let cells = self.cells_of_all(sides, losses).into_iter().flatten();
         let shown = cells.filter(|cell| (start..end).contains(cell) && is_shown(cell));
         let mut all = shown.fold(self.cells.clone(), |all, cell| hull(&all, &(cell..cell + 1)));
         if all.start < self.cells.start {
@@ -64,6 +61,12 @@ impl Inquiry<'_> {
         all
     }
 
+    /// The cells of each side's wording. They may reach into its neighbours.
+    pub fn cells_of_all(&self, sides: &[Sight], losses: &[Loss]) -> Vec<Vec<usize>> {
+        let has_left = self.departed_cells(losses);
+        sides.iter().map(|side| self.cells_of(side, sides, losses, &has_left)).collect()
+    }
+
     /// Text that has been moved is offered where it went. To offer it here too would repeat it. But a
     /// wording that is lost is offered nowhere else.
     fn departed_cells(&self, losses: &[Loss]) -> Vec<bool> {
@@ -73,8 +76,10 @@ impl Inquiry<'_> {
         has_left
     }
 
-    fn wording(&self, side: &Sight, cells: Vec<usize>) -> Wording {
+    fn wording(&self, side: &Sight, mut cells: Vec<usize>) -> Wording {
         let stretch = self.stretch;
+        // What shows beyond the collision stays there, so a choice must not type it again.
+        cells.retain(|&cell| self.cells.contains(&cell) || !stretch.is_shown(cell));
         let shown = Vec::from_iter(self.shown_cells());
         let offset = |cell: &usize| shown.binary_search(cell).ok().map(|offset| offset as u32);
         Wording {
