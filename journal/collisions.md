@@ -146,15 +146,14 @@ begins one in a large dossier. Beyond 64 sides, or 64 deletions of one character
 ## What it misses
 
 - A move is not noticed if the sentence is typed out again, changed at both ends, shorter than 8 characters, pasted into another document before its cut, pasted more than 1,024 edits after it, or
-  part of more than 256 K characters that were cut at once. Its copy then reads as the mover saw it.
+  part of more than 256 K characters that were cut at once. Its copy then reads as the mover saw it, and a colleague's change is [marked at the old place](bugs/unnoticed_move_undoes_a_change.md).
+  A deletion of the whole sentence is not.
 - Hand-wrapped lines, initials and abbreviations are guessed at, and only for English. A line that ends in a noun, before one that begins
   with a capital, still ends a sentence.
 - Deleting the whole of a marked sentence moves the mark to its neighbour, which offers to bring it back.
 - A collision covers the halves of a sentence only up to two sentences away. Beyond that a wording, which is shown whole, repeats words.
-- In about one random session in 200, on text that several people have shredded, a choice leaves as many collisions as before: its wording has no stop and
-  joins a neighbour, or it brings up a rival that the bounds had hidden.
+- On text that several people have shredded, a choice [very rarely](bugs/choice_repeats_words_or_settles_nothing.md) leaves the list no shorter.
 - A row of a table is one sentence, so changes to different cells of it are marked.
 - An edit at the very end of a sentence counts as seeing the next. If its author never recorded a sentence that lay between, and that one is deleted or excluded, it can hide a mark.
 - If a page's waiting edit deleted what a colleague has deleted meanwhile, the sentence is marked, but its own wording keeps that text.
-- An editor can lie about what they saw, as they can simply choose. One who signs thousands of moves from a source with thousands of marks can slow
-  the survey until they are removed. A removed editor who deletes one long text on thousands of forks can slow it until those are set aside.
+- An editor can lie about what they saw, as they can simply choose. A removed editor who deletes one long text on thousands of forks can slow it until those are set aside.

@@ -76,10 +76,8 @@ impl Inquiry<'_> {
         has_left
     }
 
-    fn wording(&self, side: &Sight, mut cells: Vec<usize>) -> Wording {
+    fn wording(&self, side: &Sight, cells: Vec<usize>) -> Wording {
         let stretch = self.stretch;
-        // What shows beyond the collision stays there, so a choice must not type it again.
-        cells.retain(|&cell| self.cells.contains(&cell) || !stretch.is_shown(cell));
         let shown = Vec::from_iter(self.shown_cells());
         let offset = |cell: &usize| shown.binary_search(cell).ok().map(|offset| offset as u32);
         Wording {

@@ -1,0 +1,20 @@
+# A move that was not noticed undid a colleague's change
+
+**How it showed.** `lost/unnoticed_move_undoes_a_change`: Ben deleted "not" from a clause that Ann cut and pasted. Whenever a bound on
+finding moves was passed, the "not" was back with no mark.
+
+**Cause.** A deletion inside text that someone else deletes leaves nothing to see. It was found only through the note of a move, and every
+bound on those answered "no collision".
+
+**Fix.** `loss.rs` needs no note. Where two people deleted the same characters unseen by each other, and one also deleted letters of that
+sentence which the other kept, the place is marked and the other's wording is on offer. It is left unmarked only if the sentence at the end
+of the move really offers that change, or has done so. Two people who both just delete a sentence get no mark. Beyond 1,024 such pairs of
+edits, or 16 pairs of sides, the place is marked without comparing.
+
+**Cost.** More marks. Deleting a sentence, or a phrase, from which a colleague has meanwhile deleted a word now asks for a choice, and old
+histories can show such marks when first opened. After a move that was not noticed the mark is at the old place, so taking the lost wording
+leaves the copy to be deleted by hand. A whole sentence that one person deletes while another moves it unnoticed still comes back, since
+that cannot be told from two deletions.
+
+**Test.** `a_word_deleted_from_a_clause_that_is_deleted_or_moved_unnoticed_is_offered` and
+`two_people_who_both_just_delete_a_clause_get_no_mark`, in the core's `losses.rs`. Only the story was seen to fail without the fix.
