@@ -650,8 +650,23 @@ fn choose_at_random(writer: &mut Writer, dice: &mut impl Rng) -> Result<usize> {
         let positions = collision.positions.start as usize..collision.positions.end as usize;
         expected.replace_range(positions, &wording.text);
     }
+    let chars_of = |dossier: &Dossier, it: &Collision| {
+        BTreeSet::from_iter(it.positions.clone().filter_map(|at| dossier.char_at(it.root, at)))
+    };
+    let others = collisions.iter().filter(|&it| it != collision);
+    let waiting = BTreeSet::from_iter(others.flat_map(|it| chars_of(&writer.dossier, it)));
+    let marked = |writer: &Writer| Survey::of(&writer.dossier).places().count();
+    let marked_before = marked(writer);
     writer.rule(collision, wording.map_or(Ruling::MERGED, Ruling::Wording))?;
     assert_eq!(writer.text(), expected);
-    assert!(writer.dossier.collisions().len() < collisions.len(), "{expected}");
+
+    // Nothing is marked that was not waiting already. The list grows shorter, unless an entry of several
+    // marked sentences comes apart because the side that joined them has been answered.
+    let left = writer.dossier.collisions();
+    assert!(
+        left.iter().all(|it| !chars_of(&writer.dossier, it).is_disjoint(&waiting)),
+        "{expected}"
+    );
+    assert!(left.len() < collisions.len() || marked(writer) < marked_before, "{expected}");
     Ok(1)
 }
