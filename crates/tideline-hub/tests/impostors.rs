@@ -7,9 +7,9 @@ use futures_util::{SinkExt, StreamExt};
 use iroh_base::SecretKey;
 use iroh_relay::protos::common::FrameType;
 use tideline_hub::{Config, Server};
-use tokio::net::TcpStream;
+use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsConnector;
-use tokio_websockets::{ClientBuilder, Message};
+use tokio_websockets::{ClientBuilder, Message, ServerBuilder};
 
 /// What any client of the relay protocol answers to a challenge. That names no relay, so a hostile hub
 /// can have its own client answer another hub's.
@@ -38,4 +38,25 @@ async fn a_signature_that_a_laptop_gave_to_another_hub_admits_nobody() -> Result
     assert_ne!(verdict, Some(FrameType::ServerConfirmsAuth as u8));
     assert!(hub.metrics().contains("tideline_hub_connections_total 0"));
     Ok(())
+}
+
+/// A plain relay takes that answer from anyone, so whoever asked for it can be the laptop there.
+#[tokio::test]
+#[should_panic(expected = "the laptop signed a challenge that names no relay")] // Known bug.
+async fn a_laptop_gives_a_relay_nothing_that_admits_it_to_another() {
+    let (secret, challenge) = (SecretKey::from_bytes(&[2; 32]), [7; 16]);
+    let given = answer_to_a_hostile_relay(secret.clone(), &challenge).await.expect("it is played");
+    let is_usable = given == Some(answer(&secret, &challenge));
+    assert!(!is_usable, "the laptop signed a challenge that names no relay");
+}
+
+async fn answer_to_a_hostile_relay(secret: SecretKey, challenge: &[u8]) -> Result<Option<Vec<u8>>> {
+    let listener = TcpListener::bind("127.0.0.1:0").await?;
+    let relay: tideline_net::Hub = format!("http://{}/", listener.local_addr()?).parse()?;
+    tokio::spawn(async move { relay.connect(&secret).await.map(drop) });
+    let server = ServerBuilder::new()
+        .add_header("sec-websocket-protocol".parse()?, "iroh-relay-v2".parse()?)?;
+    let (_, mut socket) = server.accept(listener.accept().await?.0).await?;
+    socket.send(Message::binary([&[FrameType::ServerChallenge as u8], challenge].concat())).await?;
+    Ok(socket.next().await.and_then(Result::ok).map(|it| it.as_payload().to_vec()))
 }

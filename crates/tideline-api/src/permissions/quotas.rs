@@ -55,7 +55,8 @@ fn heavy_writer(alerts: &Alerts, quota_use: &QuotaUse) -> Option<Alert> {
             bytes.div_ceil(1 << 20)
         )
     };
-    let hint = if is_member(sponsor) || link.is_some() {
+    let is_proven = is_member(sponsor) || link.is_some();
+    let hint = if is_proven {
         "If it is real work, nothing need be done. If it is junk, removing them as of its beginning \
          ends it."
     } else {
@@ -63,7 +64,7 @@ fn heavy_writer(alerts: &Alerts, quota_use: &QuotaUse) -> Option<Alert> {
          and remove them only if they are its source."
     };
     let since = since.map(|op| graph.id(op).to_string());
-    let remedy = Some(Intention::Revoke(Revoke { who: culprit.to_string(), since }));
+    let remedy = is_proven.then(|| Intention::Revoke(Revoke { who: culprit.to_string(), since }));
     (is_member(culprit) && culprit != alerts.me)
         .then(|| Alert { remedy, ..alerts.alert(Concern::HeavyWriter, culprit, message, hint) })
 }

@@ -7,7 +7,7 @@ use tideline_api::bundle::Bundle;
 use tideline_core::Setting;
 use tideline_harness::{Laptop, Sandbox};
 
-use crate::{colleague, founder, refusal, write_unchecked};
+use crate::{colleague, count, founder, refusal, write_unchecked};
 
 /// Gives the dossier a title and documents with names that the program would refuse.
 fn misname(sandbox: &Sandbox, laptop: &Laptop, title: &str, documents: &[&str]) -> Result<()> {
@@ -130,4 +130,25 @@ fn a_bundle_whose_last_pack_is_lost_still_brings_word_of_the_removal_in_it() -> 
     cat.run("bundle read part")?;
     assert_eq!(crate::standing(&cat, &dee)?, "announced");
     Ok(())
+}
+
+#[test]
+#[should_panic(expected = "the evidence holds what was written later")] // Known bug.
+fn evidence_of_an_earlier_version_holds_nothing_later() {
+    let evidence_of_the_start = || {
+        let sandbox = Sandbox::new()?;
+        let (ann, judge) = (founder(&sandbox)?, Laptop::new(&sandbox, "Judge")?);
+        let mut ben = colleague(&sandbox, &ann, "Ben", "reader")?;
+        ann.run("edit d notes --at 0 --insert Filed")?;
+        let version = count(&ann, "operations")?;
+        ann.run("edit d notes --at 0 --insert Privileged")?;
+        // Ben is sent both edits under the signature of the second.
+        ben.receive("d", &ann)?;
+        ben.up()?;
+        let file = ben.process()?.api().get_bytes(&format!("/dossiers/d/evidence/{version}"))?;
+        fs::write(sandbox.path().join("evidence"), file)?;
+        anyhow::Ok((judge.json("verify evidence")?["operations"].as_u64(), version))
+    };
+    let (held, version) = evidence_of_the_start().expect("it is played");
+    assert_eq!(held, Some(version), "the evidence holds what was written later");
 }

@@ -164,6 +164,14 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "a removed member learns who is here")] // Known bug.
+    fn nobody_answers_a_removed_member_who_knows_the_dossier_and_their_key() {
+        // A call does not say who makes it, so this is all that one from a removed member holds.
+        let answer = ask(&Call::new(&circle(9, &[3]), HOUR), 3, 9, HOUR);
+        assert!(answer.is_none(), "a removed member learns who is here");
+    }
+
+    #[test]
     fn nobody_answers_a_stranger_who_knows_only_their_key() {
         assert_eq!(ask(&Call::new(&circle(8, &[3]), HOUR), 3, 9, HOUR), None);
     }

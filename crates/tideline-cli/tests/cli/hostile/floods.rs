@@ -111,7 +111,9 @@ fn a_former_editors_key_with_a_members_stops_at_the_quota_and_the_member_is_name
 
     let alerts = ann.json("status d")?["alerts"].to_string();
     assert!(alerts.contains("Old (") && alerts.contains("Mal ("), "{alerts}");
-    ann.run(&offered_step(&ann)?)?;
+    // An honest carrier would look just the same, so the admin must decide for herself.
+    assert!(offered_step(&ann).is_err());
+    ann.run("revoke d Mal --yes")?;
     assert_eq!(ann.json("members d")?["removed"][&mal.key], "final");
     assert_eq!(ann.json("status d")?["alerts"].to_string(), "[]");
     Ok(())
