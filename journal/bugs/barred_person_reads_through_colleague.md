@@ -6,6 +6,8 @@
 
 **Fix.** While a removal is missing, `Replica::sendable` is what had survived when the loss was found, and no stream, mailbox or bundle goes beyond it. What was written after a lost revocation is stranded with it, so none of that is new. After a lost notice nothing is sent at all. Sending nothing in every case would have kept two damaged copies from mending each other.
 
+The remedy leaked too. Someone who is removed may read the past of their removal, and one that was signed again had the new text in its past. While anyone is barred, permission operations now link no edit beyond what had survived (`Dossier::set_horizon`). Text on which a kept edit builds is still reached.
+
 **Cost.** Its owner's work stays on that computer, and out of its bundles, until the removal is back or repeated or the loss is accepted. `sync` fails on both sides, and says why.
 
-**Test.** `damage::a_lost_revocation_is_reported_and_its_subject_is_sent_nothing_new` and `disks::an_admin_whose_removal_was_lost_cannot_read_through_a_puppet`, which used to assert the leak; `soundness::a_copy_that_lacks_a_removal_puts_nothing_new_in_a_bundle`; `disks::two_copies_that_each_lack_a_removal_mend_each_other`. Only the story was seen to fail without the fix.
+**Test.** `damage::a_lost_revocation_is_reported_and_its_subject_is_sent_nothing_new` and `disks::an_admin_whose_removal_was_lost_cannot_read_through_a_puppet`, which used to assert the leak; `soundness::a_copy_that_lacks_a_removal_puts_nothing_new_in_a_bundle`; `disks::two_copies_that_each_lack_a_removal_mend_each_other`. Those of the command line's suite were seen to fail on the earlier program.

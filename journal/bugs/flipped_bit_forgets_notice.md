@@ -8,4 +8,4 @@
 
 **Cost.** Each change of notices syncs two records, and the inventory is written then rather than when the removal is applied. The inventory is longer; one of format 3 is still read.
 
-**Test.** `hostile::kept_notices`, whose first three tests spoil one record, both, and the inventory too. Only the story was seen to fail without the fix.
+**Test.** `hostile::kept_notices`, whose first three tests spoil one record, both, and the inventory too. Seen to fail on the earlier program.

@@ -8,4 +8,4 @@
 
 **Cost.** 64 KiB for each dossier. After a mark the copy is damaged, and sends nothing new, until the removal comes again.
 
-**Test.** `hostile::kept_notices::a_notice_that_comes_to_a_full_disk_outlasts_a_power_cut`, with and without the reserve. Only the story was seen to fail without the fix.
+**Test.** `hostile::kept_notices::a_notice_that_comes_to_a_full_disk_outlasts_a_power_cut`, with and without the reserve. Seen to fail on the earlier program.

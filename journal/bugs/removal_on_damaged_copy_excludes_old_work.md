@@ -8,4 +8,4 @@
 
 **Cost.** A damaged copy cannot vote until it is mended or the loss is accepted. The editor has no override, and names the command line's.
 
-**Test.** `soundness::a_removal_waits_for_its_subjects_lost_work_unless_the_admin_runs_that_risk`, and `a_damaged_copy_casts_no_vote_until_it_is_mended`. Only the story was seen to fail without the fix.
+**Test.** `soundness::a_removal_waits_for_its_subjects_lost_work_unless_the_admin_runs_that_risk`, and `a_damaged_copy_casts_no_vote_until_it_is_mended`. Seen to fail on the earlier program.

@@ -8,4 +8,4 @@
 
 **Cost.** Trustees who meet only through hubs or bundles need the override, since neither shows that what it brought is recent. The second endorsement does not wait.
 
-**Test.** `restored::a_restored_trustee_votes_only_once_he_has_synced_with_every_other_trustee`, and `a_trustee_who_is_back_with_an_empty_disk_waits_for_the_others_too`. Only the story was seen to fail without the fix.
+**Test.** `restored::a_restored_trustee_votes_only_once_he_has_synced_with_every_other_trustee`, and `a_trustee_who_is_back_with_an_empty_disk_waits_for_the_others_too`. Seen to fail on the earlier program.

@@ -8,4 +8,4 @@
 
 **Cost.** It fails until that copy is mended, even if they never were a member there.
 
-**Test.** `soundness::removing_someone_everywhere_fails_where_the_copy_cannot_tell_who_is_a_member`. Only the story was seen to fail without the fix.
+**Test.** `soundness::removing_someone_everywhere_fails_where_the_copy_cannot_tell_who_is_a_member`. Seen to fail on the earlier program.

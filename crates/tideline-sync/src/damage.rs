@@ -170,6 +170,7 @@ impl<D: Disk> Replica<D> {
             has_lost_notices: lacking.has_lost_notices,
             survivors: lacking.survivors.clone(),
             rollback: self.rollback.clone(),
+            is_incomplete: !self.is_complete,
             given_up: lacking.given_up.clone(),
         }
     }
@@ -211,9 +212,9 @@ impl<D: Disk> Replica<D> {
         }
         let mut given_up = Vec::from_iter(self.index.stranded.iter().map(|it| it.digest));
         given_up.sort_unstable();
-        let mut bars = std::mem::take(&mut self.loss.lacking.bars);
+        let Inventory { mut bars, survivors, .. } = std::mem::take(&mut self.loss.lacking);
         bars.give_up();
-        self.loss = Loss::new(Inventory { given_up, bars, ..Inventory::default() }, 0);
+        self.loss = Loss::new(Inventory { given_up, bars, survivors, ..Inventory::default() }, 0);
         self.give_up_set_aside();
         self.review_access(now);
     }

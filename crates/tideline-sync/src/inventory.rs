@@ -33,12 +33,18 @@ pub struct Inventory {
     /// While a removal may be missing: the tips of what cannot have been written after it.
     pub(crate) survivors: Option<Vec<Name>>,
     pub(crate) rollback: Rollback,
+    pub(crate) is_incomplete: bool,
 }
 
 impl Inventory {
     /// The position before which it covers every block.
     pub fn end(&self) -> Position {
         self.end
+    }
+
+    /// Whether it is of a first copy that was still arriving.
+    pub fn is_incomplete(&self) -> bool {
+        self.is_incomplete
     }
 
     /// Whether it lists no operation and no removal, so that there is nothing to keep.
@@ -61,12 +67,12 @@ impl Inventory {
         out.put_option(self.survivors.as_ref(), |tips, out| out.put_list(tips, Name::encode));
         out.put_byte(self.rollback.must_listen.into());
         out.put_option(self.rollback.heard_trustees.as_ref(), put_keys);
+        out.put_byte(self.is_incomplete.into());
         out
     }
 
     /// Reads what [`Inventory::encode`] wrote.
-    pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
-        let from = &mut Reader::new(bytes);
+    pub fn decode(from: &mut Reader) -> Result<Self, Malformed> {
         let nothing_known = |who| (who, BTreeSet::new());
         let mut inventory = Self {
             end: Position::from_le_bytes(from.array()?),
@@ -88,6 +94,7 @@ impl Inventory {
             inventory.survivors = from.option(|from| from.list(usize::MAX, WHAT, Name::decode))?;
             inventory.rollback =
                 Rollback { must_listen: from.flag()?, heard_trustees: from.option(keys)? };
+            inventory.is_incomplete = from.flag()?;
         }
         Ok(inventory)
     }

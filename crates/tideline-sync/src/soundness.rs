@@ -8,7 +8,7 @@
 //! a colleague would hand its new text to the person removed. It therefore sends only what cannot have
 //! been written after the removal, which is enough for two damaged copies to mend each other.
 
-use tideline_core::graph::Cut;
+use tideline_core::graph::{Cut, Name};
 
 use crate::{Disk, Replica};
 
@@ -43,25 +43,28 @@ impl<D: Disk> Replica<D> {
             || lacking.bars.missing(self.dossier.permissions()).next().is_some()
     }
 
-    /// Brings the bars and [`Replica::sendable`] up to date. Says whether more may be sent than before.
+    /// Brings the bars up to date, and with them what may be sent and what a removal may let its
+    /// subject read. Says whether more may be sent than before.
     pub(crate) fn review_soundness(&mut self) -> bool {
         let (graph, lacks_permissions) = (self.dossier.graph(), self.loss.has_permissions());
         let lacking = &mut self.loss.lacking;
         lacking.bars.review(self.dossier.permissions(), lacks_permissions);
-        if lacking.bars.awaited.is_empty() && !lacking.has_lost_notices {
+        if lacking.bars.is_empty() && !lacking.has_lost_notices {
             lacking.survivors = None;
         } else if lacking.survivors.is_none() {
             // What followed a lost operation is stranded with it, but what followed a notice is not.
             let tips = if lacks_permissions { graph.whole().tips(graph) } else { Vec::new() };
             lacking.survivors = Some(tips.into_iter().map(|tip| graph.name(tip)).collect());
         }
+        let locate = |tips: &Vec<Name>| graph.cut_of(tips.iter().filter_map(|it| graph.locate(it)));
+        let survivors = lacking.survivors.as_ref().map(locate);
+        self.dossier.set_horizon(survivors.clone());
         let sendable = if self.must_listen() {
             Some(Cut::default())
         } else if self.lacks_removal() {
             // Joining blocks would leave an old edit with no signature but that of a new one.
             self.index.tail.clear();
-            let survivors = self.loss.lacking.survivors.iter().flatten();
-            Some(graph.cut_of(survivors.filter_map(|tip| graph.locate(tip))))
+            survivors
         } else {
             None
         };

@@ -94,6 +94,8 @@ fn a_lost_revocation_is_reported_and_its_subject_is_sent_nothing_new() -> Result
     assert_damaged(&ann)?;
     assert_eq!(ann.json("status d")?["damage"]["barred"][0]["key"], mal.key);
     ann.run("edit d notes --at 0 --insert 'Secret. '")?;
+    // Without more to keep, removing him again would sign the very operation that was lost.
+    mal.run("edit d memo --at 0 --insert Late.")?;
     ann.up()?;
     _ = mal.sync("d", &ann);
     assert!(refusal(&bob, &format!("sync d --with {}", ann.address()?))?.contains("damaged"));
@@ -106,6 +108,8 @@ fn a_lost_revocation_is_reported_and_its_subject_is_sent_nothing_new() -> Result
     bob.sync("d", &ann)?;
     assert_eq!(bob.run("cat d notes")?, "Secret. The tide");
     assert_eq!(bob.json("members d")?["removed"][&mal.key], "final");
+    _ = mal.sync("d", &ann);
+    assert_eq!(mal.run("cat d notes")?, "The tide");
     ann.run("accept-loss d --yes")?;
     ann.down()?;
     assert_eq!(ann.json("members d")?["removed"][&mal.key], "final");

@@ -72,11 +72,16 @@ fn removing_someone_everywhere_fails_where_the_copy_cannot_tell_who_is_a_member(
 fn a_bar_outlasts_an_accepted_loss_until_its_subject_is_readmitted() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let mut ann = founder(&sandbox)?;
+    let id = ann.field("status d", "dossier")?;
+    let inventory = ann.home().join(format!("records/{id}.inventory.record"));
+    let older = std::fs::read(&inventory)?;
     let eve = colleague(&sandbox, &ann, "Eve", "editor")?;
     ann.run("revoke d Eve --yes")?;
     ruin(&ann, 1)?;
     ruin(&ann, 0)?;
     assert!(ann.run("accept-loss d --yes")?.contains("stays barred"));
+    // Nor does an older copy of the inventory lift it.
+    std::fs::write(inventory, older)?;
     assert_sound(&ann)?;
 
     // She brings back the grant that was lost with her removal.
@@ -123,6 +128,34 @@ fn text_from_half_a_first_copy_is_said_to_be_a_part() -> Result<()> {
     for line in lines {
         assert!(warnings(&bob, line)?.contains("Only part of this dossier"), "`{line}` is silent");
     }
+    // The record that says so is not all that remembers it.
+    let id = bob.field("status d", "dossier")?;
+    for record in ["incomplete", "summary"] {
+        std::fs::remove_file(bob.home().join(format!("records/{id}.{record}.record")))?;
+    }
+    assert_eq!(bob.json("status d")?["complete"], false);
+
     bob.run("bundle read whole")?;
     lines.into_iter().try_for_each(|line| warnings(&bob, line).map(|said| assert_eq!(said, "")))
+}
+
+#[test]
+fn a_bar_outlasts_the_loss_of_the_whole_log() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let eve = colleague(&sandbox, &ann, "Eve", "editor")?;
+    ann.run("revoke d Eve --yes")?;
+    let id = ann.field("status d", "dossier")?;
+    std::fs::remove_file(ann.home().join(format!("dossiers/{id}.db")))?;
+    ann.run(&format!("accept-loss {id} --yes"))?;
+
+    ann.receive("d", &eve)?;
+    assert_sound(&ann)?;
+    ann.up()?;
+    assert!(!reads_news_at(&eve, &ann)?);
+    // Removing her again does not let her read what was written while she was barred.
+    ann.run("revoke d Eve --yes")?;
+    assert!(!reads_news_at(&eve, &ann)?);
+    assert_eq!(standing(&eve, &eve)?, "final");
+    Ok(())
 }

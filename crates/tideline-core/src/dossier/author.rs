@@ -41,6 +41,13 @@ impl Dossier {
         Author { signed: Some(signed), ..self.author_on(links, signer, claimed_at_s) }
     }
 
+    /// Keeps the edits beyond `horizon` out of the past of the permission operations that are signed
+    /// from now on, but for those that a revocation keeps. Someone who is removed may read the past
+    /// of their removal, so one that replaces a lost removal must not reach what was written since.
+    pub fn set_horizon(&mut self, horizon: Option<Cut>) {
+        self.horizon = horizon;
+    }
+
     /// Begins signing with any links.
     pub fn author_on<'a>(
         &'a mut self,
@@ -190,7 +197,7 @@ impl<'a> Author<'a> {
             linked.extend(keep);
         }
         let lightened = self.without_own_backlog(deed);
-        linked.extend(lightened.as_ref().unwrap_or(&self.links.seen).tips(self.graph()));
+        linked.extend(self.tips_within_horizon(lightened.as_ref().unwrap_or(&self.links.seen)));
         if lightened.is_some() && matches!(deed, Deed::Revoke(..)) {
             self.prove_own_ends(&linked);
         }
@@ -275,6 +282,16 @@ impl<'a> Author<'a> {
 
     fn keep_proof(&mut self, op: Op) {
         self.draft.keep_proof(op, self.signer.prove(self.graph().id(op), self.claimed_at_s));
+    }
+
+    /// The tips of those of some edits that a permission operation may have in its past.
+    fn tips_within_horizon(&self, seen: &Cut) -> Vec<Op> {
+        let graph = self.graph();
+        let Some(horizon) = &self.dossier().horizon else { return seen.tips(graph) };
+        let mut seen = seen.clone();
+        seen.intersect(horizon);
+        // An edit that has lost its own signature would bring along the later one that proves it.
+        seen.tips(graph).into_iter().filter(|&tip| graph.proof(tip).is_some()).collect()
     }
 
     /// Leaves out of a revocation's past the edits that it excludes, so that nobody need fetch them.

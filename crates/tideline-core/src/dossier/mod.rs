@@ -96,6 +96,8 @@ pub struct Dossier {
     signed_past: Cut,
     /// Kept in memory only, so that a copy of a home does not believe that it signed these too.
     last_signed: BTreeMap<Key, next_links::LastSigned>,
+    /// See [`Dossier::set_horizon`].
+    horizon: Option<Cut>,
 }
 
 impl Dossier {
@@ -116,6 +118,7 @@ impl Dossier {
             pinned: Bits::default(),
             signed_past: Cut::default(),
             last_signed: BTreeMap::new(),
+            horizon: None,
         }
     }
 

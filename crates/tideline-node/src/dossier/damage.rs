@@ -1,7 +1,10 @@
 //! Keeping an open dossier's [inventory](Inventory) on disk, and its damage on record for as long as
 //! the replica says that something is missing.
 
-use tideline_core::Op;
+use tideline_core::{
+    Op,
+    codec::{Put, Reader},
+};
 use tideline_store::{Durability, Error, LockedHome, Log, Records};
 use tideline_sync::{Inventory, Loader, Millis, Replica};
 
@@ -28,6 +31,10 @@ pub(crate) struct DamageRecords {
     due: Option<Millis>,
     /// The inventory that was loaded or last saved.
     saved: Inventory,
+    /// How often it has been saved, which tells the newer copy from an older one that was put back.
+    serial: u32,
+    /// Whether both copies hold it.
+    is_kept_twice: bool,
 }
 
 impl DamageRecords {
@@ -37,11 +44,18 @@ impl DamageRecords {
         damage: Option<tideline_store::Damage>,
         loader: &mut Loader,
     ) -> Self {
-        let read = |name| Inventory::decode(&records.get(name).ok()??).ok();
-        let saved = INVENTORIES.into_iter().find_map(read).unwrap_or_default();
+        let [first, second] = read_inventories(&records);
+        let is_kept_twice = first == second;
+        let newest = [second, first].into_iter().flatten().max_by_key(|&(_, serial)| serial);
+        let (saved, serial) = newest.unwrap_or_default();
         loader.expect(saved.clone(), damage.as_ref().map_or(0, |damage| damage.intact_from));
         let symptom = damage.map(|damage| damage.symptom);
-        Self { records, symptom, listed: None, due: None, saved }
+        Self { records, symptom, listed: None, due: None, saved, serial, is_kept_twice }
+    }
+
+    /// Whether the inventory is of a first copy that was still arriving.
+    pub fn is_incomplete(&self) -> bool {
+        self.saved.is_incomplete()
     }
 
     pub fn symptom(&self) -> Option<&str> {
@@ -85,12 +99,9 @@ impl DamageRecords {
 
     /// Saves the inventory again if the disk has lost either copy of it.
     pub fn check_inventory(&mut self, replica: &mut Replica<LogDisk>) -> Result<(), Error> {
-        let saved = Some(self.saved.encode());
-        if INVENTORIES.iter().all(|name| self.records.get(name).ok().flatten() == saved) {
-            return Ok(());
-        }
-        self.saved = Inventory::default();
-        self.save_inventory_now(replica)
+        let saved = Some((self.saved.clone(), self.serial));
+        self.is_kept_twice = read_inventories(&self.records).iter().all(|copy| *copy == saved);
+        if self.is_kept_twice { Ok(()) } else { self.save_inventory_now(replica) }
     }
 
     /// Whether the saved inventory is up to date.
@@ -143,14 +154,26 @@ impl DamageRecords {
             if !self.saved.is_empty() {
                 INVENTORIES.iter().try_for_each(|name| self.records.remove(name))?;
             }
-        } else if inventory != self.saved {
-            let bytes = inventory.encode();
+        } else if inventory != self.saved || !self.is_kept_twice {
+            (self.serial, self.is_kept_twice) = (self.serial.saturating_add(1), false);
+            let mut bytes = inventory.encode();
+            bytes.put_number(self.serial);
             for name in INVENTORIES {
                 self.records.put(name, &bytes, Durability::Durable)?;
             }
+            self.is_kept_twice = true;
         }
         self.saved = inventory;
         self.listed = Some(graph_end);
         Ok(())
     }
+}
+
+/// Each copy that can be read, with its serial number. One of format 3 has none.
+fn read_inventories(records: &Records) -> [Option<(Inventory, u32)>; 2] {
+    INVENTORIES.map(|name| {
+        let bytes = records.get(name).ok()??;
+        let from = &mut Reader::new(&bytes);
+        Some((Inventory::decode(from).ok()?, from.number().unwrap_or(0)))
+    })
 }

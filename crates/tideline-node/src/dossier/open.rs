@@ -121,7 +121,8 @@ impl OpenDossier {
         let damage_records = DamageRecords::read(records.clone(), damage, &mut loader);
         let (mut set_aside, manifest) = SetAsideWork::open(peer.home().clone(), id);
         loader.set_manifest(manifest);
-        let is_complete = !records.contains(INCOMPLETE)?;
+        // A record that has vanished must not make half a copy whole, so the inventory says it too.
+        let is_complete = !records.contains(INCOMPLETE)? && !damage_records.is_incomplete();
         let mut replica =
             Replica::new(peer.signer().clone(), loader, LogDisk::new(log), is_complete, peer.now());
         let notice_records =
@@ -387,7 +388,8 @@ impl OpenDossier {
                     Event::Sync
                 }
                 tideline_sync::Event::Completed => {
-                    is_outdated = true;
+                    self.damage_records.outdate_inventory();
+                    (is_outdated, is_inventory_due) = (true, true);
                     // A key that has been used before has lost a disk, and perhaps votes with it.
                     if self.has_signed_before() || self.peer.home().is_recovered() {
                         self.replica.note_forgotten_votes();

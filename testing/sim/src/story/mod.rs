@@ -271,9 +271,15 @@ impl Story {
         self.check_pair(pair)
     }
 
-    /// Connects people for the promised time, keeping the streams that there are, however stuck.
-    /// Returns when each last gained something essential.
+    /// Connects people for the promised time, and once more if one of them then has to give up on a
+    /// lost removal. Returns when each last gained something essential.
     fn heal(&mut self, people: &[&str]) -> Result<BTreeMap<Key, Millis>> {
+        let settled = self.connect_all(people)?;
+        if self.give_up_lost_removals(people)? { self.connect_all(people) } else { Ok(settled) }
+    }
+
+    /// Keeps the streams that there are, however stuck.
+    fn connect_all(&mut self, people: &[&str]) -> Result<BTreeMap<Key, Millis>> {
         let digest = |laptop: &Laptop| laptop.dossier().now().essentials_digest();
         let mut gains = BTreeMap::from_iter(
             self.fleet.laptops().iter().map(|(&who, laptop)| (who, (0, digest(laptop)))),
