@@ -13,7 +13,7 @@ use utoipa::{IntoParams, ToSchema};
 use crate::{
     Alert, Answer, Damage, HubStatus, Isolation, Moved, Person, Service, Standing, Unfinished,
     caveats,
-    content::{dismissed::Dismissed, excluded, surveys::Surveys},
+    content::{cut_short, dismissed::Dismissed, excluded, surveys::Surveys},
     exhibits,
     permissions::{alerts::Alerts, quotas, waivers},
     reachability::Reachability,
@@ -185,6 +185,7 @@ fn survey(
     let mut alerts = describe.of_permissions();
     alerts.extend(describe.of_notices());
     alerts.extend(waivers::alerts(dossier, me, || Dismissed::load(&records)));
+    alerts.extend(cut_short::alerts(&view, me, &records));
     alerts.extend(quotas::alerts(dossier, me, &report));
     alerts.extend(exhibits::damage::alert(&view, dossier.id(), &peer, me));
     let network = Reachability { peer: &peer, view: &view, deposits: &deposits, is_online: online };

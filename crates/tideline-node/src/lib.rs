@@ -90,6 +90,7 @@ mod mail;
 mod network;
 mod peer;
 
+pub use dossier::left_behind::work_left_behind;
 pub use dossier::origin::Inheritance;
 pub use dossier::{
     mailboxes::Deposit,

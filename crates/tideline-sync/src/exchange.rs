@@ -245,6 +245,9 @@ impl<D: Disk> Replica<D> {
             }
             Message::Stored(end) => {
                 self.with_session(peer, now, |it, local| it.on_stored(local, end));
+                if self.progress(peer).is_some_and(|it| it.left_behind.has_ours) {
+                    self.events.push_back(Event::WorkLeftBehind(self.owner()));
+                }
             }
             Message::Declined { spare, why, .. } => {
                 let is_own = matches!(why, Decline::Quota { author, .. } if author == self.owner());
@@ -340,6 +343,9 @@ impl<D: Disk> Replica<D> {
             Err(NotTaken::Disk(_)) => Decline::Disk,
         };
         self.note_decline(why);
+        if why == Decline::Allowance(peer) {
+            self.events.push_back(Event::WorkLeftBehind(peer));
+        }
         if let Decline::Space(_) = why {
             self.note_shortage(now);
         }

@@ -45,6 +45,9 @@ pub enum Event {
     /// This member has lost work that may be set aside here. The host should
     /// [bring that back](Replica::bring_back), and then [resync](Replica::resync) with them.
     SetAsideWanted(Key),
+    /// Some of this person's excluded work is only on their own laptop, because there is more than
+    /// colleagues keep unasked. It may be the user's.
+    WorkLeftBehind(Key),
     /// A member says where their cursor is.
     Presence(Key, Vec<u8>),
 }

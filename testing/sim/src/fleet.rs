@@ -368,6 +368,7 @@ impl Fleet {
                 | Event::NoticesChanged
                 | Event::InventoryChanged
                 | Event::QuotasSpent
+                | Event::WorkLeftBehind(_)
                 | Event::SetAsideWanted(_)
                 | Event::CutOff(_) => {}
                 Event::Dismissed(peer) => self.disconnect(who, peer),

@@ -1822,7 +1822,7 @@ export interface components {
          * @description What an alert is about.
          * @enum {string}
          */
-        Concern: "removed" | "removal_expected" | "suspended" | "served_on_notice" | "waived" | "excluded_under_waiver" | "lost_charter" | "contestable" | "dispute" | "lapsed" | "lapsed_demotion" | "crossed_demotions" | "no_admin" | "can_still_revoke" | "vote_short" | "proposal" | "overtaken" | "dropped" | "heavy_writer" | "work_waiting" | "damaged_exhibit" | "doubtful_move" | "barred" | "missed_removal" | "work_left_behind" | "withdrawn_work";
+        Concern: "removed" | "removal_expected" | "suspended" | "served_on_notice" | "waived" | "excluded_under_waiver" | "lost_charter" | "contestable" | "dispute" | "lapsed" | "lapsed_demotion" | "crossed_demotions" | "no_admin" | "can_still_revoke" | "vote_short" | "proposal" | "overtaken" | "dropped" | "heavy_writer" | "work_waiting" | "work_left_behind" | "damaged_exhibit" | "doubtful_move" | "barred" | "missed_removal" | "work_cut_short" | "withdrawn_work";
         /** @description A yes to a preview. */
         Consent: {
             /** @description What was previewed. */
@@ -2052,6 +2052,8 @@ export interface components {
         };
         /** @description All that does not count. */
         Excluded: {
+            /** @description A warning, if only part of someone's work is here. */
+            caveat?: string | null;
             /** @description The people whose passages are so long that they are read only if asked for with `by`. */
             left_out: components["schemas"]["Person"][];
             /** @description How many passages come after those. */
@@ -3011,6 +3013,8 @@ export interface components {
         };
         /** @description What a restoration brought back. */
         Restored: {
+            /** @description A warning, if only part of someone's work is here. */
+            caveat?: string | null;
             /** @description The documents that were made for those of them that were stranded. */
             documents?: string[];
             /** @description How many passages. */

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use tideline_core::{Dossier, Passage};
+use tideline_core::{Dossier, Key, Passage};
 use tideline_store::{Durability, Records};
 
 use crate::Problem;
@@ -26,6 +26,17 @@ impl Dismissed {
 
     pub fn contains(&self, dossier: &Dossier, passage: &Passage) -> bool {
         !self.0.is_empty() && self.0.contains(&fingerprint(dossier, passage))
+    }
+
+    /// Whether the user has let lie whatever more of this person's work there may be elsewhere.
+    pub fn contains_rest_of(&self, who: Key) -> bool {
+        self.0.contains(&who.0)
+    }
+
+    /// Adds that. A key serves as its own fingerprint.
+    pub fn with_rest_of(mut self, people: impl IntoIterator<Item = Key>) -> Self {
+        self.0.extend(people.into_iter().map(|who| who.0));
+        self
     }
 
     pub fn add(

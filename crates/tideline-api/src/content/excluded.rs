@@ -9,9 +9,11 @@ use axum::{
 };
 use serde::{Deserialize, Serialize};
 use tideline_core::{self as core, Dossier, Edit, Key, Op, View, graph::Effect};
+use tideline_store::Records;
 use utoipa::{IntoParams, ToSchema};
 
 use super::{
+    cut_short,
     dismissed::Dismissed,
     stranded::{Recovery, Stranded, StrandedPassage},
     surroundings::surroundings,
@@ -53,6 +55,9 @@ pub struct Excluded {
     /// What a damaged disk still holds of this person's work, or of that of `by`, and cannot apply.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub stranded: Vec<StrandedPassage>,
+    /// A warning, if only part of someone's work is here.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub caveat: Option<String>,
 }
 
 /// What one author's excluded edits would add, take away or replace at one place.
@@ -115,6 +120,9 @@ pub struct Restored {
     /// The documents that were made for those of them that were stranded.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub documents: Vec<String>,
+    /// A warning, if only part of someone's work is here.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub caveat: Option<String>,
 }
 
 /// The excluded work, in its context and with the reasons.
@@ -127,9 +135,10 @@ pub(crate) async fn excluded(
 ) -> Result<Response, Problem> {
     let records = service.records(&dossier).await?;
     let stranded = Stranded::read(&service, &dossier).await?;
+    let me = service.peer.key();
     let list = move |dossier: &Dossier| {
         let stranded = stranded.passages(dossier, listing.by.as_deref())?;
-        Ok(Json(Excluded { stranded, ..listing.survey(dossier, &Dismissed::load(&records))? }))
+        Ok(Json(Excluded { stranded, ..listing.survey(dossier, me, &records)? }))
     };
     service.view_whole(&dossier, list).await
 }
@@ -157,6 +166,7 @@ pub(crate) async fn restore(
     Json(filter): Json<PassageFilter>,
 ) -> Answer<Restored> {
     let stranded = Stranded::read(&service, &dossier).await?;
+    let (me, records) = (service.peer.key(), service.records(&dossier).await?);
     let plan = move |dossier: &Dossier| {
         let recovery = match filter.ops.is_empty() {
             true => Recovery::plan(dossier, &stranded.passages(dossier, filter.by.as_deref())?),
@@ -166,14 +176,20 @@ pub(crate) async fn restore(
             Err(problem) if problem.kind == Kind::NotFound && recovery.passages > 0 => Vec::new(),
             selected => selected?,
         };
-        Ok((dossier.plan_restoration(&passages), passages.len(), recovery))
+        let authors = passages.iter().map(|passage| passage.author);
+        let restored = Restored {
+            passages: passages.len() + recovery.passages,
+            documents: recovery.documents,
+            caveat: cut_short::caveat(&dossier.now(), me, &records, authors),
+        };
+        Ok((dossier.plan_restoration(&passages), recovery.revisions, restored))
     };
-    let sign = |desk: &mut Desk, (restoration, passages, recovery): (_, usize, Recovery)| {
+    let sign = |desk: &mut Desk, (restoration, revisions, restored): (_, Vec<_>, Restored)| {
         desk.sign(|author| {
             author.restore(&restoration)?;
-            author.revise(&recovery.revisions)
+            author.revise(&revisions)
         })?;
-        Ok(Json(Restored { passages: passages + recovery.passages, documents: recovery.documents }))
+        Ok(Json(restored))
     };
     service.with(&dossier, |desk| Ok(desk.open.bring_back()?)).await?;
     service.plan_and_sign(&dossier, plan, sign).await
@@ -189,8 +205,14 @@ pub(crate) async fn dismiss(
 ) -> Result<Response, Problem> {
     let records = service.records(&dossier).await?;
     let dismiss = move |dossier: &Dossier| {
-        let passages = filter.select(dossier)?;
-        Dismissed::load(&records).add(dossier, &passages, &records)?;
+        let by = filter.by.as_ref().map(|by| lookup::person(&dossier.now(), by)).transpose()?;
+        let mut rest = tideline_node::work_left_behind(&records);
+        rest.retain(|&who| filter.ops.is_empty() && by.is_none_or(|by| by == who));
+        let passages = match filter.select(dossier) {
+            Err(problem) if problem.kind == Kind::NotFound && !rest.is_empty() => Vec::new(),
+            selected => selected?,
+        };
+        Dismissed::load(&records).with_rest_of(rest).add(dossier, &passages, &records)?;
         Ok(Json(PassageCount { passages: passages.len() }))
     };
     service.view_whole(&dossier, dismiss).await
@@ -254,8 +276,8 @@ fn authors(dossier: &Dossier) -> impl Iterator<Item = Key> {
 }
 
 impl Listing {
-    fn survey(&self, dossier: &Dossier, dismissed: &Dismissed) -> Result<Excluded, Problem> {
-        let view = dossier.now();
+    fn survey(&self, dossier: &Dossier, me: Key, records: &Records) -> Result<Excluded, Problem> {
+        let (view, dismissed) = (dossier.now(), Dismissed::load(records));
         let by = self.by.as_ref().map(|by| lookup::person(&view, by)).transpose()?;
         let authors = Authors::of(dossier, by);
         let (read, waiting): (Vec<_>, Vec<_>) =
@@ -274,6 +296,7 @@ impl Listing {
                 .map(|op| why::explain(dossier, &view, op))
                 .collect(),
             stranded: Vec::new(),
+            caveat: cut_short::caveat(&view, me, records, authors.read),
         })
     }
 }

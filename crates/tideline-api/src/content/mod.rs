@@ -2,6 +2,7 @@
 
 pub(crate) mod changes;
 pub(crate) mod collisions;
+pub(crate) mod cut_short;
 pub(crate) mod decoding;
 mod diff;
 pub(crate) mod dismissed;

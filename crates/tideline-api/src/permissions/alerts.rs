@@ -82,6 +82,8 @@ pub enum Concern {
     HeavyWriter,
     /// Some of this person's own work is beyond their daily quota, and is only on this computer.
     WorkWaiting,
+    /// Some of someone's excluded work is more than colleagues keep, and is only on their computer.
+    WorkLeftBehind,
     /// The disk has damaged part of an exhibit.
     DamagedExhibit,
     /// A move from this dossier, or to it, is one that the members should not follow.
@@ -91,7 +93,7 @@ pub enum Concern {
     /// A removal or demotion missed the move, and has no effect here.
     MissedRemoval,
     /// Work that counts in the old dossier was not copied here.
-    WorkLeftBehind,
+    WorkCutShort,
     /// Work that was copied here no longer counts in the old dossier.
     WithdrawnWork,
 }
@@ -353,7 +355,7 @@ impl Alerts<'_> {
         Remedies { view: self.view, me: self.me }
     }
 
-    pub(super) fn alert(
+    pub(crate) fn alert(
         &self,
         concern: Concern,
         who: Key,

@@ -55,8 +55,9 @@ impl Context {
         let whose = by.map(|by| format!("&by={}", segment(&by))).unwrap_or_default();
         let path = within(dossier, &format!("excluded?skip={skip}{whose}"));
         self.console.report(&self.client.get(&path).await?, |excluded| {
-            let Excluded { operations, passages, more, waiting, left_out, others, stranded } =
-                excluded;
+            let Excluded {
+                operations, passages, more, waiting, left_out, others, stranded, ..
+            } = excluded;
             let mut lines = Vec::from_iter(passages.iter().flat_map(in_context));
             lines.extend(
                 others.iter().map(|it| format!("{:.12}  {} {}", it.op, it.author, it.summary)),
@@ -79,6 +80,7 @@ impl Context {
                         .into(),
                 );
             }
+            lines.extend(excluded.caveat.clone());
             if !stranded.is_empty() {
                 lines.push(
                     "\nThis followed work that the disk has lost, and cannot be applied:\n".into(),
@@ -93,10 +95,10 @@ impl Context {
     pub async fn restore(&self, Passages { dossier, ops, by, .. }: Passages) -> Outcome {
         let filter = PassageFilter { ops, by };
         let restored = self.client.post(&within(&dossier, "restore"), &filter).await?;
-        self.console.report(&restored, |Restored { passages, documents }| {
+        self.console.report(&restored, |Restored { passages, documents, caveat }| {
             let all = format!("Restored {}, signed as your own work.", count(*passages, "passage"));
             let made = documents.iter().map(|name| format!("Stranded work is now in {name:?}."));
-            std::iter::once(all).chain(made).collect()
+            std::iter::once(all).chain(made).chain(caveat.clone()).collect()
         })
     }
 

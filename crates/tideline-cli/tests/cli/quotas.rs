@@ -131,3 +131,32 @@ fn two_copies_of_a_home_online_at_once_lose_nothing_and_fork_only_a_little() -> 
     assert!(forks <= 2, "{forks} forks");
     Ok(())
 }
+
+#[test]
+fn excluded_work_that_is_cut_short_is_reported_on_both_sides_and_not_restored_as_whole()
+-> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = crate::founder(&sandbox)?;
+    let bob = crate::colleague(&sandbox, &ann, "Bob", "editor")?;
+    let dee = crate::colleague(&sandbox, &ann, "Dee", "editor")?;
+    crate::import(&sandbox, &dee, "transcript", 10_000_000)?;
+    ann.run(&format!("revoke d {} --yes", dee.key))?;
+    ann.up()?;
+    dee.sync("d", &ann)?;
+    ann.down()?;
+    let is_told = |laptop: &tideline_harness::Laptop| -> Result<bool> {
+        Ok(crate::trustees::alerts(laptop)?.iter().any(|it| it["concern"] == "work_cut_short"))
+    };
+    assert!(is_told(&ann)? && is_told(&dee)?);
+
+    bob.receive("d", &ann)?;
+    for (laptop, line) in [(&ann, "excluded d --skip 1000"), (&bob, "restore d --all")] {
+        let said = laptop.run(line)?;
+        assert!(said.contains("only part of what Dee wrote"), "{said}");
+    }
+
+    ann.receive("d", &dee)?;
+    ann.run(&format!("dismiss d --by {}", dee.key))?;
+    assert!(!is_told(&ann)? && !ann.run("excluded d --skip 1000")?.contains("only part"));
+    Ok(())
+}

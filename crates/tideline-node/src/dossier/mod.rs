@@ -5,6 +5,7 @@ pub(crate) mod damage;
 pub(crate) mod delivery;
 pub(crate) mod disk;
 pub(crate) mod lease;
+pub(crate) mod left_behind;
 pub(crate) mod mailboxes;
 mod notices;
 pub(crate) mod open;

@@ -375,6 +375,10 @@ impl OpenDossier {
                     self.offer_set_aside(peer);
                     continue;
                 }
+                tideline_sync::Event::WorkLeftBehind(who) => {
+                    super::left_behind::note(&self.records(), who);
+                    Event::Sync
+                }
                 tideline_sync::Event::QuotasSpent => {
                     self.save_quotas();
                     continue;

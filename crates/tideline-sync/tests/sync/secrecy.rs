@@ -160,6 +160,21 @@ fn a_member_who_was_promoted_or_added_since_does_not_tell_who_else_was() -> Resu
     Ok(())
 }
 
+/// He must be shown the vote that makes his removal final, and a notice comes with its past.
+#[test]
+#[should_panic(expected = "he heard of Jane")] // Known bug.
+fn the_vote_that_confirms_a_removal_does_not_tell_who_was_let_in_since() {
+    let story = || -> Result<bool> {
+        let mut office = Office::with(&[("out", Role::Admin), ("bob", Role::Admin)])?;
+        office.remove("bob", "out")?;
+        office.sync("bob", "ann")?;
+        office.grant("ann", "jane", Role::Reader)?;
+        office.act("ann", |view, by| view.plan_confirmation(by, key("out")))?;
+        hears_of_jane(&mut office, "out", "ann")
+    };
+    assert!(!story().expect("the story is played"), "he heard of Jane");
+}
+
 #[test]
 fn a_spent_allowance_does_not_show_when_permissions_change() -> Result<()> {
     let tips_to_out = |is_busy: bool| -> Result<Vec<Message>> {

@@ -1,0 +1,135 @@
+//! Over random histories, someone who is removed and stays out never holds a word whose writer knew
+//! of that. Word comes ahead of operations, streams are cut at any moment, admins go back to backups,
+//! and removals fall with their authors.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Result, ensure};
+use rand::{Rng, SeedableRng, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
+use tideline_core::{Deed, Key, Role, graph::Cut};
+use tideline_sim::Link;
+use tideline_sync::Opening;
+
+use crate::office::{Office, key};
+
+const PEOPLE: [&str; 6] = ["ann", "ben", "cy", "bob", "dee", "eve"];
+
+struct History {
+    office: Office,
+    dice: ChaCha8Rng,
+    /// Deriving a key is slow, and these are asked for at every step.
+    keys: BTreeMap<&'static str, Key>,
+    /// For each person, the words whose writers knew of their removal.
+    secrets: BTreeMap<&'static str, Vec<String>>,
+    /// Those whom some laptop has taken for a member although it held a revocation of them.
+    let_back_in: BTreeSet<&'static str>,
+}
+
+impl History {
+    fn new(seed: u64) -> Result<Self> {
+        let role = |name| if ["ben", "cy"].contains(&name) { Role::Admin } else { Role::Editor };
+        let people = Vec::from_iter(PEOPLE[1..].iter().map(|&name| (name, role(name))));
+        let (secrets, let_back_in) = Default::default();
+        let keys = PEOPLE.map(|name| (name, key(name))).into();
+        let dice = ChaCha8Rng::seed_from_u64(seed);
+        Ok(Self { office: Office::with(&people)?, dice, keys, secrets, let_back_in })
+    }
+
+    fn pick(&mut self, among: &[&'static str]) -> &'static str {
+        among.choose(&mut self.dice).copied().unwrap_or("ann")
+    }
+
+    /// Whether `on` holds a revocation of `who`, and whether it takes them for a member.
+    fn belief(&self, on: &str, who: &str) -> (bool, bool) {
+        let permissions = self.office.fleet.laptops()[&self.keys[on]].dossier().permissions();
+        let is_revoked = !permissions.ledger.revocations_of(self.keys[who]).is_empty();
+        (is_revoked, permissions.roster.role(self.keys[who]).is_some())
+    }
+
+    fn write(&mut self, nth: usize) -> Result<()> {
+        let (writer, word) = (self.pick(&PEOPLE), format!("<{nth}>"));
+        if self.belief(writer, writer).1 {
+            self.office.write(writer, &word)?;
+            for who in PEOPLE {
+                if self.belief(writer, who) == (true, false) {
+                    self.secrets.entry(who).or_default().push(word.clone());
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn step(&mut self, nth: usize) -> Result<()> {
+        let (one, other, admin) = (self.pick(&PEOPLE), self.pick(&PEOPLE), self.pick(&PEOPLE[..3]));
+        let subject = self.pick(&PEOPLE[1..]);
+        match self.dice.random_range(0..12) {
+            0..4 => self.write(nth)?,
+            // An admin who knows that they are removed is refused, which is no failure.
+            4 if subject != admin => _ = self.office.remove(admin, subject),
+            5 if self.belief(one, other).1 => {
+                let word = self.office.peer(one).replica.notices_for_members(&Cut::default());
+                let now = self.office.fleet.now;
+                self.office.fleet.laptop(key(other))?.replica.import_notices(word, now);
+            }
+            // A second laptop of the admin's forks their log, and hands that to someone.
+            6 if one != admin => {
+                let mut fork = self.office.copy(admin);
+                let signer = tideline_core_tests::signer_named(admin);
+                let mut author = fork.author(&signer, 0);
+                for guest in 0..3 {
+                    author.deed(&Deed::Grant(key(&format!("{nth}.{guest}")), Role::Reader))?;
+                }
+                author.seal()?.commit();
+                let ledger = fork.graph().ledger();
+                let is_harmless =
+                    PEOPLE.iter().all(|&it| ledger.revocations_of(key(it)).is_empty());
+                let packs = fork.graph().packs(&mut Cut::default(), &fork.graph().whole())?;
+                for pack in packs.iter().filter(|_| is_harmless) {
+                    self.office.fleet.laptop(key(one))?.replica.import(pack, 0)?;
+                }
+            }
+            7 => self.office.fleet.isolate(key(one)),
+            _ if one != other => {
+                let link = [Link { delay: 1, ..Link::OFFICE }, Link::HOTEL, Link::FIELD];
+                let link = link[self.dice.random_range(0..3)];
+                self.office.fleet.connect(key(one), key(other), Opening::Requested, link)?;
+            }
+            _ => {}
+        }
+        for _ in 0..self.dice.random_range(1..40) {
+            self.note_who_is_back();
+            self.office.fleet.run(10)?;
+        }
+        Ok(())
+    }
+
+    fn note_who_is_back(&mut self) {
+        for who in PEOPLE {
+            if PEOPLE.iter().any(|&on| self.belief(on, who) == (true, true)) {
+                self.let_back_in.insert(who);
+            }
+        }
+    }
+}
+
+#[test]
+fn the_removed_never_hold_a_word_whose_writer_knew_of_their_removal() -> Result<()> {
+    let mut kept = 0;
+    for seed in 0..120 {
+        let mut history = History::new(seed)?;
+        (0..60).try_for_each(|nth| history.step(nth))?;
+        history.office.fleet.run(5000)?;
+        history.note_who_is_back();
+        for (who, words) in history.secrets.iter().filter(|it| !history.let_back_in.contains(it.0))
+        {
+            let graph = history.office.peer(who).dossier().graph();
+            let held = String::from_iter(graph.chars(0..graph.char_count()));
+            let leaked = words.iter().find(|&word| held.contains(word));
+            ensure!(leaked.is_none(), "seed {seed}: {who} holds {leaked:?}");
+            kept += words.len();
+        }
+    }
+    assert!(kept > 400, "only {kept} secrets were tried");
+    Ok(())
+}

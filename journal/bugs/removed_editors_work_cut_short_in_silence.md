@@ -1,0 +1,14 @@
+# A removed editor's long work was cut short, and nobody was told
+
+**How it showed.** The story `lost/removed_editors_work_cut_short_in_silence`. Her colleagues kept the first 16 MiB of a transcript, offered that for
+restoring as if it were whole, and neither side was told that the rest was on her laptop alone.
+
+**Cause.** Work beyond the allowance is declined, and only a `sync` that was run by hand said so.
+
+**Fix.** Each side notes it in a record, and shows an alert with the step that hands the rest over, until that is dismissed. `excluded` and `restore` say
+that the work may be only a part. They also say so on a third peer, if the excluded edits stop in the middle of a large change.
+
+**Cost.** One more small record. The alert does not end by itself when a bundle brings the rest, since no peer can know that there is no more. The
+editor shows the alert, but not yet the warning beside *Restore*. A third peer cannot tell when the cut fell between two saves.
+
+**Test.** `excluded_work_that_is_cut_short_is_reported_on_both_sides_and_not_restored_as_whole`. Only the story was seen to fail before the fix.
