@@ -1,0 +1,11 @@
+# Expired work was said to be left
+
+**How it showed.** The story of this name.
+
+**Cause.** Coverage was a running total of labels, and nothing ever took it back. A hub told only those who had not read a parcel that it was lost.
+
+**Fix.** Each page says through which serial parcels may be gone, and each label the earliest on which it rests. When the two meet, coverage goes back to the members' own word, and the rest is posted again, with growing pauses. Everyone reports at least weekly.
+
+**Cost.** About once in 30 days, what members have not reported holding is posted again.
+
+**Test.** `testing/mail-sim/tests/mailbox/left.rs`: `an_author_hears_that_her_parcels_have_expired…`, `a_hub_that_keeps_losing…`, and the random stories of `departure.rs`. Only the story was seen to fail.

@@ -1,0 +1,11 @@
+# More than 64 removed keys could still flood a mailbox
+
+**How it showed.** It was read from the code, and admitted in `hostile-reviews.md`.
+
+**Cause.** A laptop remembered only as many doubts as fit a Report.
+
+**Fix.** It remembers one for everyone whom it can ask a hub for, and a Report names members first.
+
+**Cost.** None.
+
+**Test.** None: no test shows it. The other limit of 64, on a laptop's hearing for strangers, is unchanged.

@@ -1,0 +1,11 @@
+# `sync` said that work was left, with no copy for a newcomer
+
+**How it showed.** The story of this name.
+
+**Cause.** `sync` and `approve` spoke from the visit's success, and a visit skips repairs once half the day's quota is used.
+
+**Fix.** Both speak from `Mailbox::reach`, as `status` does, and name whoever is not covered, with the reason. The quota stays: that newcomer joins from a member who is online, or the next day.
+
+**Cost.** None.
+
+**Test.** `a_newcomer_for_whom_the_quota_has_no_copy_is_named` in `testing/mail-sim/tests/mailbox/left.rs`, and `sync_names_whoever…` in `tests/cli/left_at_hub.rs`. Only the story was seen to fail.
