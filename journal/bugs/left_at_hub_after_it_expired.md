@@ -8,4 +8,4 @@
 
 **Cost.** About once in 30 days, what members have not reported holding is posted again.
 
-**Test.** `testing/mail-sim/tests/mailbox/left.rs`: `an_author_hears_that_her_parcels_have_expired…`, `a_hub_that_keeps_losing…`, and the random stories of `departure.rs`. Only the story was seen to fail.
+**Test.** `testing/mail-sim/tests/mailbox/left.rs`: `an_author_hears_that_her_parcels_have_expired…`, `a_hub_that_keeps_losing…`, and the random stories of `departure.rs`. Only the story was seen to fail. The random stories then found that half a first copy could say "left", in 13 seeds of 1,200, so it now says nothing.

@@ -9,7 +9,8 @@ use crate::{Mailbox, coverage::Recipient, mailbox::colleagues};
 /// What one hub does for the other members.
 #[derive(Clone, Debug, Default)]
 pub struct Reach {
-    /// The operations that each of them holds or can collect there, if there is anyone else.
+    /// The operations that each of them holds or can collect there, if there is anyone else
+    /// and the user's own copy is whole.
     pub left: Option<Cut>,
     /// Those who cannot collect all that counts, and why.
     pub unreached: Vec<(Key, Shortfall)>,
@@ -52,7 +53,8 @@ impl Mailbox {
         let (mut reach, stranger) = (Reach::default(), Recipient::default());
         let withdrawn =
             self.coverage.last_from_former_member(|key| replica.access(key) == Access::Member);
-        for key in colleagues(replica) {
+        // Half a first copy cannot tell who the members are, or check what labels say of the rest.
+        for key in colleagues(replica).filter(|_| replica.is_complete()) {
             let recipient = self.coverage.recipients.get(&key).unwrap_or(&stranger);
             let (holding, why) = match () {
                 () if !is_current => (&recipient.reported, Shortfall::Unconfirmed),

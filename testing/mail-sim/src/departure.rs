@@ -188,7 +188,14 @@ impl Weeks {
             if self.is_member(author, name) && has_recovered && !self.holds(name, &promised) {
                 _ = self.office.visit(name);
                 let steps = self.steps.join("\n");
-                ensure!(self.holds(name, &promised), "{steps}\n{name} lacks what {author} left");
+                let laptop = &self.office.people[name].laptop;
+                let lacking =
+                    promised.iter().filter(|it| laptop.dossier().graph().locate(it).is_none());
+                let (lacking, is_whole) = (lacking.count(), laptop.replica.is_complete());
+                ensure!(
+                    lacking == 0 && is_whole,
+                    "{steps}\n{name} lacks {lacking} tips of what {author} left; whole copy: {is_whole}"
+                );
                 collectors += 1;
             }
         }

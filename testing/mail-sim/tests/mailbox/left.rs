@@ -29,6 +29,11 @@ fn whenever_an_author_is_told_so_each_member_can_collect_it_all_without_her() ->
 }
 
 #[test]
+fn half_a_first_copy_is_never_told_so() -> Result<()> {
+    [142, 180, 1160].into_iter().try_for_each(|seed| departure::play(seed).map(drop))
+}
+
+#[test]
 fn an_author_hears_that_her_parcels_have_expired_and_posts_again_only_what_is_lacking() -> Result<()>
 {
     let mut office = Office::of_editors(&["ben"])?;
