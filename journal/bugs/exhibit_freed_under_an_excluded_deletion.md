@@ -8,4 +8,4 @@
 
 **Cost.** The space of a deleted exhibit that nobody else holds is got back only by that override, which the editor does not offer.
 
-**Test.** `exhibits::the_last_copy_of_a_deleted_exhibit_goes_only_by_its_own_override`. Only the story was seen to fail without the fix.
+**Test.** `exhibits::the_last_copy_of_a_deleted_exhibit_goes_only_by_its_own_override`. The tests of the command line that are named here fail with the program of 27b17ac.

@@ -8,4 +8,4 @@
 
 **Cost.** A look at the summaries for each exhibit that is not here.
 
-**Test.** `exhibits::an_exhibit_follows_a_move_though_its_holder_comes_by_a_ticket`. Only the story was seen to fail without the fix.
+**Test.** `exhibits::an_exhibit_follows_a_move_though_its_holder_comes_by_a_ticket`. The tests of the command line that are named here fail with the program of 27b17ac.

@@ -8,4 +8,4 @@
 
 **Cost.** Both laptops read the whole file for a free. The protocol has a new request.
 
-**Test.** `exhibits::a_copy_is_not_freed_on_the_word_of_a_holder_whose_own_has_rotted`. Only the story was seen to fail without the fix.
+**Test.** `exhibits::a_copy_is_not_freed_on_the_word_of_a_holder_whose_own_has_rotted`. The tests of the command line that are named here fail with the program of 27b17ac.

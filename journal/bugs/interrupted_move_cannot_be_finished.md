@@ -8,4 +8,4 @@
 
 **Cost.** None of its own.
 
-**Test.** `moving::a_killed_move_is_finished_by_a_running_peer_whatever_was_typed_in_the_new_dossier`. Only the story was seen to fail without the fix.
+**Test.** `moving::a_killed_move_is_finished_by_a_running_peer_whatever_was_typed_in_the_new_dossier`. The tests of the command line that are named here fail with the program of 27b17ac.

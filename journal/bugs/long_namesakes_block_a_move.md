@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `moving::namesakes_with_the_longest_names_are_moved`. Only the story was seen to fail without the fix.
+**Test.** `moving::namesakes_with_the_longest_names_are_moved`. The tests of the command line that are named here fail with the program of 27b17ac.

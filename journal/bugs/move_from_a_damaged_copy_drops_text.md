@@ -8,4 +8,4 @@
 
 **Cost.** A damaged dossier cannot be moved until it is mended or the loss is accepted.
 
-**Test.** `moving::a_damaged_copy_is_not_moved_until_it_is_mended`. Only the story was seen to fail without the fix.
+**Test.** `moving::a_damaged_copy_is_not_moved_until_it_is_mended`. The tests of the command line that are named here fail with the program of 27b17ac.

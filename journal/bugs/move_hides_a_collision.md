@@ -8,4 +8,4 @@
 
 **Cost.** A move surveys the dossier for collisions. The wordings to choose from stay in the old dossier.
 
-**Test.** `moving::a_collision_stays_marked_in_the_new_dossier_until_someone_chooses`. Only the story was seen to fail without the fix.
+**Test.** `moving::a_collision_stays_marked_in_the_new_dossier_until_someone_chooses`. The tests of the command line that are named here fail with the program of 27b17ac.

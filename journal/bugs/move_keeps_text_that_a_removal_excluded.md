@@ -8,4 +8,4 @@
 
 **Cost.** The format has two new settings. Opening a dossier that was moved also opens the old one, if that is here.
 
-**Test.** `moving_origin::text_that_was_copied_and_then_excluded_is_quoted_in_the_new_dossier`. Only the story was seen to fail without the fix.
+**Test.** `moving_origin::text_that_was_copied_and_then_excluded_is_quoted_in_the_new_dossier`. The tests of the command line that are named here fail with the program of 27b17ac.

@@ -8,4 +8,4 @@
 
 **Cost.** A mover who goes on typing through five attempts is told to stop.
 
-**Test.** `moving::what_the_mover_saves_during_a_move_is_copied_or_listed`, and `moving::what_others_sign_after_the_cut_is_listed_and_does_not_hold_up_a_move`. Only the story was seen to fail without the fix.
+**Test.** `moving::what_the_mover_saves_during_a_move_is_copied_or_listed`, and `moving::what_others_sign_after_the_cut_is_listed_and_does_not_hold_up_a_move`. The tests of the command line that are named here fail with the program of 27b17ac.

@@ -8,4 +8,4 @@
 
 **Cost.** None of its own.
 
-**Test.** `moving::someone_whom_the_mover_removes_during_a_move_reads_nothing_new`. Only the story was seen to fail without the fix.
+**Test.** `moving::someone_whom_the_mover_removes_during_a_move_reads_nothing_new`. The tests of the command line that are named here fail with the program of 27b17ac.

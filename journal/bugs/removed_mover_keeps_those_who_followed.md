@@ -8,4 +8,4 @@
 
 **Cost.** The same.
 
-**Test.** `moving_origin::a_removed_mover_reads_nothing_new_from_those_who_followed_nor_does_his_puppet`. Only the story was seen to fail without the fix.
+**Test.** `moving_origin::a_removed_mover_reads_nothing_new_from_those_who_followed_nor_does_his_puppet`. The tests of the command line that are named here fail with the program of 27b17ac.

@@ -8,4 +8,4 @@
 
 **Cost.** `verify` takes as long as reading the exhibits.
 
-**Test.** `exhibits::verify_finds_a_rotten_exhibit_which_is_reported_until_a_backup_mends_it`. Only the story was seen to fail without the fix.
+**Test.** `exhibits::verify_finds_a_rotten_exhibit_which_is_reported_until_a_backup_mends_it`. The tests of the command line that are named here fail with the program of 27b17ac.

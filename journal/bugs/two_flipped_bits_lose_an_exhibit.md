@@ -8,4 +8,4 @@
 
 **Cost.** The request for segments has changed.
 
-**Test.** `exhibits::two_damaged_copies_mend_each_other_and_a_damaged_hash_tree_mends_itself`. Only the story was seen to fail without the fix.
+**Test.** `exhibits::two_damaged_copies_mend_each_other_and_a_damaged_hash_tree_mends_itself`. The tests of the command line that are named here fail with the program of 27b17ac.

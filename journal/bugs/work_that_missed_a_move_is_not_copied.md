@@ -8,4 +8,4 @@
 
 **Cost.** A person must still work the two copies into one.
 
-**Test.** `moving_origin::work_that_missed_the_move_is_listed_in_the_new_dossier_and_copied_across_once`, and `moving_at_random`. Neither was run without the fix, since they use its command.
+**Test.** `moving_origin::work_that_missed_the_move_is_listed_in_the_new_dossier_and_copied_across_once`, and `moving_at_random`. Both fail with the program of 27b17ac.

@@ -91,3 +91,24 @@ test("after a second lost key the work is moved, and a member follows with one c
   await expect(banner).toContainText("You have joined it");
   await photograph(dees);
 });
+
+test("the new dossier tells an editor what missed the move, and copies it across", async ({
+  office,
+}) => {
+  const [ann, , , dee] = await threeTrustees(office, { Dee: "editor" });
+  await office.sync(dee, ann);
+  for (const laptop of [ann, dee]) await laptop.disconnect();
+  await office.insert(dee, 0, "Written on the train. ");
+  const { dossier: to } = await office.ask(ann, "move", {});
+  await office.sync(dee, ann);
+  await office.ask(dee, "follow", { to });
+  office.dossier = to;
+
+  const page = await office.open(dee);
+  const banner = page.getByRole("region", { name: "About the move" });
+  await expect(banner).toContainText("Written on the train.");
+  await press(page, "Copy the missed work here");
+  await expect(page.getByRole("link", { name: `${DOCUMENT} (missed the move)` })).toBeVisible();
+  await press(page, "Dismiss");
+  await expect(banner).toBeHidden();
+});

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tideline_core::{Dossier, Doubt, Key, MissedRemoval, Pointer, View};
+use tideline_core::{Dossier, Doubt, Key, MissedRemoval, Origin, Pointer, View};
 use tideline_node::Inheritance;
 use tideline_store::{Durability, Records};
 
@@ -56,7 +56,7 @@ impl MoveAlerts {
         let mut alerts = of_own_pointers(dossier);
         if let (Some(inheritance), Some(old)) = (&self.inheritance, &self.old) {
             alerts.extend(of_missed_removals(dossier, old, inheritance));
-            alerts.extend(of_origin(dossier, old, inheritance.origin.mover));
+            alerts.extend(of_origin(dossier, old, &inheritance.origin));
         }
         alerts
     }
@@ -82,11 +82,11 @@ fn of_own_pointers(dossier: &Dossier) -> Vec<Alert> {
 }
 
 /// Whether the old dossier still points at this one, and what differs between the two.
-fn of_origin(new: &Dossier, old: &Dossier, mover: Key) -> Vec<Alert> {
+fn of_origin(new: &Dossier, old: &Dossier, origin: &Origin) -> Vec<Alert> {
     let (view, (from, here)) = (old.now(), (old.id(), new.id()));
-    let is_its_own = |it: &Pointer| it.to == here && view.graph().author(it.op) == mover;
-    let pointer = view.pointers().into_iter().find(is_its_own);
-    let (mover, in_force) = (Person::of(&new.now(), mover), view.sound_pointer().map(|it| it.to));
+    let pointer = origin.pointer(&view, here);
+    let (mover, in_force) =
+        (Person::of(&new.now(), origin.mover), view.sound_pointer().map(|it| it.to));
     let dismissal = format!("`tideline move {here:.12} --dismiss` ends this alert.");
     let mut alerts = Vec::new();
     if in_force != Some(here) && new.now().sound_pointer().is_none() {

@@ -82,12 +82,13 @@ impl Service {
     /// them. So each document comes whole, for a person to compare.
     async fn copy_missed(&self, dossier: &str) -> Result<Settled, Problem> {
         let observe =
-            |desk: &mut Desk| Ok((desk.dossier().id(), inheritance(desk)?.origin.dossier));
-        let (new, from) = self.with(dossier, observe).await?;
+            |desk: &mut Desk| Ok((desk.dossier().id(), inheritance(desk)?.origin.clone()));
+        let (new, origin) = self.with(dossier, observe).await?;
+        let from = origin.dossier;
         let copy = |desk: &mut Desk| desk.require_sound().map(|()| desk.dossier().clone());
         let (old, surveys) = (self.with(&from.to_string(), copy).await?, self.surveys.clone());
         let plan = move |here: &Dossier| {
-            let Some(pointer) = old.now().pointers().into_iter().find(|it| it.to == new) else {
+            let Some(pointer) = origin.pointer(&old.now(), new) else {
                 let cause = "your copy of the old dossier has no word of the move";
                 return Err(Kind::Conflict.because(cause, "sync it with the mover"));
             };

@@ -28,6 +28,9 @@ use crate::{
 impl Context {
     pub async fn write_bundle(&self, dossier: &str, path: &Path, no_exhibits: bool) -> Outcome {
         let unusable = |error| file_problem(path, &error);
+        if path.symlink_metadata().is_ok() {
+            return Err(unusable(io::ErrorKind::AlreadyExists.into()));
+        }
         let route = within(dossier, "bundle");
         let history = self.client.with_progress("Packing", self.client.get_bytes(&route)).await?;
         let Bundle { dossier, extent, .. } = Bundle::decode(&history)?;
@@ -44,10 +47,7 @@ impl Context {
                 draft.write_all(&part).map_err(unusable)?;
             }
         }
-        // The stick may be pulled out the moment that the command ends.
-        draft.as_file().sync_all().map_err(unusable)?;
-        let mut file = draft.persist_noclobber(path).map_err(|refusal| unusable(refusal.error))?;
-        File::open(folder).and_then(|folder| folder.sync_all()).map_err(unusable)?;
+        let mut file = publish(draft, folder, path).map_err(unusable)?;
 
         let bytes = file.stream_position().map_err(unusable)?;
         file.seek(SeekFrom::Start(history.len() as u64)).map_err(unusable)?;
@@ -98,6 +98,18 @@ impl Context {
             lines
         })
     }
+}
+
+/// Gives a draft its name durably, since the stick may be pulled out the moment that the command ends.
+fn publish(draft: NamedTempFile, folder: &Path, path: &Path) -> io::Result<File> {
+    draft.as_file().sync_all()?;
+    // The file systems of some sticks can neither rename exclusively nor sync a folder.
+    let file = match draft.persist_noclobber(path) {
+        Err(refusal) if path.symlink_metadata().is_err() => refusal.file.persist(path)?,
+        named => named?,
+    };
+    _ = File::open(folder).and_then(|folder| folder.sync_all());
+    Ok(file)
 }
 
 /// Reads a bundle's history, and leaves the file where its exhibits begin.

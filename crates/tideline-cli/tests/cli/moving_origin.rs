@@ -206,3 +206,40 @@ fn work_that_missed_the_move_is_listed_in_the_new_dossier_and_copied_across_once
     assert!(ben.run("move d --copy-missed")?.contains("Nothing is left"));
     Ok(())
 }
+
+#[test]
+fn an_admin_who_was_left_out_cannot_lift_a_bar_from_the_old_dossier() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
+    let mal = colleague(&sandbox, &ann, "Mal", "admin")?;
+    let ben = colleague(&sandbox, &ann, "Ben", "admin")?;
+    let old = id_of(&ann)?;
+    let new = ann.field("move d --without Mal", "dossier")?;
+    ben.run("revoke d Dee --yes")?;
+    mal.receive(&old, &ben)?;
+    mal.run(&format!("grant d {} --role editor --yes", dee.key))?;
+    ann.receive(&old, &mal)?;
+    assert_eq!(ann.json(&format!("members {old}"))?["members"][&dee.key], "editor");
+    ann.up()?;
+    assert!(!gets_news(&dee, &ann, &new)?);
+    Ok(())
+}
+
+#[test]
+fn a_removal_that_was_undone_before_the_move_bars_nobody() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
+    ann.run("revoke d Dee --yes")?;
+    let mal = colleague(&sandbox, &ann, "Mal", "admin")?;
+    mal.run(&format!("grant d {} --role editor --yes", dee.key))?;
+    ann.receive("d", &mal)?;
+    let old = id_of(&ann)?;
+    let new = ann.field("move d --without Mal", "dossier")?;
+    assert!(concerns(&ann, &new)?.is_empty());
+    mal.run("revoke d Dee --yes")?;
+    ann.receive(&old, &mal)?;
+    assert_eq!(concerns(&ann, &new)?, ["missed_removal"]);
+    Ok(())
+}

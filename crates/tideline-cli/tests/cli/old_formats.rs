@@ -106,3 +106,19 @@ fn a_home_in_the_previous_format_keeps_what_a_crash_left_in_its_write_ahead_log(
     assert_eq!(cy.run("cat d story")?, "Saved, and only in the write-ahead log. start");
     assert_upgraded(&cy)
 }
+
+#[test]
+fn a_bundle_of_version_3_is_still_read() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, ben) = (crate::founder(&sandbox)?, Laptop::new(&sandbox, "Ben")?);
+    ann.run("bundle write d latest")?;
+    let latest = fs::read(sandbox.path().join("latest"))?;
+    // That version had the same id, extent and history, with no length between them.
+    let (id_and_extent, rest) = latest[b"tideline bundle 4\n".len()..].split_at(33);
+    let earlier = [b"tideline bundle 3\n", id_and_extent, &rest[8..]].concat();
+    fs::write(sandbox.path().join("earlier"), earlier)?;
+    ben.run("verify earlier")?;
+    ben.run("bundle read earlier")?;
+    assert_eq!(ben.run("cat d notes")?, "The tide");
+    Ok(())
+}

@@ -6,9 +6,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{View, catalogue::Subject};
+use super::{Dossier, View, catalogue::Subject};
 use crate::{
-    Action, Edit, Key, Log, Op, OpId, Permissions, Role, Setting, graph::Effect, rule::Roster,
+    Action, Edit, Key, Log, Op, OpId, Permissions, Role, Setting,
+    graph::Effect,
+    rule::{Entry, Roster, Seat},
 };
 
 /// An admin's edit that points the members at a new dossier. Its past is what was copied there.
@@ -57,6 +59,8 @@ pub struct MissedRemoval {
     pub revocation: OpId,
     /// Who signed it.
     pub author: Key,
+    /// Whether the mover held it, when it did not have this effect.
+    pub was_seen: bool,
 }
 
 impl View<'_> {
@@ -121,9 +125,11 @@ impl View<'_> {
     }
 
     /// Whether such a removal bars its subject. Its author must be an admin here, or those from whom
-    /// the move was an escape could shut everyone out of the new dossier too.
+    /// the move was an escape could shut everyone out of the new dossier too. For the same reason
+    /// it must not be one that had fallen at the move, and that their votes have since revived.
     pub fn is_binding(&self, missed: &MissedRemoval) -> bool {
         missed.role_left.is_none()
+            && !missed.was_seen
             && self.permissions().roster.role(missed.author) == Some(Role::Admin)
     }
 
@@ -157,26 +163,48 @@ impl View<'_> {
 
 impl Origin {
     /// The removals and demotions that stand in the `old` dossier, as notices or whole, and that
-    /// the move did not heed.
-    pub fn missed_removals(&self, old: Permissions) -> Vec<MissedRemoval> {
-        let Permissions { ledger, roster, .. } = old;
+    /// the move to `new` did not heed.
+    pub fn missed_removals(&self, old: &Dossier, new: OpId) -> Vec<MissedRemoval> {
+        let Permissions { graph, ledger, roster, .. } = old.permissions();
+        let seen = self.pointer(&old.now(), new).map(|pointer| {
+            let heads = graph.piece(pointer.op).after().iter();
+            ledger.history(heads.filter_map(|&head| graph.entry_of(head)))
+        });
+        let was_seen = |entry: Entry| seen.as_ref().map(|seen| seen.contains(entry.0));
+        // Those whom the move left out must not be able to lift a bar by granting a new seat.
+        let is_heeded = |seat: &&Seat| {
+            let is_by_colleague =
+                self.carried.get(&ledger.get(seat.grant).author) == Some(&Role::Admin);
+            roster.passed(seat.grant) && (is_by_colleague || was_seen(seat.grant) != Some(false))
+        };
         let mut missed = Vec::new();
-        for (&who, &role) in self.carried.iter().filter(|&(&who, &it)| roster.role(who) < Some(it))
-        {
-            let seats = ledger.seats_of(who).iter();
-            let seats = seats.filter(|seat| seat.role >= role && roster.passed(seat.grant));
+        for (&who, &role) in &self.carried {
+            let seats = ledger.seats_of(who).iter().filter(is_heeded);
+            let open = seats.clone().filter(|seat| roster.is_open(ledger, seat));
+            let role_left = open.map(|seat| seat.role).max();
+            if role_left >= Some(role) {
+                continue;
+            }
             // What closed an earlier seat was overruled by the grant of a later one.
+            let seats = seats.filter(|seat| seat.role >= role);
             let latest = BTreeSet::from_iter(ledger.heads(seats.clone().map(|seat| seat.grant)));
             let seats = seats.filter(|seat| latest.contains(&seat.grant));
             let causes =
                 BTreeSet::from_iter(seats.flat_map(|it| roster.behind_closure(ledger, it)));
             missed.extend(causes.into_iter().map(|entry| MissedRemoval {
                 who,
-                role_left: roster.role(who),
+                role_left,
                 revocation: ledger.id(entry),
                 author: ledger.get(entry).author,
+                was_seen: was_seen(entry) == Some(true),
             }));
         }
         missed
+    }
+
+    /// The mover's pointer from the `old` dossier to the `new`, if it is held.
+    pub fn pointer(&self, old: &View, new: OpId) -> Option<Pointer> {
+        let is_its_own = |it: &Pointer| it.to == new && old.graph().author(it.op) == self.mover;
+        old.pointers().into_iter().find(is_its_own)
     }
 }

@@ -346,9 +346,7 @@ impl OpenDossier {
     pub(crate) fn publish(&mut self) {
         let (mut is_outdated, mut has_permissions) = (false, false);
         let (mut has_news, mut is_inventory_due) = (false, false);
-        let mut has_notices = false;
         while let Some(event) = self.next_event() {
-            has_notices |= event == tideline_sync::Event::NoticesChanged;
             has_news |= matches!(
                 event,
                 tideline_sync::Event::Updated(_) | tideline_sync::Event::NoticesChanged
@@ -427,8 +425,6 @@ impl OpenDossier {
         if is_outdated {
             self.review_bars();
             self.peer.set_summary(self.summary());
-        }
-        if has_permissions || has_notices {
             self.tell_successors();
         }
         if has_news {

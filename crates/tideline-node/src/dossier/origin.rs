@@ -30,9 +30,9 @@ impl OpenDossier {
     pub(super) fn review_bars(&mut self) {
         if self.inheritance.is_none() {
             let Some(origin) = self.dossier().now().origin() else { return };
-            let old = self.peer.consult_origin(self.dossier().id(), origin.dossier);
-            let missed =
-                old.map(|old| origin.missed_removals(old.permissions())).unwrap_or_default();
+            let id = self.dossier().id();
+            let old = self.peer.consult_origin(id, origin.dossier);
+            let missed = old.map(|old| origin.missed_removals(&old, id)).unwrap_or_default();
             self.inheritance = Some(Inheritance { origin, missed, barred: BTreeSet::new() });
         }
         // Half a first copy serves nobody, and whoever is barred may be the one who is sending it.
@@ -62,7 +62,7 @@ impl OpenDossier {
 
     fn heed_origin(&mut self, old: &Dossier) {
         let Some(Inheritance { origin, missed, .. }) = &mut self.inheritance else { return };
-        *missed = origin.missed_removals(old.permissions());
+        *missed = origin.missed_removals(old, self.replica.dossier().id());
         self.review_bars();
         self.peer.set_summary(self.summary());
         _ = self.events.send(crate::Event::Sync);
