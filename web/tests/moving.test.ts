@@ -102,9 +102,9 @@ test("the new dossier tells an editor what missed the move, and copies it across
   const { dossier: to } = await office.ask(ann, "move", {});
   await office.sync(dee, ann);
   await office.ask(dee, "follow", { to });
-  office.dossier = to;
 
-  const page = await office.open(dee);
+  const page = await office.browse(dee);
+  await page.locator(`.cards a[href*="${to}"]`).click();
   const banner = page.getByRole("region", { name: "About the move" });
   await expect(banner).toContainText("Written on the train.");
   await press(page, "Copy the missed work here");

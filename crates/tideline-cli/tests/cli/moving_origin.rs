@@ -243,3 +243,24 @@ fn a_removal_that_was_undone_before_the_move_bars_nobody() -> Result<()> {
     assert_eq!(concerns(&ann, &new)?, ["missed_removal"]);
     Ok(())
 }
+
+#[test]
+#[should_panic(expected = "Mal read new text through a colleague")] // Known bug.
+fn a_bar_holds_at_a_colleague_who_has_only_the_new_dossier() {
+    let reads_through_cat = || -> Result<bool> {
+        let sandbox = Sandbox::new()?;
+        let ann = founder(&sandbox)?;
+        let mal = colleague(&sandbox, &ann, "Mal", "editor")?;
+        let ben = colleague(&sandbox, &ann, "Ben", "admin")?;
+        let old = id_of(&ann)?;
+        ben.run("revoke d Mal --yes")?;
+        let new = ann.field("move d --yes", "dossier")?;
+        ann.receive(&old, &ben)?;
+        ann.run("edit d notes --at 0 --insert Secret")?;
+        let mut cat = colleague(&sandbox, &ann, "Cat", "editor")?;
+        cat.up()?;
+        gets_news(&mal, &cat, &new)?;
+        Ok(mal.run(&format!("cat {new} notes")).is_ok_and(|text| text.contains("Secret")))
+    };
+    assert!(!reads_through_cat().unwrap(), "Mal read new text through a colleague");
+}
