@@ -4,7 +4,7 @@
 
 **Cause.** Accepting emptied the inventory, and asked for `--readmit` only about people who looked like members at that moment.
 
-**Fix.** A bar outlasts the acceptance, in `bars.rs`. It ends when the very revocations that stood are back, when someone who is not barred removes the person afresh, when the user grants them a role, or by `--readmit`. Lifting it on any standing removal would not do: someone who was removed twice could bring back the first removal, and then the grant that followed it. `status` names whoever is barred. Of two copies of the inventory the newer is read, so putting an older one back lifts no bar.
+**Fix.** A bar outlasts the acceptance, in `bars.rs`. It ends when the very revocations that stood are back, when someone who is not barred removes the person afresh, when the user grants them a role, or by `--readmit`. Lifting it on any standing removal would not do: someone who was removed twice could bring back the first removal, and then the grant that followed it. `status` names whoever is barred, and a move leaves them behind. Of two copies of the inventory the newer is read, so putting an older one back lifts no bar.
 
 **Cost.** A bar binds only this computer. A colleague who never had the removal still serves its subject, and `accept-loss` says so.
 

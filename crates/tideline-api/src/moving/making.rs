@@ -34,7 +34,7 @@ impl Service {
     pub(super) async fn plan_move(
         &self,
         dossier: &str,
-        request: Move,
+        mut request: Move,
     ) -> Result<(Dossier, Company), Problem> {
         let observe = move |desk: &mut Desk| {
             desk.require_sound()?;
@@ -45,9 +45,11 @@ impl Service {
                             `tideline move --call-off`; to split from it, give --despite-earlier-move";
                 return Err(Kind::Conflict.because("that dossier has moved already", hint));
             }
-            Ok(desk.dossier().clone())
+            Ok((desk.dossier().clone(), desk.open.report().barred))
         };
-        let old = self.with(dossier, observe).await?;
+        let (old, barred) = self.with(dossier, observe).await?;
+        // A bar outlasts an accepted loss, and would not bind the new dossier.
+        request.without.extend(barred.iter().map(ToString::to_string));
         let me = self.peer.key();
         let plan = move || Company::of(&old.now(), me, &request).map(|it| (old, it));
         self.aside(plan).await?

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use serde_json::Value;
-use tideline_harness::Sandbox;
+use tideline_harness::{HubProcess, Sandbox};
 
 use crate::{
     colleague, copy_folder,
@@ -77,5 +77,31 @@ fn a_restoration_of_only_the_files_that_differ_is_noticed() -> Result<()> {
         }
     }
     assert!(ann.run("status d")?.contains("sends nothing until it has heard"));
+    Ok(())
+}
+
+#[test]
+fn a_restored_copy_sends_again_once_it_has_read_a_hubs_mailbox() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let hub = HubProcess::start(&sandbox, "hub")?;
+    let ann = founder(&sandbox)?;
+    ann.run(&format!("hubs d --add {}", hub.address()))?;
+    let eve = colleague(&sandbox, &ann, "Eve", "editor")?;
+    let bob = colleague(&sandbox, &ann, "Bob", "editor")?;
+    let backup = sandbox.path().join("backup");
+    copy_folder(bob.home(), &backup)?;
+    ann.run("revoke d Eve --yes")?;
+    ann.run("sync d")?;
+    copy_folder(&backup, bob.home())?;
+    bob.run("edit d notes --at 0 --insert 'Secret. '")?;
+
+    bob.run("sync d")?;
+    assert_eq!(bob.json("status d")?["caveats"], Value::Null);
+    ann.run("sync d")?;
+    _ = eve.run("sync d");
+    assert_eq!(
+        [ann.run("cat d notes")?, eve.run("cat d notes")?],
+        ["Secret. The tide", "The tide"]
+    );
     Ok(())
 }

@@ -159,3 +159,19 @@ fn a_bar_outlasts_the_loss_of_the_whole_log() -> Result<()> {
     assert_eq!(standing(&eve, &eve)?, "final");
     Ok(())
 }
+
+#[test]
+fn a_move_leaves_behind_someone_who_is_still_barred_after_an_accepted_loss() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let eve = colleague(&sandbox, &ann, "Eve", "editor")?;
+    ann.run("revoke d Eve --yes")?;
+    ruin(&ann, 1)?;
+    ruin(&ann, 0)?;
+    ann.run("accept-loss d --yes")?;
+    ann.receive("d", &eve)?;
+    assert_eq!(standing(&ann, &eve)?, "editor");
+    ann.run("move d --yes")?;
+    assert_eq!(standing(&ann, &eve)?, "unlisted");
+    Ok(())
+}
