@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use tideline_attacks::Attack;
-use tideline_core::{Anchor, Edit, Log, Op, Role};
+use tideline_core::{After, Anchor, Edit, Links, Log, Op, Role};
 use tideline_sim::{fleet::Fleet, laptop::Home, set_aside::STEPS};
 use tideline_sync::{
     Decline, End, LeftBehind, Message, Millis, Obstacle, Opening, Outcome, Tips, limits,
@@ -281,4 +281,50 @@ fn more_forks_of_ones_own_than_a_quota_holds_go_over_two_days() -> Result<()> {
     office.sync("dee", "ann")?;
     assert!(office.agree(&["ann", "dee"]) && forks(&office, "ann", "dee") == 130);
     Ok(())
+}
+
+/// Has Mal hand a peer, as needed, so many forks under a former member's key. He may hang text on each.
+fn relay_forks(office: &mut Office, to: &str, count: usize, hangs_text: bool) -> Result<()> {
+    let (mut copy, old) = (office.copy("mal"), office.peer("old").signer.clone());
+    let (mut held, root) = (copy.graph().whole(), copy.now().documents()[0].root);
+    let grant = copy.graph().op_of(copy.graph().ledger().seats_of(old.key())[0].grant);
+    let (mut draft, mut anchors, claims) = (copy.draft(), Vec::new(), [grant]);
+    for nth in 0..count {
+        let links = Links { author: old.key(), prev: None, after: After::NONE, claims: &claims };
+        let edit = Edit::Insert { anchor: Anchor::after(root), text: format!("{to} {nth}") };
+        let op = draft.edit(links, &edit)?;
+        anchors.push(Anchor::after(draft.graph().chars_of(op).start));
+    }
+    draft.seal_as(&old, 0)?.commit();
+    if hangs_text {
+        let mut author = copy.author(&office.peer("mal").signer, 0);
+        anchors.into_iter().try_for_each(|anchor| author.insert(anchor, "m").map(drop))?;
+        author.seal()?.commit();
+    }
+    office.dial_by_hand("mal", to, Opening::Accepted)?;
+    for bytes in copy.graph().packs(&mut held, &copy.graph().whole())? {
+        office.say("mal", to, &Message::Pack { epoch: 0, spare: None, bytes })?;
+    }
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "Ann lacks Bob's edit")] // Known bug.
+fn a_former_members_forks_do_not_hold_back_an_honest_edit() {
+    let play = || {
+        let mut office = Office::of_editors(&["bob", "mal", "old"])?;
+        office.remove("ann", "old")?;
+        office.sync("ann", "bob")?;
+        relay_forks(&mut office, "ann", 66_000, false)?;
+        relay_forks(&mut office, "bob", 5000, true)?;
+        office.write("bob", "Heard.")?;
+        office.connect("bob", "ann")?;
+        office.fleet.run(10_000)?;
+        anyhow::Ok((office.text("ann").contains("Heard."), office.progress("ann", "bob").outcome))
+    };
+    let (is_heard, outcome) = play().expect("the story broke down");
+    let is_over_quota =
+        matches!(outcome, Outcome::Blocked(Obstacle::DeclinedByUs(Decline::Quota { .. })));
+    assert!(is_heard || is_over_quota, "something else is in the way: {outcome:?}");
+    assert!(is_heard, "Ann lacks Bob's edit");
 }
