@@ -98,7 +98,7 @@ pub struct Created {
 /// This peer's key, and its person's name.
 #[utoipa::path(get, path = "/api/identity", responses((status = OK, body = Identity)))]
 pub(crate) async fn identity(State(service): State<Service>) -> Answer<Identity> {
-    let (key, name) = (service.peer.key(), service.own_name()?);
+    let (key, name) = (service.peer.key(), service.own_name());
     let is_sealed = service.peer.home().is_sealed()?;
     let uses_keychain = is_sealed && crate::keychain::is_in_use(service.peer.home())?;
     let (key, fingerprint) = (key.to_string(), fingerprint(key));
@@ -137,7 +137,7 @@ pub(crate) async fn create(
     let founding = request.founding(me)?;
     let hubs = ChangeHubs { add: request.hubs, remove: Vec::new() }.applied_to(&[])?;
     let mut settings = vec![Setting::Title(request.name)];
-    settings.extend(service.own_name()?.map(|name| Setting::PersonName(me, name)));
+    settings.extend(service.own_name().map(|name| Setting::PersonName(me, name)));
     settings.extend(hubs.into_iter().map(|hub| Setting::Hub(hub, true)));
     let dossier = service.peer.create(founding, settings).await?.to_string();
     Ok(Json(Created { dossier }))
@@ -183,9 +183,9 @@ impl Service {
         Ok(summaries)
     }
 
-    fn own_name(&self) -> Result<Option<String>, Problem> {
-        let record = self.peer.home().records().get(NAME_RECORD)?;
-        Ok(record.and_then(|bytes| String::from_utf8(bytes).ok()))
+    /// A name that the disk cannot read is only forgotten. Commands find a peer by asking who it is.
+    fn own_name(&self) -> Option<String> {
+        String::from_utf8(self.peer.home().records().get(NAME_RECORD).ok()??).ok()
     }
 }
 

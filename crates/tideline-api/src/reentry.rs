@@ -91,7 +91,7 @@ fn challenge_of(access: &Access) -> String {
 }
 
 fn secret(home: &Home) -> Result<Vec<u8>, Problem> {
-    if let Some(secret) = home.records().get(SECRET_RECORD)? {
+    if let Some(secret) = home.records().get(SECRET_RECORD).ok().flatten() {
         return Ok(secret);
     }
     let secret = random_bytes()?;

@@ -24,6 +24,8 @@ const ACCESS_RECORD_BYTES: usize = 512;
 /// Takes that record's place while the running peer cannot write it.
 const UNANNOUNCED_MARK: &str = "api-unannounced";
 const ANNOUNCE_RETRY: Duration = Duration::from_millis(250);
+/// How often a running peer checks that commands can still find it.
+const ANNOUNCE_CHECK: Duration = Duration::from_secs(1);
 /// Long enough for another command to open a large dossier, or to make a first copy.
 const PATIENCE: Duration = Duration::from_secs(120);
 const SILENT_WAIT: Duration = Duration::from_secs(1);
@@ -109,7 +111,7 @@ async fn await_turn(home: &Home) -> Result<Turn, Problem> {
             Err(Error::InUse(_)) => {}
             Err(error) => return Err(error.into()),
         }
-        if let Some(access) = announced(home)?
+        if let Some(access) = announced(home)
             && Client::is_answering(&access).await
         {
             return Ok(Turn::Running(access));
@@ -136,13 +138,16 @@ pub fn announce(home: &Home, access: &Access) -> Result<(), Problem> {
     Ok(written?)
 }
 
-/// Tries to [`announce`] until that works, and then waits for ever.
-pub async fn announce_when_possible(home: &Home, access: &Access) -> Infallible {
-    while !announced(home).is_ok_and(|it| it.is_some_and(|it| it.address == access.address)) {
-        sleep(ANNOUNCE_RETRY).await;
-        _ = announce(home, access);
+/// Tries to [`announce`] whenever the record does not lead to this peer, as when the disk was full or
+/// has lost it since. Without it no command could reach the peer.
+pub async fn keep_announcing(home: &Home, access: &Access) -> Infallible {
+    loop {
+        let is_announced = announced(home).is_some_and(|it| it.token == access.token);
+        if !is_announced {
+            _ = announce(home, access);
+        }
+        sleep(if is_announced { ANNOUNCE_CHECK } else { ANNOUNCE_RETRY }).await;
     }
-    std::future::pending().await
 }
 
 /// Undoes [`announce`], and keeps the room for the next one if there is any.
@@ -151,7 +156,7 @@ pub fn withdraw(home: &Home) -> Result<(), Problem> {
     if records.contains(UNANNOUNCED_MARK)? {
         records.remove(UNANNOUNCED_MARK)?;
     }
-    let is_due = announced(home)?.is_some() || !records.contains(ACCESS_RECORD)?;
+    let is_due = announced(home).is_some() || !records.contains(ACCESS_RECORD)?;
     if is_due && write_access(home, Vec::new()).is_err() {
         records.remove(ACCESS_RECORD)?;
     }
@@ -160,10 +165,14 @@ pub fn withdraw(home: &Home) -> Result<(), Problem> {
 
 fn write_access(home: &Home, mut json: Vec<u8>) -> Result<(), Error> {
     json.resize(json.len().max(ACCESS_RECORD_BYTES), b' ');
+    if home.public_records().get(ACCESS_RECORD).is_err() {
+        // Writing in place would use the same bad sector.
+        home.public_records().remove(ACCESS_RECORD)?;
+    }
     home.public_records().overwrite(ACCESS_RECORD, &json)
 }
 
-fn announced(home: &Home) -> Result<Option<Access>, Problem> {
-    let record = home.public_records().get(ACCESS_RECORD)?;
-    Ok(record.and_then(|record| serde_json::from_slice(&record).ok()))
+/// A record that the disk cannot read is as good as none.
+fn announced(home: &Home) -> Option<Access> {
+    serde_json::from_slice(&home.public_records().get(ACCESS_RECORD).ok()??).ok()
 }

@@ -47,7 +47,9 @@ impl Home {
         // A new home declares its version before it has this folder. Looking in the other order
         // could therefore take a home that another process is making for an old one.
         let has_dossiers = path.join(DOSSIERS).is_dir();
-        if let Some(version) = format::declared(&path)?.or(has_dossiers.then_some(1)) {
+        // No earlier format has marks, so a home that has lost only the name of its format gets it back.
+        let is_first_format = || has_dossiers && !has_marks(&path);
+        if let Some(version) = format::declared(&path)?.or_else(|| is_first_format().then_some(1)) {
             format::require_readable(&path, version)?;
         } else {
             files::make_private_directory(&path).at(&path)?;
@@ -179,9 +181,11 @@ impl Home {
     /// in the previous format is upgraded.
     pub fn lock(&self, patience: Duration) -> Result<LockedHome, Error> {
         let path = self.path.join("lock");
-        let lock = files::private_file().open(&path).at(&path)?;
+        let file = files::private_file().open(&path).at(&path)?;
+        // The file is what earlier versions lock. But if it were deleted, a second process would get in.
+        let lock = Lock([file, File::open(self.path.join(DOSSIERS)).at(&self.path)?]);
         let started = Instant::now();
-        while let Err(refusal) = lock.try_lock() {
+        while let Err(refusal) = lock.0.iter().try_for_each(File::try_lock) {
             match refusal {
                 TryLockError::Error(error) => return Err(error).at(&path),
                 _ if started.elapsed() >= patience => return Err(Error::InUse(self.path.clone())),
@@ -192,7 +196,7 @@ impl Home {
         for name in [RECORDS, DOSSIERS] {
             files::sweep_drafts(&self.path.join(name)).at(&self.path)?;
         }
-        Ok(LockedHome { home: self.clone(), lock: Arc::new(Lock(lock)) })
+        Ok(LockedHome { home: self.clone(), lock: Arc::new(lock) })
     }
 
     fn has_had_log(&self, log: &Path) -> bool {
@@ -214,14 +218,19 @@ impl Home {
     }
 }
 
-/// A locked file. Closing it would not be enough to unlock it: a child that another thread is
-/// starting shares it for a moment.
+fn has_marks(home: &Path) -> bool {
+    let records = files::files_in(&home.join(RECORDS)).unwrap_or_default();
+    records.iter().any(|path| path.extension().is_some_and(|extension| extension == MARK))
+}
+
+/// Locked files. Closing them would not be enough to unlock them: a child that another thread is
+/// starting shares them for a moment.
 #[derive(Debug)]
-pub(crate) struct Lock(File);
+pub(crate) struct Lock([File; 2]);
 
 impl Drop for Lock {
     fn drop(&mut self) {
-        _ = self.0.unlock();
+        self.0.iter().for_each(|file| _ = file.unlock());
     }
 }
 

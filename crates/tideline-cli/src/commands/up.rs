@@ -85,7 +85,7 @@ pub async fn run(home: &Home, passphrase: Option<&str>, up: Up, console: Console
     greet(&ready, opens_browser, console, || service.offer_entry(&access, None))?;
     let outcome = tokio::select! {
         outcome = server.serve(service, access.clone()) => outcome,
-        never = home::announce_when_possible(home, &access) => match never {},
+        never = home::keep_announcing(home, &access) => match never {},
         _ = terminate.recv() => Ok(()),
         _ = interrupt.recv() => Ok(()),
     };
