@@ -4,7 +4,7 @@
 
 **Cause.** Coverage was a running total of labels, and nothing ever took it back. A hub told only those who had not read a parcel that it was lost.
 
-**Fix.** Each page says through which serial parcels may be gone, and each label the earliest on which it rests. When the two meet, coverage goes back to the members' own word, and the rest is posted again, with growing pauses. Everyone reports at least weekly.
+**Fix.** Each page says through which serial parcels may be gone, and each label the earliest on which it rests. When the two meet, coverage goes back to the members' own word, and the rest is posted again, with growing pauses. Everyone reports at least weekly. The pauses first began at the third loss and ended only with the next poll, so a hub that was wiped three times broke the promise of ten seconds. They now begin at the eighth, and a visit follows each.
 
 **Cost.** About once in 30 days, what members have not reported holding is posted again.
 

@@ -24,17 +24,17 @@ impl Backoff {
         *self = Self { last_at_s: now_s, times };
     }
 
-    /// When the pause after the last time ends.
-    pub fn ends_at_s(&self) -> u32 {
-        let pause_s = self.times.checked_sub(limits::PROMPT_REQUESTS).map_or(0, |more| {
+    /// When the pause after the last time ends, if there is none until it has happened `prompt_times`.
+    pub fn ends_at_s(&self, prompt_times: u32) -> u32 {
+        let pause_s = self.times.checked_sub(prompt_times).map_or(0, |more| {
             limits::REQUEST_PAUSE_LONGEST_S.min(limits::REQUEST_PAUSE_SHORTEST_S << more.min(16))
         });
         self.last_at_s.saturating_add(pause_s)
     }
 
-    /// Whether that pause lasts. It does not if the clock has been set back.
-    pub fn is_pausing(&self, now_s: u32) -> bool {
-        (self.last_at_s..self.ends_at_s()).contains(&now_s)
+    /// How much of that pause is left. Nothing is if the clock has been set back.
+    pub fn left_s(&self, prompt_times: u32, now_s: u32) -> u32 {
+        if now_s < self.last_at_s { 0 } else { self.ends_at_s(prompt_times).saturating_sub(now_s) }
     }
 
     pub fn encode(&self, out: &mut Vec<u8>) {

@@ -80,9 +80,12 @@ pub(crate) const VISIT_POSTS: u32 = 4;
 /// How many times a visit goes back to a pack whose ancestors may have come after it.
 pub(crate) const VISIT_RETRIES: u32 = 2;
 
-/// A laptop asks for repair, or posts again what a hub has lost, this many times without a pause.
+/// A laptop posts again what a hub has lost this many times without a pause. A hub's bad day must not
+/// hold up anyone's work, and a flood that pushes parcels out soon passes this.
+pub(crate) const PROMPT_REPOSTS: u32 = 8;
+/// A laptop asks for repair this many times without a pause.
 pub(crate) const PROMPT_REQUESTS: u32 = 3;
-/// The pause before each further request then starts at this many seconds, and doubles.
+/// The pause before each further request or post then starts at this many seconds, and doubles.
 pub(crate) const REQUEST_PAUSE_SHORTEST_S: u32 = 4;
 /// The most that the pause grows to.
 pub(crate) const REQUEST_PAUSE_LONGEST_S: u32 = 3600;

@@ -101,7 +101,7 @@ impl<'a, D: Disk> Post<'a, D> {
             announcements,
             bytes: 0,
             is_volunteer,
-            is_paused: mailbox.losses.is_pausing(now_s),
+            is_paused: mailbox.losses.left_s(limits::PROMPT_REPOSTS, now_s) > 0,
             held_back: None,
             is_urgent: false,
             has_deferred: false,

@@ -61,7 +61,7 @@ impl Repair {
     pub fn due_at_s(&self, has_gap: bool, members: usize) -> u32 {
         let period_s = limits::REPORT_PERIOD_S.saturating_mul(members.max(1) as u32);
         match has_gap {
-            true => self.reports.ends_at_s(),
+            true => self.reports.ends_at_s(limits::PROMPT_REQUESTS),
             false => {
                 self.reports.last_at_s.saturating_add(period_s.min(limits::REPORT_PERIOD_LONGEST_S))
             }

@@ -7,7 +7,7 @@ use tideline_core::{Key, Op};
 use tideline_sync::{Access, Disk, Millis, Replica};
 
 use crate::{
-    Draft, KeyDraft, Mailbox, Opened,
+    Draft, KeyDraft, Mailbox, Opened, Shortfall,
     collecting::Collector,
     limits,
     mailbox::audience,
@@ -62,6 +62,8 @@ pub enum Outcome {
     Unfinished,
     /// Only work that can wait is left to post. A later visit should volunteer.
     Deferred,
+    /// The hub keeps losing what is posted, so the next visit should wait for so many seconds.
+    Paused(u32),
 }
 
 #[derive(Debug, Default)]
@@ -220,7 +222,13 @@ impl Visit {
             if self.heeded != audience(replica).id() {
                 return self.exchange(mailbox, replica, Vec::new(), false);
             }
-            self.outcome = if post.has_deferred { Outcome::Deferred } else { Outcome::Settled };
+            self.outcome = match mailbox.held_back {
+                _ if post.has_deferred => Outcome::Deferred,
+                Some(Shortfall::Paused) => {
+                    Outcome::Paused(mailbox.losses.left_s(limits::PROMPT_REPOSTS, now_s))
+                }
+                _ => Outcome::Settled,
+            };
             let is_done = !post.has_deferred && mailbox.held_back.is_none();
             mailbox.settled = replica.hello().digest.filter(|_| is_done);
             return Step::Over(self.outcome);

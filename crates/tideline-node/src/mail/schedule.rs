@@ -62,6 +62,7 @@ async fn keep_visiting(peer: Peer, route: Arc<Route>) {
         match outcome {
             Ok(Outcome::Settled) => volunteer_at = None,
             Ok(Outcome::Unfinished) => route.hasten(Duration::ZERO),
+            Ok(Outcome::Paused(seconds)) => route.hasten(Duration::from_secs(seconds.into())),
             Ok(Outcome::Deferred) => {
                 let at =
                     volunteer_at.get_or_insert(Instant::now() + peer.random_wait(route.dossier));

@@ -59,12 +59,12 @@ fn a_hub_that_keeps_losing_a_backlog_is_sent_it_after_growing_pauses() -> Result
     let mut office = Office::of_editors(&["ben"])?;
     office.write("ann", &noise(100_000))?;
     let mut paused = 0;
-    for _ in 0..20 {
+    for _ in 0..40 {
         office.hub.store = Store::open(None, u64::MAX)?;
         office.visits(&["ann"])?;
         paused += usize::from(unreached(&office, "ann") == [(key("ben"), Shortfall::Paused)]);
     }
-    assert!(paused > 10, "only {paused} of 20 visits kept a pause");
+    assert!(paused > 20, "only {paused} of 40 visits kept a pause");
     office.now_s += 3600;
     office.visits(&["ann", "ben"])?;
     assert!(office.text("ben") == office.text("ann"));
