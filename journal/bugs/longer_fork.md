@@ -13,3 +13,4 @@ names its sender's latest four removals and votes, and an early pack goes only i
 behind on an admin's log may send that admin's removals once more, with their past, as notices.
 
 **Test.** That test, which failed before. It is now in `removal_by_notice.rs`.
+`outrun::` tests the whole class over random histories, on streams with and without a lane, and fails if the preface is taken out.

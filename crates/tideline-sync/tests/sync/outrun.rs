@@ -4,12 +4,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use tideline_core::{Deed, Key, Role, graph::Cut};
 use tideline_sim::Link;
-use tideline_sync::Opening;
+use tideline_sync::{Incoming, Opening};
 
 use crate::office::{Office, key};
 
@@ -81,7 +81,8 @@ impl History {
                     author.deed(&Deed::Grant(key(&format!("{nth}.{guest}")), Role::Reader))?;
                 }
                 author.seal()?.commit();
-                let ledger = fork.graph().ledger();
+                // Bare packs bring no word, so they are handed over only if there is none to bring.
+                let ledger = fork.permissions().ledger;
                 let is_harmless =
                     PEOPLE.iter().all(|&it| ledger.revocations_of(key(it)).is_empty());
                 let packs = fork.graph().packs(&mut Cut::default(), &fork.graph().whole())?;
@@ -90,6 +91,7 @@ impl History {
                 }
             }
             7 => self.office.fleet.isolate(key(one)),
+            8 | 9 if one != other => self.meet_with_no_lane(one, other)?,
             _ if one != other => {
                 let link = [Link { delay: 1, ..Link::OFFICE }, Link::HOTEL, Link::FIELD];
                 let link = link[self.dice.random_range(0..3)];
@@ -100,6 +102,40 @@ impl History {
         for _ in 0..self.dice.random_range(1..40) {
             self.note_who_is_back();
             self.office.fleet.run(10)?;
+        }
+        Ok(())
+    }
+
+    /// Only the main stream gets through between two people, and only for a few frames.
+    fn meet_with_no_lane(&mut self, one: &str, other: &str) -> Result<()> {
+        let (fleet, [one, other]) = (&mut self.office.fleet, [self.keys[one], self.keys[other]]);
+        let now = fleet.now;
+        fleet.disconnect(one, other);
+        fleet.laptop(one)?.replica.attach(other, Opening::Requested, 0, now);
+        fleet.laptop(other)?.replica.attach(one, Opening::Accepted, 0, now);
+        for (from, to) in [(one, other), (other, one)].repeat(self.dice.random_range(3..10)) {
+            if let Some(message) = fleet.laptop(from)?.replica.poll_message(to, now) {
+                let replica = &mut fleet.laptop(to)?.replica;
+                let frame = Incoming::check(replica.dossier().id(), &message.encode())?;
+                replica.handle_frame(from, frame, now)?;
+            }
+        }
+        fleet.laptop(one)?.replica.detach(other, now);
+        fleet.laptop(other)?.replica.detach(one, now);
+        Ok(())
+    }
+
+    /// Nobody holds a secret without word of the removal, and the person removed holds none at all.
+    fn check(&mut self) -> Result<()> {
+        self.note_who_is_back();
+        for holder in PEOPLE {
+            let graph = self.office.fleet.laptops()[&self.keys[holder]].dossier().graph();
+            let held = String::from_iter(graph.chars(0..graph.char_count()));
+            for (&who, words) in self.secrets.iter().filter(|it| !self.let_back_in.contains(it.0)) {
+                let may_hold = holder != who && self.belief(holder, who).0;
+                let leaked = words.iter().find(|&word| !may_hold && held.contains(word));
+                ensure!(leaked.is_none(), "{holder} holds {leaked:?}, which is kept from {who}");
+            }
         }
         Ok(())
     }
@@ -115,21 +151,16 @@ impl History {
 
 #[test]
 fn the_removed_never_hold_a_word_whose_writer_knew_of_their_removal() -> Result<()> {
-    let mut kept = 0;
-    for seed in 0..120 {
+    let mut tried = 0;
+    for seed in 0..300 {
         let mut history = History::new(seed)?;
-        (0..60).try_for_each(|nth| history.step(nth))?;
-        history.office.fleet.run(5000)?;
-        history.note_who_is_back();
-        for (who, words) in history.secrets.iter().filter(|it| !history.let_back_in.contains(it.0))
-        {
-            let graph = history.office.peer(who).dossier().graph();
-            let held = String::from_iter(graph.chars(0..graph.char_count()));
-            let leaked = words.iter().find(|&word| held.contains(word));
-            ensure!(leaked.is_none(), "seed {seed}: {who} holds {leaked:?}");
-            kept += words.len();
+        for nth in 0..60 {
+            history.step(nth)?;
+            history.check().with_context(|| format!("seed {seed}, step {nth}"))?;
         }
+        let kept = history.secrets.iter().filter(|it| !history.let_back_in.contains(it.0));
+        tried += kept.map(|(_, words)| words.len()).sum::<usize>();
     }
-    assert!(kept > 400, "only {kept} secrets were tried");
+    assert!(tried > 800, "only {tried} secrets were tried");
     Ok(())
 }
