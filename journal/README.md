@@ -3,6 +3,8 @@
 A page for each key decision: the problem, the options with their numbers, the wrong turns, and what was chosen. Figures
 are of the day they were taken. [The alternatives](../alternatives/README.md) can be run again.
 
+[`bugs/`](bugs/) has a page for each bug, and [the promise checks](promise-checks.md) record what each check of the promises found.
+
 ## The design
 
 | Page | Decision |
