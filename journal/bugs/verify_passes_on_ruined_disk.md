@@ -9,7 +9,8 @@ work.
 Whatever the log, the inventory, the key's files or the set-aside packs lack is written again from memory, and damage to the log
 is told. The same check runs before any write and at closing if a file's inode, length or age is not as this process left it.
 
-**Cost.** Saves wait while `verify` reads the log. Each write takes four more `stat` calls, and the one that finds a file changed
+**Cost.** A first version held up saves for the whole reading, which the corpus of costs refused. Now another thread reads
+first (`Log::inspection`), and saves wait only if that raises a doubt. Each write takes four more `stat` calls, and the one that finds a file changed
 is refused. The system's cache is dropped only on Linux.
 
 **Test.** `lost_files::verify_finds_a_file_that_was_ruined_under_a_running_peer_and_writes_it_again` and

@@ -102,7 +102,9 @@ pub(crate) async fn verify_dossier(
     State(service): State<Service>,
     Path(dossier): Path<String>,
 ) -> Answer<Verified> {
-    let mended = service.with(&dossier, |desk| Ok(desk.open.check_disk()?)).await?;
+    let inspection = service.with(&dossier, |desk| Ok(desk.open.disk_inspection())).await?;
+    let is_sound = service.aside(inspection).await?;
+    let mended = service.with(&dossier, move |desk| Ok(desk.open.check_disk(is_sound)?)).await?;
     let copy = service.whole_copy(&dossier).await?;
     let read = |desk: &mut Desk| {
         desk.require_sound()?;

@@ -5,11 +5,22 @@ use tideline_store::{Error as StoreError, Log};
 use crate::{Error, OpenDossier, Peer};
 
 impl OpenDossier {
-    /// Reads the dossier's files from the disk, and writes again from memory whatever they lack.
-    /// Returns what was wrong with them, if anything was.
-    pub fn check_disk(&mut self) -> Result<Option<String>, Error> {
+    /// The work of reading the dossier's logs from the disk, for which no save need wait. It says
+    /// whether they are surely sound.
+    pub fn disk_inspection(&self) -> impl FnOnce() -> bool + Send + use<> {
+        let log = self.replica.disk().log().inspection();
+        let set_aside = self.set_aside.inspection(&self.replica);
+        move || log() && set_aside()
+    }
+
+    /// Reads the dossier's files from the disk, and writes again from memory whatever they lack. It
+    /// spares the logs if an [inspection](OpenDossier::disk_inspection) has found them
+    /// sound. Returns what was wrong with the log, if anything was.
+    pub fn check_disk(&mut self, are_logs_sound: bool) -> Result<Option<String>, Error> {
         self.peer.check_key()?;
-        let symptom = match self.replica.disk_mut().write(Log::check) {
+        let checked =
+            if are_logs_sound { Ok(()) } else { self.replica.disk_mut().write(Log::check) };
+        let symptom = match checked {
             Err(StoreError::Damaged(damage)) => Some(damage.symptom),
             outcome => outcome.map(|()| None)?,
         };
@@ -18,7 +29,9 @@ impl OpenDossier {
             self.replica.disk_mut().met_damage = false;
             self.damage_records.note_stored_afresh();
         }
-        self.set_aside.check(&mut self.replica, self.peer.now())?;
+        if !are_logs_sound {
+            self.set_aside.check(&mut self.replica, self.peer.now())?;
+        }
         self.notice_records.check(self.peer.now());
         self.keep_notices();
         self.damage_records.check_inventory(&mut self.replica)?;

@@ -26,6 +26,10 @@ impl LogDisk {
         outcome
     }
 
+    pub fn log(&self) -> &Log {
+        &self.log
+    }
+
     /// Does something with the log, and notes how that went.
     pub fn write<T>(
         &mut self,

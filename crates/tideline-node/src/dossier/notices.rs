@@ -87,8 +87,8 @@ impl NoticeRecords {
         let differs = |name: &&str| self.records.get(name).ok().flatten() != self.saved;
         if COPIES.iter().any(differs) {
             self.saved = None;
+            self.outdate(now);
         }
-        self.outdate(now);
     }
 
     /// When [`NoticeRecords::save`] should next be called.

@@ -188,6 +188,12 @@ impl SetAsideWork {
         Ok(())
     }
 
+    /// The work of finding out, on any thread, that [`SetAsideWork::check`] would have nothing to do.
+    pub fn inspection(&self, replica: &Replica<LogDisk>) -> impl FnOnce() -> bool + Send + use<> {
+        let files = replica.is_ahead_of_log().then(|| self.files.clone());
+        move || files.is_none_or(|files| files.read_packs().is_ok_and(|(_, lost)| lost == 0))
+    }
+
     /// Reads the packs of work that is set aside and is still in memory too. If they lack any of it, it
     /// is set aside again.
     pub fn check(&mut self, replica: &mut Replica<LogDisk>, now: Millis) -> Result<(), Error> {

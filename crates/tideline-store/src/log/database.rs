@@ -66,11 +66,35 @@ impl Database {
         cipher: Cipher,
         acknowledged: Option<Position>,
     ) -> Result<Self, Error> {
+        Self::open_by(Self::connect, path, cipher, acknowledged)
+    }
+
+    /// Opens a log that is open already, only to read it. This takes no lock, so a write meanwhile can
+    /// make a sound log look damaged.
+    pub fn peek(
+        path: &Path,
+        cipher: Cipher,
+        acknowledged: Option<Position>,
+    ) -> Result<Self, Error> {
+        let connect = |path: &Path, cipher| {
+            let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+            let connection = Connection::open_with_flags_and_vfs(path, flags, "unix-none");
+            Self::configure(connection.at(path)?, path, cipher)
+        };
+        Self::open_by(connect, path, cipher, acknowledged)
+    }
+
+    fn open_by(
+        connect: fn(&Path, Cipher) -> Result<Self, Error>,
+        path: &Path,
+        cipher: Cipher,
+        acknowledged: Option<Position>,
+    ) -> Result<Self, Error> {
         // SQLite deletes the WAL of an empty file, and that WAL may be all that is left.
         if fs::metadata(path).at(path)?.len() < PAGE_BYTES as u64 {
             return Err(Damage::new("the file was cut short").into());
         }
-        let database = Self::connect(path, cipher)?;
+        let database = connect(path, cipher)?;
         database.check_format()?;
         if wal::adopt(path, &cipher)?.max(acknowledged) > Some(database.next_position()?) {
             return Err(Damage::new("the log ends before its last write").into());
@@ -87,7 +111,10 @@ impl Database {
 
     fn connect(path: &Path, cipher: Cipher) -> Result<Self, Error> {
         let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
-        let connection = Connection::open_with_flags(path, flags).at(path)?;
+        Self::configure(Connection::open_with_flags(path, flags).at(path)?, path, cipher)
+    }
+
+    fn configure(connection: Connection, path: &Path, cipher: Cipher) -> Result<Self, Error> {
         // Closing a damaged file must leave both it and its WAL as they are, for salvage.
         connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true).at(path)?;
         let database = Self { connection, path: path.to_owned(), cipher };

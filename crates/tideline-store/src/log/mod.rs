@@ -119,6 +119,18 @@ impl Log {
         Ok(self.damage.clone().map(|damage| damage.after(recorded.clone())).or(recorded))
     }
 
+    /// The work of reading the whole log from the disk, which any thread can do while the log is in
+    /// use. It says whether the log is surely sound. If not, [`Log::check`] finds out.
+    pub fn inspection(&self) -> impl FnOnce() -> bool + Send + use<> {
+        let (path, cipher, end) = (self.path.clone(), self.cipher, self.acknowledged.end());
+        let is_undisturbed = self.damage.is_none() && !self.was_touched();
+        move || {
+            [&path, &wal::path_of(&path)].into_iter().for_each(|file| image::evict(file));
+            let read = |mut it| stream::stream(&mut it, &mut Vec::new(), &mut |_, _| {});
+            is_undisturbed && Database::peek(&path, cipher, end).and_then(read).is_ok()
+        }
+    }
+
     /// Reads the whole log from the disk, past every cache. If that shows damage, the file is
     /// mended as far as it can be, and this fails as a write that met it would.
     pub fn check(&mut self) -> Result<(), Error> {

@@ -133,3 +133,19 @@ fn nothing_is_reported_saved_to_a_file_that_was_deleted_while_it_was_open() {
         assert!(matches!(log.append(&[first().block()]), Err(Error::Damaged(_))));
     }
 }
+
+#[test]
+fn an_open_log_can_be_inspected_from_outside_and_stays_usable() {
+    let root = tempdir().unwrap();
+    let mut log = open_log(root.path());
+    append(&mut log, &[first()]);
+    let inspection = log.inspection();
+    append(&mut log, &[first()]);
+    assert!(inspection());
+    append(&mut log, &[first()]);
+    assert_eq!(load_undamaged(&mut log).len(), 3);
+
+    let inspection = log.inspection();
+    overwrite(&wal_path(root.path()), |wal| wal.truncate(wal.len() - 1));
+    assert!(!inspection());
+}
