@@ -148,7 +148,7 @@ begins one in a large dossier. Beyond 64 sides, or 64 deletions of one character
 - A move is not noticed if the sentence is typed out again, changed at both ends, shorter than 8 characters, pasted into another document before its cut, pasted more than 1,024 edits after it, or
   part of more than 256 K characters that were cut at once. Its copy then reads as the mover saw it, and a colleague's change is [marked at the old place](bugs/unnoticed_move_undoes_a_change.md).
   A deletion of the whole sentence is not.
-- Hand-wrapped lines, initials and abbreviations are guessed at, and only for English. A line that ends in a noun, before one that begins
+- Hand-wrapped lines, initials and abbreviations are guessed at, and only for English. A line that ends in a noun and has no common verb, before one that begins
   with a capital, still ends a sentence.
 - Deleting the whole of a marked sentence moves the mark to its neighbour, which offers to bring it back.
 - A collision covers the halves of a sentence only up to two sentences away. Beyond that a wording, which is shown whole, repeats words.

@@ -70,7 +70,6 @@ The clipboard and Markdown come in as HTML. Word files did too, through Mammoth,
 ## Known limits
 
 - Formatting is not compared for collisions, and a comparison of versions lists its changes in words, without their authors. Words that a choice of wording has to type again take the formatting of the character before it.
-- An excluded format on text that still counts is listed, but *Restore* brings back only the formatting of excluded text.
 - A row is one sentence, so two people who change different cells of it while apart are shown a collision.
 - Two people who add a column and a row at once get a row that is one cell short, which is [marked](bugs/figure_under_the_wrong_heading.md).
 - `move` signs each span afresh, so a long link that an attacker has cut into many pieces costs its length for each.

@@ -1,7 +1,9 @@
-//! How a person's name looks to a reader, as opposed to which characters it has.
+//! How a name looks to a reader, as opposed to which characters it has.
 //!
 //! This follows Unicode's tables of confusable characters, which grow from year to year. So it only
 //! ever warns: nothing on which peers must agree may depend on it.
+
+use std::collections::BTreeMap;
 
 use unicode_normalization::UnicodeNormalization;
 use unicode_security::skeleton;
@@ -31,6 +33,21 @@ impl Appearance {
     pub fn resembles(&self, other: &Self) -> bool {
         self.outlines.iter().any(|outline| other.outlines.contains(outline))
     }
+}
+
+/// For each of some names, whether a reader could take it for another of them.
+pub fn lookalikes<'a>(names: impl Iterator<Item = &'a str>) -> Vec<bool> {
+    let (mut has_lookalike, mut first_with) = (Vec::new(), BTreeMap::new());
+    for (index, name) in names.enumerate() {
+        has_lookalike.push(false);
+        for outline in Appearance::of(name).outlines {
+            let first = *first_with.entry(outline).or_insert(index);
+            if first != index {
+                (has_lookalike[first], has_lookalike[index]) = (true, true);
+            }
+        }
+    }
+    has_lookalike
 }
 
 fn outline(name: &str) -> String {

@@ -90,8 +90,8 @@ pub use dossier::{
     Act, ActError, Author, Ballot, Batch, Choice, Collision, Deed, Deleters, Difference, Dispute,
     Document, Dossier, Doubt, Draft, Exhibit, Load, MissedRemoval, NameChange, NextLinks, Notice,
     Obstacle, Origin, Overtaken, Passage, Permissions, Pointer, Preview, Proposal, Reason,
-    Recorder, Rehearsal, Remark, Restoration, Restore, Reversal, Ruling, Splice, Survey, Thread,
-    Update, View, Voter, Wording,
+    Recorder, Reformatting, Rehearsal, Remark, Restoration, Restore, Reversal, Ruling, Splice,
+    Survey, Thread, Update, View, Voter, Wording,
 };
 pub use dossier::{Formatting, Replaced, Span, Spans};
 pub use dossier::{Revision, UnfinishedChange};

@@ -40,9 +40,17 @@ function Level(props: Props) {
   const { page, document: current } = route.value;
   const unread = new Set(dossier.unread.value?.documents.map(({ id }) => id));
   const unsettled = new Set(dossier.collisions.value.map(({ document }) => document));
+  const alike = new Set(
+    entries.flatMap(({ document }) => (document.has_lookalike ? document.id : [])),
+  );
   const marks = (ids: string[]) => (
     <>
       {ids.some((id) => unsettled.has(id)) && <small class="badge warning">to settle</small>}
+      {ids.some((id) => alike.has(id)) && (
+        <small class="badge warning" title="Its name looks like that of another document">
+          look-alike
+        </small>
+      )}
       {ids.some((id) => id !== current && Outbox.isLeftIn(id)) && (
         <small class="badge warning" title="Kept in this browser until Tideline can save it">
           unsaved

@@ -110,10 +110,11 @@ interface CardProps extends Within {
 }
 
 function Card({ dossier, passage, act, isBusy }: CardProps) {
-  const { op, author, document, at, before, deleted, text, after, grounds } = passage;
+  const { op, author, document, at, before, deleted, text, formatted, after, grounds } = passage;
   const { id, length = 0 } = dossier.documents.value?.find(({ name }) => name === document) ?? {};
-  const isCutShort = at + [...(deleted + after)].length < length;
-  const verb = !text ? "deleted this from" : deleted ? "replaced this in" : "wrote this in";
+  const isCutShort = at + [...(deleted + (formatted?.text ?? "") + after)].length < length;
+  const changed = !text ? "deleted this from" : deleted ? "replaced this in" : "wrote this in";
+  const verb = formatted ? `${formatted.change} in` : changed;
   return (
     <article class="card">
       <p>
@@ -123,13 +124,14 @@ function Card({ dossier, passage, act, isBusy }: CardProps) {
         {[...before].length < at ? fromWholeWord(before) : before}
         {deleted && <del>{deleted}</del>}
         {text && <mark>{dotted(text)}</mark>}
+        {formatted && <mark>{dotted(formatted.text)}</mark>}
         {isCutShort ? toWholeWord(after) : after}
       </blockquote>
       <Grounds grounds={grounds} />
       <div class="buttons start">
         {dossier.canEdit.value && (
           <button disabled={isBusy} onClick={() => act("restore", [op])}>
-            {text ? "Restore" : "Delete it again"}
+            {text || formatted ? "Restore" : "Delete it again"}
           </button>
         )}
         {!passage.is_dismissed && (

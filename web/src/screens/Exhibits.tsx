@@ -93,6 +93,7 @@ function Particulars({ exhibit }: { exhibit: Exhibit }) {
     <>
       <small>
         {sizeOf(bytes)}, from <Name person={attached_by} />. {whereabouts}{" "}
+        {exhibit.has_lookalike && <span class="badge warning">Its name looks like another’s</span>}
         {damaged && <span class="badge warning">Damaged on this laptop</span>}
         {at_risk && !deleted && places.length > 0 && (
           <span class="badge warning">No other copy is known</span>

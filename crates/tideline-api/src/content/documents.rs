@@ -8,7 +8,9 @@ use axum::{
     response::Response,
 };
 use serde::{Deserialize, Serialize};
-use tideline_core::{ActError, Char, Dossier, Op, Replaced, Revision, Role};
+use tideline_core::{
+    ActError, Char, Dossier, Op, Replaced, Revision, Role, appearance::lookalikes,
+};
 use utoipa::ToSchema;
 
 use super::diff;
@@ -23,6 +25,9 @@ pub struct Document {
     pub name: String,
     /// Its length.
     pub length: u32,
+    /// Whether its name looks like that of another document in this list.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_lookalike: bool,
 }
 
 /// A document with its text.
@@ -35,9 +40,16 @@ pub struct DocumentText {
 }
 
 impl Document {
-    fn of(dossier: &Dossier, document: tideline_core::Document) -> Self {
-        let length = dossier.length(document.root);
-        Self { id: document.id.to_string(), name: document.name, length }
+    /// Describes some documents that are listed together.
+    pub(crate) fn list(dossier: &Dossier, documents: &[tideline_core::Document]) -> Vec<Self> {
+        let alike = lookalikes(documents.iter().map(|it| it.name.as_str()));
+        let describe = |(it, has_lookalike): (&tideline_core::Document, bool)| Self {
+            id: it.id.to_string(),
+            name: it.name.clone(),
+            length: dossier.length(it.root),
+            has_lookalike,
+        };
+        documents.iter().zip(alike).map(describe).collect()
     }
 }
 
@@ -100,7 +112,7 @@ pub(crate) async fn documents(
 ) -> Result<Response, Problem> {
     let list = move |dossier: &Dossier| {
         let listed = limit.cut(dossier.graph(), dossier.now().documents(), |it| it.op);
-        Ok(Json(Vec::from_iter(listed.into_iter().map(|it| Document::of(dossier, it)))))
+        Ok(Json(Document::list(dossier, &listed)))
     };
     service.view(&dossier, list).await
 }
@@ -114,11 +126,10 @@ pub(crate) async fn texts(
 ) -> Result<Response, Problem> {
     let read = |dossier: &Dossier| {
         let view = dossier.now();
-        let with_text = |document: tideline_core::Document| DocumentText {
-            text: view.text(document.root),
-            document: Document::of(dossier, document),
-        };
-        Ok(Json(Vec::from_iter(view.documents().into_iter().map(with_text))))
+        let documents = view.documents();
+        let texts = documents.iter().map(|it| view.text(it.root));
+        let both = Document::list(dossier, &documents).into_iter().zip(texts);
+        Ok(Json(Vec::from_iter(both.map(|(document, text)| DocumentText { document, text }))))
     };
     service.view(&dossier, read).await
 }

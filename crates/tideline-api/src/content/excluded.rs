@@ -8,7 +8,7 @@ use axum::{
     response::Response,
 };
 use serde::{Deserialize, Serialize};
-use tideline_core::{self as core, Dossier, Edit, Key, Op, View, graph::Effect};
+use tideline_core::{self as core, Attribute, Dossier, Edit, Key, Op, View, graph::Effect};
 use tideline_store::Records;
 use utoipa::{IntoParams, ToSchema};
 
@@ -33,6 +33,8 @@ const PASSAGES_LISTED: usize = 1000;
 const READINGS_OF_THE_TEXT: usize = 4;
 /// So that a short text is never a reason to leave anyone out.
 const LEAST_CHARS_READ: usize = 1 << 16;
+/// So much of a formatted text is quoted. One small edit can format a whole document.
+const FORMATTED_CHARS: u32 = 2000;
 /// A flood must not make the list unreadable. The log has the rest.
 const OTHERS_LISTED: usize = 1000;
 
@@ -77,12 +79,24 @@ pub struct Passage {
     pub deleted: String,
     /// What they wrote. It may be empty.
     pub text: String,
+    /// How they formatted text that still shows, if that is what they did.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub formatted: Option<Formatted>,
     /// The text just after.
     pub after: String,
     /// Why it is excluded.
     pub grounds: Vec<Ground>,
     /// Whether this person has dismissed it. It can still be restored.
     pub is_dismissed: bool,
+}
+
+/// An excluded change of formatting.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Formatted {
+    /// The start of the text that it is on.
+    pub text: String,
+    /// What they did, such as "added striking through".
+    pub change: String,
 }
 
 /// Which passages to list.
@@ -253,7 +267,10 @@ struct Authors {
 impl Authors {
     fn of(dossier: &Dossier, by: Option<Key>) -> Self {
         let wanted = authors(dossier).filter(|&author| by.is_none_or(|by| by == author));
-        let mut sizes = Vec::from_iter(wanted.map(|it| (dossier.excluded_chars(it), it)));
+        let mut sizes = Vec::from_iter(
+            wanted
+                .map(|it| (dossier.excluded_chars(it) + dossier.excluded_formatting_cost(it), it)),
+        );
         sizes.retain(|&(chars, _)| chars > 0);
         sizes.sort_unstable();
         let limit = READINGS_OF_THE_TEXT * dossier.graph().char_count() as usize;
@@ -331,8 +348,28 @@ fn in_context(
         before,
         deleted: dossier.spell(&passage.deleted),
         text: dossier.spell(&passage.inserted),
+        formatted: passage.reformatting.as_ref().map(|it| Formatted {
+            text: dossier.text_at(passage.root, at..end.min(at + FORMATTED_CHARS)),
+            change: describe(it),
+        }),
         after,
         grounds: why::grounds(view, passage.op),
         is_dismissed,
     }
+}
+
+fn describe(core::Reformatting { attribute, value, .. }: &core::Reformatting) -> String {
+    let name = match *attribute {
+        Attribute::PARAGRAPH => return "changed the style of a paragraph".into(),
+        Attribute::LINK if !value.is_empty() => return format!("added a link to {value:?}"),
+        Attribute::BOLD => "bold",
+        Attribute::ITALIC => "italics",
+        Attribute::UNDERLINE => "underlining",
+        Attribute::STRIKE => "striking through",
+        Attribute::CODE => "fixed width",
+        Attribute::LINK => "a link",
+        Attribute::NOTE => "a footnote",
+        _ => "formatting",
+    };
+    format!("{} {name}", if value.is_empty() { "removed" } else { "added" })
 }

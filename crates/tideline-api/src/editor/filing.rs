@@ -49,12 +49,7 @@ pub(super) async fn deleted(
 ) -> Result<Response, Problem> {
     let list = move |dossier: &Dossier| {
         let listed = limit.cut(dossier.graph(), dossier.now().deleted_documents(), |it| it.op);
-        let documents = listed.into_iter().map(|it| Document {
-            id: it.id.to_string(),
-            name: it.name,
-            length: dossier.length(it.root),
-        });
-        Ok(Json(Vec::from_iter(documents)))
+        Ok(Json(Document::list(dossier, &listed)))
     };
     service.view(&dossier, list).await
 }

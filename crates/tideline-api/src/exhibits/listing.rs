@@ -5,6 +5,7 @@ use axum::{
     extract::{Path, Query, State},
 };
 use serde::{Deserialize, Serialize};
+use tideline_core::appearance::lookalikes;
 use tideline_node::{Availability, blob_id};
 use tideline_store::blobs::Condition;
 use utoipa::{IntoParams, ToSchema};
@@ -27,6 +28,9 @@ pub struct Exhibit {
     pub id: String,
     /// Its name.
     pub name: String,
+    /// Whether its name looks like that of another exhibit on the list.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_lookalike: bool,
     /// The hash and size of its ciphertext, by which a bundle carries it.
     pub blob: String,
     /// Its size.
@@ -74,12 +78,16 @@ pub(super) async fn exhibits(
     let keeps_all = service.peer.keeps_exhibits(id);
     let describe = move || {
         let view = copy.now();
+        // The deleted ones come last.
+        let names = listed.iter().filter(|it| !it.is_deleted).map(|it| it.name.as_str());
+        let mut alike = lookalikes(names).into_iter();
         let exhibits = listed.into_iter().zip(found).map(|(exhibit, found)| {
             let is_here = found.is_here();
             let Availability { condition, fetched_bytes, holders } = found;
             Exhibit {
                 id: exhibit.id.to_string(),
                 name: exhibit.name,
+                has_lookalike: alike.next().unwrap_or(false),
                 blob: blob_id(&exhibit.attachment).to_string(),
                 bytes: exhibit.attachment.size_bytes,
                 attached_by: Person::of(&view, copy.graph().author(exhibit.attached)),

@@ -10,7 +10,7 @@ use tideline_api::{Attached, Exhibit, ExhibitChange, Exhibits, Fetched, Kind, Pr
 use tideline_core::limits::ATTACHMENT_BYTES;
 use tokio_util::io::ReaderStream;
 
-use super::{Context, Outcome};
+use super::{Context, Outcome, text::LOOKALIKE};
 use crate::{
     arguments,
     client::{next_chunk, segment, within},
@@ -146,6 +146,12 @@ fn row(exhibit: &Exhibit) -> [String; 4] {
     };
     let state = if *deleted { "deleted; " } else { "" };
     let damage = if *damaged { "damaged on this laptop; " } else { "" };
+    let caution = if exhibit.has_lookalike { format!("{LOOKALIKE}; ") } else { String::new() };
     let origin = format!("from {}", attached_by.plain());
-    [name.clone(), BinaryBytes(*bytes).to_string(), origin, format!("{state}{damage}{whereabouts}")]
+    [
+        name.clone(),
+        BinaryBytes(*bytes).to_string(),
+        origin,
+        format!("{caution}{state}{damage}{whereabouts}"),
+    ]
 }

@@ -9,7 +9,7 @@ use std::{
 use serde_json::json;
 use tideline_api::{Decoded, Document, DocumentText, Import, Imported, Kind, Problem, count};
 
-use super::{Context, Outcome};
+use super::{Context, Outcome, text::LOOKALIKE};
 use crate::{client::within, console::is_deceptive, files::file_problem};
 
 const EXTENSION: &str = ".md";
@@ -70,7 +70,10 @@ impl Context {
         let documents: Vec<DocumentText> = self.client.get(&within(dossier, "texts")).await?;
         let paths = files_for(documents.iter().map(|it| &it.document));
         let mut files = Vec::new();
-        for (DocumentText { text, .. }, path) in documents.into_iter().zip(paths) {
+        for (DocumentText { document, text }, path) in documents.into_iter().zip(paths) {
+            if document.has_lookalike {
+                self.console.warn(&format!("{}: {LOOKALIKE}", path.display()));
+            }
             refuse_links(folder, &path)?;
             let file = folder.join(path);
             if !force && fs::read(&file).is_ok_and(|present| present != text.as_bytes()) {

@@ -12,6 +12,9 @@ use crate::{
     console::table,
 };
 
+/// What is said beside a document or an exhibit that could be taken for another.
+pub const LOOKALIKE: &str = "beware: its name looks like another's";
+
 fn document_path(dossier: &str, name: &str) -> String {
     within(dossier, &format!("documents/{}", segment(name)))
 }
@@ -20,7 +23,10 @@ impl Context {
     pub async fn list_documents(&self, dossier: &str) -> Outcome {
         self.warn_of_half_copy(dossier).await?;
         let documents: Vec<Document> = self.client.get(&within(dossier, "documents")).await?;
-        let row = |it: &Document| [it.name.clone(), count(it.length, "character")];
+        let row = |it: &Document| {
+            let caution = if it.has_lookalike { format!("; {LOOKALIKE}") } else { String::new() };
+            [it.name.clone(), count(it.length, "character") + &caution]
+        };
         self.console.report(&documents, |documents| match documents.as_slice() {
             [] => vec!["No documents yet: try `tideline edit` or `tideline import`.".into()],
             documents => table(documents.iter().map(row).collect()),
@@ -113,10 +119,11 @@ impl Context {
 
 fn in_context(passage: &Passage) -> Vec<String> {
     let Passage { op, author, document, at, before, deleted, text, after, .. } = passage;
-    let (verb, change) = match (deleted.is_empty(), text.is_empty()) {
-        (true, _) => ("wrote", format!("[+{text}+]")),
-        (false, true) => ("deleted", format!("[-{deleted}-]")),
-        (false, false) => ("replaced", format!("[-{deleted}-][+{text}+]")),
+    let (verb, change) = match (&passage.formatted, deleted.is_empty(), text.is_empty()) {
+        (Some(formatted), ..) => (formatted.change.as_str(), format!("[~{}~]", formatted.text)),
+        (None, true, _) => ("wrote", format!("[+{text}+]")),
+        (None, false, true) => ("deleted", format!("[-{deleted}-]")),
+        (None, false, false) => ("replaced", format!("[-{deleted}-][+{text}+]")),
     };
     let marked = format!("{before}{change}{after}");
     let state = if passage.is_dismissed { " (dismissed)" } else { "" };

@@ -149,3 +149,18 @@ fn a_word_that_a_colleague_deleted_stays_deleted_between_two_that_an_import_chan
     assert_eq!(ann.run("cat d transcript")?, "The landlord should determine the lease.");
     Ok(())
 }
+
+#[test]
+fn documents_whose_names_look_alike_are_flagged_in_the_list_and_the_export() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    for name in ["lease", "l\u{435}ase", "letter"] {
+        ann.run(&format!("edit d {name} --at 0 --insert text"))?;
+    }
+    let listed = ann.run("list d")?;
+    let flagged = Vec::from_iter(listed.lines().filter(|line| line.contains("beware")));
+    assert!(flagged.len() == 2 && flagged.iter().all(|line| line.contains("ase")), "{listed}");
+    let warnings = String::from_utf8(ann.command("export d out")?.output()?.stderr)?;
+    assert_eq!(warnings.matches("ase.md: beware").count(), 2, "{warnings}");
+    Ok(())
+}

@@ -48,7 +48,7 @@ pub use decide::Load;
 pub use difference::{Deleters, Difference};
 pub use draft::{Deed, Draft};
 pub use exhibits::Exhibit;
-pub use formatting::{Formatting, Replaced, Span, Spans};
+pub use formatting::{Formatting, Reformatting, Replaced, Span, Spans};
 pub use moving::{Doubt, MissedRemoval, Origin, Pointer};
 pub use names::NameChange;
 pub use next_links::NextLinks;

@@ -6,7 +6,8 @@ use std::{
 };
 
 use super::{
-    Author, Dossier, Spans, View, collision::RestorationNotes, formatting::CopyFormatting,
+    Author, Dossier, Reformatting, Spans, View, collision::RestorationNotes,
+    formatting::CopyFormatting,
 };
 use crate::{
     Anchor, Char, Edit, Key, Log, Op, Refusal,
@@ -20,7 +21,7 @@ use crate::{
 const QUOTED_CHARS: u32 = 4096;
 
 /// What one author's excluded edits would change at one place: text that they wrote, text that they
-/// deleted, or both if they replaced one with the other.
+/// deleted, both if they replaced one with the other, or else the formatting of text that shows.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Passage {
     /// Whose edits they are.
@@ -37,6 +38,9 @@ pub struct Passage {
     pub inserted: Vec<Char>,
     /// The shown characters that would vanish, in reading order.
     pub deleted: Vec<Char>,
+    /// How the text from the first character to the last would be formatted. If there is one, nothing
+    /// is inserted or deleted.
+    pub reformatting: Option<Reformatting>,
     /// The inserted characters again, cut wherever other shown text comes between them: for each
     /// part, the character before it and its indexes in `inserted`.
     parts: Vec<(Char, Range<usize>)>,
@@ -84,7 +88,8 @@ impl<'a> View<'a> {
 }
 
 impl Dossier {
-    /// The passages of one author, in reading order. What they deleted themselves, or a counted
+    /// The passages of one author: those of text in reading order, and then those of formatting.
+    /// What they deleted themselves, or a counted
     /// edit deleted, would not show even if they counted, and so is left out.
     pub fn excluded_passages(&self, author: Key) -> Vec<Passage> {
         let pieces = self.now().excluded_edits(author);
@@ -99,7 +104,12 @@ impl Dossier {
         let passages = groups.filter_map(|group| {
             self.passage(author, group.iter().map(|&(_, place)| place), &would_show, &deleters)
         });
-        passages.collect()
+        let reformatted = self.reformattings(&pieces).into_iter().map(|(op, change)| {
+            let ((first, last, _), (inserted, deleted, parts)) = (change.chars, Default::default());
+            let (root, reformatting) = (self.root_of(first), Some(change));
+            Passage { author, op, root, first, last, inserted, deleted, reformatting, parts }
+        });
+        passages.chain(reformatted).collect()
     }
 
     /// The passages that these edits began, or wrote or deleted part of.
@@ -157,7 +167,17 @@ impl Dossier {
             None => *deleters.range(..=first).next_back()?.1,
         };
         let root = self.root_of(first);
-        Some(Passage { author, op, root, first, last, inserted, deleted, parts })
+        Some(Passage {
+            author,
+            op,
+            root,
+            first,
+            last,
+            inserted,
+            deleted,
+            reformatting: None,
+            parts,
+        })
     }
 
     /// What restores passages, each deletion together with its insertion. Text is inserted afresh and
@@ -209,7 +229,8 @@ impl Dossier {
             RestoredPassage { deleted, insertions: insertions.collect() }
         };
         let notes = self.notes_for_restoring(passages);
-        Restoration { notes, passages: passages.iter().map(plan).collect() }
+        let reformattings = passages.iter().filter_map(|it| it.reformatting.clone()).collect();
+        Restoration { notes, reformattings, passages: passages.iter().map(plan).collect() }
     }
 
     /// Which characters of each word would be shown if these edits counted.
@@ -264,6 +285,7 @@ impl Dossier {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Restoration {
     notes: RestorationNotes,
+    reformattings: Vec<Reformatting>,
     passages: Vec<RestoredPassage>,
 }
 
@@ -287,6 +309,7 @@ impl Author<'_> {
     /// Signs excluded passages as one's own work.
     pub fn restore(&mut self, restoration: &Restoration) -> Result<(), Refusal> {
         self.announce_restoring(&restoration.notes)?;
+        restoration.reformattings.iter().try_for_each(|it| self.reformat(it))?;
         for RestoredPassage { deleted, insertions } in &restoration.passages {
             // The deletion comes last, so that whoever reads the text as of it sees the copy.
             let (mut copies, mut cut) = (Vec::new(), None);

@@ -94,6 +94,11 @@ fn two_changes_to_one_sentence_collide_and_each_choice_gives_its_authors_text() 
         ("Pay 1 400 000 now.", [("1", "2"), ("4", "9")]),
         ("Ask Mr. Hale today.", [("Ask", "Tell"), ("today", "nothing")]),
         ("We paid J. Hale Ltd. on Jan. 5.", [("paid", "sued"), ("5", "9")]),
+        (
+            "It shall be repaid to Harbour\nHoldings if it is due.",
+            [("shall", "may"), ("due", "late")],
+        ),
+        ("It shall be repaid under subs. (2) if it is due.", [("shall", "may"), ("due", "late")]),
         ("The tenant shall\nrepair the roof.", [("shall", "may"), ("repair", "sell")]),
     ];
     for (seed, (text, edits)) in seeds(4).flat_map(|seed| cases.map(|case| (seed, case))) {
@@ -127,6 +132,19 @@ fn the_halves_of_a_sentence_that_was_cut_in_two_are_settled_together() -> Result
     assert_eq!((&*ann.text(), ann.wordings().len()), ("Sell the roof. Pay tax.", 0));
     ann.unchoose(choice)?;
     assert_eq!(outcomes(&ann)?.len(), 2);
+    Ok(())
+}
+
+#[test]
+fn the_items_of_a_list_stay_apart_and_a_line_that_comes_to_run_on_is_not_marked() -> Result<()> {
+    let [mut ann, mut bob, mut cy] =
+        team(0, "Repair of the roof and the gutter\nRent of the flat")?;
+    ann.type_over("Repair", "Sale")?;
+    bob.type_over("flat", "shop")?;
+    meet([&mut ann, &mut bob, &mut cy])?;
+    assert_eq!(cy.wordings(), NONE);
+    cy.splice(5, 0, "is ")?;
+    assert_eq!(cy.wordings(), NONE);
     Ok(())
 }
 

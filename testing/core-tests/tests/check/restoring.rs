@@ -1,6 +1,7 @@
 //! Excluded work is restored whole, and once.
 
 use anyhow::Result;
+use tideline_core::{Attribute, Span, Spans};
 
 use crate::writer::Writer;
 
@@ -102,5 +103,25 @@ fn restoring_two_peoples_changes_to_one_sentence_together_is_a_collision() -> Re
     author.seal()?.commit();
     assert_eq!(ann.text(), "It cost 900 euros.");
     assert!(ann.wordings()[0].contains(&"It cost 900 pounds.".into()));
+    Ok(())
+}
+
+#[test]
+fn an_excluded_format_on_text_that_counts_is_a_passage_and_is_restored_once() -> Result<()> {
+    let [mut ann, mut dee] = after_a_removal()?;
+    let root = dee.dossier.now().documents()[0].root;
+    let figure = Span { attribute: Attribute::STRIKE, slots: 9..12, value: 0 };
+    let struck = Spans { values: vec!["1".into()], spans: vec![figure] };
+    let mut author = dee.dossier.author(&dee.signer, 0);
+    author.format(root, &[], &struck)?;
+    author.seal()?.commit();
+    ann.hear(&dee)?;
+    assert_eq!(ann.dossier.now().spans(root), Spans::default());
+
+    let passages = ann.dossier.excluded_passages(dee.signer.key());
+    let ends = passages.iter().flat_map(|it| [it.first, it.last]);
+    assert_eq!(Vec::from_iter(ends.map(|it| ann.dossier.position_of(it))), [8, 10]);
+    restore(&mut ann, &dee)?;
+    assert_eq!(ann.dossier.now().spans(root), struck);
     Ok(())
 }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::{
     reader::Reader,
-    sentence::{CONTEXT_CHARS, ends_before_anything, sentences},
+    sentence::{CONTEXT_CHARS, ends_before_anything, is_open_ended, sentences},
 };
 use crate::{Char, Dossier, bits::stretches};
 
@@ -131,6 +131,15 @@ impl Excerpt {
         next.is_some_and(|it| {
             ends_before_anything(&self.letters[..end], &self.letters[end..it.start])
         })
+    }
+
+    /// Whether a sentence ends with no stop, on the line before the next.
+    pub fn may_run_on(&self, sentence: usize) -> bool {
+        let (end, next) = (self.sentences[sentence].end, self.sentences.get(sentence + 1));
+        let breaks = |next: &Range<usize>| {
+            self.letters[end..next.start].iter().filter(|&&it| it == '\n').count()
+        };
+        next.is_some_and(|it| breaks(it) == 1) && is_open_ended(self.text(sentence))
     }
 
     /// The positions of a sentence in its document.

@@ -125,8 +125,15 @@ impl Recorder {
         marks: &mut Vec<Edit>,
     ) -> Option<Vec<(BranchId, Contribution)>> {
         let mut contributions = Vec::new();
-        let excerpt = Excerpt::around(dossier, root, positions, 0, reader)?;
-        for sentence in excerpt.at(positions) {
+        let mut excerpt = Excerpt::around(dossier, root, positions, 0, reader)?;
+        let mut sentences = excerpt.at(positions);
+        // A word anywhere in a line with no stop can make it run on into the next.
+        if excerpt.may_run_on(sentences.end - 1) {
+            excerpt = Excerpt::around(dossier, root, positions, 1, reader)?;
+            sentences = excerpt.at(positions);
+            sentences.end = excerpt.sentences.len().min(sentences.end + 1);
+        }
+        for sentence in sentences {
             let stretch = excerpt.narrow(dossier, sentence, reader).filter(|it| !it.is_crowded)?;
             let changed =
                 stretch.contributions(&stretch.surroundings_of(&excerpt, sentence..sentence + 1));

@@ -31,6 +31,7 @@ pub(in crate::dossier) struct RestorationNotes {
 impl Dossier {
     /// The notes for restoring some passages together. Each sentence is read once.
     pub(in crate::dossier) fn notes_for_restoring(&self, passages: &[Passage]) -> RestorationNotes {
+        let passages = Vec::from_iter(passages.iter().filter(|it| it.reformatting.is_none()));
         let flipped = passages.iter().flat_map(|it| it.inserted.iter().chain(&it.deleted));
         let flipped = BTreeSet::from_iter(flipped.copied());
         let authors = BTreeSet::from_iter(passages.iter().map(|it| it.author));

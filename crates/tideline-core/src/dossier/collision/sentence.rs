@@ -3,7 +3,8 @@
 //!
 //! A sentence ends at a full stop, question mark or exclamation mark that has a space after it and
 //! after any closing quotes, unless that is the stop of an abbreviation or an initial. It also ends
-//! at the end of a line, unless the line looks like prose that was wrapped by hand.
+//! at the end of a line, unless the line looks like prose that was wrapped by hand. Where that is a
+//! guess, the sentence goes on: a wrong join costs a needless mark, but a wrong cut hides one.
 
 use std::ops::Range;
 
@@ -32,6 +33,14 @@ const LEADING_WORDS: [&str; 22] = [
     "the", "a", "an", "of", "to", "in", "on", "at", "by", "for", "from", "with", "and", "or",
     "that", "than", "any", "such", "is", "be", "shall", "not",
 ];
+
+/// Verbs that show a line to be part of a sentence, and not a heading or an item of a list.
+const VERBS: [&str; 14] = [
+    "shall", "will", "must", "may", "should", "can", "is", "are", "was", "were", "be", "has",
+    "have", "had",
+];
+/// A line with fewer words than this was not wrapped for being too long.
+const WRAPPED_WORDS: usize = 5;
 
 /// The sentences of a text, in order, without the space around them.
 pub(super) fn sentences(text: &[char]) -> Vec<Range<usize>> {
@@ -81,10 +90,31 @@ fn ends_between(text: &[char], space: &[char], next: char) -> bool {
         None => false,
     };
     match space.iter().filter(|&&it| it == '\n').count() {
-        0 => has_stop,
+        0 => has_stop && !may_be_short_form(text, next),
         1 => has_stop || !is_wrapped(text, next),
         _ => true,
     }
+}
+
+/// Whether a full stop may be that of a short form which is in no list, as in "subs. (2)".
+fn may_be_short_form(text: &[char], next: char) -> bool {
+    matches!(text, [.., one, other, '.'] if one.is_ascii_alphabetic() && other.is_ascii_alphabetic())
+        && matches!(next, 'a'..='z' | '0'..='9' | '(')
+}
+
+/// Whether a text ends in a letter or a comma.
+pub(super) fn is_open_ended(text: &[char]) -> bool {
+    text.last().is_some_and(|&it| it.is_ascii_alphabetic() || it == ',')
+}
+
+/// Whether a line has a verb and breaks off in mid-sentence, whatever the next begins with.
+fn breaks_off(line: &[char]) -> bool {
+    let words = || line.split(|&it| it == ' ').filter(|word| !word.is_empty());
+    let is_verb = |word: &[char]| VERBS.iter().any(|it| word.iter().copied().eq(it.chars()));
+    is_open_ended(line)
+        && !line.contains(&'\t')
+        && words().count() >= WRAPPED_WORDS
+        && words().any(is_verb)
 }
 
 /// Whether a line that ends with this text, and with no stop, goes on in the next.
@@ -99,6 +129,7 @@ fn is_wrapped(text: &[char], next: char) -> bool {
     !begins_item
         && (line.ends_with(&[',']) && !next.is_ascii_uppercase()
             || LEADING_WORDS.iter().any(is_word)
+            || breaks_off(line)
             || is_prose && (next.is_ascii_lowercase() || line.ends_with(&['.'])))
 }
 

@@ -7,6 +7,7 @@
 //! character at position `n`. So the paragraph that starts at position `n` has its style in slot `n`.
 
 mod boundary;
+mod excluded;
 mod index;
 mod reformatting;
 mod restoration;
@@ -17,6 +18,7 @@ mod sweep;
 use std::{collections::BTreeMap, ops::Range};
 
 use boundary::{Boundary, Slots};
+pub use excluded::Reformatting;
 pub(super) use index::Formats;
 use index::Ranked;
 pub(super) use restoration::CopyFormatting;

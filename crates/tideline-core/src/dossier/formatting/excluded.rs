@@ -1,0 +1,97 @@
+//! What one author's excluded formats would change in the text that still shows.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
+
+use super::{Formatting, Span, Spans};
+use crate::{Attribute, Author, Char, Dossier, Key, Op, Refusal, graph::Piece};
+
+/// A value that some shown characters would have, and do not.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Reformatting {
+    /// The attribute.
+    pub attribute: Attribute,
+    /// Its value, which is empty if the author took it off.
+    pub value: String,
+    /// The first character, the last, and the one after that if there is any.
+    pub(in crate::dossier) chars: (Char, Char, Option<Char>),
+}
+
+/// An author's excluded formats in one document, by attribute and value, and then in reading order.
+type Candidates<'a> = BTreeMap<(Attribute, &'a str), BTreeMap<u64, Op>>;
+
+impl Dossier {
+    /// What these excluded edits would reformat, each with the edit that is responsible.
+    pub(in crate::dossier) fn reformattings(&self, edits: &[Piece]) -> Vec<(Op, Reformatting)> {
+        let (mut formats, mut by_root) =
+            (self.formats.clone(), BTreeMap::<Char, Candidates>::new());
+        for op in edits.iter().map(Piece::first) {
+            let Some(format) = self.format_of(op) else { continue };
+            formats.revise(self, op, true);
+            let candidates = by_root.entry(self.root_of(format.first)).or_default();
+            let alike = candidates.entry((format.attribute, &format.value)).or_default();
+            alike.insert(self.text.address(format.first), op);
+        }
+
+        let (view, mut found) = (self.now(), Vec::new());
+        for (root, candidates) in by_root {
+            let wanted = Formatting::from_formats(self, root, formats.of(root));
+            let wanted = wanted.spans(&view, std::slice::from_ref(&(0..u32::MAX)));
+            let char_in =
+                |slot: u32| slot.checked_sub(1).map_or(Some(root), |at| self.char_at(root, at));
+            let describe = |(attribute, slots, value): (Attribute, Range<u32>, &str)| {
+                let (first, last) = (char_in(slots.start)?, char_in(slots.end - 1)?);
+                let alike = candidates.get(&(attribute, value))?;
+                let (_, &op) = alike.range(..=self.text.address(first)).next_back()?;
+                let chars = (first, last, char_in(slots.end));
+                Some((op, Reformatting { attribute, value: value.into(), chars }))
+            };
+            found.extend(differences(&view.spans(root), &wanted).into_iter().filter_map(describe));
+        }
+        found
+    }
+
+    /// About how much must be read to find what an author's excluded edits would reformat.
+    pub fn excluded_formatting_cost(&self, author: Key) -> usize {
+        let edits = self.now().excluded_edits(author);
+        let has_any = edits.iter().any(|it| self.format_of(it.first()).is_some());
+        if has_any { self.catalogue.formats.len() } else { 0 }
+    }
+}
+
+/// The values in `wanted`, some of them empty, over the slots where `present` has others.
+fn differences<'a>(present: &'a Spans, wanted: &'a Spans) -> Vec<(Attribute, Range<u32>, &'a str)> {
+    let value_at = |all: &'a Spans, attribute: Attribute, slot: u32| {
+        let next =
+            all.spans.partition_point(|it| (it.attribute, it.slots.end) <= (attribute, slot));
+        let span =
+            all.spans.get(next).filter(|it| it.attribute == attribute && it.slots.start <= slot);
+        span.map_or("", |it| all.values[it.value].as_str())
+    };
+    let spans = present.spans.iter().chain(&wanted.spans);
+    let edges =
+        spans.flat_map(|it| [it.slots.start, it.slots.end].map(|slot| (it.attribute, slot)));
+    let edges = BTreeSet::from_iter(edges);
+    let mut found = Vec::<(Attribute, Range<u32>, &str)>::new();
+    for (&(attribute, start), &(next, end)) in edges.iter().zip(edges.iter().skip(1)) {
+        let value = value_at(wanted, attribute, start);
+        if attribute != next || value == value_at(present, attribute, start) {
+            continue;
+        }
+        let earlier = found.pop_if(|it| (it.0, it.1.end, it.2) == (attribute, start, value));
+        found.push((attribute, earlier.map_or(start, |it| it.1.start)..end, value));
+    }
+    found
+}
+
+impl Author<'_> {
+    pub(in crate::dossier) fn reformat(&mut self, change: &Reformatting) -> Result<(), Refusal> {
+        let (first, last, next) = change.chars;
+        let span = Span { attribute: change.attribute, slots: 0..2, value: 0 };
+        let spans = Spans { values: vec![change.value.clone()], spans: vec![span] };
+        let chars = [Some(first), Some(last), next];
+        self.sign_spans(self.dossier().root_of(first), &spans, |_, slot| chars[slot as usize])
+    }
+}
