@@ -1982,6 +1982,8 @@ export interface components {
         };
         /** @description A document that is shown. */
         Document: {
+            /** @description Whether its name looks like that of another document in this list. */
+            has_lookalike?: boolean;
             /** @description The id of the operation that made it. */
             id: string;
             /**
@@ -2094,6 +2096,8 @@ export interface components {
              * @description How much has come, while it is being fetched.
              */
             fetched_bytes?: number | null;
+            /** @description Whether its name looks like that of another exhibit on the list. */
+            has_lookalike?: boolean;
             /** @description Whether all of it is on this laptop. */
             here: boolean;
             /** @description Some other members who held it when they were last asked. */
@@ -2233,6 +2237,13 @@ export interface components {
         Formats: {
             spans: components["schemas"]["FormatSpan"][];
             values: string[];
+        };
+        /** @description An excluded change of formatting. */
+        Formatted: {
+            /** @description What they did, such as "added striking through". */
+            change: string;
+            /** @description The start of the text that it is on. */
+            text: string;
         };
         /** @description Gives someone exactly this role. To lower a role is to revoke, then grant. */
         Grant: {
@@ -2761,6 +2772,7 @@ export interface components {
             deleted: string;
             /** @description The name of its document. */
             document: string;
+            formatted?: components["schemas"]["Formatted"] | null;
             /** @description Why it is excluded. */
             grounds: components["schemas"]["Ground"][];
             /** @description Whether this person has dismissed it. It can still be restored. */
@@ -3498,6 +3510,7 @@ export type Fingerprint = components['schemas']['Fingerprint'];
 export type Follow = components['schemas']['Follow'];
 export type FormatSpan = components['schemas']['FormatSpan'];
 export type Formats = components['schemas']['Formats'];
+export type Formatted = components['schemas']['Formatted'];
 export type Grant = components['schemas']['Grant'];
 export type Granted = components['schemas']['Granted'];
 export type Ground = components['schemas']['Ground'];

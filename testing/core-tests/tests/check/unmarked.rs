@@ -65,7 +65,7 @@ fn a_choice_repeats_no_words_however_far_a_sentence_was_cut_apart() {
     let mut ann = merged(
         "Mend the roof and pay rent.",
         [
-            |ann| ann.type_over(" and p", ". Be quick. Be neat. Be kind. P"),
+            |ann| ann.type_over(" and p", ". Be quick. Be neat. P"),
             |bob| bob.type_over("Mend", "Sell"),
         ],
     );
