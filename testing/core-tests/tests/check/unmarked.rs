@@ -1,7 +1,7 @@
 //! Merges that should be marked, or better settled, and are not yet.
 
 use anyhow::Result;
-use tideline_core::{Attribute, Span, Spans};
+use tideline_core::{Attribute, Span, Spans, Survey};
 
 use crate::{
     collisions::{meet, team},
@@ -72,4 +72,22 @@ fn a_choice_repeats_no_words_however_far_a_sentence_was_cut_apart() {
     let bobs = ann.wordings().concat().into_iter().find(|it| it.starts_with("Sell"));
     ann.choose(Some(&bobs.expect("Bob's wording is offered"))).expect("it can be chosen");
     assert_eq!(ann.text().matches("rent").count(), 1, "the choice has repeated words");
+}
+
+#[test]
+#[should_panic(expected = "half of the dispute has lost its mark")] // Known bug.
+fn cutting_a_marked_sentence_between_its_disputed_words_leaves_both_marked() {
+    let mut ann = merged(
+        "Pay 400 pounds in 30 days.",
+        [
+            |ann| ann.type_over("400", "500").and_then(|()| ann.type_over("30", "10")),
+            |bob| bob.type_over("400", "900").and_then(|()| bob.type_over("30", "60")),
+        ],
+    );
+    ann.type_over(" in", ". Pay in").expect("it can be typed");
+    assert_eq!(
+        Survey::of(&ann.dossier).places().count(),
+        2,
+        "half of the dispute has lost its mark"
+    );
 }

@@ -39,6 +39,8 @@ const VERBS: [&str; 14] = [
     "shall", "will", "must", "may", "should", "can", "is", "are", "was", "were", "be", "has",
     "have", "had",
 ];
+/// Before a small letter, a longer word than this, stop included, is not taken for a short form.
+const SHORT_FORM_CHARS: usize = 6;
 /// A line with fewer words than this was not wrapped for being too long.
 const WRAPPED_WORDS: usize = 5;
 
@@ -99,7 +101,8 @@ fn ends_between(text: &[char], space: &[char], next: char) -> bool {
 /// Whether a full stop may be that of a short form which is in no list, as in "subs. (2)".
 fn may_be_short_form(text: &[char], next: char) -> bool {
     matches!(text, [.., one, other, '.'] if one.is_ascii_alphabetic() && other.is_ascii_alphabetic())
-        && matches!(next, 'a'..='z' | '0'..='9' | '(')
+        && (matches!(next, '0'..='9' | '(')
+            || next.is_ascii_lowercase() && last_word(text).len() <= SHORT_FORM_CHARS)
 }
 
 /// Whether a text ends in a letter or a comma.
