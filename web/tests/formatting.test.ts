@@ -209,7 +209,7 @@ test("people who format and type at random, at once, end with what their peers h
   }
 });
 
-test("a removal excludes formatting, and restoring the text brings its own back", async ({
+test("a removal excludes formatting, and restoring brings it back with the text", async ({
   office,
 }) => {
   const [ann, ben, dee] = await office.found(fromMarkdown("Not **sold**"), {
@@ -240,7 +240,10 @@ test("a removal excludes formatting, and restoring the text brings its own back"
   await expect(sheet(bens).locator("s, em, .quoted")).toHaveCount(0);
   await office.ask(ben, "restore", {});
   await expectWords(bens, ".quoted em", "Paid");
-  expect(await saved(office, ben)).toEqual(["Not <bold>sold</>", "quote: <italic>Paid</>"]);
+  expect(await saved(office, ben)).toEqual([
+    "<strike>Not</> <bold>sold</>",
+    "quote: <italic>Paid</>",
+  ]);
 });
 
 test("formatting that the peer never saw is saved after it returns, and after a reload", async ({
