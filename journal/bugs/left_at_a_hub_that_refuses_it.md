@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `work_that_the_hub_refuses_is_not_said_to_be_left` in `tests/cli/left_at_hub.rs`. Only the story was seen to fail.
+**Test.** `work_that_the_hub_refuses_is_not_said_to_be_left` in `tests/cli/left_at_hub.rs`. It fails on the earlier build.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `a_newcomer_for_whom_the_quota_has_no_copy_is_named` in `testing/mail-sim/tests/mailbox/left.rs`, and `sync_names_whoever…` in `tests/cli/left_at_hub.rs`. Only the story was seen to fail.
+**Test.** `a_newcomer_for_whom_the_quota_has_no_copy_is_named` in `testing/mail-sim/tests/mailbox/left.rs`, and `sync_names_whoever…` in `tests/cli/left_at_hub.rs`. The second fails on the earlier build.
