@@ -75,6 +75,9 @@ pub(crate) const SHORT_WITNESSES_A_BATCH: usize = 128;
 pub(crate) const TYPING_STRIDE: usize = 16;
 /// The same within a run of erasing, whose ids each need the id of what they erase.
 pub(crate) const ERASING_STRIDE: usize = 8;
+/// A restoration ties about so many of its sentences to their originals, and at least the first of
+/// each passage. A note for every sentence would weigh more than the text, and use up a quota.
+pub(crate) const RESTORED_SENTENCES_NOTED: usize = 256;
 /// The most notices that are held although they have no effect.
 pub(crate) const IDLE_NOTICES: usize = 256;
 /// A contest revokes at most this many of one admin's appointees. Beyond that it revokes the admin.

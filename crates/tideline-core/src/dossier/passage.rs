@@ -6,7 +6,8 @@ use std::{
 };
 
 use super::{
-    Author, Dossier, Reformatting, Spans, View, collision::RestorationNotes,
+    Author, Dossier, Reformatting, Spans, View,
+    collision::{RestorationNotes, RestoredSentence},
     formatting::CopyFormatting,
 };
 use crate::{
@@ -214,6 +215,8 @@ impl Dossier {
     /// ```
     pub fn plan_restoration(&self, passages: &[Passage]) -> Restoration {
         let mut formatting = CopyFormatting::new(self);
+        let texts: usize = passages.iter().map(|it| it.parts.len()).sum();
+        let noted = (limits::RESTORED_SENTENCES_NOTED / texts.max(1)).max(1);
         let plan = |Passage { author, inserted, deleted, parts, .. }: &Passage| {
             let insertions = parts.iter().map(|(left, indexes)| {
                 let chars = &inserted[indexes.clone()];
@@ -221,7 +224,7 @@ impl Dossier {
                     left: *left,
                     anchor: self.anchor_between(*left, Some(chars[0])),
                     text: self.spell(chars),
-                    original: chars.into(),
+                    sentences: self.restored_sentences(chars, noted),
                     spans: formatting.of(Some(*author), *left, chars),
                 }
             });
@@ -301,7 +304,7 @@ struct RestoredText {
     left: Char,
     anchor: Anchor,
     text: String,
-    original: Vec<Char>,
+    sentences: Vec<RestoredSentence>,
     spans: Spans,
 }
 
@@ -313,16 +316,16 @@ impl Author<'_> {
         for RestoredPassage { deleted, insertions } in &restoration.passages {
             // The deletion comes last, so that whoever reads the text as of it sees the copy.
             let (mut copies, mut cut) = (Vec::new(), None);
-            for RestoredText { left, anchor, text, original, spans } in insertions {
+            for RestoredText { left, anchor, text, sentences, spans } in insertions {
+                copies.push((sentences, self.graph().char_count()));
                 self.insert(*anchor, text)?;
-                self.format_copy(*left, original.len() as u32, spans)?;
-                copies.push((original, self.last_inserted(original.len() as u32)));
+                self.format_copy(*left, text.chars().count() as u32, spans)?;
             }
             for ranges in deleted.chunks(limits::DELETE_RANGES) {
                 cut = Some(self.edit(&Edit::Delete { ranges: ranges.into() })?);
             }
-            for (original, copy) in copies {
-                cut.map_or(Ok(()), |cut| self.note_restored(original, &copy, cut))?;
+            for (sentences, start) in copies {
+                cut.map_or(Ok(()), |cut| self.note_restored(sentences, start, cut))?;
             }
         }
         Ok(())

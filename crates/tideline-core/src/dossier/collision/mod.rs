@@ -48,7 +48,7 @@ mod wording;
 pub use choice::{Choice, Reversal, Ruling};
 pub use description::Collision;
 pub use recorder::Recorder;
-pub(super) use restoration::RestorationNotes;
+pub(super) use restoration::{RestorationNotes, RestoredSentence};
 pub use survey::Survey;
 pub use wording::Wording;
 

@@ -28,7 +28,32 @@ pub(in crate::dossier) struct RestorationNotes {
     contributions: Vec<(BranchId, Contribution)>,
 }
 
+/// A sentence of an excluded text, whose copy is to be tied to it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(in crate::dossier) struct RestoredSentence {
+    first: Char,
+    last: Char,
+    /// Where it is in that text.
+    offsets: Range<u32>,
+}
+
 impl Dossier {
+    /// The first so many sentences of some excluded text.
+    pub(in crate::dossier) fn restored_sentences(
+        &self,
+        chars: &[Char],
+        count: usize,
+    ) -> Vec<RestoredSentence> {
+        let start = &chars[..chars.len().min(limits::COPY_CHARS)];
+        let letters = Vec::from_iter(self.spell(start).chars());
+        let describe = |Range { start, end }: Range<usize>| RestoredSentence {
+            first: chars[start],
+            last: chars[end - 1],
+            offsets: start as u32..end as u32,
+        };
+        sentences(&letters).into_iter().take(count).map(describe).collect()
+    }
+
     /// The notes for restoring some passages together. Each sentence is read once.
     pub(in crate::dossier) fn notes_for_restoring(&self, passages: &[Passage]) -> RestorationNotes {
         let passages = Vec::from_iter(passages.iter().filter(|it| it.reformatting.is_none()));
@@ -77,26 +102,20 @@ impl Author<'_> {
         notes.marks.iter().chain(&records).try_for_each(|edit| self.edit(edit).map(drop))
     }
 
-    /// Notes each sentence of a restored text as moved from its original, which `cut` has deleted.
-    /// If a colleague restores it too, both copies are then marked, as when two people move it.
+    /// Notes sentences of a restored text as moved from their originals, which `cut` has deleted. If a
+    /// colleague restores it too, both copies are then marked, as when two people move them.
     pub(in crate::dossier) fn note_restored(
         &mut self,
-        original: &[Char],
-        copy: &[Char],
+        sentences: &[RestoredSentence],
+        start: Char,
         cut: Op,
     ) -> Result<(), Refusal> {
-        let letters = Vec::from_iter(self.dossier().spell(original).chars());
-        for Range { start, end } in sentences(&letters) {
-            let insertion = self.graph().origin(copy[start]).1;
-            let room = limits::COPY_CHARS.min((insertion.end - copy[start]) as usize);
-            let last = end.min(start + room) - 1;
-            let copy = copy[start]..copy[last] + 1;
-            self.edit(&Edit::Moved(Move {
-                first: original[start],
-                last: original[last],
-                cut,
-                copy,
-            }))?;
+        let insertion = self.graph().origin(start).1;
+        for RestoredSentence { first, last, offsets } in sentences {
+            let copy = start + offsets.start..start + offsets.end;
+            if copy.end <= insertion.end {
+                self.edit(&Edit::Moved(Move { first: *first, last: *last, cut, copy }))?;
+            }
         }
         Ok(())
     }
