@@ -5,21 +5,23 @@ use tideline_store::{Error as StoreError, Log};
 use crate::{Error, OpenDossier, Peer};
 
 impl OpenDossier {
-    /// The work of reading the dossier's logs from the disk, for which no save need wait. It says
+    /// The work of reading the dossier's logs and records from the disk, for which no save need wait. It says
     /// whether they are surely sound.
     pub fn disk_inspection(&self) -> impl FnOnce() -> bool + Send + use<> {
         let log = self.replica.disk().log().inspection();
         let set_aside = self.set_aside.inspection(&self.replica);
-        move || log() && set_aside()
+        let notices = self.notice_records.inspection();
+        let inventory = self.damage_records.inspection();
+        move || log() && set_aside() && notices() && inventory()
     }
 
     /// Reads the dossier's files from the disk, and writes again from memory whatever they lack. It
-    /// spares the logs if an [inspection](OpenDossier::disk_inspection) has found them
-    /// sound. Returns what was wrong with the log, if anything was.
-    pub fn check_disk(&mut self, are_logs_sound: bool) -> Result<Option<String>, Error> {
+    /// spares those in which an [inspection](OpenDossier::disk_inspection) found
+    /// nothing wrong. Returns what was wrong with the log, if anything was.
+    pub fn check_disk(&mut self, passed_inspection: bool) -> Result<Option<String>, Error> {
         self.peer.check_key()?;
         let checked =
-            if are_logs_sound { Ok(()) } else { self.replica.disk_mut().write(Log::check) };
+            if passed_inspection { Ok(()) } else { self.replica.disk_mut().write(Log::check) };
         let symptom = match checked {
             Err(StoreError::Damaged(damage)) => Some(damage.symptom),
             outcome => outcome.map(|()| None)?,
@@ -29,12 +31,12 @@ impl OpenDossier {
             self.replica.disk_mut().met_damage = false;
             self.damage_records.note_stored_afresh();
         }
-        if !are_logs_sound {
+        if !passed_inspection {
             self.set_aside.check(&mut self.replica, self.peer.now())?;
+            self.notice_records.check(self.peer.now());
+            self.keep_notices();
+            self.damage_records.check_inventory(&mut self.replica)?;
         }
-        self.notice_records.check(self.peer.now());
-        self.keep_notices();
-        self.damage_records.check_inventory(&mut self.replica)?;
         self.publish();
         Ok(symptom)
     }

@@ -97,6 +97,14 @@ impl DamageRecords {
         self.listed = None;
     }
 
+    /// The work of finding out, on any thread, that both copies of the inventory are the latest.
+    pub fn inspection(&self) -> impl FnOnce() -> bool + Send + use<> {
+        let (records, latest) = (self.records.clone(), Some(self.serial));
+        move || {
+            read_inventories(&records).into_iter().all(|it| it.map(|(_, serial)| serial) == latest)
+        }
+    }
+
     /// Saves the inventory again if the disk has lost either copy of it.
     pub fn check_inventory(&mut self, replica: &mut Replica<LogDisk>) -> Result<(), Error> {
         let saved = Some((self.saved.clone(), self.serial));

@@ -82,6 +82,13 @@ impl NoticeRecords {
         self.due = Some(now);
     }
 
+    /// The work of finding out, on any thread, that [`NoticeRecords::check`] would have nothing to do.
+    pub fn inspection(&self) -> impl FnOnce() -> bool + Send + use<> {
+        let (records, saved) = (self.records.clone(), self.saved.as_deref().map(blake3::hash));
+        let hash_of = move |name| records.get(name).ok().flatten().as_deref().map(blake3::hash);
+        move || COPIES.into_iter().all(|name| hash_of(name) == saved)
+    }
+
     /// Reads the records again, so that the next save, which is due at once, mends any damage.
     pub fn check(&mut self, now: Millis) {
         let differs = |name: &&str| self.records.get(name).ok().flatten() != self.saved;
