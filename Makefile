@@ -92,10 +92,10 @@ schemes:
 SIM_SEEDS ?= 0..100000
 MAIL_SEEDS ?= 0..1000
 .PHONY: sim
-sim:
-	cargo run --release --locked -p tideline-lab -- sim --seeds $(SIM_SEEDS)
-	cargo run --release --locked -p tideline-lab -- sim --seeds $(SIM_SEEDS) --charters
-	cargo run --release --locked -p tideline-lab -- sim --seeds $(MAIL_SEEDS) --mail
+sim: build
+	target/release/tideline-lab sim --seeds $(SIM_SEEDS)
+	target/release/tideline-lab sim --seeds $(SIM_SEEDS) --charters
+	target/release/tideline-lab sim --seeds $(MAIL_SEEDS) --mail
 
 # The fixed seeds that .ci/run tries, each with and without charters.
 .PHONY: sim-fixed

@@ -230,16 +230,21 @@ impl Service {
         intention: Intention,
         risks: Risks,
     ) -> Result<Consequences, Problem> {
-        let report = self.with(dossier, |desk| Ok(desk.open.report())).await?;
-        let copies = |desk: &mut Desk| Ok((copy_to_plan_on(desk)?, desk.open.whole_copy()));
-        let ((copy, whole_copy), peer) = (self.with(dossier, copies).await?, self.peer.clone());
+        let copies = |desk: &mut Desk| {
+            let report = desk.open.report();
+            let whole_copy = (report.set_aside > 0).then(|| desk.open.whole_copy());
+            Ok((copy_to_plan_on(desk)?, whole_copy, report))
+        };
+        let ((copy, whole_copy, report), peer) =
+            (self.with(dossier, copies).await?, self.peer.clone());
         let foresee = move || {
             let plan = Plan::make(&intention, &copy, peer.signer())?;
             risks.check(&plan, &report)?;
             let outline = Outline::of(&plan)?;
             // Work that is set aside comes back if the revocation behind it falls.
-            let whole = if plan.only_grants() { None } else { whole_copy()? };
-            match &whole {
+            let whole =
+                whole_copy.filter(|_| !plan.only_grants()).map(|make| make()).transpose()?;
+            match &whole.flatten() {
                 Some(whole) => Consequences::in_full(&plan.with_all_work(whole)?, &outline),
                 None => Consequences::in_full(&plan, &outline),
             }

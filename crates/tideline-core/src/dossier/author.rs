@@ -320,7 +320,9 @@ impl<'a> Author<'a> {
     /// on to the next signature that is kept, which may be at the far end of the backlog.
     fn prove_own_ends(&mut self, linked: &[Op]) {
         let graph = self.graph();
-        let past = graph.history(linked.iter().chain(&self.links.basis).copied());
+        let (links, mut past) = ([linked, &self.links.basis].concat(), Cut::default());
+        graph.add_history_without_walking(&mut past, &links);
+        graph.add_history(&mut past, links);
         let branches = graph.branches_of(self.key(), Log::Edits).iter();
         for end in Vec::from_iter(branches.filter_map(|&branch| past.last(graph, branch))) {
             self.keep_proof(end);

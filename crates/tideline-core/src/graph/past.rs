@@ -54,12 +54,8 @@ impl Graph {
     /// signature is kept. What was added can then be proven to a peer that holds the rest.
     pub fn add_provable_history(&self, cut: &mut Cut, ops: impl IntoIterator<Item = Op>) {
         let mut wanted = Vec::from_iter(ops);
-        let (start, mut reached) = (cut.clone(), cut.clone());
-        wanted.iter().for_each(|&op| reached.insert(self, op));
-        // A catch-up usually wants all that arrived up to some point, and then no walk can find more.
-        if wanted.iter().max().is_some_and(|&last| reached.covers(&self.before(last))) {
-            *cut = reached;
-        }
+        let start = cut.clone();
+        self.add_history_without_walking(cut, &wanted);
         while !wanted.is_empty() {
             self.add_history(cut, wanted);
             wanted = cut
@@ -69,6 +65,19 @@ impl Graph {
                 .filter(|&last| self.proof(last).is_none())
                 .filter_map(|last| self.next_proven(last))
                 .collect();
+        }
+    }
+
+    /// Adds to `cut` the part of the history of `ops` that needs no walk. Usually they reach by `prev`
+    /// all that arrived up to some point, and that has no past but itself.
+    pub(crate) fn add_history_without_walking(&self, cut: &mut Cut, ops: &[Op]) {
+        let Some(&last) = ops.iter().max() else { return };
+        let (earlier, mut reached) = (self.before(last), cut.clone());
+        ops.iter().for_each(|&op| reached.insert(self, op));
+        let first_unreached = |branch| self.branch(branch).op_at(reached.seqs(self, branch).end);
+        match earlier.branches_beyond(&reached).map(first_unreached).min() {
+            None => *cut = reached,
+            Some(gap) => cut.merge(&self.before(gap)),
         }
     }
 
