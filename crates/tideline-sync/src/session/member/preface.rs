@@ -2,15 +2,15 @@
 //! lose a packet, and meanwhile the peer would pass that pack on to someone whom we know to be removed.
 //!
 //! An edit that was written on notice of a removal does not link it. So a pack waits here until every
-//! removal has gone ahead, unless the peer has **confirmed** that it holds it, or this very pack brings
-//! it. Nothing is presumed: a longer log may be a fork, and an earlier pack may have been turned away.
+//! removal has gone ahead, unless the peer has **confirmed** that it holds it, or this very pack is short
+//! and brings it. Nothing is presumed: a longer log may be a fork, and an earlier pack may have been turned away.
 
 use tideline_core::{
     Log, Op, Permissions,
     graph::{Cut, Graph},
 };
 
-use crate::{Message, notice::NoticeOutbox};
+use crate::{Message, limits, notice::NoticeOutbox};
 
 /// A pack that is ready for a member.
 #[derive(Debug)]
@@ -32,7 +32,12 @@ pub(super) struct Preface {
 impl Preface {
     /// The next frame of notices for the waiting pack, or else that pack.
     pub fn poll(&mut self, permissions: Permissions, confirmed: &Cut) -> Option<(Message, usize)> {
-        let (graph, ends) = (permissions.graph, &self.pack.as_ref()?.ends);
+        let (graph, pack) = (permissions.graph, self.pack.as_ref()?);
+        // What a pack excuses must be looked at again for the next, which would make a long
+        // transfer quadratic. So only a short pack excuses anything.
+        let is_short = matches!(&pack.message,
+            Message::Pack { bytes, .. } if bytes.len() as u64 <= limits::OWN_REMOVALS_SIZE);
+        let ends = if is_short { pack.ends.as_slice() } else { &[] };
         if self.outbox.is_due() {
             let mut held = graph.cut_of(ends.iter().copied());
             held.merge(confirmed);
@@ -40,19 +45,20 @@ impl Preface {
                 return Some((Message::Notices(notices), 0));
             }
         }
-        let Outgoing { message, cost, ends } = self.pack.take()?;
-        if has_permissions(graph, &ends) {
+        if has_permissions(graph, ends) {
             self.outbox.reconsider();
         }
-        Some((message, cost))
+        self.pack.take().map(|pack| (pack.message, pack.cost))
     }
 
     /// The next frame of notices for a peer that is about to be told that it has everything. It has
     /// not, while it lacks word of a removal that no pack can bring.
     pub fn poll_before_flushed(&mut self, permissions: Permissions, sent: &Cut) -> Option<Message> {
-        self.outbox.reconsider();
         let notices = self.outbox.next(permissions, || permissions.urgent(), sent);
-        self.outbox.reconsider();
+        if notices.is_none() {
+            // What has merely been sent is no excuse for the next pack.
+            self.outbox.reconsider();
+        }
         notices.map(Message::Notices)
     }
 }
