@@ -13,8 +13,9 @@
 //! | `roster` | Members, secure charters, firm motions, and final and contestable removals |
 //! | `closure` | Which revocations are behind a removal |
 //! | `essentials` | What peers must compare |
-//! | `incremental` | None: it reaches the same roster sooner |
+//! | `candidates`, `incremental` | None: they reach the same roster sooner |
 
+mod candidates;
 mod closure;
 mod essentials;
 mod incremental;

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Entry, Ledger, Rank, Seat};
+use super::{Entry, Ledger, Rank, Seat, candidates::Candidates};
 use crate::{Key, Role};
 
 /// What an operation passed the first sweep by. The lesser is the stronger.
@@ -34,19 +34,8 @@ pub(super) struct Sweeps {
     stands: Vec<bool>,
 }
 
-/// An operation that some seat of its author may yet admit.
-struct Candidate {
-    /// The operation, which the revocations that bind the seat must keep.
-    signed: Entry,
-    /// What gains if it is admitted: the operation itself, or the revocation that it endorses. The
-    /// seat's grant must be in the past of this.
-    motion: Entry,
-    /// The revocation that last stopped it. That usually binds the next seat too, so it is tried first.
-    stopped_by: Option<Entry>,
-}
-
 /// The candidates that no seat has admitted so far, by author.
-type Waiting = BTreeMap<Key, Vec<Candidate>>;
+type Waiting<'a> = BTreeMap<Key, Candidates<'a>>;
 
 impl Sweeps {
     /// Makes room for the entries of a ledger that has grown. They have not passed.
@@ -139,19 +128,9 @@ impl Sweeps {
         binds: impl Fn(Entry) -> bool,
         waiting: &mut Waiting,
     ) -> Vec<Entry> {
-        let revocations = ledger.revocations_of(seat.holder).iter().rev().copied();
-        let is_admitted = |candidate: &mut Candidate| {
-            if candidate.stopped_by.is_some_and(&binds)
-                || !ledger.in_past(seat.grant, candidate.motion)
-            {
-                return false;
-            }
-            let stops = |&it: &Entry| binds(it) && !self.keeps(ledger, it, candidate.signed);
-            candidate.stopped_by = revocations.clone().find(stops);
-            candidate.stopped_by.is_none()
-        };
+        let stops = |it, signed| binds(it) && !self.keeps(ledger, it, signed);
         let Some(candidates) = waiting.get_mut(&seat.holder) else { return Vec::new() };
-        let admitted = candidates.extract_if(.., is_admitted).map(|it| it.motion).collect();
+        let admitted = candidates.admit(ledger, seat, stops);
         if candidates.is_empty() {
             waiting.remove(&seat.holder);
         }
@@ -203,11 +182,12 @@ impl Sweeps {
 }
 
 /// Makes candidates of pairs of an operation and its motion.
-fn waiting(ledger: &Ledger, pairs: impl Iterator<Item = (Entry, Entry)>) -> Waiting {
+fn waiting(ledger: &Ledger, pairs: impl Iterator<Item = (Entry, Entry)>) -> Waiting<'_> {
     let mut waiting = Waiting::new();
     for (signed, motion) in pairs {
-        let candidate = Candidate { signed, motion, stopped_by: None };
-        waiting.entry(ledger.get(signed).author).or_default().push(candidate);
+        let author = ledger.get(signed).author;
+        let candidates = waiting.entry(author).or_insert_with(|| Candidates::new(ledger, author));
+        candidates.push(ledger, signed, motion);
     }
     waiting
 }

@@ -288,6 +288,16 @@ impl Ledger {
         self.sets.contains(self.record(revocation).kept, self.record(entry).ordinal)
     }
 
+    /// Whether the `keep` of a revocation reaches all that another's does. Both name the same person.
+    pub(super) fn keep_includes(&self, revocation: Entry, other: Entry) -> bool {
+        self.record(other).links.listed.iter().all(|&last| self.keep_reaches(revocation, last))
+    }
+
+    /// Whether an operation is, or reaches by `prev`, another of the same author's.
+    pub(super) fn prev_reaches(&self, entry: Entry, other: Entry) -> bool {
+        self.sets.contains(self.record(entry).log, self.record(other).ordinal)
+    }
+
     fn record(&self, entry: Entry) -> &Record {
         crate::reads::record();
         &self.records[entry.index()]

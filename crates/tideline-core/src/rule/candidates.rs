@@ -1,0 +1,93 @@
+//! One author's operations that wait for a seat to admit them.
+//!
+//! Trying each against each seat and each revocation would take minutes for someone who has been
+//! appointed and removed thousands of times. So both are cut into *runs*, in which each follows the
+//! last, and a binary search finds the part of a run that matters. The verdicts are the same.
+
+use std::collections::VecDeque;
+
+use super::{Entry, Ledger, Seat};
+use crate::Key;
+
+pub(super) struct Candidates<'a> {
+    /// Each operation of a run reaches the last by `prev`, and its motion has the last's in its past.
+    runs: Vec<VecDeque<Candidate>>,
+    /// The revocations that name the author. Each of a run has the last in its past, and keeps no less.
+    revocation_runs: Vec<&'a [Entry]>,
+}
+
+struct Candidate {
+    /// The operation, which the revocations that bind the seat must keep.
+    signed: Entry,
+    /// What gains if it is admitted: the operation itself, or the revocation that it endorses. The
+    /// seat's grant must be in the past of this.
+    motion: Entry,
+    /// The revocation that last stopped it. That usually binds the next seat too, so it is tried first.
+    stopped_by: Option<Entry>,
+}
+
+impl<'a> Candidates<'a> {
+    pub fn new(ledger: &'a Ledger, author: Key) -> Self {
+        let is_run = |&last: &Entry, &next: &Entry| {
+            ledger.in_past(last, next) && ledger.keep_includes(next, last)
+        };
+        let revocation_runs = ledger.revocations_of(author).chunk_by(is_run).collect();
+        Self { runs: Vec::new(), revocation_runs }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.runs.is_empty()
+    }
+
+    pub fn push(&mut self, ledger: &Ledger, signed: Entry, motion: Entry) {
+        let candidate = Candidate { signed, motion, stopped_by: None };
+        let is_followed = |last: &Candidate| {
+            ledger.prev_reaches(signed, last.signed) && ledger.in_past(last.motion, motion)
+        };
+        match self.runs.last_mut().filter(|run| run.back().is_some_and(is_followed)) {
+            Some(run) => run.push_back(candidate),
+            None => self.runs.push([candidate].into()),
+        }
+    }
+
+    /// Takes out the operations whose author held `seat`, unless a revocation `stops` them, and returns
+    /// their motions. A revocation never stops what its `keep` reaches, nor anything if it is in the
+    /// past of the seat's grant. If it stops an operation, it stops all that reach that by `prev`.
+    pub fn admit(
+        &mut self,
+        ledger: &Ledger,
+        seat: &Seat,
+        stops: impl Fn(Entry, Entry) -> bool,
+    ) -> Vec<Entry> {
+        let is_admitted = |Candidate { signed, stopped_by, .. }: &mut Candidate| {
+            let suspects = self
+                .revocation_runs
+                .iter()
+                .rev()
+                .flat_map(|run| suspects(ledger, run, seat, *signed));
+            let last = *stopped_by;
+            *stopped_by = last.into_iter().chain(suspects.copied()).find(|&it| stops(it, *signed));
+            stopped_by.is_none()
+        };
+        let mut admitted = Vec::new();
+        self.runs.retain_mut(|run| {
+            let start = run.partition_point(|it| !ledger.in_past(seat.grant, it.motion));
+            let count = run.range_mut(start..).map(is_admitted).take_while(|&it| it).count();
+            admitted.extend(run.drain(start..start + count).map(|it| it.motion));
+            !run.is_empty()
+        });
+        admitted
+    }
+}
+
+/// The revocations of a run that are not in the past of the seat's grant, and whose `keep` does not
+/// reach `signed`, latest first.
+fn suspects<'a>(
+    ledger: &Ledger,
+    run: &'a [Entry],
+    seat: &Seat,
+    signed: Entry,
+) -> impl Iterator<Item = &'a Entry> + use<'a> {
+    let later = &run[run.partition_point(|&it| ledger.in_past(it, seat.grant))..];
+    later[..later.partition_point(|&it| !ledger.keep_reaches(it, signed))].iter().rev()
+}
