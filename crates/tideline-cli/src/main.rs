@@ -12,6 +12,7 @@ mod console;
 mod files;
 mod home;
 mod passphrase;
+mod piped;
 mod spool;
 
 use std::process::ExitCode;

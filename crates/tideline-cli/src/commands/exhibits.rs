@@ -16,6 +16,7 @@ use crate::{
     client::{next_chunk, segment, within},
     console::table,
     files::file_problem,
+    piped::Piped,
 };
 
 /// How much of a file is read at a time.
@@ -37,15 +38,18 @@ impl Context {
         let name =
             name.unwrap_or_else(|| path.file_name().unwrap_or_default().display().to_string());
         let route = within(dossier, &format!("attach?name={}", segment(&name)));
-        // Whatever feeds a pipe may need the home before it can write anything.
-        let begin = || {
-            let (file, mut head) = (std::fs::File::open(path)?, Vec::new());
-            (&file).take(READ_BYTES as u64).read_to_end(&mut head).map(|_| (head, file))
+        let body = if metadata.is_file() {
+            let file = tokio::fs::File::open(path).await.map_err(unusable)?;
+            Body::from_stream(ReaderStream::with_capacity(file, READ_BYTES))
+        } else {
+            let folder = self.home.path().to_owned();
+            let drain = || {
+                // One byte too many is enough for the peer to refuse it.
+                let pipe = std::fs::File::open(path).map_err(unusable)?.take(ATTACHMENT_BYTES + 1);
+                Piped::drain(pipe, &folder).map_err(unusable)
+            };
+            self.read_input(path, drain).await?.into_body()
         };
-        let (head, rest) = self.read_input(path, || begin().map_err(unusable)).await?;
-        let file =
-            tokio::io::AsyncReadExt::chain(std::io::Cursor::new(head), tokio::fs::File::from(rest));
-        let body = Body::from_stream(ReaderStream::with_capacity(file, READ_BYTES));
         let attached: Attached =
             self.client.with_progress("Attaching", self.client.post_bytes(&route, body)).await?;
         self.console.report(&attached, |attached| {

@@ -153,6 +153,25 @@ fn an_import_takes_capital_extensions_and_says_what_it_left_out() -> Result<()> 
 }
 
 #[test]
+fn a_long_exhibit_that_pauses_in_its_pipe_leaves_the_home_to_others() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, half) = (founder(&sandbox)?, "The tide. ".repeat(200_000));
+    let mut attach = ann.command("attach d /dev/stdin --name piped")?;
+    let mut attach = attach.stdin(Stdio::piped()).stdout(Stdio::null()).spawn()?;
+    let mut pipe = attach.stdin.take().context("no pipe")?;
+    // No pipe holds so much, so the command is well under way by the time that it is written.
+    pipe.write_all(half.as_bytes())?;
+
+    ann.run("edit d notes --at 0 --insert Meanwhile")?;
+    pipe.write_all(half.as_bytes())?;
+    drop(pipe);
+    assert!(attach.wait()?.success() && ann.run("cat d notes")?.starts_with("Meanwhile"));
+    ann.run("fetch d piped fetched")?;
+    assert!(fs::read_to_string(sandbox.path().join("fetched"))? == half.repeat(2));
+    Ok(())
+}
+
+#[test]
 fn a_command_that_waits_for_a_pipe_leaves_the_home_to_others() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let (ann, long) = (founder(&sandbox)?, "The tide. ".repeat(100_000));
