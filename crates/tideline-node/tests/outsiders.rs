@@ -351,10 +351,11 @@ async fn a_removed_admin_pays_each_time_that_his_notices_are_decided() -> Result
     flood(&dossier, |_| vec![notices.clone()]).await
 }
 
-/// A member who says that he holds every exhibit, and answers each request for one with `frames`.
+/// A member who says that he holds every exhibit, and answers each request for one with the next of
+/// `answers`.
 async fn hold_falsely(
     endpoint: Endpoint,
-    frames: Vec<Vec<u8>>,
+    mut answers: impl Iterator<Item = Vec<Vec<u8>>>,
     asked: mpsc::Sender<()>,
 ) -> Option<()> {
     let (connection, mut streams) = (endpoint.accept().await?, Vec::new());
@@ -365,24 +366,28 @@ async fn hold_falsely(
             sender.send(vec![1]).await.ok()?;
         } else {
             asked.send(()).await.ok()?;
-            for frame in &frames {
-                sender.send(frame.clone()).await.ok()?;
+            for frame in answers.next()? {
+                sender.send(frame).await.ok()?;
             }
         }
         streams.push((sender, receiver));
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_holder_who_lies_or_stalls_neither_spoils_nor_stops_a_fetch() -> Result<()> {
-    let (mut dossier, homes) = (founded()?, tempfile::tempdir()?);
-    let (id, film) = (dossier.id(), Vec::from_iter((0..700_000).map(|it| (it % 251) as u8)));
-    let holders_home = homes.path().join("holder");
+fn film() -> Vec<u8> {
+    Vec::from_iter((0..700_000).map(|it| (it % 251) as u8))
+}
+
+/// A dossier in which the founder has attached the film, a peer of the second signer that holds it, and
+/// its three segments as they are sent.
+async fn with_film(homes: &Path) -> Result<(Dossier, Peer, [Vec<u8>; 3])> {
+    let mut dossier = founded()?;
+    let (id, holders_home) = (dossier.id(), homes.join("holder"));
     for nth in 1..=7 {
         sign(&mut dossier, 0, &Deed::Grant(signer(nth).key(), Role::Reader))?;
     }
     let holder = start_with(&holders_home, seed(1), &dossier).await?;
-    let attachment = holder.store_attachment(id, std::io::Cursor::new(film.clone())).await?;
+    let attachment = holder.store_attachment(id, std::io::Cursor::new(film())).await?;
     let (name, had) = ("film".into(), &mut dossier.graph().whole());
     let setting = Setting::Exhibit { attachment: Box::new(attachment), name, is_deleted: false };
     let (edit, founder) = (dossier.now().set(setting), signer(0));
@@ -394,7 +399,15 @@ async fn a_holder_who_lies_or_stalls_neither_spoils_nor_stops_a_fetch() -> Resul
 
     let blob = BlobId { hash: attachment.hash.0, size_bytes: attachment.size_bytes };
     let blob = holder.home().blobs(&id.0).open(blob)?.context("it is not held")?;
-    let [first, second, third] = [blob.prove(0)?, blob.prove(1)?, blob.prove(2)?];
+    let segments = [blob.prove(0)?, blob.prove(1)?, blob.prove(2)?];
+    Ok((dossier, holder, segments))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_holder_who_lies_or_stalls_neither_spoils_nor_stops_a_fetch() -> Result<()> {
+    let homes = tempfile::tempdir()?;
+    let (dossier, holder, [first, second, third]) = with_film(homes.path()).await?;
+    let (id, founder) = (dossier.id(), signer(0));
     let flipped = [&second[..second.len() - 1], &[!second[second.len() - 1]]].concat();
     let lies = [flipped, second[..100_000].into(), second[..10].into(), third];
     let scripts = lies.map(|lie| vec![first.clone(), lie]).into_iter().chain([vec![first.clone()]]);
@@ -405,16 +418,35 @@ async fn a_holder_who_lies_or_stalls_neither_spoils_nor_stops_a_fetch() -> Resul
         fetcher.introduce(founder.key(), &[liar.listen_address()]);
         fetcher.introduce(holder.key(), &holder.addresses());
         let (asked, mut was_asked) = mpsc::channel(1);
-        tokio::spawn(hold_falsely(liar, frames, asked));
+        tokio::spawn(hold_falsely(liar, std::iter::repeat(frames), asked));
 
         let exhibit = dossier.now().exhibits().remove(0);
         timeout(PATIENCE, fetcher.fetch_exhibit(id, &exhibit)).await??;
         assert!(was_asked.try_recv().is_ok(), "the liar was not asked");
-        let (mut reader, mut copy) = (fetcher.read_attachment(id, &attachment).await?, Vec::new());
+        let mut reader = fetcher.read_attachment(id, &exhibit.attachment).await?;
+        let mut copy = Vec::new();
         while let Some(part) = reader.next().await? {
             copy.extend(part);
         }
-        assert!(copy == film);
+        assert!(copy == film());
     }
     Ok(())
+}
+
+/// Whichever is asked first is slow, and the other then stalls, which alone takes a minute to give up.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_holder_who_was_slow_once_takes_over_from_one_who_trickles() -> Result<()> {
+    let homes = tempfile::tempdir()?;
+    let (dossier, _, segments) = with_film(homes.path()).await?;
+    let fetcher = start_with(&homes.path().join("fetcher"), seed(2), &dossier).await?;
+    let (asked, _was_asked) = mpsc::channel(16);
+    for nth in [0, 3] {
+        let holder = Endpoint::bind(Config::new(seed(nth), LOOPBACK.parse()?)).await?;
+        fetcher.introduce(signer(nth).key(), &[holder.listen_address()]);
+        let answers = std::iter::once(Vec::new()).chain(std::iter::repeat(segments.to_vec()));
+        tokio::spawn(hold_falsely(holder, answers, asked.clone()));
+    }
+    let exhibit = dossier.now().exhibits().remove(0);
+    let fetching = timeout(PATIENCE, fetcher.fetch_exhibit(dossier.id(), &exhibit));
+    Ok(fetching.await.context("the first holder was not asked again")??)
 }

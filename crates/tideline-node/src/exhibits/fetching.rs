@@ -1,7 +1,11 @@
 //! Fetching an exhibit. A holder who lies, stalls, leaves or has only a part costs only time: the next
 //! one is asked for the segments that are still missing.
 
-use std::{collections::VecDeque, future::pending};
+use std::{
+    collections::{HashMap, VecDeque},
+    future::pending,
+    time::Duration,
+};
 
 use tideline_core::{Exhibit, Key, OpId};
 use tideline_store::blobs::PROVEN_SEGMENT_BYTES;
@@ -33,6 +37,9 @@ struct Sources<'a> {
     replacement: Option<Key>,
     /// Those who have been slow, or have sent only a part. They are tried after the rest.
     fallbacks: VecDeque<Key>,
+    /// How long each holder may take over a segment before a fallback has another try. It doubles
+    /// whenever it runs out, or on a thin line no segment would ever be finished.
+    patience: HashMap<Key, Duration>,
 }
 
 impl Peer {
@@ -87,7 +94,8 @@ impl<'a> Sources<'a> {
         }
         let search = Search::among_likely(peer, dossier, blob_id(&exhibit.attachment), &likely);
         let search = if effort == Effort::Nearby { search.and_no_others() } else { search };
-        Ok(Self { peer, dossier, exhibit, search, replacement: None, fallbacks: VecDeque::new() })
+        let (fallbacks, patience) = (VecDeque::new(), HashMap::new());
+        Ok(Self { peer, dossier, exhibit, search, replacement: None, fallbacks, patience })
     }
 
     /// Takes all that one holder will send of what is missing. Also gives the stream, if there was one.
@@ -105,7 +113,7 @@ impl<'a> Sources<'a> {
         };
         let (mut has_sent, mut is_true) = (false, true);
         for segment in wanted.into_iter().flatten() {
-            let Some(frame) = self.next_frame(&mut stream).await else { break };
+            let Some(frame) = self.next_frame(holder, &mut stream).await else { break };
             if frame != LACKING {
                 (intake, is_true) = intake.write(segment, frame).await?;
                 has_sent |= is_true;
@@ -120,18 +128,28 @@ impl<'a> Sources<'a> {
         Ok((if has_sent { intake.review().await? } else { intake }, Some(stream)))
     }
 
-    /// A holder's next frame, unless the stream ends, or is so slow that another holder is found.
-    async fn next_frame(&mut self, stream: &mut Asked) -> Option<Vec<u8>> {
+    /// A holder's next frame, unless the stream ends, or is so slow that another holder takes over.
+    async fn next_frame(&mut self, holder: Key, stream: &mut Asked) -> Option<Vec<u8>> {
         let frame = timeout(limits::EXHIBIT_STALL, stream.receiver.receive(PROVEN_SEGMENT_BYTES));
         let another = async {
             sleep(limits::SLOW_SEGMENT).await;
             let Some(another) = self.search.next().await else { return pending().await };
             another
         };
+        // This gives a holder who has not been tried the time to be found first.
+        let patience = self
+            .patience
+            .entry(holder)
+            .or_insert(limits::SLOW_SEGMENT + limits::HOLDER_BATCH_PAUSE);
         tokio::select! {
             frame = frame => frame.ok()?.ok()?,
             another = another => {
                 self.replacement = Some(another);
+                None
+            }
+            () = sleep(*patience), if !self.fallbacks.is_empty() => {
+                *patience *= 2;
+                self.replacement = self.fallbacks.pop_front();
                 None
             }
         }
