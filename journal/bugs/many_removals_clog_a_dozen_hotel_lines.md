@@ -1,11 +1,13 @@
-# 1,500 removals take twelve peers on hotel lines 20 s
+# 1,500 removals took twelve peers on hotel lines 20 s
 
-**How it showed.** `stops/many_removals_clog_a_dozen_hotel_lines`.
+**How it showed.** `stops/many_removals_clog_a_dozen_hotel_lines`. In the simulator it took over 18 s, and 66 of the 79 MB of notices went between peers who all had them.
 
-**Cause.** Every partner is sent every notice that it has not confirmed, and nobody says which notices they hold.
+**Cause.** Every partner was sent every notice that it had not confirmed, on the lane and again as a preface. Nobody said which notices they held.
 
-**Fix.** **Open.** No change was tried. A receiver would have to ask one partner at a time for a long past. That lets whoever is asked first delay a padded revocation by the backstop's three seconds, and the signer's own line still carries a copy for each partner unless it holds them back as it does a bulk.
+**Fix.** Before more than 1,024 notices, the lane asks whether the peer has heard them, and leaves out what it has. It asks again afterwards, and a long preface waits for that answer (`session/member/lane.rs`). A long list of notices is compressed, which halves it. Nobody waits for a third party's turn.
 
-**Cost.** None.
+**Cost.** Three more kinds of frame. A removal behind a long past takes one more round trip for each hop. The first holder still sends a copy to each partner, and then the operations themselves, so the simulator takes between 8 and 9 s, and a much longer history would miss the ten.
 
-**Test.** The story, which is expected to fail.
+**Test.** `sync many_removals::`. The first of them failed without the fix.
+
+**Attack.** Only its author has tried it, with a peer that holds a part of the past, and with a compressed list that repeats one notice.

@@ -9,3 +9,5 @@
 **Cost.** A notice that waited long for its past may be told back once.
 
 **Test.** The one that showed it.
+
+**Attack.** A second engineer found that [the notices which wait](waiting_notices_fill_memory.md) had a limit only for each stream.

@@ -9,3 +9,5 @@
 **Cost.** An edit may come twice. Beside such a member, each edit takes about three seconds.
 
 **Test.** The one that showed it.
+
+**Attack.** A second engineer had an editor run the real protocol but be slow, silent or chatty with each kind of frame in turn, towards one colleague or all, as the root of the tree and as a leaf (`sync meddlers::`). Three colleagues agreed within ten seconds each time.

@@ -9,3 +9,5 @@
 **Cost.** More offers while the tree is failing.
 
 **Test.** The one that showed it.
+
+**Attack.** A second engineer had an editor run the real protocol but be slow, silent or chatty with each kind of frame in turn, towards one colleague or all, as the root of the tree and as a leaf (`sync meddlers::`). Three colleagues agreed within ten seconds each time.

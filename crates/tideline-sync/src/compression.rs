@@ -1,4 +1,4 @@
-//! How a pack lies in a frame: compressed, and padded if it compresses too well.
+//! How a pack or a list of notices lies in a frame: compressed, unless that hides what it costs.
 //!
 //! A few hundred bytes can decompress to a full pack, whose signatures and records would take a
 //! receiver many milliseconds to find false. So a frame must be long enough to pay for its pack.
@@ -11,8 +11,14 @@ use tideline_core::{
     limits::{PACK_BYTES, WORK_PER_FRAME_BYTE},
 };
 
+use crate::limits::LANE_FRAME_BYTES;
+
 /// Below this, compression costs more than it saves.
 const COMPRESS_FROM_BYTES: usize = 1024;
+/// A list of notices is compressed from this length on. Their authors and subjects repeat.
+const COMPRESS_NOTICES_FROM_BYTES: usize = 32 << 10;
+/// Signatures do not compress, so a list that shrinks more than this repeats itself.
+const MOST_NOTICES_RATIO: usize = 4;
 const TOO_SHORT: Malformed = Malformed::Invalid("a frame is too short for the work of its pack");
 
 /// Appends the pack's length, its bytes (compressed if that is shorter), and any padding.
@@ -55,6 +61,21 @@ pub(crate) fn read_pack(from: &mut Reader) -> Result<Vec<u8>, Malformed> {
         pack.ok_or(Malformed::Invalid("a pack does not decompress to its stated length"))?
     };
     if sent_bytes < least_bytes(&pack) { Err(TOO_SHORT) } else { Ok(pack) }
+}
+
+/// An encoded list of notices, compressed, if that is worth while and allowed.
+pub(crate) fn compress_notices(list: &[u8]) -> Option<Vec<u8>> {
+    let is_long = (COMPRESS_NOTICES_FROM_BYTES..LANE_FRAME_BYTES).contains(&list.len());
+    let compressed = is_long.then(|| zstd::bulk::compress(list, 1))?.ok()?;
+    let is_allowed = list.len() <= MOST_NOTICES_RATIO * compressed.len();
+    (is_allowed && compressed.len() < list.len()).then_some(compressed)
+}
+
+/// Undoes [`compress_notices`].
+pub(crate) fn decompress_notices(compressed: &[u8]) -> Result<Vec<u8>, Malformed> {
+    let most_bytes = LANE_FRAME_BYTES.min(MOST_NOTICES_RATIO * compressed.len());
+    zstd::bulk::decompress(compressed, most_bytes)
+        .map_err(|_| Malformed::Invalid("a list of notices does not decompress within its limit"))
 }
 
 /// Bytes with no sound header cost only their decompression, since decoding them stops at once.

@@ -8,7 +8,7 @@ use tideline_core::{
     rule::{Removal, Standing},
 };
 
-use crate::{Access, Disk, Event, Millis, Replica, session::Session};
+use crate::{Access, Disk, Event, Millis, Replica, limits, session::Session};
 
 impl<D: Disk> Replica<D> {
     /// How a peer is treated.
@@ -80,6 +80,18 @@ impl<D: Disk> Replica<D> {
         if self.hold_notices_from(peer, now) {
             self.review_access(now);
         }
+        // A limit for each stream is not enough, since an admin can appoint any number of members.
+        while self.waiting_notice_bytes() > limits::ALL_WAITING_NOTICES_BYTES
+            && let Some(fullest) =
+                self.sessions.values_mut().max_by_key(|it| it.waiting_notice_bytes())
+        {
+            fullest.drop_waiting_notices();
+        }
+    }
+
+    /// The size of the notices that wait with all the streams, for their past or their pace.
+    pub fn waiting_notice_bytes(&self) -> usize {
+        self.sessions.values().map(Session::waiting_notice_bytes).sum()
     }
 
     /// Holds the notices that were over their pace, if it is time and they no longer are.

@@ -54,6 +54,10 @@ pub(crate) const NOTICES: usize = 4096;
 pub(crate) const NOTICES_BYTES: usize = MIB as usize;
 /// The same for the first frame to a member who takes us for none. Each is eight times the last.
 pub(crate) const FIRST_STANDING_BYTES: usize = 16 << 10;
+/// Before it sends a member more notices than this, a peer asks whether they have come from elsewhere.
+pub(crate) const UNASKED_NOTICES: usize = 1024;
+/// The most notices that it names in asking.
+pub(crate) const ASKED_NOTICES: usize = 64;
 /// How many notices that are not held a session remembers its peer to have. Then all those are forgotten.
 pub(crate) const REMEMBERED_UNHELD_NOTICES: usize = 2 * NOTICES;
 /// How many notices have their signatures checked together.
@@ -68,6 +72,8 @@ pub(crate) const NOTICE_RETRY: Millis = 3000;
 pub(crate) const DROPPED_AUTHORS: usize = 64;
 /// The live keys' notices, with their past, that may wait with one stream. That is 150,000 or so.
 pub(crate) const WAITING_LIVE_NOTICES_BYTES: usize = 32 * MIB as usize;
+/// The notices that may wait with all of a dossier's streams. Beyond that, the fullest loses its own.
+pub const ALL_WAITING_NOTICES_BYTES: usize = 40 * MIB as usize;
 /// The other notices that may wait with one stream.
 pub(crate) const WAITING_OTHER_NOTICES_BYTES: usize = 64 << 10;
 /// How many of the user's latest open votes are examined for showing to a removed trustee.

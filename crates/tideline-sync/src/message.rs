@@ -27,6 +27,9 @@ pub(crate) mod tag {
     pub const CLEAR_TO_SEND: u8 = 14;
     pub const PING: u8 = 15;
     pub const PONG: u8 = 16;
+    pub const COMPRESSED_NOTICES: u8 = 17;
+    pub const HAVE_YOU_HEARD: u8 = 18;
+    pub const HEARD: u8 = 19;
     pub const GOT_TIPS: u8 = 48;
     pub const PLACE: u8 = 64;
 }
@@ -200,6 +203,10 @@ pub enum Message {
     },
     /// Permission operations, ahead of their content.
     Notices(Vec<Notice>),
+    /// Asks which of these permission operations the receiver holds, if only as notices.
+    HaveYouHeard(Vec<OpId>),
+    /// Answers with those that the sender holds, each with its past.
+    Heard(Vec<OpId>),
     /// The sender has sent all that it will for the tips of this epoch.
     Flushed(End),
     /// Everything before the receiver's `Flushed` of this epoch is durable and decided.
@@ -273,7 +280,18 @@ impl Message {
                 out.put_option(*spare, |key, out| out.put(&key.0));
                 why.encode(out);
             }
-            Self::Notices(notices) => tagged(tag::NOTICES, out).put_list(notices, Notice::encode),
+            Self::Notices(notices) => {
+                let mut list = Vec::new();
+                list.put_list(notices, Notice::encode);
+                match compression::compress_notices(&list) {
+                    Some(compressed) => tagged(tag::COMPRESSED_NOTICES, out).put_bytes(&compressed),
+                    None => tagged(tag::NOTICES, out).put(&list),
+                }
+            }
+            Self::HaveYouHeard(ids) => {
+                tagged(tag::HAVE_YOU_HEARD, out).put_list(ids, |id, out| out.put(&id.0));
+            }
+            Self::Heard(ids) => tagged(tag::HEARD, out).put_list(ids, |id, out| out.put(&id.0)),
             Self::Flushed(end) => end.encode(tagged(tag::FLUSHED, out)),
             Self::Stored(end) => end.encode(tagged(tag::STORED, out)),
             Self::Digest(digest) => tagged(tag::DIGEST, out).put(&digest.0),
@@ -311,7 +329,10 @@ impl Message {
             Some(&(tag::GOT | tag::GOT_TIPS | tag::PULL | tag::PACK | tag::CLEAR_TO_SEND)) => {
                 frame.len() <= limits::LIVE_FRAME_BYTES
             }
-            tag => tag == Some(&tag::NOTICES),
+            Some(&(tag::NOTICES | tag::COMPRESSED_NOTICES | tag::HAVE_YOU_HEARD | tag::HEARD)) => {
+                true
+            }
+            _ => false,
         }
     }
 
@@ -319,7 +340,7 @@ impl Message {
     pub(crate) fn may_overtake(&self) -> bool {
         match self {
             Self::Got(names) | Self::Pull(names) => names.len() <= limits::NAMES_A_MESSAGE,
-            other => matches!(other, Self::GotTips(..) | Self::ClearToSend),
+            other => matches!(other, Self::GotTips(..) | Self::ClearToSend | Self::Heard(_)),
         }
     }
 
@@ -362,9 +383,17 @@ impl Message {
             tag::NOTICES if frame.len() > limits::LANE_FRAME_BYTES => {
                 return Err(Malformed::TooLarge("a list of notices"));
             }
-            tag::NOTICES => {
-                Self::Notices(from.list(limits::NOTICES, "a list of notices", Notice::decode)?)
+            tag::NOTICES => Self::Notices(notices(from)?),
+            tag::COMPRESSED_NOTICES => {
+                let compressed = from.bytes(limits::LANE_FRAME_BYTES, "a list of notices")?;
+                let bytes = compression::decompress_notices(compressed)?;
+                let mut list = Reader::new(&bytes);
+                let notices = notices(&mut list)?;
+                list.finish()?;
+                Self::Notices(notices)
             }
+            tag::HAVE_YOU_HEARD => Self::HaveYouHeard(asked_notices(from)?),
+            tag::HEARD => Self::Heard(asked_notices(from)?),
             tag::FLUSHED => Self::Flushed(End::decode(from)?),
             tag::STORED => Self::Stored(End::decode(from)?),
             tag::DIGEST => Self::Digest(Digest::decode(from)?),
@@ -517,6 +546,14 @@ impl Decline {
             _ => Err(Malformed::Unknown("reason for declining")),
         }
     }
+}
+
+fn notices(from: &mut Reader) -> Result<Vec<Notice>, Malformed> {
+    from.list(limits::NOTICES, "a list of notices", Notice::decode)
+}
+
+fn asked_notices(from: &mut Reader) -> Result<Vec<OpId>, Malformed> {
+    from.list(limits::ASKED_NOTICES, "a question about notices", OpId::decode)
 }
 
 fn bits(from: &mut Reader) -> Result<Vec<u8>, Malformed> {

@@ -17,6 +17,7 @@ use crate::{
     Link,
     disk::MemoryDisk,
     laptop::{Home, Laptop},
+    meddling::{Meddling, Trick},
     pipe::{Arrival, Bottleneck, Pipe, Pipes, Route},
 };
 
@@ -61,6 +62,8 @@ pub struct Fleet {
     pub events: Vec<(Key, Event)>,
     /// Laptops that follow the protocol and keep their places in the tree, but offer and send no operations.
     pub withholders: BTreeSet<Key>,
+    /// Laptops that mistreat some of their own messages. They may be hung up on, and may hang up.
+    pub meddlers: BTreeMap<Key, Meddling>,
     dossier: OpId,
     laptops: BTreeMap<Key, Laptop>,
     attackers: BTreeMap<Key, (Attacker, Link)>,
@@ -85,6 +88,7 @@ impl Fleet {
             sent_bytes: BTreeMap::new(),
             events: Vec::new(),
             withholders: BTreeSet::new(),
+            meddlers: BTreeMap::new(),
             dossier: founder.dossier().id(),
             laptops: BTreeMap::from([(founder.key(), founder)]),
             attackers: BTreeMap::new(),
@@ -346,7 +350,9 @@ impl Fleet {
             }
             Ok(_) => {}
             Err(violation)
-                if violation == Violation::Stranger || self.attackers.contains_key(&from) =>
+                if violation == Violation::Stranger
+                    || self.attackers.contains_key(&from)
+                    || [from, to].iter().any(|it| self.meddlers.contains_key(it)) =>
             {
                 self.disconnect(from, to)
             }
@@ -381,7 +387,7 @@ impl Fleet {
                     && let Some(frame) = self.next_frame(route, who, partner)?
                 {
                     *self.sent_bytes.entry((who, partner)).or_default() += frame.len();
-                    self.pipe(route, who, partner)?.push(frame);
+                    self.send(route, who, partner, frame)?;
                 }
             }
         }
@@ -391,6 +397,24 @@ impl Fleet {
         };
         self.timeouts.remove(&who);
         self.timeouts.extend(timeout.map(|due| (who, due)));
+        Ok(())
+    }
+
+    fn send(&mut self, route: Route, from: Key, to: Key, frame: Vec<u8>) -> Result<()> {
+        let trick = self.meddlers.get(&from).and_then(|it| it.trick_for(to, &frame));
+        let (now, pipe) = (self.now, self.pipe(route, from, to)?);
+        match trick {
+            None => pipe.push(frame),
+            Some(Trick::Silent) => {}
+            Some(Trick::Chatty(times)) => (0..times).for_each(|_| pipe.push(frame.clone())),
+            Some(Trick::Slow(delay)) => {
+                // If each frame put off the reading of those before it, none would ever be read.
+                if pipe.deaf_until <= now {
+                    pipe.deaf_until = now + delay;
+                }
+                pipe.push(frame);
+            }
+        }
         Ok(())
     }
 

@@ -13,6 +13,8 @@ use crate::{Millis, limits};
 #[derive(Debug, Default)]
 pub(crate) struct NoticeInbox {
     waiting: BTreeMap<OpId, Waiting>,
+    /// The size of those when they were last trimmed.
+    trimmed_bytes: usize,
     /// The notices that count as a live key's, because a member's work may not be taken without them.
     required: BTreeSet<OpId>,
     /// Who signed notices that were dropped because no live key needed them.
@@ -28,6 +30,15 @@ struct Waiting {
 impl NoticeInbox {
     pub fn is_empty(&self) -> bool {
         self.waiting.is_empty()
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        if self.is_empty() { 0 } else { self.trimmed_bytes }
+    }
+
+    /// Drops all that waits, as if it were over the limits.
+    pub fn clear(&mut self) {
+        self.waiting.clear();
     }
 
     /// Takes a notice whose signature is good.
@@ -91,6 +102,7 @@ impl NoticeInbox {
             }
             *used <= most
         });
+        self.trimmed_bytes = self.waiting.values().map(|waiting| waiting.size_bytes).sum();
     }
 
     /// Says, once, that someone whose notices were dropped has turned out to be live.

@@ -43,15 +43,33 @@ impl NoticeOutbox {
         self.told.extend(ids);
     }
 
-    /// The next frame for a peer that holds `held`, and should know of some `entries` with their past.
-    /// Each frame lists ancestors first, but the newest frame goes first. So the peer sees who needs a
-    /// long past before it has to keep any of it.
-    pub fn next(
+    /// Notes that the peer holds these notices with their past, even those that are queued already.
+    pub fn note_heard(&mut self, permissions: Permissions, ids: &[OpId]) {
+        let ledger = permissions.ledger;
+        let entries = ids.iter().filter_map(|&id| ledger.find(id)).collect();
+        let heard = permissions.with_past(entries, |_| false);
+        self.queue.retain(|&id| ledger.find(id).is_some_and(|entry| !heard.contains(&entry)));
+        self.told.extend(heard.into_iter().map(|entry| ledger.id(entry)));
+    }
+
+    /// Whether the queue is too long to be sent by every partner and on both streams.
+    pub fn is_long(&self) -> bool {
+        self.queue.len() > limits::UNASKED_NOTICES
+    }
+
+    /// The newest notice in the queue, and a few others spread over the rest.
+    pub fn sample(&self) -> Vec<OpId> {
+        let step = self.queue.len().div_ceil(limits::ASKED_NOTICES).max(1);
+        self.queue.iter().rev().step_by(step).copied().collect()
+    }
+
+    /// Queues what a peer that holds `held` lacks of some `entries` and their past.
+    pub fn fill(
         &mut self,
         permissions: Permissions,
         entries: impl FnOnce() -> Vec<Entry>,
         held: &Cut,
-    ) -> Option<Vec<Notice>> {
+    ) {
         let Permissions { graph, ledger, .. } = permissions;
         if !std::mem::replace(&mut self.is_current, true) {
             self.told.retain(|&id| ledger.find(id).is_some());
@@ -64,7 +82,19 @@ impl NoticeOutbox {
                 self.queue.push(ledger.id(entry));
             }
         }
-        let (mut notices, mut bytes) = (Vec::new(), 0);
+    }
+
+    /// The next frame for a peer that holds `held`, and should know of some `entries` with their past.
+    /// Each frame lists ancestors first, but the newest frame goes first. So the peer sees who needs a
+    /// long past before it has to keep any of it.
+    pub fn next(
+        &mut self,
+        permissions: Permissions,
+        entries: impl FnOnce() -> Vec<Entry>,
+        held: &Cut,
+    ) -> Option<Vec<Notice>> {
+        self.fill(permissions, entries, held);
+        let (ledger, mut notices, mut bytes) = (permissions.ledger, Vec::new(), 0);
         let most_bytes = self.short_frame_bytes.unwrap_or(limits::NOTICES_BYTES);
         self.short_frame_bytes = Some(8 * most_bytes).filter(|&it| it < limits::NOTICES_BYTES);
         while bytes < most_bytes

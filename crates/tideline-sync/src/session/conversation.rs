@@ -63,9 +63,9 @@ impl Conversation {
         self.outbox.is_empty()
     }
 
-    /// Takes back all that has not been sent, but for our hello.
+    /// Takes back all that has not been sent, but for our hello and the answer that a lane waits for.
     pub fn withdraw(&mut self) {
-        self.outbox.retain(|message| matches!(message, Message::Hello(_)));
+        self.outbox.retain(|message| matches!(message, Message::Hello(_) | Message::Heard(_)));
     }
 
     /// Whether so much is unsent that the peer, which is not reading, should not be heard either.

@@ -343,6 +343,10 @@ impl Session {
         (!ready.is_empty()).then_some(ready)
     }
 
+    pub fn drop_waiting_notices(&mut self) {
+        self.notices.clear();
+    }
+
     /// Takes any message that does not change the phase.
     pub fn on_message(&mut self, local: Local, message: Message) {
         let (is_member, conversation) = (self.access() == Access::Member, &mut self.conversation);
@@ -360,6 +364,9 @@ impl Session {
                 self.download.on_request(mark.filter(|_| is_member), self.round_trip, local.now);
             }
             (Message::Ping { answer: 0, .. }, _) => conversation.say(Message::Pong(0)),
+            (Message::HaveYouHeard(_), Treatment::Outsider(_)) => {
+                conversation.say(Message::Heard(Vec::new()));
+            }
             (other, Treatment::Member(member)) => member.on_message(conversation, local, other),
             (other, Treatment::Outsider(it)) => it.on_message(conversation, local, other),
         }

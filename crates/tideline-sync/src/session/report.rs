@@ -37,6 +37,11 @@ impl Session {
         self.conversation.is_clogged()
     }
 
+    /// The size of the peer's notices that cannot be held yet.
+    pub fn waiting_notice_bytes(&self) -> usize {
+        self.notices.size_bytes()
+    }
+
     /// What the peer has said or shown that it holds.
     pub fn holdings(&self) -> &Cut {
         &self.known_holdings().confirmed

@@ -4,7 +4,9 @@ use anyhow::{Context, Result};
 use tideline_core::{Deed, Dossier, OpId, Role};
 use tideline_core_tests::signer_named;
 use tideline_sim::{Link, disk::Health, fleet::Fleet, laptop::Home};
-use tideline_sync::{Access, Incoming, Message, Notice, Opening, SignatureCache};
+use tideline_sync::{
+    Access, Incoming, Message, Notice, Opening, SignatureCache, limits::ALL_WAITING_NOTICES_BYTES,
+};
 
 use crate::office::{Office, ROUND_TRIP, key};
 
@@ -371,6 +373,35 @@ fn a_removal_by_an_admin_whose_grant_lies_over_a_frame_back_is_enforced() -> Res
         office.write("dee", "x")?;
         office.fleet.run(500)?;
     }
+    assert!(!serves(&office, "dee", "eve"));
+    Ok(())
+}
+
+#[test]
+fn many_streams_of_notices_with_no_past_share_one_limit_and_displace_no_removal() -> Result<()> {
+    let puppets = Vec::from_iter((0..64).map(|nth| format!("puppet {nth}")));
+    let mut people = vec![("bob", Role::Admin), ("dee", Role::Editor), ("eve", Role::Editor)];
+    people.extend(puppets.iter().map(|name| (name.as_str(), Role::Reader)));
+    let mut office = Office::with(&people)?;
+    let removal = sign_notices("ann", office.copy("ann"), &padded_removal(100))?;
+    office.dial_by_hand("ann", "dee", Opening::Accepted)?;
+    office.say("ann", "dee", &Message::Notices(removal[1..].into()))?;
+
+    // Each stream brings a megabyte of Bob's, whose beginning never comes.
+    let flood = sign_notices("bob", office.copy("bob"), &padded_removal(4096))?;
+    let (frame, cache) = (Message::Notices(flood[1..].into()).encode(), SignatureCache::default());
+    let mut sent_bytes = 0;
+    for puppet in puppets.iter().map(String::as_str) {
+        office.dial_by_hand(puppet, "dee", Opening::Accepted)?;
+        let replica = &mut office.fleet.laptop(key("dee"))?.replica;
+        let frame = Incoming::check_with(&cache, replica.dossier().id(), &frame)?;
+        replica.handle_frame(key(puppet), frame, 0)?;
+        sent_bytes += flood[1..].iter().map(Notice::size_bytes).sum::<usize>();
+    }
+    let waiting_bytes = office.peer("dee").replica.waiting_notice_bytes();
+    assert!(sent_bytes > ALL_WAITING_NOTICES_BYTES, "only {sent_bytes} bytes were sent");
+    assert!(waiting_bytes <= ALL_WAITING_NOTICES_BYTES, "{waiting_bytes} bytes wait");
+    office.say("ann", "dee", &Message::Notices(removal[..1].into()))?;
     assert!(!serves(&office, "dee", "eve"));
     Ok(())
 }

@@ -3,8 +3,12 @@
 //!
 //! Word that comes without its operation is stranded if the only copy of that is then lost. So the
 //! user's own removals go whole if they can, and as notices only afterwards.
+//!
+//! All of a member's partners have the same to tell. A few notices simply come from each. Before a long
+//! past, the member is asked whether it has come from elsewhere. Afterwards they are asked again, so
+//! that the main stream's preface need not repeat it.
 
-use tideline_core::{Permissions, graph::Cut};
+use tideline_core::{OpId, Permissions, graph::Cut};
 
 use super::preface::{Outgoing, Preface};
 use crate::{Message, notice::NoticeOutbox};
@@ -19,7 +23,20 @@ pub(super) enum Lane {
         held: Cut,
         /// The notices to tell, and the pack of the user's own removals while it waits for others'.
         preface: Box<Preface>,
+        long_past: LongPast,
     },
+}
+
+/// How far the telling of a long past has come.
+#[derive(Debug)]
+pub(super) enum LongPast {
+    None,
+    /// We have asked whether the peer holds these notices, and send nothing until it says.
+    Asked(Vec<OpId>),
+    /// The rest is being sent. Then we will ask about these again.
+    Sending(Vec<OpId>),
+    /// We have asked again.
+    Sent,
 }
 
 impl Lane {
@@ -27,7 +44,13 @@ impl Lane {
     pub fn open(&mut self, confirmed: &Cut) {
         match self {
             Self::Open { held, .. } => held.merge(confirmed),
-            Self::Closed => *self = Self::Open { held: confirmed.clone(), preface: Box::default() },
+            Self::Closed => {
+                *self = Self::Open {
+                    held: confirmed.clone(),
+                    preface: Box::default(),
+                    long_past: LongPast::None,
+                }
+            }
         }
     }
 
@@ -38,9 +61,22 @@ impl Lane {
         }
     }
 
-    /// Whether it is open, and has nothing to send.
+    /// Whether it is open, and has nothing to send or to wait for.
     pub fn is_idle(&self) -> bool {
-        matches!(self, Self::Open { preface, .. } if !preface.outbox.is_due() && preface.pack.is_none())
+        matches!(self, Self::Open { preface, long_past: LongPast::None, .. }
+            if !preface.outbox.is_due() && preface.pack.is_none())
+    }
+
+    /// Takes the notices that the peer says it holds, and says whether it had been asked.
+    pub fn on_heard(&mut self, permissions: Permissions, ids: &[OpId]) -> bool {
+        let Self::Open { preface, long_past, .. } = self else { return false };
+        *long_past = match long_past {
+            LongPast::None | LongPast::Sending(_) => return false,
+            LongPast::Asked(asked) if asked != ids => LongPast::Sending(std::mem::take(asked)),
+            LongPast::Asked(_) | LongPast::Sent => LongPast::None,
+        };
+        preface.outbox.note_heard(permissions, ids);
+        true
     }
 
     /// The next message, with what it takes of the peer's budget. `own_removals` may make a pack of those.
@@ -51,15 +87,26 @@ impl Lane {
         own_removals: impl FnOnce() -> Option<Outgoing>,
     ) -> Option<(Message, usize)> {
         let is_idle = self.is_idle();
-        let Self::Open { held, preface } = self else { return None };
-        if is_idle {
+        let Self::Open { held, preface, long_past } = self else { return None };
+        if is_idle || matches!(long_past, LongPast::Asked(_)) {
             return None;
         }
         held.merge(confirmed);
         preface.pack = preface.pack.take().or_else(own_removals);
-        preface.poll(permissions, held).or_else(|| {
-            let notices = preface.outbox.next(permissions, || permissions.urgent(), held)?;
-            Some((Message::Notices(notices), 0))
-        })
+        if let Some(next) = preface.poll(permissions, held, false) {
+            return Some(next);
+        }
+        let outbox = &mut preface.outbox;
+        outbox.fill(permissions, || permissions.urgent(), held);
+        if outbox.is_long() && matches!(long_past, LongPast::None) {
+            *long_past = LongPast::Asked(outbox.sample());
+            return Some((Message::HaveYouHeard(outbox.sample()), 0));
+        } else if let Some(notices) = outbox.next(permissions, || permissions.urgent(), held) {
+            return Some((Message::Notices(notices), 0));
+        }
+        let LongPast::Sending(asked) = long_past else { return None };
+        let question = Message::HaveYouHeard(std::mem::take(asked));
+        *long_past = LongPast::Sent;
+        Some((question, 0))
     }
 }

@@ -223,7 +223,7 @@ impl Member {
 /// Hearing from the peer.
 impl Member {
     pub fn on_message(&mut self, conversation: &mut Conversation, local: Local, message: Message) {
-        let (graph, Epoch { holdings, backlog, upload, named_tips, tips_query, .. }) =
+        let (graph, Epoch { holdings, backlog, upload, named_tips, tips_query, preface, .. }) =
             (local.graph, &mut self.epoch);
         let find = |name: &Name| graph.locate(name);
         let held_before = upload.waiting().map(|_| holdings.confirmed.clone());
@@ -247,6 +247,13 @@ impl Member {
             }
             Message::Digest(digest) => self.agreement.on_digest(digest, local.now),
             Message::ClearToSend => upload.on_cleared(),
+            Message::HaveYouHeard(mut ids) => {
+                ids.retain(|&id| local.permissions.ledger.find(id).is_some());
+                conversation.say(Message::Heard(ids));
+            }
+            Message::Heard(ids) if self.lane.on_heard(local.permissions, &ids) => {
+                preface.outbox.note_heard(local.permissions, &ids);
+            }
             Message::Ping { answer, .. } if self.next_pong <= local.now => {
                 self.next_pong = local.now + limits::PING_MEASURE / 2;
                 conversation.say(Message::Pong(answer));
@@ -450,6 +457,8 @@ impl Member {
             return Some((notices, 0));
         } else if let Some(next) = self.prefaced_pack(local) {
             return Some(next);
+        } else if self.epoch.preface.pack.is_some() {
+            return None;
         }
         let Epoch { holdings, backlog, upload, .. } = &mut self.epoch;
         if let Some(last) = backlog.settle_guess(local.graph, holdings) {
@@ -494,7 +503,9 @@ impl Member {
     }
 
     fn prefaced_pack(&mut self, local: Local) -> Option<(Message, usize)> {
-        self.epoch.preface.poll(local.permissions, &self.epoch.holdings.confirmed)
+        let Epoch { preface, holdings, standing_outbox, .. } = &mut self.epoch;
+        let is_telling = standing_outbox.is_none() && !self.lane.is_idle();
+        preface.poll(local.permissions, &holdings.confirmed, is_telling)
     }
 
     /// The one place where a pack is made for a member's main stream, once their tips are known.
@@ -650,8 +661,9 @@ impl Member {
 
     /// Whether nothing is owed to them or under way, so that only some event can call for a message.
     pub fn is_settled(&self) -> bool {
-        let Epoch { holdings, backlog, upload, standing_outbox, .. } = &self.epoch;
+        let Epoch { holdings, backlog, upload, standing_outbox, preface, .. } = &self.epoch;
         self.lane.is_idle()
+            && preface.pack.is_none()
             && standing_outbox.is_none()
             && !upload.fills_stream()
             && backlog.is_empty(holdings)

@@ -30,8 +30,14 @@ pub(super) struct Preface {
 }
 
 impl Preface {
-    /// The next frame of notices for the waiting pack, or else that pack.
-    pub fn poll(&mut self, permissions: Permissions, confirmed: &Cut) -> Option<(Message, usize)> {
+    /// The next frame of notices for the waiting pack, or else that pack. A long past waits,
+    /// and the pack with it, while the lane `is_telling` the same.
+    pub fn poll(
+        &mut self,
+        permissions: Permissions,
+        confirmed: &Cut,
+        is_telling: bool,
+    ) -> Option<(Message, usize)> {
         let (graph, pack) = (permissions.graph, self.pack.as_ref()?);
         // What a pack excuses must be looked at again for the next, which would make a long
         // transfer quadratic. So only a short pack excuses anything.
@@ -41,7 +47,12 @@ impl Preface {
         if self.outbox.is_due() {
             let mut held = graph.cut_of(ends.iter().copied());
             held.merge(confirmed);
-            if let Some(notices) = self.outbox.next(permissions, || permissions.urgent(), &held) {
+            self.outbox.fill(permissions, || permissions.urgent(), &held);
+            if is_telling && self.outbox.is_long() {
+                return None;
+            } else if let Some(notices) =
+                self.outbox.next(permissions, || permissions.urgent(), &held)
+            {
                 return Some((Message::Notices(notices), 0));
             }
         }

@@ -1,0 +1,70 @@
+//! A long history of permissions, and colleagues who would all tell it to each other.
+
+use anyhow::Result;
+use tideline_core::{Deed, Role, codec::Put};
+use tideline_sim::Link;
+use tideline_sync::{Message, Opening};
+
+use crate::{
+    lane::{revocation, serves, sign_notices},
+    office::{Office, ROUND_TRIP, key},
+};
+
+/// Has Ann let someone in and remove them, so many times.
+fn churn(office: &mut Office, times: usize) -> Result<()> {
+    (0..100).cycle().take(times).map(|nth| format!("temp {nth}")).try_for_each(|temp| {
+        office.grant("ann", &temp, Role::Editor)?;
+        office.remove("ann", &temp)
+    })
+}
+
+#[test]
+fn a_dozen_colleagues_on_hotel_lines_agree_on_many_removals_within_ten_seconds() -> Result<()> {
+    let names = Vec::from_iter((1..12).map(|nth| format!("colleague {nth}")));
+    let mut names = Vec::from_iter(names.iter().map(String::as_str));
+    let mut office = Office::of_editors(&names)?;
+    churn(&mut office, 1500)?;
+    names.insert(0, "ann");
+    for (nth, name) in names.iter().enumerate() {
+        office.fleet.share_line(key(name), Link::HOTEL.bytes_per_ms);
+        for other in &names[..nth] {
+            office.fleet.connect(key(name), key(other), Opening::Chosen, Link::HOTEL)?;
+        }
+    }
+    office.fleet.run(10_000)?;
+    assert!(office.agree(&names));
+    Ok(())
+}
+
+#[test]
+fn a_removal_behind_a_long_past_is_passed_on_in_a_few_round_trips_though_it_is_only_a_notice()
+-> Result<()> {
+    let mut office = Office::of_editors(&["bob", "cy", "dee", "mal"])?;
+    office.connect("bob", "cy")?;
+    office.connect("cy", "dee")?;
+    office.fleet.run(1000)?;
+    let padding = vec![Deed::Grant(key("zed"), Role::Reader); 2000];
+    let notices =
+        sign_notices("ann", office.copy("ann"), &[padding, revocation("mal").into()].concat())?;
+    let now = office.fleet.now;
+    // Cy holds a part of the past already, and says so.
+    office.fleet.laptop(key("cy"))?.replica.import_notices(notices[..700].into(), now);
+    office.fleet.laptop(key("bob"))?.replica.import_notices(notices, now);
+    office.fleet.run(4 * ROUND_TRIP)?;
+    assert!(!serves(&office, "cy", "mal") && !serves(&office, "dee", "mal"));
+    Ok(())
+}
+
+#[test]
+fn a_list_of_notices_that_compresses_too_well_is_sent_plain_and_refused_otherwise() -> Result<()> {
+    let office = Office::of_editors(&["mal"])?;
+    let notices = sign_notices("ann", office.copy("ann"), &revocation("mal"))?;
+    let message = Message::Notices(vec![notices[0].clone(); 4000]);
+    let plain = message.encode();
+    assert_eq!(Message::decode(&plain), Ok(message));
+
+    let mut bomb = vec![17];
+    bomb.put_bytes(&zstd::bulk::compress(&plain[1..], 1)?);
+    assert!(Message::decode(&bomb).is_err());
+    Ok(())
+}
