@@ -25,12 +25,18 @@ lint: web/node_modules
 	RUSTDOCFLAGS="-D warnings" cargo doc --workspace --no-deps --locked
 
 # Plays the stories of the open bugs, each of which must fail for its own reason.
-.PHONY: known-bugs known-bug-crowd
+.PHONY: known-bugs known-bug-crowd known-bug-floods known-bug-overload
 known-bugs: build
 	testing/known-bugs/run
 
 known-bug-crowd: build
-	! testing/known-bugs/run stops/crowd_jams_its_hubs_line
+	testing/known-bugs/run stops/crowd_jams_its_hubs_line; test $$? = 1
+
+known-bug-floods: build
+	testing/known-bugs/run stops/floods_delay_agreement_on_a_removal; test $$? = 1
+
+known-bug-overload: build
+	testing/known-bugs/run stops/overloaded_peers_miss_ten_seconds; test $$? = 1
 
 # The tests and stories that depend on a race, time or memory. They need a quiet machine.
 .PHONY: alone-programs test-alone

@@ -9,3 +9,5 @@
 **Cost.** During such a flood, a newcomer whose grant has not come is turned away, and a member's dial gets no preview. **Not fixed:** iroh also keeps about 100 bytes for good for each key that gets that far, and a hub's mailboxes know no keys, so they complete every handshake. `hub_abuse::strangers_who_dial_a_hub_and_hang_up…` shows that, and is marked as a known bug. Turning unknown keys away there would let a flood keep members from hearing of a removal.
 
 **Test.** The one that showed it, and `net streams::after_a_flood_of_strangers_from_one_host_only_known_keys_are_answered`.
+
+**Attack.** A second engineer [measured what is kept for good](endpoint_remembers_every_key.md), and tried nothing else.

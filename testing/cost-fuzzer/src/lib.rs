@@ -15,7 +15,7 @@
 //! | `trial`, `search` | Growth between two scales, and selection by it |
 //! | `corpus` | The programs that once found something |
 
-mod allocator;
+pub mod allocator;
 mod attack;
 mod client;
 pub mod corpus;

@@ -1,0 +1,11 @@
+# An endpoint keeps about 100 bytes for each key that has ever dialled it
+
+**How it showed.** In the fix of [strangers_who_hang_up_hold_memory](strangers_who_hang_up_hold_memory.md).
+
+**Cause.** iroh keeps an entry for each key whose handshake it has completed, and has no call that removes one.
+
+**Fix.** **Open.** It needs a change to iroh. A laptop completes the handshakes of at most 1,536 strangers a minute, which is about 9 MB an hour.
+
+**Cost.** None.
+
+**Test.** `testing/cost-fuzzer/tests/departed_keys.rs`, which is marked as a known bug.

@@ -1,0 +1,41 @@
+//! What an endpoint keeps of callers who have gone. That is too little to show in a process's size, so
+//! the allocator counts it, and no other test may share this file.
+
+use std::{net::SocketAddr, time::Duration};
+
+use anyhow::Result;
+use tideline_cost_fuzzer::allocator::reset_peak;
+use tideline_net::{Config, Endpoint};
+use tokio::time::sleep;
+
+/// So few are all answered, even from one host.
+const CALLERS: usize = 500;
+/// iroh keeps a task for each key for a minute.
+const SETTLING: Duration = Duration::from_secs(70);
+
+/// Has made-up keys each dial and hang up. Says what the process holds once they are long gone.
+async fn held_after_a_crowd(listener: &Endpoint, here: SocketAddr) -> Result<usize> {
+    for _ in 0..CALLERS {
+        let caller = Endpoint::bind(Config::new(rand::random(), here)).await?;
+        caller.dial(listener.key(), &[listener.listen_address()]).await?;
+        caller.close().await;
+    }
+    sleep(SETTLING).await;
+    Ok(reset_peak())
+}
+
+/// The first crowd fills whatever is bounded.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "bytes for each key")] // Known bug.
+async fn an_endpoint_keeps_nothing_of_keys_that_have_long_gone() {
+    let measure = async {
+        let here = "127.0.0.1:0".parse()?;
+        let listener = Endpoint::bind(Config::new(rand::random(), here)).await?;
+        let answering = listener.clone();
+        tokio::spawn(async move { while answering.accept().await.is_some() {} });
+        let before = held_after_a_crowd(&listener, here).await?;
+        anyhow::Ok(held_after_a_crowd(&listener, here).await?.saturating_sub(before) / CALLERS)
+    };
+    let kept_bytes = measure.await.expect("the endpoint could not be measured");
+    assert!(kept_bytes < 32, "it keeps {kept_bytes} bytes for each key");
+}
