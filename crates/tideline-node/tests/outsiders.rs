@@ -358,19 +358,22 @@ async fn hold_falsely(
     mut answers: impl Iterator<Item = Vec<Vec<u8>>>,
     asked: mpsc::Sender<()>,
 ) -> Option<()> {
-    let (connection, mut streams) = (endpoint.accept().await?, Vec::new());
+    let mut streams = Vec::new();
+    // The fetcher hangs up on a holder whom it has left, and dials again if it comes back.
     loop {
-        let (mut sender, mut receiver) = connection.accept_stream().await.ok()?;
-        let _header = receiver.receive(limits::FRAME_BYTES).await.ok()??;
-        if receiver.receive(limits::FRAME_BYTES).await.ok()??[0] == 0 {
-            sender.send(vec![1]).await.ok()?;
-        } else {
-            asked.send(()).await.ok()?;
-            for frame in answers.next()? {
-                sender.send(frame).await.ok()?;
+        let connection = endpoint.accept().await?;
+        while let Ok((mut sender, mut receiver)) = connection.accept_stream().await {
+            let _header = receiver.receive(limits::FRAME_BYTES).await.ok()??;
+            if receiver.receive(limits::FRAME_BYTES).await.ok()??[0] == 0 {
+                sender.send(vec![1]).await.ok()?;
+            } else {
+                asked.send(()).await.ok()?;
+                for frame in answers.next()? {
+                    sender.send(frame).await.ok()?;
+                }
             }
+            streams.push((sender, receiver));
         }
-        streams.push((sender, receiver));
     }
 }
 
