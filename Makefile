@@ -46,6 +46,7 @@ alone-programs: editor
 
 test-alone: alone-programs
 	testing/known-bugs/tolerate-luck $(ALONE) -- --test-threads 1
+	testing/known-bugs/tolerate-luck cargo test --workspace --locked --test departed_keys
 	testing/known-bugs/run --alone
 
 # Flips every eleventh byte of a log in turn, where `make test` tries a small sample.

@@ -6,7 +6,7 @@
 
 **Fix.** Once 512 strangers from one host have left within a minute, or 1,536 in all, a handshake from there is completed only for a key that some dossier names (`tideline-net/src/departed.rs`).
 
-**Cost.** During such a flood, a newcomer whose grant has not come is turned away, and a member's dial gets no preview. **Not fixed:** iroh also keeps about 100 bytes for good for each key that gets that far, and a hub's mailboxes know no keys, so they complete every handshake. `hub_abuse::strangers_who_dial_a_hub_and_hang_up…` shows that, and is marked as a known bug. Turning unknown keys away there would let a flood keep members from hearing of a removal.
+**Cost.** During such a flood, a newcomer whose grant has not come is turned away, and a member's dial gets no preview. **Not fixed:** iroh also keeps a few hundred bytes for good for each key that gets that far, and a hub's mailboxes know no keys, so they complete every handshake. `hub_abuse::strangers_who_dial_a_hub_and_hang_up…` shows that, and is marked as a known bug. Turning unknown keys away there would let a flood keep members from hearing of a removal.
 
 **Test.** The one that showed it, and `net streams::after_a_flood_of_strangers_from_one_host_only_known_keys_are_answered`.
 
