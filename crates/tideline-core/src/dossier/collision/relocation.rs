@@ -5,6 +5,7 @@
 //! copy to its source. The copy is then a collision until someone has been offered that change.
 
 use std::{
+    cell::LazyCell,
     collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Range,
 };
@@ -120,7 +121,7 @@ impl Inquiry<'_> {
     /// The sources here whose text now shows in another sentence, each with the edit that cut it.
     pub fn departures(&self) -> impl Iterator<Item = (Cells, Op)> {
         let Stretch { dossier, chars, .. } = self.stretch;
-        let shown = BTreeSet::from_iter(self.shown_cells().map(|cell| chars[cell]));
+        let shown = LazyCell::new(|| BTreeSet::from_iter(self.shown_cells().map(|it| chars[it])));
         self.moves_away().filter_map(move |(source, moved)| {
             (!shown.contains(&dossier.destination(moved)?)).then_some((source, moved.cut))
         })

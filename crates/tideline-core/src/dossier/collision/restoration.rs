@@ -38,7 +38,8 @@ pub(in crate::dossier) struct RestoredSentence {
 }
 
 impl Dossier {
-    /// The first so many sentences of some excluded text.
+    /// The first so many sentences of some excluded text. There are none if two copies of it would
+    /// stand in one sentence, since that sentence is then a collision without any note.
     pub(in crate::dossier) fn restored_sentences(
         &self,
         chars: &[Char],
@@ -46,6 +47,9 @@ impl Dossier {
     ) -> Vec<RestoredSentence> {
         let start = &chars[..chars.len().min(limits::COPY_CHARS)];
         let letters = Vec::from_iter(self.spell(start).chars());
+        if sentences(&letters.repeat(2)).len() < 2 {
+            return Vec::new();
+        }
         let describe = |Range { start, end }: Range<usize>| RestoredSentence {
             first: chars[start],
             last: chars[end - 1],
