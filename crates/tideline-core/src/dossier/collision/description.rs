@@ -74,12 +74,14 @@ impl Dossier {
         places: impl Iterator<Item = Char>,
     ) -> impl Iterator<Item = (usize, Collision)> {
         let (mut done, mut reaches) = (None::<(Char, u32)>, Reaches::new());
+        let mut reader = Reader::unlimited();
         places.enumerate().filter_map(move |(index, first)| {
             let (root, position) = (self.root_of(first), self.position_of(first));
             if done.is_some_and(|it| it.0 == root && position < it.1) {
                 return None;
             }
-            let collision = self.describe(root, self.extent(root, position, &mut reaches)?)?;
+            let extent = self.extent(root, position, &mut reaches, &mut reader)?;
+            let collision = self.describe(root, extent, &mut reader)?;
             done = Some((root, collision.positions.end));
             Some((index, collision))
         })
@@ -87,8 +89,14 @@ impl Dossier {
 
     /// The positions of the collision at a marked sentence. Marked sentences whose wordings would
     /// overlap are one collision, so that no choice rewrites part of another.
-    fn extent(&self, root: Char, position: u32, reaches: &mut Reaches) -> Option<Range<u32>> {
-        let (neighbours, reader) = (limits::NEIGHBOURING_SENTENCES, &mut Reader::unlimited());
+    fn extent(
+        &self,
+        root: Char,
+        position: u32,
+        reaches: &mut Reaches,
+        reader: &mut Reader,
+    ) -> Option<Range<u32>> {
+        let neighbours = limits::NEIGHBOURING_SENTENCES;
         let (mut extent, mut examined) = (position..position + 1, BTreeSet::new());
         let (mut ends, mut others) = (vec![position], Vec::new());
         while let Some(end) = ends.pop().filter(|_| examined.len() < limits::CHAINED_SENTENCES) {
@@ -118,8 +126,8 @@ impl Dossier {
         Some(extent)
     }
 
-    fn describe(&self, root: Char, extent: Range<u32>) -> Option<Collision> {
-        let (neighbours, reader) = (limits::NEIGHBOURING_SENTENCES, &mut Reader::unlimited());
+    fn describe(&self, root: Char, extent: Range<u32>, reader: &mut Reader) -> Option<Collision> {
+        let neighbours = limits::NEIGHBOURING_SENTENCES;
         let excerpt = Excerpt::around(self, root, &extent, neighbours, reader)?;
         let all = 0..excerpt.sentences.len();
         let mut within = all.filter(|&it| extent.contains(&excerpt.positions(it).start));
@@ -214,8 +222,12 @@ impl<'a> Inquiry<'a> {
 
 impl Excerpt {
     fn is_marked(&self, dossier: &Dossier, sentence: usize, reader: &mut Reader) -> bool {
-        let narrow = self.narrow(dossier, sentence, reader);
-        narrow.is_some_and(|narrow| examine(&narrow, self, sentence, reader).is_collision)
+        let place = (self.root, self.positions(sentence).start);
+        let is_marked = reader.marked.get(&place).copied().unwrap_or_else(|| {
+            let narrow = self.narrow(dossier, sentence, reader);
+            narrow.is_some_and(|narrow| examine(&narrow, self, sentence, reader).is_collision)
+        });
+        *reader.marked.entry(place).or_insert(is_marked)
     }
 
     /// The positions that the wordings of a marked sentence cover.
@@ -242,8 +254,9 @@ impl Excerpt {
             let space = &self.letters[self.sentences[sentence].end..next.start];
             runs_into(&text, space, self.letters[next.start])
         };
-        if own.wordings(&sights, &parties.rivals, &parties.losses).iter().any(runs_on)
+        if next.is_some()
             && self.is_marked(dossier, whole.end, reader)
+            && own.wordings(&sights, &parties.rivals, &parties.losses).iter().any(runs_on)
         {
             whole.end += 1;
         }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, rc::Rc};
 
 use super::deletions::{Chain, Deletion};
-use crate::{Dossier, limits};
+use crate::{Char, Dossier, limits};
 
 /// The steps that it takes to look up an insertion, a deletion or a mark, and to list it.
 pub(super) const LOOKUP_STEPS: usize = 24;
@@ -13,12 +13,14 @@ pub(super) const LOOKUP_STEPS: usize = 24;
 pub(super) struct Reader {
     /// None for a reader whom no save waits for, and whose answers must not depend on a budget.
     pub steps_left: Option<usize>,
+    /// Whether each sentence that has been asked about is marked, by its root and its start.
+    pub marked: BTreeMap<(Char, u32), bool>,
     condensed: BTreeMap<Chain, Rc<[Deletion]>>,
 }
 
 impl Reader {
     pub fn unlimited() -> Self {
-        Self { steps_left: None, condensed: BTreeMap::new() }
+        Self { steps_left: None, marked: BTreeMap::new(), condensed: BTreeMap::new() }
     }
 
     pub fn within(steps: usize) -> Self {

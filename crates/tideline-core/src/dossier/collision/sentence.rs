@@ -62,10 +62,14 @@ pub(super) fn is_space(letter: char) -> bool {
     matches!(letter, ' ' | '\t' | '\n' | '\r' | '\u{3000}')
 }
 
-/// Whether a sentence ends after some text and then some space, whatever comes next.
+/// Whether a sentence ends after some text and then some space, whatever comes next. A word that only
+/// [may be a short form](may_be_short_form) is taken to end it, or else an edit to almost any sentence
+/// would have to depend on whoever wrote the next.
 pub(super) fn ends_before_anything(text: &[char], space: &[char]) -> bool {
     let text = &text[text.len().saturating_sub(CONTEXT_CHARS)..];
-    ['a', 'A', '0', '"'].into_iter().all(|next| ends_between(text, space, next))
+    ['a', 'A', '0', '"'].into_iter().all(|next| {
+        ends_between(text, space, next) || !space.is_empty() && ends_in_stop(text, next)
+    })
 }
 
 /// Whether the last sentence of a text would go on through some space, and into the `next` letter.
@@ -84,17 +88,22 @@ fn ends_between(text: &[char], space: &[char], next: char) -> bool {
     if space.is_empty() {
         return matches!(text.last(), Some('。' | '！' | '？')) && !is_closing(next);
     }
-    let closing = text.iter().rev().take(2).take_while(|&&it| is_closing(it)).count();
-    let has_stop = match text[..text.len() - closing].split_last() {
-        Some(('.', before)) => closing > 0 || !ends_in_abbreviation(before, next),
-        Some(('!' | '?', _)) => closing == 0 || !next.is_ascii_lowercase(),
-        Some((last, _)) => matches!(last, '。' | '！' | '？' | '؟' | '।'),
-        None => false,
-    };
+    let has_stop = ends_in_stop(text, next);
     match space.iter().filter(|&&it| it == '\n').count() {
         0 => has_stop && !may_be_short_form(text, next),
         1 => has_stop || !is_wrapped(text, next),
         _ => true,
+    }
+}
+
+/// Whether a text ends in a stop that is not known to be an abbreviation's, given the `next` letter.
+fn ends_in_stop(text: &[char], next: char) -> bool {
+    let closing = text.iter().rev().take(2).take_while(|&&it| is_closing(it)).count();
+    match text[..text.len() - closing].split_last() {
+        Some(('.', before)) => closing > 0 || !ends_in_abbreviation(before, next),
+        Some(('!' | '?', _)) => closing == 0 || !next.is_ascii_lowercase(),
+        Some((last, _)) => matches!(last, '。' | '！' | '？' | '؟' | '।'),
+        None => false,
     }
 }
 
