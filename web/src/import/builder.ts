@@ -5,7 +5,7 @@ import type { RichText, Span } from "../format/formatting";
 import { numberLabelled } from "../format/numbering";
 import { DEEPEST, MOST_CELLS, PLAIN, spellStyle, type Style } from "../format/styles";
 import type { Attribute } from "../peer/types";
-import type { Loss } from "./losses";
+import { type Loss, PLACE_CHARS } from "./losses";
 
 export type Values = Partial<Record<Attribute, string>>;
 
@@ -27,9 +27,6 @@ interface Paragraph {
   column: number;
 }
 
-/** How much of the text before a loss is quoted to say where it is. */
-const PLACE_CHARS = 40;
-
 export class Builder {
   private readonly paragraphs: Paragraph[] = [];
   private readonly losses: Loss[] = [];
@@ -42,6 +39,8 @@ export class Builder {
   private space?: Values;
   private isAtStart = true;
   private isInRow = false;
+  /** Whether a line of the cell has ended since the last text. */
+  private hasLineEnded = false;
   private changes = 0;
 
   /** Grows whenever text is added or a paragraph is begun. */
@@ -54,14 +53,19 @@ export class Builder {
     return this.isInRow || (this.due ?? this.paragraphs.at(-1)!.style).kind === "note";
   }
 
+  /** The last few words, by which a loss here can be found. */
+  get place(): string {
+    return this.latestText.trim().toWellFormed();
+  }
+
   /** Records that something is not carried over at this place. */
   omit(what: string) {
-    this.losses.push({ what, after: this.latestText.trim().toWellFormed() });
+    this.losses.push({ what, after: this.place });
   }
 
   /** Has the next text begin a paragraph. A cell holds one line, so there this is only a space. */
   breakParagraph(style: Style) {
-    if (this.isInRow) this.space ??= {};
+    if (this.isInRow) [this.space, this.hasLineEnded] = [this.space ?? {}, true];
     else this.due = style;
   }
 
@@ -146,8 +150,10 @@ export class Builder {
   write(text: string, values: Values) {
     if (!text) return;
     this.beginParagraph();
+    if (this.hasLineEnded && !this.isAtStart && /\d$/.test(this.place) && /^\s*\d/.test(text))
+      this.omit("a line's end between two figures");
     if (this.space && !this.isAtStart) this.append(" ", this.space);
-    [this.space, this.isAtStart] = [undefined, false];
+    [this.space, this.isAtStart, this.hasLineEnded] = [undefined, false, false];
     this.append(this.isInRow ? text.replaceAll("\t", " ") : text, values);
   }
 

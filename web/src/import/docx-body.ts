@@ -1,7 +1,6 @@
 // Walks the body and the notes of a Word file, and writes what Word shows with every tracked change
 // accepted. An element that is not known here is reported, and whatever words are in it are kept.
 
-import { codePoint } from "dingbat-to-unicode";
 import {
   MOST_CELLS,
   NOTE_SIGN,
@@ -14,7 +13,8 @@ import { Builder } from "./builder";
 import { Fields } from "./docx-fields";
 import { Labeller } from "./docx-numbering";
 import type { Part } from "./docx-package";
-import { type Look, Styles } from "./docx-styles";
+import { type Look, scriptOf, Styles } from "./docx-styles";
+import { inFont, UNKNOWN_SYMBOL } from "./docx-symbols";
 import { type Element, NOTHING } from "./docx-xml";
 import { inScript } from "./scripts";
 
@@ -56,6 +56,10 @@ interface Context {
   /** The style of the paragraph, which inside a note is that of the note. */
   style: Style;
   paragraph: Element;
+  /** The innermost table. */
+  table?: Element;
+  /** How far the paragraph as a whole is moved up from its line, in half-points. */
+  baseline?: number;
   look?: Look;
   link?: string;
   /** The column of the next cell, unless the table has to be run together as text. */
@@ -127,14 +131,14 @@ export class BodyReader {
       case "w:p":
         return this.readParagraph(element, context);
       case "w:r": {
-        const look = this.styles.look(element.child("w:rPr"), context.paragraph);
+        const look = this.styles.look(element.child("w:rPr"), context);
         return this.readInside(element, { ...context, look });
       }
       case "w:t":
-        return this.write(this.inFont(element.text, context.look?.font), context);
+        return this.writeInFont(element.text, context.look?.font, context);
       case "w:sym": {
         const char = String.fromCharCode(parseInt(attributes["w:char"] ?? "", 16) || 0xf000);
-        return this.write(this.inFont(char, attributes["w:font"]), context);
+        return this.writeInFont(char, attributes["w:font"], context);
       }
       case "w:br":
       case "w:cr":
@@ -166,7 +170,9 @@ export class BodyReader {
         this.endJoining(context);
         if (builder.isConfined) builder.omit("the grid of a table inside a table or a footnote");
         else builder.beginTable();
-        return this.readInside(element, context);
+        if (this.styles.strikesPartOf(element))
+          builder.omit("the striking or hiding of part of a table by its style");
+        return this.readInside(element, { ...context, table: element });
       case "w:tr":
         return this.readRow(element, context);
       case "w:tc":
@@ -190,14 +196,16 @@ export class BodyReader {
     if (mark?.child("w:del") || mark?.child("w:moveFrom"))
       return void this.carried.push(...paragraph.children);
     const style = outer.style.kind === "note" ? outer.style : this.styles.kindOf(paragraph);
-    const [context, { builder }] = [{ ...outer, paragraph, style }, this];
-    // Word neither shows nor counts a paragraph that is hidden, mark and all.
-    const isShown = [mark, ...paragraph.find("w:r").map((run) => run.child("w:rPr"))].some(
-      (properties) => !this.styles.look(properties, paragraph).isHidden,
-    );
+    const setting = { paragraph, table: outer.table };
+    const looks = paragraph.find("w:r").map((run) => this.styles.look(run.child("w:rPr"), setting));
+    const baseline = looks.every(({ shift }) => shift === looks[0].shift) ? looks[0]?.shift : 0;
+    const [context, { builder }] = [{ ...outer, paragraph, style, baseline }, this];
+    const isShown = [this.styles.look(mark, setting), ...looks].some((it) => !it.isHidden);
+    const isSectionBreak = !looks.length && paragraph.child("w:pPr")?.child("w:sectPr");
     builder.breakParagraph(style);
-    const label = isShown && this.labeller.next(paragraph, builder);
-    if (label) builder.beginItem(label);
+    // A hidden paragraph is counted, which is how Word itself skips numbers.
+    const label = !isSectionBreak && this.labeller.next(paragraph, builder);
+    if (label && isShown) builder.beginItem(label);
     const openedAt = builder.progress;
     for (const element of [...this.carried.splice(0), ...paragraph.children])
       this.read(element, context);
@@ -222,13 +230,18 @@ export class BodyReader {
     }
     if (properties.value("w:gridSpan") || properties.value("w:vMerge") === "restart")
       this.builder.omit("the merging of cells");
-    if (!properties.child("w:cellDel")) this.readBlocks(cell, context);
+    // A cell that the one above covers holds an empty paragraph, which may be a copy of a numbered one.
+    const isCovered = properties.child("w:vMerge") && properties.value("w:vMerge") !== "restart";
+    if (isCovered && !cell.find("w:r").length) {
+      if (cell.find("w:numPr").length) this.builder.omit("a number in a merged cell");
+    } else if (!properties.child("w:cellDel")) this.readBlocks(cell, context);
   }
 
   private readDrawing(drawing: Element, { part, style, look }: Context) {
     if (look?.isHidden) return this.builder.omit("a hidden picture");
     const shown = drawing.find("w:txbxContent", "a:blip", "v:imagedata");
-    if (!shown.length || drawing.name === "w:object")
+    const hasOtherWords = drawing.find("a:t", "v:textpath", "c:chart").length > 0;
+    if (!shown.length || hasOtherWords || drawing.name === "w:object")
       this.builder.omit("a chart, a shape or an embedded object");
     for (const element of shown) {
       if (element.name === "w:txbxContent") {
@@ -259,7 +272,7 @@ export class BodyReader {
     this.builder.write(NOTE_SIGN, { note: this.notes.get(key) });
   }
 
-  private write(source: string, { look, link }: Context) {
+  private write(source: string, { look, link, baseline }: Context) {
     if (!source || this.fields.isInInstruction) return;
     if (look?.isHidden) return this.builder.omit("hidden text");
     const text = (this.isAtNoteStart ? source.replace(/^\s/, "") : source).replace(
@@ -268,17 +281,13 @@ export class BodyReader {
     );
     this.isAtNoteStart = false;
     const values = { ...look?.values, link: link ?? this.fields.link };
-    this.builder.write(inScript(text, look?.script, this.builder), values);
+    this.builder.write(inScript(text, look && scriptOf(look, baseline), this.builder), values);
   }
 
-  /** A symbol font draws "m" as μ and "þ" as a ticked box, and Word may store those at U+F000 and on. */
-  private inFont(text: string, font = ""): string {
-    const isSymbolic = /^(Symbol|Webdings|Wingdings( [23])?)$/i.test(font);
-    return text.replace(isSymbolic ? /[!-\xff\uf000-\uf0ff]/g : /[\uf000-\uf0ff]/g, (char) => {
-      const symbol = codePoint(font, char.charCodeAt(0) & 0xff)?.string;
-      if (!symbol) this.builder.omit("a symbol");
-      return symbol ?? "\ufffd";
-    });
+  private writeInFont(source: string, font: string | undefined, context: Context) {
+    const text = inFont(source, font);
+    if (text.includes(UNKNOWN_SYMBOL)) this.builder.omit("a symbol");
+    this.write(text, context);
   }
 }
 

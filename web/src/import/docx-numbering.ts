@@ -4,9 +4,12 @@
 import type { Builder, Label } from "./builder";
 import { numeral } from "./docx-numerals";
 import type { Styles } from "./docx-styles";
+import { inFont } from "./docx-symbols";
 import { type Element, NOTHING } from "./docx-xml";
 
 const LONGEST_PATTERN = 200;
+/** A bullet that says something: a word, a figure, or a box that may be ticked. */
+const TELLING_BULLET = /\p{L}{2}|\d|[☐☑☒🗷🗹]/u;
 
 interface Level {
   start: number;
@@ -15,6 +18,8 @@ interface Level {
   pattern: string;
   /** Whether it shows every count in digits, as "Section 1.01" does under "Article I". */
   isLegal: boolean;
+  /** Whether its paragraphs are counted and show nothing for it. */
+  isHidden: boolean;
   /** It starts again after a paragraph whose depth is less than this. */
   restartsAbove: number;
   /** The id of the style whose paragraphs are at this level. */
@@ -70,7 +75,9 @@ export class Labeller {
     if (!level) return void builder.omit("a paragraph's number that the file does not define");
 
     count(list, depth);
-    if (level.format === "bullet") return { depth };
+    if (level.isHidden) return;
+    if (level.format === "bullet")
+      return { depth, text: TELLING_BULLET.test(level.pattern) ? level.pattern.trim() : undefined };
     const text = level.pattern.replace(/%([1-9])/g, (_, place) => {
       const { start = 1, format = "decimal" } = list.levels[place - 1] ?? {};
       const number = list.counts[place - 1] ?? start;
@@ -101,10 +108,16 @@ function levelsOf(definition: Element, list: Element): Omit<List, "counts"> {
       depthOf(level.attributes["w:ilvl"]),
       level.child("w:numFmt") ?? NOTHING,
     ];
+    const [pattern, look] = [
+      level.value("w:lvlText")?.slice(0, LONGEST_PATTERN) ?? "",
+      level.child("w:rPr"),
+    ];
+    const font = format.value() === "bullet" ? look?.child("w:rFonts")?.attributes["w:ascii"] : "";
     levels[depth] = {
       start: Number(level.value("w:start")) || 0,
       format: format.attributes["w:format"] ?? format.value() ?? "decimal",
-      pattern: level.value("w:lvlText")?.slice(0, LONGEST_PATTERN) ?? "",
+      pattern: inFont(pattern, font).replace(/\s+/g, " "),
+      isHidden: !!look?.flag("w:vanish"),
       isLegal: !!level.flag("w:isLgl"),
       restartsAbove: Number(level.value("w:lvlRestart") ?? depth),
       style: level.value("w:pStyle"),

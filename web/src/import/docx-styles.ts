@@ -16,16 +16,27 @@ export interface Look {
   values: Values;
   isHidden: boolean;
   script?: Script;
+  /** How far it is moved up from the line, in half-points. */
+  shift: number;
   font?: string;
+}
+
+/** What a run is in. */
+interface Setting {
+  paragraph: Element;
+  table?: Element;
 }
 
 export class Styles {
   private readonly byId: Map<string | undefined, Element>;
   /** The id of the style of a paragraph that names none. */
   private readonly usual?: string;
+  /** The properties of a run that no style speaks of. */
+  private readonly defaults: Element[];
 
   constructor(root: Element) {
     const all = root.all("w:style");
+    this.defaults = root.find("w:rPrDefault").flatMap((it) => it.all("w:rPr"));
     this.byId = new Map(all.map((it) => [it.attributes["w:styleId"] ?? "", it]));
     this.usual = all.find(
       ({ attributes: it }) => it["w:type"] === "paragraph" && /1|true/.test(it["w:default"] ?? ""),
@@ -54,11 +65,24 @@ export class Styles {
     return QUOTES.includes(name) ? { kind: "quote" } : PLAIN;
   }
 
+  /** Whether a table's style strikes or hides some rows or columns only, which is not worked out here. */
+  strikesPartOf(table: Element): boolean {
+    const parts = this.ofTable(table).flatMap((it) => it.all("w:tblStylePr"));
+    return parts.some((it) => it.find("w:strike", "w:dstrike", "w:vanish").length);
+  }
+
+  private ofTable(table?: Element): Element[] {
+    return this.chain(table?.value("w:tblPr", "w:tblStyle"));
+  }
+
   /** The look of a run, or of the mark that ends a paragraph, given its own properties. */
-  look(own: Element = NOTHING, paragraph: Element): Look {
+  look(own: Element = NOTHING, { paragraph, table }: Setting): Look {
     const propertiesOf = (chain: Element[]) => chain.flatMap((it) => it.child("w:rPr") ?? []);
     const inner = propertiesOf(this.chain(own.value("w:rStyle")));
-    const outer = propertiesOf(this.ofParagraph(paragraph));
+    const outer = [
+      ...propertiesOf([...this.ofParagraph(paragraph), ...this.ofTable(table)]),
+      ...this.defaults,
+    ];
     const nearest = (name: string, among = [own, ...inner, ...outer]) =>
       among.find((it) => it.child(name)) ?? NOTHING;
     const isOn = (name: string, among?: Element[]) => !!nearest(name, among).flag(name);
@@ -72,16 +96,20 @@ export class Styles {
       strike: toggled("w:strike") || isOn("w:dstrike"),
     };
     const [alignment, position] = ["w:vertAlign", "w:position"].map((it) => nearest(it).value(it));
-    const shift = parseFloat(position ?? "0");
-    const isRaised = alignment === "superscript" || shift >= SHIFT_HALF_POINTS;
-    const isLowered = alignment === "subscript" || shift <= -SHIFT_HALF_POINTS;
     return {
       values: Object.fromEntries(
         Object.entries(emphases).map(([name, is]) => [name, is ? ON : ""]),
       ),
       isHidden: toggled("w:vanish"),
-      script: isRaised ? "sup" : isLowered ? "sub" : undefined,
+      script: alignment === "superscript" ? "sup" : alignment === "subscript" ? "sub" : undefined,
+      shift: parseFloat(position ?? "") || 0,
       font: nearest("w:rFonts").child("w:rFonts")?.attributes["w:ascii"],
     };
   }
+}
+
+/** Whether a run reads as raised or lowered, in a paragraph that is itself moved up so far. */
+export function scriptOf({ script, shift }: Look, baseline = 0): Script | undefined {
+  if (script || Math.abs(shift - baseline) < SHIFT_HALF_POINTS) return script;
+  return shift > baseline ? "sup" : "sub";
 }

@@ -12,6 +12,9 @@ const PREFIXES: [ending: RegExp, prefix: string][] = [
   [/:vml$/, "v"],
 ];
 
+/** No real file nests so deeply, and the parser takes time for each level at every element. */
+const DEEPEST = 256;
+
 export class Element {
   children: Element[] = [];
   text = "";
@@ -55,6 +58,7 @@ export function parseXml(bytes: Uint8Array): Element {
   const parser = new Parser(
     {
       onopentag(name, written) {
+        if (stack.length > DEEPEST) throw new RangeError("The XML is too deep.");
         const { element: parent, prefixes: outer } = stack.at(-1)!;
         const prefixes = withDeclarations(outer, written);
         const named = Object.entries(written).map(([key, value]) => [

@@ -5,11 +5,11 @@ import { BodyReader, type Embedded } from "./docx-body";
 import { Part } from "./docx-package";
 import { describeLosses, type Loss } from "./losses";
 
-/** What is left out of the file as a whole, and the elements of the body that show it to be there. */
+/** What is left out of the file as a whole, and the elements that show it to be there. */
 const THROUGHOUT: [what: string, signs: string[]][] = [
   [
     "tracked changes, which were all taken as accepted",
-    ["ins", "del", "moveTo", "moveFrom", "rPrChange", "pPrChange"],
+    ["ins", "del", "moveTo", "moveFrom", "cellIns", "cellDel", "rPrChange", "pPrChange"],
   ],
   ["headers and footers", ["headerReference", "footerReference"]],
   ["the numbers of lines", ["lnNumType"]],
@@ -32,7 +32,9 @@ export async function fromDocx(bytes: Uint8Array): Promise<Read> {
 }
 
 function lossesThroughout(main: Part): Loss[] {
-  const has = (signs: string[]) => main.root.find(...signs.map((it) => `w:${it}`)).length > 0;
+  const parts = [main, main.related("footnotes"), main.related("endnotes")];
+  const has = (signs: string[]) =>
+    parts.some(({ root }) => root.find(...signs.map((it) => `w:${it}`)).length > 0);
   const lost = THROUGHOUT.filter(([, signs]) => has(signs)).map(([what]) => what);
   const rules = [main.root, main.related("settings").root].flatMap((it) => it.find("w:footnotePr"));
   const isUsual = rules.every(

@@ -50,7 +50,7 @@ export class List {
 }
 
 function markerOf(attributes: Attributes): string | undefined {
-  const css = attributes.style?.toLowerCase() ?? "";
+  const css = attributes.style ?? "";
   const named = declared("list-style-type", css)?.trim();
   const shorthand = KEYWORD.exec(declared("list-style", css) ?? "")?.[1];
   const type = attributes.type ?? "";

@@ -26,12 +26,15 @@ import {
   wordDepth,
 } from "./dialects";
 import { List } from "./html-lists";
+import { Sheet } from "./html-sheet";
 import { Grid } from "./html-tables";
 import { inScript, type Script } from "./scripts";
 
 const words = (list: string) => new Set(list.split(" "));
 const UNSEEN = words("head title script style template noscript xml datalist rp");
-const HIDING_CSS = /display:\s*none|visibility:\s*hidden|mso-hide:\s*all/;
+const HIDING_CSS = /display:\s*none|mso-hide:\s*all/;
+/** Word moves text up or down by its offset from the top. Less than this does not read as raised. */
+const SHIFT_POINTS = 2;
 /** What a reader of the page sees and a document cannot hold. */
 const FOREIGN = new Map([
   ["math", "an equation"],
@@ -61,6 +64,11 @@ interface Context {
   style: Style;
   keepsSpaces?: boolean;
   isUnseen?: boolean;
+  /** Whether it takes its place, as a cell or an item, and shows no words there. */
+  isBlank?: boolean;
+  /** Whether the elements just inside it are laid out as boxes, each apart from the next. */
+  partsChildren?: boolean;
+  isSheet?: boolean;
   script?: Script;
   list?: List;
   /** That of the table that it is in, unless that table has to be run together as text. */
@@ -89,6 +97,9 @@ class Reader {
   /** The label that each note of the source has here, and the labels whose text has come. */
   private readonly labels = new Map<string, string>();
   private readonly defined = new Set<string>();
+  /** Where a link refers to each note, whose words are lost unless that note's text comes too. */
+  private readonly linked = new Map<string, string>();
+  private readonly sheet = new Sheet();
   private wordDepth = 0;
   private isInRow = false;
   private addsCharacters = false;
@@ -97,28 +108,37 @@ class Reader {
     return this.stack.at(-1)!;
   }
 
-  onopentag(tag: string, attributes: Attributes) {
-    const [outer, css] = [this.context, attributes.style?.toLowerCase() ?? ""];
+  onopentag(tag: string, written: Attributes) {
+    const [outer, css] = [
+      this.context,
+      this.sheet.styleOf(tag, written.class, written.style?.toLowerCase()),
+    ];
+    const attributes: Attributes = { ...written, style: css };
     const values = valuesOf(tag, attributes, css, outer.values);
-    const context: Context = { ...outer, values, close: undefined };
+    const context: Context = { ...outer, values, close: undefined, isSheet: tag === "style" };
     this.stack.push(context);
     context.isUnseen ||= UNSEEN.has(tag) || "hidden" in attributes || HIDING_CSS.test(css);
     context.isUnseen ||= tag === "a" && isBacklink(attributes);
     if (context.isUnseen) return;
     context.keepsSpaces ||= tag === "pre" || /white-space:\s*(pre|break-spaces)/.test(css);
-    const raised = /vertical-align:\s*(sup|sub)/.exec(css)?.[1] ?? tag;
-    if (raised === "sup" || raised === "sub") context.script = raised;
+    context.script = scriptOf(tag, css) ?? outer.script;
+    const visibility = declared("visibility", css);
+    if (visibility) context.isBlank = visibility.includes("hidden");
+    context.partsChildren = /flex|grid/.test(declared("display", css) ?? "");
+    if (outer.partsChildren) this.builder.writeCollapsed(" ", {});
     this.wordDepth = wordDepth(css) ?? this.wordDepth;
     this.open(tag, attributes, css, context);
   }
 
   onclosetag() {
     if (this.stack.length > 1) this.stack.pop()!.close?.();
+    if (this.context.partsChildren && !this.context.isUnseen) this.builder.writeCollapsed(" ", {});
   }
 
   ontext(source: string) {
-    const { isUnseen, label, keepsSpaces, script, values } = this.context;
-    if (isUnseen) return;
+    const { isUnseen, isBlank, isSheet, label, keepsSpaces, script, values } = this.context;
+    if (isSheet) this.sheet.add(source);
+    if (isUnseen || isBlank) return;
     if (label) return void (label.text += source);
     const text = inScript(source, script, this.builder);
     this.addsCharacters ||= text !== source;
@@ -140,12 +160,16 @@ class Reader {
     for (const span of read.spans)
       if (span.attribute === "note")
         span.value = kept.get(span.value)?.slice(0, 64).toWellFormed() ?? span.value;
+    for (const [note, after] of this.linked)
+      if (kept.has(this.labelOf(note)))
+        read.losses.push({ what: "a footnote, and the words that refer to it", after });
     return { ...read, addsCharacters: this.addsCharacters };
   }
 
   private open(tag: string, attributes: Attributes, css: string, context: Context) {
     const [{ builder }, { grid }, note] = [this, context, noteReferred(tag, attributes)];
     if (note) {
+      if (!attributes["data-note"]) this.linked.set(note, builder.place);
       builder.write(NOTE_SIGN, { note: this.labelOf(note) });
       context.isUnseen = true;
     } else if (FOREIGN.has(tag)) {
@@ -239,6 +263,14 @@ class Reader {
     if (!this.labels.has(source)) this.labels.set(source, newNoteLabel());
     return this.labels.get(source)!;
   }
+}
+
+function scriptOf(tag: string, css: string): Script | undefined {
+  const named = /vertical-align:\s*(sup|sub)/.exec(css)?.[1] ?? tag;
+  if (named === "sup" || named === "sub") return named;
+  const isMoved = tag === "span" && /position:\s*relative/.test(css);
+  const down = isMoved ? Number(/(-?[\d.]+)pt/.exec(declared("top", css) ?? "")?.[1]) : 0;
+  return down <= -SHIFT_POINTS ? "sup" : down >= SHIFT_POINTS ? "sub" : undefined;
 }
 
 function valuesOf(tag: string, attributes: Attributes, css: string, outer: Values): Values {

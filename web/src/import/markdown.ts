@@ -5,7 +5,7 @@ import MarkdownIt from "markdown-it";
 import footnotes from "markdown-it-footnote";
 import type { Imported } from "./builder";
 import { fromHtml } from "./html";
-import type { Loss } from "./losses";
+import { type Loss, PLACE_CHARS } from "./losses";
 
 /** The tags that an export uses where Markdown's own marks would not work. Any other stays as text. */
 const FORMATTING_TAG = /^<\/?(strong|em|u|s|code)>$/;
@@ -25,6 +25,8 @@ type Token = ReturnType<typeof markdown.parse>[number];
 interface Definitions {
   /** The number of each footnote, which is negative if nothing refers to it. */
   footnotes?: { refs?: Record<string, number> };
+  /** The address that each label stands for. */
+  references?: Record<string, { href: string }>;
 }
 
 export function fromMarkdown(source: string): Imported {
@@ -33,7 +35,13 @@ export function fromMarkdown(source: string): Imported {
   keepNumbers(tokens);
   const html = markdown.renderer.render(tokens, markdown.options, definitions);
   const { text, spans, losses } = fromHtml(html);
-  const dropped = [...surplusCells(tokens, source), ...unusedNotes(definitions)];
+  const dropped = [
+    ...surplusCells(tokens, source),
+    ...unusedNotes(definitions),
+    ...repeatedNotes(source),
+    ...unusedLabels(tokens, definitions),
+    ...lostAsterisks(tokens),
+  ];
   return { text, spans, losses: [...losses, ...dropped] };
 }
 
@@ -65,4 +73,31 @@ function surplusCells(tokens: Token[], source: string): Loss[] {
 function unusedNotes({ footnotes }: Definitions): Loss[] {
   const unused = Object.entries(footnotes?.refs ?? {}).filter(([, number]) => number < 0);
   return unused.map(([name]) => ({ what: `footnote ${name.slice(1)}, to which nothing refers` }));
+}
+
+function repeatedNotes(source: string): Loss[] {
+  const names = Array.from(source.matchAll(/^ {0,3}\[\^([^\s\]]+)\]:/gm), ([, name]) => name);
+  const seen = new Set<string>();
+  const repeated = names.filter((name) => seen.has(name) || !seen.add(name));
+  return repeated.map((name) => ({ what: `all but the last text of footnote ${name}` }));
+}
+
+/** A line such as "[Price]: £400" is taken to define the address of a link, and is not shown. */
+function unusedLabels(tokens: Token[], { references = {} }: Definitions): Loss[] {
+  const inline = tokens.flatMap(({ children }) => children ?? []);
+  const used = new Set(inline.map((it) => it.attrGet("href") ?? it.attrGet("src")));
+  const unused = Object.entries(references).filter(([, { href }]) => !used.has(href));
+  return unused.map(([label]) => ({ what: `the line “[${label}]: …”, to which no link refers` }));
+}
+
+/** The parser reads 12*34*56 as 123456, with the middle in italics. */
+function lostAsterisks(tokens: Token[]): Loss[] {
+  return tokens.flatMap(({ children }) =>
+    (children ?? []).flatMap(({ type }, index, all) => {
+      const [before, after] = [all[index - 1]?.content ?? "", all[index + 1]?.content ?? ""];
+      const joins = type === "em_open" && /\d$/.test(before) && /^\d/.test(after);
+      const place = before.slice(-PLACE_CHARS).toWellFormed();
+      return joins ? [{ what: "an asterisk between two figures", after: place }] : [];
+    }),
+  );
 }

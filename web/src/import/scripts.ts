@@ -4,8 +4,8 @@ import type { Builder } from "./builder";
 
 export type Script = "sup" | "sub";
 
-const LEVEL = "0123456789+-−=()";
-const SHIFTED: Record<Script, string> = { sup: "⁰¹²³⁴⁵⁶⁷⁸⁹⁺⁻⁻⁼⁽⁾", sub: "₀₁₂₃₄₅₆₇₈₉₊₋₋₌₍₎" };
+const LEVEL = "0123456789+-−–=()";
+const SHIFTED: Record<Script, string> = { sup: "⁰¹²³⁴⁵⁶⁷⁸⁹⁺⁻⁻⁻⁼⁽⁾", sub: "₀₁₂₃₄₅₆₇₈₉₊₋₋₋₌₍₎" };
 /** The endings of "1st" and "2e" mean the same on the line as above it. */
 const ORDINAL_ENDING = /^\s*(st|nd|rd|th|e|er|re|ème|o|a)\s*$/i;
 
