@@ -103,6 +103,47 @@ test("what a page sends to whoever has its port is of no use afterwards", async 
   await expect(truth(page)).toHaveText(/^Saved/);
 });
 
+test("whoever has the port is sent no typing, and cannot say that it is saved", async ({
+  office,
+}) => {
+  const [ann] = await office.found("Text.");
+  const page = await office.open(ann);
+  await ann.kill();
+  await page.keyboard.type(" Private.");
+
+  // He agrees to everything. A page that tries him again has given up on its first try.
+  let [tries, sockets] = [0, 0];
+  const squatter = createServer((request, response) => {
+    tries += Number(request.url === "/api/identity");
+    response.writeHead(200, { "content-type": "application/json" });
+    response.end(JSON.stringify({ proof: "00".repeat(32) }));
+  }).listen(Number(new URL(ann.origin).port), "127.0.0.1");
+  squatter.on("upgrade", (_, socket) => (sockets++, socket.destroy()));
+  await expect.poll(() => tries).toBeGreaterThan(6);
+  squatter.close().closeAllConnections();
+  await once(squatter, "close");
+  expect(sockets).toBe(0);
+  await expect(truth(page)).not.toHaveText(/^Saved/);
+
+  await ann.up();
+  await expect.poll(() => office.text(ann)).toBe("Text. Private.");
+});
+
+test("whoever has the port is not sent what is filled in on a form", async ({ office }) => {
+  const ann = await office.laptop("Ann");
+  const page = await office.browse(ann);
+  await ann.kill();
+  const posted: string[] = [];
+  await page.route("**/api/**", (route) => {
+    posted.push(route.request().postData() ?? "");
+    return route.fulfill({ json: {} });
+  });
+  await page.getByLabel("name").fill("Private");
+  await page.keyboard.press("Enter");
+  await expect(page.getByRole("alert")).toContainText("has not proved that it is your Tideline");
+  expect(posted.join()).not.toContain("Private");
+});
+
 knownBug(
   "a page that was loaded from whoever had the port cannot get in once the peer is back",
   /his page was let in/,

@@ -1,10 +1,13 @@
 // Figures under another heading, and words inside another paragraph: marking them, and settling that.
 
-import { expect } from "@playwright/test";
+import { expect, type Page } from "@playwright/test";
 import type { RichText } from "../src/format/formatting";
 import { fromMarkdown } from "../src/import/markdown";
+import type { Collision } from "../src/peer/types";
 import { saved } from "./support/formatted";
-import { DOCUMENT, press, sheet, test, visit } from "./support/office";
+import { knownBug } from "./support/known-bug";
+import type { Laptop } from "./support/laptop";
+import { DOCUMENT, type Office, press, sheet, test, visit } from "./support/office";
 
 function table(...rows: string[]): RichText {
   const text = rows.join("\n");
@@ -17,6 +20,7 @@ test("a row that does not fit its headings is marked until a way to fit it is ch
   const [ann] = await office.found(table("Party\tPaid", "Pilot\t900\t60", "70"));
   const page = await office.open(ann);
   await expect(page.locator(".collision")).toHaveCount(2);
+  expect((await office.ask(ann, "status?review=true")).review.collisions).toBe(2);
   for (const wording of [/Pilot\s+│\s+60/, /read\s*│\s+70/])
     await page.getByRole("group").filter({ hasText: wording }).getByRole("button").click();
   await expect.poll(() => office.text(ann)).toBe("Party\tPaid\nPilot\t60\n\t70");
@@ -28,18 +32,11 @@ test("a row that does not fit its headings is marked until a way to fit it is ch
   expect((await office.ask(ann, "collisions")).total).toBe(0);
 });
 
-test("words that have landed in a new footnote can be moved back, or kept there", async ({
-  office,
-}) => {
-  const [ann, ben] = await office.found("", { Ben: "editor" });
-  const page = await office.open(ann);
-  const choices = [
-    [{ wording: 0 }, ["Sold.[1] Read. Unpaid.", "note #1: See."]],
-    [{}, ["Sold.[1] Read.", "note #1: See. Unpaid."]],
-  ] as const;
+/** Has Ben add a sentence as Ann begins a footnote, in new documents until it lands in the note. */
+async function strayIntoFootnote(office: Office, page: Page, [ann, ben]: Laptop[], title: string) {
   // The order of two insertions at one place goes by their ids, so each round is a toss of a coin.
-  for (let round = 0, done = 0; done < choices.length; round++) {
-    const name = `Round ${round}.`;
+  for (let round = 0; ; round++) {
+    const name = `${title} ${round}.`;
     await office.ask(ann, "filing", { make: { name, text: "Sold. Read." } });
     await office.sync(ben, ann);
     await visit(page, name);
@@ -56,12 +53,37 @@ test("words that have landed in a new footnote can be moved back, or kept there"
     const { listed } = await office.ask(ann, "collisions");
     expect(listed).toHaveLength(Number((await office.text(ann, name)).endsWith("Unpaid.")));
     expect((await office.ask(ben, "collisions")).listed).toEqual(listed);
-    if (!listed.length) continue;
-    const [how, result] = choices[done++];
-    await office.ask(ann, "choose", { collision: listed[0].id, ...how });
+    if (listed.length) return { name, collision: listed[0].id };
+  }
+}
+
+test("words that have landed in a new footnote can be moved back, or kept there", async ({
+  office,
+}) => {
+  const [ann, ben] = await office.found("", { Ben: "editor" });
+  const page = await office.open(ann);
+  const choices = [
+    ["Moved", { wording: 0 }, ["Sold.[1] Read. Unpaid.", "note #1: See."]],
+    ["Kept", {}, ["Sold.[1] Read.", "note #1: See. Unpaid."]],
+  ] as const;
+  for (const [title, how, result] of choices) {
+    const { name, collision } = await strayIntoFootnote(office, page, [ann, ben], title);
+    await office.ask(ann, "choose", { collision, ...how });
     expect(await saved(office, ann, name)).toEqual(result);
     expect((await office.ask(ann, "collisions")).total).toBe(0);
   }
+});
+
+test("words that have landed in a new footnote are still marked after a move", async ({
+  office,
+}) => {
+  const [ann, ben] = await office.found("", { Ben: "editor" });
+  await strayIntoFootnote(office, await office.open(ann), [ann, ben], "Round");
+  const foreseen = await office.ask(ann, "preview-move", {});
+  office.dossier = (await office.ask(ann, "move", {})).dossier;
+  const { listed } = await office.ask(ann, "collisions");
+  expect(listed).toMatchObject([{ text: expect.stringContaining("Unpaid.") }]);
+  expect(foreseen.collisions).toBe(1);
 });
 
 test("a footnote that a colleague knowingly adds to, or that is undone into being, is not marked", async ({
@@ -77,3 +99,39 @@ test("a footnote that a colleague knowingly adds to, or that is undone into bein
   await expect.poll(() => saved(office, ann)).toEqual(["Sold.[1]!", "note #1: Do See this."]);
   expect((await office.ask(ann, "collisions")).total).toBe(0);
 });
+
+test("a preview counts the rows that an exclusion would leave ragged", async ({ office }) => {
+  const [ann, dee] = await office.found(table("Party\tPaid", "Pilot\t900", "Odd"), {
+    Dee: "editor",
+  });
+  const [{ id: document }] = await office.ask(ann, "documents");
+  for (const at of [16, 5]) await office.insert(dee, at, at === 5 ? "\tOwed" : "\t");
+  await office.sync(ann, dee);
+  await office.insert(ann, 26, "\nPort\t1\t2");
+  const { op: since } = (await office.ask(ann, `stints/${dee.key}`)).at(-1);
+  const { collisions } = await office.ask(ann, "preview", { revoke: { who: dee.key, since } });
+  const misplaced = collisions.listed.filter((it: Collision) => it.misplacement);
+  expect(misplaced).toMatchObject([{ document, text: "Port\t1\t2" }]);
+});
+
+knownBug(
+  "a row that is added while a colleague adds one column and deletes another is marked",
+  /900 is under the new heading, unmarked/,
+  async ({ office }) => {
+    const [ann, ben] = await office.found(table("Party\tOwed\tPaid", "Port\t100\t20"), {
+      Ben: "editor",
+    });
+    await Promise.all([ann.disconnect(), ben.disconnect()]);
+    const edit = (at: number, insert: string, deleted = 0) =>
+      office.ask(ann, "edit", { document: DOCUMENT, at, insert, delete: deleted });
+    await edit(24, "", 3);
+    await edit(10, "", 5);
+    await edit(15, "\t");
+    await edit(5, "\tLate");
+    await office.insert(ben, 27, "\nPilot\t900\t60");
+    await office.sync(ben, ann);
+    const isWrong = (await office.text(ann)) === "Party\tLate\tOwed\nPort\t\t100\nPilot\t900\t60";
+    const { total } = await office.ask(ann, "collisions");
+    expect(isWrong && !total, "900 is under the new heading, unmarked").toBe(false);
+  },
+);

@@ -1,3 +1,4 @@
+import type { Deed } from "../src/peer/types";
 import { expect } from "@playwright/test";
 import { expectSituation, takeStep } from "./support/council";
 import {
@@ -308,4 +309,38 @@ test("a removal keeps nothing that its subject signs while the preview is read",
     "You signed only what you were shown",
   );
   expect(Object.keys((await office.ask(ann, "members")).members)).toEqual([ann.key]);
+});
+
+test("the notice of a removal goes once that removal has been undone", async ({ office }) => {
+  const [ann, ben, dee] = await office.found("Text.", { Ben: "admin", Dee: "editor" });
+  const page = await office.open(ann);
+  const notices = page.getByRole("status", { name: "Notices" });
+  await office.insert(dee, 0, "Seen. ");
+  await office.sync(ben, dee);
+  await office.sync(ann, ben);
+  await Promise.all([ann, ben, dee].map((it) => it.disconnect()));
+  await office.insert(dee, 0, "Unseen. ");
+  await office.sync(ann, dee);
+  await Promise.all([ann, dee].map((it) => it.disconnect()));
+  await office.ask(ben, "revoke", { who: dee.key });
+  await office.sync(ann, ben);
+  await expect(notices).toContainText(/Ben.* removed Dee.*Work by Dee.* is now excluded/);
+
+  const [since] = (await office.ask(ann, "permissions")).filter((it: Deed) => it.kind === "revoke");
+  await office.ask(ann, "revoke", { who: ben.key, since: since.id });
+  await expect(notices).toContainText(/removal of Dee.* no longer stands/);
+  await expect(notices).not.toContainText(/removed Dee|Work by Dee.* is now excluded/);
+});
+
+test("a preview does not obey marks of direction in the work that it quotes", async ({
+  office,
+}) => {
+  const [ann, dee] = await office.found("Pay ", { Dee: "editor" });
+  await office.insert(dee, 4, "\u202e009");
+  await office.sync(ann, dee);
+  const page = await office.open(ann);
+  await manage(page, "Dee", "Remove as of a moment…");
+  await dialog(page).getByRole("radio").last().check();
+  await expect(dialog(page)).toContainText(/will be excluded: .*009/);
+  await expect(dialog(page)).not.toContainText("\u202e");
 });

@@ -6,7 +6,7 @@ import { ChangeSet } from "@codemirror/state";
 import { Formatting } from "../src/format/formatting";
 import { editOf, passagesOf, relocate } from "../src/text/passages";
 import { textOf } from "../src/text/units";
-import { press, sheet, shown, test, truth } from "./support/office";
+import { DOCUMENT, press, sheet, shown, test, truth } from "./support/office";
 
 const banner = (page: Page) => page.getByRole("region", { name: "Typing that is not saved" });
 
@@ -25,6 +25,11 @@ test("typing is placed only where its whole sentence is, and only if that is the
   expect(place("A\n\nB", 2, 2, "5", "Z\nA\n\nC")).toBe("Z\nA\n5\nC");
   expect(place("A\n\nB", 2, 2, "5", "A\n7\nB")).toBeUndefined();
   expect(place("", 0, 0, "5", "7")).toBeUndefined();
+  // The clause that was typed in has gone, and another has the same words.
+  expect(place("Pay 400.\nPay 400.", 13, 16, "950", "Pay 400.")).toBeUndefined();
+  // The paste was saved, though the page never heard so.
+  expect(place("Sold.", 5, 5, " Pay 400. Soon", "Sold. Pay 400.")).toBeUndefined();
+  expect(place("Sold.", 0, 0, "Pay 400. ", "Pay 400. Sold.")).toBeUndefined();
 });
 
 for (const isClosed of [false, true]) {
@@ -80,4 +85,44 @@ test("the rest of a figure whose start was excluded while the window was closed 
   await expect(banner(page).getByRole("blockquote")).toHaveText("We pay 950");
   await expect(sheet(page)).toHaveText("We pay 400");
   expect(await office.text(dee)).toBe("We pay 400");
+});
+
+test("typing in a colleague's figure as that is excluded is marked, or shown as unsaved", async ({
+  office,
+}) => {
+  const [ann, ben, dee] = await office.found("We pay 400", { Ben: "editor", Dee: "editor" });
+  const page = await office.open(ben);
+  let [passing, pass] = [Promise.resolve(), () => {}];
+  await page.routeWebSocket(/\/live\//, (socket) => {
+    const peer = socket.connectToServer();
+    socket.onMessage((message) => void passing.then(() => peer.send(message)));
+  });
+  await page.reload();
+  await Promise.all([ann, ben, dee].map((it) => it.disconnect()));
+  await office.ask(ann, "revoke", { who: dee.key });
+  await office.ask(dee, "edit", { document: DOCUMENT, at: 7, delete: 3, insert: "9" });
+  await office.sync(ben, dee);
+  await expect(sheet(page)).toHaveText("We pay 9");
+
+  passing = new Promise((resolve) => (pass = resolve));
+  await page.keyboard.press("Control+End");
+  await page.keyboard.type("50");
+  await office.sync(ben, ann);
+  await expect(sheet(page)).toContainText("400");
+  pass();
+  await expect(truth(page)).toHaveText(/^Saved|Some of your typing is not saved/);
+  const { total } = await office.ask(ben, "collisions");
+  if (!total) expect(await office.text(ben)).toBe("We pay 400");
+});
+
+test("marks of direction are not obeyed in typing that is shown as unsaved", async ({ office }) => {
+  const [ann] = await office.found("Text.");
+  const [page, [{ id }]] = [await office.open(ann), await office.ask(ann, "documents")];
+  const typing = { was: "Pay \u202e009", changes: [{ from: 8, to: 8, insert: "\u202e1" }] };
+  await page.evaluate(
+    ([name, value]) => localStorage.setItem(name, value),
+    [`stranded/${id}/1`, JSON.stringify(typing)],
+  );
+  await page.reload();
+  await expect(banner(page).getByRole("blockquote")).toHaveText("Pay •009•1");
 });

@@ -3,18 +3,19 @@
 //! While the peer is stopped anyone on this machine can listen on its port, and an open editor would
 //! send them the token. So a token lasts for one run. What lasts longer is a secret that a browser
 //! is given once and never sends: it proves that it has it, for this run and this address alone.
+//! With the same secret the peer proves itself to the page, before the page sends it any typing.
 
 use std::sync::Arc;
 
 use axum::{
     Extension, Json,
-    extract::State,
+    extract::{Query, State},
     http::{HeaderMap, header},
 };
 use ring::hmac;
 use serde::{Deserialize, Serialize};
 use tideline_store::{Durability, Home};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use crate::{Access, Answer, Kind, Problem, Service, entry::not_running, service::random_bytes};
 
@@ -29,7 +30,8 @@ pub(crate) struct Pass {
     secret: String,
 }
 
-#[derive(Serialize, ToSchema)]
+#[derive(Serialize, Deserialize, ToSchema, IntoParams)]
+#[into_params(parameter_in = Query)]
 pub(crate) struct Challenge {
     challenge: String,
 }
@@ -40,9 +42,20 @@ pub(crate) struct ChallengeAnswer {
     proof: String,
 }
 
+#[derive(Serialize, ToSchema)]
+pub(crate) struct PeerProof {
+    /// In hexadecimal, the HMAC-SHA-256 under the secret of "peer", the `Host` and the challenge,
+    /// with a space between each.
+    proof: String,
+}
+
 impl Pass {
     pub fn new(home: &Home, token: &str) -> Result<Self, Problem> {
-        Ok(Self { token: token.into(), secret: hex::encode(secret(home)?) })
+        if kept_secret(home).is_none() {
+            // On a full disk it is not kept, and the browser will need a code after the next restart.
+            _ = home.records().put(SECRET_RECORD, &random_bytes()?, Durability::Durable);
+        }
+        Ok(Self { token: token.into(), secret: hex::encode(secret(home, token)) })
     }
 }
 
@@ -73,10 +86,8 @@ pub(crate) async fn reenter(
     Json(ChallengeAnswer { proof }): Json<ChallengeAnswer>,
 ) -> Answer<Pass> {
     let (Extension(access), home) = (access.ok_or_else(not_running)?, service.peer.home());
-    // With the address in it, a proof that was coaxed out of a page at another port is useless.
-    let host = headers.get(header::HOST).and_then(|it| it.to_str().ok()).unwrap_or_default();
-    let message = format!("{host} {}", challenge_of(&access));
-    let key = hmac::Key::new(hmac::HMAC_SHA256, &secret(home)?);
+    let message = at_host(&headers, &challenge_of(&access));
+    let key = hmac::Key::new(hmac::HMAC_SHA256, &secret(home, &access.token));
     hmac::verify(&key, message.as_bytes(), &hex::decode(proof).unwrap_or_default()).map_err(
         |_| {
             Kind::Unauthenticated
@@ -86,16 +97,39 @@ pub(crate) async fn reenter(
     Pass::new(home, &access.token).map(Json)
 }
 
+/// Answers a page's challenge, which shows that it is not someone else who has this port.
+#[utoipa::path(get, path = "/api/proof", security(()), params(Challenge),
+    responses((status = OK, body = PeerProof)))]
+pub(crate) async fn prove(
+    State(service): State<Service>,
+    access: Option<Extension<Arc<Access>>>,
+    headers: HeaderMap,
+    Query(Challenge { challenge }): Query<Challenge>,
+) -> Answer<PeerProof> {
+    let Extension(access) = access.ok_or_else(not_running)?;
+    let key = hmac::Key::new(hmac::HMAC_SHA256, &secret(service.peer.home(), &access.token));
+    // Anyone may ask for this. Its first word is no host, so it cannot pass for a browser's proof.
+    let message = format!("peer {}", at_host(&headers, &challenge));
+    Ok(Json(PeerProof { proof: hex::encode(hmac::sign(&key, message.as_bytes())) }))
+}
+
+/// With the address in it, a proof that was coaxed out of someone at another port is useless.
+fn at_host(headers: &HeaderMap, challenge: &str) -> String {
+    let host = headers.get(header::HOST).and_then(|it| it.to_str().ok()).unwrap_or_default();
+    format!("{host} {challenge}")
+}
+
 fn challenge_of(access: &Access) -> String {
     hex::encode(blake3::derive_key("tideline challenge for a browser", access.token.as_bytes()))
 }
 
-fn secret(home: &Home) -> Result<Vec<u8>, Problem> {
-    if let Some(secret) = home.records().get(SECRET_RECORD).ok().flatten() {
-        return Ok(secret);
-    }
-    let secret = random_bytes()?;
-    // On a full disk it is not kept, and the browser will need a code after the next restart.
-    _ = home.records().put(SECRET_RECORD, &secret, Durability::Durable);
-    Ok(secret.into())
+/// The secret that is kept, or else one that lasts for this run.
+fn secret(home: &Home, token: &str) -> Vec<u8> {
+    let passing = || blake3::derive_key("tideline secret for one run", token.as_bytes()).into();
+    kept_secret(home).unwrap_or_else(passing)
+}
+
+/// A record that cannot be read is as good as none, and is made again.
+fn kept_secret(home: &Home) -> Option<Vec<u8>> {
+    home.records().get(SECRET_RECORD).ok().flatten()
 }

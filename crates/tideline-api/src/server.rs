@@ -130,6 +130,7 @@ fn open_routes() -> OpenApiRouter<Service> {
     OpenApiRouter::new()
         .routes(routes!(entry::enter))
         .routes(routes!(reentry::challenge, reentry::reenter))
+        .routes(routes!(reentry::prove))
 }
 
 /// What can be asked while the home is sealed.

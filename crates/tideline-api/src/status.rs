@@ -13,6 +13,7 @@ use utoipa::{IntoParams, ToSchema};
 use crate::{
     Alert, Answer, Damage, HubStatus, Isolation, Moved, Person, Service, Standing, Unfinished,
     caveats,
+    content::misplaced::Layout,
     content::{cut_short, dismissed::Dismissed, excluded, surveys::Surveys},
     exhibits,
     permissions::{alerts::Alerts, quotas, waivers},
@@ -196,7 +197,9 @@ fn survey(
         set_aside: report.set_aside,
         held: report.held,
         review: (reviewing.review == Some(true)).then(|| Review {
-            collisions: surveys.places_at_hand(dossier).map(|places| places.len()),
+            collisions: surveys.places_at_hand(dossier).map(|places| {
+                places.len() + Layout::all(dossier, None).map(|it| it.marks().len()).sum::<usize>()
+            }),
             excluded_passages: excluded::waiting(dossier, &Dismissed::load(&records)),
         }),
         unfinished: Unfinished::all(&view),

@@ -8,7 +8,7 @@ import {
   type Route,
   type Trailing,
 } from "./routes";
-import { keepSecret, prove } from "./secret";
+import { keepSecret, proofBy } from "./secret";
 import type { Kind, Pass, Problem as Refusal } from "./types";
 
 const RECONNECT_MS = 400;
@@ -18,9 +18,9 @@ let token = localStorage.getItem("token") ?? "";
 /** A browser that has no room to store a pass is still in, until the page or the peer is restarted. */
 async function keep(pass: Pass) {
   token = pass.token;
+  await keepSecret(pass.secret).catch(console.warn);
   try {
     localStorage.setItem("token", token);
-    await keepSecret(pass.secret);
   } catch (error) {
     console.warn(error);
   }
@@ -28,12 +28,12 @@ async function keep(pass: Pass) {
 
 /** Trades a one-time code for the token, which this browser then keeps. */
 export async function enter(code: string) {
-  await keep(await post("enter", { code }));
+  await keep(await (await send("POST", address("enter"), { code })).json());
 }
 
 /** Opens a sealed home, which also lets this browser in. */
 export async function unlock(passphrase: string) {
-  await keep(await post("unlock", { passphrase }));
+  await keep(await (await send("POST", address("unlock"), { passphrase })).json());
 }
 
 /** Any site can send the browser here with a token, so none is kept until the peer has accepted it. */
@@ -45,9 +45,21 @@ async function enterWithToken(offered: string) {
 async function reenter(): Promise<boolean> {
   const path = address("reentry");
   const { challenge } = await (await send("GET", path)).json();
-  const proof = await prove(challenge);
+  const proof = await proofBy("browser", challenge);
   if (proof) token = (await (await send("POST", path, { proof })).json()).token;
   return !!proof;
+}
+
+/** Anyone can listen on the port of a peer that has stopped, so this comes before any words are sent. */
+async function requireOwnPeer() {
+  const challenge = crypto.randomUUID();
+  const expected = await proofBy("peer", challenge).catch(console.warn);
+  // A browser that could keep no secret has nothing to go by.
+  if (!expected) return;
+  const { proof } = await (await send("GET", address("proof", { challenge }))).json();
+  if (proof === expected) return;
+  const cause = "what answers at this address has not proved that it is your Tideline";
+  throw new Problem("unauthenticated", cause, "open Tideline again to let this browser in");
 }
 
 /**
@@ -76,6 +88,7 @@ export class Problem extends Error {
 
 /** Answers with JSON, a file or nothing, as the route's description says. */
 export async function request<T>(method: "GET" | "POST", path: string, body?: unknown): Promise<T> {
+  if (body !== undefined) await requireOwnPeer();
   const response = await sendWithToken(method, path, body);
   const isJson = response.headers.get("content-type") === "application/json";
   return isJson ? response.json() : (response.blob() as Promise<T>);
@@ -167,16 +180,25 @@ export class Line<R extends Route<"get">> {
   }
 
   private connect() {
+    requireOwnPeer().then(
+      () => this.open(),
+      () => this.lose(),
+    );
+  }
+
+  private open() {
     if (this.hasEnded) return;
     const url = new URL(`ws://${location.host}${this.path}`);
     url.searchParams.set("token", token);
     this.socket = new WebSocket(url);
     this.socket.onopen = () => this.listener.opened?.();
     this.socket.onmessage = (event) => this.listener.heard(JSON.parse(event.data));
-    this.socket.onclose = () => {
-      this.listener.closed();
-      this.connectWhenUp();
-    };
+    this.socket.onclose = () => this.lose();
+  }
+
+  private lose() {
+    this.listener.closed();
+    this.connectWhenUp();
   }
 
   /** A browser holds back a WebSocket for seconds after a few have failed, but not a request. */

@@ -7,7 +7,7 @@ const SHOWN = 3;
 
 export interface Notice {
   /** Revocations that have come to stand, each with the role that its subject was then given. */
-  removals: { by: Person; who: Person; role: Role | null }[];
+  removals: { id: string; by: Person; who: Person; role: Role | null }[];
   /** Those that no longer do. */
   overturned: Deed[];
   /** The keys of those whose work no longer counts, and of those whose work counts again. */
@@ -43,12 +43,28 @@ export class Notices {
     const [author] = excluded.keys();
     const sample = author && (await sampleOf(author));
     const notice = { removals, overturned, excluded, restored, sample };
-    this.shown.value = [...this.shown.value, notice].slice(-SHOWN);
+    const stillTrue = this.shown.value.flatMap((it) => withoutUndone(it, notice) ?? []);
+    this.shown.value = [...stillTrue, notice].slice(-SHOWN);
   }
 
   dismiss(notice: Notice) {
     this.shown.value = this.shown.value.filter((other) => other !== notice);
   }
+}
+
+/** What is left of an earlier notice once the things that a later one reverses are taken out. */
+function withoutUndone(earlier: Notice, later: Notice): Notice | undefined {
+  const isAmong = (deeds: { id: string }[], id: string) => deeds.some((it) => it.id === id);
+  const except = (keys: Set<string>, others: Set<string>) =>
+    new Set([...keys].filter((key) => !others.has(key)));
+  const removals = earlier.removals.filter(({ id }) => !isAmong(later.overturned, id));
+  const overturned = earlier.overturned.filter(({ id }) => !isAmong(later.removals, id));
+  const excluded = except(earlier.excluded, later.restored);
+  const restored = except(earlier.restored, later.excluded);
+  if (!removals.length && !overturned.length && !excluded.size && !restored.size) return;
+  const [sampled] = earlier.excluded;
+  const sample = excluded.has(sampled) ? earlier.sample : undefined;
+  return { removals, overturned, excluded, restored, sample };
 }
 
 /** A demotion is a revocation followed by a grant. */
@@ -61,5 +77,5 @@ function removal(revocation: Deed, deeds: Deed[]) {
       deed.who?.key === who.key &&
       deed.follows.includes(revocation.id),
   );
-  return { by: revocation.author, who, role: grant?.role ?? null };
+  return { id: revocation.id, by: revocation.author, who, role: grant?.role ?? null };
 }

@@ -1483,6 +1483,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/api/proof": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** Answers a page's challenge, which shows that it is not someone else who has this port. */
+        get: operations["prove"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/api/reentry": {
         parameters: {
             query?: never;
@@ -2803,6 +2820,13 @@ export interface components {
         Passphrase: {
             passphrase: string;
         };
+        PeerProof: {
+            /**
+             * @description In hexadecimal, the HMAC-SHA-256 under the secret of "peer", the `Host` and the challenge,
+             *     with a space between each.
+             */
+            proof: string;
+        };
         /** @description The permission state, for people to read. */
         People: {
             /** @description The admins from senior to junior, then editors, readers and the removed. */
@@ -2962,7 +2986,7 @@ export interface components {
             type: "opened";
             version: components["schemas"]["Moment"];
         } | {
-            /** @description Whether some of this person's own edits have ceased to count, or count again. */
+            /** @description Whether some edits have ceased to count, or count again. */
             changes_verdicts: boolean;
             steps: components["schemas"]["Step"][];
             /** @enum {string} */
@@ -3558,6 +3582,7 @@ export type Passage = components['schemas']['Passage'];
 export type PassageCount = components['schemas']['PassageCount'];
 export type PassageFilter = components['schemas']['PassageFilter'];
 export type Passphrase = components['schemas']['Passphrase'];
+export type PeerProof = components['schemas']['PeerProof'];
 export type People = components['schemas']['People'];
 export type Person = components['schemas']['Person'];
 export type Problem = components['schemas']['Problem'];
@@ -6787,6 +6812,36 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Progress"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    prove: {
+        parameters: {
+            query: {
+                challenge: string;
+            };
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["PeerProof"];
                 };
             };
             /** @description Why it failed, and what to try */

@@ -104,7 +104,7 @@ export function Search({ dossier }: Within) {
                   "Exhibit"
                 )}
               </small>
-              <span dir="auto">{passage}</span>
+              <span dir="auto">{dotted(passage)}</span>
             </a>
           </li>
         ))}

@@ -1,5 +1,6 @@
 // Typing that could not be saved where it was typed, shown in its sentence as that then read.
 
+import { dotted } from "../text/direction";
 import { discardStranded, type Stranded as Typing, strandedIn } from "../text/stranded";
 
 export function Stranded({ document }: { document: string }) {
@@ -29,10 +30,10 @@ export function Stranded({ document }: { document: string }) {
 function Marked({ was, changes }: Typing) {
   const parts = changes.map(({ from, to, insert }, index) => (
     <>
-      {was.slice(changes[index - 1]?.to ?? 0, from)}
-      {from < to && <del>{was.slice(from, to)}</del>}
-      {insert && <ins>{insert}</ins>}
+      {dotted(was.slice(changes[index - 1]?.to ?? 0, from))}
+      {from < to && <del>{dotted(was.slice(from, to))}</del>}
+      {insert && <ins>{dotted(insert)}</ins>}
     </>
   ));
-  return <>{[...parts, was.slice(changes.at(-1)?.to)]}</>;
+  return <>{[...parts, dotted(was.slice(changes.at(-1)?.to))]}</>;
 }

@@ -16,6 +16,8 @@ export interface Passage {
   was: string;
   /** Where they began. */
   at: number;
+  /** Whether the text had them elsewhere too, so that their words do not say which were meant. */
+  isRepeated?: boolean;
   /** What was done to them, in ascending order. Positions count UTF-16 units of `was`. */
   changes: { from: number; to: number; insert: string }[];
   /** The formatting of what was inserted, by slot of the text that results. */
@@ -39,20 +41,39 @@ export function passagesOf(text: Text, changes: ChangeSet, formatting: Formattin
     const spans = formatting.spans(newFrom + 1, newTo + 1).filter(({ value }) => value);
     for (const span of shiftSpans(spans, -newStart)) passage.spans.push(span);
   });
-  return passages;
+  const whole = passages.length ? text.toString() : "";
+  return passages.map((it) => ({ ...it, isRepeated: placesOf(it.was, whole).length > 1 }));
 }
 
 /** The passage at its place in another text, if its sentences are there whole, and only once. */
 export function relocate(passage: Passage, text: string): Passage | undefined {
   const { was } = passage;
   if (!was) return text ? undefined : { ...passage, at: 0 };
+  const places = passage.isRepeated ? [] : placesOf(was, text);
+  const found = { ...passage, at: places[0] };
+  return places.length === 1 && !mayBeSaved(found, text) ? found : undefined;
+}
+
+/** The first two places where a text has some sentences whole. */
+function placesOf(was: string, text: string): number[] {
+  if (!was) return [];
   const isEnd = (at: number) =>
     !at || at === text.length || /^.\n|^[.!?。]\s/s.test(text.slice(at - 1, at + 1));
   const isStart = (at: number) => isEnd(at) || (/\s/.test(text[at - 1]) && isEnd(at - 1));
   const places: number[] = [];
   for (let at = -1; places.length < 2 && (at = text.indexOf(was, at + 1)) >= 0;)
     if (isStart(at) && isEnd(at + was.length)) places.push(at);
-  return places.length === 1 ? { ...passage, at: places[0] } : undefined;
+  return places;
+}
+
+/** Sentences that were added before or after a passage leave it whole, even once they are saved. */
+function mayBeSaved({ was, at, changes }: Passage, text: string): boolean {
+  return changes.some(({ from, to, insert }) => {
+    const [word] = insert.trim().split(/\s/, 1);
+    const before = from === 0 ? text.slice(Math.max(0, at - insert.length), at) : "";
+    const after = to === was.length ? text.slice(at + to, at + to + insert.length) : "";
+    return !!word && (before.includes(word) || after.includes(word));
+  });
 }
 
 /** One edit that makes the changes of some passages to a text of this length. */

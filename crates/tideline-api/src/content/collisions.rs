@@ -211,7 +211,7 @@ impl Choose {
 
 impl Collisions {
     /// Counts some more, and lists as many as there is room for.
-    fn add(&mut self, mut more: impl ExactSizeIterator<Item = Collision>) {
+    pub(crate) fn add(&mut self, mut more: impl ExactSizeIterator<Item = Collision>) {
         self.total += more.len();
         let size = |it: &Collision| it.text.len() * (1 + it.wordings.len());
         let mut bytes: usize = self.listed.iter().map(size).sum();

@@ -1,8 +1,8 @@
 //! What has happened to a dossier since an editor was last told.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::sync::Arc;
 
-use tideline_core::{Document, Dossier, Key, Op, Update, View};
+use tideline_core::{Document, Dossier, Op, Update, View};
 
 use super::{
     protocol::{Step, steps_between},
@@ -45,13 +45,12 @@ impl News {
         self.updates.as_ref().is_none_or(|updates| updates.iter().any(|it| it.permissions))
     }
 
-    /// Whether it excludes or restores any of one person's edits.
-    pub fn changes_verdicts_of(&self, dossier: &Dossier, who: Key) -> bool {
+    /// Whether it excludes or restores any edit.
+    pub fn changes_verdicts(&self, dossier: &Dossier) -> bool {
         let Some(updates) = &self.updates else {
-            let then = view_after(dossier, self.since.0);
-            return authors_with_new_verdicts(dossier, &then).contains(&who);
+            return verdicts_differ(dossier, &view_after(dossier, self.since.0));
         };
-        updates.iter().any(|it| it.excluded.contains_key(&who) || it.restored.contains_key(&who))
+        updates.iter().any(|it| !it.excluded.is_empty() || !it.restored.is_empty())
     }
 
     /// What it did to one document. `dossier` must be as it was after the last update.
@@ -69,8 +68,7 @@ impl News {
     }
 }
 
-/// The authors of the edits that an earlier version held, and that count in it or now but not both.
-pub(super) fn authors_with_new_verdicts(dossier: &Dossier, then: &View) -> BTreeSet<Key> {
-    let firsts = then.edits_that_differ(&dossier.now()).into_iter().map(|piece| piece.first());
-    firsts.filter(|&op| then.holds(op)).map(|op| dossier.graph().author(op)).collect()
+/// Whether some edit that an earlier version held counts in it or now, but not in both.
+pub(super) fn verdicts_differ(dossier: &Dossier, then: &View) -> bool {
+    then.edits_that_differ(&dossier.now()).into_iter().any(|piece| then.holds(piece.first()))
 }

@@ -81,7 +81,7 @@ pub(super) enum Reply {
     Steps {
         version: Moment,
         steps: Vec<Step>,
-        /// Whether some of this person's own edits have ceased to count, or count again.
+        /// Whether some edits have ceased to count, or count again.
         changes_verdicts: bool,
     },
     /// All the formatting within some ranges of slots, each given by its start and its end.

@@ -20,7 +20,7 @@ use super::{
     find_document,
     formats::Told,
     marks::{Marks, Scene},
-    news::{News, authors_with_new_verdicts},
+    news::{News, verdicts_differ},
     presence::Company,
     protocol::{Moment, Reply, Request, Step, steps_between},
     queue_history::{QueueHistory, next_seq},
@@ -157,7 +157,7 @@ impl Session {
         }
         let (steps, own) = (news.steps(dossier, &self.document), (self.me, self.document.root));
         self.told.iter_mut().for_each(|told| told.note_steps(steps.iter()));
-        let changes_verdicts = news.changes_verdicts_of(dossier, self.me);
+        let changes_verdicts = news.changes_verdicts(dossier);
         if changes_verdicts
             || news.may_change_permissions()
             || resume::has_typed(dossier, own, news.since)
@@ -206,8 +206,7 @@ impl Session {
             present => (present.map(|_| 0), None),
         };
         let steps = then.as_ref().map(|then| steps_between(then, &dossier.now(), root));
-        let changes_verdicts =
-            then.as_ref().is_some_and(|then| !authors_with_new_verdicts(dossier, then).is_empty());
+        let changes_verdicts = then.as_ref().is_some_and(|then| verdicts_differ(dossier, then));
         let (told, formats) = Told::everything(dossier, root);
         self.told = Some(told);
         Reply::Opened {

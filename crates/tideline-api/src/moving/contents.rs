@@ -14,7 +14,7 @@ use tideline_core::{
     Thread, View, limits,
 };
 
-use crate::{Person, content::surveys::Place};
+use crate::{Person, content::misplaced::Layout, content::surveys::Place};
 
 /// What follows the name of a document that is copied for the second time.
 const MISSED: &str = " (missed the move)";
@@ -55,9 +55,11 @@ impl Contents {
                 document.comments.push(Comment::of(dossier, &view, &thread));
             }
         }
-        for Place { document, first, .. } in collisions {
-            if let Some(document) = documents.get_mut(&document.op) {
-                document.collisions.push(dossier.position_of(*first));
+        let sentences = collisions.iter().map(|it| (it.document.op, dossier.position_of(it.first)));
+        let strays = Layout::all(dossier, None).flat_map(|it| Vec::from_iter(it.strays()));
+        for (document, at) in sentences.chain(strays) {
+            if let Some(document) = documents.get_mut(&document) {
+                document.collisions.push(at);
             }
         }
         let mut settings = Vec::from_iter(view.title().map(|title| Setting::Title(title.into())));
@@ -67,6 +69,10 @@ impl Contents {
             Exhibit { name: fitting(exhibit.name.clone(), &signed), ..exhibit }.into_setting()
         }));
         Self { settings, documents }
+    }
+
+    pub fn collisions(&self) -> usize {
+        self.documents.values().map(|it| it.collisions.len()).sum()
     }
 
     pub fn documents(&self) -> usize {

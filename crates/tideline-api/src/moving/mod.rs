@@ -104,12 +104,11 @@ pub(crate) async fn preview_move(
     let describe = move || {
         let view = old.now();
         let people = |keys: &[Key]| Vec::from_iter(keys.iter().map(|&it| Person::of(&view, it)));
-        let collisions = surveys.places(&old);
-        let contents = Contents::of(&old, &collisions);
+        let contents = Contents::of(&old, &surveys.places(&old));
         Json(MovePreview {
             documents: contents.documents(),
             comments: contents.comments(),
-            collisions: collisions.len(),
+            collisions: contents.collisions(),
             unfinished: Unfinished::all(&view),
             members: people(&Vec::from_iter(company.members.iter().map(|it| it.key))),
             left_out: people(&company.left_out),

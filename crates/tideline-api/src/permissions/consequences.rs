@@ -18,7 +18,9 @@ use super::{
     outline::Outline,
     plan::Plan,
 };
-use crate::{Collisions, Person, Problem, Standing, content::surveys, excerpt};
+use crate::{
+    Collisions, Person, Problem, Standing, content::misplaced::Layout, content::surveys, excerpt,
+};
 
 /// What an act would change, as far as this peer knows.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -120,7 +122,12 @@ impl Consequences {
         let earlier = BTreeSet::from_iter(before.places());
         let mut places = surveys::places(&plan.after, &after);
         places.retain(|place| !earlier.contains(&place.first));
-        Ok(Self { collisions: Collisions::at(&plan.after, &places), ..consequences })
+        let mut collisions = Collisions::at(&plan.after, &places);
+        if !flipped.is_empty() {
+            Layout::all(&plan.after, None)
+                .for_each(|it| collisions.add(it.marks_since(plan.before)));
+        }
+        Ok(Self { collisions, ..consequences })
     }
 
     fn of(plan: &Plan, outline: &Outline) -> Result<Self, Problem> {

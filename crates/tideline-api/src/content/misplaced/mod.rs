@@ -7,10 +7,13 @@
 mod ragged;
 mod strays;
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use serde::{Deserialize, Serialize};
-use tideline_core::{Attribute, Char, Document, Dossier, Replaced, Revision, Span, Spans};
+use tideline_core::{Attribute, Char, Document, Dossier, Op, Replaced, Revision, Span, Spans};
 use utoipa::ToSchema;
 
 use super::collisions::{Choose, Collision, Wording};
@@ -73,7 +76,7 @@ enum Insert {
 }
 
 /// One document's text and formatting.
-pub(super) struct Layout<'a> {
+pub(crate) struct Layout<'a> {
     dossier: &'a Dossier,
     document: Document,
     text: Vec<char>,
@@ -125,8 +128,33 @@ impl<'a> Layout<'a> {
         self.findings().into_iter().map(|finding| self.describe(&finding))
     }
 
+    /// The marks of paragraphs that are not marked in an earlier state of the dossier.
+    pub fn marks_since(
+        &self,
+        earlier: &Dossier,
+    ) -> impl ExactSizeIterator<Item = Collision> + use<'_, 'a> {
+        let text_of = |layout: &Layout, it: &Finding| {
+            layout.spell(layout.paragraphs[it.paragraph].positions.clone())
+        };
+        let mut findings = self.findings();
+        if !findings.is_empty()
+            && let Some(then) = Layout::of(earlier, self.document.clone())
+        {
+            let marked = BTreeSet::from_iter(then.findings().iter().map(|it| text_of(&then, it)));
+            findings.retain(|it| !marked.contains(&text_of(self, it)));
+        }
+        findings.into_iter().map(|finding| self.describe(&finding))
+    }
+
+    /// The document, and the last position of each stretch of stray text in it. A copy of the text
+    /// would not show these, as it shows a ragged row.
+    pub fn strays(&self) -> impl Iterator<Item = (Op, u32)> {
+        let ends = strays::find(self).into_iter().map(|(it, _)| self.paragraphs[it].positions.end);
+        ends.map(|end| (self.document.op, end as u32 - 1))
+    }
+
     /// The edit that a choice asks for, if it is a choice for one of this document's marks.
-    pub fn plan(&self, choice: &Choose) -> Option<Result<Mending, Problem>> {
+    pub(super) fn plan(&self, choice: &Choose) -> Option<Result<Mending, Problem>> {
         let is_meant = |it: &Finding| self.id_of(it).starts_with(&choice.collision);
         let mut meant = self.findings().into_iter().filter(is_meant);
         let finding = meant.next().filter(|_| meant.next().is_none())?;
