@@ -9,3 +9,5 @@
 **Cost.** One more request on entering that way.
 
 **Test.** That test, in `web/tests/faithful-editing.test.ts`, which failed before the fix.
+
+**Attack.** A second engineer ran the test on 27b17ac, where it fails, and put back its limit of five seconds, which had been eased.

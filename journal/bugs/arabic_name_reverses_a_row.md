@@ -9,3 +9,5 @@
 **Cost.** A table that is all in Arabic has its first column on the left.
 
 **Test.** That test, in `web/tests/faithful-editing.test.ts`, which failed before the fix.
+
+**Attack.** A second engineer ran the test on 27b17ac, where it fails, and tried nothing more.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** Those tests, in `web/tests/faithful-editing.test.ts`, which failed before the fix.
+
+**Attack.** A second engineer ran the tests on 27b17ac, where they fail, and checked the condition that took the place of a wait in one. It is as strict.

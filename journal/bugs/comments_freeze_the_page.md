@@ -9,3 +9,5 @@
 **Cost.** Text under two comments is no darker than text under one.
 
 **Test.** That test, in `web/tests/faithful-editing.test.ts`, which failed before the fix.
+
+**Attack.** A second engineer ran the test on 27b17ac, where it fails, and tried nothing more.

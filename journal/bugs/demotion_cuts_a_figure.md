@@ -9,3 +9,5 @@
 **Cost.** The user must type it again. When anything is stranded, unsaved changes to the formatting of old text are dropped.
 
 **Test.** That test, in `web/tests/faithful-editing.test.ts`, which failed before the fix. `web/tests/stranded.test.ts` checks that the typing is shown and kept.
+
+**Attack.** A second engineer ran the tests on 27b17ac, where they fail, and got the same 40050 from [a colleague's exclusion](colleagues_exclusion_cuts_a_figure.md), which is fixed.

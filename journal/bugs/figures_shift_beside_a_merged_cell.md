@@ -9,3 +9,5 @@
 **Cost.** An empty paragraph between two tables that touch.
 
 **Test.** Those tests, in `web/tests/faithful-conversion.test.ts`, which failed before the fix.
+
+**Attack.** A second engineer ran the tests on 27b17ac, where they fail, and shifted a pasted row with [an invisible cell](styles_and_layout_change_imported_words.md), which is fixed.

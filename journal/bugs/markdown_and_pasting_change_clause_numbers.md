@@ -9,3 +9,5 @@
 **Cost.** A lettered list at the outermost level comes in as text with its letters.
 
 **Test.** Those tests, in `web/tests/faithful-conversion.test.ts` and `web/tests/faithful-editing.test.ts`, which failed before the fix.
+
+**Attack.** A second engineer ran the tests on 27b17ac, where they fail, and found that a paste's style sheet and an invisible item [changed numbers](styles_and_layout_change_imported_words.md), which is fixed. 500 random texts full of Markdown's signs came back the same from Markdown and from Word.

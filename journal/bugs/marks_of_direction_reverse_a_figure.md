@@ -9,3 +9,5 @@
 **Cost.** Honest Hebrew and Arabic text that uses them shows the dots, and its punctuation may stand on the other side.
 
 **Test.** That test, in `web/tests/faithful-editing.test.ts`, which failed before the fix.
+
+**Attack.** A second engineer ran the test on 27b17ac, where it fails, and found the marks still obeyed in previews, in the list of someone's work, in stranded typing and in a search's passages of a PDF. They are dots there now, and the first three have tests that failed first. Names, text boxes and the words of an exhibit's page still obey them.

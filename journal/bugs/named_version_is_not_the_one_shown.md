@@ -9,3 +9,5 @@
 **Cost.** After such a refusal the user must open the history again.
 
 **Test.** That test, in `web/tests/faithful-editing.test.ts`, which failed before the fix.
+
+**Attack.** A second engineer ran the test on 27b17ac, where it fails, and tried nothing more.

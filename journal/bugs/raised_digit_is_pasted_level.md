@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** That test, in `web/tests/faithful-editing.test.ts`, which failed before the fix.
+
+**Attack.** A second engineer ran the test on 27b17ac, where it fails, and found that digits raised by a class or by an offset [still came level](styles_and_layout_change_imported_words.md), which is fixed.

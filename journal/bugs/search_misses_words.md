@@ -9,3 +9,5 @@
 **Cost.** The first search reads the start of every exhibit. A search for 106 also finds 10⁶.
 
 **Test.** Those tests, in `web/tests/faithful-editing.test.ts`, which failed before the fix.
+
+**Attack.** A second engineer ran the tests on 27b17ac, where they fail, and put back the limit of eight seconds in one, which had been eased.

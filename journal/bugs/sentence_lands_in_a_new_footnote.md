@@ -9,3 +9,5 @@
 **Cost.** The words are marked, and not kept from landing there. Moving them signs them afresh.
 
 **Test.** That test, in `web/tests/faithful-editing.test.ts`, which failed before the fix. `web/tests/misplaced.test.ts` settles the mark.
+
+**Attack.** A second engineer ran the tests on 27b17ac, where they fail, and found that [a move cleared the mark](misplaced_words_are_not_counted.md), which is fixed. From reading only: once a document's budget of steps is spent, its later paragraphs go unmarked.

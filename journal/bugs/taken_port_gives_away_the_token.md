@@ -11,3 +11,5 @@ What remains: if the owner *loads* the address while the other user has it, the 
 **Cost.** Programs must read the token again after each restart. A browser needs a code once more after the upgrade.
 
 **Test.** "what a page sends to whoever has its port is of no use afterwards", in `web/tests/entry.test.ts`. Only the story was seen to fail without the fix. What remains is the known bug beside it, "a page that was loaded from whoever had the port".
+
+**Attack.** A second engineer read the check of `Host`, which stops a proof from being passed on from another port, and fixed [the typing that was still sent](taken_port_is_sent_the_typing.md). On 27b17ac the test stops at a route that is not there, so it shows nothing about that build.

@@ -9,3 +9,5 @@
 **Cost.** A new record, and one more sync of the disk at the first keystroke in a window. If the record is lost, or 256 changes of window have passed, content alone decides again.
 
 **Test.** That test, in `web/tests/faithful-editing.test.ts`, which failed before the fix.
+
+**Attack.** A second engineer ran the test on 27b17ac, where it fails. It had been changed to pass at the first right text, which would miss a later doubling, so its wait was put back.

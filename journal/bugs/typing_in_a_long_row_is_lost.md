@@ -9,3 +9,5 @@
 **Cost.** It relies on a private part of CodeMirror, which these tests guard. A row of more than 200,000 characters is shown as a plain paragraph.
 
 **Test.** Those tests, in `web/tests/faithful-editing.test.ts`, which failed before the fix.
+
+**Attack.** A second engineer ran the tests on 27b17ac, where they fail, and put back their waits and a limit of three seconds, which had been eased.

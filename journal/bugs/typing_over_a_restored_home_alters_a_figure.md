@@ -9,3 +9,5 @@
 **Cost.** The same, and the browser stores the sentences too.
 
 **Test.** That test, in `web/tests/faithful-editing.test.ts`, which failed before the fix. Also `web/tests/stranded.test.ts`.
+
+**Attack.** A second engineer ran the browser's tests on 27b17ac, where they fail, and [broke the matching of sentences](kept_typing_lands_in_a_like_sentence.md) in two ways, which are fixed.

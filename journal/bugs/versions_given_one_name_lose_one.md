@@ -9,3 +9,5 @@
 **Cost.** No bytes change, but a naming that had lost to another is now listed again.
 
 **Test.** That test, in `web/tests/faithful-editing.test.ts`, which failed before the fix.
+
+**Attack.** A second engineer ran the test on 27b17ac, where it fails, and tried nothing more.

@@ -9,3 +9,5 @@
 **Cost.** The second line of an item is a plain paragraph, without the indent.
 
 **Test.** Those tests, in `web/tests/faithful-conversion.test.ts`, which failed before the fix. `web/tests/outside-reader.test.ts` keeps three of 89 files that were compared with LibreOffice 7.4: some by Word and pandoc, and 80 of random numbering. The words and numbers matched in 88. The other has `isLgl`, which that version ignores.
+
+**Attack.** A second engineer ran the tests on 27b17ac, where they fail, and found [more wrong numbers](word_import_miscounts_hidden_paragraphs.md), which are fixed.

@@ -9,3 +9,5 @@
 **Cost.** About 600 lines of our own in place of a library, which now only supplies sample files to the tests. Equations are still left out, and said to be. The notice lists five places for each kind of loss, and counts the rest.
 
 **Test.** Those tests, in `web/tests/faithful-conversion.test.ts`, which failed before the fix. `web/tests/outside-reader.test.ts` compares files that other programs wrote with what LibreOffice reads in them.
+
+**Attack.** A second engineer ran the tests on 27b17ac, where they fail, and found [more changed words](styles_and_layout_change_imported_words.md), which are fixed.

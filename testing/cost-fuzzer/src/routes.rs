@@ -194,7 +194,7 @@ fn argument(name: &str, history: &History) -> Result<String> {
         // The present would need no version to be worked out.
         "to" | "version" => (operations - 1).to_string(),
         "until" => latest_name(history),
-        "words" => "nowhere".into(),
+        "words" | "challenge" => "nowhere".into(),
         _ => bail!("the parameter {name} needs a value in routes.rs"),
     })
 }

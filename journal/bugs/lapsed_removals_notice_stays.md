@@ -1,0 +1,11 @@
+# The notice of a removal stayed after the removal was undone
+
+**How it showed.** Row 36 of the admitted bugs. "Ben removed Dee. Work by Dee is now excluded" stood above the notice that it no longer was.
+
+**Cause.** Notices were only ever added.
+
+**Fix.** A new notice takes out of the earlier ones whatever it reverses, and one that is left empty goes (`peer/notices.ts`).
+
+**Cost.** If only some of a person's work counts again, the earlier line about its exclusion goes too. The page of excluded work still lists it.
+
+**Test.** "the notice of a removal goes", in `web/tests/permissions.test.ts`, which failed before the fix.
