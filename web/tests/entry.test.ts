@@ -111,12 +111,13 @@ test("whoever has the port is sent no typing, and cannot say that it is saved", 
   await ann.kill();
   await page.keyboard.type(" Private.");
 
-  // He agrees to everything. A page that tries him again has given up on its first try.
+  // He accepts the token and makes up a proof, and the page tries him again and again.
   let [tries, sockets] = [0, 0];
   const squatter = createServer((request, response) => {
     tries += Number(request.url === "/api/identity");
-    response.writeHead(200, { "content-type": "application/json" });
-    response.end(JSON.stringify({ proof: "00".repeat(32) }));
+    const isAnswered = /^\/api\/(identity|proof)/.test(request.url!);
+    response.writeHead(isAnswered ? 200 : 500, { "content-type": "application/json" });
+    response.end(JSON.stringify({ proof: "00".repeat(32), kind: "failed", cause: "no", hint: "" }));
   }).listen(Number(new URL(ann.origin).port), "127.0.0.1");
   squatter.on("upgrade", (_, socket) => (sockets++, socket.destroy()));
   await expect.poll(() => tries).toBeGreaterThan(6);

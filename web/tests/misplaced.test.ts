@@ -21,8 +21,11 @@ test("a row that does not fit its headings is marked until a way to fit it is ch
   const page = await office.open(ann);
   await expect(page.locator(".collision")).toHaveCount(2);
   expect((await office.ask(ann, "status?review=true")).review.collisions).toBe(2);
-  for (const wording of [/Pilot\s+│\s+60/, /read\s*│\s+70/])
+  for (const [index, wording] of [/Pilot\s+│\s+60/, /read\s*│\s+70/].entries()) {
+    // The first choice moves the second row, whose mark then has another id.
+    await expect(page.locator(".collision")).toHaveCount(2 - index);
     await page.getByRole("group").filter({ hasText: wording }).getByRole("button").click();
+  }
   await expect.poll(() => office.text(ann)).toBe("Party\tPaid\nPilot\t60\n\t70");
   await expect(page.locator(".collision")).toHaveCount(0);
 

@@ -116,6 +116,8 @@ export async function tour(
   await expect(page.locator(".preview canvas")).toBeVisible();
   await stop("exhibit", page);
   await visit(page, "All exhibits");
+  // The list may still be the one that was read before the deed was fetched, in which both say so.
+  await expect(page.getByText("No other copy is known")).toHaveCount(1);
   await expect(page.getByText("No other copy is known")).toBeVisible();
   await stop("exhibits", page);
   await press(page, "Add files…");
