@@ -135,6 +135,13 @@ cost-mutants:
 demo: build
 	target/release/tideline-lab demo --offer-editors
 
+# Holds the small scripts to their deadlines, which `make test` extends. It needs a quiet machine.
+.PHONY: scripts-small
+scripts-small: build
+	failed=0; for script in scripts/small/*.jsonl; do \
+		target/release/tideline-lab run $$script || failed=1; \
+	done; exit $$failed
+
 # Plays the full-size scripts: 300 real peers on two million operations. They need about 25 GB of
 # room under TMPDIR and 50 GB of memory. SCRIPTS picks some.
 SCRIPTS ?= return absence duel everyone splits siege removed faults strangers trustees crowd prolific mixtures slow-hub

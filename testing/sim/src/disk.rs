@@ -89,7 +89,16 @@ impl MemoryDisk {
 
     /// Reads every block.
     pub fn load(&self, dossier: OpId) -> Loader {
-        let mut loader = Loader::new(dossier);
+        self.feed(Loader::new(dossier))
+    }
+
+    /// Reads every block as a real peer does: with the help of a snapshot, unless that does not fit.
+    pub fn load_with_snapshot(&self, dossier: OpId, snapshot: &[u8]) -> Loader {
+        let loader = self.feed(Loader::from_snapshot(dossier, snapshot.into()));
+        if loader.is_misled() { self.load(dossier) } else { loader }
+    }
+
+    fn feed(&self, mut loader: Loader) -> Loader {
         for (&position, block) in &self.0.borrow().blocks {
             loader.block(position, &block.pack);
         }

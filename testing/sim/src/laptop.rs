@@ -20,6 +20,8 @@ pub struct Laptop {
     pub set_aside: SetAside,
     /// The signatures that it has found good since it started.
     pub signatures: SignatureCache,
+    /// The last snapshot that it saved, which may no longer fit its blocks.
+    pub snapshot: Vec<u8>,
 }
 
 /// All that outlasts a process.
@@ -37,6 +39,8 @@ pub struct Home {
     pub quotas: Vec<u8>,
     /// The notices that were held.
     pub notices: Vec<u8>,
+    /// The last snapshot that was saved.
+    pub snapshot: Vec<u8>,
 }
 
 /// A clone shares no blocks with its original.
@@ -48,6 +52,7 @@ impl Clone for Home {
             set_aside: self.set_aside.clone(),
             quotas: self.quotas.clone(),
             notices: self.notices.clone(),
+            snapshot: self.snapshot.clone(),
             ..*self
         }
     }
@@ -66,7 +71,7 @@ impl Laptop {
 
     /// Loads whatever a home holds.
     pub fn start(signer: Signer, dossier: OpId, home: Home, now: Millis) -> Self {
-        let mut loaded = home.disk.load(dossier);
+        let mut loaded = home.disk.load_with_snapshot(dossier, &home.snapshot);
         loaded.expect(home.inventory, 0);
         loaded.set_manifest(home.set_aside.manifest.clone());
         let mut replica = Replica::new(signer.clone(), loaded, home.disk, home.is_complete, now);
@@ -83,6 +88,7 @@ impl Laptop {
             clock_skew_s: 0,
             set_aside: home.set_aside,
             signatures: SignatureCache::default(),
+            snapshot: home.snapshot,
         }
     }
 
@@ -102,6 +108,14 @@ impl Laptop {
             set_aside: self.set_aside.clone(),
             quotas: self.replica.quotas_to_keep(),
             notices: self.replica.notices_to_keep().unwrap_or_default(),
+            snapshot: self.snapshot.clone(),
+        }
+    }
+
+    /// Saves a snapshot if a real peer could, so that later starts load it.
+    pub fn save_snapshot(&mut self) {
+        if self.replica.is_complete() && !self.replica.is_ahead_of_log() {
+            self.snapshot = self.dossier().snapshot();
         }
     }
 

@@ -31,7 +31,7 @@ impl Laptop {
 
     /// Takes so many steps of a division that was begun earlier.
     pub fn carry_out(&mut self, division: Division, steps: usize) -> Result<()> {
-        let Divided { mut blocks, packs, manifest, end, .. } =
+        let Divided { mut blocks, packs, manifest, end, snapshot } =
             division.run(&self.set_aside.packs)?;
         let earlier = self.set_aside.packs.len();
         self.set_aside.packs.extend(packs);
@@ -47,6 +47,7 @@ impl Laptop {
             replaced.is_ok()
         };
         if steps > 3 && is_replaced {
+            self.snapshot = snapshot;
             self.set_aside.packs.drain(..earlier);
         }
         Ok(())

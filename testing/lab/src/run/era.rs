@@ -3,11 +3,14 @@
 use std::{
     collections::BTreeMap,
     ops::Range,
-    slice, thread,
+    slice,
+    sync::Arc,
+    thread,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
+use parking_lot::Mutex;
 use tideline_harness::remote::Remote;
 
 use super::{
@@ -37,6 +40,8 @@ pub struct Era {
     pub dialling: Lease,
     /// The fetching of first copies by peers that are online.
     pub joining: Lease,
+    /// How often a `sync` or a `join` was tried again since the last checks, by why it had failed.
+    pub retries: Arc<Mutex<BTreeMap<String, u32>>>,
     pub typists: Typists,
     /// When peers were restarting and loading, since the last checks.
     pub loading: Vec<Range<Instant>>,
@@ -63,6 +68,7 @@ impl Era {
             timers: Timers::new(),
             dialling: Lease::default(),
             joining: Lease::default(),
+            retries: Arc::default(),
             typists: Typists::default(),
             loading: Vec::new(),
             scales: Scales::new(),

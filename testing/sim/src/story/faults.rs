@@ -7,7 +7,11 @@ use rand::Rng;
 use tideline_core::OpId;
 
 use super::{HONEST, Story};
-use crate::{disk::Health, laptop::Home, set_aside};
+use crate::{
+    disk::Health,
+    laptop::{Home, Laptop},
+    set_aside,
+};
 
 impl Story {
     /// Drops one stream, or all that cross a partition, with whatever is on its way.
@@ -29,6 +33,10 @@ impl Story {
     pub(super) fn break_down(&mut self, who: &'static str) -> Result<String> {
         let roll = self.dice.random_range(0..16);
         let block = self.dice.random::<u16>();
+        // So a later start finds a snapshot that is fresh, stale, or of blocks that are gone.
+        if block % 3 == 0 {
+            self.laptop(who)?.save_snapshot();
+        }
         let replica = &mut self.laptop(who)?.replica;
         let disk = replica.disk().clone();
         let what = match roll {
@@ -102,7 +110,17 @@ impl Story {
     /// Returns what the laptop held before and does not now.
     fn restart(&mut self, who: &str, home: Home) -> Result<BTreeSet<OpId>> {
         let mut lost = BTreeSet::from_iter(self.laptop(who)?.whole_copy().graph().ids());
-        self.fleet.start(self.signers[who].clone(), home);
+        let signer = self.signers[who].clone();
+        let replayed = Home { snapshot: Vec::new(), ..home.clone() };
+        let id = self.laptop(who)?.dossier().id();
+        let replayed = Laptop::start(signer.clone(), id, replayed, self.fleet.now);
+        self.fleet.start(signer, home);
+        let shown = |laptop: &Laptop| {
+            let is_founded = !laptop.dossier().graph().ledger().is_empty();
+            is_founded.then(|| laptop.dossier().now().digest())
+        };
+        let is_alike = shown(self.laptop(who)?) == shown(&replayed);
+        ensure!(is_alike, "{who} shows something else for having loaded a snapshot");
         self.laptop(who)?.whole_copy().graph().ids().for_each(|id| _ = lost.remove(&id));
         Ok(lost)
     }

@@ -157,7 +157,8 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     let revoked = Instant::now();
     let request = json!({"who": attacker.to_string(), "since": since});
     let removal = remotes[HERE].sign(id, "revoke", &request)?;
-    let agreed = await_agreement(id, removal, &remotes)? - revoked;
+    let applied = await_agreement(id, removal, &remotes)? - revoked;
+    let agreed = revoked.elapsed();
     thread::sleep(SETTLING);
     let growth_after_removal = growth_mib();
     laptops.shut_down()?;
@@ -168,6 +169,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         "peers": peers,
         "since": arguments.since,
         "tally": tally.map(|it| format!("{it:?}")),
+        "applied_after_removal_ms": milliseconds(applied),
         "agreed_after_removal_ms": milliseconds(agreed),
         "in_peace": in_peace,
         "load_ratio": rounded(after.load_ms / in_peace.load_ms),
@@ -224,17 +226,17 @@ fn type_for(
     })
 }
 
-/// Says when every peer had applied the removal, which has all that counts in its past. Digests of so
-/// much text take seconds, so they are compared after the clock has stopped.
+/// Returns once the peers' digests are seen to match. It says when they had all applied the removal,
+/// which is seconds earlier, since a digest of so much text takes that long.
 fn await_agreement(id: OpId, removal: Name, remotes: &[Remote]) -> Result<Instant> {
     for remote in remotes {
         ensure!(remote.awaits(id, &[removal], PATIENCE)?, "the honest peers never agreed");
     }
-    let agreed_at = Instant::now();
+    let applied_at = Instant::now();
     let digests = remotes.iter().map(|remote| Ok(remote.holdings(id, true)?.digest));
     let digests = digests.collect::<Result<Vec<_>>>()?;
     ensure!(digests.iter().all(|digest| *digest == digests[0]), "they show {digests:?}");
-    Ok(agreed_at)
+    Ok(applied_at)
 }
 
 /// Restarts two peers several times. Each time, one has a little to catch up on.

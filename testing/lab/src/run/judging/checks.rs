@@ -1,6 +1,7 @@
 //! A group of checks: their clocks stop, traffic pauses, and the peers must then agree.
 
 use std::{
+    collections::BTreeMap,
     thread,
     time::{Duration, Instant},
 };
@@ -35,6 +36,9 @@ pub struct Outcome {
     /// The longest that a watched keystroke took to reach another peer.
     #[serde(skip_serializing_if = "Option::is_none")]
     live_seconds: Option<f64>,
+    /// How often the lab tried a `sync` or a `join` again, by why it had failed.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    retries: BTreeMap<String, u32>,
 }
 
 impl Outcome {
@@ -82,7 +86,9 @@ impl Run<'_> {
         self.settle(&mut trials);
         self.end_attacks()?;
         self.end_syncs()?;
+        let retries = std::mem::take(&mut *self.era.retries.lock());
         for mut trial in trials {
+            trial.outcome.retries = retries.clone();
             trial.judge_liveness(delays.get(&trial.check.dossier));
             self.report(&trial.conclude())?;
         }

@@ -30,7 +30,7 @@ impl Run<'_> {
         let newcomers = Vec::from_iter(names.iter().filter(|it| !online.contains(*it)).cloned());
         let arrivals = self.era.remotes(&newcomers);
         let everyone = [self.era.remotes(&self.era.online()), arrivals.clone()].concat();
-        in_parallel(self.era.running(&newcomers), |remote| remote.introduce(&everyone))?;
+        self.give_addresses(&newcomers, &everyone)?;
 
         self.start_clock(names)?;
         self.era.wiring.online.extend(newcomers.iter().cloned());
@@ -76,11 +76,21 @@ impl Run<'_> {
         let mut online = self.era.online();
         let everyone = self.era.remotes(&self.era.online());
         online.retain(|name| names.contains(name));
-        in_parallel(self.era.running(&online), |it| {
-            it.introduce(&everyone).and_then(|()| it.roam())
-        })?;
+        self.give_addresses(&online, &everyone)?;
+        in_parallel(self.era.running(&online), |remote| remote.roam())?;
         if !online.is_empty() {
             self.invite_online();
+        }
+        Ok(())
+    }
+
+    /// Tells those of `names` whose disks have never been told where their `colleagues` are.
+    fn give_addresses(&mut self, names: &[String], colleagues: &[Remote]) -> Result<()> {
+        let mut strangers = self.era.running(names);
+        strangers.retain(|remote| !self.era.machines[&remote.name].has_addresses);
+        in_parallel(&strangers, |remote| remote.introduce(colleagues))?;
+        for remote in strangers {
+            self.era.machine_mut(&remote.name)?.has_addresses = true;
         }
         Ok(())
     }
@@ -123,7 +133,7 @@ impl Run<'_> {
             let id = self.stage.case(first).id();
             let caller = caller.clone();
             let callee = callee.clone();
-            persist(&self.era.dialling, move |_| caller.sync(id, &callee));
+            self.persist(&self.era.dialling, move |_| caller.sync(id, &callee));
         }
         self.invite(&self.era.dialling, caller, slice::from_ref(callee));
         self.invite(&self.era.dialling, callee, slice::from_ref(caller));
@@ -139,15 +149,25 @@ impl Run<'_> {
             let hosts = Vec::from_iter(hosts.cloned());
             if !hosts.is_empty() {
                 let first = usize::from(guest.key.0[0]);
-                persist(lease, move |tries| guest.join(id, &hosts[(first + tries) % hosts.len()]));
+                self.persist(lease, move |tries| {
+                    guest.join(id, &hosts[(first + tries) % hosts.len()])
+                });
             }
         }
     }
-}
 
-/// Tries until it succeeds, as a user would. Whether it ever did is for a check to find.
-fn persist(lease: &Lease, attempt: impl Fn(usize) -> Result<()> + Send + 'static) {
-    lease.spawn(move |tenure| {
-        (0..).find(|&tries| attempt(tries).is_ok() || !tenure.outlasts(REDIAL_AFTER));
-    });
+    /// Tries until it succeeds, as a user would, and has the next check report each failure.
+    /// Whether it ever succeeded is for that check to find.
+    fn persist(&self, lease: &Lease, attempt: impl Fn(usize) -> Result<()> + Send + 'static) {
+        let retries = self.era.retries.clone();
+        lease.spawn(move |tenure| {
+            for tries in 0.. {
+                let Err(error) = attempt(tries) else { return };
+                if !tenure.outlasts(REDIAL_AFTER) {
+                    return;
+                }
+                *retries.lock().entry(format!("{error:#}")).or_default() += 1;
+            }
+        });
+    }
 }

@@ -26,6 +26,9 @@ pub struct Machine {
     pub stored: BTreeMap<String, Cut>,
     /// Whether it may hold something that it did not get from the script.
     pub has_secrets: bool,
+    /// Whether this disk has been given the colleagues' addresses. That stands in for the address
+    /// book of a real home, and is not repeated when the peer merely restarts.
+    pub has_addresses: bool,
     host: Host,
     process: Option<Process>,
     scratch: PathBuf,
@@ -51,6 +54,7 @@ impl Machine {
             faults: Vec::new(),
             stored: BTreeMap::new(),
             has_secrets: false,
+            has_addresses: false,
             host,
             process: None,
             scratch,

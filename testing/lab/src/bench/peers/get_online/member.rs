@@ -45,8 +45,8 @@ impl<P: Deref<Target = Namespace>> Member<P> {
 
     /// Has it give way to the hubs and the backbone. They serve everybody, and would have machines of
     /// their own, but the kernel gives each only the share of one among hundreds of colleagues.
-    pub fn in_the_background(self) -> Self {
-        Self { niceness: BACKGROUND_NICENESS, ..self }
+    pub fn in_the_background(self, gives_way: bool) -> Self {
+        Self { niceness: if gives_way { BACKGROUND_NICENESS } else { 0 }, ..self }
     }
 
     pub fn key(&self) -> Key {

@@ -58,6 +58,9 @@ pub struct Layout {
     /// The laptop's line. Everybody else's is the office link.
     #[arg(long, value_enum, default_value_t = Route::Office)]
     link: Route,
+    /// Give the colleagues as much of the processors as the hubs, and no extra time to settle
+    #[arg(long)]
+    as_equals: bool,
 }
 
 /// Where a colleague's machine is.
@@ -127,7 +130,8 @@ impl Town {
                 false if network == Network::Local => Place::on(premises.clone())?,
                 false => Place::on(layout.colleagues.build(&internet, Link::OFFICE)?)?,
             };
-            Ok(Member::new(key, place, &sandbox, cores(nth + 1)).in_the_background())
+            Ok(Member::new(key, place, &sandbox, cores(nth + 1))
+                .in_the_background(!layout.as_equals))
         })?;
 
         let mut town = Self {
@@ -144,7 +148,8 @@ impl Town {
             template: Template::of(&mut newsroom.world)?,
         };
         town.start_everybody(newsroom)?;
-        thread::sleep(SETTLING + SETTLING_EACH * layout.online as u32);
+        let crowd = if layout.as_equals { 0 } else { layout.online as u32 };
+        thread::sleep(SETTLING + SETTLING_EACH * crowd);
         Ok(town)
     }
 
@@ -179,7 +184,8 @@ impl Town {
                 _ => self.layout.colleagues.build(&self.internet, Link::OFFICE)?,
             };
             let next = Member::new(key, Place::on(premises)?, &self.sandbox, colleague.cores);
-            let mut last = std::mem::replace(colleague, next.in_the_background());
+            let mut last =
+                std::mem::replace(colleague, next.in_the_background(!self.layout.as_equals));
             last.stop()?;
             newsroom.world.write_home(key, &everything, &colleague.home)?;
             self.template.write(&colleague.home)?;
