@@ -71,20 +71,20 @@ impl Context {
         let paths = files_for(documents.iter().map(|it| &it.document));
         let mut files = Vec::new();
         for (DocumentText { document, text }, path) in documents.into_iter().zip(paths) {
-            if document.has_lookalike {
-                self.console.warn(&format!("{}: {LOOKALIKE}", path.display()));
-            }
             refuse_links(folder, &path)?;
             let file = folder.join(path);
             if !force && fs::read(&file).is_ok_and(|present| present != text.as_bytes()) {
                 let cause = format!("{} holds something else", file.display());
                 return Err(Kind::Conflict.because(cause, "choose another folder, or add --force"));
             }
-            files.push((file, text));
+            files.push((file, text, document.has_lookalike));
         }
-        for (file, text) in &files {
+        for (file, text, has_lookalike) in &files {
             let written = fs::create_dir_all(file.parent().unwrap_or(folder));
             written.and_then(|()| fs::write(file, text)).map_err(|it| file_problem(file, &it))?;
+            if *has_lookalike {
+                self.console.warn(&format!("{}: {LOOKALIKE}", file.display()));
+            }
         }
         self.console.report(&json!({ "documents": files.len() }), |_| {
             vec![format!("Wrote {} to {}.", count(files.len(), "document"), folder.display())]
