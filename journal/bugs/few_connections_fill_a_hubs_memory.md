@@ -9,3 +9,5 @@
 **Cost.** A hub that owes over 128 MiB of replies at once breaks off the largest visits, which are made again.
 
 **Test.** The one that showed it.
+
+**Attack.** A second engineer ran its test again, and tried nothing new.

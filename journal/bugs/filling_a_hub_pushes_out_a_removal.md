@@ -9,3 +9,5 @@
 **Cost.** One more round trip for a removal. Up to a quarter of a hub cannot be evicted.
 
 **Test.** `testing/mail-sim/tests/mailbox/delivery.rs`, which failed before, and `shelter.rs`, with urgent junk.
+
+**Attack.** A second engineer found three more ways, each now with a test in `shelter.rs`. The grants before a removal could be pushed out, and the notice was then of no use: it now carries all of its past that a member has not reported holding, up to 1 MiB. Four networks could fill the shelter for everyone: networks that hold little now have a reserve, so a third of a hub cannot be evicted. And an admin who had used her quota was refused: a sheltered post is now taken beyond it.

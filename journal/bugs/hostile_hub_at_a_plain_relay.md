@@ -1,11 +1,13 @@
-# A hostile hub can take a laptop's place at a plain relay (open)
+# A hostile hub could take a laptop's place at a plain relay (a hostile plain relay still can)
 
-**How it showed.** It was admitted in [the hostile reviews](../hostile-reviews.md). Traffic stays encrypted, but what is sent to the laptop there goes to the hub. A Tideline hub is not fooled.
+**How it showed.** It was admitted in [the hostile reviews](../hostile-reviews.md). Traffic stays encrypted, but what is sent to the laptop there goes to the impostor. A Tideline hub is not fooled.
 
 **Cause.** The relay library's client signs any challenge that it is sent, and that signature names no relay.
 
-**Fix.** Not tried. The library has no switch for it, and its handshake is private, so it takes a client of our own. A plain relay without TLS could then not be used at all.
+**Fix.** At a Tideline hub the library is given a throwaway key, and the laptop signs only that this key stands for it at that hub (`stand_in.rs`). **Not fixed** where the hostile party is itself a plain relay. One without TLS admits nobody but by that signature, and cannot be told from a hostile one, so the only fix is to give those up.
 
-**Cost.** None yet.
+**Cost.** A signature for each connection to a hub. The bearer token is longer, so a hub of an earlier build refuses to relay for an upgraded laptop.
 
-**Test.** `a_laptop_gives_a_relay_nothing_that_admits_it_to_another`, which is expected to fail.
+**Test.** `a_laptop_gives_a_hub_nothing_that_admits_it_to_a_plain_relay`. What is left is shown by `a_laptop_gives_a_relay_nothing_that_admits_it_to_another`, which is expected to fail.
+
+**Attack.** Nobody but its author has tried it. A unit test replays a stand-in under another key and at another hub.

@@ -9,3 +9,5 @@
 **Cost.** The same.
 
 **Test.** The one that showed it.
+
+**Attack.** A second engineer ran its test again, and tried nothing new.

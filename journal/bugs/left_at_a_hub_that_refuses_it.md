@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `work_that_the_hub_refuses_is_not_said_to_be_left` in `tests/cli/left_at_hub.rs`. It fails on the earlier build.
+
+**Attack.** A second engineer read the fix and ran its test again, and tried nothing new.

@@ -9,3 +9,5 @@
 **Cost.** About once in 30 days, what members have not reported holding is posted again.
 
 **Test.** `testing/mail-sim/tests/mailbox/left.rs`: `an_author_hears_that_her_parcels_have_expired…`, `a_hub_that_keeps_losing…`, and the random stories of `departure.rs`. Only the story was seen to fail. The random stories then found that half a first copy could say "left", in 13 seeds of 1,200, so it now says nothing.
+
+**Attack.** A second engineer found that the loss of a stranger's junk [counts as a loss too](junk_in_a_mailbox_pauses_its_members.md). The test of pauses had been given more visits when they were made to begin later, so `the_first_seven_losses…` now pins each pause to the second.

@@ -9,3 +9,5 @@
 **Cost.** A laptop that cannot reach its hub no longer says that work is left there.
 
 **Test.** `a_running_peer_leaves_its_work_again…` in `tests/cli/left_at_hub.rs`. It fails on the earlier build.
+
+**Attack.** A second engineer read the fix and ran its test again, and tried nothing new.

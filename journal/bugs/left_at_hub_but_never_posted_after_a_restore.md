@@ -9,3 +9,5 @@
 **Cost.** Some of that log may be posted needlessly, once.
 
 **Test.** `testing/mail-sim/tests/mailbox/delivery.rs`, which failed before.
+
+**Attack.** A second engineer read the fix and ran the random stories of `departure.rs` again, which have removals, wipes and restores, and tried nothing new.

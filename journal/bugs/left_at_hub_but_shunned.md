@@ -9,3 +9,5 @@
 **Cost.** Removing someone who has posted has the remover post again all that members have not reported holding.
 
 **Test.** `testing/mail-sim/tests/mailbox/delivery.rs`, which failed before, and `what_a_member_claimed_to_have_left…` in `left.rs`.
+
+**Attack.** A second engineer read the fix and ran the random stories of `departure.rs` again, which have removals, wipes and restores, and tried nothing new.

@@ -9,3 +9,5 @@
 **Cost.** Small parcels use up a quota up to twice as fast.
 
 **Test.** `testing/mail-sim/tests/mailbox/delivery.rs`, which failed before.
+
+**Attack.** A second engineer read the fix and ran its test again, and tried nothing new.

@@ -9,3 +9,5 @@
 **Cost.** After a hub is listed or wiped, a few members may each leave a copy, where one did. Labels and pages have new fields, so after an upgrade each mailbox is read afresh and one copy is posted again.
 
 **Test.** `testing/mail-sim/tests/mailbox/delivery.rs`, which failed before, and in `left.rs` `a_newcomer_is_told…` and `an_admin_posts_her_own_removal…`, which were written after the fix.
+
+**Attack.** A second engineer found that [a crowd of strangers](crowd_hides_a_new_admins_removal.md) did the same. An office was also upgraded from the earlier build with work and a removal waiting, and nothing was lost or wrongly said to be left. `upgrade.rs` keeps such a hub's disk.

@@ -9,3 +9,5 @@
 **Cost.** Whoever lacks that much hears of the removal only after its past.
 
 **Test.** `testing/mail-sim/tests/mailbox/delivery.rs`, which failed before.
+
+**Attack.** A second engineer read the fix and ran its test again, and tried nothing new.

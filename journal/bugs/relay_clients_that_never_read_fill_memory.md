@@ -9,3 +9,5 @@
 **Cost.** A lock for each relayed batch. About a thousand clients behind one router who have all relayed a bulk fill the budget, and the largest then connect afresh. The buffers of a host's first eight clients are bounded only by the number of clients.
 
 **Test.** The one that showed it.
+
+**Attack.** A second engineer ran its test again, and tried nothing new.

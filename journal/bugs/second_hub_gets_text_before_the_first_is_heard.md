@@ -9,3 +9,5 @@
 **Cost.** A round trip for a post, and 0.5 s while another hub is dead. A hub that is silent for longer is still missed.
 
 **Test.** `nothing_is_sealed_at_one_hub_while_a_removal_waits_at_another` in `testing/lab/tests/hub_abuse.rs`, for `sync` and for a running peer.
+
+**Attack.** A second engineer read the fix and ran its test again, and tried nothing new.

@@ -4,8 +4,10 @@
 
 **Cause.** `sync` awaited every hub, holding the home.
 
-**Fix.** Once one hub has settled, the others have five seconds, or as long again, and are then named as too slow. One that may hold a removal has the gate's 30 s. With no peer running, a sole slow hub still keeps other commands waiting.
+**Fix.** Once one hub has settled, the others have five seconds, or as long again, and are then named as too slow. One that may hold a removal has the gate's 30 s.
 
 **Cost.** A slow second hub may be left with part of the work.
 
 **Test.** `a_hub_that_dawdles_does_not_hang_a_sync_with_another` in `testing/lab/tests/hub_abuse.rs`, which failed before.
+
+**Attack.** With a sole slow hub and no peer running, a second engineer's `revoke` waited two minutes behind `sync`, and failed. `sync`, `join` and `requests` now give the home up to a waiting command after five seconds, and begin again (`request_online`), which costs them the request that was under way. `a_sole_hub_that_dawdles…` shows it. `approve` cannot be repeated once it has signed, so it still keeps the home while it visits: `nor_does_one_that_dawdles_during_an_approval` is expected to fail, and no fix was tried.

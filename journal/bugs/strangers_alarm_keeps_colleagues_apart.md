@@ -9,3 +9,5 @@
 **Cost.** One more request when the members have changed.
 
 **Test.** That test, in `testing/lab/tests/hub_abuse.rs`, which failed before, and `testing/mail-sim/tests/mailbox/alarms.rs`.
+
+**Attack.** A second engineer found that a laptop could trust an alarm which did not yet heed a new admin. That is [fixed](crowd_hides_a_new_admins_removal.md).

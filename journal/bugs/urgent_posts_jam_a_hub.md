@@ -9,3 +9,5 @@
 **Cost.** None seen.
 
 **Test.** That test, in `testing/lab/tests/hub_abuse.rs`. It failed before.
+
+**Attack.** A second engineer read the fix and ran its test again, and tried nothing new.

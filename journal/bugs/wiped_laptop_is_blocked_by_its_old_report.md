@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `testing/mail-sim/tests/mailbox/delivery.rs`. Both failed before.
+
+**Attack.** A second engineer read the fix and ran the random stories of `departure.rs` again, which have removals, wipes and restores, and tried nothing new.

@@ -10,7 +10,7 @@ use axum::{
 use serde::{Deserialize, Serialize};
 use tideline_core::{ActError, Malformed, Refusal, Unprovable};
 use tideline_net::{BindError, DialError};
-use tideline_node::{Decline, Obstacle};
+use tideline_node::{Decline, MailError, Obstacle};
 use utoipa::ToSchema;
 
 /// What to do about a peer, or a ticket, of another version.
@@ -252,7 +252,8 @@ impl From<tideline_node::Error> for Problem {
             }
             Error::Bind(_) => (Kind::Failed, "check the addresses given to `tideline up`"),
             Error::Offline | Error::ShuttingDown => (Kind::Unreachable, "start `tideline up`"),
-            Error::Dial(DialError::OtherVersion) => (Kind::Conflict, SAME_VERSION),
+            Error::Dial(DialError::OtherVersion)
+            | Error::Mailbox { why: MailError::OtherVersion, .. } => (Kind::Conflict, SAME_VERSION),
             Error::Dial(_) => (
                 Kind::Unreachable,
                 "check that their `tideline up` is running, with that key and at that address; \

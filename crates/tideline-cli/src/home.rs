@@ -4,6 +4,7 @@
 
 use std::{
     convert::Infallible,
+    fs::{File, TryLockError},
     path::PathBuf,
     pin::pin,
     time::{Duration, Instant},
@@ -29,6 +30,8 @@ const ANNOUNCE_CHECK: Duration = Duration::from_secs(1);
 /// Long enough for another command to open a large dossier, or to make a first copy.
 const PATIENCE: Duration = Duration::from_secs(120);
 const SILENT_WAIT: Duration = Duration::from_secs(1);
+/// How often a command that is online looks whether another is waiting for the home.
+const CLAIM_CHECK: Duration = Duration::from_millis(100);
 const RETRY: Duration = Duration::from_millis(5);
 
 /// How a home can be used.
@@ -100,7 +103,7 @@ pub async fn take_turn(home: &Home) -> Result<Turn, Problem> {
 }
 
 async fn await_turn(home: &Home) -> Result<Turn, Problem> {
-    let began = Instant::now();
+    let (began, mut claim) = (Instant::now(), None);
     loop {
         match home.lock(Duration::ZERO) {
             Ok(locked) => {
@@ -123,7 +126,33 @@ async fn await_turn(home: &Home) -> Result<Turn, Problem> {
                 "a peer is running on this home, but the disk is too full for it to say where";
             return Err(Kind::DiskFull.because(cause, "free some space, or stop that peer"));
         }
+        claim = claim.or_else(|| claim_next_turn(home));
         sleep(RETRY).await;
+    }
+}
+
+/// Shows whoever has the home that this process waits for it, until the result is dropped. It is a
+/// shared lock on the home's folder, which needs no room on the disk and ends with the process.
+fn claim_next_turn(home: &Home) -> Option<File> {
+    File::open(home.path()).ok().filter(|folder| folder.try_lock_shared().is_ok())
+}
+
+fn is_claimed(home: &Home) -> bool {
+    File::open(home.path()).is_ok_and(|it| matches!(it.try_lock(), Err(TryLockError::WouldBlock)))
+}
+
+/// Resolves once another process is waiting for the home.
+pub async fn await_claim(home: &Home) {
+    while !is_claimed(home) {
+        sleep(CLAIM_CHECK).await;
+    }
+}
+
+/// Gives those who are waiting for a home that has been let go a moment in which to take it.
+pub fn let_claimants_in(home: &Home) {
+    let began = Instant::now();
+    while is_claimed(home) && began.elapsed() < SILENT_WAIT {
+        std::thread::sleep(RETRY);
     }
 }
 

@@ -82,6 +82,11 @@ pub const SHELTER_PARTS_BY_AGE: u64 = 8;
 pub const SHELTER_PARTS_BY_NETWORK: u64 = 32;
 /// One key has at most one part of the disk in this many.
 pub const SHELTER_PARTS_BY_KEY: u64 = 64;
+/// A few networks can fill a shelter, so for networks that hold little it grows to one part in this many.
+/// It takes over 1,300 of those to fill the difference.
+pub const SHELTER_PARTS_WITH_RESERVE: u64 = 6;
+/// A network holds little while it has at most one part of the disk in this many, which is 256 KiB by default.
+pub const SHELTER_PARTS_OF_LITTLE: u64 = 32_768;
 /// What a wrap is charged, with its recipient's key and alarm.
 pub const WRAP_BYTES: usize = 256;
 /// A key is new for a week after its first post.

@@ -74,7 +74,7 @@ impl Server {
 
         let budget = Budget::new(limits::BUDGET_BYTES);
         let metrics = Arc::new(Metrics::new(Clients::new(identity.key(), budget)));
-        let relay = Relay::new(tls, identity.password, metrics.clone());
+        let relay = Relay::new(tls, &identity, metrics.clone());
         let mut tasks = JoinSet::new();
         tasks.spawn(relay.serve(tcp));
         tasks.spawn(observer::serve(observer.clone(), metrics.clone()));

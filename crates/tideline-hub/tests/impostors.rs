@@ -6,9 +6,15 @@ use anyhow::{Context, Result};
 use futures_util::{SinkExt, StreamExt};
 use iroh_base::SecretKey;
 use iroh_relay::protos::common::FrameType;
+use rcgen::{CertificateParams, KeyPair};
+use rustls::{ServerConfig, pki_types::PrivatePkcs8KeyDer};
 use tideline_hub::{Config, Server};
-use tokio::net::{TcpListener, TcpStream};
-use tokio_rustls::TlsConnector;
+use tideline_net::{Hub, Key, Password};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::{TcpListener, TcpStream},
+};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
 use tokio_websockets::{ClientBuilder, Message, ServerBuilder};
 
 /// What any client of the relay protocol answers to a challenge. That names no relay, so a hostile hub
@@ -40,6 +46,30 @@ async fn a_signature_that_a_laptop_gave_to_another_hub_admits_nobody() -> Result
     Ok(())
 }
 
+#[tokio::test]
+async fn a_laptop_gives_a_hub_nothing_that_admits_it_to_a_plain_relay() -> Result<()> {
+    let (secret, challenge) = (SecretKey::from_bytes(&[2; 32]), [7; 16]);
+    let (listener, (key, tls)) = (TcpListener::bind("127.0.0.1:0").await?, hub_identity()?);
+    let hub = Hub::new(key, Password([0; 16]), vec![listener.local_addr()?])?;
+    let usable = answer(&secret, &challenge);
+    tokio::spawn(async move { hub.connect(&secret).await.map(drop) });
+    let stream = TlsAcceptor::from(Arc::new(tls)).accept(listener.accept().await?.0).await?;
+    assert_ne!(answer_given(stream, &challenge).await?, Some(usable));
+    Ok(())
+}
+
+/// A key, and a certificate that proves it as a hub's does.
+fn hub_identity() -> Result<(Key, ServerConfig)> {
+    let pair = KeyPair::generate_for(&rcgen::PKCS_ED25519)?;
+    let certificate = CertificateParams::default().self_signed(&pair)?;
+    let secret = PrivatePkcs8KeyDer::from(pair.serialize_der());
+    let tls = ServerConfig::builder_with_provider(iroh_relay::tls::default_provider())
+        .with_protocol_versions(&[&rustls::version::TLS13])?
+        .with_no_client_auth()
+        .with_single_cert(vec![certificate.into()], secret.into())?;
+    Ok((pair.public_key_raw().try_into()?, tls))
+}
+
 /// A plain relay takes that answer from anyone, so whoever asked for it can be the laptop there.
 #[tokio::test]
 #[should_panic(expected = "the laptop signed a challenge that names no relay")] // Known bug.
@@ -52,11 +82,19 @@ async fn a_laptop_gives_a_relay_nothing_that_admits_it_to_another() {
 
 async fn answer_to_a_hostile_relay(secret: SecretKey, challenge: &[u8]) -> Result<Option<Vec<u8>>> {
     let listener = TcpListener::bind("127.0.0.1:0").await?;
-    let relay: tideline_net::Hub = format!("http://{}/", listener.local_addr()?).parse()?;
+    let relay: Hub = format!("http://{}/", listener.local_addr()?).parse()?;
     tokio::spawn(async move { relay.connect(&secret).await.map(drop) });
+    answer_given(listener.accept().await?.0, challenge).await
+}
+
+/// Plays a relay that challenges the laptop at the other end of `stream`.
+async fn answer_given(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    challenge: &[u8],
+) -> Result<Option<Vec<u8>>> {
     let server = ServerBuilder::new()
         .add_header("sec-websocket-protocol".parse()?, "iroh-relay-v2".parse()?)?;
-    let (_, mut socket) = server.accept(listener.accept().await?.0).await?;
+    let (_, mut socket) = server.accept(stream).await?;
     socket.send(Message::binary([&[FrameType::ServerChallenge as u8], challenge].concat())).await?;
     Ok(socket.next().await.and_then(Result::ok).map(|it| it.as_payload().to_vec()))
 }

@@ -231,6 +231,7 @@ impl<D: Disk> Collector<'_, D> {
                     continue;
                 }
                 recipient.addressed.add(graph, &addition);
+                recipient.has_had_copy |= addition.has_copy;
                 if reached.binary_search(&key).is_ok() {
                     recipient.reachable.add(graph, &addition);
                 }

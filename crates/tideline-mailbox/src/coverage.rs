@@ -66,6 +66,8 @@ pub(crate) struct Recipient {
     pub reported_at: Serial,
     /// Whether they have sealed a parcel for the user, and so know the user.
     pub has_addressed_user: bool,
+    /// Whether they have ever held or been left a whole copy, whatever they have reported since.
+    pub has_had_copy: bool,
     /// Whether they are finally removed, and have been left all that they are owed.
     pub is_finished: bool,
     /// The posters whose labels do not count for them.
@@ -113,6 +115,7 @@ impl Coverage {
             reported: Holding { operations, has_copy: report.is_complete, told: [0; 32] },
             reported_at: serial,
             has_addressed_user: true,
+            has_had_copy: recipient.has_had_copy || report.is_complete,
             doubts: report.doubts.clone(),
             ..Recipient::default()
         };
@@ -184,7 +187,8 @@ impl Coverage {
                 out.put(&holding.told);
             }
             out.put_number(recipient.reported_at);
-            out.put(&[recipient.has_addressed_user, recipient.is_finished].map(u8::from));
+            let Recipient { has_addressed_user, has_had_copy, is_finished, .. } = *recipient;
+            out.put(&[has_addressed_user, has_had_copy, is_finished].map(u8::from));
             encode_keys(&recipient.doubts, out);
         });
         out.put_number(self.lost_through);
@@ -216,6 +220,7 @@ impl Coverage {
                 addressed: holding(from)?,
                 reported_at: from.number()?,
                 has_addressed_user: from.flag()?,
+                has_had_copy: from.flag()?,
                 is_finished: from.flag()?,
                 doubts: from.list(limits::DOUBTS, WHAT, Key::decode)?,
             };

@@ -54,6 +54,8 @@ pub const POST_PARCELS: usize = 64;
 pub const QUOTA_BYTES: u64 = 256 * MIB as u64;
 /// Repairs stop when this much of the quota is left, so that nobody can use it up by asking for them.
 pub(crate) const RESERVED_BYTES: u64 = QUOTA_BYTES / 2;
+/// Someone's first copy is no repair, and stops only when this much is left for the user's own work.
+pub const RESERVED_FROM_FIRST_COPIES_BYTES: u64 = QUOTA_BYTES / 8;
 /// The most, by size, that is posted of what nobody may need, such as someone else's excluded work.
 pub(crate) const OPTIONAL_SIZE: u64 = MIB as u64;
 /// How many of the latest people to be removed are told so, though they have never used the mailbox.

@@ -1,6 +1,6 @@
 //! What one laptop knows of one dossier's parcels at one hub.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use tideline_core::{
     Digest, Key, Malformed, OpId,
@@ -15,6 +15,7 @@ use crate::{
     label::encode_keys,
     limits,
     repair::Repair,
+    strangers::Strangers,
     wire::{
         Alarm, Audience, Collect, Cursor, KeyId, MailboxId, Page, PosterHint, Reply, Request,
         Serial, poster_hint,
@@ -22,7 +23,7 @@ use crate::{
 };
 
 const WHAT: &str = "a mailbox's record";
-const RECORD_VERSION: &[u8; 8] = b"mailbox3";
+const RECORD_VERSION: &[u8; 8] = b"mailbox4";
 
 /// What one laptop knows of one dossier's parcels at one hub. It belongs with one loaded replica,
 /// and a host saves it after each visit. Losing it costs only a longer visit.
@@ -31,8 +32,9 @@ pub struct Mailbox {
     pub(crate) cursor: Cursor,
     /// The alarm of the last page, when everything was last collected.
     pub(crate) alarm: Alarm,
-    /// The posters who were strangers when their parcels went by, each with the first of those.
-    pub(crate) skipped: BTreeMap<PosterHint, Serial>,
+    /// Whom the request for that page named.
+    pub(crate) asked: Asked,
+    strangers: Strangers,
     pub(crate) coverage: Coverage,
     pub(crate) repair: Repair,
     /// The times that the hub has lost parcels which were relied on.
@@ -89,31 +91,25 @@ impl Mailbox {
     }
 
     /// Notes what a page says besides its parcels, and says whether any that was relied on is lost.
-    pub(crate) fn begin_page(&mut self, page: &Page) -> bool {
+    pub(crate) fn begin_page(&mut self, page: &Page, asked: Asked) -> bool {
         let had_parcels = self.coverage.rests_on.is_some();
         if page.is_restart {
             self.forget_contents();
         }
         self.exposed = page.exposed;
         let has_lapsed = self.coverage.note_loss(page.lost_through);
-        // A newcomer may be among the strangers who are forgotten, or whom a page has no room to name.
-        let is_crowded = self.skipped.len() + page.skipped.len() > limits::REMEMBERED_STRANGERS;
-        if is_crowded {
-            self.skipped.clear();
-        }
-        if page.has_lost || is_crowded || page.skipped.len() >= limits::SKIPPED_POSTERS {
+        if page.has_lost {
             self.repair.note_unknown_gap();
         }
-        for &(hint, serial) in &page.skipped {
-            self.skipped.entry(hint).or_insert(serial);
-        }
+        self.asked = asked;
+        self.strangers.note(&page.skipped);
         has_lapsed || (page.is_restart && had_parcels)
     }
 
     /// Forgets all that was believed to be at the hub, which has lost some of it.
     fn forget_contents(&mut self) {
         self.coverage.forget();
-        self.skipped.clear();
+        self.strangers = Strangers::default();
         self.posted_keys.clear();
         self.outsiders_served_at = None;
         self.repair.forget_reports();
@@ -146,17 +142,16 @@ impl Mailbox {
 
     /// Goes back to the first parcel of anyone who was a stranger and is not now. Says whether it did.
     pub(crate) fn rewind<D: Disk>(&mut self, replica: &Replica<D>) -> bool {
-        let posters = self.posters(replica);
-        let first =
-            self.skipped.extract_if(.., |hint, _| posters.contains(hint)).map(|(_, it)| it).min();
+        let first = self.strangers.take_first(&self.posters(replica), &self.asked.posters);
         first
             .map(|first| self.cursor.serial = self.cursor.serial.min(first.saturating_sub(1)))
             .is_some()
     }
 
-    pub(crate) fn collect<D: Disk>(&self, replica: &Replica<D>) -> Collect {
-        let posters = self.posters(replica).into_iter().collect();
-        Collect { cursor: self.cursor, posters, known_audience: audience(replica).id() }
+    /// Whom a request would name now.
+    pub(crate) fn to_ask<D: Disk>(&self, replica: &Replica<D>) -> Asked {
+        let members = audience(replica).keys().iter().copied().map(poster_hint).collect();
+        Asked { posters: self.posters(replica).into_iter().collect(), members }
     }
 
     /// The bytes for [`Mailbox::restore`] and [`Bookmark::decode`]. They hold no secret.
@@ -166,14 +161,13 @@ impl Mailbox {
         out.put(RECORD_VERSION);
         self.cursor.encode(out);
         out.put(&self.alarm);
-        out.put_list(&Vec::from_iter(self.posters(replica)), |hint, out| out.put(hint));
+        for hints in [&self.asked.posters, &self.asked.members] {
+            out.put_list(hints, |hint, out| out.put(hint));
+        }
         out.put_option(self.settled, |digest, out| out.put(&digest.0));
         out.put_number(self.report_due_at_s(replica));
         out.put_number(self.coverage.lost_through);
-        out.put_list(&Vec::from_iter(&self.skipped), |&(hint, &serial), out| {
-            out.put(hint);
-            out.put_number(serial);
-        });
+        self.strangers.encode(out);
         self.coverage.encode(replica.dossier().graph(), out);
         self.repair.encode(out);
         self.losses.encode(out);
@@ -189,14 +183,14 @@ impl Mailbox {
 
     fn decode<D: Disk>(saved: &[u8], replica: &Replica<D>) -> Result<Self, Malformed> {
         let from = &mut Reader::new(saved);
-        let Bookmark { cursor, alarm, settled, .. } = Bookmark::read(from)?;
-        let skipped = |from: &mut Reader| Ok::<_, Malformed>((from.array()?, from.number()?));
+        let Bookmark { cursor, alarm, asked, settled, .. } = Bookmark::read(from)?;
         let held_back = |is_paused| if is_paused { Shortfall::Paused } else { Shortfall::Rationed };
         Ok(Self {
             cursor,
             alarm,
             settled,
-            skipped: from.list(usize::MAX, WHAT, skipped)?.into_iter().collect(),
+            asked,
+            strangers: Strangers::decode(from)?,
             coverage: Coverage::decode(replica.dossier().graph(), from)?,
             repair: Repair::decode(from)?,
             losses: Backoff::decode(from)?,
@@ -223,13 +217,22 @@ pub(crate) fn audience<D: Disk>(replica: &Replica<D>) -> Audience {
     Audience::new(colleagues(replica).take(limits::RECIPIENTS - 1).chain([replica.owner()]))
 }
 
+/// Whom a request names to the hub, each list in order.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Asked {
+    /// Whose parcels to list.
+    pub posters: Vec<PosterHint>,
+    /// Whose posts are to change the user's alarm from then on.
+    pub members: Vec<PosterHint>,
+}
+
 /// As much of a saved [`Mailbox`] as it takes to look for news without loading the dossier.
 #[derive(Clone, Debug)]
 pub struct Bookmark {
     cursor: Cursor,
     /// Unless the hub has another alarm than this, no removal is waiting there.
     pub alarm: Alarm,
-    posters: Vec<PosterHint>,
+    asked: Asked,
     settled: Option<Digest>,
     report_due_at_s: u32,
     lost_through: Serial,
@@ -245,10 +248,11 @@ impl Bookmark {
         if from.array()? != *RECORD_VERSION {
             return Err(Malformed::Unknown(WHAT));
         }
+        let hints = |from: &mut Reader| from.list(limits::RECIPIENTS, WHAT, Reader::array);
         Ok(Self {
             cursor: Cursor::decode(from)?,
             alarm: from.array()?,
-            posters: from.list(limits::RECIPIENTS, WHAT, Reader::array)?,
+            asked: Asked { posters: hints(from)?, members: hints(from)? },
             settled: from.option(|from| from.array().map(Digest))?,
             report_due_at_s: from.number()?,
             lost_through: from.number()?,
@@ -257,13 +261,13 @@ impl Bookmark {
 
     /// Whether the hub has been told to heed the alarms of all these members.
     pub fn heeds(&self, members: &[Key]) -> bool {
-        members.iter().all(|&key| self.posters.binary_search(&poster_hint(key)).is_ok())
+        members.iter().all(|&key| self.asked.members.binary_search(&poster_hint(key)).is_ok())
     }
 
     /// A request for news, if a dossier with this [digest](tideline_sync::Hello::digest) has nothing to post.
     pub fn peek(&self, dossier: OpId, digest: Digest, now_s: u32) -> Option<Request> {
-        let collect =
-            Collect { cursor: self.cursor, posters: self.posters.clone(), ..Collect::default() };
+        let posters = self.asked.posters.clone();
+        let collect = Collect { cursor: self.cursor, posters, ..Collect::default() };
         let (mailbox, keys, parcels) = (MailboxId::of(dossier), Vec::new(), Vec::new());
         (self.settled == Some(digest) && now_s < self.report_due_at_s)
             .then_some(Request::Exchange { mailbox, keys, parcels, is_urgent: false, collect })

@@ -114,7 +114,7 @@ impl<'a, D: Disk> Post<'a, D> {
             if post.is_urgent {
                 return post;
             }
-            post.add_work(mailbox, room_bytes > limits::RESERVED_BYTES);
+            post.add_work(mailbox, room_bytes);
         }
         mailbox.held_back = post.held_back;
         if !post.is_full() && mailbox.report_due_at_s(replica) <= now_s {
@@ -141,31 +141,46 @@ impl<'a, D: Disk> Post<'a, D> {
         self.replica.dossier().permissions()
     }
 
-    fn add_work(&mut self, mailbox: &mut Mailbox, may_repair: bool) {
+    fn add_work(&mut self, mailbox: &mut Mailbox, room_bytes: u64) {
         if self.replica.sendable().is_some() {
             return;
         }
         // Today's edits must not wait behind one newcomer's first copy.
         let usual = median(self.graph(), self.covered.values().map(|it| &it.operations));
         usual.into_iter().for_each(|usual| self.add_packs_beyond(usual));
+        let may_repair = room_bytes > limits::RESERVED_BYTES;
         if may_repair {
             self.add_outsiders(mailbox);
-            let least = common(self.covered.values().map(|it| &it.operations));
-            least.into_iter().for_each(|least| self.add_packs_beyond(least));
-        } else if self.covered.keys().any(|&key| !self.is_covered(key, self.replica.essentials())) {
+        }
+        let has_room_for = |key: &Key| match mailbox.coverage.recipients.get(key) {
+            Some(recipient) if recipient.has_had_copy => may_repair,
+            _ => room_bytes > limits::RESERVED_FROM_FIRST_COPIES_BYTES,
+        };
+        let (served, rationed): (Vec<Key>, Vec<Key>) =
+            self.covered.keys().partition(|key| has_room_for(key));
+        let least = common(served.iter().map(|key| &self.covered[key].operations));
+        least.into_iter().for_each(|least| self.add_packs_beyond(least));
+        if rationed.iter().any(|&key| !self.is_covered(key, self.replica.essentials())) {
             self.held_back.get_or_insert(Shortfall::Rationed);
         }
         self.add_copy();
     }
 
-    /// Adds the latest announcements for whoever has not been told of them, with as much of their past
-    /// as the least covered of those people lacks. If that is too much, the usual member is told first.
+    /// Adds the latest announcements for whoever has not been told of them. A notice is of no use
+    /// without its past, and a hub may push out the packs that have that, so all of it goes along that
+    /// they have not said that they hold. If that is too much, it is what the least covered of them
+    /// lacks; and failing that, the usual member is told first.
     fn add_members_notices(&mut self, mailbox: &Mailbox) {
         let (latest, untold) = (self.announcements.latest(), self.untold(mailbox));
-        let cuts = || untold.values();
-        for base in common(cuts()).into_iter().chain(median(self.graph(), cuts())) {
-            let Some(notices) = self.announcements.notices(&base) else { continue };
-            let is_served = |key| untold.get(&key).is_some_and(|cut| cut.covers(&base));
+        let (cuts, nothing) = (|| untold.values(), Cut::default());
+        let reported = untold.keys().map(|key| {
+            mailbox.coverage.recipients.get(key).map_or(&nothing, |it| &it.reported.operations)
+        });
+        for base in
+            [common(reported), common(cuts()), median(self.graph(), cuts())].iter().flatten()
+        {
+            let Some(notices) = self.announcements.notices(base) else { continue };
+            let is_served = |key| untold.get(&key).is_some_and(|cut| cut.covers(base));
             let served = Served::new(&self.members, is_served);
             return self.add_notices(self.members.clone(), served, latest, notices);
         }

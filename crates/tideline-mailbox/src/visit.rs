@@ -10,10 +10,10 @@ use crate::{
     Draft, KeyDraft, Mailbox, Opened, Shortfall,
     collecting::Collector,
     limits,
-    mailbox::audience,
+    mailbox::{Asked, audience},
     posting::{Outgoing, Post},
     sealer::{Body, Contents, Drafted, Received, Unsealed},
-    wire::{Alarm, Cursor, Refusal, Serial},
+    wire::{Alarm, Collect, Cursor, Refusal, Serial},
 };
 
 /// Why a visit ended early. Whatever was collected until then is kept.
@@ -97,8 +97,8 @@ pub struct Visit {
     /// may have brought what it builds on.
     stuck: Option<(Serial, Op)>,
     retries: u32,
-    /// The audience that the hub was last told of, and whose alarms it heeds for the user.
-    heeded: [u8; 32],
+    /// Whom the latest request named, until a page answers it.
+    asked: Asked,
     /// Whether the last page showed a loss of parcels that were relied on, and that is not yet counted.
     has_new_loss: bool,
     /// Whether the host has been told to wait for the dossier's other hubs.
@@ -147,7 +147,7 @@ impl Visit {
             }
             (Contents::Refused(refusal), _) => return Err(VisitError::Refused(refusal)),
             (Contents::Page(page, parcels), Phase::Listing | Phase::Posting) => {
-                self.has_new_loss |= mailbox.begin_page(&page);
+                self.has_new_loss |= mailbox.begin_page(&page, std::mem::take(&mut self.asked));
                 self.awaits_receipt &= !page.is_restart;
                 self.room_bytes = page.room_bytes.into();
                 self.has_skipped |= !page.skipped.is_empty();
@@ -180,6 +180,10 @@ impl Visit {
         if std::mem::take(&mut self.has_new_loss) {
             mailbox.losses.note(now_s);
         }
+        // A colleague may have brought word of a new member, whose parcels have gone by.
+        if !matches!(self.phase, Phase::Taking { .. }) && mailbox.rewind(replica) {
+            self.phase = Phase::Listing;
+        }
         match self.phase {
             Phase::Taking { .. } => self.take_parcel(Collector { mailbox, replica, now, now_s }),
             Phase::Listing => Ok(self.exchange(mailbox, replica, Vec::new(), false)),
@@ -194,9 +198,10 @@ impl Visit {
         parcels: Vec<Outgoing>,
         is_urgent: bool,
     ) -> Step {
-        let (collect, members) = (mailbox.collect(replica), audience(replica));
+        self.asked = mailbox.to_ask(replica);
+        let (members, posters) = (audience(replica), self.asked.posters.clone());
+        let collect = Collect { cursor: mailbox.cursor, posters, known_audience: members.id() };
         let (generation, posted_keys) = (mailbox.generation, mailbox.posted_keys.clone());
-        self.heeded = members.id();
         self.send(Drafted::Exchange {
             parcels,
             is_urgent,
@@ -219,7 +224,7 @@ impl Visit {
         let post = Post::choose(mailbox, replica, self.room_bytes, self.is_volunteer, now_s);
         if post.parcels.is_empty() {
             // Until the hub hears of a new member, that member's removals would raise no alarm.
-            if self.heeded != audience(replica).id() {
+            if mailbox.asked.members != mailbox.to_ask(replica).members {
                 return self.exchange(mailbox, replica, Vec::new(), false);
             }
             self.outcome = match mailbox.held_back {

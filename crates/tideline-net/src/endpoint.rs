@@ -22,10 +22,12 @@ use tokio::{
 };
 
 use crate::{
-    BindError, Budget, Change, Connection, DialError, Discovery, Hub, HubState, Key, Question,
+    BindError, Budget, Change, Connection, DialError, Discovery, Hub, HubState, Key, Password,
+    Question,
     addressee::{self, Addressee},
     aliases::Remote,
     changes, ciphers,
+    departed::GuestList,
     hubs::{self, Hubs},
     limits, lobby,
     lost_handshake::HandshakeWatch,
@@ -63,6 +65,8 @@ pub struct Config {
     pub budget: Budget,
     /// Whether a key is known here, so that it is answered even during a flood of strangers.
     pub knows: Knows,
+    /// Whoever [asks](Endpoint::dial_asking) with this is answered during such a flood too.
+    pub password: Option<Password>,
 }
 
 impl Config {
@@ -77,6 +81,7 @@ impl Config {
             first_flight_bytes: limits::FIRST_CONGESTION_WINDOW_BYTES,
             budget: Budget::new(limits::BUDGET_BYTES),
             knows: Arc::new(|_| true),
+            password: None,
         }
     }
 
@@ -137,7 +142,7 @@ impl Endpoint {
             hubs.clone(),
             narrow,
             budget,
-            config.knows.clone(),
+            GuestList { knows: config.knows.clone(), password: config.password },
             arrived,
             asked,
         ));

@@ -67,7 +67,7 @@ pub use discovery::{Circle, Discovery, Neighbour};
 pub use endpoint::{Config, Endpoint, Knows};
 pub use error::{BindError, Cause, DialError, Disconnected, StreamError};
 pub use frames::{FrameReceiver, FrameSender};
-pub use hubs::{BadHub, Hub, HubState, Password};
+pub use hubs::{BadHub, Hub, HubState, Password, StandIn};
 pub use question::Question;
 
 /// An Ed25519 public key, which names a peer.

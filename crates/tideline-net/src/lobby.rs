@@ -25,7 +25,7 @@ use crate::{
     Budget, Connection, Key, Knows, Origin, Question,
     addressee::Addressee,
     connection::socket_address,
-    departed::Departed,
+    departed::{Departed, GuestList},
     hubs::{self, Hubs},
     limits,
     question::PendingAnswer,
@@ -38,7 +38,7 @@ pub(crate) async fn run(
     hubs: Arc<Hubs>,
     narrow: Arc<ServerConfig>,
     budget: Budget,
-    knows: Knows,
+    guests: GuestList,
     arrivals: mpsc::Sender<Connection>,
     questions: mpsc::Sender<Question>,
 ) {
@@ -67,6 +67,8 @@ pub(crate) async fn run(
         }
         // A besieged lobby does no more for a caller than it must.
         let question = wide_window.as_ref().and_then(|_| Question::in_call(&incoming, &seed));
+        let is_flood = !lobby.departed.has_room_for(source.origin());
+        let guest_list = is_flood.then(|| guests.for_call(&incoming, &seed));
         let handshake = match wide_window {
             Some(_) => incoming.accept(),
             None => incoming.accept_with(narrow.clone()),
@@ -74,7 +76,6 @@ pub(crate) async fn run(
         if let Ok(handshake) = handshake {
             let answer =
                 question.and_then(|(it, answer)| questions.try_send(it).ok().map(|()| answer));
-            let guest_list = (!lobby.departed.has_room_for(source.origin())).then(|| knows.clone());
             let handshake = shake_hands(handshake, answer, guest_list);
             let visit = attend(handshake, lobby.enter(source), budget.clone(), arrivals.clone());
             visits.spawn(async move { (source, settle(visit.await, wide_window)) });

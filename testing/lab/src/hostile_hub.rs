@@ -22,6 +22,8 @@ pub struct Conduct {
     pub hub: HostileHub,
     /// How long it waits before it answers a request. It answers a dial at once.
     pub delay: Duration,
+    /// How many requests have come.
+    pub requests: usize,
     /// The members whose posts are spoilt as they arrive, and signed again with their secret keys.
     pub saboteurs: BTreeMap<Key, (Seed, Sabotage)>,
 }
@@ -46,7 +48,8 @@ impl HubServer {
         };
         let endpoint = runtime.block_on(Endpoint::bind(config))?;
         let (hub, saboteurs) = (HostileHub::new(random_seed)?, BTreeMap::new());
-        let conduct = Arc::new(Mutex::new(Conduct { hub, delay: Duration::ZERO, saboteurs }));
+        let conduct =
+            Arc::new(Mutex::new(Conduct { hub, delay: Duration::ZERO, requests: 0, saboteurs }));
         runtime.spawn(tell_alarms(endpoint.clone(), conduct.clone()));
         runtime.spawn(serve(endpoint.clone(), conduct.clone()));
         // Mailboxes are on the port after the hub's.
@@ -87,6 +90,7 @@ async fn answer(connection: &Connection, conduct: &Mutex<Conduct>) -> Option<()>
     let _password = receiver.receive(FRAME_BYTES).await.ok()??;
     let mut request = Request::decode(&receiver.receive(FRAME_BYTES).await.ok()??).ok()?;
     let (caller, delay) = (Key(connection.remote_key()), conduct.lock().delay);
+    conduct.lock().requests += 1;
     sleep(delay).await;
     let now_s = SystemTime::now().duration_since(UNIX_EPOCH).ok()?.as_secs() as u32;
     let reply = {

@@ -8,7 +8,11 @@ use tideline_api::{
 use tideline_node::Ticket;
 
 use super::{Context, Outcome};
-use crate::{arguments::New, client::within, console::table};
+use crate::{
+    arguments::New,
+    client::{Client, within},
+    console::table,
+};
 
 impl Context {
     pub async fn id(&self, name: Option<String>) -> Outcome {
@@ -107,10 +111,10 @@ impl Context {
         })
     }
 
-    pub async fn sync(&self, dossier: &str, with: SyncWith) -> Outcome {
+    pub async fn sync(&mut self, dossier: &str, with: SyncWith) -> Outcome {
         let path = within(dossier, "sync");
-        let synced: Synced =
-            self.client.with_progress("Syncing", self.client.post(&path, &with)).await?;
+        let sync = async |it: &Client| it.with_progress("Syncing", it.post(&path, &with)).await;
+        let synced: Synced = self.request_online(sync).await?;
         if let Some(Damage { message, hint, .. }) = synced.damage {
             let cause = format!(
                 "you have all that they could send, but your copy is still damaged. {message}"

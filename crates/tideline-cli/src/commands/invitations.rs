@@ -11,7 +11,7 @@ use tideline_node::Link;
 use super::{Context, Outcome};
 use crate::{
     arguments::{Consent, Invite},
-    client::within,
+    client::{Client, within},
 };
 
 /// Asking again begins soon, for an admin who is on the telephone, and slows for one who is asleep.
@@ -37,8 +37,12 @@ impl Context {
         })
     }
 
-    pub async fn requests(&self, dossier: &str) -> Outcome {
-        let found = self.client.get(&within(dossier, "requests")).await?;
+    async fn fetch_requests(&mut self, dossier: &str) -> Result<JoinRequests, Problem> {
+        self.request_online(async |client| client.get(&within(dossier, "requests")).await).await
+    }
+
+    pub async fn requests(&mut self, dossier: &str) -> Outcome {
+        let found = self.fetch_requests(dossier).await?;
         self.console.report(&found, |JoinRequests { requests, unanswered, caveat }| {
             let mut lines = Vec::new();
             for request in requests {
@@ -58,8 +62,7 @@ impl Context {
     pub async fn approve(&mut self, dossier: &str, key: String, consent: Consent) -> Outcome {
         let mut shown = None;
         if !self.console.json {
-            let JoinRequests { mut requests, .. } =
-                self.client.get(&within(dossier, "requests")).await?;
+            let JoinRequests { mut requests, .. } = self.fetch_requests(dossier).await?;
             requests.retain(|it| it.key.eq_ignore_ascii_case(&key));
             // A yes that is given beforehand cannot choose among requests, and the peer says so.
             if !consent.yes || requests.len() == 1 {
@@ -101,8 +104,11 @@ impl Context {
     pub async fn join(&mut self, ticket: String) -> Outcome {
         let (invitation, mut pause, mut last_word) = (Invitation { ticket }, FIRST_PAUSE, None);
         loop {
-            let request = self.client.post("/api/join", &invitation);
-            match self.client.with_progress("Fetching the dossier", request).await {
+            let join = async |client: &Client| {
+                let request = client.post("/api/join", &invitation);
+                client.with_progress("Fetching the dossier", request).await
+            };
+            match self.request_online(join).await {
                 Err(problem) if problem.kind == Kind::Pending => {
                     if last_word.is_none() {
                         let Identity { fingerprint, .. } = self.client.get("/api/identity").await?;

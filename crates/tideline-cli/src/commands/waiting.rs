@@ -1,11 +1,16 @@
-//! Waiting for a person or a pipe. Either may take hours, so other commands have the home meanwhile.
+//! Waiting for a person, a pipe or the network. Any may take hours, so other commands have the home meanwhile.
 
-use std::{fs, path::Path};
+use std::{fs, path::Path, time::Duration};
 
 use tideline_api::Problem;
+use tokio::time::sleep;
 
 use super::{Context, Outcome};
-use crate::arguments::Consent;
+use crate::{arguments::Consent, client::Client, home};
+
+/// How long a command may be online before it gives way to another. Each further try has this much
+/// longer, so that a slow transfer ends however often it is interrupted.
+const ONLINE_TURN: Duration = Duration::from_secs(5);
 
 impl Context {
     /// Fails, saying `otherwise`, unless the user answers yes to `question`.
@@ -22,6 +27,27 @@ impl Context {
         read: impl FnOnce() -> Result<T, Problem>,
     ) -> Result<T, Problem> {
         self.wait_if(fs::metadata(path).is_ok_and(|it| !it.is_file()), read).await
+    }
+
+    /// Makes a request that waits for the network, and that does no harm if it is broken off and
+    /// repeated. With no peer running, that is done whenever it keeps another command waiting.
+    pub async fn request_online<T>(
+        &mut self,
+        request: impl AsyncFn(&Client) -> Result<T, Problem>,
+    ) -> Result<T, Problem> {
+        let mut turn = ONLINE_TURN;
+        while matches!(self.client, Client::Own { .. }) {
+            let is_in_the_way = async {
+                sleep(turn).await;
+                home::await_claim(&self.home).await;
+            };
+            tokio::select! {
+                outcome = request(&self.client) => return outcome,
+                () = is_in_the_way => turn += ONLINE_TURN,
+            }
+            self.client.release_during(&self.home, || home::let_claimants_in(&self.home)).await?;
+        }
+        request(&self.client).await
     }
 
     /// Runs `wait`, without the home if it `may_wait`.

@@ -43,8 +43,9 @@ impl Post<'_> {
             Claim::of(database, poster, bytes as u64, capacity_bytes, now_s)
         };
         let claim = is_urgent.then_some(()).map(claim).transpose()?;
-        // A removal must get in even if its poster is the one who holds most.
-        let spared = Some(poster.key).filter(|_| !claim.as_ref().is_some_and(|it| it.is_sheltered));
+        // A removal must get in even if its poster is the one who holds most, or has used their quota.
+        let is_sheltered = claim.as_ref().is_some_and(|it| it.is_sheltered);
+        let spared = Some(poster.key).filter(|_| !is_sheltered);
         if !shares::make_room(database, spared, capacity_bytes, now_s)? {
             return Ok(Err(Refusal::NoSpace));
         }
@@ -91,7 +92,7 @@ impl Post<'_> {
             claim.record(database, &rows)?;
             alarms::raise(database, mailbox, poster.key, &used_keys)?;
         }
-        self.keep_within_quota(mailbox)
+        if is_sheltered { Ok(Ok(())) } else { self.keep_within_quota(mailbox) }
     }
 
     /// How much more the poster could store today.

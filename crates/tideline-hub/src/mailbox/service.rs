@@ -11,7 +11,7 @@ use std::{
 use tideline_core::Key;
 use tideline_mailbox::{Request, limits::FRAME_BYTES};
 use tideline_net::{
-    BindError, Config, Connection, Endpoint, FrameReceiver, FrameSender, Hub, Password,
+    BindError, Config, Connection, Endpoint, FrameReceiver, FrameSender, Hub, Knows, Password,
 };
 use tokio::{
     task::spawn_blocking,
@@ -40,7 +40,12 @@ impl Service {
     ) -> Result<Self, BindError> {
         let beside = SocketAddr::new(listen.ip(), listen.port().wrapping_add(1));
         let advertise = address.mailbox_sockets().first().copied();
+        // A laptop whose clock is wrong cannot show the password in a question, but has shown it to the relay.
+        let relay = metrics.clone();
+        let knows: Knows = Arc::new(move |key| relay.clients.has(key));
         let config = |listen| Config {
+            knows: knows.clone(),
+            password: Some(identity.password),
             first_flight_bytes: limits::MAILBOX_FIRST_FLIGHT_BYTES,
             budget: metrics.clients.budget.clone(),
             ..Config::new(identity.secret, listen)
@@ -79,18 +84,13 @@ impl Service {
     async fn tell_alarms(self: &Arc<Self>) {
         while let Some(question) = self.endpoint.next_question().await {
             let caller = Key(question.caller);
-            if self.is_password(&question.bytes)
+            if self.password.matches(&question.bytes)
                 && let Some(Some(alarms)) =
                     self.clone().with_store(move |it| it.alarms(caller)).await
             {
                 question.answer(alarms.encode());
             }
         }
-    }
-
-    /// Hashes are compared in constant time.
-    fn is_password(&self, shown: &[u8]) -> bool {
-        blake3::hash(shown) == blake3::hash(&self.password.0)
     }
 
     /// Removes expired parcels now and then, for ever.
@@ -124,7 +124,7 @@ impl Service {
         (mut sender, mut receiver): (FrameSender, FrameReceiver),
     ) -> Option<()> {
         let shown = receiver.receive(size_of::<Password>()).await.ok()??;
-        self.is_password(&shown).then(|| connection.admit())?;
+        self.password.matches(&shown).then(|| connection.admit())?;
         let caller =
             Caller { key: Key(connection.remote_key()), address: connection.remote_address() };
         let frame = receiver.receive(FRAME_BYTES).await.ok()??;

@@ -47,13 +47,17 @@ impl Claim {
                  FROM urgent WHERE is_sheltered AND is_new = ?1",
             )?
             .query_row(params![is_new, network, poster.0], |row| row.try_into())?;
+        let fits =
+            |(used, parts): (i64, u64)| used.unsigned_abs() + bytes <= capacity_bytes / parts;
+        let parts_by_age = match fits((of_network, limits::SHELTER_PARTS_OF_LITTLE)) {
+            true => limits::SHELTER_PARTS_WITH_RESERVE,
+            false => limits::SHELTER_PARTS_BY_AGE,
+        };
         let shares = [
-            (of_age, limits::SHELTER_PARTS_BY_AGE),
+            (of_age, parts_by_age),
             (of_network, limits::SHELTER_PARTS_BY_NETWORK),
             (of_key, limits::SHELTER_PARTS_BY_KEY),
         ];
-        let fits =
-            |(used, parts): (i64, u64)| used.unsigned_abs() + bytes <= capacity_bytes / parts;
         Ok(Self { poster, network, is_new, bytes, is_sheltered: shares.into_iter().all(fits) })
     }
 

@@ -26,6 +26,7 @@ mod websocket;
 
 use std::sync::Arc;
 
+use axum::http::header::AUTHORIZATION;
 use iroh_relay::{
     KeyCache,
     http::CLIENT_AUTH_HEADER,
@@ -33,7 +34,7 @@ use iroh_relay::{
     server::{Access, streams::RelayedStream},
 };
 use rustls::{ServerConfig, server::Acceptor};
-use tideline_net::{Cause, Password};
+use tideline_net::{Cause, Key, StandIn};
 use tokio::{
     net::{TcpListener, TcpStream},
     task::JoinSet,
@@ -47,23 +48,25 @@ use self::{
     throttle::{Throttled, Throttles},
     websocket::WebSocket,
 };
-use crate::{limits, metrics::Metrics, sockets::Host};
+use crate::{identity::Identity, limits, metrics::Metrics, sockets::Host};
 
 pub(crate) struct Relay {
     tls: Arc<ServerConfig>,
     knock: Vec<u8>,
-    /// A digest of the right `Authorization` header. Digests are compared in constant time.
-    authorization: blake3::Hash,
+    key: Key,
+    /// What the `Authorization` header must begin with. The rest of it is a [`StandIn`].
+    authorization: Vec<u8>,
     parsed_keys: KeyCache,
     metrics: Arc<Metrics>,
 }
 
 impl Relay {
-    pub fn new(tls: ServerConfig, password: Password, metrics: Arc<Metrics>) -> Self {
+    pub fn new(tls: ServerConfig, identity: &Identity, metrics: Arc<Metrics>) -> Self {
         Self {
             tls: Arc::new(tls),
-            knock: password.knock(),
-            authorization: blake3::hash(format!("Bearer {}", password.token()).as_bytes()),
+            knock: identity.password.knock(),
+            key: identity.key(),
+            authorization: format!("Bearer {}", identity.password.token()).into(),
             parsed_keys: KeyCache::new(limits::PARSED_KEYS),
             metrics,
         }
@@ -114,7 +117,7 @@ impl Relay {
         }
         knocked.set();
         let stream = opening.into_stream(self.tls.clone()).await?;
-        let (headers, mut socket) = WebSocket::accept(stream, self.authorization).await?;
+        let (headers, mut socket) = WebSocket::accept(stream, &self.authorization).await?;
         let proof = headers.get(CLIENT_AUTH_HEADER).cloned();
         let proven = handshake::serverside(&mut socket, proof).await?;
         // The protocol's other proof answers a bare challenge, which a hostile hub could pass on to its
@@ -122,7 +125,15 @@ impl Relay {
         if proven.mechanism != Mechanism::SignedKeyMaterial {
             return Err("its signature is not of this TLS session".into());
         }
-        let registration = self.metrics.clients.register(proven.client_key, host);
+        let token = headers.get(AUTHORIZATION).map_or(&[][..], |it| it.as_bytes());
+        let key = match token.get(self.authorization.len()..).unwrap_or_default() {
+            // An older peer is let in, so that its colleagues can tell it that it is older.
+            [] => proven.client_key,
+            word => StandIn::decode(word)
+                .and_then(|it| it.verify(self.key, proven.client_key))
+                .ok_or("its key stands for nobody")?,
+        };
+        let registration = self.metrics.clients.register(key, host);
         let access = match registration {
             Some(_) => Access::Allow,
             None => Access::Deny { reason: Some("the hub is full".into()) },

@@ -59,11 +59,11 @@ impl Buffers {
 }
 
 impl WebSocket {
-    /// Reads a request for a WebSocket, and grants it if its `Authorization` header has this digest.
-    /// Any other request gets no answer. Returns the request's headers too.
+    /// Reads a request for a WebSocket, and grants it if its `Authorization` header begins with
+    /// `authorization`. Any other request gets no answer. Returns the request's headers too.
     pub async fn accept(
         mut stream: TlsStream<Throttled>,
-        authorization: blake3::Hash,
+        authorization: &[u8],
     ) -> Result<(HeaderMap, Self), Cause> {
         let builder = ServerBuilder::new()
             .limits(Limits::default().max_payload_len(Some(MAX_PACKET_SIZE)))
@@ -71,8 +71,10 @@ impl WebSocket {
         let mut response = Vec::new();
         let exchange = join((&mut stream).take(limits::REQUEST_BYTES), &mut response);
         let headers = builder.accept(exchange).await?.0.into_parts().0.headers;
-        let shown = headers.get(AUTHORIZATION).map(|it| blake3::hash(it.as_bytes()));
-        if shown != Some(authorization) {
+        let shown =
+            headers.get(AUTHORIZATION).and_then(|it| it.as_bytes().get(..authorization.len()));
+        // Digests are compared in constant time.
+        if shown.map(blake3::hash) != Some(blake3::hash(authorization)) {
             return Err("it showed the wrong token".into());
         }
         stream.write_all(&response).await?;

@@ -31,7 +31,12 @@ pub struct Password(pub [u8; 16]);
 pub struct BadHub;
 
 impl Password {
-    /// The bearer token that a peer sends inside TLS.
+    /// Whether a caller has shown this password. Hashes are compared in constant time.
+    pub fn matches(&self, shown: &[u8]) -> bool {
+        blake3::hash(shown) == blake3::hash(&self.0)
+    }
+
+    /// The beginning of the bearer token that a peer sends inside TLS.
     pub fn token(&self) -> String {
         hex::encode(self.0)
     }

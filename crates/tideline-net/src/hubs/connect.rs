@@ -14,7 +14,7 @@ use iroh::{
 use iroh_relay::client::{Client, ClientBuilder};
 use tokio::time::timeout;
 
-use super::{Hub, address::Kind, proxy};
+use super::{Hub, StandIn, address::Kind, proxy};
 use crate::{Cause, limits};
 
 impl Hub {
@@ -24,20 +24,26 @@ impl Hub {
         let mut tls = self.tls()?;
         let url = self.url()?;
         let proxy = proxy::from_environment(&url)?;
-        let mut builder = ClientBuilder::new(url, secret.clone(), system_resolver());
-        if let Kind::Tideline { password, sockets, .. } = &self.0 {
-            tls.enable_sni = false;
-            tls.alpn_protocols = vec![b"http/1.1".into(), password.knock()];
-            if proxy.is_none() {
-                // iroh cannot put an IPv6 address in a URL. Given a name that stands for all the
-                // hub's addresses, it also races them.
-                let url: RelayUrl = format!("https://hub.invalid:{}", sockets[0].port()).parse()?;
-                let ips = Vec::from_iter(sockets.iter().map(SocketAddr::ip));
-                let resolver = FixedResolver(ips.repeat(limits::HUB_TRIES_PER_ADDRESS));
-                builder = ClientBuilder::new(url, secret.clone(), DnsResolver::custom(resolver));
+        let builder = match &self.0 {
+            Kind::Relay(_) => ClientBuilder::new(url, secret.clone(), system_resolver()),
+            Kind::Tideline { key, password, sockets } => {
+                tls.enable_sni = false;
+                tls.alpn_protocols = vec![b"http/1.1".into(), password.knock()];
+                let (throwaway, stand_in) = StandIn::draw(secret, *key);
+                let builder = if proxy.is_some() {
+                    ClientBuilder::new(url, throwaway, system_resolver())
+                } else {
+                    // iroh cannot put an IPv6 address in a URL. Given a name that stands for all the
+                    // hub's addresses, it also races them.
+                    let url: RelayUrl =
+                        format!("https://hub.invalid:{}", sockets[0].port()).parse()?;
+                    let ips = Vec::from_iter(sockets.iter().map(SocketAddr::ip));
+                    let resolver = FixedResolver(ips.repeat(limits::HUB_TRIES_PER_ADDRESS));
+                    ClientBuilder::new(url, throwaway, DnsResolver::custom(resolver))
+                };
+                builder.auth_token(password.token() + &stand_in.encode())
             }
-            builder = builder.auth_token(password.token());
-        }
+        };
         let builder =
             proxy.into_iter().fold(builder.tls_client_config(tls), ClientBuilder::proxy_url);
         let connected = timeout(limits::HUB_CONNECT_TIMEOUT, builder.connect()).await;

@@ -13,6 +13,7 @@ mod link;
 mod proxy;
 mod punching;
 mod screening;
+mod stand_in;
 mod transport;
 mod trust;
 
@@ -31,6 +32,7 @@ use iroh::{
 use leaving::Leaving;
 pub use link::HubState;
 use link::Link;
+pub use stand_in::StandIn;
 use tokio::{
     runtime::Handle,
     sync::{broadcast, mpsc, watch},

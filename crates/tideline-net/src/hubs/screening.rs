@@ -65,4 +65,17 @@ mod tests {
         assert_eq!(admitted, limits::STRANGERS_A_SECOND);
         assert!(screen.admits_stranger([0; 32]));
     }
+
+    /// Until her grant has come, nothing tells a newcomer from a former member's made-up keys.
+    #[test]
+    #[should_panic(expected = "the newcomer is not heard")] // Known bug.
+    fn made_up_keys_do_not_use_up_a_laptops_hearing_for_a_newcomer() {
+        let mut screen = Screen::default();
+        let is_heard_in_a_second = |_| {
+            screen.since = None;
+            (0..64).for_each(|name| _ = screen.admits_stranger([name; 32]));
+            screen.admits_stranger([u8::MAX; 32])
+        };
+        assert!((0..10).any(is_heard_in_a_second), "the newcomer is not heard");
+    }
 }

@@ -22,6 +22,9 @@ pub enum MailError {
     /// The hub could not be dialled.
     #[error("it does not answer")]
     NoAnswer,
+    /// The hub speaks another version of the protocol.
+    #[error("it runs a different version of Tideline")]
+    OtherVersion,
     /// The connection failed or stalled in the middle, or the dossier was closed.
     #[error("the visit was interrupted")]
     Interrupted,
@@ -74,7 +77,10 @@ impl Client {
             *idle = Some(connection);
             return Ok(reply);
         }
-        let connection = self.dial(endpoint, hub).await.map_err(|_| MailError::NoAnswer)?;
+        let connection = self.dial(endpoint, hub).await.map_err(|error| match error {
+            DialError::OtherVersion => MailError::OtherVersion,
+            _ => MailError::NoAnswer,
+        })?;
         let reply = exchange(&connection, hub, frame).await?;
         *idle = Some(connection);
         Ok(reply)

@@ -57,3 +57,22 @@ fn a_new_admin_is_news_and_so_is_her_first_removal() -> Result<()> {
     assert!(has_news(&office, "ben")?);
     Ok(())
 }
+
+/// The hub goes on heeding only those whom Ben named last, whatever he has saved since.
+#[test]
+fn no_alarm_is_trusted_until_the_hub_has_been_told_of_a_new_admin() -> Result<()> {
+    let mut office = Office::of_editors(&["ben", "mal"])?;
+    office.visits(&["ben"])?;
+    office.invite("ann", "cy", Role::Admin)?;
+    office.hand_over("ann", "ben")?;
+    let heeds_cy = |office: &Office| {
+        let ben = &office.people["ben"];
+        Bookmark::decode(&ben.mailbox.encode(&ben.laptop.replica))
+            .is_some_and(|saved| saved.heeds(&[key("cy")]))
+    };
+    assert!(!heeds_cy(&office));
+    office.visits(&["ben"])?;
+    office.restart("ben")?;
+    assert!(heeds_cy(&office));
+    Ok(())
+}

@@ -4,7 +4,11 @@ use anyhow::{Context, Result, ensure};
 use tideline_core::Role;
 use tideline_hub::Store;
 use tideline_mail_sim::{DAY_S, Office, Sabotage, departure, key};
-use tideline_mailbox::Shortfall;
+use tideline_mailbox::{
+    Shortfall,
+    limits::{QUOTA_BYTES, RESERVED_FROM_FIRST_COPIES_BYTES},
+};
+use tideline_sim::laptop::Home;
 
 use crate::noise;
 
@@ -72,6 +76,25 @@ fn a_hub_that_keeps_losing_a_backlog_is_sent_it_after_growing_pauses() -> Result
 }
 
 #[test]
+fn the_first_seven_losses_are_made_good_at_once_and_each_later_pause_is_twice_the_last()
+-> Result<()> {
+    let mut office = Office::of_editors(&["ben"])?;
+    office.write("ann", &noise(100_000))?;
+    for pause_s in [0; 7].into_iter().chain((2..12).map(|power| 1 << power)).chain([3600; 2]) {
+        office.hub.store = Store::open(None, u64::MAX)?;
+        office.visits(&["ann"])?;
+        let lost_at_s = office.now_s;
+        for after_s in [pause_s.max(1) - 1, pause_s] {
+            // The clock is moved on by a minute as a visit begins.
+            office.now_s = lost_at_s + after_s - 60;
+            office.visits(&["ann"])?;
+            assert_eq!(office.says_all_is_left("ann"), after_s == pause_s, "{pause_s}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
 fn a_newcomer_is_told_that_a_colleague_has_yet_to_hear_of_her() -> Result<()> {
     let mut office = Office::of_editors(&["ben"])?;
     office.invite("ann", "cy", Role::Editor)?;
@@ -118,12 +141,31 @@ fn an_admin_posts_her_own_removal_though_a_member_says_that_he_has() -> Result<(
 #[test]
 fn a_newcomer_for_whom_the_quota_has_no_copy_is_named() -> Result<()> {
     let mut office = Office::of_editors(&["ben"])?;
-    office.spend_quota("ann", tideline_mailbox::limits::QUOTA_BYTES / 2);
+    office.spend_quota("ann", QUOTA_BYTES - RESERVED_FROM_FIRST_COPIES_BYTES);
     office.invite("ann", "cy", Role::Editor)?;
     office.visits(&["ann"])?;
     assert_eq!(unreached(&office, "ann"), [(key("cy"), Shortfall::Rationed)]);
     office.now_s += 2 * DAY_S;
     office.visits(&["ann", "cy"])?;
     assert!(office.says_all_is_left("ann") && office.people["cy"].laptop.replica.is_complete());
+    Ok(())
+}
+
+#[test]
+fn a_newcomer_is_left_one_copy_from_the_half_of_the_quota_that_repairs_cannot_use() -> Result<()> {
+    let mut office = Office::of_editors(&["ben", "dee"])?;
+    office.spend_quota("ann", QUOTA_BYTES / 2);
+    office.invite("ann", "cy", Role::Editor)?;
+    office.visits(&["cy", "ann", "cy"])?;
+    assert!(office.says_all_is_left("ann") && office.people["cy"].laptop.replica.is_complete());
+
+    // She now says that she lacks it all, and that what was left was of no use.
+    office.restore("cy", Home::default(), &[])?;
+    office.hub.hidden.extend(0..=office.hub.last_serial() + 100);
+    _ = office.visit("cy");
+    office.hub.hidden.clear();
+    office.restart("ann")?;
+    office.visits(&["ann"])?;
+    assert_eq!(unreached(&office, "ann"), [(key("cy"), Shortfall::Rationed)]);
     Ok(())
 }

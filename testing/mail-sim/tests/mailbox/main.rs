@@ -8,6 +8,8 @@ mod left;
 mod secrecy;
 mod shelter;
 mod stories;
+mod strangers;
+mod upgrade;
 
 use rand::{Rng, distr::Alphanumeric};
 

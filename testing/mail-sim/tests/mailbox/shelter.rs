@@ -1,9 +1,10 @@
 //! Nobody can push a removal out of an honest hub, even with posts that are marked urgent.
 
 use anyhow::Result;
+use tideline_core::Role;
 use tideline_hub::{Caller, Store};
 use tideline_mail_sim::{Office, junk, key, seed};
-use tideline_mailbox::{Shortfall, wire::MailboxId};
+use tideline_mailbox::{Reply, Shortfall, wire::MailboxId};
 
 /// An office whose hub is small, and which has heard that.
 fn office() -> Result<Office> {
@@ -67,5 +68,53 @@ fn an_admin_whose_share_is_full_is_told_and_her_removal_is_still_handed_out() ->
     let ann = &office.people["ann"];
     let unreached = ann.mailbox.reach(&ann.laptop.replica, true).unreached;
     assert_eq!(unreached, [(key("ben"), Shortfall::Exposed)]);
+    assert_that_ben_hears(&mut office)
+}
+
+/// A notice is of no use without the permission operations before it, so those must be sheltered too.
+#[test]
+fn a_removal_is_heard_though_the_grants_before_it_have_been_pushed_out() -> Result<()> {
+    let mut office = office()?;
+    office.invite("ann", "cy", Role::Editor)?;
+    office.visits(&["ann"])?;
+    office.remove("ann", "mal")?;
+    office.visits(&["ann"])?;
+    assert!(office.says_all_is_left("ann"));
+    flood(&mut office, None);
+    assert_that_ben_hears(&mut office)
+}
+
+#[test]
+fn a_hundred_networks_do_not_fill_the_shelter_for_another() -> Result<()> {
+    let mut office = Office::of_editors(&["ben", "mal"])?;
+    office.hub.store = Store::open(None, 1 << 28)?;
+    office.visits(&["ann", "ben"])?;
+    for (host, halvings) in (0..100).flat_map(|host| (0..22).map(move |it| (host, it))) {
+        let address = Some(([192, 0, 2, host], 1).into());
+        let puppet = Caller { key: key(&format!("puppet {host} {halvings}")), address };
+        // Each network takes all that it is given, and the first few are given megabytes.
+        let bytes = (if host < 5 { 1 << 21 } else { 1 << 12 }) >> (halvings.max(3) - 3);
+        let request = junk(MailboxId([host; 32]), &[], bytes, true);
+        office.hub.store.answer(puppet, &request, office.now_s);
+    }
+    office.remove("ann", "mal")?;
+    office.visits(&["ann"])?;
+    assert!(office.says_all_is_left("ann"));
+    Ok(())
+}
+
+#[test]
+fn an_admin_who_has_used_her_quota_can_still_leave_a_removal() -> Result<()> {
+    let mut office = Office::of_editors(&["ben", "mal"])?;
+    office.spend_quota("ann", tideline_mailbox::limits::QUOTA_BYTES);
+    for halvings in 0..22 {
+        let request =
+            junk(MailboxId::of(office.dossier), &[], (1 << 21) >> (halvings / 2 * 2), false);
+        while matches!(office.hub.store.answer(key("ann"), &request, office.now_s), Reply::Page(_))
+        {
+        }
+    }
+    office.remove("ann", "mal")?;
+    _ = office.visit("ann");
     assert_that_ben_hears(&mut office)
 }
