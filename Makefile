@@ -40,7 +40,7 @@ known-bug-overload: build
 
 # The tests and stories that depend on a race, time or memory. They need a quiet machine.
 .PHONY: alone-programs test-alone
-ALONE = cargo test --release --locked --no-fail-fast -p tideline-cli -p tideline-lab --test protocol --test hub_abuse
+ALONE = cargo test --release --locked --no-fail-fast -p tideline-cli -p tideline-lab -p tideline-audit --test protocol --test hub_abuse --test audit
 alone-programs: editor
 	$(ALONE) --no-run
 

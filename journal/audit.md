@@ -1,7 +1,7 @@
 # Checking the promises from outside
 
 **The problem.** The engine's tests and the simulator were written by people who knew the engine. The audit was to use
-only the documents and the public interfaces, on real processes. [The results](../docs/PROMISES.md) are elsewhere.
+only the documents and the public interfaces, on real processes. [The promises](../docs/PROMISES.md) and [the latest results](promise-checks.md) are elsewhere.
 
 ## Knowing what the text should be
 
@@ -180,3 +180,68 @@ at a time on eight cores, which nearly halved the edits that were signed, so the
 | Outsiders may not be sent short names or `GotTips`. A busy dossier has a tenth of the duplicates and offers. | Stricter |
 | The lost block's original test is back, and its weakened twin is gone | Stricter |
 | The bound on needless marks went from a third to an eighth | Not comparable, since the oracle now excuses more. The test for missed marks is stricter: to have had a sentence on screen is no longer to have written it. |
+
+## The runs up to `27b17ac`
+
+The excuse in failure 1 and the leniency in failure 6 have since been [taken out](promise-checks.md).
+
+### Runs
+
+Unless it says otherwise, each shared a machine that had up to three busy threads for each core.
+
+| Version | Run | Result |
+|---|---|---|
+| With charters, room and damage reports | Seeds 1 to 9 | **Seed 8 broke *convergence***: failure 1. The rest converged in at most 2.2 s. |
+| With the alert for that | Seeds 1 to 18 | **Seed 16 broke *damage***, which was the recorder's fault: failure 2. All converged in at most 2.6 s. |
+| With the fixes below | Seeds 8, 16 and 19 to 32: 28,079 acknowledged requests, 772 faults, 416 attacks | All kept. Converged in 1.3 s at the median, and 3.1 s at worst. Seed 29 ended with only the hostile admin and its puppets as members, as the rule allows, so it says nothing of convergence. Seed 8 did not lose a revocation again. |
+| With further changes to admission and the store | Seeds 33 to 44 | All kept. Converged in at most 1.7 s. |
+| The last of version 2 (`31366a0`), on a quiet machine | Seeds 1 to 24 | All kept. Converged in at most 1.9 s. Seven runs did not test *secrecy*, seven *damage*, and six *told*. |
+| Version 3, with hubs (`7b36846`) | Seeds 101 to 118, ten with a hub | **Seed 101 broke *authentic***, which was the checker's fault: failure 6. Converged in at most 1.8 s. No trustee voted in seeds 101 to 110. |
+| With previews and clearances (`48f9068`) | Seeds 119 to 136, nine with a hub | All kept. Converged in at most 2.0 s. |
+| The last before the tree (`2ba3e0e`) | Seeds 201 to 232, of which 217 and up had a hub: 53,351 acknowledged requests, 1,539 faults of laptops and the network, 137 of the hub, 904 attacks | **Seed 217 broke *authority***: failure 7. Converged in 1.3 s at the median, and 2.9 s at worst. Seed 226, like 108, ended with no honest member, so it says nothing of convergence. |
+| With the tree and formatting (`00b20ad`), then with exhibits in the storms (`07c1461`) | Seeds 301 to 336, half with a hub | All kept. Converged in at most 2.3 s. |
+| After the last fix (`95f388b`), in a release build | Seeds 401 to 432, of which 417 and up had a hub: 52,679 acknowledged requests, with 789 files among them, 1,536 faults of laptops and the network, 122 of the hub, 898 attacks | **Seed 421 broke *authority***: failure 7 again. Converged in 1.2 s at the median, and 2.4 s at worst. |
+
+Of the 8,000 edits a minute that are called for, about 3,200 were signed. Users wait for each answer, and are often down or removed.
+
+Before the rule's second version the check ran some 250 times, with fewer promises, and [found four faults](#the-first-rounds-failures).
+It also ran on seven machines with real power cuts (`tideline-audit prepare`, `laptop` and `check`), which has not been repeated.
+With `--lying-disks` it must break *saved* and *exhibits*, and at `07c1461` it did, in two runs of two.
+
+### Scripts
+
+These figures are for version 2. Each of `scripts/full` was run with a release build, on twelve of that machine's cores. The first six passed again after the last fix, on all 32.
+
+| Script | Checks passed | The slowest | Note |
+|---|---|---|---|
+| `return` | 2 of 2 | 0.8 s | Both failed at first: failure 3 |
+| `duel` | 7 of 7 | 2.4 s | Three failed at first, with 60 peers: failures 3 and 4. All 300 were run once, after the last fix. |
+| `removed` | 6 of 6 | 0.7 s | |
+| `faults` | 10 of 10 | 2.0 s | Refilling an empty disk, which has no deadline, took 29 s |
+| `strangers` | 4 of 4 | 1.3 s | |
+| `siege` | 18 of 18 | 1.4 s | Files grew by at most 10 MB, and memory by 49 MB. At first that was 86 and 225 MiB: failure 5. |
+| `trustees` | 9 of 9 | 5.3 s | The slowest is on a satellite link |
+| `crowd` | 7 of 7 | 1.5 s | |
+| `prolific` | 5 of 5 | 3.6 s | One failed at first: failure 3 |
+| `mixtures` | 15 of 15 | 4.7 s | The slowest is on 100 kbit/s with 5% loss |
+
+The narrowest pass was in `crowd`: while an admin floods 39 peers with forks of long pastes, their bytes took 8.4 s to become equal, and 2.8 s in a later version.
+An editor who shows each of 149 isolated peers a different branch costs them 4.6 to 10.1 s once they meet, where peace takes 2.5 s. **One of
+those four trials missed the ten seconds**, with a dozen peers to a core. It has not been tried with 300.
+
+### Failures
+
+1. **A member was cut off for good, and no colleague was told.** An admin removed them and lost her disk 60 ms later. Word of the removal
+   had gone ahead, so nobody served them. The removal itself never came, so they stayed a member. Every colleague is now alerted, and any admin can settle it
+   either way. **Until one does, that member does not converge.** The check requires the alerts, has an admin take the step, and then requires that all converge.
+2. **A peer reported damage that nobody had caused.** The recorder's "empty disk" had left the founder a list of what it should hold, so the report was true.
+   The disk is now really empty.
+3. **The lab could not find excluded work** that was beyond the first thousand passages. It now reads every page.
+4. **The API closed a connection without warning** if it had answered before the request's body came, so the client's next request failed. It now reads every body.
+5. **A few kilobytes of forks from a removed editor made a peer rewrite its whole log**, to set them aside. In a large dossier that now waits until it is closed or next opened,
+   when the disk still holds the log twice for a moment. Until that has finished once, a load takes up to five times as long as in peace.
+6. **A contest was answered with a charter**, as version 3 allows, where the checker expected a revocation. It now accepts a charter that upholds the contest.
+   The same look showed that the recorder's trustees had stopped voting when a field of the API was renamed.
+7. **Edits counted beside a concurrent revocation of their author.** An admin had only word of that revocation, and let its subject back in by a grant that
+   [waives](../docs/RULE.md) it. The revocation then arrived and stands, and the edits under the new grant count (43 with seed 217, and 17 with seed 421), although it neither precedes nor follows them. That was the rule's
+   version 3, and every peer agreed with the model. But the brief's sentence has no exception, so [version 4](../docs/RULE.md#waivers) excludes those edits. The check is unchanged.

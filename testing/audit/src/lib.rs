@@ -7,7 +7,7 @@
 //!   what was asked and what was answered. It judges nothing.
 //! - the [`checker`] holds a record against each promise. It runs nothing.
 //!
-//! `docs/PROMISES.md` lists the promises, and has the results.
+//! `docs/PROMISES.md` lists the promises, and `journal/promise-checks.md` has the results.
 
 pub mod checker;
 pub mod record;

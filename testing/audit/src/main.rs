@@ -24,10 +24,10 @@ use tideline_audit::{
 enum Command {
     /// Records and checks runs on this machine
     Run {
-        /// One run for each
+        /// One run for each. Where a seed is a multiple of three, the peers have snapshots
         #[arg(required_unless_present = "with_hub")]
         seeds: Vec<u64>,
-        /// One run for each, in which the dossier lists a hub
+        /// One run for each, in which the dossier lists a hub, or two if the seed is odd
         #[arg(long, num_args = 1.., value_name = "SEED")]
         with_hub: Vec<u64>,
         /// Where to leave the record, homes and logs of each run that does not keep them all
@@ -59,14 +59,16 @@ enum Command {
 fn main() -> Result<ExitCode> {
     let reports = match Command::parse() {
         Command::Run { seeds, with_hub, keep, jobs, settings } => {
-            let plain = seeds.into_iter().map(|seed| (settings, seed));
-            let hubbed = storm::Settings { has_hub: true, ..settings };
-            let runs = Vec::from_iter(plain.chain(with_hub.into_iter().map(|seed| (hubbed, seed))));
+            let plain = seeds.into_iter().map(|seed| (0, seed));
+            let hubbed = with_hub.into_iter().map(|seed| (1 + seed as usize % 2, seed));
+            let runs = Vec::from_iter(plain.chain(hubbed).map(|(hubs, seed)| {
+                (storm::Settings { hubs, has_snapshots: seed % 3 == 0, ..settings }, seed)
+            }));
             run_all(&runs, jobs, &keep)?
         }
         Command::Check { records } => vec![check(None, &records)?],
         Command::Prepare { directory, addresses } => {
-            return Cast::prepare(&directory, &addresses, None).map(|_| ExitCode::SUCCESS);
+            return Cast::prepare(&directory, &addresses, &[]).map(|_| ExitCode::SUCCESS);
         }
         Command::Laptop(settings) => return alone::run(&settings).map(|()| ExitCode::SUCCESS),
     };
@@ -100,7 +102,7 @@ fn run(settings: storm::Settings, seed: u64, keep: &Path) -> Result<Report> {
     let record = directory.join("record.jsonl");
     storm::run(settings, seed, &directory, &record)?;
     let report = check(Some(seed), &[record])?;
-    let was_beyond_reach = |promise: &Promise| *promise == Promise::Mailbox && !settings.has_hub;
+    let was_beyond_reach = |promise: &Promise| *promise == Promise::Mailbox && settings.hubs == 0;
     if report.broken().is_empty() && report.untested().iter().all(was_beyond_reach) {
         fs::remove_dir_all(directory)?;
     } else {

@@ -39,6 +39,8 @@ pub struct Entry {
 pub enum Event {
     /// An honest peer started.
     Started,
+    /// The peer that is about to start has a snapshot on its disk.
+    Snapshot,
     /// A peer would not start, or ended unasked, with these last words.
     Died(String),
     /// A request is about to be sent. It may take effect even if no answer follows.
@@ -67,7 +69,7 @@ pub enum Event {
     Opened(String, Result<String, String>),
     /// A fault began.
     Fault(Fault),
-    /// A fault of the hub began.
+    /// A fault of a hub began.
     HubFault(Fault),
     /// The network was split, with these people on one side.
     Partition(Vec<Key>),
@@ -82,8 +84,6 @@ pub enum Event {
     },
     /// Every fault is over, and nobody signs any more.
     Healed,
-    /// An admin who is alerted that a member is cut off is about to let them back in.
-    Settling,
     /// The peers have been watched for long enough, and everyone now tries every exhibit.
     Inventory,
     /// The calm is over, and from now on no two peers run at once.
@@ -99,6 +99,9 @@ pub struct Quote {
     pub salt: Option<String>,
     /// Its whole encoding in hexadecimal, if it is said to be a note that changes no text.
     pub note: Option<String>,
+    /// Its links to the clerk's edits, which the record leaves out of the log.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub ballast: Vec<String>,
 }
 
 /// What a user asks to have signed.
@@ -109,6 +112,14 @@ pub enum Request {
     Insert(usize, char),
     /// Deletes the character at a position.
     Delete(usize),
+    /// Pastes some text at a position.
+    Paste(usize, String),
+    /// Deletes so many characters from a position, all of which were pasted together.
+    Cut(usize, usize),
+    /// Links the characters from one position up to another, to an address that is never used again.
+    Link(usize, usize, String),
+    /// Settles a collision, leaving its sentence as it is.
+    Choose(String),
     /// Gives someone a role.
     Grant(Key, Role),
     /// Removes someone.
@@ -163,6 +174,12 @@ pub enum Fault {
     FlippedBytes,
     /// Killed, and a stretch of its dossier's file is overwritten, which is beyond repair.
     Scratch,
+    /// Killed, and its dossier's file is cut short.
+    ShortLog,
+    /// Killed, and its dossier's file is deleted.
+    LostLog,
+    /// Killed, and one of its small records is deleted.
+    LostRecord,
     /// Killed, and its home is replaced by a backup, made when the entry begins.
     OldDisk,
     /// Killed, and left with nothing but its key.
@@ -172,7 +189,10 @@ pub enum Fault {
 impl Fault {
     /// Whether it changes bytes on the disk, where a peer could notice.
     pub fn corrupts(self) -> bool {
-        matches!(self, Self::FlippedBytes | Self::Scratch)
+        matches!(
+            self,
+            Self::FlippedBytes | Self::Scratch | Self::ShortLog | Self::LostLog | Self::LostRecord
+        )
     }
 
     /// Whether it can take away what was saved.
@@ -182,12 +202,14 @@ impl Fault {
 }
 
 /// The answers to `status`, `cat`, `members`, `trustees`, `collisions` and `log`, asked in that order.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Reading {
     /// The counts and the digest.
     pub status: Status,
     /// The document.
     pub text: String,
+    /// The address that each linked character leads to, by its position.
+    pub links: Vec<(usize, String)>,
     /// Who is in, and who is out, by the operations that are applied.
     pub roster: Roster,
     /// The same by the access roster, which heeds notices too.
@@ -200,6 +222,8 @@ pub struct Reading {
     pub log: Vec<String>,
     /// Those that were marked as excluded.
     pub excluded: Vec<String>,
+    /// How many of the clerk's edits the log had. They are left out of it, and of the counts.
+    pub ballast: usize,
 }
 
 impl Reading {
@@ -221,7 +245,7 @@ impl Reading {
 }
 
 /// The part of `status` that the audit looks at.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Status {
     /// Of the documents and the permissions.
     pub digest: String,
@@ -296,7 +320,7 @@ pub struct Alert {
 }
 
 /// The answer to `members`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Roster {
     /// The holders of open seats.
     pub members: BTreeMap<Key, Role>,

@@ -1,5 +1,5 @@
 //! A member is alerted wherever word of an operation has made the access roster differ from the
-//! applied one. That one step then settles it is part of convergence.
+//! applied one.
 
 use std::collections::BTreeSet;
 

@@ -2,28 +2,51 @@
 
 use std::collections::{HashMap, HashSet};
 
-use tideline_model::scenario::{Act, Charter, Operation};
+use tideline_model::{
+    graph::Graph,
+    scenario::{Act, Operation},
+};
 
-use super::{Verdict, content::Content, evidence::Evidence};
+use super::{Verdict, charters, content::Content, evidence::Evidence};
 use crate::record::{Event, Request, short};
 
-pub fn check(evidence: &Evidence) -> Verdict {
+/// The most marks that one choice names. A choice that settles more is signed in several parts.
+const MARKS_IN_A_CHOICE: usize = 64;
+
+pub fn check(evidence: &Evidence, graph: &Graph) -> Verdict {
     let mut verdict = Verdict::default();
-    let (mut tokens, mut deletions) = (HashSet::new(), HashMap::<&str, i64>::new());
-    // The edit that lists a file holds a key which no client sees, so its content cannot be worked out.
-    // It is known by its acknowledgement, or else set against a request that was never answered.
-    let (mut attachments, mut unanswered) = (HashSet::new(), HashMap::<&str, i64>::new());
+    // How often each person asked to insert each text, and to delete each number of characters.
+    let mut insertions = HashMap::<(&str, String), i64>::new();
+    let mut deletions = HashMap::<(&str, usize), i64>::new();
+    let mut writers = HashSet::new();
+    // The content of an edit that lists a file or settles a collision cannot be worked out. It is
+    // known by its acknowledgement, or else set against a request that was never answered.
+    let is_opaque = |request: &Request| matches!(request, Request::Attach(_) | Request::Choose(_));
+    let (mut opaque, mut unanswered) = (HashSet::new(), HashMap::<&str, i64>::new());
     for entry in evidence.entries {
         let peer = entry.peer.as_str();
         match &entry.event {
-            Event::Asked(Request::Insert(_, token)) => tokens.extend([(peer, token.to_string())]),
-            Event::Asked(Request::Delete(_)) => *deletions.entry(peer).or_default() += 1,
-            Event::Unanswered(Request::Attach(_)) => *unanswered.entry(peer).or_default() += 1,
+            Event::Asked(request) => {
+                match request {
+                    Request::Insert(_, it) => {
+                        *insertions.entry((peer, it.to_string())).or_default() += 1
+                    }
+                    Request::Paste(_, it) => {
+                        *insertions.entry((peer, it.clone())).or_default() += 1
+                    }
+                    Request::Delete(_) => *deletions.entry((peer, 1)).or_default() += 1,
+                    Request::Cut(_, count) => *deletions.entry((peer, *count)).or_default() += 1,
+                    Request::Choose(_) => {}
+                    _ => continue,
+                }
+                writers.insert(peer);
+            }
+            Event::Unanswered(it) if is_opaque(it) => *unanswered.entry(peer).or_default() += 1,
             Event::Signed(request, id) => {
-                attachments.extend(matches!(request, Request::Attach(_)).then_some(id));
+                opaque.extend(is_opaque(request).then_some(id));
                 // It is missing if its only copy was destroyed before anyone had listed it.
                 let Some(operation) = evidence.operations.get(short(id)) else { continue };
-                let is_right = operation.by == peer && fulfils(evidence, operation, request);
+                let is_right = operation.by == peer && fulfils(evidence, graph, operation, request);
                 verdict.require(is_right, || {
                     format!("{} answered {request:?} with {operation:?}", evidence.who(entry))
                 });
@@ -31,20 +54,29 @@ pub fn check(evidence: &Evidence) -> Verdict {
             _ => {}
         }
     }
-    let typists = tokens.iter().map(|&(peer, _)| peer).chain(deletions.keys().copied());
-    let typists: HashSet<_> = typists.collect();
+    let unexplained = evidence.listed.iter().filter(|it| evidence.content(it).is_none());
+    let continued = HashSet::<&String>::from_iter(unexplained.filter_map(|it| it.prev.as_ref()));
+    // The last part of a choice is the one that has to be accounted for.
+    let is_early_part =
+        |edit: &Operation| edit.after.len() > MARKS_IN_A_CHOICE && continued.contains(&edit.id);
     // All before the document itself is the setting of the stage.
     let is_document = |edit: &Operation| evidence.content(edit) == Some(&Content::Document);
     let later = evidence.listed.iter().skip_while(|edit| !is_document(edit)).skip(1);
     for edit in later.filter(|it| it.act == Act::Edit && evidence.honest.contains(it.by.as_str())) {
+        let by = edit.by.as_str();
         let was_asked = match evidence.content(edit) {
-            Some(Content::Insert(_, text)) => tokens.remove(&(edit.by.as_str(), text.clone())),
-            Some(Content::Delete(_)) => take_one(deletions.entry(&edit.by).or_default()),
-            Some(Content::Note) => typists.contains(edit.by.as_str()),
-            Some(Content::Document) => false,
-            None => {
-                attachments.contains(&edit.id) || take_one(unanswered.entry(&edit.by).or_default())
+            Some(Content::Insert(_, text)) => {
+                take_one(insertions.entry((by, text.clone())).or_default())
             }
+            Some(Content::Delete(_, count)) => {
+                take_one(deletions.entry((by, *count as usize)).or_default())
+            }
+            // A link is worked out only from an address that its author asked for.
+            Some(Content::Link(_)) => true,
+            Some(Content::Note) => writers.contains(by),
+            Some(Content::Document) => false,
+            None if opaque.contains(&edit.id) || is_early_part(edit) => true,
+            None => take_one(unanswered.entry(by).or_default()),
         };
         verdict.require(was_asked, || format!("its author never asked for {edit:?}"));
     }
@@ -56,14 +88,12 @@ fn take_one(left: &mut i64) -> bool {
     *left >= 0
 }
 
-fn terms(charter: &Charter) -> (&String, HashSet<&String>, usize) {
-    (&charter.follows, HashSet::from_iter(&charter.trustees), charter.quorum)
-}
-
-fn fulfils(evidence: &Evidence, operation: &Operation, request: &Request) -> bool {
-    let find = |id: &str| evidence.operations.get(short(id));
+fn fulfils(evidence: &Evidence, graph: &Graph, operation: &Operation, request: &Request) -> bool {
     match (request, &operation.act, evidence.content(operation)) {
         (Request::Insert(_, token), _, Some(Content::Insert(_, text))) => text.chars().eq([*token]),
+        (Request::Paste(_, wanted), _, Some(Content::Insert(_, text))) => text == wanted,
+        (Request::Cut(_, wanted), _, Some(Content::Delete(_, count))) => *count as usize == *wanted,
+        (Request::Link(.., wanted), _, Some(Content::Link(link))) => link.address == *wanted,
         (Request::Grant(person, wanted), Act::Grant { who, role, .. }, _) => {
             (person, wanted) == (who, role)
         }
@@ -74,18 +104,13 @@ fn fulfils(evidence: &Evidence, operation: &Operation, request: &Request) -> boo
             HashSet::<&String>::from_iter(wanted) == HashSet::from_iter(&charter.trustees)
         }
         (Request::Vote(charter), Act::Endorse { motion }, _) => charter == motion,
-        // A vote or a contest may have to be cast as a charter, which then says what was asked for.
-        (Request::Vote(voted_for), Act::Charter(charter), _) => find(voted_for)
-            .is_some_and(|it| matches!(&it.act, Act::Charter(it) if terms(it) == terms(charter))),
-        (Request::Contest, Act::Charter(charter), _) => {
-            let is_upheld = |id: &&String| charter.upholds.contains(id);
-            let contest = operation.prev.as_ref().filter(is_upheld).and_then(|id| find(id));
-            contest.is_some_and(|it| it.by == operation.by && matches!(it.act, Act::Revoke { .. }))
-        }
-        (Request::Delete(_), _, Some(Content::Delete(_)))
+        (Request::Delete(_), _, Some(Content::Delete(_, 1)))
         | (Request::Attach(_), Act::Edit, None)
-        | (Request::Confirm(_), Act::Endorse { .. } | Act::Charter(_), _)
+        | (Request::Choose(_), Act::Edit, None | Some(Content::Note))
         | (Request::Contest, Act::Revoke { .. }, _) => true,
+        (_, Act::Charter(_) | Act::Endorse { .. }, _) => {
+            charters::fulfils(evidence, graph, operation, request)
+        }
         _ => false,
     }
 }

@@ -14,24 +14,45 @@ use crate::record::{DOCUMENT, Quote};
 
 const SET_KEY: &[u8; 32] = b"tideline 1: a set of operations.";
 
+/// The number of the attribute that holds a link.
+pub const LINK: u8 = 6;
+
 /// An edit that bears on the audit's document.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Content {
     Document,
     Insert(Anchor, String),
-    Delete(CharacterId),
-    /// A record of what was seen or a mark, which a peer signs by itself and which changes no text.
+    /// So many characters of one insertion, from this one on.
+    Delete(CharacterId, u32),
+    Link(Link),
+    /// A record of what was seen, a mark or a note of a move. A peer signs these by itself, and they
+    /// change no text.
     Note,
 }
+
+/// A format that makes a link.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Link {
+    pub first: CharacterId,
+    pub last: CharacterId,
+    pub address: String,
+    /// How many formats its chain of replacements has.
+    pub chain: usize,
+}
+
+/// What an edit might do, the links that it would use for that, and the encoding.
+type Guess = (Content, Vec<OperationId>, Vec<u8>);
 
 pub fn bytes(id: &str) -> OperationId {
     FromHex::from_hex(id).unwrap_or_default()
 }
 
-/// The content of every edit that can be worked out. `listed` begins with the `create`.
+/// The content of every edit that can be worked out. `listed` begins with the `create`, and
+/// `addresses` has each address that anyone asked to link to, after their key.
 pub fn decipher(
     listed: &[&Operation],
     quoted: &HashMap<&str, &Quote>,
+    addresses: &[(&str, &str)],
 ) -> HashMap<OperationId, Content> {
     let Some(dossier) = listed.first().map(|create| bytes(&create.id)) else {
         return HashMap::new();
@@ -44,20 +65,30 @@ pub fn decipher(
             other => matches!(other, Some(Act::Create(_))),
         };
         let seats: Vec<_> = edit.after.iter().filter(is_seat).map(|link| bytes(link)).collect();
-        let Quote { text, salt, note } =
+        let Quote { text, salt, note, ballast } =
             quoted.get(edit.id.as_str()).copied().cloned().unwrap_or_default();
         if let Some(encoding) = note.and_then(|it| hex::decode(it).ok())
             && hash(&dossier, &encoding) == bytes(&edit.id)
-            && matches!(content_tag(&encoding), Some(6 | 7))
+            && matches!(content_tag(&encoding), Some(6..=8))
         {
             contents.insert(bytes(&edit.id), Content::Note);
             continue;
         }
         let (text, salt) = (text.unwrap_or_default(), salt.and_then(|it| hex::decode(it).ok()));
-        let found = guesses(edit, &text, &contents).into_iter().find(|(_, anchor, body)| {
-            let mut heads =
-                headers(edit, &seats, *anchor, salt.as_deref().unwrap_or_default()).into_iter();
-            heads.any(|head| hash(&dossier, &[&head[..], body].concat()) == bytes(&edit.id))
+        let as_signed =
+            Operation { after: [&edit.after[..], &ballast].concat(), ..(*edit).clone() };
+        let mut heads = HashMap::new();
+        let mut is_right = |(_, used, body): &Guess| {
+            let salt = salt.as_deref().unwrap_or_default();
+            let heads = heads
+                .entry(used.clone())
+                .or_insert_with(|| headers(&as_signed, &seats, used, salt));
+            heads.iter().any(|head| hash(&dossier, &[&head[..], body].concat()) == bytes(&edit.id))
+        };
+        let mut own_addresses = addresses.iter().filter(|(asker, _)| *asker == edit.by);
+        let found = changes(edit, &text, &contents).into_iter().find(&mut is_right).or_else(|| {
+            own_addresses
+                .find_map(|it| links(edit, it.1, &contents).into_iter().find(&mut is_right))
         });
         contents.extend(found.map(|(content, ..)| (bytes(&edit.id), content)));
     }
@@ -74,16 +105,12 @@ fn content_tag(encoding: &[u8]) -> Option<u8> {
     rest.first().copied()
 }
 
-/// Everything that the edit might do, each with the link that it would use and its encoding.
-fn guesses(
-    edit: &Operation,
-    text: &str,
-    known: &HashMap<OperationId, Content>,
-) -> Vec<(Content, Option<OperationId>, Vec<u8>)> {
-    let mut guesses = vec![(Content::Document, None, [&[2], &string(DOCUMENT)[..]].concat())];
+/// Everything that the edit might do to the text.
+fn changes(edit: &Operation, text: &str, known: &HashMap<OperationId, Content>) -> Vec<Guess> {
+    let mut guesses = vec![(Content::Document, Vec::new(), [&[2], &string(DOCUMENT)[..]].concat())];
     for link in edit.after.iter().map(|link| bytes(link)) {
         let mut guess = |content, parts: &[&[u8]]| {
-            guesses.push((content, Some(link), parts.concat()));
+            guesses.push((content, vec![link], parts.concat()));
         };
         let insert = |anchor| Content::Insert(anchor, text.to_owned());
         match known.get(&link) {
@@ -91,26 +118,61 @@ fn guesses(
                 guess(insert(Anchor::Root), &[&[0], &link, &[0, 1], &string(text)]);
             }
             Some(Content::Insert(_, earlier)) => {
-                for offset in 0..earlier.chars().count() {
+                let length = earlier.chars().count();
+                for offset in 0..length {
                     let at = (link, offset as u32);
                     let place = [&link[..], &number(offset)].concat();
                     guess(insert(Anchor::LeftOf(at)), &[&[0], &place, &[0], &string(text)]);
                     guess(insert(Anchor::RightOf(at)), &[&[0], &place, &[1], &string(text)]);
-                    guess(Content::Delete(at), &[&[1, 1], &place, &[1]]);
+                    for count in 1..=length - offset {
+                        guess(
+                            Content::Delete(at, count as u32),
+                            &[&[1, 1], &place, &number(count)],
+                        );
+                    }
                 }
             }
-            Some(Content::Delete(_) | Content::Note) | None => {}
+            Some(Content::Delete(..) | Content::Link(_) | Content::Note) | None => {}
+        }
+    }
+    guesses
+}
+
+/// Every way in which the edit might link some text to an address.
+fn links(edit: &Operation, address: &str, known: &HashMap<OperationId, Content>) -> Vec<Guess> {
+    let (mut characters, mut replaced) = (Vec::new(), vec![(None, 0)]);
+    for link in edit.after.iter().map(|link| bytes(link)) {
+        match known.get(&link) {
+            Some(Content::Insert(_, text)) => {
+                characters.extend((0..text.chars().count() as u32).map(|offset| (link, offset)));
+            }
+            Some(Content::Link(earlier)) => replaced.push((Some(link), earlier.chain)),
+            _ => {}
+        }
+    }
+    let place =
+        |(insertion, offset): CharacterId| [&insertion[..], &number(offset as usize)].concat();
+    let mut guesses = Vec::new();
+    for (replaces, chain) in replaced {
+        let rest = [&[0, LINK], &string(address)[..], &option(replaces)].concat();
+        for &first in &characters {
+            for &last in &characters {
+                let link = Link { first, last, address: address.to_owned(), chain: chain + 1 };
+                let used = [first.0, last.0].into_iter().chain(replaces).collect();
+                let body = [&[9], &place(first)[..], &place(last), &rest].concat();
+                guesses.push((Content::Link(link), used, body));
+            }
         }
     }
     guesses
 }
 
 /// Every encoding of what comes before the content. The log's `after` merges the edit's own with
-/// its `prev`, claims and anchor, any of which may or may not have been in the edit's own too.
+/// its `prev`, claims and the links that its content `used`, any of which may or may not have been in the edit's own too.
 fn headers(
     edit: &Operation,
     seats: &[OperationId],
-    anchor: Option<OperationId>,
+    used: &[OperationId],
     salt: &[u8],
 ) -> Vec<Vec<u8>> {
     let prev = edit.prev.as_deref().map(bytes);
@@ -119,7 +181,7 @@ fn headers(
     let mut headers = Vec::new();
     for mut claims in subsets(seats) {
         claims.sort();
-        let doubtful: Vec<_> = claims.iter().copied().chain(prev).chain(anchor).collect();
+        let doubtful: Vec<_> = claims.iter().chain(used).copied().chain(prev).collect();
         for absent in subsets(&doubtful) {
             let after: Vec<_> = links.iter().filter(|it| !absent.contains(it)).copied().collect();
             let digest = (!after.is_empty()).then(|| hash(SET_KEY, after.as_flattened()));

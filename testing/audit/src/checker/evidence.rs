@@ -7,11 +7,11 @@ use tideline_model::{
     graph::{Graph, Malformed},
     rule,
     scenario::{Act, History, Operation},
-    text::{OperationId, Text},
+    text::{Format, OperationId, Text},
 };
 
-use super::content::{Content, bytes, decipher};
-use crate::record::{Entry, Event, Fault, Quote, Reading, Roster, short};
+use super::content::{Content, LINK, bytes, decipher};
+use crate::record::{Entry, Event, Fault, Quote, Reading, Request, Roster, short};
 
 pub struct Evidence<'a> {
     pub entries: &'a [Entry],
@@ -29,6 +29,7 @@ pub struct Evidence<'a> {
 /// What a peer must show, according to the naive model.
 pub struct State {
     pub text: String,
+    pub links: Vec<(usize, String)>,
     pub roster: Roster,
     pub charter: String,
     /// Short ids.
@@ -41,10 +42,14 @@ impl<'a> Evidence<'a> {
         let mut readings = Vec::new();
         let mut honest = BTreeSet::new();
         let (mut operations, mut quoted) = (HashMap::new(), HashMap::new());
+        let mut addresses = Vec::new();
         for entry in entries {
             match &entry.event {
                 Event::Started => honest.extend([entry.peer.as_str()]),
                 Event::Read(reading) => readings.push((entry, reading)),
+                Event::Asked(Request::Link(.., address)) => {
+                    addresses.push((entry.peer.as_str(), address.as_str()));
+                }
                 Event::Quoted(id, quote) => quoted.extend([(id.as_str(), quote)]),
                 Event::Listed(operation) if !operations.contains_key(short(&operation.id)) => {
                     operations.insert(short(&operation.id), operation);
@@ -55,7 +60,7 @@ impl<'a> Evidence<'a> {
         }
         let mut ids = readings.iter().flat_map(|(_, reading)| &reading.log);
         ensure!(ids.all(|id| operations.contains_key(id.as_str())), "the record is not whole");
-        let contents = decipher(&listed, &quoted);
+        let contents = decipher(&listed, &quoted, &addresses);
         Ok(Self { entries, listed, operations, quoted, contents, honest, readings })
     }
 
@@ -122,13 +127,30 @@ impl<'a> Evidence<'a> {
                 Some(Content::Insert(anchor, typed)) => {
                     text.insert(bytes(&edit.id), *anchor, typed)
                 }
-                Some(Content::Delete(character)) => text.delete(bytes(&edit.id), *character),
+                Some(&Content::Delete((insertion, first), count)) => {
+                    (first..first + count)
+                        .for_each(|it| text.delete(bytes(&edit.id), (insertion, it)));
+                }
+                Some(Content::Link(link)) => text.format(Format {
+                    operation: bytes(&edit.id),
+                    chain: link.chain,
+                    attribute: LINK,
+                    value: link.address.clone(),
+                    first: Some(link.first),
+                    last: Some(link.last),
+                    grows: false,
+                    until: None,
+                }),
                 Some(Content::Document | Content::Note) | None => {}
             }
         }
         let uncounted: HashSet<_> = outcome.excluded.iter().map(|id| bytes(id)).collect();
+        let counts = |id: &OperationId| !uncounted.contains(id);
+        let of_characters = text.attributes(counts).into_iter().skip(1).enumerate();
+        let links = of_characters.filter_map(|(at, it)| Some((at, (*it.get(&LINK)?).to_owned())));
         Ok(State {
-            text: text.render(|id| !uncounted.contains(id)),
+            text: text.render(counts),
+            links: links.collect(),
             roster: Roster { members: outcome.members, removed: outcome.removed },
             charter: outcome.charter,
             excluded: outcome.excluded.iter().map(|id| short(id).to_owned()).collect(),

@@ -4,6 +4,7 @@ mod access;
 mod authentic;
 mod authority;
 mod blameless;
+mod charters;
 mod collisions;
 mod content;
 mod convergence;
@@ -148,7 +149,7 @@ pub fn check(entries: &[Entry]) -> Result<Report> {
     // How things stand in the end is judged while the peers are still together.
     let shifts = entries.iter().position(|entry| matches!(entry.event, Event::Shifts));
     let calm = Evidence::gather(&entries[..shifts.unwrap_or(entries.len())])?;
-    let (convergence, converged_ms) = convergence::check(&calm)?;
+    let (convergence, converged_ms) = convergence::check(&calm);
     let modelled = state::model_each_log(&evidence);
     let promises = BTreeMap::from([
         (Promise::Survives, survives(&evidence)),
@@ -162,7 +163,7 @@ pub fn check(entries: &[Entry]) -> Result<Report> {
         (Promise::Damage, damage::check(&evidence)),
         (Promise::Authority, authority::check(&evidence, &graph)),
         (Promise::Held, state::held(&evidence)),
-        (Promise::Authentic, authentic::check(&evidence)),
+        (Promise::Authentic, authentic::check(&evidence, &graph)),
         (Promise::Secrecy, secrecy::check(&evidence, &graph)),
         (Promise::Told, told::check(&calm)),
         (Promise::Convergence, convergence),
@@ -203,6 +204,7 @@ fn census(entries: &[Entry]) -> Result<BTreeMap<String, u64>> {
             Event::Attacked { kind, sent_bytes: 1.., .. } => format!("attack {kind}"),
             Event::Read(reading) if reading.is_still() => "still reading".to_owned(),
             Event::Read(_) => "moving reading".to_owned(),
+            Event::Snapshot => "start with a snapshot".to_owned(),
             Event::Synced(_) => "sync".to_owned(),
             Event::Fetched(_, Ok(())) => "fetch".to_owned(),
             Event::Partition(_) => "partition".to_owned(),

@@ -23,13 +23,13 @@ pub fn agreement(evidence: &Evidence) -> Verdict {
     let (mut by_operations, mut by_digest) = (HashMap::new(), HashMap::new());
     let mut were_two_compared = false;
     for &(entry, reading) in evidence.readings.iter().filter(|(_, reading)| reading.is_still()) {
-        let bytes = (&reading.text, &reading.roster);
+        let bytes = (&reading.text, &reading.links, &reading.roster);
         let shown = (bytes, &reading.status.digest, set(&reading.excluded));
         let differs = |other, what| {
             format!("{} and {} have equal {what}", evidence.who(entry), evidence.who(other))
         };
         if let Some((other, theirs)) =
-            by_operations.insert(set(&reading.log), (entry, shown.clone()))
+            by_operations.insert((set(&reading.log), reading.ballast), (entry, shown.clone()))
         {
             were_two_compared |= other.peer != entry.peer && !reading.text.is_empty();
             verdict.require(shown == theirs, || differs(other, "operations, but differ"));
@@ -141,6 +141,8 @@ fn difference(reading: &Reading, state: &State) -> Option<String> {
     } else if reading.text != state.text {
         let same = reading.text.chars().zip(state.text.chars()).take_while(|(a, b)| a == b);
         Some(format!("the text is wrong from position {}", same.count()))
+    } else if reading.links != state.links {
+        Some(format!("the links are {:?}, and not {:?}", reading.links, state.links))
     } else {
         None
     }

@@ -1,9 +1,10 @@
 //! The local API of one process, as `/openapi.json` describes it.
 
-use std::time::Duration;
+use std::{net::TcpStream, time::Duration};
 
 use serde::de::DeserializeOwned;
 use serde_json::Value;
+use tungstenite::{WebSocket, client::IntoClientRequest};
 use ureq::{Agent, Body, http::Response};
 
 /// Longer than any pause, so that no request is still under way once its sender has moved on.
@@ -24,6 +25,8 @@ impl Failure {
 }
 
 pub type Answer<T> = Result<T, Failure>;
+
+pub type Socket = WebSocket<TcpStream>;
 
 /// Paths begin after the dossier's id.
 #[derive(Clone)]
@@ -46,6 +49,15 @@ impl Api {
     pub fn bytes(&self, path: &str) -> Answer<Vec<u8>> {
         let request = self.agent.get(format!("{}/{path}", self.base));
         body(path, request.header("Authorization", &self.authorization).call())
+    }
+
+    pub fn socket(&self, path: &str) -> anyhow::Result<Socket> {
+        let url = format!("{}/{path}", self.base.replacen("http", "ws", 1));
+        let mut request = url.into_client_request()?;
+        request.headers_mut().insert("Authorization", self.authorization.parse()?);
+        let stream = TcpStream::connect(request.uri().authority().map_or("", |it| it.as_str()))?;
+        stream.set_read_timeout(Some(PATIENCE))?;
+        Ok(tungstenite::client(request, stream)?.0)
     }
 
     pub fn get<T: DeserializeOwned>(&self, path: &str) -> Answer<T> {

@@ -41,12 +41,14 @@ pub struct Person {
 pub struct Cast {
     pub(super) dossier: String,
     pub(super) people: Vec<Person>,
+    /// The key that writes the [ballast](super::ballast), and runs no peer.
+    pub(super) clerk: Key,
 }
 
 impl Cast {
     /// Makes a home in `directory` for each address. The first holds the dossier and the others
     /// only their keys. The last two are the outcast's and the stranger's.
-    pub fn prepare(directory: &Path, addresses: &[SocketAddr], hub: Option<&str>) -> Result<Self> {
+    pub fn prepare(directory: &Path, addresses: &[SocketAddr], hubs: &[&str]) -> Result<Self> {
         ensure!((FOUNDERS + 3..=20).contains(&addresses.len()), "a run takes 6 to 20 peers");
         let mut people = Vec::new();
         for (index, &address) in addresses.iter().enumerate() {
@@ -60,14 +62,15 @@ impl Cast {
         }
         let founder = Self::home(directory, 0);
         let trustees = people[..FOUNDERS].iter().flat_map(|person| ["--trustee", &person.key]);
-        let hub = hub.into_iter().flat_map(|hub| ["--hub", hub]);
-        let new: Vec<_> = ["new", "audit"].into_iter().chain(trustees).chain(hub).collect();
+        let hubs = hubs.iter().flat_map(|hub| ["--hub", hub]);
+        let new: Vec<_> = ["new", "audit"].into_iter().chain(trustees).chain(hubs).collect();
         let dossier = tideline(&founder, &new, "dossier")?;
         for person in people[FOUNDERS..].iter().filter(|person| person.part != Part::Stranger) {
             tideline(&founder, &["grant", &dossier, &person.key, "--role", "editor"], "op")?;
         }
         tideline(&founder, &["edit", &dossier, DOCUMENT, "--at", "0", "--insert", ""], "op")?;
-        let cast = Self { dossier, people };
+        let clerk = tideline(&directory.join("clerk"), &["id"], "key")?;
+        let cast = Self { dossier, people, clerk };
         fs::write(directory.join("cast.json"), serde_json::to_vec(&cast)?)?;
         Ok(cast)
     }
@@ -86,11 +89,16 @@ impl Cast {
     }
 }
 
-/// Runs a command on a home, and returns one field of its answer.
-pub fn tideline(home: &Path, arguments: &[&str], field: &str) -> Result<String> {
+/// Runs a command on a home, and returns its answer.
+pub fn command(home: &Path, arguments: &[&str]) -> Result<Value> {
     let mut command = Command::new(program("tideline")?);
     let output = command.arg("--home").arg(home).arg("--json").args(arguments).output()?;
     ensure!(output.status.success(), "{arguments:?}: {}", String::from_utf8_lossy(&output.stderr));
-    let answer: Value = serde_json::from_slice(&output.stdout)?;
+    Ok(serde_json::from_slice(&output.stdout)?)
+}
+
+/// Runs a command on a home, and returns one field of its answer.
+pub fn tideline(home: &Path, arguments: &[&str], field: &str) -> Result<String> {
+    let answer = command(home, arguments)?;
     Ok(answer[field].as_str().with_context(|| format!("no {field} in {answer}"))?.to_owned())
 }

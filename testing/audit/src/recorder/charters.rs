@@ -29,11 +29,17 @@ struct Proposal {
     remedy: Value,
 }
 
+/// The vote that a peer asks of its user, if there is one.
+pub fn awaited_vote(api: &Api) -> Option<Request> {
+    let Charters { proposals } = api.get("charters").ok()?;
+    let charter = proposals.iter().find_map(|it| it.remedy["vote"]["op"].as_str())?;
+    Some(Request::Vote(charter.to_owned()))
+}
+
 /// The next step of `me` as a trustee, if they are one and have any.
 pub fn next_step(api: &Api, cast: &Cast, me: &Key, dice: &mut impl Rng) -> Option<Request> {
-    let Charters { proposals } = api.get("charters").ok()?;
-    if let Some(charter) = proposals.iter().find_map(|it| it.remedy["vote"]["op"].as_str()) {
-        return Some(Request::Vote(charter.to_owned()));
+    if let Some(vote) = awaited_vote(api) {
+        return Some(vote);
     }
     let Trustees { trustees, .. } = api.get("trustees").ok()?;
     let Roster { members, .. } = api.get("members").ok()?;

@@ -41,10 +41,8 @@ impl Laptop<'_> {
             let listed = self.list_exhibits(&api)?;
             if dice.random_bool(0.3) {
                 let most_bytes = if dice.random_bool(0.2) { LARGE_BYTES } else { SMALL_BYTES };
-                let (name, size) =
-                    (format!("file-{}-{number}", self.index), dice.random_range(0..most_bytes));
-                let hash = hash(&contents(&name, size));
-                self.sign(&api, Request::Attach(File { name, size, hash }))?;
+                let name = format!("file-{}-{number}", self.index);
+                self.sign(&api, attachment(name, dice.random_range(0..most_bytes)))?;
             } else if let Some(Exhibit { name, .. }) = listed.choose(&mut dice)
                 && self.fetch_exhibit(&api, name, FETCH_PATIENCE)?
             {
@@ -68,7 +66,7 @@ impl Laptop<'_> {
         Ok(())
     }
 
-    fn list_exhibits(&self, api: &Api) -> Result<Vec<Exhibit>> {
+    pub fn list_exhibits(&self, api: &Api) -> Result<Vec<Exhibit>> {
         let from = now();
         match api.get("exhibits") {
             Ok(Listing { exhibits }) => {
@@ -104,6 +102,12 @@ pub fn take_inventory(laptops: &[&Laptop]) -> Result<()> {
     thread::scope(|scope| {
         join(staff.iter().map(|(laptop, api)| scope.spawn(|| laptop.fetch_all(api))).collect())
     })
+}
+
+/// A request to attach a file of this name and size.
+pub fn attachment(name: String, size: usize) -> Request {
+    let hash = hash(&contents(&name, size));
+    Request::Attach(File { name, size, hash })
 }
 
 /// The bytes of a file, which follow from its name and cannot be compressed.

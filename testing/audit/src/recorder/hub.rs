@@ -105,7 +105,7 @@ impl<'a> Hub<'a> {
     }
 
     /// That it will not start is a finding, and not an error.
-    fn boot(&mut self) -> Result<()> {
+    pub fn boot(&mut self) -> Result<()> {
         let mut command = Command::new(program("tideline")?);
         command.arg("--home").arg(&self.home).args(["--json", "hub", "--listen", &self.listen]);
         command.args(["--metrics", "127.0.0.1:0"]);

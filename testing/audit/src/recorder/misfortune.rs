@@ -3,7 +3,7 @@
 use std::{fs, path::PathBuf, thread::sleep, time::Duration};
 
 use anyhow::Result;
-use rand::Rng;
+use rand::{Rng, seq::IndexedRandom};
 use tideline_disk_faults::{Disk, copy_home, flip_bytes};
 use tideline_netem::{Host, Network};
 
@@ -51,6 +51,9 @@ impl<'a> Victim<'a> {
         self.disk.attach(&mut up);
         tideline_disk_faults::falsify_clock(&mut up, dice.random_range(-3 * YEAR_S..3 * YEAR_S));
         self.network.set_isolated(self.host, true);
+        if self.laptop.has_snapshot() {
+            self.laptop.note(Event::Snapshot)?;
+        }
         if let Some(address) = self.laptop.start(&mut up)? {
             self.network.attach(self.host, address);
             self.laptop.read()?;
@@ -74,10 +77,7 @@ impl<'a> Victim<'a> {
         mut dice: impl Rng,
     ) -> Result<()> {
         for fault in faults.take_while(|_| now() < until) {
-            let backed_up = now();
-            if fault == Fault::OldDisk {
-                self.laptop.paused(|| Ok(copy_home(&self.laptop.home, &self.beside("backup"))?))?;
-            }
+            let backed_up = (fault == Fault::OldDisk).then(|| self.back_up()).transpose()?;
             wait(&mut dice, until);
             wait(&mut dice, until);
             match fault {
@@ -86,15 +86,20 @@ impl<'a> Victim<'a> {
                     self.hinder(fault, || wait(&mut dice, until))?;
                 }
                 _ => {
-                    self.crash(fault, &mut dice)?;
-                    let from = if fault == Fault::OldDisk { backed_up } else { now() };
-                    self.laptop.span(from, Event::Fault(fault))?;
+                    self.crash(fault, backed_up, &mut dice)?;
                     wait(&mut dice, until);
                     self.boot(&mut dice)?;
                 }
             }
         }
         Ok(())
+    }
+
+    /// Makes the copy that [`Fault::OldDisk`] puts back, and says when.
+    pub fn back_up(&self) -> Result<Micros> {
+        let began = now();
+        self.laptop.paused(|| Ok(copy_home(&self.laptop.home, &self.beside("backup"))?))?;
+        Ok(began)
     }
 
     fn hinder(&self, fault: Fault, wait: impl FnOnce()) -> Result<()> {
@@ -111,7 +116,13 @@ impl<'a> Victim<'a> {
         Ok(self.disk.set_full(false)?)
     }
 
-    fn crash(&self, fault: Fault, dice: &mut impl Rng) -> Result<()> {
+    /// Kills the peer, and does to its disk what the fault says.
+    pub fn crash(
+        &self,
+        fault: Fault,
+        backed_up: Option<Micros>,
+        dice: &mut impl Rng,
+    ) -> Result<()> {
         self.stop()?;
         match fault {
             Fault::PowerCut => self.disk.cut_power()?,
@@ -125,13 +136,17 @@ impl<'a> Victim<'a> {
                 flip_bytes(&self.laptop.home.join(copy), 1, dice)?;
                 self.disk.settle()?;
             }
-            Fault::Scratch => {
-                self.scratch(dice)?;
+            Fault::Scratch | Fault::ShortLog | Fault::LostLog => {
+                self.harm_log(fault, dice)?;
+                self.disk.settle()?;
+            }
+            Fault::LostRecord => {
+                self.lose_record(dice)?;
                 self.disk.settle()?;
             }
             Fault::Kill | Fault::Pause | Fault::Unplug | Fault::FullDisk => {}
         }
-        Ok(())
+        self.laptop.span(backed_up.unwrap_or_else(now), Event::Fault(fault))
     }
 
     /// Attached files would draw most of the flips away from the log, so they get some of their own.
@@ -146,14 +161,31 @@ impl<'a> Victim<'a> {
         Ok(())
     }
 
-    /// Overwrites a stretch of the dossier's file, unless there is no copy.
-    fn scratch(&self, dice: &mut impl Rng) -> Result<()> {
+    /// Scratches, shortens or deletes the dossier's file, unless there is no copy.
+    fn harm_log(&self, fault: Fault, dice: &mut impl Rng) -> Result<()> {
         let path = self.laptop.home.join(format!("dossiers/{}.db", self.laptop.cast.dossier));
         let Ok(mut bytes) = fs::read(&path) else { return Ok(()) };
         let used = bytes.iter().rposition(|&byte| byte != 0).unwrap_or(0);
         let start = dice.random_range(0..=used);
-        dice.fill(&mut bytes[start..used.min(start + SCRATCHED_BYTES)]);
+        match fault {
+            Fault::LostLog => {
+                // A peer that was killed has left these beside it.
+                for ending in ["db-wal", "db-shm"] {
+                    fs::remove_file(path.with_extension(ending)).ok();
+                }
+                return Ok(fs::remove_file(path)?);
+            }
+            Fault::ShortLog => bytes.truncate(start),
+            _ => dice.fill(&mut bytes[start..used.min(start + SCRATCHED_BYTES)]),
+        }
         Ok(fs::write(path, bytes)?)
+    }
+
+    fn lose_record(&self, dice: &mut impl Rng) -> Result<()> {
+        let Ok(records) = fs::read_dir(self.laptop.home.join("records")) else { return Ok(()) };
+        let mut paths = records.map(|it| Ok(it?.path())).collect::<Result<Vec<_>>>()?;
+        paths.sort();
+        Ok(paths.choose(dice).map_or(Ok(()), fs::remove_file)?)
     }
 
     fn beside(&self, name: &str) -> PathBuf {

@@ -6,12 +6,15 @@
 pub mod alone;
 mod api;
 mod attacks;
+mod ballast;
 mod cast;
 mod charters;
+mod drill;
 mod exhibits;
 mod hub;
 mod journal;
 mod laptop;
+mod links;
 mod misfortune;
 mod reader;
 mod shifts;

@@ -12,12 +12,14 @@ use tideline_model::scenario::{Act, Operation};
 
 use super::{
     api::{Answer, Api, parse},
+    ballast::LeftOut,
     cast::{Part, Person},
     charters::Trustees,
     journal::now,
     laptop::Laptop,
+    links,
 };
-use crate::record::{Collision, DOCUMENT, Event, Reading, short};
+use crate::record::{Collision, DOCUMENT, Event, Quote, Reading, Status, short};
 
 const SYNC_PATIENCE: Duration = Duration::from_millis(1500);
 
@@ -29,8 +31,8 @@ struct LogLine {
 }
 
 #[derive(Deserialize)]
-struct Collisions {
-    listed: Vec<Collision>,
+pub struct Collisions {
+    pub listed: Vec<Collision>,
 }
 
 /// What came of asking a peer for a reading.
@@ -69,14 +71,14 @@ impl Laptop<'_> {
     fn record_reading(&self) -> Result<Outcome> {
         let from = now();
         let Some(api) = self.api() else { return Ok(Outcome::Unanswered) };
-        let (reading, operations) = match ask(&api) {
+        let (reading, operations, left_out) = match ask(&api, &self.cast.clerk) {
             Ok(answers) => answers,
             Err(failure) if failure.is_not_found() => {
                 return self.span(from, Event::NoCopy).map(|()| Outcome::NoCopy);
             }
             Err(failure) => return self.failed(from, failure).map(|()| Outcome::Unanswered),
         };
-        if self.list(&api, operations)? {
+        if self.list(&api, operations, &left_out)? {
             self.span(from, Event::Read(reading.clone()))?;
         }
         Ok(Outcome::Shown(Box::new(reading)))
@@ -87,21 +89,22 @@ impl Laptop<'_> {
         let people = self.cast.people.iter();
         let others = people.filter(|it| it.part == Part::Colleague && it.key != self.person().key);
         let others: Vec<_> = others.collect();
-        others.choose(dice).map_or(Ok(()), |other| self.sync_with(other))
+        others.choose(dice).map_or(Ok(()), |other| self.sync_with(other).map(drop))
     }
 
-    pub fn sync_with(&self, other: &Person) -> Result<()> {
-        let Some(api) = self.api() else { return Ok(()) };
+    /// Says whether the peer answered that the sync was done.
+    pub fn sync_with(&self, other: &Person) -> Result<bool> {
+        let Some(api) = self.api() else { return Ok(false) };
         let from = now();
         let with = json!({"with": format!("{}@{}", other.key, other.address)});
         match api.post_within::<Value>(SYNC_PATIENCE, "sync", &with) {
-            Ok(_) => self.span(from, Event::Synced(other.key.clone())),
-            Err(failure) => self.failed(from, failure),
+            Ok(_) => self.span(from, Event::Synced(other.key.clone())).map(|()| true),
+            Err(failure) => self.failed(from, failure).map(|()| false),
         }
     }
 
     /// Puts on record the lines that are new. False if the peer went away meanwhile.
-    fn list(&self, api: &Api, operations: Vec<Operation>) -> Result<bool> {
+    fn list(&self, api: &Api, operations: Vec<Operation>, left_out: &LeftOut) -> Result<bool> {
         for operation in operations {
             let line = serde_json::to_vec(&operation)?;
             if self.journal.listed.lock().contains(&line) {
@@ -110,7 +113,14 @@ impl Laptop<'_> {
             if operation.act == Act::Edit {
                 let from = now();
                 match api.get(&format!("operations/{}", operation.id)) {
-                    Ok(quote) => self.span(from, Event::Quoted(operation.id.clone(), quote))?,
+                    Ok(quote) => {
+                        let ballast =
+                            left_out.links.get(&operation.id).cloned().unwrap_or_default();
+                        self.span(
+                            from,
+                            Event::Quoted(operation.id.clone(), Quote { ballast, ..quote }),
+                        )?;
+                    }
                     Err(failure) => return self.failed(from, failure).map(|()| false),
                 }
             }
@@ -121,26 +131,35 @@ impl Laptop<'_> {
     }
 }
 
-fn ask(api: &Api) -> Answer<(Reading, Vec<Operation>)> {
-    let status = api.get("status")?;
+fn ask(api: &Api, clerk: &str) -> Answer<(Reading, Vec<Operation>, LeftOut)> {
+    let status: Status = api.get("status")?;
+    // A copy that has lost even its first operation answers nothing else.
+    if status.operations == 0 {
+        return Ok((Reading { status, ..Reading::default() }, Vec::new(), LeftOut::default()));
+    }
     let text = match api.bytes(&format!("documents/{DOCUMENT}")) {
         Err(failure) if failure.is_not_found() => Vec::new(),
         answer => answer?,
     };
     let text = String::from_utf8_lossy(&text).into_owned();
+    let links = links::read(api)?;
     let roster = api.get("members?applied=true")?;
     let access = api.get("members")?;
     let Trustees { charter, .. } = api.get("trustees")?;
     let Collisions { listed: collisions } = api.get("collisions")?;
-    let (log, excluded) = Default::default();
-    let mut reading = Reading { status, text, roster, access, charter, collisions, log, excluded };
-    let mut operations = Vec::new();
+    let mut reading =
+        Reading { status, text, links, roster, access, charter, collisions, ..Reading::default() };
+    let (mut operations, mut left_out) = (Vec::new(), LeftOut::default());
     for line in api.bytes("log")?.split_inclusive(|&byte| byte == b'\n') {
         let LogLine { operation, excluded } = parse("log", line)?;
+        let Some(operation) = left_out.filter(clerk, operation, excluded) else { continue };
         let id = short(&operation.id).to_owned();
         reading.excluded.extend(excluded.then(|| id.clone()));
         reading.log.push(id);
         operations.push(operation);
     }
-    Ok((reading, operations))
+    reading.ballast = left_out.ids.len();
+    reading.status.operations = reading.status.operations.saturating_sub(reading.ballast);
+    reading.status.excluded = reading.status.excluded.saturating_sub(left_out.excluded);
+    Ok((reading, operations, left_out))
 }

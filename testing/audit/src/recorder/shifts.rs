@@ -1,7 +1,7 @@
 //! The end of a run with a hub: no two laptops are on together, so work can pass only by mailbox.
 //!
-//! Each user in turn starts their peer, types, and waits to be told that it is left at the hub. The
-//! hub then loses power, and each starts their peer again, and waits for the others' work.
+//! Each user in turn starts their peer, types, and waits to be told that it is left at a hub. The
+//! hubs then lose power, and each starts their peer again, and waits for the others' work.
 
 use std::{thread::sleep, time::Duration};
 
@@ -19,7 +19,7 @@ const GLANCE: Duration = Duration::from_millis(100);
 /// How long someone who is no member stays on, to see what the hub gives them.
 const PRYING: Duration = Duration::from_millis(1500);
 
-pub fn run(victims: &[Victim], hub: &mut Hub, mut dice: impl Rng) -> Result<()> {
+pub fn run(victims: &[Victim], hubs: &mut [Hub], mut dice: impl Rng) -> Result<()> {
     victims[0].laptop.note(Event::Shifts)?;
     victims.iter().try_for_each(Victim::stop)?;
     let staff = || victims.iter().filter(|it| it.laptop.person().part != Part::Stranger);
@@ -35,7 +35,7 @@ pub fn run(victims: &[Victim], hub: &mut Hub, mut dice: impl Rng) -> Result<()> 
         }
         victim.stop()?;
     }
-    hub.undergo(Fault::PowerCut, || ())?;
+    hubs.iter_mut().try_for_each(|hub| hub.undergo(Fault::PowerCut, || ()))?;
     for victim in staff() {
         victim.boot(&mut dice)?;
         wait_for(&victim.laptop, |reading| left.iter().all(|&it| reading.text.contains(it)))?;

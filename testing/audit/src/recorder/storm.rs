@@ -11,13 +11,13 @@ use std::{
 use anyhow::{Result, anyhow, ensure};
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
-use tideline_model::scenario::Role;
 use tideline_netem::{Host, Link, Network};
 
 use super::{
     Cast, WATCH,
     attacks::Hostile,
     cast::{FOUNDERS, Part},
+    drill::Drill,
     exhibits::take_inventory,
     hub::Hub,
     journal::{Journal, now},
@@ -26,7 +26,7 @@ use super::{
     shifts,
     typist::Habits,
 };
-use crate::record::{Event, Fault, Micros, Request, Roster};
+use crate::record::{Event, Fault, Micros, Request};
 
 /// How long the first copies may take, before there are any faults.
 const JOINING: Duration = Duration::from_secs(60);
@@ -46,9 +46,15 @@ pub struct Settings {
     /// Makes the disks ignore syncs, to show that the audit then fails
     #[arg(long)]
     pub lying_disks: bool,
-    /// Whether the dossier lists a hub, which has faults of its own, and one editor's home is sealed
+    /// Takes the scripted steps that put each promise to the test, in place of faults at random
+    #[arg(long)]
+    pub drill: bool,
+    /// How many hubs the dossier lists. They have faults of their own, and one editor's home is then sealed
     #[arg(skip)]
-    pub has_hub: bool,
+    pub hubs: usize,
+    /// Whether every peer has a snapshot before the faults begin. A drill makes its own
+    #[arg(skip)]
+    pub has_snapshots: bool,
 }
 
 /// Runs a storm in an empty directory, and writes its record.
@@ -58,12 +64,15 @@ pub fn run(settings: Settings, seed: u64, directory: &Path, record: &Path) -> Re
     let links = [Link::OFFICE, Link::OFFICE, Link::HOTEL].into_iter().cycle().take(settings.peers);
     let hosts = links.map(|link| network.add_host(link)).collect::<Result<Vec<_>, _>>()?;
     let addresses: Vec<_> = hosts.iter().map(|host| host.public_address()).collect();
-    let hub = settings.has_hub.then(|| Hub::start(&directory.join("hub"), &journal)).transpose()?;
-    let cast = Cast::prepare(directory, &addresses, hub.as_ref().map(|it| it.address.as_str()))?;
+    let hubs =
+        (0..settings.hubs).map(|it| Hub::start(&directory.join(format!("hub-{it}")), &journal));
+    let hubs = hubs.collect::<Result<Vec<_>>>()?;
+    let listed = Vec::from_iter(hubs.iter().map(|it| it.address.as_str()));
+    let cast = Cast::prepare(directory, &addresses, &listed)?;
     let mut victims = Vec::new();
     for (index, &host) in hosts.iter().enumerate() {
         let laptop = Laptop::new(&cast, index, Cast::home(directory, index), &journal);
-        if settings.has_hub && index == FOUNDERS + 1 {
+        if settings.hubs > 0 && index == FOUNDERS + 1 {
             laptop.seal()?;
         }
         let victim = Victim::new(laptop, host, &network)?;
@@ -73,13 +82,14 @@ pub fn run(settings: Settings, seed: u64, directory: &Path, record: &Path) -> Re
         victim.boot(&mut dice)?;
         victims.push(victim);
     }
-    let mut storm = Storm { settings, network: &network, victims: &victims, hub, dice };
+    let mut storm = Storm { settings, network: &network, victims: &victims, hubs, dice };
     storm.gather()?;
+    storm.rehearse()?;
     storm.watch(directory)?;
     take_inventory(&Vec::from_iter(victims.iter().map(|victim| &victim.laptop)))?;
-    if let Some(hub) = &mut storm.hub {
-        shifts::run(&victims, hub, &mut storm.dice)?;
-        hub.kill()?;
+    if settings.hubs > 0 {
+        shifts::run(&victims, &mut storm.hubs, &mut storm.dice)?;
+        storm.hubs.iter_mut().try_for_each(Hub::kill)?;
     }
     victims.iter().try_for_each(|victim| victim.laptop.kill())
 }
@@ -88,7 +98,7 @@ struct Storm<'a> {
     settings: Settings,
     network: &'a Network,
     victims: &'a [Victim<'a>],
-    hub: Option<Hub<'a>>,
+    hubs: Vec<Hub<'a>>,
     dice: ChaCha8Rng,
 }
 
@@ -111,6 +121,20 @@ impl Storm<'_> {
         Ok(())
     }
 
+    /// Takes the scripted steps. The hubs are off meanwhile, since they would bridge each partition.
+    fn rehearse(&mut self) -> Result<()> {
+        let dice = self.new_dice();
+        let mut drill = Drill::new(self.network, self.victims, dice);
+        self.hubs.iter_mut().try_for_each(Hub::kill)?;
+        drill.write_prose()?;
+        if self.settings.drill {
+            drill.test_each_promise()?;
+        } else if self.settings.has_snapshots {
+            drill.make_snapshots()?;
+        }
+        self.hubs.iter_mut().try_for_each(Hub::boot)
+    }
+
     /// Reads from before the faults until well after them. Healing must not wait for a reader, or
     /// the peers would have a head start on the clock.
     fn watch(&mut self, directory: &Path) -> Result<()> {
@@ -121,9 +145,9 @@ impl Storm<'_> {
                 scope.spawn(move || victim.laptop.read_while(|| !is_over.load(Relaxed), dice))
             });
             let readers = readers.collect();
-            let outcome = self.rage(directory).and_then(|()| victims[0].laptop.note(Event::Healed));
+            let outcome = if self.settings.drill { Ok(()) } else { self.rage(directory) };
+            let outcome = outcome.and_then(|()| victims[0].laptop.note(Event::Healed));
             thread::sleep(WATCH);
-            let outcome = outcome.and_then(|()| let_members_back_in(victims));
             is_over.store(true, Relaxed);
             outcome.and(join(readers))
         })
@@ -140,10 +164,12 @@ impl Storm<'_> {
         let (purge_at, stop_at) = (now() + length / 3, now() + length);
         let edits_per_second = f64::from(self.settings.per_minute) / 60.0 / victims.len() as f64;
         let deck = self.deck();
+        let Self { hubs, dice, .. } = self;
+        let mut new_dice = || ChaCha8Rng::from_rng(dice);
         thread::scope(|scope| {
             let mut threads = Vec::new();
             for (index, victim) in victims.iter().enumerate() {
-                let [first, second] = [(); 2].map(|()| self.new_dice());
+                let [first, second] = [(); 2].map(|()| new_dice());
                 // A stream of its own leaves the seed's faults and edits as they are without files.
                 let mut third = second.clone();
                 third.set_stream(1);
@@ -155,25 +181,26 @@ impl Storm<'_> {
                     scope.spawn(move || victim.laptop.handle_exhibits(stop_at - length / 3, third)),
                 ]);
             }
-            let [first, second, third, fourth] = [(); 4].map(|()| self.new_dice());
+            let [first, second, third, fourth] = [(); 4].map(|()| new_dice());
             threads.extend([
                 scope.spawn(move || mole.betray(purge_at, stop_at, first)),
                 scope.spawn(move || outsider.besiege(stop_at, second)),
                 scope.spawn(move || duels(network, victims, stop_at, third)),
                 scope.spawn(move || ask_for_syncs(victims, stop_at - length / 3, fourth)),
             ]);
-            if let Some(hub) = &mut self.hub {
-                hub.suffer(stop_at, &mut self.dice)?;
+            for hub in hubs {
+                let dice = new_dice();
+                threads.push(scope.spawn(move || hub.suffer(stop_at, dice)));
             }
             join(threads)
         })
     }
 
     /// The faults, to be dealt round. There is a prime number, so that everyone gets each in time.
-    fn deck(&mut self) -> [Fault; 13] {
+    fn deck(&mut self) -> [Fault; 17] {
         use Fault::*;
-        let mut deck = [PowerCut; 13];
-        deck[..10].copy_from_slice(&[
+        let mut deck = [PowerCut; 17];
+        deck[..13].copy_from_slice(&[
             Kill,
             Pause,
             Unplug,
@@ -181,6 +208,9 @@ impl Storm<'_> {
             FlippedBytes,
             Scratch,
             Scratch,
+            ShortLog,
+            LostLog,
+            LostRecord,
             OldDisk,
             OldDisk,
             EmptyDisk,
@@ -188,27 +218,6 @@ impl Storm<'_> {
         deck.shuffle(&mut self.dice);
         deck
     }
-}
-
-/// Has an admin give their role again to each member of whose removal only word has come.
-fn let_members_back_in(victims: &[Victim]) -> Result<()> {
-    for laptop in victims.iter().map(|victim| &victim.laptop) {
-        let Some(api) = laptop.api() else { continue };
-        let rosters = ["members", "members?applied=true"].map(|path| api.get::<Roster>(path));
-        let [Ok(access), Ok(applied)] = rosters else { continue };
-        let is_admin = |it: &Roster| it.members.get(&laptop.person().key) == Some(&Role::Admin);
-        let cut_off = applied.members.iter().filter(|(who, _)| !access.members.contains_key(*who));
-        let cut_off = Vec::from_iter(cut_off);
-        if is_admin(&access) && is_admin(&applied) && !cut_off.is_empty() {
-            laptop.note(Event::Settling)?;
-            for (who, &role) in cut_off {
-                laptop.sign(&api, Request::Grant(who.clone(), role))?;
-            }
-            thread::sleep(WATCH);
-            break;
-        }
-    }
-    Ok(())
 }
 
 /// Splits the network again and again. Half the time, two founders then remove each other.

@@ -1,4 +1,4 @@
-//! The user who signs: they type and delete, and now and then quarrel over who belongs.
+//! The user who signs: they type, delete, link and choose, and now and then quarrel over who belongs.
 
 use std::{thread::sleep, time::Duration};
 
@@ -16,6 +16,8 @@ use super::{
     exhibits::contents,
     journal::now,
     laptop::Laptop,
+    links,
+    reader::Collisions,
 };
 use crate::record::{DOCUMENT, Event, File, Micros, Request, Roster};
 
@@ -24,13 +26,17 @@ use crate::record::{DOCUMENT, Event, File, Micros, Request, Roster};
 const FIRST_TOKEN: u32 = 0x1_0000;
 const TOKENS_EACH: u32 = 0x2000;
 
+/// The share of edits that make a link, and the share that settle a collision.
+const RARE_EDITS: f64 = 0.01;
+
 /// How often an admin looks at the list of members.
 const POLITICS_PER_SECOND: f64 = 1.0;
 
 #[derive(Deserialize)]
-struct Document {
+pub struct Document {
+    pub id: String,
     name: String,
-    length: usize,
+    pub length: usize,
 }
 
 #[derive(Deserialize)]
@@ -89,10 +95,20 @@ impl Laptop<'_> {
         habits: &mut Habits,
         dice: &mut impl Rng,
     ) -> Result<Option<Request>> {
-        let documents: Vec<Document> = api.get("documents").unwrap_or_default();
-        let Some(&Document { length, .. }) = documents.iter().find(|it| it.name == DOCUMENT) else {
-            return Ok(None);
-        };
+        let Ok(Some(Document { length, .. })) = story(api) else { return Ok(None) };
+        if length > 0 && dice.random_bool(RARE_EDITS) {
+            let from = dice.random_range(0..length);
+            let address = format!("https://example.org/{}", dice.random::<u64>());
+            return Ok(Some(Request::Link(
+                from,
+                length.min(from + dice.random_range(1..20)),
+                address,
+            )));
+        }
+        if dice.random_bool(RARE_EDITS) {
+            let listed = api.get("collisions").map_or(Vec::new(), |it: Collisions| it.listed);
+            return Ok(listed.choose(dice).map(|it| Request::Choose(it.id.clone())));
+        }
         if length > 0 && dice.random_bool(0.2) {
             return Ok(Some(Request::Delete(dice.random_range(0..length))));
         }
@@ -130,6 +146,11 @@ impl Laptop<'_> {
     }
 }
 
+/// The document in which everyone types, if the peer shows it.
+pub fn story(api: &Api) -> Answer<Option<Document>> {
+    Ok(api.get::<Vec<Document>>("documents")?.into_iter().find(|it| it.name == DOCUMENT))
+}
+
 /// A token that someone's work in the storm has not used.
 pub fn last_token(index: usize) -> Result<char> {
     char::from_u32(FIRST_TOKEN + (index as u32 + 1) * TOKENS_EACH - 1).context("out of tokens")
@@ -144,6 +165,16 @@ fn send(api: &Api, request: &Request) -> Answer<Signed> {
             ("edit", json!({"document": DOCUMENT, "at": at, "insert": token}))
         }
         Request::Delete(at) => ("edit", json!({"document": DOCUMENT, "at": at, "delete": 1})),
+        Request::Paste(at, text) => {
+            ("edit", json!({"document": DOCUMENT, "at": at, "insert": text}))
+        }
+        Request::Cut(at, count) => {
+            ("edit", json!({"document": DOCUMENT, "at": at, "delete": count}))
+        }
+        Request::Link(from, to, address) => {
+            return links::set(api, *from, *to, address).map(|op| Signed { op });
+        }
+        Request::Choose(collision) => ("choose", json!({"collision": collision})),
         Request::Grant(who, role) => ("grant", json!({"who": who, "role": role})),
         Request::Revoke(who) => ("revoke", json!({"who": who})),
         Request::Confirm(who) => ("confirm", json!({"who": who})),

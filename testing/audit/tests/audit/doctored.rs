@@ -1,10 +1,6 @@
 //! Each test tells one lie in the real record, and the promise that it breaks must notice.
 
-use std::{
-    collections::{HashMap, HashSet},
-    process::Command,
-    sync::LazyLock,
-};
+use std::{collections::HashSet, process::Command, sync::LazyLock};
 
 use tideline_audit::{
     checker::{self, Promise, Report},
@@ -20,7 +16,7 @@ use crate::RECORD;
 const SECOND: u64 = 1_000_000;
 
 /// The real record, with only a few of its readings so that it is quick to check: the first of
-/// each peer that has a copy, and those after healing.
+/// each peer that has a copy, and those after healing. It ends before the shifts.
 static BRIEF: LazyLock<Vec<Entry>> = LazyLock::new(|| {
     let healed = healed(&RECORD);
     let mut seen = HashSet::new();
@@ -30,7 +26,8 @@ static BRIEF: LazyLock<Vec<Entry>> = LazyLock::new(|| {
         }
         _ => true,
     };
-    RECORD.iter().filter(is_wanted).cloned().collect()
+    let together = RECORD.iter().take_while(|it| !matches!(it.event, Event::Shifts));
+    together.filter(is_wanted).cloned().collect()
 });
 static TRUTH: LazyLock<Report> = LazyLock::new(|| checker::check(&BRIEF).unwrap());
 
@@ -172,7 +169,8 @@ fn equal_operations_with_different_bytes_are_caught() {
 
 #[test]
 fn a_wrong_state_is_caught_even_if_every_peer_shows_it() {
-    let lies: [fn(&mut Reading); 4] = [
+    let lies: [fn(&mut Reading); 5] = [
+        |reading| reading.links.clear(),
         |reading| reading.text = reading.text.chars().rev().collect(),
         |reading| reading.excluded.push(reading.log[0].clone()),
         |reading| reading.roster.removed.extend([("ann".into(), Removal::Final)]),
@@ -210,17 +208,19 @@ fn an_edit_that_its_author_never_asked_for_is_caught() {
     assert!(breaches(Promise::Authentic, unask) > 0);
 }
 
-/// The founder revokes Ann and writes a charter. A request is then answered with a changed copy of it.
+/// The founder revokes Ann and writes a charter that upholds that, and keeps the trustees. A request
+/// is then answered with a changed copy of it.
 fn answer_with_a_charter(
     stage: &mut Stage,
     request: fn(String) -> Request,
     change: fn(&mut Charter),
 ) {
     let (create, revocation) = (stage.create(), stage.hire_and_fire("ann").1);
+    let Act::Create(founding) = create.act else { panic!("the log begins with {create:?}") };
     let mut charter = Charter {
         follows: create.id,
-        trustees: vec![create.by.clone()],
-        quorum: 1,
+        trustees: founding.trustees,
+        quorum: founding.quorum,
         upholds: vec![revocation.clone()],
         drops: Vec::new(),
     };
@@ -234,14 +234,41 @@ fn answer_with_a_charter(
 }
 
 #[test]
-fn a_charter_that_does_not_say_what_a_vote_or_a_contest_asked_for_is_caught() {
+fn a_charter_that_does_not_say_what_was_asked_for_is_caught() {
     let count = |request: fn(String) -> Request, change: fn(&mut Charter)| {
         breaches(Promise::Authentic, |it| answer_with_a_charter(it, request, change))
     };
-    assert_eq!(count(Request::Vote, |_| ()), 0);
-    assert!(count(Request::Vote, |it| it.trustees = vec!["ann".into()]) > 0);
-    assert_eq!(count(|_| Request::Contest, |_| ()), 0);
-    assert!(count(|_| Request::Contest, |it| it.upholds.clear()) > 0);
+    let requests: [fn(String) -> Request; 3] =
+        [Request::Vote, |_| Request::Contest, |_| Request::Confirm("ann".into())];
+    for request in requests {
+        assert_eq!(count(request, |_| ()), 0);
+        assert!(count(request, |it| it.trustees[2] = "ann".into()) > 0);
+        assert!(count(request, |it| it.trustees.truncate(2)) > 0);
+        assert!(count(request, |it| it.quorum = 3) > 0);
+    }
+    assert!(requests[1..].iter().all(|&request| count(request, |it| it.upholds.clear()) > 0));
+    assert!(count(|_| Request::Confirm("bob".into()), |_| ()) > 0);
+}
+
+#[test]
+fn a_confirmation_that_endorses_anything_but_that_removal_is_caught() {
+    let count = |who: &str, endorses_the_grant: bool| {
+        breaches(Promise::Authentic, |stage| {
+            let (founder, (grant, revocation)) = (stage.create().by, stage.hire_and_fire("ann"));
+            let motion = if endorses_the_grant { grant } else { revocation.clone() };
+            let answer = stage.invent("c", &founder, &revocation, Act::Endorse { motion });
+            stage.add(&founder, Event::Signed(Request::Confirm(who.into()), answer));
+        })
+    };
+    assert_eq!(count("ann", false), 0);
+    assert!(count("ann", true) > 0 && count("bob", false) > 0);
+}
+
+#[test]
+fn a_link_that_its_author_never_asked_for_is_caught() {
+    let unask =
+        |it: &mut Stage| it.0.retain(|it| !matches!(it.event, Event::Asked(Request::Link(..))));
+    assert!(breaches(Promise::Authentic, unask) > 0);
 }
 
 #[test]
@@ -370,50 +397,19 @@ fn a_member_that_ends_up_different_is_caught() {
     assert!(breaches(Promise::Convergence, |it| it.reread(|it| it.roster.members.clear())) > 0);
 }
 
-/// A member ends up different, and warned of a removal that was asked for on a disk since emptied.
-fn suspend(stage: &mut Stage, was_asked_for: bool, are_others_alerted: bool) {
-    let who = stage.last().0;
-    if was_asked_for {
+#[test]
+fn a_member_who_is_cut_off_by_a_lost_removal_is_caught_though_everyone_is_told() {
+    let suspend = |stage: &mut Stage| {
+        let who = stage.last().0;
         stage.add("ann", Event::Asked(Request::Revoke(who.clone())));
         stage.add("ann", Event::Fault(Fault::EmptyDisk));
-    } else {
-        stage.0.retain(|it| !matches!(it.event, Event::Asked(_)));
-    }
-    for (_, reading) in stage.readings().filter(|_| are_others_alerted) {
-        reading.status.alerts.push(alert("suspended", &who));
-    }
-    stage.reread(|reading| {
-        reading.text.push('!');
-        reading.status.alerts.push(alert("removal_expected", &who));
-    });
-}
-
-/// After that an admin takes the step, and everyone shows again what they did before the lie.
-fn suspend_and_settle(stage: &mut Stage, was_asked_for: bool, are_others_alerted: bool) {
-    let truth =
-        HashMap::<_, _>::from_iter(stage.readings().map(|it| (it.0.to_owned(), it.1.clone())));
-    suspend(stage, was_asked_for, are_others_alerted);
-    stage.add("ann", Event::Settling);
-    truth.into_iter().for_each(|(peer, reading)| stage.add(&peer, Event::Read(reading)));
-}
-
-#[test]
-fn a_member_may_be_cut_off_only_by_a_lost_removal_of_which_all_are_told_and_until_one_step() {
-    assert_eq!(breaches(Promise::Convergence, |it| suspend_and_settle(it, true, true)), 0);
-    assert!(breaches(Promise::Convergence, |it| suspend_and_settle(it, false, true)) > 0);
-    assert!(breaches(Promise::Convergence, |it| suspend_and_settle(it, true, false)) > 0);
-    assert!(breaches(Promise::Convergence, |it| suspend(it, true, true)) > 0);
-
-    let spare_the_disk = |stage: &mut Stage| {
-        suspend_and_settle(stage, true, true);
-        stage.0.retain(|it| !matches!(it.event, Event::Fault(_)));
+        stage.readings().for_each(|(_, it)| it.status.alerts.push(alert("suspended", &who)));
+        stage.reread(|reading| {
+            reading.text.push('!');
+            reading.status.alerts.push(alert("removal_expected", &who));
+        });
     };
-    assert!(breaches(Promise::Convergence, spare_the_disk) > 0);
-    let stay_apart = |stage: &mut Stage| {
-        suspend_and_settle(stage, true, true);
-        stage.reread(|reading| reading.text.push('!'));
-    };
-    assert!(breaches(Promise::Convergence, stay_apart) > 0);
+    assert!(breaches(Promise::Convergence, suspend) > 0);
 }
 
 #[test]
