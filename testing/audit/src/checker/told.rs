@@ -53,7 +53,17 @@ fn within_reach(graph: &Graph, decision: &Decision, person: &str, log: &[String]
             reached.insert(x);
         }
     }
-    let operations = reached.into_iter().map(|x| graph.operation(x).clone());
+    // A revocation that has fallen is not the removal of which they must learn, though it would seem
+    // to stand to someone who lacks what felled it. It is owed only as the past of something else.
+    let has_fallen =
+        |x| graph.operation(x).act.is_grant_or_revocation() && !decision.takes_effect(x);
+    let is_owed = |&x: &Index| {
+        !has_fallen(graph.motion(x).unwrap_or(x)) || log.contains(short(&graph.operation(x).id))
+    };
+    let owed = reached.into_iter().filter(is_owed);
+    let with_past =
+        BTreeSet::from_iter(owed.flat_map(|x| graph.past(x).iter().copied().chain([x])));
+    let operations = with_past.into_iter().map(|x| graph.operation(x).clone());
     History { name: String::new(), operations: operations.collect() }
 }
 

@@ -189,7 +189,7 @@ impl<'a> Drill<'a> {
         self.sign(ANN, Request::Revoke(key.clone()))?;
         self.sign(ANN, Request::Insert(0, '9'))?;
         self.agree()?;
- self.sign(BOB, Request::Confirm(key))?;
+        self.sign(BOB, Request::Confirm(key))?;
         let known = self.agree()?.log.len();
         self.network.heal();
         wait_until("the outcast's work has reached Ann", || {
