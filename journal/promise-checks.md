@@ -39,3 +39,66 @@ were compiling meanwhile. **37 of 52 runs kept every promise**, and none broke d
 | *intact*: `verify` hangs | `full` 8102 and 8103 | `started_on_a_full_disk_hangs_commands` |
 
 Each is a kind of breach that was known already, and is matched to its bug by its symptom and profile.
+
+## 517c5e06, after the first fixes
+
+All thirteen profiles with seeds 7101 to 7104, on release programs built without link-time optimization, six runs at a time on eight cores. A few
+other runs shared those cores, and the rest of the machine was compiling. **52 of 52 runs kept every promise**, and none broke down. The members
+agreed within 1.3 s of each heal.
+
+| Check | Runs that tested it | Things looked at | Runs with a breach |
+|---|---|---|---|
+| *saved* | 52 | 6792 | 0 |
+| *held* | 52 | 4557 | 0 |
+| *authority* | 52 | 4557 | 0 |
+| *rule* | 52 | 6920 | 0 |
+| *agreement* | 52 | 2648 | 0 |
+| *text* | 52 | 7089 | 0 |
+| *converge* | 52 | 834 | 0 |
+| *secrecy* | 44 | 1388 | 0 |
+| *final* | 46 | 7831 | 0 |
+| *kept* | 47 | 82 | 0 |
+| *told* | 44 | 124 | 0 |
+| *in-sync* | 52 | 5818 | 0 |
+| *sync-done* | 12 | 59 | 0 |
+| *left-at-hub* | 4 | 110 | 0 |
+| *exhibits* | 11 | 845 | 0 |
+| *copies* | 4 | 28 | 0 |
+| *move* | 4 | 116 | 0 |
+| *intact* | 52 | 10984 | 0 |
+
+An admin's own import no longer holds up her removal of someone, so `waiver` reached no waiver, and `stranded` lost no removal of which only word had come.
+Four more profiles were therefore run, with seeds 7301 and 7302:
+
+| Profile | Result |
+|---|---|
+| `waiver`, in which an admin's appointment links the import. Both runs had a waiver. | Kept |
+| Three to eight homes are put back from before a removal, with no hub or with two, of which one is wiped | Kept |
+| Every home is put back from a copy at once | Kept |
+| A log and two other files are cut, zeroed, overwritten or deleted, beside someone just removed | All converged, and nothing leaked. In both runs `verify` went on failing on some laptops, as below. |
+
+If a killed peer loses the end of its log, it may say that "not all that it lost is known" until `accept-loss`, though it has since come to agree
+with everyone. The judge counts that against *intact*. It is a report of real damage, and errs on the safe side, but the peer does not vote meanwhile.
+
+### The audit's checks, put back
+
+| Check | Was | Is |
+|---|---|---|
+| A charter that answers a contest | Any that upheld it | It follows the charter in force, and has the terms of one that was adopted or had the signer's vote, less only people who are no members |
+| A vote or a charter that answers `confirm` | Any | It endorses or upholds a removal of that person, dismisses them as a trustee, acknowledges that, or repairs the line; on the same terms |
+| A member cut off by a lost removal | Excused until an admin's step | A breach. The recorder takes no such step. |
+| The run in CI | Up to eight storms, until one tested ten of the nineteen promises. No hub. | One drill with two hubs, which must test all nineteen; one storm; and one storm with a hub. They judge seconds, so they run with `make test-alone`. |
+| What is done | Typing and deleting | Also moves of text, links, choices, a waiver, snapshots, two hubs, and logs or records that are cut short or deleted |
+
+With those faults, the programs of `27b17ac` broke *damage* in two runs of two, by losing a copy in silence.
+
+### The audit
+
+Seeds 7201 to 7208 had no hub, and 7210, 7211 and 7213 had one or two. Together they tested every promise. Two failed, and both times the audit was changed:
+
+| It reported | The cause | What changed |
+|---|---|---|
+| Seed 7203: *rule*, *authentic* and *convergence* | An attacker's edit linked the clerk's, which the record leaves out, so its content could not be worked out | The record keeps those links beside the edit. The seed was run again, and passed. |
+| Seed 7207: *told* | The outcast had only a warning. A removed admin's backdated revocation of her had fallen, and narrowed what she is sent, so the real one could not be applied. The checker held that she was owed the fallen one, which would have seemed to stand. | A revocation that has fallen is owed only as the past of something else. **This loosens the check**, and a second engineer has yet to review it. |
+
+`make test-attacks` and `make test-damage` were started, and did not finish in the time that this check had.

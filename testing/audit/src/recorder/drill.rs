@@ -93,7 +93,7 @@ impl<'a> Drill<'a> {
     /// Ann's laptop loses power while it has the only copy of an edit and of a file.
     fn lose_power(&mut self) -> Result<()> {
         self.cut_off(&[ANN])?;
-        self.sign(ANN, attachment("deed".into(), 300_000))?;
+        self.sign(ANN, attachment("contract".into(), 300_000))?;
         self.sign(ANN, Request::Insert(0, '1'))?;
         self.sign(ANN, Request::Delete(1))?;
         self.crash(ANN, Fault::PowerCut)?;
