@@ -67,7 +67,7 @@ agreed within 1.3 s of each heal.
 | *move* | 4 | 116 | 0 |
 | *intact* | 52 | 10984 | 0 |
 
-An admin's own import no longer holds up her removal of someone, so `waiver` reached no waiver, and `stranded` lost no removal of which only word had come.
+An admin's own import no longer holds up her removal of someone, so `waiver` reached no waiver, and in `stranded` the removal is no longer lost.
 Four more profiles were therefore run, with seeds 7301 and 7302:
 
 | Profile | Result |
