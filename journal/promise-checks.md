@@ -94,11 +94,13 @@ With those faults, the programs of `27b17ac` broke *damage* in two runs of two, 
 
 ### The audit
 
-Seeds 7201 to 7208 had no hub, and 7210, 7211 and 7213 had one or two. Together they tested every promise. Two failed, and both times the audit was changed:
+Seeds 7201 to 7208 had no hub, and 7209 to 7213 had one or two. Together they tested every promise. **Four of the thirteen failed: one by a bug, and three by the audit's own fault.**
 
 | It reported | The cause | What changed |
 |---|---|---|
 | Seed 7203: *rule*, *authentic* and *convergence* | An attacker's edit linked the clerk's, which the record leaves out, so its content could not be worked out | The record keeps those links beside the edit. The seed was run again, and passed. |
 | Seed 7207: *told* | The outcast had only a warning. A removed admin's backdated revocation of her had fallen, and narrowed what she is sent, so the real one could not be applied. The checker held that she was owed the fallen one, which would have seemed to stand. | A revocation that has fallen is owed only as the past of something else. **This loosens the check**, and a second engineer has yet to review it. |
+| Seed 7209: *exhibits* | Someone removed finished a file from their own restored backup, which was made in mid-fetch and held it as a `.part` | Such a file is excused. **This loosens the check too**, and is not reviewed either. |
+| Seed 7212: *mailbox* | **A bug.** A laptop lost its log just after the hub was emptied, and fetched it again but for 78 operations. It then said for good that none of its history was left at the hub, though every colleague collected its new edit. | Nothing |
 
 `make test-attacks` and `make test-damage` were started, and did not finish in the time that this check had.
