@@ -9,3 +9,5 @@
 **Cost.** Bundles are as large as the exhibits, unless `--no-exhibits` is given. Version 3 is still read, but older programs cannot read version 4.
 
 **Test.** `exhibits::a_bundle_brings_back_the_exhibits_and_names_those_that_it_leaves_out`. The tests of the command line that are named here fail with the program of 27b17ac.
+
+**Attack.** A second engineer mended a moved dossier's exhibit from a bundle, and tried nothing else.

@@ -9,3 +9,5 @@
 **Cost.** One more reading of the file when damage is met.
 
 **Test.** `blobs::a_damaged_hash_tree_is_rebuilt_from_the_content` in the store, and `exhibits::two_damaged_copies_mend_each_other_and_a_damaged_hash_tree_mends_itself`. The tests of the command line that are named here fail with the program of 27b17ac.
+
+**Attack.** A second engineer read the fix and its test, and tried nothing more.

@@ -1,11 +1,15 @@
-# Still open: a colleague who lacks a missed removal does not keep its bar
+# A colleague who lacked a missed removal did not keep its bar (partly open)
 
-**How it showed.** Reading the fix of [removal_that_missed_a_move_does_not_hold](removal_that_missed_a_move_does_not_hold.md) showed it. Ann holds the removal and bars Mal, but Cat, who has only the new dossier or has not synced the old one, passes her text on to him.
+**How it showed.** Reading the fix of [removal_that_missed_a_move_does_not_hold](removal_that_missed_a_move_does_not_hold.md) showed it. Ann held the removal and barred Mal, but Cat, who had only the new dossier, passed her text on to him.
 
-**Cause.** The bar is worked out from the old dossier, and nothing in the new one records it until an admin repeats the removal.
+**Cause.** The bar was worked out from the old dossier, and nothing in the new one recorded it until an admin repeated the removal.
 
-**Fix.** None has been tried yet. Until then every laptop that holds the removal shows an alert that cannot be dismissed. An admin's peer could sign the bar in the new dossier ahead of her next edit, though that would not cover an editor's text.
+**Fix.** Whoever can write, and holds the removal, signs a record of it in the new dossier ahead of their next edit (setting 14, and `dossier/bars.rs` in the core). An admin's record is believed. An editor's must carry the revocation with its signature, name its subject, and be from the dossier that this one names as its origin. The mover waives the revocations that she had seen, so that an editor cannot replay an old demotion.
 
-**Cost.** None.
+Still open: an editor cannot prove a removal that is two moves back, or that takes someone out only by undoing their grant, since a colleague without the old dossiers cannot check the steps between. Those bars reach colleagues only once an admin has heard of them. Taking an editor's word was rejected, because any editor could then cut any two colleagues off from each other.
 
-**Test.** `moving_origin::a_bar_holds_at_a_colleague_who_has_only_the_new_dossier`, which is expected to fail.
+**Cost.** The format has one more setting. A peer signs these records unasked. A record outlasts the removal's fall in the old dossier, until an admin waives it.
+
+**Test.** `moving_origin::a_bar_holds_at_a_colleague_who_has_only_the_new_dossier` and `a_bar_of_which_only_an_editor_knows_holds_at_a_colleague`. `a_bar_from_two_moves_back_of_which_only_an_editor_knows_holds_at_a_colleague` is expected to fail.
+
+**Attack.** A second engineer found that the first fix, in which only admins recorded bars, left an editor's text unguarded, and added the editor's record. Forged and replayed records are tried in `a_false_record_of_a_bar_counts_only_while_its_signer_is_an_admin`. Nobody else has attacked the editor's record.

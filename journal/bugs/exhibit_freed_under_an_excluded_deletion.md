@@ -9,3 +9,5 @@
 **Cost.** The space of a deleted exhibit that nobody else holds is got back only by that override, which the editor does not offer.
 
 **Test.** `exhibits::the_last_copy_of_a_deleted_exhibit_goes_only_by_its_own_override`. The tests of the command line that are named here fail with the program of 27b17ac.
+
+**Attack.** A second engineer read the fix and its test, and tried nothing more.

@@ -9,3 +9,5 @@
 **Cost.** None of its own.
 
 **Test.** `moving::a_killed_move_is_finished_by_a_running_peer_whatever_was_typed_in_the_new_dossier`. The tests of the command line that are named here fail with the program of 27b17ac.
+
+**Attack.** The test puts the home into the state that a kill would leave, since that moment is now too short to hit. A second engineer added one that really kills a move as its dossier appears, and it passed (`moving::a_move_that_is_killed_as_its_dossier_appears_is_whole_in_the_end`).

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `moving::namesakes_with_the_longest_names_are_moved`. The tests of the command line that are named here fail with the program of 27b17ac.
+
+**Attack.** A second engineer read the fix and its test, and tried nothing more.

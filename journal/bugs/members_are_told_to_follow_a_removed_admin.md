@@ -9,3 +9,5 @@
 **Cost.** If the mover stops being an admin of the old dossier, the name means both dossiers again, and they must be given by id.
 
 **Test.** `moving_origin::the_move_of_an_admin_who_was_then_removed_is_followed_only_by_an_override`. The tests of the command line that are named here fail with the program of 27b17ac.
+
+**Attack.** A second engineer read the fix and its test, and tried nothing more.

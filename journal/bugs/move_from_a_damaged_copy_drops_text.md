@@ -9,3 +9,5 @@
 **Cost.** A damaged dossier cannot be moved until it is mended or the loss is accepted.
 
 **Test.** `moving::a_damaged_copy_is_not_moved_until_it_is_mended`. The tests of the command line that are named here fail with the program of 27b17ac.
+
+**Attack.** A second engineer read the fix and its test, and tried nothing more.

@@ -9,3 +9,5 @@
 **Cost.** A move surveys the dossier for collisions. The wordings to choose from stay in the old dossier.
 
 **Test.** `moving::a_collision_stays_marked_in_the_new_dossier_until_someone_chooses`. The tests of the command line that are named here fail with the program of 27b17ac.
+
+**Attack.** A second engineer read the fix and its test, and tried nothing more.

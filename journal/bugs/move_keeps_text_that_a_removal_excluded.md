@@ -9,3 +9,5 @@
 **Cost.** The format has two new settings. Opening a dossier that was moved also opens the old one, if that is here.
 
 **Test.** `moving_origin::text_that_was_copied_and_then_excluded_is_quoted_in_the_new_dossier`. The tests of the command line that are named here fail with the program of 27b17ac.
+
+**Attack.** A second engineer read the fix and its test, and tried nothing more.

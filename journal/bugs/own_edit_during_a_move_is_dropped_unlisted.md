@@ -9,3 +9,5 @@
 **Cost.** A mover who goes on typing through five attempts is told to stop.
 
 **Test.** `moving::what_the_mover_saves_during_a_move_is_copied_or_listed`, and `moving::what_others_sign_after_the_cut_is_listed_and_does_not_hold_up_a_move`. The tests of the command line that are named here fail with the program of 27b17ac.
+
+**Attack.** One edit can miss the moment at which the move is copying, so a second engineer typed all through one. No word was lost unlisted (`moving::a_mover_who_types_all_through_a_move_loses_no_word_unlisted`).

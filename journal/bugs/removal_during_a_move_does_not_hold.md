@@ -9,3 +9,5 @@
 **Cost.** None of its own.
 
 **Test.** `moving::someone_whom_the_mover_removes_during_a_move_reads_nothing_new`. The tests of the command line that are named here fail with the program of 27b17ac.
+
+**Attack.** A second engineer read the fix and its test, and tried nothing more.

@@ -9,3 +9,5 @@
 **Cost.** The same.
 
 **Test.** `moving_origin::a_removed_mover_reads_nothing_new_from_those_who_followed_nor_does_his_puppet`. The tests of the command line that are named here fail with the program of 27b17ac.
+
+**Attack.** A second engineer found [ways for the mover to lift his bar](barred_mover_lifts_her_own_bar.md).

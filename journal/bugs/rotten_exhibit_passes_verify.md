@@ -9,3 +9,5 @@
 **Cost.** `verify` takes as long as reading the exhibits.
 
 **Test.** `exhibits::verify_finds_a_rotten_exhibit_which_is_reported_until_a_backup_mends_it`. The tests of the command line that are named here fail with the program of 27b17ac.
+
+**Attack.** A second engineer found that [a vanished file, and damage after a move](vanished_exhibit_goes_unnoticed.md), still passed. Both are fixed.

@@ -9,3 +9,5 @@
 **Cost.** Each edit that is signed is encoded once more, and a move loads its copy once.
 
 **Test.** `stray_comments::a_comment_that_ends_in_another_document_does_not_ruin_a_move`, which was seen to fail, and `moving::nothing_can_be_signed_that_refers_to_a_character_which_does_not_exist`.
+
+**Attack.** A second engineer read the fix and its test, and tried nothing more.

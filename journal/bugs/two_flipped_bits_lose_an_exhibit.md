@@ -9,3 +9,5 @@
 **Cost.** The request for segments has changed.
 
 **Test.** `exhibits::two_damaged_copies_mend_each_other_and_a_damaged_hash_tree_mends_itself`. The tests of the command line that are named here fail with the program of 27b17ac.
+
+**Attack.** A second engineer read the fix and its test, and tried nothing more.

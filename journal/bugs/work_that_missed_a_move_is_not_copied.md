@@ -9,3 +9,5 @@
 **Cost.** A person must still work the two copies into one.
 
 **Test.** `moving_origin::work_that_missed_the_move_is_listed_in_the_new_dossier_and_copied_across_once`, and `moving_at_random`. Both fail with the program of 27b17ac.
+
+**Attack.** A second engineer found that [a second move](second_move_forgets_what_the_first_missed.md) dropped the list, which is fixed.

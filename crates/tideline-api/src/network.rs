@@ -191,6 +191,7 @@ impl Service {
     /// A former member is answered too, but their copy stops at their removal, so they have not joined.
     async fn confirm_joining(&self, id: OpId) -> Result<Created, Problem> {
         if self.is_member_of(id).await? {
+            self.bring_exhibits_along(id).await?;
             return Ok(Created { dossier: id.to_string() });
         }
         let cause = "you have been removed from this dossier, so you are sent nothing new";

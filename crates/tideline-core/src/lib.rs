@@ -98,8 +98,8 @@ pub use dossier::{Revision, UnfinishedChange};
 pub use error::{Malformed, Refusal, Unprovable};
 pub use graph::{After, Links, Salt};
 pub use operation::{
-    Action, Anchor, Attachment, Char, Charter, Digest, Edit, Fingerprint, Founding, Key, Log, Move,
-    NotHex, Op, OpId, Permission, Proof, Role, Setting, Side, Signature, Signer, verify,
+    Action, Anchor, Attachment, Bar, Char, Charter, Digest, Edit, Fingerprint, Founding, Key, Log,
+    Move, NotHex, Op, OpId, Permission, Proof, Role, Setting, Side, Signature, Signer, verify,
     verify_all,
 };
 pub use operation::{Attribute, Format, Growth};

@@ -41,6 +41,8 @@ pub const NAME_BYTES: usize = 1024;
 pub const ATTACHMENT_BYTES: u64 = 16 << 30;
 /// The longest comment or reply.
 pub const COMMENT_BYTES: usize = 64 << 10;
+/// The longest record of a bar, with the revocation in it. An honest one takes a few hundred bytes.
+pub const BAR_BYTES: usize = 64 << 10;
 /// How many attributes a character can have.
 pub const ATTRIBUTES: u8 = 16;
 /// The longest value of an attribute, such as the address of a link.

@@ -453,3 +453,58 @@ async fn a_holder_who_was_slow_once_takes_over_from_one_who_trickles() -> Result
     let fetching = timeout(PATIENCE, fetcher.fetch_exhibit(dossier.id(), &exhibit));
     Ok(fetching.await.context("the first holder was not asked again")??)
 }
+
+/// Says that it holds every exhibit, and meets a challenge with the frames that `answer` makes of it.
+async fn prove_with(caller: &Caller, answer: impl Fn([u8; 32]) -> Vec<Vec<u8>>) -> Result<()> {
+    loop {
+        let (mut sender, mut receiver) = caller.connection.accept_stream().await?;
+        let _header = receiver.receive(limits::FRAME_BYTES).await?;
+        let request = receiver.receive(limits::FRAME_BYTES).await?.context("no request")?;
+        let frames = match request[0] {
+            0 => vec![vec![1]],
+            _ => answer(*request.last_chunk().context("no challenge")?),
+        };
+        for frame in frames {
+            _ = sender.send(frame).await;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_is_freed_only_for_a_holder_who_meets_the_challenge_for_every_segment() -> Result<()>
+{
+    let (mut dossier, home) = (founded()?, tempfile::tempdir()?);
+    sign(&mut dossier, 0, &Deed::Grant(signer(1).key(), Role::Reader))?;
+    let (ann, id) = (start_with(home.path(), seed(0), &dossier).await?, dossier.id());
+    let attachment = ann.store_attachment(id, std::io::Cursor::new(vec![7; 700_000])).await?;
+    let blob = BlobId { hash: attachment.hash.0, size_bytes: attachment.size_bytes };
+    let blobs = ann.home().blobs(&id.0);
+    let file = blobs.open(blob)?.context("it is not held")?;
+    let segments = [file.prove(0)?, file.prove(1)?, file.prove(2)?];
+    let (mal, _) = Caller::greet(1, &dossier, &ann, false).await?;
+
+    // He keeps answers to another challenge, or only some of the segments, or at last all of them.
+    for (is_fresh, kept) in [
+        (false, &[0, 1, 2][..]),
+        (true, &[]),
+        (true, &[0, 1]),
+        (true, &[0, 1, 1]),
+        (true, &[0, 0, 2]),
+        (true, &[0, 1, 2]),
+    ] {
+        let was_challenged = std::cell::Cell::new(false);
+        let answer = |challenge| {
+            was_challenged.set(true);
+            let key = if is_fresh { challenge } else { [0; 32] };
+            let hash = |&nth: &usize| blake3::keyed_hash(&key, &segments[nth]).as_bytes().to_vec();
+            kept.iter().map(hash).collect()
+        };
+        let is_freed = tokio::select! {
+            is_freed = ann.free_attachment(id, &attachment) => is_freed?,
+            ended = prove_with(&mal, answer) => return ended,
+        };
+        let is_honest = is_fresh && kept == [0, 1, 2];
+        assert!(was_challenged.get() && is_freed == is_honest && blobs.contains(blob) != is_honest);
+    }
+    Ok(())
+}

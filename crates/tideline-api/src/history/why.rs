@@ -163,7 +163,10 @@ fn setting_summary(view: &View, setting: &Setting) -> String {
         Setting::PersonName(who, name) => format!("named {who:.8} {}", excerpt(name.chars())),
         Setting::MovedTo(Some(id)) => format!("moved the work to the dossier {id:.12}"),
         Setting::MovedFrom(id) => format!("moved the work here from the dossier {id:.12}"),
-        Setting::Waived(who, _) => format!("waived a removal of {who:.8} that missed the move"),
+        Setting::Barred(bar) => {
+            format!("recorded a removal of {:.8} that missed the move", bar.who)
+        }
+        Setting::Waived(who, _) => format!("waived a removal of {who:.8} in the old dossier"),
         Setting::MovedTo(None) => "called off the move to another dossier".into(),
         Setting::DocumentName(_, name) => format!("renamed a document {}", excerpt(name.chars())),
         Setting::DocumentDeleted(op, true) => format!("deleted the document {}", document(*op)),

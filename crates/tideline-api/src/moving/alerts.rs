@@ -14,49 +14,84 @@ const DISMISSED: &str = "dismissed-move-alerts";
 /// How many pointers in doubt are listed. A removed admin can sign any number.
 const POINTERS_LISTED: usize = 10;
 
-/// All that a dossier's alerts about moves are worked out from, but for the dossier itself.
-pub(crate) struct MoveAlerts {
+/// What is known of how one dossier came to be.
+struct Arrival {
     inheritance: Option<Inheritance>,
     /// The dossier from which it was moved, if that is here and can be read.
     old: Option<Dossier>,
     records: Records,
 }
 
+/// All that a dossier's alerts about moves are worked out from, but for the dossier itself.
+pub(crate) struct MoveAlerts {
+    own: Arrival,
+    /// Each dossier from which it has come, the latest first.
+    earlier: Vec<(Dossier, Arrival)>,
+}
+
 impl Service {
     pub(crate) async fn move_alerts(&self, dossier: &str) -> Result<MoveAlerts, Problem> {
+        let (own, mut earlier) = (self.arrival(dossier).await?, Vec::<(Dossier, Arrival)>::new());
+        let mut next = own.old.clone();
+        // Dossiers may claim to come from each other in a circle.
+        while let Some(old) = next.filter(|old| earlier.iter().all(|(it, _)| it.id() != old.id())) {
+            let arrival = self.arrival(&old.id().to_string()).await?;
+            next = arrival.old.clone();
+            earlier.push((old, arrival));
+        }
+        Ok(MoveAlerts { own, earlier })
+    }
+
+    async fn arrival(&self, dossier: &str) -> Result<Arrival, Problem> {
         let observe = |desk: &mut Desk| Ok((desk.open.inheritance().cloned(), desk.open.records()));
         let (inheritance, records) = self.with(dossier, observe).await?;
         let mut old = None;
         if let Some(Inheritance { origin, .. }) = &inheritance {
             old = self.copy(&origin.dossier.to_string()).await.ok();
         }
-        Ok(MoveAlerts { inheritance, old, records })
+        Ok(Arrival { inheritance, old, records })
     }
 }
 
 impl MoveAlerts {
     /// The alerts, but for those that have been dismissed. One that changes is shown again.
     pub fn list(&self, dossier: &Dossier) -> Vec<Alert> {
-        let mut alerts = self.all(dossier);
-        if !alerts.is_empty() {
-            let dismissed = self.records.get(DISMISSED).ok().flatten().unwrap_or_default();
-            let dismissed = BTreeSet::from_iter(dismissed.as_chunks().0);
-            alerts.retain(|it| it.concern == Concern::Barred || !dismissed.contains(&digest(it)));
-        }
-        alerts
+        self.own.undismissed(self.all(dossier))
     }
 
     /// Stops showing the present alerts on this laptop, but for those about someone who is barred.
     pub(super) fn dismiss(&self, dossier: &Dossier) -> Result<(), Problem> {
         let digests = Vec::from_iter(self.all(dossier).iter().flat_map(digest));
-        Ok(self.records.put(DISMISSED, &digests, Durability::Durable)?)
+        Ok(self.own.records.put(DISMISSED, &digests, Durability::Durable)?)
     }
 
     fn all(&self, dossier: &Dossier) -> Vec<Alert> {
         let mut alerts = of_own_pointers(dossier);
-        if let (Some(inheritance), Some(old)) = (&self.inheritance, &self.old) {
+        if let Some(inheritance) = &self.own.inheritance {
+            let old = self.own.old.as_ref().unwrap_or(dossier);
             alerts.extend(of_missed_removals(dossier, old, inheritance));
-            alerts.extend(of_origin(dossier, old, &inheritance.origin));
+        }
+        alerts.extend(self.own.differences(dossier));
+        // What an earlier move missed, or should not have copied, is just as wrong here.
+        for (old, arrival) in &self.earlier {
+            let differences = arrival.undismissed(arrival.differences(old)).into_iter();
+            alerts.extend(differences.filter(|it| it.concern != Concern::DoubtfulMove));
+        }
+        alerts
+    }
+}
+
+impl Arrival {
+    fn differences(&self, dossier: &Dossier) -> Vec<Alert> {
+        let known = self.old.as_ref().zip(self.inheritance.as_ref());
+        known.map(|(old, it)| of_origin(dossier, old, &it.origin)).unwrap_or_default()
+    }
+
+    fn undismissed(&self, mut alerts: Vec<Alert>) -> Vec<Alert> {
+        if !alerts.is_empty() {
+            let dismissed = self.records.get(DISMISSED).ok().flatten().unwrap_or_default();
+            let dismissed = BTreeSet::from_iter(dismissed.as_chunks().0);
+            alerts.retain(|it| it.concern == Concern::Barred || !dismissed.contains(&digest(it)));
         }
         alerts
     }
@@ -116,7 +151,7 @@ fn of_origin(new: &Dossier, old: &Dossier, origin: &Origin) -> Vec<Alert> {
     alerts.extend(left_behind.into_iter().map(|work| {
         let message = format!("Only the old dossier, {from:.12}, has {}", quote(&work));
         let hint = format!(
-            "It missed the move. `tideline move {here:.12} --copy-missed` brings it here, in \
+            "It missed the move. `tideline move {here:.12} --copy-missed` brings it to that dossier, in \
              documents of its own. After that, {dismissal}"
         );
         alert(Concern::WorkLeftBehind, work.author, message, hint)
@@ -129,19 +164,31 @@ fn of_missed_removals(new: &Dossier, old: &Dossier, inheritance: &Inheritance) -
     let unsettled = missed.iter().filter(|it| view.is_unsettled(it, barred));
     let (mut binding, others): (Vec<&MissedRemoval>, Vec<_>) =
         unsettled.partition(|it| view.is_binding(it));
+    binding.sort_by_key(|it| it.who);
     binding.dedup_by_key(|it| it.who);
+    let is_member = |who: &Key| view.permissions().roster.role(*who).is_some();
+    let is_appointee = |who: &Key| is_member(who) && binding.iter().all(|it| it.who != *who);
+    let appointees = Vec::from_iter(barred.iter().copied().filter(is_appointee));
+    // Someone who has left by the hand of a barred admin matters only for whom they let in.
+    binding.retain(|it| is_member(&it.who) || !appointees.is_empty());
     let bar = |missed: &MissedRemoval| {
         let (who, author) = (Person::of(&view, missed.who), Person::of(&view, missed.author));
+        let source = missed.witness.map(|it| format!(", according to {}", Person::of(&view, it)));
         let message = format!(
-            "{author} removed {who} from the old dossier, and that missed the move. Nothing new is \
-             sent to them, or to anyone whom only they have let in, by those who hold that removal."
+            "{author} removed {who} from the old dossier{}, and that missed the move. Nothing new is \
+             sent to them, or to anyone whom only they have let in.",
+            source.unwrap_or_default()
         );
-        let hint = format!(
+        let mut hint = format!(
             "An admin must repeat it with `tideline revoke {0:.12} {1}`, or waive it with `tideline \
              move {0:.12} --waive {1}`.",
             new.id(),
             missed.who
         );
+        if !appointees.is_empty() {
+            let names = people(&view, appointees.iter().copied());
+            hint += &format!(" First remove {names}, whom only the barred have let in.");
+        }
         alert(Concern::Barred, who, message, hint)
     };
     let mut alerts = Vec::from_iter(binding.into_iter().map(bar));

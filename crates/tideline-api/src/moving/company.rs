@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use serde_json::json;
 use tideline_core::{
-    Author, Deed, Edit, Founding, Key, OpId, Refusal, Role, Setting, View, limits,
+    Author, Deed, Dossier, Edit, Founding, Key, Refusal, Role, Setting, View, limits,
 };
 
 use super::Move;
@@ -94,16 +94,31 @@ impl Company {
 
     /// Gives those who are not founders their roles, says that they all came from the dossier `old`,
     /// and gives everyone their names.
-    pub fn admit(&self, author: &mut Author, old: OpId) -> Result<(), Refusal> {
+    pub fn admit(&self, author: &mut Author, old: &Dossier) -> Result<(), Refusal> {
         let founders =
             self.members.iter().filter(|it| it.role == Role::Admin).take(limits::FOUNDERS);
         for Member { key, role, .. } in self.members.iter().skip(founders.count()) {
             author.deed(&Deed::Grant(*key, *role))?;
         }
-        author.edit(&Edit::Set { setting: Setting::MovedFrom(old), replaces: None })?;
+        author.edit(&Edit::Set { setting: Setting::MovedFrom(old.id()), replaces: None })?;
         for Member { key, name, .. } in &self.members {
             if let Some(name) = name {
                 let setting = Setting::PersonName(*key, name.clone());
+                author.edit(&Edit::Set { setting, replaces: None })?;
+            }
+        }
+        self.waive_past_removals(author, old)
+    }
+
+    /// Waives each revocation that an admin who comes along has signed of someone else who does, such
+    /// as a demotion. Otherwise an editor could pass it off as one that missed the move.
+    fn waive_past_removals(&self, author: &mut Author, old: &Dossier) -> Result<(), Refusal> {
+        let ledger = old.permissions().ledger;
+        let is_admin = |who| self.members.iter().any(|it| it.key == who && it.role == Role::Admin);
+        for &Member { key, .. } in &self.members {
+            let revocations = ledger.revocations_of(key).iter();
+            for &entry in revocations.filter(|&&it| is_admin(ledger.get(it).author)) {
+                let setting = Setting::Waived(key, ledger.id(entry));
                 author.edit(&Edit::Set { setting, replaces: None })?;
             }
         }

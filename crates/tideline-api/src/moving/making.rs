@@ -1,7 +1,7 @@
 //! Carrying out a move: one exact and whole cut is copied, written at once, and pointed at.
 
-use tideline_core::{Dossier, OpId, Role};
-use tideline_node::{Founded, Peer};
+use tideline_core::{Dossier, Op, OpId, Role};
+use tideline_node::{Founded, Inheritance, Peer};
 use tideline_store::Records;
 
 use super::{
@@ -10,6 +10,7 @@ use super::{
     company::Company,
     contents::Contents,
     cut::CopiedCut,
+    pointer::is_work,
 };
 use crate::{
     Kind, Problem, Service,
@@ -45,13 +46,25 @@ impl Service {
                             `tideline move --call-off`; to split from it, give --despite-earlier-move";
                 return Err(Kind::Conflict.because("that dossier has moved already", hint));
             }
-            Ok((desk.dossier().clone(), desk.open.report().barred))
+            let inheritance = desk.open.inheritance().cloned();
+            Ok((desk.dossier().clone(), desk.open.report().barred, inheritance))
         };
-        let (old, barred) = self.with(dossier, observe).await?;
+        let (old, barred, inheritance) = self.with(dossier, observe).await?;
         // A bar outlasts an accepted loss, and would not bind the new dossier.
         request.without.extend(barred.iter().map(ToString::to_string));
         let me = self.peer.key();
-        let plan = move || Company::of(&old.now(), me, &request).map(|it| (old, it));
+        let plan = move || {
+            let view = old.now();
+            if let Some(Inheritance { origin, mut missed, .. }) = inheritance {
+                // Those whom an earlier move left barred stay behind, unless their remover does.
+                let company = Company::of(&view, me, &request)?;
+                let comes = |who| company.members.iter().any(|it| it.key == who);
+                missed.retain(|it| comes(it.author) && it.witness.is_none_or(comes));
+                let barred = view.bars(&origin, &missed).into_iter().filter(|&who| comes(who));
+                request.without.extend(barred.map(|who| who.to_string()));
+            }
+            Company::of(&view, me, &request).map(|it| (old, it))
+        };
         self.aside(plan).await?
     }
 
@@ -108,12 +121,23 @@ impl Service {
         Ok(self.peer.share_attachments(old, new, self.aside(listed).await?).await?)
     }
 
+    /// Does that for a dossier that has just been joined, if it was made by a move. Its files would not
+    /// follow by themselves if the old one's pointer is missing or in doubt, as it is after an escape.
+    pub(crate) async fn bring_exhibits_along(&self, new: OpId) -> Result<(), Problem> {
+        match self.peer.with(new, |open| open.dossier().now().moved_from()).await? {
+            Some(old) => self.share_exhibits(old, new).await,
+            None => Ok(()),
+        }
+    }
+
     /// Points the dossiers of outdated attempts at `new`. One in which anything has been written is
     /// left as it is, with an alert, because that work is nowhere else.
     async fn retire(&self, outdated: Vec<Attempt>, new: OpId) -> Result<(), Problem> {
         for attempt in outdated {
             let point = move |desk: &mut Desk| {
-                if desk.dossier().graph().end().0 > attempt.operations.max(1) {
+                let graph = desk.dossier().graph();
+                let mut later = attempt.operations.max(1)..graph.end().0;
+                if later.any(|op| is_work(&graph.piece(Op(op)))) {
                     return Ok(());
                 }
                 CopiedCut::of(desk.dossier(), desk.me()).point(desk, new)
@@ -141,7 +165,7 @@ impl Prepared {
         }
         let contents = Contents::of(copy, &surveys.places(copy));
         let founded = peer.found(company.founding(random_bytes()?), |author| {
-            company.admit(author, copy.id()).and_then(|()| contents.write(author))
+            company.admit(author, copy).and_then(|()| contents.write(author))
         })?;
         let (dossier, operations) = (founded.id.0, founded.operations);
         let attempt = Attempt { dossier, operations, outline, cut: CopiedCut::of(copy, me) };

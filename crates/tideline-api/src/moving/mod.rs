@@ -168,7 +168,9 @@ pub(crate) async fn follow(
         let ticket = service.peer.ticket_after_move(old.id(), new, old.graph().author(op));
         service.join(&ticket).await?;
     }
-    service.share_exhibits(old.id(), new).await?;
+    let from = old.id();
+    service.peer.with(new, move |open| open.note_followed(from)).await??;
+    service.share_exhibits(from, new).await?;
     Ok(Json(Created { dossier: new.to_string() }))
 }
 

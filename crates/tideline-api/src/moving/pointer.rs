@@ -61,9 +61,6 @@ pub(super) struct Divergence {
 
 impl Divergence {
     pub fn between(copied: &View, now: &View) -> Self {
-        let is_work = |piece: &Piece| {
-            !matches!(piece.effect(), Effect::Edit(Edit::Set { setting: Setting::MovedTo(_), .. }))
-        };
         let (mut left_behind, mut withdrawn) = (Vec::new(), Vec::new());
         for piece in now.edits_that_differ(copied).into_iter().filter(is_work) {
             let list = if now.counts(piece.first()) { &mut left_behind } else { &mut withdrawn };
@@ -71,4 +68,10 @@ impl Divergence {
         }
         Self { left_behind: by_author(now, &left_behind), withdrawn: by_author(now, &withdrawn) }
     }
+}
+
+/// Whether operations are more than the records that moves themselves leave.
+pub(super) fn is_work(piece: &Piece) -> bool {
+    let Effect::Edit(Edit::Set { setting, .. }) = piece.effect() else { return true };
+    !matches!(setting, Setting::MovedTo(_) | Setting::Barred(_) | Setting::Waived(..))
 }

@@ -7,7 +7,7 @@ use axum::{
     extract::{Path, State},
 };
 use serde::{Deserialize, Serialize};
-use tideline_core::{Dossier, Edit, Role, Setting};
+use tideline_core::{Dossier, Role, Setting};
 use tideline_node::Inheritance;
 use utoipa::ToSchema;
 
@@ -63,7 +63,9 @@ fn waive(desk: &mut Desk, typed: &str) -> Result<(), Problem> {
     }
     let who = lookup::person(&view, typed)?;
     let theirs = missed.iter().filter(|it| it.who == who && view.is_unsettled(it, barred));
-    let edits: Vec<Edit> = theirs.map(|it| view.set(Setting::Waived(who, it.revocation))).collect();
+    let revocations = BTreeSet::from_iter(theirs.map(|it| it.revocation));
+    let edits =
+        Vec::from_iter(revocations.into_iter().map(|it| view.set(Setting::Waived(who, it))));
     if edits.is_empty() {
         let cause = "no removal of them is waiting to be repeated or waived";
         return Err(Kind::NotFound.because(cause, "`tideline status` lists those that are"));

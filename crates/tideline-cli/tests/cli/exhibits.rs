@@ -474,3 +474,95 @@ fn an_exhibit_follows_a_move_though_its_holder_comes_by_a_ticket() -> Result<()>
     assert!(fetch(&sandbox, &ann, "deed")? == deed && fetch(&sandbox, &ben, "deed")? == deed);
     Ok(())
 }
+
+#[test]
+fn damage_to_an_exhibit_that_two_dossiers_share_is_found_and_mended_in_the_new_one() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, deed) = (founder(&sandbox)?, write(&sandbox, "deed", 700_000)?);
+    let old = ann.field("status d", "dossier")?;
+    for line in ["attach d deed", "move d --yes", "bundle write d nightly"] {
+        ann.run(line)?;
+    }
+    rot(&ann, 600_000)?;
+    for _ in 0..2 {
+        assert!(refusal(&ann, "verify d")?.contains("damaged part of the exhibit"));
+    }
+    ann.run("bundle read nightly")?;
+    ann.run("verify d")?;
+    ann.run(&format!("verify {old}"))?;
+    assert!(fetch(&sandbox, &ann, "deed")? == deed);
+    Ok(())
+}
+
+#[test]
+fn an_exhibit_follows_an_escape_whose_pointer_has_been_excluded() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (mal, deed) = (founder(&sandbox)?, write(&sandbox, "deed", 100)?);
+    let mut ben = colleague(&sandbox, &mal, "Ben", "editor")?;
+    let mut ann = colleague(&sandbox, &mal, "Anna", "admin")?;
+    let old = ann.field("status d", "dossier")?;
+    ben.run("attach d deed")?;
+    ann.receive("d", &ben)?;
+    let new = ann.field("move d --only Ben", "dossier")?;
+    mal.run("revoke d Anna --yes")?;
+    ben.receive(&old, &mal)?;
+    ann.up()?;
+    ben.up()?;
+    ben.run(&format!("join {}", ann.field(&format!("ticket {new}"), "ticket")?))?;
+    ann.run(&format!("fetch {new} deed copy"))?;
+    assert!(fs::read(sandbox.path().join("copy"))? == deed);
+    Ok(())
+}
+
+#[test]
+fn an_exhibit_whose_file_has_vanished_is_reported_unless_it_was_freed() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, ben, deed) = two_holders(&sandbox)?;
+    for laptop in [&ann, &ben] {
+        fs::remove_file(&blobs(laptop)?[0])?;
+        assert!(refusal(laptop, "verify d")?.contains("\"deed\""));
+        assert!(laptop.run("status d")?.contains("damaged"));
+        assert!(fetch(&sandbox, laptop, "deed")? == deed);
+        laptop.run("verify d")?;
+    }
+    ann.run("exhibits d --free deed")?;
+    ann.run("verify d")?;
+    assert!(!ann.run("status d")?.contains("damaged"));
+    Ok(())
+}
+
+#[test]
+fn two_holders_who_free_a_file_at_once_in_dossiers_that_share_it_leave_a_copy() -> Result<()> {
+    let (sandbox, network) = (Sandbox::new()?, Network::start(5)?);
+    let (mut ann, _) = (founder(&sandbox)?, write(&sandbox, "deed", 100)?);
+    let mut ben = colleague(&sandbox, &ann, "Ben", "reader")?;
+    ann.run("attach d deed")?;
+    let (old, new) = (ann.field("status d", "dossier")?, ann.field("move d", "dossier")?);
+    // With each dossier pointing at the other, freeing the file in either takes it from both.
+    write_unchecked(&sandbox, &ann, |dossier, signer| {
+        let edit = dossier.now().set(Setting::MovedTo(Some(old.parse()?)));
+        let mut author = dossier.author(signer, 0);
+        author.edit(&edit)?;
+        author.seal()?.commit();
+        Ok(())
+    })?;
+    for dossier in [&old, &new] {
+        ann.run(&format!("bundle write {dossier} {dossier}.bundle"))?;
+        ben.run(&format!("bundle read {dossier}.bundle"))?;
+    }
+    let lines = [up_slowly(&mut ann, &network)?, up_slowly(&mut ben, &network)?];
+    for dossier in [&old, &new] {
+        ben.run(&format!("sync {dossier} --with {}@{}", ann.key, lines[0].public_address()))?;
+    }
+
+    lines.into_iter().for_each(|line| network.set_link(line, Link::new(1000, 24_000, 24_000, 0.0)));
+    let free = |laptop: &Laptop, dossier| -> Result<Child> {
+        let mut command = laptop.command(&format!("exhibits {dossier} --free deed"))?;
+        Ok(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn()?)
+    };
+    for mut freeing in [free(&ann, &old)?, free(&ben, &new)?] {
+        freeing.wait()?;
+    }
+    assert!(blobs(&ann)?.len() + blobs(&ben)?.len() > 0, "no copy is left");
+    Ok(())
+}

@@ -225,6 +225,29 @@ fn a_killed_move_is_not_finished_with_people_or_text_that_are_out_of_date() -> R
 }
 
 #[test]
+fn a_move_that_is_killed_as_its_dossier_appears_is_whole_in_the_end() -> Result<()> {
+    for _ in 0..3 {
+        let sandbox = Sandbox::new()?;
+        let (ann, long) = (founder(&sandbox)?, "ebb".repeat(40_000));
+        colleague(&sandbox, &ann, "Ben", "editor")?;
+        ann.run(&format!("edit d long --at 0 --insert {long}"))?;
+        let (old, home) = (id_of(&ann)?, Home::open(ann.home())?);
+        let mut moving = ann.command("move d --yes")?.stdout(Stdio::null()).spawn()?;
+        while home.dossiers()?.len() < 2 && moving.try_wait()?.is_none() {}
+        moving.kill()?;
+        moving.wait()?;
+        if ann.json(&format!("status {old}"))?["moved"].is_null() {
+            ann.run(&format!("move {old} --yes"))?;
+        }
+        assert_eq!(ann.json("list")?.as_array().map(Vec::len), Some(2));
+        assert!(id_of(&ann)? != old && ann.run("cat d long")? == long);
+        assert!(ann.run("members d")?.contains("Ben"));
+        ann.run("verify d")?;
+    }
+    Ok(())
+}
+
+#[test]
 fn a_killed_move_is_finished_by_a_running_peer_whatever_was_typed_in_the_new_dossier() -> Result<()>
 {
     let sandbox = Sandbox::new()?;
@@ -282,6 +305,33 @@ fn what_the_mover_saves_during_a_move_is_copied_or_listed() -> Result<()> {
     assert_eq!(id_of(&ann)?, new);
     assert!(ann.run("cat d notes")?.contains("Pier") != ann.run("status d")?.contains("“Pier”"));
     assert_eq!(ann.json("list")?.as_array().map(Vec::len), Some(2));
+    Ok(())
+}
+
+#[test]
+fn a_mover_who_types_all_through_a_move_loses_no_word_unlisted() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    crate::import(&sandbox, &ann, "transcript", 4 << 20)?;
+    let (old, mut words) = (id_of(&ann)?, Vec::new());
+    ann.up()?;
+    let api = ann.process()?.api();
+    let is_moved = thread::scope(|scope| {
+        let path = format!("/dossiers/{old}/move");
+        let moving = scope.spawn(move || api.post::<serde_json::Value>(&path, &json!({})).is_ok());
+        while !moving.is_finished() {
+            let word = format!("w{}w", words.len());
+            ann.run(&format!("edit {old} notes --at 0 --insert {word}"))?;
+            words.push(word);
+        }
+        moving.join().ok().context("the request panicked")
+    })?;
+    if !is_moved {
+        ann.run(&format!("move {old} --yes"))?;
+    }
+    assert_eq!(ann.json("list")?.as_array().map(Vec::len), Some(2));
+    let (copied, listed) = (ann.run("cat d notes")?, ann.run("status d")?);
+    assert!(words.iter().all(|it| copied.contains(it) || listed.contains(it)));
     Ok(())
 }
 

@@ -1,7 +1,7 @@
 //! Random edits, files, removals, kills and damage around a move. Whatever happens, every saved word
 //! and file ends up in the new dossier or is listed there, and nobody who was removed reads on.
 
-use std::fs;
+use std::{fs, process::Stdio};
 
 use anyhow::{Context, Result};
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
@@ -78,6 +78,39 @@ impl Office<'_> {
     }
 }
 
+/// Ben and Cat fetch every file, and one of them loses theirs to a bad disk. Then all three try to free
+/// each file at once, in either dossier.
+fn free_at_once(
+    laptops: [&Laptop; 3],
+    [old, new]: [&str; 2],
+    files: &[String],
+    dice: &mut ChaCha8Rng,
+) -> Result<()> {
+    for name in files {
+        for laptop in &laptops[1..] {
+            laptop.run(&format!("fetch {new} {name} {name}.{}", laptop.name))?;
+        }
+    }
+    let folder = laptops[dice.random_range(1..3)].home().join("blobs").join(new);
+    for path in fs::read_dir(folder).into_iter().flatten().flatten().map(|it| it.path()) {
+        match dice.random() {
+            true => fs::write(&path, vec![0; fs::read(&path)?.len()])?,
+            false => fs::remove_file(path)?,
+        }
+    }
+    for name in files {
+        let free = |laptop: &Laptop| {
+            let dossier = if dice.random_ratio(1, 4) { old } else { new };
+            let mut command = laptop.command(&format!("exhibits {dossier} --free {name}"))?;
+            anyhow::Ok(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn()?)
+        };
+        for freeing in laptops.map(free) {
+            freeing?.wait()?;
+        }
+    }
+    Ok(())
+}
+
 fn play(seed: u64) -> Result<()> {
     let sandbox = &Sandbox::new()?;
     let ann = founder(sandbox)?;
@@ -137,10 +170,16 @@ fn play(seed: u64) -> Result<()> {
     for laptop in [&ben, &cat] {
         laptop.sync(&new, &ann)?;
     }
-    for name in &files {
-        ann.run(&format!("fetch {new} {name} {name}.copy"))?;
-        assert_eq!(fs::read_to_string(sandbox.path().join(format!("{name}.copy")))?, *name);
-    }
+    let fetch_all = |ending| {
+        files.iter().try_for_each(|name| {
+            ann.run(&format!("fetch {new} {name} {name}.{ending}"))?;
+            assert_eq!(fs::read_to_string(sandbox.path().join(format!("{name}.{ending}")))?, *name);
+            anyhow::Ok(())
+        })
+    };
+    fetch_all("copy")?;
+    free_at_once([&ann, &ben, &cat], [&old, &new], &files, &mut dice)?;
+    fetch_all("last")?;
     assert_eq!(gets_news(&mal, &ann, &new)?, !is_mal_removed);
     Ok(())
 }

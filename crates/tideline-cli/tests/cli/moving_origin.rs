@@ -2,11 +2,13 @@
 
 use std::fs;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use serde_json::Value;
+use tideline_api::bundle::{Bundle, Extent};
+use tideline_core::{Bar, Dossier, Edit, Founding, Notice, Setting, Signer};
 use tideline_harness::{Laptop, Sandbox};
 
-use crate::{colleague, founder, moving::id_of, refusal};
+use crate::{colleague, founder, moving::id_of, refusal, write_unchecked};
 
 /// Whether `reader` can get what `holder` writes now in a dossier, by a ticket to their running peer.
 pub fn gets_news(reader: &Laptop, holder: &Laptop, dossier: &str) -> Result<bool> {
@@ -24,6 +26,16 @@ fn concerns(laptop: &Laptop, dossier: &str) -> Result<Vec<String>> {
     let status = laptop.json(&format!("status {dossier}"))?;
     let all = status["alerts"].as_array().into_iter().flatten().map(|it| &it["concern"]);
     Ok(all.filter_map(Value::as_str).filter(|it| wanted.contains(it)).map(String::from).collect())
+}
+
+/// Has `laptop` sign a setting in `d` that no command would.
+fn set_unchecked(sandbox: &Sandbox, laptop: &Laptop, setting: Setting) -> Result<()> {
+    write_unchecked(sandbox, laptop, |dossier, signer| {
+        let mut author = dossier.author(signer, 0);
+        author.edit(&Edit::Set { setting, replaces: None })?;
+        author.seal()?.commit();
+        Ok(())
+    })
 }
 
 #[test]
@@ -245,22 +257,332 @@ fn a_removal_that_was_undone_before_the_move_bars_nobody() -> Result<()> {
 }
 
 #[test]
-#[should_panic(expected = "Mal read new text through a colleague")] // Known bug.
-fn a_bar_holds_at_a_colleague_who_has_only_the_new_dossier() {
-    let reads_through_cat = || -> Result<bool> {
+fn a_bar_outlasts_a_second_move() -> Result<()> {
+    for is_known_by_then in [false, true] {
         let sandbox = Sandbox::new()?;
-        let ann = founder(&sandbox)?;
+        let mut ann = founder(&sandbox)?;
         let mal = colleague(&sandbox, &ann, "Mal", "editor")?;
         let ben = colleague(&sandbox, &ann, "Ben", "admin")?;
-        let old = id_of(&ann)?;
+        let first = id_of(&ann)?;
         ben.run("revoke d Mal --yes")?;
+        ann.run("move d --yes")?;
+        if is_known_by_then {
+            ann.receive(&first, &ben)?;
+        }
+        let third = ann.field("move d --yes", "dossier")?;
+        ann.up()?;
+        ann.receive(&first, &ben)?;
+        assert!(!gets_news(&mal, &ann, &third)?);
+        assert_eq!(concerns(&ann, &third)?.is_empty(), is_known_by_then);
+    }
+    Ok(())
+}
+
+#[test]
+fn an_admin_who_is_left_out_of_a_second_move_bars_nobody_there() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
+    let mal = colleague(&sandbox, &ann, "Mal", "admin")?;
+    let first = id_of(&ann)?;
+    ann.run("move d --yes")?;
+    mal.run("revoke d Dee --yes")?;
+    ann.receive(&first, &mal)?;
+    let third = ann.field("move d --without Mal", "dossier")?;
+    ann.up()?;
+    assert!(gets_news(&dee, &ann, &third)?);
+    Ok(())
+}
+
+#[test]
+fn a_mover_whose_new_dossier_names_no_origin_is_barred_by_those_who_followed() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let mut ben = colleague(&sandbox, &ann, "Ben", "editor")?;
+    let mal = colleague(&sandbox, &ann, "Mal", "admin")?;
+    let (old, new) = (id_of(&ann)?, mal.field("new other", "dossier")?);
+    for (who, role) in [(&ann.key, "admin"), (&ben.key, "editor")] {
+        mal.run(&format!("grant other {who} --role {role} --yes"))?;
+    }
+    mal.run("edit other notes --at 0 --insert Copied")?;
+    set_unchecked(&sandbox, &mal, Setting::MovedTo(Some(new.parse()?)))?;
+    for dossier in [&old, &new] {
+        ben.receive(dossier, &mal)?;
+    }
+    ben.run(&format!("follow {old} --yes"))?;
+    ann.run("revoke d Mal --yes")?;
+    ben.up()?;
+    ben.receive(&old, &ann)?;
+    assert!(!gets_news(&mal, &ben, &new)?);
+    assert_eq!(concerns(&ben, &new)?[..2], ["barred", "doubtful_move"]);
+    Ok(())
+}
+
+#[test]
+fn a_false_record_of_a_bar_counts_only_while_its_signer_is_an_admin() -> Result<()> {
+    for (role, is_forged) in [("editor", true), ("editor", false), ("admin", true)] {
+        let sandbox = Sandbox::new()?;
+        let mut ann = founder(&sandbox)?;
+        let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
+        let mal = colleague(&sandbox, &ann, "Mal", role)?;
+        // Mal records this removal, which was undone before the move, or one that he forges from it.
+        ann.run("revoke d Dee --yes")?;
+        ann.run(&format!("grant d {} --role editor --yes", dee.key))?;
+        let (old, who) = (crate::copy_of(&sandbox, &ann)?, dee.key.parse()?);
+        let notice = Notice::of(old.graph(), old.graph().ledger().revocations_of(who)[0]);
+        let Notice { permission: mut revocation, proof } = notice.context("no notice")?;
+        revocation.prev.take_if(|_| is_forged);
+        let bar = Bar { who, dossier: old.id(), revocation, signature: proof.signature };
+
         let new = ann.field("move d --yes", "dossier")?;
-        ann.receive(&old, &ben)?;
-        ann.run("edit d notes --at 0 --insert Secret")?;
-        let mut cat = colleague(&sandbox, &ann, "Cat", "editor")?;
-        cat.up()?;
-        gets_news(&mal, &cat, &new)?;
-        Ok(mal.run(&format!("cat {new} notes")).is_ok_and(|text| text.contains("Secret")))
+        mal.receive(&old.id().to_string(), &ann)?;
+        mal.receive(&new, &ann)?;
+        set_unchecked(&sandbox, &mal, Setting::Barred(Box::new(bar)))?;
+        ann.receive(&new, &mal)?;
+        assert_eq!(ann.run("status d")?.contains("according to Mal"), role == "admin");
+        ann.run("revoke d Mal --yes")?;
+        ann.up()?;
+        assert!(gets_news(&dee, &ann, &new)? && concerns(&ann, &new)?.is_empty());
+    }
+    Ok(())
+}
+
+#[test]
+fn dossiers_that_claim_to_come_from_each_other_do_not_wait_for_each_other() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (mut ann, mal) = (Laptop::new(&sandbox, "Ann")?, Signer::from_seed([7; 32]));
+    let found = |salt| {
+        let admins = vec![mal.key(), ann.key.parse()?];
+        let founding = Founding { salt: [salt; 32], admins, trustees: vec![mal.key()], quorum: 1 };
+        anyhow::Ok(Dossier::create(founding, &mal, 0)?)
     };
-    assert!(!reads_through_cat().unwrap(), "Mal read new text through a colleague");
+    let dossiers = [found(0)?, found(1)?];
+    let ids = dossiers.each_ref().map(Dossier::id);
+    for (mut dossier, other) in dossiers.into_iter().zip(ids.into_iter().rev()) {
+        let mut author = dossier.author(&mal, 0);
+        for setting in [Setting::MovedFrom(other), Setting::MovedTo(Some(other))] {
+            author.edit(&Edit::Set { setting, replaces: None })?;
+        }
+        author.seal()?.commit();
+        let packs = dossier.graph().packs(&mut Default::default(), &dossier.graph().whole())?;
+        let (packs, notices) = (packs.iter().map(Vec::as_slice).collect(), Vec::new());
+        let bundle = Bundle { dossier: dossier.id(), extent: Extent::Whole, packs, notices };
+        fs::write(sandbox.path().join("circle"), bundle.encode())?;
+        ann.run("bundle read circle")?;
+    }
+    for is_running in [false, true] {
+        if is_running {
+            ann.up()?;
+        }
+        for id in ids {
+            ann.run(&format!("edit {id} notes --at 0 --insert x"))?;
+            ann.run(&format!("status {id}"))?;
+        }
+    }
+    ann.down()
+}
+
+/// Whether Mal, whose removal missed the move, gets through Cat what `writer` then writes. Only the
+/// writer has heard of that removal, and Cat has never had the old dossier.
+fn is_passed_on_by_a_newcomer(writer: &str) -> Result<bool> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let mal = colleague(&sandbox, &ann, "Mal", "editor")?;
+    let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
+    let ben = colleague(&sandbox, &ann, "Ben", "admin")?;
+    let old = id_of(&ann)?;
+    ben.run("revoke d Mal --yes")?;
+    let new = ann.field("move d --yes", "dossier")?;
+    let mut cat = colleague(&sandbox, &ann, "Cat", "admin")?;
+    dee.receive(&new, &ann)?;
+    let writer = if writer == "Dee" { &dee } else { &ann };
+    writer.receive(&old, &ben)?;
+    writer.run(&format!("edit {new} notes --at 0 --insert Secret"))?;
+    cat.receive(&new, writer)?;
+    cat.up()?;
+    gets_news(&mal, &cat, &new)?;
+    if mal.run(&format!("cat {new} notes")).is_ok_and(|text| text.contains("Secret")) {
+        return Ok(true);
+    }
+    assert_eq!(concerns(&cat, &new)?, ["barred"]);
+    cat.run("move d --waive Mal")?;
+    assert!(gets_news(&mal, &cat, &new)?);
+    Ok(false)
+}
+
+#[test]
+fn a_bar_holds_at_a_colleague_who_has_only_the_new_dossier() -> Result<()> {
+    assert!(!is_passed_on_by_a_newcomer("Ann")?, "Mal read new text through a colleague");
+    Ok(())
+}
+
+#[test]
+fn a_bar_of_which_only_an_editor_knows_holds_at_a_colleague() -> Result<()> {
+    assert!(!is_passed_on_by_a_newcomer("Dee")?, "Mal read an editor's text through a colleague");
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "Mal read an editor's text through a colleague")] // Known bug.
+fn a_bar_from_two_moves_back_of_which_only_an_editor_knows_holds_at_a_colleague() {
+    let has_read = || {
+        let sandbox = Sandbox::new()?;
+        let mut ann = founder(&sandbox)?;
+        let mal = colleague(&sandbox, &ann, "Mal", "editor")?;
+        let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
+        let ben = colleague(&sandbox, &ann, "Ben", "admin")?;
+        let first = id_of(&ann)?;
+        ben.run("revoke d Mal --yes")?;
+        let [second, third] = [ann.field("move d", "dossier")?, ann.field("move d", "dossier")?];
+        for (dossier, source) in [(&second, &ann), (&third, &ann), (&first, &ben)] {
+            dee.receive(dossier, source)?;
+        }
+        dee.run(&format!("edit {third} notes --at 0 --insert Secret"))?;
+        ann.receive(&third, &dee)?;
+        ann.up()?;
+        gets_news(&mal, &ann, &third)
+    };
+    assert!(!has_read().unwrap(), "Mal read an editor's text through a colleague");
+}
+
+#[test]
+fn someone_whose_grant_falls_by_a_removal_that_missed_the_move_is_barred_too() -> Result<()> {
+    for mover in ["Mal", "Ben"] {
+        let sandbox = Sandbox::new()?;
+        let ann = founder(&sandbox)?;
+        let mal = colleague(&sandbox, &ann, "Mal", "admin")?;
+        let mut ben = colleague(&sandbox, &ann, "Ben", "admin")?;
+        let old = id_of(&ann)?;
+        mal.receive("d", &ann)?;
+        ann.run("revoke d Mal --yes")?;
+        let puppet = colleague(&sandbox, &mal, "Puppet", "admin")?;
+        ben.receive("d", &mal)?;
+        let mover = if mover == "Mal" { &mal } else { &ben };
+        let new = mover.field("move d --yes", "dossier")?;
+        for dossier in [&old, &new] {
+            ben.receive(dossier, mover)?;
+        }
+        ben.receive(&old, &ann)?;
+        ben.up()?;
+        assert!(!gets_news(&puppet, &ben, &new)? && gets_news(&ann, &ben, &new)?);
+        ben.run(&format!("move {new} --waive Puppet"))?;
+        assert!(gets_news(&puppet, &ben, &new)? && !gets_news(&mal, &ben, &new)?);
+    }
+    Ok(())
+}
+
+/// Ann, an admin; Ben, an editor; Mal, whose removal by Ann has missed his own move; and the ids of
+/// the two dossiers. Only Ann and Ben know of the removal.
+fn with_a_barred_mover(sandbox: &Sandbox) -> Result<([Laptop<'_>; 3], [String; 2])> {
+    let ann = founder(sandbox)?;
+    let ben = colleague(sandbox, &ann, "Ben", "editor")?;
+    let mal = colleague(sandbox, &ann, "Mal", "admin")?;
+    let ids = [id_of(&ann)?, mal.field("move d --yes", "dossier")?];
+    ann.run("revoke d Mal --yes")?;
+    ids.iter().try_for_each(|it| ben.receive(it, &mal))?;
+    ben.receive(&ids[0], &ann)?;
+    Ok(([ann, ben, mal], ids))
+}
+
+#[test]
+fn a_barred_mover_and_his_puppet_cannot_lift_their_bars_by_removing_each_other() -> Result<()> {
+    for is_waived_first in [false, true] {
+        let sandbox = Sandbox::new()?;
+        let ([ann, mut ben, mal], [old, new]) = with_a_barred_mover(&sandbox)?;
+        let puppet = colleague(&sandbox, &mal, "Puppet", "admin")?;
+        if is_waived_first {
+            let removed = crate::copy_of(&sandbox, &ann)?;
+            let ledger = removed.graph().ledger();
+            let who = mal.key.parse()?;
+            let waiver = Setting::Waived(who, ledger.id(ledger.revocations_of(who)[0]));
+            set_unchecked(&sandbox, &puppet, waiver)?;
+            mal.receive(&new, &puppet)?;
+        }
+        let (stays, leaves) = if is_waived_first { (&mal, &puppet) } else { (&puppet, &mal) };
+        stays.run(&format!("revoke {new} {} --yes", leaves.key))?;
+        ben.receive(&new, stays)?;
+        ben.up()?;
+        assert!(!gets_news(stays, &ben, &new)?);
+        assert_eq!(concerns(&ben, &new)?, ["barred", "doubtful_move"]);
+
+        for dossier in [&old, &new] {
+            ann.receive(dossier, &ben)?;
+        }
+        ann.run(&format!("revoke {new} {} --yes", stays.key))?;
+        assert_eq!(concerns(&ann, &new)?, ["doubtful_move"]);
+    }
+    Ok(())
+}
+
+/// No peer can tell this mover from one who escapes from a hostile admin, whom she brought along.
+#[test]
+fn a_mover_who_removes_her_remover_from_the_new_dossier_is_served_again_under_an_alert()
+-> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ([remover, mut ben, mover], [_, new]) = with_a_barred_mover(&sandbox)?;
+    ben.run(&format!("move {new} --dismiss"))?;
+    ben.up()?;
+    assert!(!gets_news(&mover, &ben, &new)?);
+    mover.run(&format!("revoke {new} {} --yes", remover.key))?;
+    _ = mover.sync(&new, &ben);
+    assert!(gets_news(&mover, &ben, &new)? && !gets_news(&remover, &ben, &new)?);
+    assert_eq!(concerns(&ben, &new)?, ["missed_removal"]);
+    Ok(())
+}
+
+#[test]
+fn a_hostile_quorum_bars_nobody_who_escaped_from_it() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [mal, max, mut ann] = crate::trustees::trustees(&sandbox, ["Mal", "Max", "Ann"])?;
+    let ben = colleague(&sandbox, &ann, "Ben", "editor")?;
+    let (old, new) = (id_of(&ann)?, ann.field("move d --only Ben", "dossier")?);
+    mal.receive(&old, &ann)?;
+    for who in [&ann.key, &ben.key] {
+        mal.run(&format!("revoke {old} {who} --yes"))?;
+    }
+    for trustee in [&mal, &max] {
+        trustee.run("confirm d Ann --yes")?;
+        crate::trustees::share(&[&mal, &max])?;
+    }
+    for laptop in [&ann, &ben] {
+        laptop.receive(&old, &max)?;
+    }
+    assert_eq!(ann.json(&format!("members {old}"))?["removed"][&ann.key], "final");
+    ann.up()?;
+    assert!(gets_news(&ben, &ann, &new)? && !gets_news(&max, &ann, &new)?);
+    assert!(!concerns(&ben, &new)?.contains(&"barred".into()));
+    Ok(())
+}
+
+#[test]
+fn someone_who_is_barred_is_sent_no_exhibit() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ([_, mut ben, mut mal], [_, new]) = with_a_barred_mover(&sandbox)?;
+    fs::write(sandbox.path().join("scan"), "scanned")?;
+    ben.run(&format!("attach {new} scan"))?;
+    mal.receive(&new, &ben)?;
+    ben.up()?;
+    mal.up()?;
+    _ = mal.sync(&new, &ben);
+    assert!(refusal(&mal, &format!("fetch {new} scan copy"))?.contains("nobody who holds"));
+    Ok(())
+}
+
+#[test]
+fn work_that_missed_the_first_of_two_moves_is_listed_in_the_last_dossier() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let ben = colleague(&sandbox, &ann, "Ben", "editor")?;
+    let first = id_of(&ann)?;
+    ben.run("edit d notes --at 8 --insert ' turns'")?;
+    let [second, third] = [ann.field("move d", "dossier")?, ann.field("move d", "dossier")?];
+    ann.receive(&first, &ben)?;
+    assert!(ann.run(&format!("status {third}"))?.contains("“ turns”"));
+    for dossier in [&second, &third] {
+        ann.run(&format!("move {dossier} --copy-missed"))?;
+    }
+    assert_eq!(ann.run("cat d 'notes (missed the move) (missed the move)'")?, "The tide turns");
+    ann.run("move d --dismiss")?;
+    assert!(concerns(&ann, &third)?.is_empty());
+    Ok(())
 }

@@ -23,6 +23,8 @@ pub(super) enum Subject {
     MovedFrom,
     /// A digest of the person and the revocation.
     Waived([u8; 32]),
+    /// Each record of a bar has its effect by itself, so one value in force means nothing here.
+    Barred,
     /// The id of the attachment.
     Exhibit(Digest),
     /// A digest of the version's name.
@@ -45,6 +47,7 @@ impl Subject {
             Setting::MovedTo(_) => Self::MovedTo,
             Setting::MovedFrom(_) => Self::MovedFrom,
             Setting::Waived(who, id) => Self::Waived(blake3::hash(&[who.0, id.0].concat()).into()),
+            Setting::Barred(_) => Self::Barred,
             Setting::Exhibit { ref attachment, .. } => Self::Exhibit(attachment.id()),
         }
     }

@@ -6,6 +6,7 @@
 
 mod acts;
 mod author;
+mod bars;
 mod batch;
 mod catalogue;
 mod collision;
@@ -19,6 +20,7 @@ mod draft;
 mod exhibits;
 mod formatting;
 mod lapsed;
+mod missed_removals;
 mod moving;
 mod names;
 mod next_links;
@@ -49,7 +51,8 @@ pub use difference::{Deleters, Difference};
 pub use draft::{Deed, Draft};
 pub use exhibits::Exhibit;
 pub use formatting::{Formatting, Reformatting, Replaced, Span, Spans};
-pub use moving::{Doubt, MissedRemoval, Origin, Pointer};
+pub use missed_removals::MissedRemoval;
+pub use moving::{Doubt, Origin, Pointer};
 pub use names::NameChange;
 pub use next_links::NextLinks;
 pub use notices::{Notice, Permissions};

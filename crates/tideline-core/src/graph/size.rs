@@ -7,7 +7,7 @@
 //! operations and neither is in the other's past.
 
 use super::{Effect, Piece};
-use crate::{Edit, Op, rule::Entry};
+use crate::{Edit, Op, Setting, rule::Entry};
 
 /// Typing or erasing one character.
 const KEYSTROKE: u64 = 48;
@@ -51,6 +51,9 @@ impl Piece<'_> {
             }
             Effect::Edit(Edit::Format(format)) => FORMAT + text_size(format.value.len()),
             Effect::Edit(Edit::Moved(_)) => CATALOGUE_EDIT + 4 * LINK,
+            Effect::Edit(Edit::Set { setting: Setting::Barred(bar), .. }) => {
+                CATALOGUE_EDIT + text_size(bar.size_bytes())
+            }
             Effect::Edit(edit) => CATALOGUE_EDIT + text_size(edit.text().map_or(0, str::len)),
             Effect::Permission { entry, kept_edits } => {
                 return self.permission_size(entry, kept_edits);

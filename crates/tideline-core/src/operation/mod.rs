@@ -1,6 +1,7 @@
 //! What an operation says, and its one canonical encoding. `docs/FORMAT.md` gives the bytes.
 
 mod attachment;
+mod bar;
 mod edit;
 mod format;
 mod id;
@@ -8,6 +9,7 @@ mod permission;
 mod signature;
 
 pub use attachment::Attachment;
+pub use bar::Bar;
 pub use edit::{Anchor, Char, Edit, Fingerprint, Move, Op, Setting, Side};
 pub(crate) use edit::{LinkReader, LinkWriter};
 pub use format::{Attribute, Format, Growth};

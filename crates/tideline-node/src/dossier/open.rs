@@ -191,6 +191,8 @@ impl OpenDossier {
         if self.notice_records.is_at_risk() {
             return Err(Error::UnsavedRemoval);
         }
+        // One that could not be recorded earlier must still go ahead of the user's next words.
+        self.record_bars();
         let permissions_before = self.dossier().graph().ledger().len();
         let signed = self.replica.sign(crate::peer::unix_seconds(), self.peer.now(), write);
         self.publish();
@@ -335,6 +337,9 @@ impl OpenDossier {
 
     pub(crate) fn summary(&self) -> Summary {
         let mut summary = Summary::of(&self.replica, self.peer.key());
+        if let Some(inheritance) = &self.inheritance {
+            summary.moved_from = Some(inheritance.origin.dossier);
+        }
         // The user must still be able to name a dossier that has lost its name with its log.
         if summary.damaged && summary.title.is_none() {
             summary.title = Summary::last_title(self.peer.home(), summary.id);

@@ -73,7 +73,7 @@ impl Summary {
             id: dossier.id(),
             title: dossier.now().title().map(String::from),
             moved_to: dossier.now().sound_pointer().map(|it| it.to),
-            moved_from: dossier.now().moved_from().map(|(_, id)| id),
+            moved_from: dossier.now().moved_from(),
             role: roster.role(me),
             operations: dossier.graph().end().0 + replica.operations_set_aside() as u32,
             complete: replica.is_complete(),

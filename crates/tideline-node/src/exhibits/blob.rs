@@ -34,7 +34,7 @@ impl Segments {
         id: BlobId,
     ) -> Result<Option<Self>, Error> {
         let peer = peer.clone();
-        let blob = on_disk(move || peer.inheriting(dossier, id).open_any(id)).await?;
+        let blob = on_disk(move || peer.look_for(dossier, id).open_any(id)).await?;
         Ok(blob.map(Self::of))
     }
 
@@ -79,8 +79,12 @@ impl Peer {
         dossier: OpId,
         file: impl Read + Send + 'static,
     ) -> Result<Attachment, Error> {
-        let blobs = self.blobs(dossier);
-        let (blob, key) = on_disk(move || blobs.import(file, ATTACHMENT_BYTES)).await?;
+        let peer = self.clone();
+        let (blob, key) = on_disk(move || {
+            let imported = peer.blobs(dossier).import(file, ATTACHMENT_BYTES);
+            imported.inspect(|&(blob, _)| peer.note_custody(dossier, blob))
+        })
+        .await?;
         Ok(Attachment { hash: Digest(blob.hash), key, size_bytes: blob.size_bytes })
     }
 
@@ -92,19 +96,8 @@ impl Peer {
     ) -> Result<ExhibitReader, Error> {
         let (peer, id) = (self.clone(), blob_id(attachment));
         let blob =
-            on_disk(move || peer.inheriting(dossier, id).open(id)).await?.ok_or(Error::NoHolder)?;
+            on_disk(move || peer.look_for(dossier, id).open(id)).await?.ok_or(Error::NoHolder)?;
         Ok(ExhibitReader { blob: Arc::new(blob), key: attachment.key, unread: 0..id.segments() })
-    }
-
-    /// Gives the dossier `new` those of these attachments that are here for `old`, without copying them.
-    pub async fn share_attachments(
-        &self,
-        old: OpId,
-        new: OpId,
-        attachments: Vec<Attachment>,
-    ) -> Result<(), Error> {
-        let (old, new) = (self.blobs(old), self.blobs(new));
-        on_disk(move || attachments.iter().try_for_each(|it| new.share(blob_id(it), &old))).await
     }
 
     /// Opens whatever is here of an attachment, be it whole, damaged or half fetched.
@@ -114,21 +107,6 @@ impl Peer {
         attachment: &Attachment,
     ) -> Result<Option<Segments>, Error> {
         Segments::open(self, dossier, blob_id(attachment)).await
-    }
-
-    /// The folder of a dossier's blobs, once it shares whatever is here of `id` for a dossier from
-    /// which it was moved. Only a blob that it lists may be asked for, since the members of the two
-    /// may be other people.
-    pub(super) fn inheriting(&self, dossier: OpId, id: BlobId) -> Blobs {
-        let blobs = self.blobs(dossier);
-        if !blobs.contains(id) {
-            for old in self.predecessors(dossier) {
-                if let Err(error) = blobs.share(id, &self.blobs(old)) {
-                    tracing::warn!(%error, "an exhibit could not follow a move");
-                }
-            }
-        }
-        blobs
     }
 
     pub(super) fn blobs(&self, dossier: OpId) -> Blobs {

@@ -49,7 +49,7 @@ impl Peer {
             // The caller may give up, and the blob must stay unoffered until it is gone.
             let _until_gone = (fetch, turn);
             let sharers = peer.predecessors(dossier).into_iter().chain([dossier]);
-            sharers.into_iter().try_for_each(|it| peer.blobs(it).remove(id))
+            sharers.into_iter().try_for_each(|it| peer.give_up(it, id))
         })
         .await
     }

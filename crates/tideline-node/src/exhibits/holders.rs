@@ -53,7 +53,7 @@ impl Peer {
             let holders = Holders::read(&peer.records(dossier));
             let is_member = |&key: &Key| summary.as_ref().is_some_and(|it| it.is_member(key));
             let describe = |id| Availability {
-                condition: peer.inheriting(dossier, id).condition(id),
+                condition: peer.look_for(dossier, id).condition(id),
                 fetched_bytes: (peer.0.transfers.fetch(dossier, id))
                     .map(|fetch| fetch.received_bytes.load(Ordering::Relaxed)),
                 holders: holders

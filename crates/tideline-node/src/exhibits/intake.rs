@@ -18,6 +18,8 @@ use crate::{Error, Peer};
 /// The sole right to write to a blob that is not whole. Dropping it keeps what has come.
 pub struct Intake {
     download: Download,
+    /// Records that the blob has become whole.
+    note_custody: Box<dyn FnOnce() + Send>,
     fetch: Arc<Fetch>,
     _turn: OwnedMutexGuard<()>,
 }
@@ -33,14 +35,15 @@ impl Peer {
         let fetch = self.0.transfers.join_fetch(dossier, id);
         let _turn = fetch.turn.clone().lock_owned().await;
         on_disk(move || {
-            let blobs = peer.inheriting(dossier, id);
+            let blobs = peer.look_for(dossier, id);
             if blobs.contains(id) {
                 return Ok(None);
             }
             let download = blobs.download(id)?;
             download.require_space()?;
             fetch.received_bytes.store(download.received_bytes(), Ordering::Relaxed);
-            Ok(Some(Intake { download, fetch, _turn }))
+            let note_custody = Box::new(move || peer.note_custody(dossier, id));
+            Ok(Some(Intake { download, note_custody, fetch, _turn }))
         })
         .await
     }
@@ -80,8 +83,12 @@ impl Intake {
     /// Makes what has come durable, and says whether the blob is whole.
     pub async fn finish(self) -> Result<bool, Error> {
         on_disk(move || {
-            let Self { download, fetch: _fetch, _turn } = self;
-            download.finish()
+            let Self { download, note_custody, fetch: _fetch, _turn } = self;
+            let is_whole = download.finish()?;
+            if is_whole {
+                note_custody();
+            }
+            Ok(is_whole)
         })
         .await
     }

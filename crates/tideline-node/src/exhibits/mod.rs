@@ -2,6 +2,7 @@
 //! is fetched when it is wanted, from any member who holds it, on a stream of its own.
 
 mod blob;
+mod custody;
 mod fetching;
 mod freeing;
 mod holders;

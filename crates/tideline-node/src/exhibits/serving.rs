@@ -110,7 +110,7 @@ impl Upload {
         let asked = BTreeSet::from_iter(asked.iter().copied());
         let inherit = move || {
             let listed = copy.now().exhibits().into_iter().map(|it| blob_id(&it.attachment));
-            listed.filter(|id| asked.contains(id)).for_each(|id| _ = peer.inheriting(dossier, id));
+            listed.filter(|id| asked.contains(id)).for_each(|id| _ = peer.look_for(dossier, id));
             Ok(())
         };
         on_disk(inherit).await.ok()
@@ -135,7 +135,7 @@ impl Upload {
 
 fn holding(peer: &Peer, dossier: OpId, id: BlobId) -> Holding {
     // In the other order, a blob could be freed between the two looks.
-    let is_in_use = peer.0.transfers.fetch(dossier, id).is_some();
+    let is_in_use = peer.0.transfers.is_in_use(id);
     match peer.blobs(dossier).condition(id) {
         Condition::Absent => Holding::Nothing,
         Condition::Whole if !is_in_use => Holding::Whole,

@@ -52,6 +52,11 @@ impl Transfers {
         lock(&self.fetches).get(&(dossier, blob))?.upgrade()
     }
 
+    /// Whether a blob is being fetched or freed for any dossier. Those that share it are freed together.
+    pub(super) fn is_in_use(&self, blob: BlobId) -> bool {
+        lock(&self.fetches).iter().any(|(&(_, it), fetch)| it == blob && fetch.strong_count() > 0)
+    }
+
     pub(super) fn lock_holders(&self) -> MutexGuard<'_, ()> {
         lock(&self.revising_holders)
     }

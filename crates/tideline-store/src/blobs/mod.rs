@@ -27,7 +27,8 @@ mod import;
 use std::{
     fs::{self, File},
     io::{ErrorKind, Read},
-    path::PathBuf,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
 };
 
 pub use download::Download;
@@ -133,6 +134,13 @@ impl Blobs {
         Ok(())
     }
 
+    /// Has a blob whose file has vanished count as damaged in every segment.
+    pub fn mark_lost(&self, id: BlobId) -> Result<(), Error> {
+        let path = file::damaged_path(&self.path(id));
+        files::make_private_directory(&self.directory).at(&self.directory)?;
+        files::private_file().open(&path).map(drop).at(&path)
+    }
+
     /// Has this folder share what `other` has of a blob, if that is more than is here.
     pub fn share(&self, id: BlobId, other: &Self) -> Result<(), Error> {
         let places = self.places(id).into_iter().zip(other.places(id));
@@ -140,6 +148,10 @@ impl Blobs {
         let Some(((_, here), (_, there))) = better.find(|(_, (_, there))| there.is_file()) else {
             return Ok(());
         };
+        // The other folder may not know yet that the file which the two share is damaged.
+        if is_same_file(&there, &file::damaged_path(&self.path(id))) {
+            return Ok(());
+        }
         files::make_private_directory(&self.directory).at(&self.directory)?;
         match fs::hard_link(there, &here) {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
@@ -157,4 +169,9 @@ impl Blobs {
     fn path(&self, id: BlobId) -> PathBuf {
         self.directory.join(id.to_string())
     }
+}
+
+fn is_same_file(one: &Path, other: &Path) -> bool {
+    let identity = |path: &Path| path.metadata().ok().map(|it| (it.dev(), it.ino()));
+    identity(one).is_some_and(|it| Some(it) == identity(other))
 }

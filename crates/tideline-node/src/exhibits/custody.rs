@@ -1,0 +1,71 @@
+//! Which files this peer should have: those that it has been given and has not freed, and those of
+//! the dossier from which one was moved.
+
+use tideline_core::{Attachment, OpId};
+use tideline_store::{
+    Durability,
+    blobs::{BlobId, Blobs, Condition},
+};
+
+use super::blob::{blob_id, on_disk};
+use crate::{Error, Peer};
+
+impl Peer {
+    /// Gives the dossier `new` those of these attachments that are here for `old`, without copying them.
+    pub async fn share_attachments(
+        &self,
+        old: OpId,
+        new: OpId,
+        attachments: Vec<Attachment>,
+    ) -> Result<(), Error> {
+        let peer = self.clone();
+        on_disk(move || attachments.iter().try_for_each(|it| peer.share(old, new, blob_id(it))))
+            .await
+    }
+
+    /// The folder of a dossier's blobs, once it shares whatever is here of `id` for a dossier from
+    /// which it was moved, and shows as damaged a file that has vanished. Only a blob that the
+    /// dossier lists may be asked for, since the members of the two may be other people.
+    pub(super) fn look_for(&self, dossier: OpId, id: BlobId) -> Blobs {
+        let blobs = self.blobs(dossier);
+        let recover = || {
+            self.predecessors(dossier)
+                .into_iter()
+                .try_for_each(|it| self.share(it, dossier, id))?;
+            let has_vanished = blobs.condition(id) == Condition::Absent
+                && self.records(dossier).contains(&record(id))?;
+            if has_vanished { blobs.mark_lost(id) } else { Ok(()) }
+        };
+        if !blobs.contains(id)
+            && let Err(error) = recover()
+        {
+            tracing::warn!(%error, "an exhibit's file could not be looked for");
+        }
+        blobs
+    }
+
+    /// Remembers that a blob is here whole. A failure means only that it could vanish unreported.
+    pub(super) fn note_custody(&self, dossier: OpId, id: BlobId) {
+        _ = self.records(dossier).put(&record(id), &[], Durability::Cache);
+    }
+
+    /// Deletes a blob. Its record goes first, so that no crash makes this look like a loss.
+    pub(super) fn give_up(&self, dossier: OpId, id: BlobId) -> Result<(), tideline_store::Error> {
+        self.records(dossier).remove(&record(id))?;
+        self.blobs(dossier).remove(id)
+    }
+
+    fn share(&self, old: OpId, new: OpId, id: BlobId) -> Result<(), tideline_store::Error> {
+        let blobs = self.blobs(new);
+        blobs.share(id, &self.blobs(old))?;
+        if blobs.contains(id) {
+            self.note_custody(new, id);
+        }
+        Ok(())
+    }
+}
+
+/// The name of the record which says that a blob should be here.
+fn record(id: BlobId) -> String {
+    format!("holds-{id}")
+}
