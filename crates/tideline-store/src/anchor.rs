@@ -41,6 +41,11 @@ impl Records {
         if self.contains(WITNESSES[old])? { self.remove(WITNESSES[old]) } else { Ok(()) }
     }
 
+    /// Has these records taken for a copy until they are next anchored.
+    pub(crate) fn note_copied(&self) -> Result<(), Error> {
+        self.put(ANCHOR, &[], Durability::Durable)
+    }
+
     /// Which of the witnesses agrees with the anchor.
     fn witness(&self) -> Option<usize> {
         let anchor = self.get(ANCHOR).ok()??;

@@ -1,7 +1,8 @@
 //! The version of a home's format, the upgrade of the one before, and the refusal of any other.
 //!
 //! The version is the name of an empty file, `format-N`, so no damage to a file's contents can make
-//! a home pass for another version. Homes of version 1 have no such file.
+//! a home pass for another version. Homes of version 1 have no such file, and others may have lost it,
+//! so without it the logs are asked.
 
 use std::{
     fs,
@@ -10,7 +11,7 @@ use std::{
 
 use crate::{
     error::{At, Error},
-    files,
+    files, log,
 };
 
 /// The version of everything in a home: its layout, its logs, and the operations in them.
@@ -39,6 +40,11 @@ pub(crate) fn declared(home: &Path) -> Result<Option<u32>, Error> {
         highest = highest.max(digits.and_then(|digits| digits.parse().ok()));
     }
     Ok(highest)
+}
+
+/// The latest version that any log in the folder `logs` declares.
+pub(crate) fn of_logs(logs: &Path) -> Option<u32> {
+    files::files_in(logs).ok()?.iter().filter_map(|path| log::version_of(path)).max()
 }
 
 /// Durably marks the folder `home` as being of this program's version.

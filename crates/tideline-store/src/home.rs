@@ -44,14 +44,11 @@ impl Home {
     /// home in a format that is not read is refused, and nothing in it is changed.
     pub fn open(path: impl AsRef<Path>) -> Result<Self, Error> {
         let path = std::path::absolute(&path).at(path.as_ref())?;
-        // A new home declares its version before it has this folder. Looking in the other order
-        // could therefore take a home that another process is making for an old one.
-        let has_dossiers = path.join(DOSSIERS).is_dir();
-        // No earlier format has marks, so a home that has lost only the name of its format gets it back.
-        let is_first_format = || has_dossiers && !has_marks(&path);
-        if let Some(version) = format::declared(&path)?.or_else(|| is_first_format().then_some(1)) {
+        let declared = format::declared(&path)?;
+        if let Some(version) = declared.or_else(|| format::of_logs(&path.join(DOSSIERS))) {
             format::require_readable(&path, version)?;
-        } else {
+        }
+        if declared.is_none() {
             files::make_private_directory(&path).at(&path)?;
             fs::set_permissions(&path, Permissions::from_mode(0o700)).at(&path)?;
             format::declare(&path)?;
@@ -90,11 +87,7 @@ impl Home {
 
     /// Opens a sealed home for this value and its clones. It takes most of a second.
     pub fn unlock(&self, passphrase: &str) -> Result<(), Error> {
-        let seed = key::unseal(&self.path, passphrase)?;
-        if ownership::is_refuted(&self.path, &seed) {
-            return Err(Error::WrongKey(self.path.clone()));
-        }
-        self.keyring.remember(seed);
+        self.keyring.remember(key::unseal(&self.path, passphrase)?);
         Ok(())
     }
 
@@ -107,21 +100,28 @@ impl Home {
     }
 
     /// Puts a key into an empty home, or back into its own home, where it is damaged or its
-    /// passphrase is forgotten. The home is then not sealed, unless a passphrase is given.
+    /// passphrase is forgotten. It never replaces a key that has dossiers of its own there. The home is then not sealed, unless a passphrase is given.
     pub fn recover(&self, seed: Seed, passphrase: Option<&str>) -> Result<(), Error> {
-        let is_its_own = self.keyring.is_new()?
+        let is_new = self.keyring.is_new()?;
+        let displaces_a_key = || key::exists(&self.path) && ownership::is_shared(&self.path, &seed);
+        let is_its_own = is_new
             || self.seed().is_ok_and(|present| present == seed)
-            || ownership::is_proven(&self.path, &seed);
+            || ownership::is_proven(&self.path, &seed) && !displaces_a_key();
         if !is_its_own {
             return Err(Error::OtherKey(self.path.clone()));
         }
-        let is_new = self.keyring.is_new()?;
         self.keyring.remember(seed);
+        let has_lost_records = is_new || !ownership::opens_a_record(&self.path, &seed);
         match passphrase {
             Some(passphrase) => self.seal(passphrase)?,
             None => key::keep(&self.path, &seed, None)?,
         }
-        if is_new { self.records().put(RECOVERED_RECORD, &[], Durability::Durable) } else { Ok(()) }
+        if has_lost_records {
+            // Logs that were rescued alone have lost the notices which were kept beside them.
+            self.dossiers()?.iter().try_for_each(|id| self.dossier_records(id).note_copied())?;
+            self.records().put(RECOVERED_RECORD, &[], Durability::Durable)?;
+        }
+        Ok(())
     }
 
     /// Whether its key had another home before it was [recovered](Home::recover) into this one.
@@ -216,11 +216,6 @@ impl Home {
         };
         Ok(files::files_in(&directory).at(&directory)?.iter().filter_map(id).collect())
     }
-}
-
-fn has_marks(home: &Path) -> bool {
-    let records = files::files_in(&home.join(RECORDS)).unwrap_or_default();
-    records.iter().any(|path| path.extension().is_some_and(|extension| extension == MARK))
 }
 
 /// Locked files. Closing them would not be enough to unlock them: a child that another thread is

@@ -77,7 +77,7 @@ pub(crate) fn exists(home: &Path) -> bool {
 pub(crate) fn keep(home: &Path, seed: &Seed, passphrase: Option<&str>) -> Result<(), Error> {
     let (names, label, bytes, superseded) = match passphrase {
         Some(passphrase) => {
-            // The first copy decides which passphrase is in force, so it is written last.
+            // Until the first copy is written, the old passphrase still opens the home.
             let [first, second] = SEALED_COPIES;
             ([second, first], SEALED_LABEL, passphrase::wrap(seed, passphrase).at(home)?, COPIES)
         }
@@ -93,18 +93,41 @@ pub(crate) fn keep(home: &Path, seed: &Seed, passphrase: Option<&str>) -> Result
     leftovers.try_for_each(|file| files::shred(&file).at(&file))
 }
 
-/// The seed of a sealed home. A damaged copy is mended from the other.
+/// The seed of a sealed home. The copies differ if one is damaged or old, or if a change of passphrase
+/// was interrupted. Then the one that opens with `passphrase` takes the other's place.
 pub(crate) fn unseal(home: &Path, passphrase: &str) -> Result<Seed, Error> {
     let _turn = take_turn(home)?;
     let copies = read_pair(home, SEALED_COPIES, SEALED_LABEL)?;
-    // If the copies differ, a change of passphrase was interrupted, and is now undone.
-    let wrapped = copies.iter().flatten().next().ok_or(Error::KeyDamaged(home.to_owned()))?;
-    let seed = passphrase::unwrap(wrapped, passphrase).at(home)?.ok_or(Error::WrongPassphrase)?;
-    for (name, _) in SEALED_COPIES.iter().zip(&copies).filter(|it| it.1.as_ref() != Some(wrapped)) {
-        // Mending a copy can wait for a day when there is room.
-        _ = files::write_checked(&home.join(name), SEALED_LABEL, wrapped, Durability::Durable);
+    let mut candidates = Vec::from_iter(copies.iter().flatten());
+    candidates.dedup();
+    let (mut failure, mut stray) = (Error::KeyDamaged(home.to_owned()), None);
+    for wrapped in candidates {
+        match passphrase::unwrap(wrapped, passphrase).at(home)? {
+            None if stray.is_some() => {}
+            None => failure = Error::WrongPassphrase,
+            Some(seed) if ownership::is_refuted(home, &seed) => {
+                (failure, stray) = (Error::WrongKey(home.to_owned()), Some(wrapped));
+            }
+            Some(seed) => {
+                let stays = |copy: Option<&Vec<u8>>| {
+                    copy.is_some_and(|it| it == wrapped || Some(it) == stray)
+                };
+                for (name, _) in
+                    SEALED_COPIES.iter().zip(&copies).filter(|it| !stays(it.1.as_ref()))
+                {
+                    // Mending a copy can wait for a day when there is room.
+                    _ = files::write_checked(
+                        &home.join(name),
+                        SEALED_LABEL,
+                        wrapped,
+                        Durability::Durable,
+                    );
+                }
+                return Ok(seed);
+            }
+        }
     }
-    Ok(seed)
+    Err(failure)
 }
 
 /// Locks the directory itself. Unlike the home's lock, this is held only for the length of a call.

@@ -29,14 +29,34 @@ pub(crate) fn is_refuted(home: &Path, seed: &Seed) -> bool {
     failures > Some(1) && files_in(home.join(DOSSIERS)).next().is_some()
 }
 
+/// Whether `seed` opens any record of the home.
+pub(crate) fn opens_a_record(home: &Path, seed: &Seed) -> bool {
+    trials_of_records(home, seed).any(|opens| opens)
+}
+
+/// Whether some other key has a dossier in the home. A log that `seed` does not open is not enough
+/// to show that, since it may be damaged or a stray.
+pub(crate) fn is_shared(home: &Path, seed: &Seed) -> bool {
+    trials_of_logs(home, seed).any(|opens| !opens)
+        && trials_of_records(home, seed).any(|opens| !opens)
+}
+
 /// For each file that can tell, whether `seed` opens it. The first usually settles the matter.
 fn trials(home: &Path, seed: &Seed) -> impl Iterator<Item = bool> {
+    trials_of_logs(home, seed).chain(trials_of_records(home, seed))
+}
+
+fn trials_of_logs(home: &Path, seed: &Seed) -> impl Iterator<Item = bool> {
     let cipher = Cipher::of_home(seed);
-    let logs = files_in(home.join(DOSSIERS)).filter_map(move |path| {
+    files_in(home.join(DOSSIERS)).filter_map(move |path| {
         let dossier = DossierId::from_hex(path.file_name()?.to_str()?.strip_suffix(".db")?).ok()?;
         log::is_under(&path, &cipher.for_purpose(&dossier))
-    });
-    logs.chain(files_in(home.join(RECORDS)).filter_map(move |it| records::is_under(&it, &cipher)))
+    })
+}
+
+fn trials_of_records(home: &Path, seed: &Seed) -> impl Iterator<Item = bool> {
+    let cipher = Cipher::of_home(seed);
+    files_in(home.join(RECORDS)).filter_map(move |path| records::is_under(&path, &cipher))
 }
 
 fn files_in(directory: PathBuf) -> impl Iterator<Item = PathBuf> {

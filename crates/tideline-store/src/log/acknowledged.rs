@@ -10,6 +10,7 @@ use std::{fs, io, os::unix::fs::FileExt, path::PathBuf};
 use super::{Position, tail};
 use crate::{cipher::Cipher, files};
 
+#[derive(Clone)]
 pub(super) struct Acknowledged {
     path: PathBuf,
     cipher: Cipher,
@@ -34,13 +35,23 @@ impl Acknowledged {
         self.end.is_some() || self.path.exists()
     }
 
+    /// Whether the file says at least as much as is known here.
+    pub fn is_on_disk(&self) -> bool {
+        Self::read(self.path.clone(), self.cipher).end >= self.end
+    }
+
+    /// Has the next [`Acknowledged::raise`] write the file again, if it has been lost or set back.
+    pub fn check(&mut self) {
+        self.is_saved &= self.is_on_disk();
+    }
+
     /// Records that every block before `end` is durable. They are so even if this fails, and the
     /// mark is then emptied, which makes the next load take any broken write for damage.
     pub fn raise(&mut self, end: Position) {
-        if end == 0 || self.is_saved && self.end >= Some(end) {
+        if self.is_saved && self.end >= Some(end) {
             return;
         }
-        self.end = self.end.max(Some(end));
+        let end = *self.end.insert(self.end.unwrap_or(0).max(end));
         self.is_saved = self.save(end).is_ok();
         if !self.is_saved {
             _ = files::private_file().truncate(true).open(&self.path);

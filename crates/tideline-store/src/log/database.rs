@@ -3,6 +3,7 @@
 use std::{
     fs,
     ops::{Range, RangeInclusive},
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
 
@@ -241,6 +242,20 @@ impl Database {
         let mut statement = self.connection.prepare_cached(sql).at(&self.path)?;
         statement.query_row([], |row| row.get(0)).at(&self.path)
     }
+}
+
+/// The format that the log at `path` declares, if its header is intact. SQLite is not asked, since it
+/// would make files beside the log.
+pub(crate) fn version_of(path: &Path) -> Option<u32> {
+    const USER_VERSION_AT: u64 = 60;
+    const APPLICATION_ID_AT: u64 = 68;
+    let file = fs::File::open(path).ok()?;
+    let number_at = |offset| {
+        let mut bytes = [0; 4];
+        file.read_exact_at(&mut bytes, offset).ok().map(|()| u32::from_be_bytes(bytes))
+    };
+    let version = number_at(USER_VERSION_AT)?;
+    (number_at(APPLICATION_ID_AT)?.wrapping_sub(APPLICATION_ID_BASE) == version).then_some(version)
 }
 
 fn row_keys(range: &RangeInclusive<Position>) -> [i64; 2] {

@@ -4,7 +4,7 @@
 //! DOSSIER.damage             what was wrong, and how far into the log blocks may be missing
 //! DOSSIER.TIME.damaged       the file as it was found, and its WAL in DOSSIER.TIME-wal.damaged
 //! DOSSIER.TIME.unread        the same, while some of its sectors cannot be read
-//! DOSSIER.TIME.lost          the same, once the loss is accepted; it is never deleted
+//! DOSSIER.TIME.lost          the same, if it may hold what the log does not; it is never deleted
 //! ```
 
 use std::{
@@ -54,7 +54,10 @@ pub(super) fn record(log: &Path, damage: &Damage, salvage: &Salvage) -> Result<(
         None => LOST,
     };
     let time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos();
-    for (file, part) in [(log.to_owned(), ""), (wal::path_of(log), "-wal")] {
+    // A mark that was set back by just one write makes a saved write look torn.
+    let wal_state = if salvage.has_left_blocks_out && state == DAMAGED { LOST } else { state };
+    for (file, part, state) in [(log.to_owned(), "", state), (wal::path_of(log), "-wal", wal_state)]
+    {
         if file.metadata().is_ok_and(|file| file.len() > 0) {
             keep(&file, &log.with_extension(format!("{time}{part}.{state}"))).at(log)?;
         }

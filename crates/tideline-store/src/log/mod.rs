@@ -21,6 +21,7 @@ use std::{
     sync::Arc,
 };
 
+pub(crate) use self::database::version_of;
 pub use self::replacement::Replacement;
 use self::{acknowledged::Acknowledged, database::Database, piece::Header, stamp::Stamp};
 use crate::{
@@ -122,12 +123,14 @@ impl Log {
     /// The work of reading the whole log from the disk, which any thread can do while the log is in
     /// use. It says whether the log is surely sound. If not, [`Log::check`] finds out.
     pub fn inspection(&self) -> impl FnOnce() -> bool + Send + use<> {
-        let (path, cipher, end) = (self.path.clone(), self.cipher, self.acknowledged.end());
+        let (path, cipher, mark) = (self.path.clone(), self.cipher, self.acknowledged.clone());
         let is_undisturbed = self.damage.is_none() && !self.was_touched();
         move || {
             [&path, &wal::path_of(&path)].into_iter().for_each(|file| image::evict(file));
             let read = |mut it| stream::stream(&mut it, &mut Vec::new(), &mut |_, _| {});
-            is_undisturbed && Database::peek(&path, cipher, end).and_then(read).is_ok()
+            is_undisturbed
+                && mark.is_on_disk()
+                && Database::peek(&path, cipher, mark.end()).and_then(read).is_ok()
         }
     }
 
@@ -135,12 +138,18 @@ impl Log {
     /// mended as far as it can be, and this fails as a write that met it would.
     pub fn check(&mut self) -> Result<(), Error> {
         self.database = None;
+        self.acknowledged.check();
         [&self.path, &wal::path_of(&self.path)].into_iter().for_each(|file| image::evict(file));
         self.read(&mut |_, _| {})?;
         let Some(damage) = self.damage.clone() else { return Ok(()) };
         // If this fails, the next write tries again. Either way the caller must hear of the damage.
         _ = self.mend();
         Err(damage.into())
+    }
+
+    /// Whether damage is on record. Unlike [`Log::load`], this looks for none.
+    pub fn has_damage_on_record(&self) -> Result<bool, Error> {
+        Ok(evidence::read(&self.path)?.is_some())
     }
 
     /// Takes damage off the record, because all that was lost has been stored again.

@@ -1,6 +1,6 @@
 //! Finds the good blocks in a damaged file by their own marks, without asking SQLite.
 
-use std::{collections::BTreeMap, path::Path};
+use std::{collections::BTreeMap, ops::Range, path::Path};
 
 use super::{
     Block, Position,
@@ -23,6 +23,8 @@ pub(super) struct Salvage {
     pub intact_from: Position,
     /// Whether some sectors could not be read.
     pub has_holes: bool,
+    /// Whether intact blocks of a torn write were left out, since a write is taken whole or not at all.
+    pub has_left_blocks_out: bool,
 }
 
 struct Survivor {
@@ -62,15 +64,25 @@ impl Salvage {
         let finished = tail::search(cipher, &file.bytes).chain(known_through.map(|it| it + 1));
         let finished = finished.chain(acknowledged.end()).max();
         let ends_in_wal = Vec::from_iter(tail::search(cipher, &wal.bytes));
-        let end = match (finished, acknowledged.end()) {
-            (Some(finished), Some(_)) => drop_torn_write(&mut blocks, finished, &ends_in_wal),
-            _ => {
-                let has_begun = acknowledged.is_log_expected() || path.try_exists().at(path)?;
-                // If a log says nothing of its end, it has held one block at least.
-                ends_in_wal.into_iter().chain(finished).max().unwrap_or(has_begun.into())
-            }
+        let last_write = last_write(&blocks, finished.unwrap_or(0), &ends_in_wal);
+        // A power cut leaves the mark just where the torn write begins. A mark that is further back
+        // is an old one, and like a missing mark it cannot show that a write went unacknowledged.
+        let is_torn =
+            acknowledged.end() == Some(last_write.start) && !is_whole(&last_write, &blocks);
+        let found = blocks.len();
+        let end = if is_torn {
+            blocks.retain(|block| block.header.span.first < last_write.start);
+            last_write.start
+        } else {
+            let has_begun = acknowledged.is_log_expected() || path.try_exists().at(path)?;
+            // If a log says nothing of its end, it has held one block at least.
+            ends_in_wal.into_iter().chain(finished).max().unwrap_or(has_begun.into())
         };
-        Ok(Self { has_holes: file.has_holes || wal.has_holes, ..Self::of(blocks, end) })
+        Ok(Self {
+            has_holes: file.has_holes || wal.has_holes,
+            has_left_blocks_out: blocks.len() < found,
+            ..Self::of(blocks, end)
+        })
     }
 
     /// The blocks in one file that was kept of earlier damage, if all of it can be read now.
@@ -86,8 +98,8 @@ impl Salvage {
             if block.header.span.first > next {
                 intact_from = block.header.span.first;
             }
-            // An append that failed, and could not be wiped, leaves a block at the position that the next one takes.
-            // Nothing says which of them was acknowledged, so both are kept.
+            // An append that failed, and could not be wiped, leaves a block at the position that the
+            // next one takes. Nothing says which of them was acknowledged, so both are kept.
             block.position = block.position.max(next);
             next = block.position + 1;
         }
@@ -95,7 +107,13 @@ impl Salvage {
         if marked_end > found_end {
             intact_from = marked_end;
         }
-        Self { blocks, end: marked_end.max(next), intact_from, has_holes: false }
+        Self {
+            blocks,
+            end: marked_end.max(next),
+            intact_from,
+            has_holes: false,
+            has_left_blocks_out: false,
+        }
     }
 
     pub fn blocks(&self) -> impl Iterator<Item = (Position, Block<'_>)> {
@@ -123,26 +141,23 @@ fn find_blocks(cipher: &Cipher, images: &[&[u8]]) -> Option<Vec<Survivor>> {
     (!blocks.is_empty() || !has_undamaged_block()).then_some(blocks)
 }
 
-/// Drops the last write if it was never acknowledged and a part of it is missing, which is what a
-/// power cut leaves. Every write up to `finished` is known to have finished. Returns the log's end.
-fn drop_torn_write(blocks: &mut Vec<Survivor>, finished: Position, ends: &[Position]) -> Position {
+/// The positions of the last write, given the `ends` of some writes, and that all have `finished` up
+/// to some position. A write begins only once the one before it has finished.
+fn last_write(blocks: &[Survivor], finished: Position, ends: &[Position]) -> Range<Position> {
     let found_end = blocks.last().map_or(0, |block| block.header.span.position + 1);
     let end = ends.iter().copied().fold(found_end.max(finished), Position::max);
-    // A write begins only once the one before it has finished, however old the mark may be.
-    let start = ends.iter().copied().filter(|&it| it < end).fold(finished, Position::max);
-    let spans = blocks.iter().map(|block| block.header.span);
-    let whole_until =
-        spans.fold(
-            start,
-            |next, span| {
-                if span.first <= next { next.max(span.position + 1) } else { next }
-            },
-        );
-    if whole_until == end {
-        return end;
+    ends.iter().copied().filter(|&it| it < end).fold(finished, Position::max)..end
+}
+
+/// Whether `blocks` account for every position of a write.
+fn is_whole(write: &Range<Position>, blocks: &[Survivor]) -> bool {
+    let mut next = write.start;
+    for Span { first, position, .. } in blocks.iter().map(|block| block.header.span) {
+        if first <= next {
+            next = next.max(position + 1);
+        }
     }
-    blocks.retain(|block| block.header.span.first < start);
-    start
+    next == write.end
 }
 
 /// Sorts rows into the blocks that they say they are part of.

@@ -149,3 +149,67 @@ fn an_open_log_can_be_inspected_from_outside_and_stays_usable() {
     overwrite(&wal_path(root.path()), |wal| wal.truncate(wal.len() - 1));
     assert!(!inspection());
 }
+
+#[test]
+fn a_mark_that_an_earlier_write_shows_to_be_old_excuses_no_loss_in_the_last_write() {
+    let large = Vec::from_iter((2..5).map(|seed| Sample::new(seed, 10_000)));
+    let crash = Crash::after(&[vec![Sample::keystroke(1)], large]);
+    let mut losses = 0;
+    for offset in crash.frames[1].clone().step_by(SECTOR_BYTES).skip(1) {
+        let loaded = crash.load(0, |wal| zero_sector(wal, offset));
+        let lost = crash.blocks(2).iter().filter(|it| !loaded.samples.contains(it)).count();
+        assert!(lost <= 1 && has_loss(&loaded) == (lost == 1), "offset {offset}");
+        losses += lost;
+    }
+    assert!(losses > 0);
+}
+
+#[test]
+fn the_intact_blocks_of_a_torn_write_are_never_deleted() {
+    let large = Vec::from_iter((2..5).map(|seed| Sample::new(seed, 10_000)));
+    let crash = Crash::after(&[large]);
+    let mut torn = Vec::new();
+    let loaded = crash.load(0, |wal| {
+        let last_piece = wal.windows(4).rposition(|it| it == b"\x89TL1").unwrap();
+        zero_sector(wal, last_piece + 2 * SECTOR_BYTES);
+        torn = wal.clone();
+    });
+    assert!(loaded.samples == crash.blocks(0) && !has_loss(&loaded));
+    let home = crash.root.path().join("home");
+    open_log(&home).discard_damage().unwrap();
+    assert!(kept_files(&home, "lost").iter().any(|file| fs::read(file).unwrap() == torn));
+}
+
+#[test]
+fn a_power_cut_in_the_first_write_of_a_new_log_is_no_loss() {
+    let root = tempdir().unwrap();
+    let [live, crashed] = ["live", "crashed"].map(|name| root.path().join(name));
+    let mut log = open_log(&live);
+    // This makes the file, as the first write does before it begins.
+    log.next_position().unwrap();
+    copy_home(&live, &crashed).unwrap();
+    append(&mut log, &[Sample::new(0, 10_000)]);
+    fs::copy(wal_path(&live), wal_path(&crashed)).unwrap();
+    overwrite(&wal_path(&crashed), |wal| {
+        let piece = wal.windows(4).position(|it| it == b"\x89TL1").unwrap();
+        zero_sector(wal, piece + 2 * SECTOR_BYTES);
+    });
+    let loaded = load(&mut open_log(&crashed));
+    assert!(loaded.samples.is_empty() && !has_loss(&loaded));
+}
+
+#[test]
+fn a_check_of_an_open_log_writes_its_mark_again_if_that_is_gone_or_old() {
+    let root = tempdir().unwrap();
+    let (mut log, mark) = (open_log(root.path()), mark_path(root.path()));
+    append(&mut log, &[first()]);
+    let older = fs::read(&mark).unwrap();
+    append(&mut log, &[first()]);
+    let latest = fs::read(&mark).unwrap();
+    for stand_in in [Some(older), Some(Vec::new()), None] {
+        stand_in.map_or_else(|| fs::remove_file(&mark), |it| fs::write(&mark, it)).unwrap();
+        assert!(!log.inspection()());
+        log.check().unwrap();
+        assert_eq!(fs::read(&mark).unwrap(), latest);
+    }
+}

@@ -3,7 +3,8 @@
 use std::{fs, path::Path};
 
 use tempfile::{TempDir, tempdir};
-use tideline_store::{Error, Home};
+use tideline_disk_faults::copy_home;
+use tideline_store::{Durability, Error, Home, Provenance};
 
 use crate::fixture::*;
 
@@ -13,7 +14,7 @@ const PASSPHRASE: &str = "four unrelated plain words";
 fn home_with_work() -> TempDir {
     let root = tempdir().unwrap();
     append(&mut open_log(root.path()), &[Sample::keystroke(0)]);
-    lock(root.path()).records().put("name", b"Ann", tideline_store::Durability::Cache).unwrap();
+    lock(root.path()).records().put("name", b"Ann", Durability::Cache).unwrap();
     root
 }
 
@@ -79,4 +80,64 @@ fn a_log_with_no_intact_piece_is_kept_aside_and_begun_again() {
     let Loaded { samples, damage, .. } = load(&mut open_log(root.path()));
     assert!(samples.is_empty() && damage.is_some_and(|damage| damage.intact_from == 1));
     assert_eq!(kept_files(root.path(), "lost").len(), 1);
+}
+
+#[test]
+fn a_folder_of_logs_that_was_rescued_alone_makes_a_home_again() {
+    let (dead, rescued) = (home_with_work(), tempdir().unwrap());
+    copy_home(&dead.path().join("dossiers"), &rescued.path().join("dossiers")).unwrap();
+    let home = Home::open(rescued.path()).unwrap();
+    home.recover(lock(dead.path()).seed().unwrap(), None).unwrap();
+    assert_eq!(load_undamaged(&mut open_log(rescued.path())), [Sample::keystroke(0)]);
+    assert!(home.is_recovered());
+    assert_eq!(home.dossier_records(&DOSSIER).provenance(), Provenance::Copied);
+}
+
+#[test]
+fn a_home_with_no_dossier_opens_though_it_has_lost_the_name_of_its_format() {
+    let root = tempdir().unwrap();
+    let seed = lock(root.path()).seed().unwrap();
+    fs::remove_file(root.path().join("format-4")).unwrap();
+    assert_eq!(lock(root.path()).seed().unwrap(), seed);
+}
+
+#[test]
+fn a_recovered_key_never_replaces_one_that_has_work_of_its_own() {
+    for is_sealed in [false, true] {
+        let (dead, new) = (home_with_work(), tempdir().unwrap());
+        append(&mut lock(new.path()).log(&[1; 32]).unwrap(), &[Sample::keystroke(1)]);
+        lock(new.path()).records().put("name", b"Ann", Durability::Cache).unwrap();
+        if is_sealed {
+            lock(new.path()).seal(PASSPHRASE).unwrap();
+        }
+        fs::copy(log_path(dead.path()), log_path(new.path())).unwrap();
+        let recovered = lock(new.path()).recover(lock(dead.path()).seed().unwrap(), None);
+        assert!(matches!(recovered, Err(Error::OtherKey(_))), "sealed: {is_sealed}");
+    }
+}
+
+#[test]
+fn a_key_that_was_made_on_the_new_laptop_before_the_logs_were_rescued_gives_way() {
+    let (dead, new) = (home_with_work(), tempdir().unwrap());
+    lock(new.path()).records().put("name", b"Ann", Durability::Cache).unwrap();
+    fs::copy(log_path(dead.path()), log_path(new.path())).unwrap();
+    lock(new.path()).recover(lock(dead.path()).seed().unwrap(), None).unwrap();
+    assert_eq!(load_undamaged(&mut open_log(new.path())), [Sample::keystroke(0)]);
+}
+
+#[test]
+fn one_good_copy_of_a_sealed_key_opens_the_home_whatever_stands_in_for_the_other() {
+    let (root, other) = (home_with_work(), home_with_work());
+    lock(other.path()).seal(PASSPHRASE).unwrap();
+    lock(root.path()).seal("an earlier passphrase").unwrap();
+    let [stray, older] = [&other, &root].map(|it| fs::read(it.path().join("key.sealed")).unwrap());
+    let home = Home::open(root.path()).unwrap();
+    home.unlock("an earlier passphrase").unwrap();
+    home.seal(PASSPHRASE).unwrap();
+    for stand_in in [stray, older] {
+        fs::write(root.path().join("key.sealed"), stand_in).unwrap();
+        let home = lock(root.path());
+        home.unlock(PASSPHRASE).unwrap();
+        assert_eq!(load_undamaged(&mut home.log(&DOSSIER).unwrap()), [Sample::keystroke(0)]);
+    }
 }
