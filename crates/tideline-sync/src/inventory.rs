@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use tideline_core::{
     Digest, Key, Malformed, OpId,
     codec::{Put, Reader},
-    graph::Name,
+    graph::{Graph, Name},
 };
 
 use crate::{
@@ -47,9 +47,14 @@ impl Inventory {
         self.is_incomplete
     }
 
-    /// Whether it lists no operation and no removal, so that there is nothing to keep.
+    /// Whether it lists no operation, removal or block, so that there is nothing to keep.
     pub fn is_empty(&self) -> bool {
-        self.tips.is_empty() && self.bars.is_empty()
+        self.tips.is_empty() && self.bars.is_empty() && self.given_up.is_empty()
+    }
+
+    /// Whether it lists some operations, and `graph` holds them all.
+    pub fn is_held_by(&self, graph: &Graph) -> bool {
+        !self.tips.is_empty() && self.tips.iter().all(|tip| graph.locate(tip).is_some())
     }
 
     /// Its bytes. They begin with all that an inventory of format 3 held.

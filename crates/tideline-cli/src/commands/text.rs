@@ -88,9 +88,8 @@ impl Context {
             }
             lines.extend(excluded.caveat.clone());
             if !stranded.is_empty() {
-                lines.push(
-                    "\nThis followed work that the disk has lost, and cannot be applied:\n".into(),
-                );
+                let heading = "This followed work that the disk has lost, and cannot be applied:";
+                lines.extend(["", heading, ""].map(String::from));
                 lines.extend(stranded.iter().flat_map(stranded_lines));
                 lines.push("`tideline restore --all` copies it into new documents.".into());
             }

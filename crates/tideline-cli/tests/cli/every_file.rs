@@ -3,16 +3,20 @@
 //! called sound that is not.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs,
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, ensure};
+use tideline_attacks::junk::Junk;
 use tideline_disk_faults::Disk;
 use tideline_harness::{Laptop, Sandbox};
 
-use crate::{colleague, founder};
+use crate::{
+    colleague, founder,
+    set_aside::{await_a_small_log, litter},
+};
 
 #[derive(Clone, Copy, Debug)]
 enum Harm {
@@ -25,7 +29,7 @@ enum Harm {
 }
 
 /// How the peer stands when the harm is done.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Moment {
     Running,
     Killed,
@@ -57,18 +61,26 @@ struct Scene<'a> {
     older: BTreeMap<PathBuf, Vec<u8>>,
     /// The words that she was told were saved.
     saved: Vec<&'static str>,
+    /// Whether Mal left so much junk that it is set aside.
+    has_junk: bool,
 }
 
 impl<'a> Scene<'a> {
-    fn new(sandbox: &'a Sandbox, moment: Moment) -> Result<Self> {
+    fn new(sandbox: &'a Sandbox, moment: Moment, has_junk: bool) -> Result<Self> {
         let ann = founder(sandbox)?;
         let mal = colleague(sandbox, &ann, "Mal", "editor")?;
         let (id, older) = (ann.field("status d", "dossier")?, files_of(ann.home())?);
+        let junk = has_junk.then(|| litter(sandbox, &mal, &ann, Junk::Pastes)).transpose()?;
         let disk = Disk::new(ann.home(), &sandbox.path().join("control"))?;
-        let mut scene = Self { ann, mal, id, disk, older, saved: vec!["The tide"] };
+        let mut scene = Self { ann, mal, id, disk, older, saved: vec!["The tide"], has_junk };
         scene.start()?;
         scene.save("Before.")?;
-        scene.ann.run("revoke d Mal --yes")?;
+        if let Some(junk) = junk {
+            scene.ann.run(&format!("revoke d Mal --since {junk} --yes"))?;
+            await_a_small_log(&scene.ann)?;
+        } else {
+            scene.ann.run("revoke d Mal --yes")?;
+        }
         scene.save("After.")?;
         match moment {
             Moment::Running => {}
@@ -132,11 +144,13 @@ impl<'a> Scene<'a> {
         Ok(is_verified)
     }
 
-    /// Checks what is left afterwards. Only harm to the log itself may lose anything.
+    /// Checks what is left afterwards. Only harm to a log itself may lose anything.
     fn judge(&self, was_verified: bool, may_lose: bool) -> Result<()> {
+        let excluded = self.ann.run(&format!("excluded {}", self.id));
         let shown = self.ann.command(&format!("cat {} notes", self.id))?.output()?;
         let [text, warning] = [&shown.stdout, &shown.stderr].map(|it| String::from_utf8_lossy(it));
         let is_whole = self.saved.iter().all(|word| text.contains(word))
+            && (!self.has_junk || excluded.is_ok_and(|it| it.contains("JUNK 0")))
             && self.ann.json(&format!("members {}", self.id))?["members"][&self.mal.key].is_null();
         let is_verified = self.ann.run(&format!("verify {}", self.id)).is_ok();
         if is_whole {
@@ -152,11 +166,15 @@ impl<'a> Scene<'a> {
 
 fn harm_each_file(harm: Harm) -> Result<()> {
     let mut failures = Vec::new();
-    for moment in [Moment::Running, Moment::Killed, Moment::Stopped] {
-        let names = Scene::new(&Sandbox::new()?, moment)?.file_names()?;
+    let moments = [Moment::Running, Moment::Killed, Moment::Stopped];
+    let mut harmed = BTreeSet::new();
+    for (moment, has_junk) in moments.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut names = Scene::new(&Sandbox::new()?, moment, has_junk)?.file_names()?;
+        // Junk is slow to make, so it is there only for the sake of the files that it adds.
+        names.retain(|name| harmed.insert((moment, name.clone())));
         for name in names {
             let sandbox = Sandbox::new()?;
-            let mut scene = Scene::new(&sandbox, moment)?;
+            let mut scene = Scene::new(&sandbox, moment, has_junk)?;
             // A record that is written after a delay is not in every scene. Holding the file keeps
             // its inode, by which its reads are failed, from passing to another.
             let Ok(_held) = fs::File::open(scene.path_of(&name)) else { continue };

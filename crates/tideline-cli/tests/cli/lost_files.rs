@@ -89,3 +89,30 @@ fn a_log_that_cannot_be_read_stops_only_its_own_dossier() -> Result<()> {
     assert_eq!(ann.run("cat other notes")?, "Unread");
     Ok(())
 }
+
+#[test]
+fn a_log_that_was_missed_and_is_put_back_takes_edits_again_with_no_colleague() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let (log, elsewhere) = (log_of(&ann, "d")?, sandbox.path().join("elsewhere"));
+    fs::rename(&log, &elsewhere)?;
+    assert!(ann.run("list")?.contains("damaged"));
+    fs::rename(&elsewhere, &log)?;
+    ann.run("edit d notes --at 8 --insert ' is out'")?;
+    assert_eq!(ann.run("cat d notes")?, "The tide is out");
+    ann.run("verify d").map(drop)
+}
+
+#[test]
+fn work_that_follows_a_lost_first_block_can_be_read_after_the_loss_is_accepted() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    crate::damage::ruin(&ann, 1)?;
+    ann.run("accept-loss d --yes")?;
+    for _ in 0..2 {
+        assert!(!ann.run("list")?.contains("damaged"));
+        let listed = ann.run("excluded d")?;
+        assert!(listed.contains("│ The tide") && !listed.contains('\u{fffd}'), "{listed}");
+    }
+    Ok(())
+}

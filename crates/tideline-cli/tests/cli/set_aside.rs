@@ -11,7 +11,7 @@ use rand_chacha::ChaCha8Rng;
 use serde_json::Value;
 use tideline_attacks::junk::Junk;
 use tideline_disk_faults::{Disk, copy_home};
-use tideline_harness::{Laptop, Sandbox};
+use tideline_harness::{HubProcess, Laptop, Sandbox};
 use tideline_store::Home;
 
 use crate::{colleague, count, founder, refusal, write_unchecked};
@@ -19,7 +19,7 @@ use crate::{colleague, count, founder, refusal, write_unchecked};
 const JUNK_BYTES: usize = 8 << 20;
 
 /// Has Mal fill the dossier on `holder`'s laptop, and returns the id of the first of that.
-fn litter(sandbox: &Sandbox, mal: &Laptop, holder: &Laptop, junk: Junk) -> Result<String> {
+pub fn litter(sandbox: &Sandbox, mal: &Laptop, holder: &Laptop, junk: Junk) -> Result<String> {
     let first = write_unchecked(sandbox, mal, |dossier, signer| {
         let first = junk.write(dossier, signer, JUNK_BYTES)?;
         Ok(dossier.graph().id(first).to_string())
@@ -32,7 +32,7 @@ fn log_bytes(laptop: &Laptop) -> Result<u64> {
     Ok(fs::metadata(home.log_path(&home.dossiers()?[0]))?.len())
 }
 
-fn await_a_small_log(laptop: &Laptop) -> Result<()> {
+pub fn await_a_small_log(laptop: &Laptop) -> Result<()> {
     await_log(laptop, |bytes| bytes <= 200_000)
 }
 
@@ -241,6 +241,101 @@ fn what_is_set_aside_and_lost_comes_back_from_a_colleague_who_has_set_it_aside_t
     assert_eq!(bob.json("verify d")?["operations"], ann.json("verify d")?["operations"]);
     assert!(log_bytes(&ann)? < 200_000 && log_bytes(&bob)? < 200_000);
     Ok(())
+}
+
+/// Whether a copy that has lost what it had set aside is mended by visits to a hub alone.
+fn is_mended_through_a_mailbox(does_it_count_again: bool) -> Result<bool> {
+    let sandbox = Sandbox::new()?;
+    let hub = HubProcess::start(&sandbox, "hub")?;
+    let [ann, ben, cy] = crate::mailbox::office(&sandbox, &hub, ["admin", "editor"])?;
+    let mal = colleague(&sandbox, &ann, "Mal", "editor")?;
+    let first = litter(&sandbox, &mal, &ben, Junk::Pastes)?;
+    let removal = ben.field(&format!("revoke d Mal --since {first} --yes"), "op")?;
+    ann.receive("d", &ben)?;
+    cy.receive("d", &ben)?;
+    lose_what_is_set_aside(&cy)?;
+    refusal(&cy, "verify d")?;
+    if does_it_count_again {
+        ann.run(&format!("revoke d Ben --since {removal} --yes"))?;
+    }
+    for _ in 0..3 {
+        ann.run("sync d")?;
+        // It fails for as long as the copy is damaged.
+        _ = cy.run("sync d");
+    }
+    Ok(cy.run("verify d").is_ok() && cy.run("cat d notes")? == ann.run("cat d notes")?)
+}
+
+#[test]
+fn what_is_set_aside_and_lost_comes_back_through_a_mailbox_once_it_counts_again() -> Result<()> {
+    assert!(is_mended_through_a_mailbox(true)?);
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "the mailbox did not bring it")] // Known bug.
+fn what_is_set_aside_and_lost_comes_back_through_a_mailbox_while_it_is_excluded() {
+    assert!(is_mended_through_a_mailbox(false).unwrap(), "the mailbox did not bring it");
+}
+
+#[test]
+fn the_loss_of_what_is_set_aside_is_told_before_anyone_asks_for_that_work() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let mal = colleague(&sandbox, &ann, "Mal", "editor")?;
+    let first = litter(&sandbox, &mal, &ann, Junk::Pastes)?;
+    ann.run(&format!("revoke d Mal --since {first} --yes"))?;
+    lose_what_is_set_aside(&ann)?;
+    assert!(ann.run("list")?.contains("damaged"));
+    ann.run("accept-loss d --yes")?;
+    assert!(!ann.run("list")?.contains("damaged"));
+    ann.run("verify d").map(drop)
+}
+
+#[test]
+fn a_peer_that_stops_sets_aside_again_what_was_deleted_under_it() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let mal = colleague(&sandbox, &ann, "Mal", "editor")?;
+    let first = litter(&sandbox, &mal, &ann, Junk::Pastes)?;
+    ann.up()?;
+    ann.run(&format!("revoke d Mal --since {first} --yes"))?;
+    await_a_small_log(&ann)?;
+    lose_what_is_set_aside(&ann)?;
+    ann.down()?;
+    assert!(ann.run("excluded d")?.contains("JUNK 0"));
+    ann.run("verify d").map(drop)
+}
+
+#[test]
+fn work_that_counts_again_is_called_missing_until_the_disk_will_read_it() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let bob = colleague(&sandbox, &ann, "Bob", "admin")?;
+    let mal = colleague(&sandbox, &ann, "Mal", "editor")?;
+    let mut cy = colleague(&sandbox, &ann, "Cy", "editor")?;
+    let first = litter(&sandbox, &mal, &bob, Junk::Pastes)?;
+    bob.run(&format!("revoke d Mal --since {first} --yes"))?;
+    cy.receive("d", &bob)?;
+    ann.run("revoke d Bob --yes")?;
+
+    let disk = Disk::new(cy.home(), &sandbox.path().join("control"))?;
+    cy.up_with(|command| disk.attach(command.arg("--manual")))?;
+    ensure!(count(&cy, "set_aside")? > 0);
+    let home = Home::open(cy.home())?;
+    disk.fail_reads(&home.set_aside_path(&home.dossiers()?[0]), 0..u64::MAX)?;
+    cy.receive("d", &ann)?;
+    assert!(!cy.json("status d")?["damage"].is_null(), "text is missing, and nothing says so");
+
+    disk.heal()?;
+    let began = Instant::now();
+    while !cy.json("status d")?["damage"].is_null() {
+        ensure!(began.elapsed() < Duration::from_secs(60), "it was not read again");
+        thread::sleep(Duration::from_millis(100));
+    }
+    cy.down()?;
+    assert!(cy.run("cat d notes")? == mal.run("cat d notes")?);
+    cy.run("verify d").map(drop)
 }
 
 #[test]

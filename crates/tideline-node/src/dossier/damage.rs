@@ -53,9 +53,9 @@ impl DamageRecords {
         Self { records, symptom, listed: None, due: None, saved, serial, is_kept_twice }
     }
 
-    /// Whether the inventory is of a first copy that was still arriving.
-    pub fn is_incomplete(&self) -> bool {
-        self.saved.is_incomplete()
+    /// The inventory that was loaded or last saved.
+    pub fn inventory(&self) -> &Inventory {
+        &self.saved
     }
 
     pub fn symptom(&self) -> Option<&str> {

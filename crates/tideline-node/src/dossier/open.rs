@@ -7,9 +7,11 @@ use std::{
     time::Instant,
 };
 
-use tideline_core::{Author, Dossier, Key, Log, Notice, OpId, Pack, Refusal, Update, graph::Cut};
+use tideline_core::{
+    Author, Dossier, Key, Log, Notice, OpId, Pack, Refusal, Update, codec::Reader, graph::Cut,
+};
 use tideline_store::{Durability, Provenance, Records};
-use tideline_sync::{Damage, Flaw, Loader, Millis, Progress, QuotaUse, Replica};
+use tideline_sync::{Damage, Flaw, Inventory, Loader, Millis, Progress, QuotaUse, Replica};
 use tokio::sync::broadcast;
 
 use super::{
@@ -23,7 +25,8 @@ use super::{
 };
 use crate::{Error, Peer, Summary, limits, network::send_queues::SendQueues};
 
-/// A record that exists from before a dossier's first block is stored until its last is.
+/// A record that exists from before a dossier's first block is stored until its last is. If a
+/// complete copy has lost its first block and must begin again, it holds the inventory of that copy.
 const INCOMPLETE: &str = "incomplete";
 
 const QUOTAS: &str = "quotas";
@@ -122,7 +125,8 @@ impl OpenDossier {
         let (mut set_aside, manifest) = SetAsideWork::open(peer.home().clone(), id);
         loader.set_manifest(manifest);
         // A record that has vanished must not make half a copy whole, so the inventory says it too.
-        let is_complete = !records.contains(INCOMPLETE)? && !damage_records.is_incomplete();
+        let is_complete =
+            !records.contains(INCOMPLETE)? && !damage_records.inventory().is_incomplete();
         let mut replica =
             Replica::new(peer.signer().clone(), loader, LogDisk::new(log), is_complete, peer.now());
         let notice_records =
@@ -142,7 +146,9 @@ impl OpenDossier {
         replica.recall_quotas(&records.get(QUOTAS).ok().flatten().unwrap_or_default());
         replica.set_wall_clock(crate::peer::unix_seconds());
         if is_complete && !replica.is_complete() {
-            records.put(INCOMPLETE, &[], Durability::Durable)?;
+            records.put(INCOMPLETE, &damage_records.inventory().encode(), Durability::Durable)?;
+        } else if !is_complete && is_complete_again(&records, replica.dossier()) {
+            replica.complete();
         }
         if let Some(damage) = replica.damage() {
             let symptom = damage_records.symptom();
@@ -341,7 +347,7 @@ impl OpenDossier {
             summary.moved_from = Some(inheritance.origin.dossier);
         }
         // The user must still be able to name a dossier that has lost its name with its log.
-        if summary.damaged && summary.title.is_none() {
+        if summary.title.is_none() && (summary.damaged || self.given_up() > 0) {
             summary.title = Summary::last_title(self.peer.home(), summary.id);
         }
         summary
@@ -435,11 +441,9 @@ impl OpenDossier {
         if has_news {
             self.peer.post_later(self.dossier().id());
         }
-        if has_permissions
-            && self.replica.needs_set_aside_work()
-            && let Err(error) = self.bring_back()
-        {
-            tracing::error!(%error, "work that may count again could not be read from the disk");
+        if has_permissions && self.replica.needs_set_aside_work() {
+            self.set_aside.bring_back_or_miss(&mut self.replica, self.peer.now());
+            self.publish();
         }
     }
 
@@ -573,4 +577,10 @@ impl OpenDossier {
     pub(crate) fn forget_incompleteness(&self) -> Result<(), tideline_store::Error> {
         self.records().remove(INCOMPLETE)
     }
+}
+
+/// Whether a copy that had to begin again holds all that it did, as when its log has been put back.
+fn is_complete_again(records: &Records, dossier: &Dossier) -> bool {
+    let bytes = records.get(INCOMPLETE).ok().flatten().unwrap_or_default();
+    Inventory::decode(&mut Reader::new(&bytes)).is_ok_and(|it| it.is_held_by(dossier.graph()))
 }

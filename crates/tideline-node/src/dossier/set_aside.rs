@@ -59,10 +59,15 @@ impl Files {
         })
     }
 
-    /// Whether the packs end where a manifest says. If they cannot be read, nothing speaks against it.
-    fn end_at(&self, end: Position) -> bool {
-        let found = self.with_log(|log| Ok(log.next_position()?));
-        found.ok().is_none_or(|found| found == end)
+    /// Whether the packs seem to be those of the `saved` manifest, as far as can be told without reading
+    /// them. If their log cannot be opened, nothing speaks against it.
+    fn match_manifest(&self, saved: Option<&Saved>) -> bool {
+        if !self.exist() {
+            return saved.is_none_or(|saved| saved.end == 0);
+        }
+        let matches =
+            |log: &mut Log, end| Ok(log.next_position()? == end && !log.has_damage_on_record()?);
+        saved.is_some_and(|saved| self.with_log(|log| matches(log, saved.end)).unwrap_or(true))
     }
 
     fn write_manifest(&self, manifest: &Manifest, end: Position) -> Result<(), Error> {
@@ -105,18 +110,16 @@ impl Files {
             for pack in packs {
                 log.append(&[pack])?;
             }
+            // These packs replace all the earlier ones. Any that were damaged are kept for good.
+            log.accept_damage()?;
             Ok(start..log.next_position()?)
         })
     }
 
-    /// Removes the packs before `start`. Whatever was damaged among them is kept for good.
+    /// Removes the packs before `start`.
     fn remove_packs_before(&self, start: Position) -> Result<(), Error> {
-        self.with_log(|log| {
-            if let Some(last) = start.checked_sub(1) {
-                log.remove(0..=last)?;
-            }
-            Ok(log.accept_damage()?)
-        })
+        let Some(last) = start.checked_sub(1) else { return Ok(()) };
+        self.with_log(|log| Ok(log.remove(0..=last)?))
     }
 }
 
@@ -144,6 +147,8 @@ pub(crate) struct SetAsideWork {
     /// member could keep the disk busy with a trickle of somebody's junk.
     not_before: Millis,
     pause: Duration,
+    /// When to try again to read work that may count, after the disk has failed to.
+    next_reading: Option<Millis>,
     dividing: Option<JoinHandle<Result<Option<Prepared>, Error>>>,
     /// What is left to do after a log was replaced.
     clearing_up: Option<JoinHandle<()>>,
@@ -154,8 +159,7 @@ impl SetAsideWork {
     pub fn open(home: LockedHome, id: OpId) -> (Self, Manifest) {
         let mut files = Files { home, id, turn: Arc::default(), is_manifest_current: true };
         let saved = files.read_manifest();
-        files.is_manifest_current =
-            !files.exist() || saved.as_ref().is_some_and(|saved| files.end_at(saved.end));
+        files.is_manifest_current = files.match_manifest(saved.as_ref());
         let work = Self {
             files,
             next_look: Some(0),
@@ -164,13 +168,15 @@ impl SetAsideWork {
             is_postponed: false,
             not_before: 0,
             pause: limits::SET_ASIDE_DELAY,
+            next_reading: None,
             dividing: None,
             clearing_up: None,
         };
         (work, saved.unwrap_or_default().manifest)
     }
 
-    /// Whether the manifest describes all the packs. If it is lost or old, they must be brought back.
+    /// Whether the manifest describes all the packs. If it is lost or old, or they are damaged, they must
+    /// be brought back.
     pub fn is_manifest_current(&self) -> bool {
         self.files.is_manifest_current
     }
@@ -186,6 +192,19 @@ impl SetAsideWork {
             }
         }
         Ok(())
+    }
+
+    /// Brings back work that may count again. If the disk will not read it, it is reported as missing
+    /// until a later try succeeds, since the text would otherwise be wrong and nothing would say so.
+    pub fn bring_back_or_miss(&mut self, replica: &mut Replica<LogDisk>, now: Millis) {
+        let is_retry = self.next_reading.take().is_some();
+        if let Err(error) = self.bring_back(replica, now) {
+            if !is_retry {
+                tracing::error!(%error, "work that may count again could not be read from the disk");
+            }
+            replica.bring_back(&[], now);
+            self.next_reading = Some(now + limits::SET_ASIDE_DELAY.as_millis() as Millis);
+        }
     }
 
     /// The work of finding out, on any thread, that [`SetAsideWork::check`] would have nothing to do.
@@ -236,7 +255,8 @@ impl SetAsideWork {
         if self.is_busy() {
             Some(now + limits::TIDY_PAUSE.as_millis() as Millis)
         } else {
-            self.next_look.map(|due| due.max(self.not_before))
+            let next_look = self.next_look.map(|due| due.max(self.not_before));
+            self.next_reading.or(next_look)
         }
     }
 
@@ -251,6 +271,9 @@ impl SetAsideWork {
         if let Some(thread) = self.dividing.take_if(|thread| thread.is_finished()) {
             self.finish(thread, replica, damage, now);
         } else if !self.is_busy() && self.due(now).is_some_and(|due| due <= now) {
+            if self.next_reading.is_some() {
+                return self.bring_back_or_miss(replica, now);
+            }
             self.next_look = None;
             let have_changed = std::mem::take(&mut self.have_permissions_changed);
             self.is_postponed = self.is_in_use && replica.can_division_wait(have_changed);
@@ -261,8 +284,25 @@ impl SetAsideWork {
         }
     }
 
-    /// Takes every step that is left, because the dossier is closing.
+    /// Takes every step that is left, because the dossier is closing. If the packs have vanished and
+    /// their work is still in memory, this is the last chance to write them again.
     pub fn complete(
+        &mut self,
+        replica: &mut Replica<LogDisk>,
+        damage: &mut DamageRecords,
+        now: Millis,
+    ) {
+        self.take_all_steps(replica, damage, now);
+        let files = &self.files;
+        if replica.is_ahead_of_log() && !files.match_manifest(files.read_manifest().as_ref()) {
+            if let Err(error) = self.check(replica, now) {
+                tracing::warn!(%error, "the work that is set aside could not be checked");
+            }
+            self.take_all_steps(replica, damage, now);
+        }
+    }
+
+    fn take_all_steps(
         &mut self,
         replica: &mut Replica<LogDisk>,
         damage: &mut DamageRecords,

@@ -1,7 +1,7 @@
 //! What is remembered of a closed dossier, so that it can be listed, and found to be in sync with a
 //! partner, without being loaded.
 
-use std::{path::Path, time::UNIX_EPOCH};
+use std::time::UNIX_EPOCH;
 
 use tideline_core::{
     Key, Malformed, OpId, Role,
@@ -114,7 +114,7 @@ impl Summary {
     /// Saves it, once the log is closed.
     pub(crate) fn save(&self, home: &Home) -> Result<(), tideline_store::Error> {
         let mut out = Vec::new();
-        out.put_bytes(&stamp(&home.log_path(&self.id.0)));
+        out.put_bytes(&stamp(home, self.id));
         out.put_bytes(&Message::Hello(self.hello.clone()).encode());
         out.put_option(self.title.as_ref(), |title, out| out.put_bytes(title.as_bytes()));
         out.put_option(self.moved_to, |id, out| out.put(&id.0));
@@ -141,7 +141,7 @@ impl Summary {
         let (saved_stamp, summary) = Self::read(home, id)?;
         // A restored dossier must be opened, and listen, before it says that it is in sync.
         let is_restored = home.dossier_records(&id.0).provenance() == Provenance::Copied;
-        (saved_stamp == stamp(&home.log_path(&id.0)) && !is_restored).then_some(summary)
+        (saved_stamp == stamp(home, id) && !is_restored).then_some(summary)
     }
 
     /// The name that a dossier had when it was last closed.
@@ -177,9 +177,10 @@ impl Summary {
     }
 }
 
-/// The size and age of a log's file and of its write-ahead log.
-fn stamp(log: &Path) -> Vec<u8> {
-    let files = [log.to_owned(), log.with_extension("db-wal")];
+/// The size and age of a dossier's log, of its write-ahead log, and of what is set aside from it.
+fn stamp(home: &Home, id: OpId) -> Vec<u8> {
+    let log = home.log_path(&id.0);
+    let files = [log.with_extension("db-wal"), log, home.set_aside_path(&id.0)];
     let mut stamp = vec![VERSION];
     for file in files.iter().filter_map(|path| path.metadata().ok()).filter(|file| file.len() > 0) {
         let modified = file.modified().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
