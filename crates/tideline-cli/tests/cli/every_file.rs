@@ -70,12 +70,12 @@ impl<'a> Scene<'a> {
         let ann = founder(sandbox)?;
         let mal = colleague(sandbox, &ann, "Mal", "editor")?;
         let (id, older) = (ann.field("status d", "dossier")?, files_of(ann.home())?);
-        let junk = has_junk.then(|| litter(sandbox, &mal, &ann, Junk::Pastes)).transpose()?;
         let disk = Disk::new(ann.home(), &sandbox.path().join("control"))?;
         let mut scene = Self { ann, mal, id, disk, older, saved: vec!["The tide"], has_junk };
         scene.start()?;
         scene.save("Before.")?;
-        if let Some(junk) = junk {
+        if has_junk {
+            let junk = litter(sandbox, &scene.mal, &scene.ann, Junk::Pastes)?;
             scene.ann.run(&format!("revoke d Mal --since {junk} --yes"))?;
             await_a_small_log(&scene.ann)?;
         } else {
