@@ -12,3 +12,5 @@ none can be read, or more than 256 cannot, the fault may pass, so the log is ref
 
 **Test.** `failing_disk::a_bad_sector_costs_only_its_block_and_only_until_it_can_be_read_again` and
 `a_log_of_which_little_or_nothing_can_be_read_is_left_alone`. Only the story was seen to fail without the fix.
+
+**Attack.** A second engineer read the code and ran [the failed reads](one_unreadable_log_stops_the_home.md), and tried no other pattern of bad sectors.

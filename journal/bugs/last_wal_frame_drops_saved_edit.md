@@ -16,3 +16,8 @@ edit is still saved, and the mark is emptied.
 `a_saved_write_is_kept_or_reported_whichever_sector_is_lost_and_wherever_the_wal_is_cut`, in the store. Only the story was seen to
 fail without the fix. The older tests of flipped bytes put a log back before each flip, and now put its mark back too: without
 that they are a rollback, which is rightly reported.
+
+**Attack.** A second engineer killed the program, and had it find the disk full, at each sync, write, rename and deletion while it mended such a
+log. Nothing more was lost, and no loss went untold. A mark that was deleted or set back under a running peer was not noticed by `verify`, which now
+writes it again: `a_check_of_an_open_log_writes_its_mark_again_if_that_is_gone_or_old`, seen to fail. The changed tests of flipped bytes have the
+same offsets, seeds and assertions as before.

@@ -14,3 +14,8 @@ tried at every length. Only a log with nothing intact is moved aside and begun a
 `a_log_with_no_intact_piece_is_kept_aside_and_begun_again`. Only the story was seen to fail without the fix.
 `another_dossiers_file_gives_no_block_and_is_set_aside` asserted the old behaviour, and became
 `another_dossiers_file_gives_no_block_and_is_left_as_it_is`.
+
+**Attack.** A second engineer had 27b17ac write homes with set-aside work, a notice, a passphrase, an exhibit, a damaged log, an accepted loss and an
+unclean end, and a hub with parcels waiting. Each opened with nothing lost. One with a notice and an unclean end also did so on a full disk, and when killed at each
+write, sync, rename and deletion. 27b17ac then refused each laptop's home and changed no byte. It does still start on a hub's home, whose format is not raised.
+`old_formats::` gained the damaged home, the sealed one and the full disk. The replaced test is as strict: it still requires that no block is given, and that the file is whole.

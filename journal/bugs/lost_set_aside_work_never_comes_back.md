@@ -15,3 +15,8 @@ log, once each time the dossier opens. A hub's mailbox does not carry the reques
 
 **Test.** `set_aside::what_is_set_aside_and_lost_comes_back_from_a_colleague_who_has_set_it_aside_too`. Only the story was seen to
 fail without the fix.
+
+**Attack.** A second engineer tried it with only a hub between the two. Work that counts again does come back that way
+(`what_is_set_aside_and_lost_comes_back_through_a_mailbox_once_it_counts_again`). Work that is still excluded does not, **and that is open**:
+`what_is_set_aside_and_lost_comes_back_through_a_mailbox_while_it_is_excluded` is expected to fail. A report could name the lost tips, but that was not written. Any member could
+then have colleagues fill their shares of the hub with a flood, which would push out work that counts. The colleague keeps the work, and a direct sync or a bundle brings it.

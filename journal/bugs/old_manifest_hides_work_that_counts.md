@@ -13,3 +13,6 @@ the packs.
 
 **Test.** `set_aside::an_older_manifest_beside_newer_logs_hides_nothing_that_counts_again`. Only the story was seen to fail
 without the fix.
+
+**Attack.** A second engineer failed the reads of the set-aside log just when its work counted again. A running peer then showed the text without it, said nothing, and
+did not try again. It now calls that work missing, and tries every two seconds: `set_aside::work_that_counts_again_is_called_missing_until_the_disk_will_read_it`, seen to fail.

@@ -16,3 +16,7 @@ applied there after all.
 Only the command line and the API show them.
 
 **Test.** `damage::work_that_follows_a_lost_block_can_be_read_and_restored`, and `stranded::` in the core's checks. What runs the program was seen to fail on 27b17ac.
+
+**Attack.** A second engineer spoilt the author's own grant, and then the first block of all. The later text could be read both times, though only a member can restore it. But
+`accept-loss` did not stick with the first block gone, and the dossier lost its name. Both are mended, as is a garbled heading:
+`lost_files::work_that_follows_a_lost_first_block_can_be_read_after_the_loss_is_accepted`, seen to fail.

@@ -8,9 +8,13 @@ under a running peer, or the record of the user's name unreadable, every command
 each rested on one file's name.
 
 **Fix.** The peer checks its announcement each second, and writes it again. An unreadable name, announcement or browser's secret counts
-as absent. A home with no format but with an acknowledged mark is of format 4. The lock covers the folder `dossiers` too.
+as absent. A home with no format has that of its logs. The lock covers the folder `dossiers` too.
 
 **Cost.** A running peer reads one small file each second.
 
 **Test.** `every_file::`, six tests of one harm each, for a peer that is running, killed or stopped. The tests of deletion and of failing
 reads were seen to fail or hang without these fixes; which file each fix answers was partly read from the code.
+
+**Attack.** A home with no dossier, such as a hub's, was still refused once it had lost `format-4`:
+`ownership::a_home_with_no_dossier_opens_though_it_has_lost_the_name_of_its_format`, seen to fail. A second engineer mended that, and had `every_file` harm the set-aside log, its
+manifest and mark, and the snapshot too. It does not harm a sealed key or an exhibit, which have tests of their own.

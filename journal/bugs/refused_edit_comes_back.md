@@ -12,3 +12,6 @@ fails too, the error says that the edit may yet appear. Loading nothing beyond t
 
 **Test.** `failing_disk::a_write_whose_sync_failed_does_not_appear_after_a_crash` and
 `a_failed_write_that_cannot_be_wiped_says_that_it_may_yet_appear`. Only the story was seen to fail without the fix.
+
+**Attack.** A second engineer failed each write and sync of one `edit` in turn, once and then for good. The edit was in the text afterwards just when
+the command had succeeded, or had said that it might yet appear.

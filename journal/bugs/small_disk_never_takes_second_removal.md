@@ -9,3 +9,5 @@
 **Cost.** With less room than that, it still waits until room is made.
 
 **Test.** `set_aside::a_small_disk_takes_a_second_removal_that_keeps_a_little_more_than_was_set_aside`. Only the story was seen to fail without the fix.
+
+**Attack.** Nothing was tried against this fix.

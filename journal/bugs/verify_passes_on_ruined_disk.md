@@ -15,3 +15,6 @@ is refused. The system's cache is dropped only on Linux.
 
 **Test.** `lost_files::verify_finds_a_file_that_was_ruined_under_a_running_peer_and_writes_it_again` and
 `a_peer_that_stops_writes_again_the_log_and_key_that_were_deleted_under_it`. What runs the program was seen to fail on 27b17ac.
+
+**Attack.** A second engineer deleted the set-aside log under a running peer and stopped it, which lost work that was still in memory. It is now written again:
+`set_aside::a_peer_that_stops_sets_aside_again_what_was_deleted_under_it`, seen to fail.

@@ -116,3 +116,26 @@ fn work_that_follows_a_lost_first_block_can_be_read_after_the_loss_is_accepted()
     }
     Ok(())
 }
+
+#[test]
+fn a_bar_is_not_forgotten_while_neither_copy_of_the_inventory_can_be_read() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let eve = colleague(&sandbox, &ann, "Eve", "editor")?;
+    let id = ann.field("status d", "dossier")?;
+    ann.run("revoke d Eve --yes")?;
+    crate::damage::ruin(&ann, 0)?;
+    crate::damage::assert_damaged(&ann)?;
+
+    for name in ["inventory", "inventory-copy"] {
+        // A folder cannot be read as a file.
+        let record = ann.home().join(format!("records/{id}.{name}.record"));
+        fs::remove_file(&record).and_then(|()| fs::create_dir(&record))?;
+    }
+    ann.up()?;
+    _ = ann.run("edit d notes --at 0 --insert Secret");
+    _ = eve.sync("d", &ann);
+    assert_eq!(eve.run("cat d notes")?, "The tide");
+    assert!(refusal(&ann, "verify d")?.contains("cannot use"));
+    Ok(())
+}

@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::Result;
-use tideline_disk_faults::copy_home;
+use tideline_disk_faults::{Disk, copy_home};
 use tideline_harness::{Laptop, Sandbox};
 
 use crate::refusal;
@@ -105,6 +105,46 @@ fn a_home_in_the_previous_format_keeps_what_a_crash_left_in_its_write_ahead_log(
     let cy = with_old_home(&sandbox, "killed")?;
     assert_eq!(cy.run("cat d story")?, "Saved, and only in the write-ahead log. start");
     assert_upgraded(&cy)
+}
+
+#[test]
+fn a_damaged_home_in_the_previous_format_keeps_its_bar_and_its_stranded_work() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = with_old_home(&sandbox, "damaged")?;
+    for _ in 0..2 {
+        assert!(refusal(&ann, "verify d")?.contains("A removal that kept Eve"));
+        assert!(ann.run("excluded d")?.contains("Later."));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_sealed_home_in_the_previous_format_opens_with_its_short_passphrase() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let dee = with_old_home(&sandbox, "sealed")?;
+    fs::write(sandbox.path().join("passphrase"), "pier")?;
+    assert_eq!(dee.run("--passphrase-file passphrase cat d story")?, "start");
+    assert!(refusal(&dee, "cat d story")?.contains("passphrase"));
+    Ok(())
+}
+
+#[test]
+fn an_upgrade_on_a_full_disk_or_with_a_power_cut_after_it_loses_nothing() -> Result<()> {
+    for (name, is_full) in
+        [("closed", true), ("closed", false), ("killed", true), ("killed", false)]
+    {
+        let sandbox = Sandbox::new()?;
+        let laptop = with_old_home(&sandbox, name)?;
+        let disk = Disk::new(laptop.home(), &sandbox.path().join("control"))?;
+        disk.set_full(is_full)?;
+        let shown = disk.attach(&mut laptop.command("cat d story")?).output()?;
+        assert!(shown.status.success() && shown.stdout.ends_with(b". start"), "{shown:?}");
+        disk.cut_power()?;
+        assert_eq!(laptop.run("cat d story")?.as_bytes(), shown.stdout);
+        assert_eq!(laptop.run("members d")?.contains("announced"), name == "closed");
+        assert_upgraded(&laptop)?;
+    }
+    Ok(())
 }
 
 #[test]

@@ -38,19 +38,23 @@ pub(crate) struct DamageRecords {
 }
 
 impl DamageRecords {
-    /// Reads them, and tells `loader` what the log should have held.
+    /// Reads them, and tells `loader` what the log should have held. If the disk will read neither
+    /// copy of the inventory, this fails: the fault may pass, and only they know who is barred.
     pub fn read(
         records: Records,
         damage: Option<tideline_store::Damage>,
         loader: &mut Loader,
-    ) -> Self {
-        let [first, second] = read_inventories(&records);
+    ) -> Result<Self, Error> {
+        let [first, second] = match INVENTORIES.map(|name| records.get(name)) {
+            [Err(error), Err(_)] => return Err(error),
+            copies => copies.map(|bytes| decode_inventory(&bytes.ok()??)),
+        };
         let is_kept_twice = first == second;
         let newest = [second, first].into_iter().flatten().max_by_key(|&(_, serial)| serial);
         let (saved, serial) = newest.unwrap_or_default();
         loader.expect(saved.clone(), damage.as_ref().map_or(0, |damage| damage.intact_from));
         let symptom = damage.map(|damage| damage.symptom);
-        Self { records, symptom, listed: None, due: None, saved, serial, is_kept_twice }
+        Ok(Self { records, symptom, listed: None, due: None, saved, serial, is_kept_twice })
     }
 
     /// The inventory that was loaded or last saved.
@@ -177,11 +181,13 @@ impl DamageRecords {
     }
 }
 
-/// Each copy that can be read, with its serial number. One of format 3 has none.
+/// Each copy that can be read.
 fn read_inventories(records: &Records) -> [Option<(Inventory, u32)>; 2] {
-    INVENTORIES.map(|name| {
-        let bytes = records.get(name).ok()??;
-        let from = &mut Reader::new(&bytes);
-        Some((Inventory::decode(from).ok()?, from.number().unwrap_or(0)))
-    })
+    INVENTORIES.map(|name| decode_inventory(&records.get(name).ok()??))
+}
+
+/// An inventory with its serial number. One of format 3 has none.
+fn decode_inventory(bytes: &[u8]) -> Option<(Inventory, u32)> {
+    let from = &mut Reader::new(bytes);
+    Some((Inventory::decode(from).ok()?, from.number().unwrap_or(0)))
 }

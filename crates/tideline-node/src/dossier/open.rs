@@ -121,7 +121,7 @@ impl OpenDossier {
             (loader, damage) = read(Loader::new(id))?;
         }
         let snapshot_covers = loader.restored();
-        let damage_records = DamageRecords::read(records.clone(), damage, &mut loader);
+        let damage_records = DamageRecords::read(records.clone(), damage, &mut loader)?;
         let (mut set_aside, manifest) = SetAsideWork::open(peer.home().clone(), id);
         loader.set_manifest(manifest);
         // A record that has vanished must not make half a copy whole, so the inventory says it too.
