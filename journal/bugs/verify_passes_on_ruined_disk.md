@@ -17,4 +17,5 @@ is refused. The system's cache is dropped only on Linux.
 `a_peer_that_stops_writes_again_the_log_and_key_that_were_deleted_under_it`. What runs the program was seen to fail on 27b17ac.
 
 **Attack.** A second engineer deleted the set-aside log under a running peer and stopped it, which lost work that was still in memory. It is now written again:
-`set_aside::a_peer_that_stops_sets_aside_again_what_was_deleted_under_it`, seen to fail.
+`set_aside::a_peer_that_stops_sets_aside_again_what_was_deleted_under_it`, seen to fail. And `verify` answered before it had written that log again, so a kill
+right after it lost the work. It now waits, and saves wait with it. `every_file::any_file_that_is_deleted_is_survived_or_told` was seen to fail for that.

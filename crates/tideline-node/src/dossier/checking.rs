@@ -32,7 +32,7 @@ impl OpenDossier {
             self.damage_records.note_stored_afresh();
         }
         if !passed_inspection {
-            self.set_aside.check(&mut self.replica, self.peer.now())?;
+            self.set_aside.check(&mut self.replica, &mut self.damage_records, self.peer.now())?;
             self.notice_records.check(self.peer.now());
             self.keep_notices();
             self.damage_records.check_inventory(&mut self.replica)?;

@@ -8,7 +8,9 @@ use std::{
 };
 
 use tideline_core::{Block, Dossier, OpId};
-use tideline_store::{Durability, LockedHome, Log, Position, Records, Replacement};
+use tideline_store::{
+    Durability, Error as StoreError, LockedHome, Log, Position, Records, Replacement,
+};
 use tideline_sync::{
     Millis, Replica,
     set_aside::{self, Divided, Division, Manifest},
@@ -65,8 +67,9 @@ impl Files {
         if !self.exist() {
             return saved.is_none_or(|saved| saved.end == 0);
         }
-        let matches =
-            |log: &mut Log, end| Ok(log.next_position()? == end && !log.has_damage_on_record()?);
+        let matches = |log: &mut Log, end| {
+            Ok(log.next_position()? == end && log.damage_on_record()?.is_none())
+        };
         saved.is_some_and(|saved| self.with_log(|log| matches(log, saved.end)).unwrap_or(true))
     }
 
@@ -214,14 +217,25 @@ impl SetAsideWork {
     }
 
     /// Reads the packs of work that is set aside and is still in memory too. If they lack any of it, it
-    /// is set aside again.
-    pub fn check(&mut self, replica: &mut Replica<LogDisk>, now: Millis) -> Result<(), Error> {
-        let is_in_memory = replica.is_ahead_of_log() && !self.is_busy();
-        if is_in_memory && self.files.read_packs()?.1 > 0 {
-            self.bring_back(replica, now)?;
-            self.handle_update(true, now);
+    /// is set aside again before this returns, or else this fails.
+    pub fn check(
+        &mut self,
+        replica: &mut Replica<LogDisk>,
+        damage: &mut DamageRecords,
+        now: Millis,
+    ) -> Result<(), Error> {
+        self.take_all_steps(replica, damage, now);
+        if !replica.is_ahead_of_log() || self.files.read_packs()?.1 == 0 {
+            return Ok(());
         }
-        Ok(())
+        self.bring_back(replica, now)?;
+        self.handle_update(true, now);
+        self.take_all_steps(replica, damage, now);
+        // A damaged replica sets nothing aside, and says for itself that something is missing.
+        match self.files.with_log(|log| Ok(log.damage_on_record()?))? {
+            Some(unmended) if !replica.is_damaged() => Err(StoreError::from(unmended).into()),
+            _ => Ok(()),
+        }
     }
 
     /// The work of making a copy of the dossier that includes what is set aside. It gives none
@@ -294,11 +308,11 @@ impl SetAsideWork {
     ) {
         self.take_all_steps(replica, damage, now);
         let files = &self.files;
-        if replica.is_ahead_of_log() && !files.match_manifest(files.read_manifest().as_ref()) {
-            if let Err(error) = self.check(replica, now) {
-                tracing::warn!(%error, "the work that is set aside could not be checked");
-            }
-            self.take_all_steps(replica, damage, now);
+        if replica.is_ahead_of_log()
+            && !files.match_manifest(files.read_manifest().as_ref())
+            && let Err(error) = self.check(replica, damage, now)
+        {
+            tracing::warn!(%error, "the work that is set aside could not be written again");
         }
     }
 

@@ -147,9 +147,9 @@ impl Log {
         Err(damage.into())
     }
 
-    /// Whether damage is on record. Unlike [`Log::load`], this looks for none.
-    pub fn has_damage_on_record(&self) -> Result<bool, Error> {
-        Ok(evidence::read(&self.path)?.is_some())
+    /// The damage that is on record. Unlike [`Log::load`], this looks for no more.
+    pub fn damage_on_record(&self) -> Result<Option<Damage>, Error> {
+        evidence::read(&self.path)
     }
 
     /// Takes damage off the record, because all that was lost has been stored again.
