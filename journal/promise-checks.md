@@ -103,4 +103,4 @@ Seeds 7201 to 7208 had no hub, and 7209 to 7213 had one or two. Together they te
 | Seed 7209: *exhibits* | Someone removed finished a file from their own restored backup, which was made in mid-fetch and held it as a `.part` | Such a file is excused. **This loosens the check too**, and is not reviewed either. |
 | Seed 7212: *mailbox* | **A bug.** A laptop lost its log just after the hub was emptied, and fetched it again but for 78 operations. It then said for good that none of its history was left at the hub, though every colleague collected its new edit. | Nothing |
 
-`make test-attacks` and `make test-damage` were started, and did not finish in the time that this check had.
+The test of `make test-damage` passed, in a release build. `make test-attacks` was not run, since it did not finish compiling in the time that this check had.
