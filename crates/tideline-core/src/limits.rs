@@ -12,6 +12,8 @@ pub const RECORDS_IN_FORCE: u32 = 4096;
 pub const SIDES: usize = 64;
 /// How many sentences on either side of one are read, to find where it ended as someone else saw it.
 pub const NEIGHBOURING_SENTENCES: usize = 3;
+/// A collision covers the parts of a sentence that someone has cut apart up to so many sentences away.
+pub const CUT_SENTENCES: usize = 32;
 /// Collisions that overlap are joined into one, until so many sentences have been examined.
 pub const CHAINED_SENTENCES: usize = 64;
 /// If more doubts than this in one sentence need its wordings compared, it is marked without that.

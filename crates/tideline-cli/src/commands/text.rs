@@ -9,11 +9,13 @@ use super::{Context, Outcome};
 use crate::{
     arguments::{Edit, Passages},
     client::{segment, within},
-    console::table,
+    console::{steers_direction, table},
 };
 
 /// What is said beside a document or an exhibit that could be taken for another.
 pub const LOOKALIKE: &str = "beware: its name looks like another's";
+/// So many lines with marks of direction are quoted for each document. The rest are counted.
+const QUOTED_LINES: usize = 5;
 
 fn document_path(dossier: &str, name: &str) -> String {
     within(dossier, &format!("documents/{}", segment(name)))
@@ -41,7 +43,23 @@ impl Context {
 
     pub async fn cat(&self, dossier: &str, document: &str) -> Outcome {
         self.warn_of_unfinished(dossier).await?;
-        self.console.write_text(&self.client.get_bytes(&document_path(dossier, document)).await?)
+        let text = self.client.get_bytes(&document_path(dossier, document)).await?;
+        self.warn_of_direction_marks(document, &String::from_utf8_lossy(&text));
+        self.console.write_text(&text)
+    }
+
+    /// Quotes the lines that another program may show in another order. The text itself goes out
+    /// unchanged, since honest Hebrew and Arabic need those marks, and an import must find it the same.
+    pub fn warn_of_direction_marks(&self, name: &str, text: &str) {
+        let mut lines = (1..).zip(text.lines()).filter(|(_, line)| line.contains(steers_direction));
+        for (number, line) in lines.by_ref().take(QUOTED_LINES) {
+            let hint = "invisible marks of direction can reorder its words and figures";
+            self.console
+                .warn(&format!("{name}, line {number}: {hint}. As typed, it reads: {line}"));
+        }
+        if let more @ 1.. = lines.count() {
+            self.console.warn(&format!("{name}: such marks are in {}", count(more, "more line")));
+        }
     }
 
     /// Says on standard error what is here only in part: the first copy, or some large changes.

@@ -164,3 +164,18 @@ fn documents_whose_names_look_alike_are_flagged_in_the_list_and_the_export() -> 
     assert_eq!(warnings.matches("ase.md: beware").count(), 2, "{warnings}");
     Ok(())
 }
+
+#[test]
+fn a_figure_that_marks_of_direction_would_reverse_is_quoted_as_typed_when_it_goes_out() -> Result<()>
+{
+    let sandbox = Sandbox::new()?;
+    let (ann, text) = (founder(&sandbox)?, "Terms\nPay \u{200f}0\u{200f}0\u{200f}9 pounds.");
+    import(&sandbox, &ann, text)?;
+    let of_export = String::from_utf8(ann.command("export d out")?.output()?.stderr)?;
+    for warning in [of_export, warning_of_cat(&ann)?] {
+        assert!(warning.contains("line 2: invisible marks of direction"), "{warning}");
+        assert!(warning.contains("9 pounds") && !warning.contains('\u{200f}'), "{warning}");
+    }
+    assert_eq!(std::fs::read_to_string(sandbox.path().join("out/transcript.md"))?, text);
+    Ok(())
+}

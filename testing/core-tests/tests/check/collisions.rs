@@ -99,6 +99,14 @@ fn two_changes_to_one_sentence_collide_and_each_choice_gives_its_authors_text() 
             [("shall", "may"), ("due", "late")],
         ),
         ("It shall be repaid under subs. (2) if it is due.", [("shall", "may"), ("due", "late")]),
+        (
+            "The tenant owes the deposit to Harbour\nHoldings if the roof leaks.",
+            [("owes", "never owes"), ("leaks", "never leaks")],
+        ),
+        (
+            "Der Mieter zahlt die Kaution an uns,\nHale und Sohn.",
+            [("zahlt", "gab"), ("Sohn", "Co")],
+        ),
         ("The tenant shall\nrepair the roof.", [("shall", "may"), ("repair", "sell")]),
     ];
     for (seed, (text, edits)) in seeds(4).flat_map(|seed| cases.map(|case| (seed, case))) {
@@ -132,6 +140,63 @@ fn the_halves_of_a_sentence_that_was_cut_in_two_are_settled_together() -> Result
     assert_eq!((&*ann.text(), ann.wordings().len()), ("Sell the roof. Pay tax.", 0));
     ann.unchoose(choice)?;
     assert_eq!(outcomes(&ann)?.len(), 2);
+    Ok(())
+}
+
+#[test]
+fn a_choice_repeats_no_words_however_far_a_sentence_was_cut_apart() -> Result<()> {
+    let cases = [("Mend", "Sell"), ("rent", "tax")];
+    for (added, (old, new)) in
+        [2, 7, 31, 32, 33].into_iter().flat_map(|it| cases.map(|case| (it, case)))
+    {
+        let [mut ann, mut bob, _] = team(0, "Sign. Mend the roof and pay rent. Leave.")?;
+        let added = "Be quick. ".repeat(added);
+        ann.type_over(" and p", &format!(". {added}P"))?;
+        bob.type_over(old, new)?;
+        let meant = bob.text().replace("Leave", &format!("{added}Leave"));
+        meet([&mut ann, &mut bob])?;
+        let bobs = ann.wordings().concat().into_iter().find(|it| it.contains(new));
+        ann.choose(bobs.as_deref())?;
+        let text = ann.text();
+        assert!(text == meant || added.matches('.').count() >= limits::CUT_SENTENCES, "{text}");
+        assert!(
+            ["the roof", "ay ", &added].iter().all(|it| text.matches(it).count() == 1),
+            "{text}"
+        );
+    }
+
+    let [mut ann, mut bob, _] =
+        team(0, "Mend the roof and pay rent and sweep and lock up and go.")?;
+    (0..4).try_for_each(|_| ann.type_over(" and ", ".\n"))?;
+    bob.type_over("Mend", "Sell")?;
+    let meant = [ann.text(), bob.text()];
+    meet([&mut ann, &mut bob])?;
+    assert_eq!(outcomes(&ann)?, meant);
+    Ok(())
+}
+
+#[test]
+fn cutting_a_marked_sentence_between_its_disputed_words_leaves_both_marked() -> Result<()> {
+    // The second dispute may arrive only after the sentence has been marked for the first.
+    for (is_late, added) in [(false, 0), (false, 50), (true, 0), (true, 50)] {
+        let [mut ann, mut bob, _] = team(0, "Pay 400 pounds in 30 days.")?;
+        ann.type_over("400", "500")?;
+        bob.type_over("400", "900")?;
+        if is_late {
+            ann.hear(&bob)?;
+            ann.type_over("Pay", "Give")?;
+        }
+        ann.type_over("30", "10")?;
+        bob.type_over("30", "60")?;
+        meet([&mut ann, &mut bob])?;
+        ann.type_over(" in", &format!(". {}Pay in", "Be quick. ".repeat(added)))?;
+        let collisions = ann.dossier.collisions();
+        for word in ["pounds", "days"] {
+            let at = ann.text().find(word).context("no such text")? as u32;
+            assert!(collisions.iter().any(|it| it.positions.contains(&at)), "{word}, {added}");
+        }
+        assert_eq!(Survey::of(&ann.dossier).places().count(), 2);
+    }
     Ok(())
 }
 
@@ -308,7 +373,13 @@ fn a_choice_leaves_alone_what_a_side_went_on_to_type() -> Result<()> {
         ben.type_over("400", "900.\n\nPets are banned.\n\nSo is smoking.\n")?;
         meet([&mut ann, &mut ben])?;
         if !ann.wordings().is_empty() {
-            ann.choose(Some("The rent is 500"))?;
+            let anns =
+                ann.wordings().concat().into_iter().find(|it| it.starts_with("The rent is 500"));
+            ann.choose(Some(&anns.context("Ann's wording is not offered")?))?;
+            assert_eq!(
+                (ann.text().matches("rent").count(), ann.text().contains("900")),
+                (1, false)
+            );
         }
         assert!(ann.text().contains("Pets are banned.\n\nSo is smoking."), "{}", ann.text());
     }

@@ -74,6 +74,35 @@ fn a_word_that_is_deleted_from_a_moved_sentence_marks_the_copy_however_it_was_mo
 }
 
 #[test]
+fn a_clause_that_one_deletes_while_another_types_it_out_elsewhere_is_marked() -> Result<()> {
+    fn type_out(ann: &mut Writer) -> Result<()> {
+        ann.type_word(ann.text().len() as u32, " The tenamt", false)?;
+        let at = ann.backspace("mt")?;
+        ann.type_word(at, "nt shall repair the roof.", false)
+    }
+    let ways: [fn(&mut Writer) -> Result<()>; 4] = [
+        |ann| ann.type_over(ROOF, "").and_then(|()| type_out(ann)),
+        |ann| type_out(ann).and_then(|()| ann.type_over(ROOF, "")),
+        |ann| ann.backspace(ROOF).and_then(|_| type_out(ann)),
+        |ann| ann.backspace(ROOF).and_then(|_| ann.splice(45, 0, &format!(" {ROOF}"))),
+    ];
+    for (index, way) in ways.into_iter().enumerate() {
+        for (deleted, left) in [(ROOF, ""), (" the roof", SHORTER)] {
+            let [mut ann, mut bob, _] = team(0, LEASE)?;
+            way(&mut ann)?;
+            assert_eq!(ann.wordings(), NONE);
+            bob.type_over(deleted, "")?;
+            meet([&mut ann, &mut bob])?;
+            assert_eq!(ann.wordings(), [[left]], "way {index}");
+            ann.choose(Some(left))?;
+            assert_eq!(ann.words(), format!("{REST} {left}").trim(), "way {index}");
+            assert_eq!(ann.wordings(), NONE);
+        }
+    }
+    Ok(())
+}
+
+#[test]
 fn only_a_choice_clears_the_mark_of_a_moved_sentence_and_undo_brings_it_back() -> Result<()> {
     let [mut ann, mut bob, _] = team(0, LEASE)?;
     ann.move_before(ROOF, None)?;

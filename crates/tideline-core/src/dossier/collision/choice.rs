@@ -8,7 +8,12 @@
 
 use std::{collections::BTreeSet, ops::Range};
 
-use super::{Collision, Wording, inquiry::fingerprint_of, marks::places_of, sentence::sentences};
+use super::{
+    Collision, Wording,
+    inquiry::fingerprint_of,
+    marks::places_of,
+    sentence::{CONTEXT_CHARS, is_space, sentences},
+};
 use crate::{
     ActError, Anchor, Author, Char, Dossier, Edit, Fingerprint, Key, Op, Refusal, Spans, Splice,
     dossier::formatting::CopyFormatting, graph::Effect, limits, ranges::union,
@@ -74,7 +79,7 @@ impl Dossier {
                 (self.char_at(root, positions.start + kept)?, &letters[sentence.clone()]);
             Some(Edit::Choose { at, marks: Vec::new(), text: fingerprint_of(text) })
         };
-        let sentences = sentences(&letters);
+        let sentences = self.sentences_in_place(root, positions.start, &letters);
         let (chosen, parts) = match &sentences[..] {
             [only] => (&letters[only.clone()], Vec::new()),
             all => (&letters[..], all.iter().filter_map(part).collect()),
@@ -88,8 +93,15 @@ impl Dossier {
             if done < offset || !typed.is_empty() {
                 let left = at.checked_sub(1).and_then(|it| self.char_at(root, it)).unwrap_or(root);
                 let copied = originals.map(|it| &it[typed.clone()]).filter(|it| !it.is_empty());
+                let mut splice = self.splice(root, at, offset - done)?;
+                // Hidden text straight after the sentence before may hold its marks, which it must keep.
+                let adjoins =
+                    done == 0 && left != root && !self.spell(&[left]).chars().all(is_space);
+                if let Some(first) = self.char_at(root, at).filter(|_| adjoins) {
+                    splice.anchor = self.anchor_between(self.text.previous(first), Some(first));
+                }
                 replacements.push(Replacement {
-                    splice: self.splice(root, at, offset - done)?,
+                    splice,
                     text: String::from_iter(&letters[typed]),
                     formatting: copied.map(|chars| (left, formatting.of(None, left, chars))),
                 });
@@ -102,6 +114,15 @@ impl Dossier {
             text: fingerprint_of(chosen),
             parts,
         })
+    }
+
+    /// The sentences of some letters, cut as they will be once they stand at a position.
+    fn sentences_in_place(&self, root: Char, at: u32, letters: &[char]) -> Vec<Range<usize>> {
+        let before = self.text_at(root, at.saturating_sub(CONTEXT_CHARS as u32)..at);
+        let text = Vec::from_iter(before.chars().chain(letters.iter().copied()));
+        let start = text.len() - letters.len();
+        let within = sentences(&text).into_iter().filter(|it| it.end > start);
+        within.map(|it| it.start.saturating_sub(start)..it.end - start).collect()
     }
 
     /// What takes back a choice that `who` made, and opens its collision again; unless `choice` is no

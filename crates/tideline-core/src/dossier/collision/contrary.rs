@@ -72,15 +72,22 @@ impl Inquiry<'_> {
             if others.is_empty() || !dossier.has_vanished(moved) {
                 continue;
             }
-            let own = dossier.deletions_of(moved, reader);
             let knew_of = |some: &[Op], others: &[Op]| {
                 others
                     .first()
                     .is_none_or(|&other| some.iter().any(|&it| dossier.had_seen(it, other)))
             };
-            if others.iter().any(|other| !knew_of(&own, other) && !knew_of(other, &own))
-                && own.iter().any(|&it| !answers.cover([it; 2], cell))
+            let is_lost = match dossier
+                .deletions_of(moved, reader)
+                .zip(Option::<Vec<_>>::from_iter(others))
             {
+                Some((own, others)) => {
+                    others.iter().any(|other| !knew_of(&own, other) && !knew_of(other, &own))
+                        && own.iter().any(|&it| !answers.cover([it; 2], cell))
+                }
+                None => !answers.cover([note; 2], cell),
+            };
+            if is_lost {
                 let end = dossier.text.address(moved.copy.end - 1);
                 let length = chars[cell..].partition_point(|&it| dossier.text.address(it) <= end);
                 losses.add(note, cell..cell + length, cell);
@@ -92,7 +99,7 @@ impl Inquiry<'_> {
     pub fn deletions_of_twins(&self, reader: &mut Reader) -> Vec<(BranchId, Contribution)> {
         let dossier = self.stretch.dossier;
         let twins = self.copies().flat_map(|it| dossier.vanished_twins(it.2));
-        let deletions = twins.filter_map(|it| dossier.deletions_of(it.1, reader).first().copied());
+        let deletions = twins.filter_map(|it| dossier.deletions_of(it.1, reader)?.first().copied());
         let contribution = |op| {
             let (branch, seq) = dossier.graph.position(op);
             (branch, Contribution { last_counted: Some((seq, op)), first_excluded: None })
@@ -140,11 +147,11 @@ impl Dossier {
         self.first_letter(copy).is_none() && self.moves_out_of(copy.clone()).next().is_none()
     }
 
-    /// The last counted deletion by each author within the copy of a move, in order of their keys.
-    fn deletions_of(&self, moved: &Move, reader: &mut Reader) -> Vec<Op> {
-        let ends = [moved.copy.start, moved.copy.end - 1].map(Some);
-        let stretch = Stretch::read(self, self.root_of(moved.copy.start), ends, reader);
-        let Some(stretch) = stretch.filter(|it| !it.is_crowded) else { return Vec::new() };
+    /// The last counted deletion by each author within the copy of a move, in order of their keys;
+    /// unless there is too much there to read.
+    fn deletions_of(&self, Move { copy, .. }: &Move, reader: &mut Reader) -> Option<Vec<Op>> {
+        let ends = [copy.start, copy.end - 1];
+        let stretch = Stretch::read_elsewhere(self, ends, copy.len(), reader)?;
         let (all, mut lasts) = (0..stretch.chars.len(), BTreeMap::new());
         for (seq, op) in
             stretch.rows_in(&all).filter(|it| it.counts && it.deletes).map(|it| it.last())
@@ -153,6 +160,6 @@ impl Dossier {
             let last = lasts.entry(self.graph.author(op)).or_insert(found);
             *last = found.max(*last);
         }
-        lasts.into_values().map(|it| it.2).collect()
+        Some(lasts.into_values().map(|it| it.2).collect())
     }
 }

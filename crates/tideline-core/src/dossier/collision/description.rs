@@ -12,7 +12,7 @@ use super::{
     loss::Loss,
     reader::Reader,
     relocation::{Origins, Rival},
-    sentence::{is_space, runs_into},
+    sentence::{ends_before_anything, is_space, runs_into},
     stretch::{Contribution, Sight, Stretch},
 };
 use crate::{Char, Dossier, Op, graph::BranchId, limits};
@@ -109,7 +109,8 @@ impl Dossier {
                 let reach = known.or_insert_with(|| {
                     let is_marked = excerpt.positions(sentence).start == position
                         || excerpt.is_marked(self, sentence, reader);
-                    is_marked.then(|| excerpt.reach_of_mark(self, sentence, reader))?
+                    is_marked
+                        .then(|| excerpt.reach_of_mark(self, sentence, neighbours - 1, reader))?
                 });
                 others.extend(reach.clone());
             }
@@ -230,22 +231,32 @@ impl Excerpt {
         *reader.marked.entry(place).or_insert(is_marked)
     }
 
-    /// The positions that the wordings of a marked sentence cover.
+    /// The positions that the wordings of a marked sentence cover. It looks so many sentences to
+    /// each side, and further if a side's sentence goes on beyond those.
     fn reach_of_mark(
         &self,
         dossier: &Dossier,
         sentence: usize,
+        reach: usize,
         reader: &mut Reader,
     ) -> Option<Range<u32>> {
         if self.sentences.len() == 1 {
             return Some(self.positions(sentence));
         }
-        let stretch = self.wide(dossier, sentence..sentence + 1, reader)?;
+        let further = reach + 1 - limits::NEIGHBOURING_SENTENCES;
+        let stretch =
+            self.wide(dossier, sentence.saturating_sub(further)..sentence + 1 + further, reader)?;
         let (own, mut parties) = (Inquiry::new(&stretch, self, sentence), Parties::default());
         parties.add(&own, reader);
         let sights = own.local_sights(&parties.sides(&own), &mut parties.rivals);
-        let mut whole =
-            stretch.uncut(self, sentence, &sights, &own.cells_of_all(&sights, &parties.losses));
+        let wordings = own.cells_of_all(&sights, &parties.losses);
+        let (mut whole, goes_on) = stretch.uncut(self, sentence, reach, &sights, &wordings);
+        if goes_on && reach < limits::CUT_SENTENCES {
+            let (reach, positions) = (4 * reach, self.positions(sentence));
+            let wider = Self::around(dossier, self.root, &positions, reach + 1, reader)?;
+            let sentence = wider.at(&positions).find(|&it| wider.positions(it) == positions)?;
+            return wider.reach_of_mark(dossier, sentence, reach, reader);
+        }
         // A wording with no stop would join the next sentence, which must not happen to another collision.
         let next = self.sentences.get(whole.end).filter(|_| whole.end == sentence + 1);
         let runs_on = |wording: &Wording| {
@@ -265,39 +276,50 @@ impl Excerpt {
 }
 
 impl Stretch<'_> {
-    /// A sentence, out to the neighbours that a side had as one with it, or that have words
-    /// in a wording. A choice that replaced only the one sentence would repeat those words.
+    /// A sentence, out to the neighbours within `reach` that a side had as one with it, or that have
+    /// words in a wording; and whether there may be more of those further off. A choice that replaced
+    /// only the one sentence would repeat their words.
     fn uncut(
         &self,
         excerpt: &Excerpt,
         sentence: usize,
+        reach: usize,
         sides: &[Sight],
         wordings: &[Vec<usize>],
-    ) -> Range<usize> {
-        let reach = limits::NEIGHBOURING_SENTENCES - 1;
-        let near =
-            sentence.saturating_sub(reach)..excerpt.sentences.len().min(sentence + reach + 1);
+    ) -> (Range<usize>, bool) {
+        let all = excerpt.sentences.len();
+        let near = sentence.saturating_sub(reach)..all.min(sentence + reach + 1);
         // For each cell that shows a letter of one of those sentences, which of them that is.
         let mut owners = vec![None; self.chars.len()];
-        for index in near {
-            let Range { start, end } = excerpt.sentences[index];
-            let Some(&first) = excerpt.chars[start..end].first() else { continue };
-            let shown = (self.cell_of(first)..self.chars.len()).filter(|&it| self.is_shown(it));
-            for (cell, &letter) in shown.zip(&excerpt.letters[start..end]) {
-                owners[cell] = (!is_space(letter)).then_some(index);
+        let mut cells = self.chars.iter().enumerate();
+        for index in near.clone() {
+            for at in excerpt.sentences[index].clone().filter(|&at| !is_space(excerpt.letters[at]))
+            {
+                let Some((cell, _)) = cells.find(|it| *it.1 == excerpt.chars[at]) else { break };
+                owners[cell] = Some(index);
             }
         }
+        let is_further = |&cell: &usize| {
+            owners[cell].is_none() && self.is_shown(cell) && !is_space(self.letter(cell))
+        };
         let widen = |all: Range<usize>, it: usize| all.start.min(it)..all.end.max(it + 1);
         let offered = wordings.iter().flatten().filter_map(|&cell| owners[cell]);
         let mut whole = offered.fold(sentence..sentence + 1, widen);
+        let mut goes_on = wordings.iter().flatten().any(is_further);
         for reading in sides.iter().map(Sight::reading) {
-            for cells in reading.sentences.iter().map(|it| &reading.cells[it.clone()]) {
+            for (index, theirs) in reading.sentences.iter().enumerate() {
+                let cells = &reading.cells[theirs.clone()];
                 let shared = || cells.iter().filter_map(|&cell| owners[cell]);
                 if shared().any(|it| it == sentence) {
                     whole = shared().fold(whole, widen);
+                    let (text, rest) = reading.letters.split_at(theirs.end);
+                    let is_last = index + 1 == reading.sentences.len();
+                    goes_on |= cells.iter().any(is_further)
+                        || index == 0 && near.start > 0
+                        || is_last && near.end < all && !ends_before_anything(text, rest);
                 }
             }
         }
-        whole
+        (whole, goes_on)
     }
 }

@@ -154,18 +154,26 @@ impl<'a> Inquiry<'a> {
         if !marks.is_empty() && marks.len() * self.moves_away().count() <= limits::NOTES_COMPARED {
             // A narrow stretch and a wide one must agree, so sources that begin further off are left out.
             let near = self.departures().filter(|it| self.surroundings.contains(&it.0.start));
-            for (source, cut) in near {
-                marks.retain(|(cell, op)| !source.contains(cell) || !dossier.had_seen(cut, *op));
+            for (source, moved) in near {
+                let was_cut = |&(cell, op): &(usize, Op)| {
+                    source.contains(&cell) && dossier.had_seen(moved.cut, op)
+                };
+                // The copy takes over only the marks of a source that it can read.
+                if marks.iter().any(was_cut)
+                    && Stretch::source_of(dossier, moved, 0, &mut Reader::unlimited()).is_some()
+                {
+                    marks.retain(|it| !was_cut(it));
+                }
             }
         }
         marks.into_iter().map(|(_, op)| op).collect()
     }
 
-    /// Whether it has an open mark, unless that takes more steps to tell than the reader has left.
-    pub fn has_open_mark(&self, reader: &mut Reader) -> Option<bool> {
+    /// The same, unless that takes more steps to tell than the reader has left.
+    pub fn open_marks_within(&self, reader: &mut Reader) -> Option<Vec<Op>> {
         let moves = self.unsettled_marks().next().map_or(0, |_| self.moves_away().count());
         reader.spend(moves * MOVE_STEPS)?;
-        Some(!self.open_marks().is_empty())
+        Some(self.open_marks())
     }
 
     fn unsettled_marks(&self) -> impl Iterator<Item = (usize, Op)> {
@@ -229,8 +237,7 @@ impl<'a> Inquiry<'a> {
         self.stretch.sides(&self.contributions)
     }
 
-    /// The character at which to sign a mark, so that the mark stays with the disputed words if the
-    /// sentence is later cut in two.
+    /// The first character that is in dispute, at which a choice is signed.
     pub fn landmark(&self, sides: &[Sight]) -> Char {
         let changes = self.stretch.changes_in(&self.cells);
         let disputed = changes.filter(|it| {

@@ -12,9 +12,9 @@
 //!    The [`reader`] bounds what that costs.
 //! 3. The [`inquiry`] asks whether any of them saw the sentence as it reads now. If none did, it is a
 //!    [`Collision`], and each [`wording`] is the sentence as one of them left it.
-//! 4. Whoever types in a collision has then seen it, so they first sign a [mark](marks), which
-//!    keeps it open until someone signs a [`choice`]. The exception is a [`crossing`] of keystrokes.
-//!    An author who cannot tell in time signs a [`doubt`].
+//! 4. Whoever types in a collision has then seen it, so they first sign a [mark](marks) at each
+//!    [`disputed`] word, which keeps it open until someone signs a [`choice`]. The exception is a
+//!    [`crossing`] of keystrokes. An author who cannot tell in time signs a [`doubt`].
 //! 5. An author who [`moves`] a sentence signs a note of that. Whatever a colleague did to it
 //!    meanwhile then follows it to its new place: see [`relocation`].
 //! 6. A change can also vanish inside a colleague's deletion, or two [`contrary`] choices can delete
@@ -28,6 +28,7 @@ mod contrary;
 mod crossing;
 mod deletions;
 mod description;
+mod disputed;
 mod doubt;
 mod excerpt;
 mod inquiry;

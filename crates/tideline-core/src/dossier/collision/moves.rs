@@ -2,6 +2,9 @@
 //!
 //! Nothing has to tell the engine of a move, so a cut and a paste, two `edit` commands and an
 //! `import` are all noticed alike. See [`relocation`](super::relocation) for what the note is for.
+//!
+//! A sentence that is typed out again, letter for letter, has moved too. A copy must lie within one
+//! insertion, so its note names only the first keystroke, which stands for the rest of its sentence.
 
 use std::{collections::BTreeMap, ops::Range};
 
@@ -28,7 +31,8 @@ struct Shelf {
 impl Author<'_> {
     /// Signs a note of each move that the edits from `first` on have completed.
     pub(in crate::dossier) fn note_moves(&mut self, first: Op) -> Result<(), Refusal> {
-        let mut moves = moves_completed(self.graph(), first);
+        let is_kept = |char| !self.is_placed(char) || self.dossier().text.shown().contains(char);
+        let mut moves = moves_completed(self.graph(), first, is_kept);
         // Text that was there before the cut is no copy if it has itself been cut since, nor if it
         // is in another document: two leases may well have the same clause.
         let dossier = self.dossier();
@@ -42,19 +46,26 @@ impl Author<'_> {
     }
 }
 
-fn moves_completed(graph: &Graph, first: Op) -> Vec<Move> {
-    let added = || graph.pieces(first..graph.end());
-    let Some(last) = added().filter(|it| clipped_chars(it) > 0).last() else { return Vec::new() };
+/// `is_kept` tells whether a keystroke is still there, or was rubbed out.
+fn moves_completed(graph: &Graph, first: Op, is_kept: impl Fn(Char) -> bool) -> Vec<Move> {
+    let types_stop = |piece: &Piece| matches!(piece.effect(), Effect::Typed { chars, .. } if graph.chars(chars.clone()).any(is_stop));
+    let added = graph.pieces(first..graph.end());
+    let last = added.filter(|it| clipped_chars(it) > 0 || types_stop(it)).last();
+    let Some(last) = last else { return Vec::new() };
     let start = graph.position(first).1.saturating_sub(limits::MOVE_EDITS);
     let seqs = start.max(graph.branch(last.branch()).seqs.start)..last.seqs().end;
     let recent = Vec::from_iter(graph.pieces_on(last.branch(), seqs));
-    let (pastes, cuts): (Vec<_>, Vec<_>) = (recent.into_iter().filter(|it| clipped_chars(it) > 0))
+    let (pastes, cuts): (Vec<_>, Vec<_>) = (recent.iter().filter(|it| clipped_chars(it) > 0))
         .partition(|it| matches!(it.effect(), Effect::Pasted { .. }));
-    if pastes.is_empty() || cuts.is_empty() {
+    if cuts.is_empty() {
+        return Vec::new();
+    }
+    let (pastes, typed) = (clippings(graph, &pastes), typed_sentences(graph, &recent, is_kept));
+    if pastes.is_empty() && typed.is_empty() {
         return Vec::new();
     }
 
-    let (pastes, cuts) = (clippings(graph, &pastes), clippings(graph, &cuts));
+    let cuts = clippings(graph, &cuts);
     let mut shelves = [false, true].map(|is_backward| Shelf::of(&cuts, is_backward));
     let mut moves = Vec::new();
     for paste in &pastes {
@@ -77,19 +88,57 @@ fn moves_completed(graph: &Graph, first: Op) -> Vec<Move> {
             }));
         }
     }
+    let [_, by_ends] = &mut shelves;
+    for typed in &typed {
+        let Some((shared, index)) = by_ends.closest(typed) else { continue };
+        let (cut, start) = (&cuts[index], typed.chars[typed.chars.len() - shared.max(1)]);
+        if shared >= limits::MOVED_CHARS && shared == cut.chars.len() && cut.chars[0] != start {
+            by_ends.remove(cut);
+            moves.extend((cut.op.max(typed.op) >= first).then(|| Move {
+                first: cut.chars[0],
+                last: cut.chars[shared - 1],
+                cut: cut.op,
+                copy: start..start + 1,
+            }));
+        }
+    }
     moves
 }
 
-/// How many characters a piece pastes or cuts at once, or none if they are too few to be a move.
+/// The finished sentences that some pieces have typed, the latest first, each with its last keystroke.
+fn typed_sentences(
+    graph: &Graph,
+    pieces: &[Piece],
+    is_kept: impl Fn(Char) -> bool,
+) -> Vec<Clipping> {
+    let typed = pieces.iter().filter(|it| matches!(it.effect(), Effect::Typed { .. }));
+    let chars = Vec::from_iter(typed.flat_map(Piece::chars).flatten().filter(|&it| is_kept(it)));
+    let letters = Vec::from_iter(chars.iter().flat_map(|&it| graph.chars(it..it + 1)));
+    let finished = sentences(&letters).into_iter().rev().filter(|it| is_stop(letters[it.end - 1]));
+    let clipping = |it: Range<usize>| Clipping {
+        op: graph.origin(chars[it.end - 1]).0,
+        chars: chars[it.clone()].into(),
+        letters: letters[it].into(),
+    };
+    finished.map(clipping).collect()
+}
+
+fn is_stop(letter: char) -> bool {
+    matches!(letter, '.' | '!' | '?' | '。')
+}
+
+/// How many characters a piece pastes, cuts or rubs out, or none if they are too few to be a move.
 fn clipped_chars(piece: &Piece) -> usize {
-    let is_at_once =
-        matches!(piece.effect(), Effect::Pasted { .. } | Effect::Edit(Edit::Delete { .. }));
+    let is_clipping = matches!(
+        piece.effect(),
+        Effect::Pasted { .. } | Effect::Erased { .. } | Effect::Edit(Edit::Delete { .. })
+    );
     let count = piece.chars().map(|chars| chars.len()).sum();
-    if is_at_once && count >= limits::MOVED_CHARS { count } else { 0 }
+    if is_clipping && count >= limits::MOVED_CHARS { count } else { 0 }
 }
 
 /// The clippings of as many of the latest pieces as are not too long together, the latest first.
-fn clippings(graph: &Graph, pieces: &[Piece]) -> Vec<Clipping> {
+fn clippings(graph: &Graph, pieces: &[&Piece]) -> Vec<Clipping> {
     let (mut clippings, mut room) = (Vec::new(), limits::MOVE_SEARCH_CHARS);
     for piece in pieces.iter().rev() {
         let Some(left) = room.checked_sub(clipped_chars(piece)) else { continue };

@@ -2,7 +2,10 @@
 
 use std::{collections::BTreeMap, rc::Rc};
 
-use super::deletions::{Chain, Deletion};
+use super::{
+    deletions::{Chain, Deletion},
+    relocation::Rival,
+};
 use crate::{Char, Dossier, limits};
 
 /// The steps that it takes to look up an insertion, a deletion or a mark, and to list it.
@@ -13,6 +16,8 @@ pub(super) const LOOKUP_STEPS: usize = 24;
 pub(super) struct Reader {
     /// None for a reader whom no save waits for, and whose answers must not depend on a budget.
     pub steps_left: Option<usize>,
+    /// For each sentence that a move has led to, by its root and its start: its end, and its rivals.
+    pub rivals: BTreeMap<(Char, u32), (u32, Rc<[Rival]>)>,
     /// Whether each sentence that has been asked about is marked, by its root and its start.
     pub marked: BTreeMap<(Char, u32), bool>,
     condensed: BTreeMap<Chain, Rc<[Deletion]>>,
@@ -20,7 +25,12 @@ pub(super) struct Reader {
 
 impl Reader {
     pub fn unlimited() -> Self {
-        Self { steps_left: None, marked: BTreeMap::new(), condensed: BTreeMap::new() }
+        Self {
+            steps_left: None,
+            marked: BTreeMap::new(),
+            rivals: BTreeMap::new(),
+            condensed: BTreeMap::new(),
+        }
     }
 
     pub fn within(steps: usize) -> Self {

@@ -148,26 +148,49 @@ impl Recorder {
             }
 
             let inquiry = Inquiry::new(&stretch, &excerpt, sentence);
-            let (first, positions) = (inquiry.first(), excerpt.positions(sentence));
-            if self.marked.contains(&first) {
+            if self.marked.contains(&inquiry.first()) {
                 continue;
             }
-            let mark = if is_overtaken {
-                Some(dossier.firm_mark(first, inquiry.sides()))
-            } else if !is_aware {
-                // An edit that is made unaware of some change cannot hide a collision with it.
-                None
-            } else if inquiry.is_plain() || inquiry.has_open_mark(reader)? {
-                self.doubt_of_colleagues_note(&inquiry)
-            } else if let Some(mark) = self.mark_unless_crossing(&inquiry) {
-                (!reads_as_someone_left_it(dossier, root, &positions, reader)?).then_some(mark)
+            let due = if is_overtaken {
+                vec![dossier.firm_mark(inquiry.first(), inquiry.sides())]
+            } else if is_aware {
+                self.marks_due(&inquiry, root, &excerpt.positions(sentence), reader)?
             } else {
-                None
+                // An edit that is made unaware of some change cannot hide a collision with it.
+                Vec::new()
             };
-            self.marked.extend(mark.is_some().then_some(first));
-            marks.extend(mark);
+            self.marked.extend((!due.is_empty()).then(|| inquiry.first()));
+            marks.extend(due);
         }
         Some(contributions)
+    }
+
+    /// The marks that keep a sentence marked whatever is typed in it, unless that takes more steps to
+    /// tell than the reader has left.
+    fn marks_due(
+        &self,
+        inquiry: &Inquiry,
+        root: Char,
+        positions: &Range<u32>,
+        reader: &mut Reader,
+    ) -> Option<Vec<Edit>> {
+        let (dossier, is_plain) = (inquiry.stretch.dossier, inquiry.is_plain());
+        let open_marks = inquiry.open_marks_within(reader)?;
+        let sides = if is_plain { None } else { self.sides_unless_crossing(inquiry) };
+        if is_plain || !open_marks.is_empty() {
+            let marked = open_marks.iter().filter_map(|&mark| dossier.sides_of(mark)).flatten();
+            let sides = BTreeSet::from_iter(marked.chain(sides.iter().flatten()).copied());
+            let sides = Vec::from_iter(sides.into_iter().rev().take(limits::SIDES));
+            let mut marks = inquiry.marks_for_disputed_words(&sides, &open_marks, reader)?;
+            marks.extend(self.doubt_of_colleagues_note(inquiry));
+            return Some(marks);
+        }
+        let Some(sides) = sides else { return Some(Vec::new()) };
+        if reads_as_someone_left_it(dossier, root, positions, reader)? {
+            return Some(Vec::new());
+        }
+        let marks = inquiry.marks_for_disputed_words(&sides, &[], reader)?;
+        Some(if marks.is_empty() { vec![dossier.firm_mark(inquiry.first(), sides)] } else { marks })
     }
 
     /// Whether the author's log already sees one of these changes, though their plan was made without
@@ -197,8 +220,8 @@ impl Recorder {
         (!is_mine(latest)).then(|| Edit::Mark { at: chars[cell], sides: Vec::new() })
     }
 
-    /// The mark for a sentence, unless the author has just watched keystrokes cross in it.
-    fn mark_unless_crossing(&self, inquiry: &Inquiry) -> Option<Edit> {
+    /// The sides of a sentence, unless the author has just watched keystrokes cross in it.
+    fn sides_unless_crossing(&self, inquiry: &Inquiry) -> Option<Vec<Op>> {
         let (stretch, dossier) = (inquiry.stretch, inquiry.stretch.dossier);
         let sides = inquiry.sides();
         let sights = Vec::from_iter(sides.iter().map(|&side| stretch.sight(side)));
@@ -206,7 +229,7 @@ impl Recorder {
         let me = self.prev.map(|prev| dossier.graph.author(prev));
         let is_watched = crossing
             .is_some_and(|it| it.is_mutual || me.is_some_and(|me| it.typists.contains(&me)));
-        (!is_watched).then(|| dossier.firm_mark(inquiry.landmark(&sights), sides))
+        (!is_watched).then_some(sides)
     }
 
     /// The records of all that the author has seen, and a doubt at each end of their change. Only

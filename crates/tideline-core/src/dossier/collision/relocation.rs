@@ -8,6 +8,7 @@ use std::{
     cell::LazyCell,
     collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Range,
+    rc::Rc,
 };
 
 use super::{
@@ -94,7 +95,11 @@ impl Inquiry<'_> {
 
     /// The sentence with a rival's text in place of the copy.
     pub fn wording_of(&self, rival: &Rival) -> Option<Wording> {
-        let replaced = self.offsets_of(&rival.copy)?;
+        let mut replaced = self.offsets_of(&rival.copy)?;
+        // A copy that was typed is named by its first keystroke.
+        if self.stretch.dossier.graph.origin(rival.copy.start).1.len() == 1 {
+            replaced.end = self.text.len();
+        }
         let mut chars = Vec::from_iter(self.shown_cells().map(|cell| self.stretch.chars[cell]));
         chars.splice(replaced, rival.chars.iter().copied());
         let text = self.stretch.dossier.spell(&chars);
@@ -118,12 +123,12 @@ impl Inquiry<'_> {
         })
     }
 
-    /// The sources here whose text now shows in another sentence, each with the edit that cut it.
-    pub fn departures(&self) -> impl Iterator<Item = (Cells, Op)> {
+    /// The sources here whose text now shows in another sentence, each with its move.
+    pub fn departures(&self) -> impl Iterator<Item = (Cells, &Move)> {
         let Stretch { dossier, chars, .. } = self.stretch;
         let shown = LazyCell::new(|| BTreeSet::from_iter(self.shown_cells().map(|it| chars[it])));
         self.moves_away().filter_map(move |(source, moved)| {
-            (!shown.contains(&dossier.destination(moved)?)).then_some((source, moved.cut))
+            (!shown.contains(&dossier.destination(moved)?)).then_some((source, moved))
         })
     }
 
@@ -165,16 +170,13 @@ impl Inquiry<'_> {
 
 impl<'a> Stretch<'a> {
     /// The source of a move, unless it is out of all proportion to the sentence that it became.
-    fn source_of(
+    pub fn source_of(
         dossier: &'a Dossier,
         moved: &Move,
         sentence_chars: usize,
         reader: &mut Reader,
     ) -> Option<Self> {
-        let Move { first, last, .. } = *moved;
-        let following = std::iter::once(first).chain(dossier.text.following(first).flatten());
-        following.take(limits::SOURCE_CHARS + 4 * sentence_chars).find(|&it| it == last)?;
-        Self::read(dossier, dossier.root_of(first), [Some(first), Some(last)], reader)
+        Self::read_elsewhere(dossier, [moved.first, moved.last], sentence_chars, reader)
     }
 
     /// The characters of a reading, from its first sentence to its last.
@@ -189,7 +191,16 @@ impl<'a> Stretch<'a> {
         let dossier = self.dossier;
         // How changes are cut into rows depends on their arrival, so each insertion is asked about once.
         let mut insertions = BTreeMap::<Char, Range<Char>>::new();
-        for Change { cells, .. } in rows.filter(|it| it.manner == Manner::AtOnce) {
+        for Change { cells, manner, deletes, .. } in rows {
+            if manner != Manner::AtOnce && !deletes {
+                let notes = &self.notes[self.notes.partition_point(|it| it.0 < cells.start)..];
+                let noted =
+                    notes.iter().take_while(|it| it.0 < cells.end).map(|it| self.chars[it.0]);
+                insertions.extend(noted.map(|char| (char, char..char + 1)));
+            }
+            if manner != Manner::AtOnce {
+                continue;
+            }
             let (mut start, end) = (self.chars[cells.start], self.chars[cells.end - 1] + 1);
             while start < end {
                 let insertion = dossier.graph.origin(start).1;
@@ -247,16 +258,26 @@ impl Dossier {
         });
         let offered =
             all.take(limits::MOVES_FOLLOWED).flat_map(|it| self.offered_at(it.copy.start));
-        let waiting = self.destination(moved).and_then(|char| {
-            let (root, position) = (self.root_of(char), self.position_of(char));
-            let excerpt = Excerpt::around(self, root, &(position..position + 1), 0, reader)?;
-            let mut sentences = 0..excerpt.sentences.len();
-            let sentence = sentences.find(|&it| excerpt.positions(it).contains(&position))?;
-            let stretch = excerpt.narrow(self, sentence, reader)?;
-            Some(Inquiry::new(&stretch, &excerpt, sentence).origins(reader).rivals)
-        });
-        let waiting = waiting.into_iter().flatten().filter(|it| it.source == moved.first);
+        let waiting = self.destination(moved).and_then(|char| self.rivals_at(char, reader));
+        let waiting = waiting.iter().flat_map(|it| it.iter()).filter(|it| it.source == moved.first);
         waiting.map(|it| it.edit).chain(offered).collect()
+    }
+
+    /// The rivals of the sentence that shows a character. A reader works them out once.
+    fn rivals_at(&self, char: Char, reader: &mut Reader) -> Option<Rc<[Rival]>> {
+        let (root, position) = (self.root_of(char), self.position_of(char));
+        let nearest = reader.rivals.range((root, 0)..=(root, position)).next_back();
+        if let Some((_, (_, rivals))) = nearest.filter(|(_, (end, _))| position < *end) {
+            return Some(rivals.clone());
+        }
+        let excerpt = Excerpt::around(self, root, &(position..position + 1), 0, reader)?;
+        let mut sentences = 0..excerpt.sentences.len();
+        let sentence = sentences.find(|&it| excerpt.positions(it).contains(&position))?;
+        let stretch = excerpt.narrow(self, sentence, reader)?;
+        let rivals = Rc::from(Inquiry::new(&stretch, &excerpt, sentence).origins(reader).rivals);
+        let Range { start, end } = excerpt.positions(sentence);
+        reader.rivals.insert((root, start), (end, Rc::clone(&rivals)));
+        Some(rivals)
     }
 
     /// The sides of the marks that count at the first character of a copy.

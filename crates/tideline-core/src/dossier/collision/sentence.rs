@@ -119,14 +119,21 @@ pub(super) fn is_open_ended(text: &[char]) -> bool {
     text.last().is_some_and(|&it| it.is_ascii_alphabetic() || it == ',')
 }
 
-/// Whether a line has a verb and breaks off in mid-sentence, whatever the next begins with.
+/// Whether a line breaks off in mid-sentence, whatever the next begins with: it has a verb, or ends in
+/// a comma, or in what may be the first word of a name, as in "to Harbour".
 fn breaks_off(line: &[char]) -> bool {
     let words = || line.split(|&it| it == ' ').filter(|word| !word.is_empty());
-    let is_verb = |word: &[char]| VERBS.iter().any(|it| word.iter().copied().eq(it.chars()));
+    let is_in =
+        |list: &[&str], word: &[char]| list.iter().any(|it| word.iter().copied().eq(it.chars()));
+    let ends_in_name = || {
+        let mut backward = words().rev().enumerate();
+        let before = backward.find(|(_, word)| !word[0].is_ascii_uppercase());
+        before.is_some_and(|(length, word)| length > 0 && is_in(&LEADING_WORDS, word))
+    };
     is_open_ended(line)
         && !line.contains(&'\t')
         && words().count() >= WRAPPED_WORDS
-        && words().any(is_verb)
+        && (words().any(|word| is_in(&VERBS, word)) || line.ends_with(&[',']) || ends_in_name())
 }
 
 /// Whether a line that ends with this text, and with no stop, goes on in the next.

@@ -15,6 +15,10 @@ use crate::{Char, Dossier, Op, bits::masks, graph::BranchId, limits};
 const LOG_STEPS: usize = 48;
 /// The same for a fork, which must also be compared with the other branches of its log.
 const FORK_STEPS: usize = 256;
+/// The weight that is allowed for each character that may be [read elsewhere](Stretch::read_elsewhere).
+const WEIGHT_PER_CHAR: usize = 4;
+/// The weight of a mark, a choice or a note of a move that counts.
+const NOTE_WEIGHT: usize = 64;
 
 pub(super) struct Stretch<'a> {
     pub dossier: &'a Dossier,
@@ -28,6 +32,9 @@ pub(super) struct Stretch<'a> {
     /// Whether more counted edits deleted one character than [`limits::SIDES`]. Many of the changes
     /// are then left out, so that deleting a long text again and again costs a reader little.
     pub is_crowded: bool,
+    /// How much more it may take in. Each character of a counted change weighs one. Unlike a
+    /// reader's steps, this is the same in every order of arrival, so marks may depend on it.
+    weight_left: usize,
     slots: BTreeMap<BranchId, usize>,
     letters: OnceCell<Vec<char>>,
 }
@@ -68,7 +75,33 @@ impl<'a> Stretch<'a> {
         ends: [Option<Char>; 2],
         reader: &mut Reader,
     ) -> Option<Self> {
-        let spans = spans(dossier, root, ends, reader)?;
+        Self::of_spans(dossier, spans(dossier, root, ends, reader)?, usize::MAX, reader)
+    }
+
+    /// Reads from one character to another on behalf of a sentence that is somewhere else; unless
+    /// what counts there is beyond the budget of a sentence of that length, or is crowded. Any number
+    /// of sentences can refer to one place, so without a budget a survey would be quadratic.
+    pub fn read_elsewhere(
+        dossier: &'a Dossier,
+        [first, last]: [Char; 2],
+        sentence_chars: usize,
+        reader: &mut Reader,
+    ) -> Option<Self> {
+        let most_chars = limits::SOURCE_CHARS + 4 * sentence_chars;
+        let counts = |char| dossier.verdicts.counts(&dossier.graph, dossier.graph.origin(char).0);
+        let following = std::iter::once(first).chain(dossier.text.following(first).flatten());
+        following.filter(|&it| it == last || counts(it)).take(most_chars).find(|&it| it == last)?;
+        let spans = spans(dossier, dossier.root_of(first), [Some(first), Some(last)], reader)?;
+        let stretch = Self::of_spans(dossier, spans, WEIGHT_PER_CHAR * most_chars, reader)?;
+        (!stretch.is_crowded).then_some(stretch)
+    }
+
+    fn of_spans(
+        dossier: &'a Dossier,
+        spans: Vec<Range<Char>>,
+        weight_left: usize,
+        reader: &mut Reader,
+    ) -> Option<Self> {
         let mut stretch = Self {
             dossier,
             chars: Vec::with_capacity(spans.iter().map(Range::len).sum()),
@@ -76,6 +109,7 @@ impl<'a> Stretch<'a> {
             branches: Vec::new(),
             notes: Vec::new(),
             is_crowded: false,
+            weight_left,
             slots: BTreeMap::new(),
             letters: OnceCell::new(),
         };
@@ -131,6 +165,7 @@ impl<'a> Stretch<'a> {
             for (char, op) in collision_index.marks.at(wanted) {
                 reader.spend(LOOKUP_STEPS)?;
                 if verdicts.counts(graph, op) {
+                    self.weight_left = self.weight_left.checked_sub(NOTE_WEIGHT)?;
                     self.notes.push((self.chars.len() + (char - chars.start) as usize, op));
                 }
             }
@@ -164,7 +199,10 @@ impl<'a> Stretch<'a> {
         for counted in self.dossier.verdicts.windows[branch.index()].within(start..end) {
             self.changes.extend(change.during(start..counted.start));
             start = counted.end;
-            self.changes.extend(change.during(counted).map(|it| Change { counts: true, ..it }));
+            if let Some(part) = change.during(counted) {
+                self.weight_left = self.weight_left.checked_sub(part.cells.len())?;
+                self.changes.push(Change { counts: true, ..part });
+            }
         }
         self.changes.extend(change.during(start..end));
         Some(())

@@ -1,14 +1,16 @@
 //! A sentence as each side of a collision left it.
 
+use std::{cell::LazyCell, collections::BTreeSet};
+
 use super::{
     change::{Cells, overlap},
     inquiry::Inquiry,
     loss::Loss,
     relocation::Rival,
-    sentence::is_space,
-    stretch::{Reading, Sight},
+    sentence::{is_space, sentences},
+    stretch::{Reading, Sight, Stretch},
 };
-use crate::{Char, Key};
+use crate::{Char, Key, Op, limits};
 
 /// What can be chosen in place of a [collision](crate::Collision).
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -68,24 +70,69 @@ impl Inquiry<'_> {
     }
 
     /// Text that has been moved is offered where it went. To offer it here too would repeat it. But a
-    /// wording that is lost is offered nowhere else.
+    /// wording that is lost is offered nowhere else, and nor is one whose mark could not follow the move.
     fn departed_cells(&self, losses: &[Loss]) -> Vec<bool> {
-        let mut has_left = vec![false; self.stretch.chars.len()];
-        self.departures().for_each(|(source, _)| has_left[source].fill(true));
+        let Stretch { dossier, chars, .. } = self.stretch;
+        let left_behind = LazyCell::new(|| {
+            let open = BTreeSet::from_iter(self.open_marks());
+            let doubts = self.doubted_sides().into_iter().flat_map(|_| self.doubts());
+            BTreeSet::from_iter(self.firm_marks().filter(|it| open.contains(&it.1)).chain(doubts))
+        });
+        let mut has_left = vec![false; chars.len()];
+        for (source, moved) in self.departures() {
+            let mut marks =
+                left_behind.range((source.start, Op(0))..(source.end, Op(0))).enumerate();
+            if !marks.any(|(nth, it)| nth == limits::SIDES || dossier.had_seen(moved.cut, it.1)) {
+                has_left[source].fill(true);
+            }
+        }
         losses.iter().for_each(|it| has_left[it.cells.clone()].fill(false));
         has_left
     }
 
-    fn wording(&self, side: &Sight, cells: Vec<usize>) -> Wording {
+    fn wording(&self, side: &Sight, mut cells: Vec<usize>) -> Wording {
         let stretch = self.stretch;
+        // What shows beyond the furthest that a collision can reach stays there, and is not repeated.
+        cells.retain(|cell| self.cells.contains(cell) || !stretch.is_shown(*cell));
         let shown = Vec::from_iter(self.shown_cells());
-        let offset = |cell: &usize| shown.binary_search(cell).ok().map(|offset| offset as u32);
+        let cells = self.with_new_sentences(&cells, &shown);
+        // A letter that now comes before one that it used to follow must be typed again.
+        let (mut offsets, mut next) = (vec![None; cells.len()], shown.len());
+        for (index, cell) in cells.iter().enumerate().rev() {
+            if let Ok(offset) = shown[..next].binary_search(cell) {
+                (offsets[index], next) = (Some(offset as u32), offset);
+            }
+        }
         Wording {
             authors: vec![stretch.dossier.graph.author(side.edit)],
             text: cells.iter().map(|&cell| stretch.letter(cell)).collect(),
-            offsets: cells.iter().map(offset).collect(),
+            offsets,
             chars: cells.iter().map(|&cell| stretch.chars[cell]).collect(),
         }
+    }
+
+    /// The cells of a wording, and after each of its sentences the whole sentences that someone else
+    /// has written into the middle of that one, so that choosing it does not delete them. A single one
+    /// is taken for part of their rewording.
+    fn with_new_sentences(&self, cells: &[usize], shown: &[usize]) -> Vec<usize> {
+        let is_new = |cell: &usize| {
+            is_space(self.stretch.letter(*cell)) || cells.binary_search(cell).is_err()
+        };
+        let present = sentences(self.text);
+        let with_space = present.windows(2).map(|pair| &shown[pair[0].end..pair[1].end]);
+        let new = Vec::from_iter(with_space.filter(|it| it.iter().all(is_new)));
+        let letters = Vec::from_iter(cells.iter().map(|&cell| self.stretch.letter(cell)));
+        let (mut all, mut done) = (Vec::new(), 0);
+        for sentence in sentences(&letters) {
+            let [from, to] = [cells[sentence.start], cells[sentence.end - 1]]
+                .map(|cell| new.partition_point(|it| it[it.len() - 1] < cell));
+            if to - from > 1 {
+                all.extend(&cells[done..sentence.end]);
+                all.extend(new[from..to].concat());
+                done = sentence.end;
+            }
+        }
+        [&all, &cells[done..]].concat()
     }
 
     /// An author records what they saw only of the sentences that they change. So those are read as
