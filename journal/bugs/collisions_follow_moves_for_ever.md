@@ -10,3 +10,5 @@
 
 **Test.** `a_late_change_to_a_clause_that_was_moved_many_times_costs_about_one_survey` in the core's `hostile_notes.rs`. Only the story was
 seen to fail without the fix.
+
+**Attack.** A second engineer read the fix, and tried [other shapes of moves](many_copies_of_one_source_stall_a_survey.md).

@@ -12,3 +12,6 @@ all dossiers shared one lock for plans and sixteen places for views.
 
 **Test.** `a_sentence_of_many_joined_lines_is_described_in_linear_time` in the core's `hostile_notes.rs`, and
 `a_dossier_whose_requests_all_hang_holds_up_no_other`. Only the story was seen to fail without the fix.
+
+**Attack.** The cost fuzzer's corpus showed that listing examined each sentence up to three times, at 22 steps for each byte where 20 are allowed. It now does so once.
+Nothing was tried against the queues.

@@ -12,3 +12,5 @@ as waiting, and restored or dismissed. Two counted formats that disagree are sti
 
 **Test.** `an_excluded_format_on_text_that_counts_is_a_passage_and_is_restored_once` in the core's `restoring.rs`. Only the story was seen
 to fail without the fix.
+
+**Attack.** Nobody has tried to break this fix.

@@ -9,3 +9,5 @@
 **Cost.** Excluded notes near a copy are passed over one by one, until they are set aside.
 
 **Test.** That test, in the core's `hostile_notes.rs`. It failed before the fix.
+
+**Attack.** A second engineer got the same effect with [an excluded paste](long_source_of_a_move_hides_a_mark.md), which is fixed.

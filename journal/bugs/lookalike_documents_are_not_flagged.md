@@ -12,3 +12,5 @@ command line and in the editor, and `export` warns of each document.
 
 **Test.** `documents_whose_names_look_alike_are_flagged_in_the_list_and_the_export` in `tests/cli/imports.rs`. Only the story was seen to
 fail without the fix.
+
+**Attack.** A second engineer tried no other names, but found that [marks of direction](marks_of_direction_leave_by_the_command_line.md), from the same report, still left by `export`.

@@ -11,3 +11,5 @@ the code showed a second such place: the bound on notes of moves was applied to 
 
 **Test.** `a_fork_that_changes_no_text_alters_no_mark_whichever_side_arrives_first` in the core's `collisions.rs`, and the random sessions
 of `marks.rs`. Only the story was seen to fail without the fix.
+
+**Attack.** A second engineer ran thousands more of the random sessions that compare orders of arrival. They caught one fault in a new fix before it landed, and none in this one.

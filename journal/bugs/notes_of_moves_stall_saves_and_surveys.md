@@ -12,3 +12,5 @@ moves exceed 4,096, the marks stay where they are.
 **Cost.** One more index in the snapshot, whose version is raised.
 
 **Test.** Those tests, in the core's `hostile_notes.rs`. They failed before the fix.
+
+**Attack.** A second engineer found that [many copies of one source](many_copies_of_one_source_stall_a_survey.md) were still quadratic, which is fixed.

@@ -15,3 +15,5 @@ sentences.
 
 **Test.** `a_mark_comes_back_when_whatever_hid_it_from_a_typist_is_excluded` in the core's `exclusions.rs`. Only the story was seen to fail
 without the fix.
+
+**Attack.** A second engineer read the fix, and ran more of the random sessions in `marks.rs`, which remove, restore and choose. Nothing was tried by hand.

@@ -11,3 +11,5 @@ wording from before that.
 
 **Test.** `a_restored_author_had_seen_a_merge_but_had_not_written_it` in the core's `exclusions.rs`. Only the story was seen to fail without
 the fix.
+
+**Attack.** A second engineer read the fix, and ran more of the random sessions in `marks.rs`, which remove, restore and choose. Nothing was tried by hand.

@@ -9,13 +9,22 @@ the short form "subs.", and there was no mark.
 and after a line of five words or more that has one of a few English verbs and no stop. Headings and most items of lists have no such verb.
 Whoever types in a line with no stop records the next as well, since a word can now join them.
 
-Before a small letter the word must have five letters at most. Without that limit, a longer run of the random sessions met an older fault,
-which is still open: cutting a marked sentence in two can leave its mark on one half. Having a typist mark both ends of a dispute cured that,
-but broke the test of undoing a random choice, and was taken out again. The core's `unmarked.rs` shows the fault.
+A line of five words also goes on if it ends in a comma, or in what may begin a name, as in "to Harbour". Before a small letter the word
+must have five letters at most, since a longer one is seldom a short form. That limit also kept the random sessions from meeting
+[an older fault](cut_sentence_loses_half_its_mark.md), which has since been fixed.
 
 **Cost.** Changes to neighbouring sentences are marked where those are written in lower case, begin with a figure, or are lines with verbs
-and no stops. Old histories can show such marks when first opened. A wrapped line with no listed verb in its last 40 characters, or in
-another language, is still cut before a capital.
+and no stops. Old histories can show such marks when first opened.
 
-**Test.** Two more cases of `two_changes_to_one_sentence_collide_and_each_choice_gives_its_authors_text`, and
+**Still open.** A wrapped line with none of those signs in its last 40 characters is cut before a capital, as the core's `unmarked.rs` shows.
+"The tenant owes the deposit and pays" cannot be told from an item of a list without knowing the language. To join all such lines would make
+one sentence of every list, and choosing a wording would then undo a colleague's work on all of it.
+
+**Test.** Four more cases of `two_changes_to_one_sentence_collide_and_each_choice_gives_its_authors_text`, and
 `the_items_of_a_list_stay_apart_and_a_line_that_comes_to_run_on_is_not_marked`. Only the story was seen to fail without the fix.
+
+**Attack.** A second engineer added the comma and the name, and saw the case of the name fail first. The fix had also caused a bug: since any word could
+now be a short form, nearly every edit depended on whoever wrote the next sentence, and `a_lost_block_strands_no_replacement_in_another_sentence`
+failed. A record now leaves the next sentence out unless the short form is a listed one. That can cost a needless mark, where someone types a new
+sentence in front of a small letter while a colleague changes the end of the one before. With the limit of five letters lifted, seed 1088 now misses no sentence,
+but such marks become common enough to fail an older test, so the limit stays.

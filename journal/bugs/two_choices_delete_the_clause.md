@@ -17,3 +17,5 @@ the last copy on purpose may be asked once. Two copies that were moved on again 
 **Test.** `two_choices_that_delete_each_others_wording_collide_even_if_no_text_is_left` and
 `a_clause_that_stood_twice_is_offered_if_two_people_each_delete_one_copy`, in the core's `losses.rs`. Only the story was seen to fail
 without the fix.
+
+**Attack.** A second engineer read the fix, and ran more of the random sessions in `marks.rs`, which remove, restore and choose. Nothing was tried by hand.

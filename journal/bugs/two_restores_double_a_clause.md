@@ -13,3 +13,7 @@ and always the first of each passage.
 
 **Test.** `a_clause_that_stood_twice_is_offered_if_two_people_each_delete_one_copy` in the core's `losses.rs`. Only the story was seen to
 fail without the fix.
+
+**Attack.** The cost fuzzer's corpus showed that the notes made thousands of small restorations hold up saves for too long. Text that would stand twice within one
+sentence now gets no note, since that sentence collides anyway. That only the start of a long passage is marked is a known issue, with a test in `unmarked.rs`.
+A note for every sentence is the attempt that broke the quota, and one note marks only one sentence.

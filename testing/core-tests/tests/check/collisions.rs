@@ -643,7 +643,8 @@ fn replicas_with_the_same_operations_find_the_same_collisions() -> Result<()> {
 #[test]
 fn random_choices_do_as_shown_and_agree_in_any_order_of_arrival() -> Result<()> {
     let mut choices = 0;
-    for seed in seeds(100) {
+    // The last four sessions each once failed.
+    for seed in seeds(100).chain([929, 1385, 1882, 2877]) {
         let dice = &mut ChaCha8Rng::seed_from_u64(seed);
         let mut writers = Vec::from(team(seed, LEASE)?);
         writers.push(writers[0].clone());

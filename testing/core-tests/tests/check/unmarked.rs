@@ -1,7 +1,7 @@
 //! Merges that should be marked, and are not yet.
 
 use anyhow::Result;
-use tideline_core::{Attribute, Span, Spans};
+use tideline_core::{Attribute, Span, Spans, Survey};
 
 use crate::{
     collisions::{meet, team},
@@ -19,6 +19,39 @@ fn merged(text: &str, edits: [fn(&mut Writer) -> Result<()>; 2]) -> Writer {
         meet([&mut ann, &mut bob]).map(|()| ann)
     };
     merge().expect("the edits are valid")
+}
+
+#[test]
+#[should_panic(expected = "the deleted clause is back, unmarked")] // Known bug.
+fn a_clause_that_one_deletes_while_another_rewrites_it_elsewhere_is_marked() {
+    let ann = merged(
+        &format!("Rent is due. {CLAUSE}Pets are allowed."),
+        [
+            |ann| {
+                ann.type_over(CLAUSE, "")?;
+                ann.type_word(0, &CLAUSE.replace("flat", "shop"), false)
+            },
+            |bob| bob.type_over(CLAUSE, ""),
+        ],
+    );
+    assert!(!ann.wordings().is_empty(), "the deleted clause is back, unmarked");
+}
+
+#[test]
+#[should_panic(expected = "the end of the passage stands twice, unmarked")] // Known bug.
+fn all_of_a_long_passage_that_two_people_restore_is_marked() {
+    const SENTENCES: usize = 300;
+    let restore_twice = || {
+        let [mut ann, mut bob, mut dee] = team(0, "Terms.\n")?;
+        dee.splice(7, 0, &CLAUSE.repeat(SENTENCES))?;
+        ann.remove(&dee)?;
+        meet([&mut ann, &mut bob, &mut dee])?;
+        ann.restore_all(&dee)?;
+        bob.restore_all(&dee)?;
+        ann.hear(&bob).map(|()| Survey::of(&ann.dossier).places().count())
+    };
+    let marked = restore_twice().expect("the edits are valid");
+    assert_eq!(marked, 2 * SENTENCES, "the end of the passage stands twice, unmarked");
 }
 
 #[test]

@@ -11,15 +11,18 @@ use crate::{Char, Dossier, limits};
 /// The steps that it takes to look up an insertion, a deletion or a mark, and to list it.
 pub(super) const LOOKUP_STEPS: usize = 24;
 
+/// The root of a sentence's document, and the position at which it starts.
+type Place = (Char, u32);
+
 /// Someone who reads sentences in one version of a dossier. A step is one read of the engine's
 /// tables, or sixteen bytes of memory.
 pub(super) struct Reader {
     /// None for a reader whom no save waits for, and whose answers must not depend on a budget.
     pub steps_left: Option<usize>,
-    /// For each sentence that a move has led to, by its root and its start: its end, and its rivals.
-    pub rivals: BTreeMap<(Char, u32), (u32, Rc<[Rival]>)>,
-    /// Whether each sentence that has been asked about is marked, by its root and its start.
-    pub marked: BTreeMap<(Char, u32), bool>,
+    /// For each sentence that a move has led to: its end, and its rivals.
+    pub rivals: BTreeMap<Place, (u32, Rc<[Rival]>)>,
+    /// Whether each sentence that has been asked about is marked.
+    pub marked: BTreeMap<Place, bool>,
     condensed: BTreeMap<Chain, Rc<[Deletion]>>,
 }
 

@@ -1,0 +1,14 @@
+# An exported file could show 009 as 900, with nothing said
+
+**How it showed.** By reading: the editor [disarms marks of direction](marks_of_direction_reverse_a_figure.md), but `export` and `cat` passed
+them on in silence, and three of the twelve reached the terminal as they were.
+
+**Cause.** The command line had a shorter list of its own, and used it only for what it printed.
+
+**Fix.** None of the twelve reaches a terminal. `export` and `cat` quote each line that has one, as it was typed, with its number.
+
+**Cost.** The file itself keeps them, so another program can still reorder it. To leave them out would damage honest Hebrew and Arabic, and the next import would delete them.
+
+**Test.** `a_figure_that_marks_of_direction_would_reverse_is_quoted_as_typed_when_it_goes_out` in `tests/cli/imports.rs`. It was not run without the fix.
+
+**Attack.** Nobody has tried to break this fix.
