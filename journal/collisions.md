@@ -151,7 +151,7 @@ begins one in a large dossier. Beyond 64 sides, or 64 deletions of one character
 - Hand-wrapped lines, initials and abbreviations are guessed at, and only for English. A line that could be an item of a list, before one that begins
   with a capital, still [ends a sentence](bugs/sentence_cut_short_is_unmarked.md).
 - Deleting the whole of a marked sentence moves the mark to its neighbour, which offers to bring it back.
-- A collision covers the halves of a sentence only up to 32 sentences away. Beyond that a wording, which is shown whole, is only the nearer part.
+- A collision covers the halves of a sentence only up to 32 sentences away, or two if a side has less than a third of its letters. Beyond that a wording, which is shown whole, is only the nearer part.
 - On text that several people have shredded, a choice [very rarely](bugs/choice_repeats_words_or_settles_nothing.md) leaves the list no shorter.
 - Two formats of the same words are [decided by rank](bugs/rival_formats_are_unmarked.md), with no mark.
 - A row of a table is one sentence, so changes to different cells of it are marked.

@@ -305,7 +305,12 @@ impl Stretch<'_> {
         let widen = |all: Range<usize>, it: usize| all.start.min(it)..all.end.max(it + 1);
         let offered = wordings.iter().flatten().filter_map(|&cell| owners[cell]);
         let mut whole = offered.fold(sentence..sentence + 1, widen);
-        let mut goes_on = wordings.iter().flatten().any(is_further);
+        // To look further is dear, so it is not done for a side that has only a few of the letters.
+        let has_much = |cells: &[usize]| {
+            let own = cells.iter().filter(|&&cell| owners[cell] == Some(sentence));
+            3 * own.count() >= excerpt.sentences[sentence].len()
+        };
+        let mut goes_on = false;
         for reading in sides.iter().map(Sight::reading) {
             for (index, theirs) in reading.sentences.iter().enumerate() {
                 let cells = &reading.cells[theirs.clone()];
@@ -314,9 +319,10 @@ impl Stretch<'_> {
                     whole = shared().fold(whole, widen);
                     let (text, rest) = reading.letters.split_at(theirs.end);
                     let is_last = index + 1 == reading.sentences.len();
-                    goes_on |= cells.iter().any(is_further)
+                    let may_go_on = cells.iter().any(is_further)
                         || index == 0 && near.start > 0
                         || is_last && near.end < all && !ends_before_anything(text, rest);
+                    goes_on |= may_go_on && has_much(cells);
                 }
             }
         }
