@@ -82,6 +82,7 @@ impl Context {
         for (file, text, has_lookalike) in &files {
             let written = fs::create_dir_all(file.parent().unwrap_or(folder));
             written.and_then(|()| fs::write(file, text)).map_err(|it| file_problem(file, &it))?;
+            self.warn_of_direction_marks(&file.display().to_string(), text);
             if *has_lookalike {
                 self.console.warn(&format!("{}: {LOOKALIKE}", file.display()));
             }
