@@ -10,4 +10,4 @@
 
 **Test.** The one that showed it.
 
-**Attack.** A second engineer had an editor run the real protocol but be slow, silent or chatty with each kind of frame in turn, towards one colleague or all, as the root of the tree and as a leaf (`sync meddlers::`). Three colleagues agreed within ten seconds each time.
+**Attack.** A second engineer had an editor run the real protocol but be slow, silent or chatty with each kind of frame in turn, towards one colleague or all, as the root of the tree and as a leaf (`sync meddlers::`). Three colleagues agreed within ten seconds each time. They do so even without the backstop: it takes the crafted messages of `turns::` and `parents::` to need it.

@@ -37,7 +37,8 @@ impl<D: Disk> Replica<D> {
     /// When [`Replica::fetch_overdue`] may next have something to do.
     pub(crate) fn next_overdue(&self, now: Millis) -> Option<Millis> {
         let dues = self.sessions.values().flat_map(|session| {
-            [session.fetch.offers_due(), session.download.waiter().map(|waiter| waiter.due)]
+            let clearance = session.download.waiter().map(|waiter| waiter.due);
+            [session.fetch.offers_due(), clearance, session.question.due()]
         });
         dues.flatten().filter(|&due| due > now).min()
     }

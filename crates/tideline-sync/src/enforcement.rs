@@ -94,6 +94,16 @@ impl<D: Disk> Replica<D> {
         self.sessions.values().map(Session::waiting_notice_bytes).sum()
     }
 
+    /// Tells the partners who have asked which notices are held here, and so who is to send the rest.
+    pub(crate) fn answer_questions(&mut self, now: Millis) {
+        let askers = self.sessions.values().filter(|session| session.question.due().is_some());
+        for peer in Vec::from_iter(askers.map(|session| session.peer)) {
+            let members = self.sessions.values().filter(|it| it.access() == Access::Member);
+            let coming = Vec::from_iter(members.filter_map(|session| session.question.awaited()));
+            self.with_session(peer, now, |session, local| session.answer_question(local, &coming));
+        }
+    }
+
     /// Holds the notices that were over their pace, if it is time and they no longer are.
     pub(crate) fn retry_notices(&mut self, now: Millis) {
         if self.notice_pacer.retry_at.take_if(|at| *at <= now).is_some()

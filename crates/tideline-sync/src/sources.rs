@@ -10,6 +10,7 @@ use crate::{
 impl<D: Disk> Replica<D> {
     /// Asks for whatever is on offer and is not already on its way from elsewhere.
     pub(crate) fn pull_news(&mut self, now: Millis) {
+        self.answer_questions(now);
         self.clear_senders(now);
         self.review_tree(now);
         self.sessions.values_mut().for_each(|session| session.watch_offers(&mut self.load, now));

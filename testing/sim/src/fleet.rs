@@ -331,6 +331,8 @@ impl Fleet {
         if let Some((attacker, _)) = self.attackers.get_mut(&to) {
             attacker.handle_frame(from, &frame, self.now);
             return Ok(());
+        } else if self.meddlers.get(&to).is_some_and(|it| it.is_deaf) && Incoming::is_pack(&frame) {
+            return Ok(());
         }
         let (dossier, now) = (self.dossier, self.now);
         let Laptop { replica, signatures, .. } = self.laptop(to)?;

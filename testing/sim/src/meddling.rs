@@ -12,6 +12,8 @@ pub struct Meddling {
     pub victim: Option<Key>,
     /// What is done to each.
     pub trick: Trick,
+    /// Whether the member also ignores every pack, and so passes on no work but their own.
+    pub is_deaf: bool,
 }
 
 /// What is done to a frame.

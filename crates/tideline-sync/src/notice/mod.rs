@@ -6,9 +6,11 @@
 mod inbox;
 mod outbox;
 mod pacer;
+mod question;
 mod signature_cache;
 
 pub(crate) use inbox::NoticeInbox;
 pub(crate) use outbox::NoticeOutbox;
 pub(crate) use pacer::NoticePacer;
+pub(crate) use question::Question;
 pub use signature_cache::SignatureCache;

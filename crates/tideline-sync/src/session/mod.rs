@@ -29,14 +29,14 @@ use phase::Phase;
 pub(crate) use phase::Timing;
 use report::Statistics;
 use tideline_core::{
-    Key, Op, OrphanBuffer, Pack, Signed,
+    Key, Op, OpId, OrphanBuffer, Pack, Signed,
     graph::{Cut, Graph, Name},
 };
 
 use crate::{
     Access, CopyState, Decline, End, Hello, Message, Millis, Notice, Place, Preview, Tips, limits,
     load::Load,
-    notice::{NoticeInbox, NoticePacer},
+    notice::{NoticeInbox, NoticePacer, Question},
 };
 
 /// How a session begins.
@@ -82,6 +82,7 @@ pub(crate) struct Session {
     /// The bytes of the packs that have lacked an ancestor, less those of the packs taken since.
     orphaned_bytes: usize,
     notices: NoticeInbox,
+    pub question: Question,
     pub fetch: Fetch,
     pub download: Download,
     /// What was here when the session began, and what the peer has brought since, first or not.
@@ -120,6 +121,7 @@ impl Session {
             early_orphan: Vec::new(),
             orphaned_bytes: 0,
             notices: NoticeInbox::default(),
+            question: Question::None,
             fetch: Fetch::new(round_trip, now),
             download: Download::Idle,
             delivered: Cut::default(),
@@ -367,6 +369,7 @@ impl Session {
             (Message::HaveYouHeard(_), Treatment::Outsider(_)) => {
                 conversation.say(Message::Heard(Vec::new()));
             }
+            (Message::HaveYouHeard(ids), _) => self.question.on_asked(ids, local.now),
             (other, Treatment::Member(member)) => member.on_message(conversation, local, other),
             (other, Treatment::Outsider(it)) => it.on_message(conversation, local, other),
         }
@@ -573,6 +576,17 @@ impl Session {
             && let Treatment::Member(member) = &mut self.treatment
         {
             member.tell_place(&mut self.conversation, local, place);
+        }
+    }
+
+    /// Answers the peer's [`Question`], unless that waits for one of the notices that are `coming`.
+    pub fn answer_question(&mut self, local: Local, coming: &[OpId]) {
+        let is_coming = |id| coming.contains(&id);
+        if let Some(mut held) = self.question.answer(local.permissions.ledger, is_coming, local.now)
+        {
+            // The peer may have been removed since it asked.
+            held.retain(|_| self.access() == Access::Member);
+            self.conversation.say(Message::Heard(held));
         }
     }
 

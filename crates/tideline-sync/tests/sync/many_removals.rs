@@ -3,7 +3,7 @@
 use anyhow::Result;
 use tideline_core::{Deed, Role, codec::Put};
 use tideline_sim::Link;
-use tideline_sync::{Message, Opening};
+use tideline_sync::{Message, Notice, Opening};
 
 use crate::{
     lane::{revocation, serves, sign_notices},
@@ -16,6 +16,12 @@ fn churn(office: &mut Office, times: usize) -> Result<()> {
         office.grant("ann", &temp, Role::Editor)?;
         office.remove("ann", &temp)
     })
+}
+
+/// The notices by which Ann removes Mal, after many grants.
+fn long_past(office: &Office) -> Result<Vec<Notice>> {
+    let padding = vec![Deed::Grant(key("zed"), Role::Reader); 2000];
+    sign_notices("ann", office.copy("ann"), &[padding, revocation("mal").into()].concat())
 }
 
 #[test]
@@ -43,15 +49,53 @@ fn a_removal_behind_a_long_past_is_passed_on_in_a_few_round_trips_though_it_is_o
     office.connect("bob", "cy")?;
     office.connect("cy", "dee")?;
     office.fleet.run(1000)?;
-    let padding = vec![Deed::Grant(key("zed"), Role::Reader); 2000];
-    let notices =
-        sign_notices("ann", office.copy("ann"), &[padding, revocation("mal").into()].concat())?;
+    let notices = long_past(&office)?;
     let now = office.fleet.now;
     // Cy holds a part of the past already, and says so.
     office.fleet.laptop(key("cy"))?.replica.import_notices(notices[..700].into(), now);
     office.fleet.laptop(key("bob"))?.replica.import_notices(notices, now);
     office.fleet.run(4 * ROUND_TRIP)?;
     assert!(!serves(&office, "cy", "mal") && !serves(&office, "dee", "mal"));
+    Ok(())
+}
+
+#[test]
+fn a_long_past_that_is_on_its_way_over_a_thin_line_is_not_sent_by_a_second_partner() -> Result<()> {
+    let mut office = Office::of_editors(&["bob", "cy", "dee", "mal"])?;
+    for name in ["bob", "cy"] {
+        office.connect(name, "dee")?;
+    }
+    office.fleet.share_line(key("dee"), 200);
+    office.fleet.run(1000)?;
+    let (notices, record, now) = (long_past(&office)?, office.record(), office.fleet.now);
+    for name in ["bob", "cy"] {
+        office.fleet.laptop(key(name))?.replica.import_notices(notices.clone(), now);
+    }
+    office.fleet.run(10_000)?;
+    let count = |(_, message): &(_, Message)| match message {
+        Message::Notices(sent) => sent.len(),
+        _ => 0,
+    };
+    assert!(!serves(&office, "dee", "mal"));
+    assert_eq!(record.borrow().iter().map(count).sum::<usize>(), notices.len());
+    Ok(())
+}
+
+#[test]
+fn a_member_who_offers_a_long_past_and_never_sends_it_delays_it_by_three_seconds_at_most()
+-> Result<()> {
+    let mut office = Office::of_editors(&["bob", "dee", "eve", "mal"])?;
+    office.connect("bob", "dee")?;
+    office.fleet.run(1000)?;
+    let (notices, now) = (long_past(&office)?, office.fleet.now);
+    let newest = notices.last().map(|it| it.permission.id(office.peer("dee").dossier().id()));
+    office.dial_by_hand("eve", "dee", Opening::Accepted)?;
+    office.fleet.laptop(key("bob"))?.replica.import_notices(notices, now);
+    for _ in 0..3000 / ROUND_TRIP + 4 {
+        office.say("eve", "dee", &Message::HaveYouHeard(Vec::from_iter(newest)))?;
+        office.fleet.run(ROUND_TRIP)?;
+    }
+    assert!(!serves(&office, "dee", "mal"));
     Ok(())
 }
 

@@ -12,7 +12,7 @@ use tideline_sync::{Millis, Opening};
 use crate::office::{Office, key};
 
 const PROMISED: Millis = 10_000;
-const PULSE: Millis = 250;
+const PULSE: Millis = 100;
 /// Each is connected to the next, so that Bob must pass on what the others write.
 const HONEST: [&str; 3] = ["ann", "bob", "cy"];
 /// The meddler is nearer to each of them than they are to each other, so he is asked first.
@@ -60,7 +60,7 @@ impl Day {
             ensure!(self.office.fleet.now < deadline, "apart after the {step}");
             self.pulse()?;
         }
-        (0..4).try_for_each(|_| self.pulse())
+        (0..10).try_for_each(|_| self.pulse())
     }
 
     fn play(meddler: &str, meddling: Meddling) -> Result<()> {
@@ -98,8 +98,9 @@ fn colleagues_agree_despite(trick: Trick) -> Result<()> {
     let mut failures = Vec::new();
     for meddler in meddlers() {
         for kind in kinds().map(Some).chain([None]) {
-            for victim in [None, Some(key("bob")), Some(key("cy"))] {
-                let meddling = Meddling { kind, victim, trick };
+            let victims = [None, Some(key("bob")), Some(key("cy"))];
+            for (victim, is_deaf) in victims.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+                let meddling = Meddling { kind, victim, trick, is_deaf };
                 let outcome = Day::play(&meddler, meddling);
                 failures.extend(outcome.err().map(|it| format!("{it}: {meddler}, {meddling:?}")));
             }

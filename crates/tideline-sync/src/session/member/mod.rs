@@ -247,10 +247,6 @@ impl Member {
             }
             Message::Digest(digest) => self.agreement.on_digest(digest, local.now),
             Message::ClearToSend => upload.on_cleared(),
-            Message::HaveYouHeard(mut ids) => {
-                ids.retain(|&id| local.permissions.ledger.find(id).is_some());
-                conversation.say(Message::Heard(ids));
-            }
             Message::Heard(ids) if self.lane.on_heard(local.permissions, &ids) => {
                 preface.outbox.note_heard(local.permissions, &ids);
             }

@@ -1,0 +1,54 @@
+//! A peer's question whether we have heard a long past of notices, which it will send if we have not.
+//!
+//! While another partner is sending the same, the answer waits, so that it comes once. That is a turn
+//! like any other, and the [backstop](crate::backstop) ends it.
+
+use tideline_core::{OpId, rule::Ledger};
+
+use crate::{Millis, limits};
+
+#[derive(Debug, Default)]
+pub(crate) enum Question {
+    #[default]
+    None,
+    /// The peer has asked about these notices, newest first.
+    Open { ids: Vec<OpId>, due: Millis },
+    /// We have said that we lack this, so the peer is sending it with its past.
+    Awaiting(OpId),
+}
+
+impl Question {
+    /// A peer asks again once it has sent all that we lacked. That answer has nothing to wait for.
+    pub fn on_asked(&mut self, ids: Vec<OpId>, now: Millis) {
+        let is_again = self.awaited().is_some_and(|id| ids.first() == Some(&id));
+        *self = Self::Open { ids, due: if is_again { now } else { now + limits::BACKSTOP } };
+    }
+
+    /// The newest of the notices that the peer is sending.
+    pub fn awaited(&self) -> Option<OpId> {
+        if let Self::Awaiting(id) = self { Some(*id) } else { None }
+    }
+
+    /// When the answer can wait no longer.
+    pub fn due(&self) -> Option<Millis> {
+        if let Self::Open { due, .. } = self { Some(*due) } else { None }
+    }
+
+    /// Those that we hold, unless there is no question, or its answer waits for what `is_coming`.
+    pub fn answer(
+        &mut self,
+        ledger: &Ledger,
+        is_coming: impl Fn(OpId) -> bool,
+        now: Millis,
+    ) -> Option<Vec<OpId>> {
+        let Self::Open { ids, due } = self else { return None };
+        let is_held = |id: &OpId| ledger.find(*id).is_some();
+        let lacking = ids.first().copied().filter(|newest| !is_held(newest));
+        if now < *due && lacking.is_some_and(is_coming) {
+            return None;
+        }
+        let held = ids.iter().copied().filter(is_held).collect();
+        *self = lacking.map_or(Self::None, Self::Awaiting);
+        Some(held)
+    }
+}
