@@ -13,7 +13,7 @@ use tokio_util::io::ReaderStream;
 use super::{Context, Outcome, text::LOOKALIKE};
 use crate::{
     arguments,
-    client::{next_chunk, segment, within},
+    client::{Client, next_chunk, segment, within},
     console::table,
     files::file_problem,
     piped::Piped,
@@ -58,7 +58,7 @@ impl Context {
         })
     }
 
-    pub async fn fetch(&self, dossier: &str, name: &str, path: &Path) -> Outcome {
+    pub async fn fetch(&mut self, dossier: &str, name: &str, path: &Path) -> Outcome {
         let unusable = |error| file_problem(path, &error);
         if path.symlink_metadata().is_ok() {
             return Err(unusable(std::io::ErrorKind::AlreadyExists.into()));
@@ -69,10 +69,13 @@ impl Context {
         let route =
             |exhibit, verb| within(dossier, &format!("exhibits/{}/{verb}", segment(exhibit)));
         let (fetching, bar) = (route(name, "fetch"), ProgressBar::no_length());
-        let fetched: Result<Fetched, Problem> = tokio::select! {
-            fetched = self.client.post(&fetching, &()) => fetched,
-            never = self.draw_fetch(dossier, name, &bar), if !bar.is_hidden() => match never {},
+        let fetch = async |client: &Client| {
+            tokio::select! {
+                fetched = client.post(&fetching, &()) => fetched,
+                never = Self::draw_fetch(client, dossier, name, &bar), if !bar.is_hidden() => match never {},
+            }
         };
+        let fetched: Result<Fetched, Problem> = self.request_online(fetch).await;
         bar.finish_and_clear();
         let fetched = fetched?;
 
@@ -89,7 +92,12 @@ impl Context {
         })
     }
 
-    async fn draw_fetch(&self, dossier: &str, name: &str, bar: &ProgressBar) -> Infallible {
+    async fn draw_fetch(
+        client: &Client,
+        dossier: &str,
+        name: &str,
+        bar: &ProgressBar,
+    ) -> Infallible {
         if let Ok(style) =
             ProgressStyle::with_template("{wide_bar} {bytes}/{total_bytes}, {eta} left")
         {
@@ -97,7 +105,7 @@ impl Context {
         }
         loop {
             tokio::time::sleep(PROGRESS_INTERVAL).await;
-            let listed = self.client.get::<Exhibits>(&within(dossier, "exhibits")).await;
+            let listed = client.get::<Exhibits>(&within(dossier, "exhibits")).await;
             let mut exhibits = listed.into_iter().flat_map(|listed| listed.exhibits);
             if let Some(Exhibit { bytes, fetched_bytes: Some(fetched), .. }) =
                 exhibits.find(|it| it.name == name || it.id == name)

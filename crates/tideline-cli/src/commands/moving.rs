@@ -8,7 +8,7 @@ use tideline_api::{
 use super::{Context, Outcome};
 use crate::{
     arguments::{Consent, Move},
-    client::within,
+    client::{Client, within},
 };
 
 impl Context {
@@ -76,8 +76,10 @@ impl Context {
         }
         self.ask("Join it?", "nothing was joined", consent).await?;
         let path = within(&status.dossier, "follow");
-        let request = self.client.post(&path, &follow);
-        let joined = self.client.with_progress("Fetching the dossier", request).await?;
+        let join = async |client: &Client| {
+            client.with_progress("Fetching the dossier", client.post(&path, &follow)).await
+        };
+        let joined = self.request_online(join).await?;
         self.console.report(&joined, |Created { dossier }| {
             let joined =
                 format!("Joined {dossier}. The old dossier stays, as {:.12}.", status.dossier);
