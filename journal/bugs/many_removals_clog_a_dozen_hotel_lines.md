@@ -4,9 +4,11 @@
 
 **Cause.** Every partner was sent every notice that it had not confirmed, on the lane and again as a preface. Nobody said which notices they held.
 
-**Fix.** Before more than 1,024 notices, the lane asks whether the peer has heard them, and leaves out what it has. It asks again afterwards, and a long preface waits for that answer (`session/member/lane.rs`). A long list of notices is compressed, which halves it. That passed in the simulator, where all finish at once, but real peers still took 17 s and 24 MB, since whoever finished first sent it all to the rest. So a peer that is being sent a past holds its answer to the next who offers the same, for three seconds at most (`notice/question.rs`).
+**Fix.** **In part.** Before more than 1,024 notices, the lane asks whether the peer has heard them, and leaves out what it has. It asks again afterwards, and a long preface waits for that answer (`session/member/lane.rs`). A long list of notices is compressed, which halves it. That passed in the simulator, where all finish at once, but real peers still took 17 s and 24 MB, since whoever finished first sent it all to the rest. So a peer that is being sent a past holds its answer to the next who offers the same, for three seconds at most (`notice/question.rs`).
 
-**Cost.** Three more kinds of frame. A removal behind a long past takes one more round trip for each hop, and a member who knows its id can delay it by three seconds. The first holder still sends a copy to each partner, and then the operations themselves, so the simulator takes between 8 and 9 s, and a much longer history would miss the ten.
+**Cost.** Three more kinds of frame. A removal behind a long past takes one more round trip for each hop, and a member who knows its id can delay it by three seconds.
+
+**What remains.** The first holder still sends a copy to each partner, and then the operations themselves. The simulator takes between 8 and 9 s. The story has **not been seen to hold**: five runs took 10.2 to 19.4 s and 14 to 16 MB, on a machine with four times as much work as cores. It was not run on a quiet one, and stays among the known bugs.
 
 **Test.** `sync many_removals::`. The first of them failed without the fix.
 
