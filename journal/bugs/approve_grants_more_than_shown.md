@@ -9,3 +9,5 @@
 **Cost.** A script cannot approve a key that waits with two links.
 
 **Test.** `consent::approving_grants_the_role_that_was_shown_and_never_guesses_between_links`.
+
+**Attack.** A second engineer read the fix and found no fault, but tried nothing new.

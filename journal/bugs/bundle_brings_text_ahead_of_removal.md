@@ -11,3 +11,5 @@ earlier version lists only those in that version.
 **Cost.** A bundle holds those permission operations twice. One that an earlier build wrote is read as before, without this protection.
 
 **Test.** `a_bundle_whose_last_pack_is_lost_still_brings_word_of_the_removal_in_it`. Only the story was seen to fail before the fix.
+
+**Attack.** A second engineer read the fix, and ran [a wider random test](longer_fork.md), which found no leak.

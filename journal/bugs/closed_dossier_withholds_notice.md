@@ -13,3 +13,5 @@ before word has come, even if no lane gets through.
 pace, open the dossier whenever they meet, and their `sync` says that the digests differ if the two serve different people.
 
 **Test.** That test, which failed before, and `peers_are_not_in_step_while_only_one_has_word_of_a_removal`.
+
+**Attack.** A second engineer read the fix and found no fault, but tried nothing new.

@@ -9,3 +9,5 @@
 **Cost.** None of its own.
 
 **Test.** `consent::confirming_endorses_the_revocation_that_was_shown_and_no_other`.
+
+**Attack.** The random test of consent includes `confirm`, and no other operation was ever signed than was shown.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `dead_ends::adopting_a_lapsed_demotion_demotes_and_keeps_the_work_done_since`.
+
+**Attack.** A second engineer read the fix and found no fault, but tried nothing new.

@@ -10,3 +10,5 @@ knew of a move.
 **Cost.** A dossier with a hub, a named version, a move or an unfinished change has another digest than before. Others keep theirs.
 
 **Test.** `the_digest_covers_hubs_versions_moves_and_unfinished_changes`. Only the story was seen to fail before the fix.
+
+**Attack.** A second engineer found that deleted documents, which are listed and can be brought back, were left out too. They are now covered, which changes the digest of a dossier that has any: `the_digest_covers_documents_that_are_deleted`. Marks and excluded work are still not in it.

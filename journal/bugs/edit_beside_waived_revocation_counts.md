@@ -17,3 +17,5 @@ edits from its text on opening, and its user gets the same alert. The warning la
 
 **Test.** The 360 vectors, on the model, the circuit and the engine; `waivers::` in the core's checks; and
 `a_waived_revocation_that_arrives_excludes_what_was_written_beside_it`. Only the story was seen to fail before the fix.
+
+**Attack.** A second engineer read the fix and found no fault, but tried nothing new.

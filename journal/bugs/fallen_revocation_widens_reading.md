@@ -14,3 +14,5 @@ of that she is only warned of her removal, and cannot apply it. A former admin c
 the narrower bound.
 
 **Test.** `fallen::` in the tests of the sync crate. Only the story was seen to fail before the fix.
+
+**Attack.** A second engineer read the fix, and ran [a wider random test](longer_fork.md), which found no leak.

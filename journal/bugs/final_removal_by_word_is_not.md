@@ -11,3 +11,5 @@ the editor, and the alert says that the person's changes still count. Its step, 
 their work meanwhile was tried in an earlier round: it blocked the trustees' votes, and any reader relayed round it.
 
 **Test.** `a_removal_is_not_called_final_while_only_word_of_it_has_come`. Only the story was seen to fail before the fix.
+
+**Attack.** A second engineer checked the tests that now expect *announced*, and tried nothing new.

@@ -9,3 +9,5 @@
 **Cost.** An admin who finds that the carrier is guilty must remove them by hand.
 
 **Test.** `a_former_editors_key_with_a_members_stops_at_the_quota_and_the_member_is_named` took the offered step. It now requires that none is offered, and that a removal by hand ends the alert.
+
+**Attack.** A second engineer checked the changed test. Its workload is the same, and it still requires that the removal ends the alert.

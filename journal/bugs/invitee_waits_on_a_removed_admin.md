@@ -9,3 +9,5 @@
 **Cost.** One more kind of note. A running peer takes up to a minute to leave it at a hub.
 
 **Test.** `invitations::an_invitee_is_told_when_the_inviter_can_no_longer_let_them_in`. Only the story was seen to fail without the fix.
+
+**Attack.** Nothing was tried.

@@ -11,3 +11,5 @@ of what came before, since a removed peer is not always sent all of its readable
 **Cost.** None.
 
 **Test.** `someone_who_has_been_removed_is_not_told_that_they_have_joined_or_are_done`. Only the story was seen to fail before the fix.
+
+**Attack.** Nothing was tried.

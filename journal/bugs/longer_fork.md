@@ -14,3 +14,5 @@ behind on an admin's log may send that admin's removals once more, with their pa
 
 **Test.** That test, which failed before. It is now in `removal_by_notice.rs`.
 `outrun::` tests the whole class over random histories, on streams with and without a lane, and fails if the preface is taken out.
+
+**Attack.** A second engineer widened the random test to people who are out only because their sponsor is, to restarts, and to what a bundle or a mailbox holds, read in part: `no_other_route_brings_such_a_word_to_the_removed_or_to_whom_they_let_in`. It found no leak.

@@ -1,11 +1,13 @@
-# A lost charter that needs two removed trustees cannot be repeated by syncing (open)
+# A lost charter that needed two removed trustees could not be repeated by syncing
 
 **How it showed.** It was admitted in [the hostile reviews](../hostile-reviews.md).
 
-**Cause.** A removed trustee is not sent the others' copies, so each writes and votes for their own. Giving one the other's copy in a bundle gets round it.
+**Cause.** A removed trustee was not sent the others' copies, so each wrote and voted for their own.
 
-**Fix.** Not tried. A charter's id depends on its author, so two cannot write the same one. They must be shown one copy without its past, as for [an appointment](dossier_left_with_no_admin.md).
+**Fix.** While a charter is lost, its removed electors are told of the latest copies that have a vote (`access/awaited_votes.rs`). They get one whole if it follows no text that they may not read.
 
-**Cost.** None yet.
+**Cost.** They learn of the permission operations in the past of those copies. A copy that does follow later text must still be given in a bundle: a vote has its motion in its past, so only giving away that text would do.
 
-**Test.** `lost_notices::a_lost_charter_is_repeated_though_it_needs_the_votes_of_two_removed_trustees`, which is expected to fail.
+**Test.** `removed_trustees::a_lost_charter_is_repeated_though_it_needs_the_votes_of_two_removed_trustees`. It replaces a test in the core that only modelled what is sent, and plays the same story on real sessions.
+
+**Attack.** Nobody but its author has tried this fix.

@@ -9,3 +9,5 @@
 **Cost.** Such a preview reads the set-aside work, which takes a second or two where there is any.
 
 **Test.** `set_aside::a_preview_shows_what_work_that_is_set_aside_would_do_once_it_counts_again`.
+
+**Attack.** A second engineer read the fix and found no fault, but tried nothing new.

@@ -11,3 +11,5 @@ fallen, that was whoever appointed him, who was removed later.
 **Cost.** An honest invitee whose grant fell, and who lacks part of the past of the removal behind that, has it only as a notice.
 
 **Test.** `fallen::a_key_that_a_removed_admin_names_is_sent_no_text`. Only the story was seen to fail before the fix.
+
+**Attack.** A second engineer read the fix, and ran [a wider random test](longer_fork.md), which found no leak.

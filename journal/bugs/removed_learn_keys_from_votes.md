@@ -11,3 +11,5 @@ grants, and to leave that out would fork the voter's log at each vote. That was 
 **Cost.** None.
 
 **Test.** The one above.
+
+**Attack.** A second engineer looked for a cure, and built none. Withholding the vote gains nothing: he need only contest, and must then be shown why that fails. A vote with no `prev` would hide the voter's later grants, but not those in the past of the charter or of her seat, and a vote is cast under the charter in its past.

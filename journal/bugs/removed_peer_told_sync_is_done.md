@@ -10,3 +10,5 @@ spans packs was not attempted.
 **Cost.** None.
 
 **Test.** `someone_who_has_been_removed_is_not_told_that_they_have_joined_or_are_done`.
+
+**Attack.** Nothing was tried.

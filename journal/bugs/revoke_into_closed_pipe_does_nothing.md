@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `consent::an_act_is_finished_though_nobody_reads_what_it_prints`.
+
+**Attack.** A second engineer read the fix and found no fault, but tried nothing new.

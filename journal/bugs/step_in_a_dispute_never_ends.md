@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `dead_ends::a_removed_trustee_who_takes_a_side_in_a_dispute_is_not_asked_again`.
+
+**Attack.** Nothing was tried.

@@ -9,3 +9,5 @@
 **Cost.** What she wrote meanwhile must still be restored by hand, as the alert says.
 
 **Test.** `dead_ends::two_demotions_that_add_up_to_a_removal_are_mended_in_one_step`.
+
+**Attack.** A second engineer read the fix and found no fault, but tried nothing new.

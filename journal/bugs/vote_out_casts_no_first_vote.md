@@ -9,3 +9,5 @@
 **Cost.** One more operation.
 
 **Test.** `consent::a_quorum_who_each_vote_someone_out_have_carried_it`.
+
+**Attack.** A second engineer read the fix and found no fault, but tried nothing new.

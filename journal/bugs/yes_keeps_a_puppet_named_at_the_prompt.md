@@ -11,3 +11,5 @@ Keeping only the deeds and giving them fresh links was rejected, since a vote's 
 **Cost.** What an honest subject types while the prompt is open is now excluded, though it can be restored. An outline takes about 200 characters for each author whom a revocation links, so there is a route, `sign`, that takes it in the body. `?shown=` is still honoured.
 
 **Test.** `consent::a_yes_keeps_nothing_that_its_subject_signs_at_the_prompt` and its neighbours, and in the browser "a removal keeps nothing that its subject signs while the preview is read". `permissions::nothing_is_signed_that_would_change_other_things_than_were_shown` required that the subject's own grant stop the act; it now has a third person change the effect.
+
+**Attack.** A second engineer broke it twice: the subject could [stop the yes through another key](subject_stops_a_yes_through_another_key.md), and an outline [was signed beside any act](outline_signs_another_act.md). The class is now tested over random histories, in `permissions/outline/tests.rs`. The two older tests that were changed are as strict as the new rule allows.

@@ -508,3 +508,34 @@ async fn a_copy_is_freed_only_for_a_holder_who_meets_the_challenge_for_every_seg
     }
     Ok(())
 }
+
+/// To a peer that has just started, a question that was asked before is the same as a recorded one.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_preview_that_was_asked_for_before_a_restart_is_not_given() -> Result<()> {
+    let (home, mut dossier) = (tempfile::tempdir()?, founded()?);
+    sign(&mut dossier, 0, &Deed::Grant(signer(1).key(), Role::Reader))?;
+    let ask = |address: SocketAddr| {
+        let question = [dossier.id().0, [0; 32]].concat();
+        async move {
+            let endpoint = Endpoint::bind(Config::new(seed(1), LOOPBACK.parse()?)).await?;
+            let connection = endpoint.dial_asking(signer(0).key().0, &[address], &question).await?;
+            anyhow::Ok((connection, endpoint))
+        }
+    };
+    let recorder = UdpSocket::bind(LOOPBACK.parse::<SocketAddr>()?).await?;
+    let early = tokio::spawn(ask(recorder.local_addr()?));
+    let (_, caller) = timeout(PATIENCE, recorder.peek_from(&mut [0; 2048])).await??;
+
+    let peer = start_with(home.path(), seed(0), &dossier).await?;
+    let address = peer.addresses()[0];
+    tokio::spawn(async move {
+        let mut packet = [0; 2048];
+        while let Ok((length, from)) = recorder.recv_from(&mut packet).await {
+            let to = if from == caller { address } else { caller };
+            _ = recorder.send_to(&packet[..length], to).await;
+        }
+    });
+    let (early, _endpoint) = timeout(PATIENCE, early).await???;
+    assert!(timeout(Duration::from_secs(1), early.answer()).await.ok().flatten().is_none());
+    Ok(())
+}

@@ -50,16 +50,19 @@ impl<D: Disk> Replica<D> {
     pub fn notices_to_keep(&self) -> Option<Vec<u8>> {
         let mut kept = Vec::new();
         kept.put_list(self.notices(), Notice::encode);
+        self.encode_bare(&mut kept);
         (!self.notices().is_empty()).then_some(kept)
     }
 
     /// Holds notices that were kept, if their signatures are good.
     pub fn recall_notices(&mut self, kept: &[u8], now: Millis) {
-        let notices = Reader::new(kept).list(usize::MAX, "notices", Notice::decode);
+        let from = &mut Reader::new(kept);
+        let notices = from.list(usize::MAX, "notices", Notice::decode);
         if let Some(notices) = notices.ok().filter(|it| Notice::verify_all(self.dossier.id(), it)) {
             self.dossier.hold_notices(notices);
             self.notice_pacer.recall(self.dossier.permissions(), now);
             self.review_access(now);
+            self.recall_bare(from, now);
         }
     }
 

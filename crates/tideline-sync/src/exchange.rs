@@ -228,6 +228,7 @@ impl<D: Disk> Replica<D> {
         match message {
             Message::Hello(hello) => return self.handle_hello(peer, &hello, now),
             Message::Notices(notices) => self.handle_notices(peer, notices, now),
+            Message::Bare(id, pack) => self.handle_bare(peer, id, pack, now)?,
             Message::Tips(tips) => {
                 let request = self.request_for(peer);
                 self.with_session(peer, now, |it, local| it.on_tips(local, &tips, request));
@@ -343,9 +344,6 @@ impl<D: Disk> Replica<D> {
             Err(NotTaken::Disk(_)) => Decline::Disk,
         };
         self.note_decline(why);
-        if why == Decline::Allowance(peer) {
-            self.events.push_back(Event::WorkLeftBehind(peer));
-        }
         if let Decline::Space(_) = why {
             self.note_shortage(now);
         }

@@ -21,6 +21,7 @@
 mod access;
 mod admission;
 mod backstop;
+mod bare;
 mod bars;
 mod blocks;
 mod bucket;

@@ -76,7 +76,7 @@ pub(crate) const WAITING_LIVE_NOTICES_BYTES: usize = 32 * MIB as usize;
 pub const ALL_WAITING_NOTICES_BYTES: usize = 40 * MIB as usize;
 /// The other notices that may wait with one stream.
 pub(crate) const WAITING_OTHER_NOTICES_BYTES: usize = 64 << 10;
-/// How many of the user's latest open votes are examined for showing to a removed trustee.
+/// How many of the latest open motions of one kind are examined for showing to a removed trustee.
 pub(crate) const MOTIONS_SHOWN: usize = 4;
 /// How many peers with no seat that passed are heard at once on one sponsor's word.
 pub(crate) const GUESTS: usize = 8;
@@ -174,6 +174,10 @@ pub(crate) const LIVE_SIZE: u64 = 64 << 10;
 /// The most size of the user's own removals, with what they need, that goes ahead of everything. A
 /// revocation among 300 authors is 77 KiB by itself.
 pub(crate) const OWN_REMOVALS_SIZE: u64 = 120 << 10;
+/// How many of the user's latest permission operations go bare. Replacing a trustee's key takes four.
+pub(crate) const BARE_SENT: usize = 4;
+/// How many bare operations wait for their past. Any more are left as mere notices.
+pub(crate) const BARE_HELD: usize = 16;
 /// An outsider's session ends after it has been silent for this long.
 pub(crate) const OUTSIDER_SILENCE: Millis = 120_000;
 /// The most links between a member and its root. When a root has gone, the others find that out by

@@ -30,6 +30,7 @@ pub(crate) mod tag {
     pub const COMPRESSED_NOTICES: u8 = 17;
     pub const HAVE_YOU_HEARD: u8 = 18;
     pub const HEARD: u8 = 19;
+    pub const BARE: u8 = 20;
     pub const GOT_TIPS: u8 = 48;
     pub const PLACE: u8 = 64;
 }
@@ -207,6 +208,9 @@ pub enum Message {
     HaveYouHeard(Vec<OpId>),
     /// Answers with those that the sender holds, each with its past.
     Heard(Vec<OpId>),
+    /// A pack of just the sender's own permission operation with this id, which has gone as a notice.
+    /// It waits at the receiver for what it links.
+    Bare(OpId, Vec<u8>),
     /// The sender has sent all that it will for the tips of this epoch.
     Flushed(End),
     /// Everything before the receiver's `Flushed` of this epoch is durable and decided.
@@ -292,6 +296,10 @@ impl Message {
                 tagged(tag::HAVE_YOU_HEARD, out).put_list(ids, |id, out| out.put(&id.0));
             }
             Self::Heard(ids) => tagged(tag::HEARD, out).put_list(ids, |id, out| out.put(&id.0)),
+            Self::Bare(id, pack) => {
+                tagged(tag::BARE, out).put(&id.0);
+                out.put_bytes(pack);
+            }
             Self::Flushed(end) => end.encode(tagged(tag::FLUSHED, out)),
             Self::Stored(end) => end.encode(tagged(tag::STORED, out)),
             Self::Digest(digest) => tagged(tag::DIGEST, out).put(&digest.0),
@@ -329,9 +337,13 @@ impl Message {
             Some(&(tag::GOT | tag::GOT_TIPS | tag::PULL | tag::PACK | tag::CLEAR_TO_SEND)) => {
                 frame.len() <= limits::LIVE_FRAME_BYTES
             }
-            Some(&(tag::NOTICES | tag::COMPRESSED_NOTICES | tag::HAVE_YOU_HEARD | tag::HEARD)) => {
-                true
-            }
+            Some(
+                &(tag::NOTICES
+                | tag::COMPRESSED_NOTICES
+                | tag::HAVE_YOU_HEARD
+                | tag::HEARD
+                | tag::BARE),
+            ) => true,
             _ => false,
         }
     }
@@ -394,6 +406,10 @@ impl Message {
             }
             tag::HAVE_YOU_HEARD => Self::HaveYouHeard(asked_notices(from)?),
             tag::HEARD => Self::Heard(asked_notices(from)?),
+            tag::BARE => Self::Bare(
+                OpId::decode(from)?,
+                from.bytes(limits::OWN_REMOVALS_SIZE as usize, "a bare operation")?.into(),
+            ),
             tag::FLUSHED => Self::Flushed(End::decode(from)?),
             tag::STORED => Self::Stored(End::decode(from)?),
             tag::DIGEST => Self::Digest(Digest::decode(from)?),

@@ -12,6 +12,7 @@ use crate::{
     access::credentials,
     access::is_invited,
     admission::{Account, Offer, Quotas, own_charge, sponsor_of},
+    bare::BareOperation,
     blocks::BlockIndex,
     damage::Loss,
     fair_share::Share,
@@ -133,6 +134,8 @@ pub struct Replica<D> {
     /// The peers with whom the user is forcing a sync, to whose packs no quota applies.
     pub(crate) forced: BTreeSet<Key>,
     imported: OrphanBuffer,
+    /// In order of arrival, which puts each after its author's earlier ones.
+    pub(crate) bare: Vec<BareOperation>,
     pub(crate) events: VecDeque<Event>,
 }
 
@@ -164,6 +167,7 @@ impl<D: Disk> Replica<D> {
             quotas: Quotas::default(),
             forced: BTreeSet::new(),
             imported: OrphanBuffer::new(limits::IMPORTED_ORPHANS),
+            bare: Vec::new(),
             events: VecDeque::new(),
         };
         replica.release_held(now);
@@ -398,7 +402,11 @@ impl<D: Disk> Replica<D> {
                 set_aside: &self.set_aside.manifest,
                 free_bytes: self.disk.free_bytes().unwrap_or(u64::MAX),
             };
-            charges = offer.check(&self.quotas).map_err(NotTaken::Declined)?;
+            let checked = offer.check(&self.quotas);
+            if matches!(checked, Err(Decline::Allowance(who)) if who == sender) {
+                self.events.push_back(Event::WorkLeftBehind(sender));
+            }
+            charges = checked.map_err(NotTaken::Declined)?;
         }
         self.index.store(&mut self.disk, &batch).map_err(NotTaken::Disk)?;
         let update = commit(batch, self.lists_changes);
@@ -414,6 +422,7 @@ impl<D: Disk> Replica<D> {
         while self.release_set_aside(now) {
             self.release_stranded(now);
         }
+        self.release_bare(now);
         let mut imported = self.imported.take();
         self.release(&mut imported, Origin::Trusted, now);
         self.imported = imported;

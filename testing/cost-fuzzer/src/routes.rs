@@ -178,6 +178,10 @@ fn uri(route: &str, operation: &Value, history: &History) -> Result<String> {
         let separator = if uri.contains('?') { '&' } else { '?' };
         uri += &format!("{separator}{name}={}", argument(name, history)?);
     }
+    // Otherwise the evidence of an earlier version might be refused, and its packing not measured.
+    if route.contains("/evidence/") {
+        uri += "?with_later_edits=true";
+    }
     Ok(uri)
 }
 

@@ -386,7 +386,7 @@ export interface paths {
         };
         /**
          * A bundle that `tideline verify` can check by itself: a version and all its history, excluded
-         *     work included. Signatures are kept only at intervals, so it runs on to those that cover it.
+         *     work included. It is refused if it would have to hold later edits, unless those are asked for.
          */
         get: operations["evidence"];
         put?: never;
@@ -4469,7 +4469,10 @@ export interface operations {
     };
     evidence: {
         parameters: {
-            query?: never;
+            query?: {
+                /** @description Include the later edits without which the version cannot be proved here. */
+                with_later_edits?: boolean;
+            };
             header?: never;
             path: {
                 dossier: string;

@@ -3,7 +3,7 @@
 import { useState } from "preact/hooks";
 import { download } from "../export/download";
 import { closeDialog, Done } from "../parts/Dialog";
-import { Form } from "../parts/Form";
+import { type Fields, Form } from "../parts/Form";
 import { Name } from "../parts/Name";
 import { post } from "../peer/client";
 import type { Verified } from "../peer/types";
@@ -13,8 +13,8 @@ import type { Within } from "./Shell";
 export function Evidence({ dossier, version }: Within & { version: number }) {
   const [verified, setVerified] = useState<Verified | null>(null);
   const name = `evidence-${dossier.id.slice(0, 8)}-${version}.tideline`;
-  async function save() {
-    const file = await dossier.get("evidence/{version}", { version });
+  async function save({ later }: Fields) {
+    const file = await dossier.get("evidence/{version}", { version, with_later_edits: !!later });
     setVerified(await post("verify", file));
     download(name, file);
   }
@@ -29,10 +29,10 @@ export function Evidence({ dossier, version }: Within & { version: number }) {
           <strong>It contains the history of the whole dossier:</strong> every document and comment,
           with deleted and excluded text included. Give it only to someone who may read all of that.
         </p>
-        <p class="soft">
-          Signatures are kept at intervals, so the file of an earlier version runs on to the next
-          ones, and may hold later edits too.
-        </p>
+        <label class="choice">
+          <input type="checkbox" name="later" />
+          Include later edits, if this version cannot be proved without them
+        </label>
       </Form>
     );
   }

@@ -6,7 +6,7 @@ use axum::{
     response::Response,
 };
 use serde::Serialize;
-use tideline_core::{Char, Deleters, Difference, Dossier, Op, View, graph::Cut};
+use tideline_core::{Char, Deleters, Difference, Dossier, View};
 use utoipa::ToSchema;
 
 use super::{
@@ -17,7 +17,7 @@ use super::{
     slice,
     versions::find_version,
 };
-use crate::{Person, Problem, Service, bundle};
+use crate::{Person, Problem, Service};
 
 const CONTEXT_CHARS: usize = 120;
 /// A comparison lists no more than a person would read.
@@ -101,29 +101,6 @@ pub(super) async fn comparison(
         Ok(Json(compare(&from, &to, root)))
     };
     service.view(&dossier, read).await
-}
-
-/// A bundle that `tideline verify` can check by itself: a version and all its history, excluded
-/// work included. Signatures are kept only at intervals, so it runs on to those that cover it.
-#[utoipa::path(get, path = "/api/dossiers/{dossier}/evidence/{version}",
-    responses((status = OK, body = [u8], content_type = "application/octet-stream")))]
-pub(super) async fn evidence(
-    State(service): State<Service>,
-    Path((dossier, version)): Path<(String, u32)>,
-) -> Result<Response, Problem> {
-    let pack = move |dossier: &Dossier| {
-        let version = provable(dossier, version);
-        bundle::between(dossier, Cut::default(), &version, bundle::Extent::Part)
-    };
-    service.view(&dossier, pack).await
-}
-
-fn provable(dossier: &Dossier, version: u32) -> Cut {
-    let graph = dossier.graph();
-    let mut history = Cut::default();
-    let tips = graph.before(Op(version.clamp(1, graph.end().0))).tips(graph);
-    graph.add_provable_history(&mut history, tips);
-    history
 }
 
 pub(super) fn compare(old: &View, new: &View, root: Char) -> Comparison {

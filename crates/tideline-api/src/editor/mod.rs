@@ -8,6 +8,7 @@ mod bookmarks;
 pub(crate) mod claimed_times;
 mod comments;
 mod crossing;
+mod evidence;
 mod filing;
 mod formats;
 mod history;
@@ -46,7 +47,7 @@ pub(crate) fn routes() -> OpenApiRouter<Service> {
         .routes(routes!(versions::named, versions::change))
         .routes(routes!(history::version))
         .routes(routes!(history::comparison))
-        .routes(routes!(history::evidence))
+        .routes(routes!(evidence::evidence))
         .routes(routes!(unread::unread, unread::mark_read))
         .routes(routes!(unread::unread_changes))
         .routes(routes!(own_work::own_work))

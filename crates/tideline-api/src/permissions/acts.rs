@@ -240,7 +240,7 @@ impl Service {
         let foresee = move || {
             let plan = Plan::make(&intention, &copy, peer.signer())?;
             risks.check(&plan, &report)?;
-            let outline = Outline::of(&plan)?;
+            let outline = Outline::of(&intention, &plan)?;
             // Work that is set aside comes back if the revocation behind it falls.
             let whole =
                 whole_copy.filter(|_| !plan.only_grants()).map(|make| make()).transpose()?;
@@ -304,7 +304,7 @@ impl Agreement {
     ) -> Result<(Plan<'a>, Vec<String>), Problem> {
         if let Some(shown) = &self.shown {
             let outline = Outline::parse(shown)?;
-            let plan = outline.plan(dossier, signer)?;
+            let plan = outline.plan(intention, dossier, signer)?;
             return outline.news(&plan).map(|news| (plan, news));
         }
         let plan = Plan::make(intention, dossier, signer)?;

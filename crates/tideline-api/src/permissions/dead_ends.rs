@@ -1,6 +1,6 @@
 //! Alerts for states that nobody chose, which sound acts made apart add up to, each with its way out.
 
-use tideline_core::{Key, Role, View, rule::Entry};
+use tideline_core::{Key, Role};
 
 use super::{
     alerts::{Alert, Alerts, Concern},
@@ -25,44 +25,36 @@ impl Alerts<'_> {
 
     /// The first trustee is offered the role, and the others the vote for whoever was put forward.
     pub(super) fn no_admin(&self) -> Option<Alert> {
-        let view = Some(self.view).filter(|view| view.has_no_admin())?;
+        let (view, permissions) =
+            (self.view, Some(self.view.permissions()).filter(|it| it.has_no_admin())?);
         let message = "This dossier has no admin, so nobody can invite or remove anyone.";
-        let (hint, remedy) = match leading_appointment(view) {
+        let (hint, remedy) = match permissions.leading_appointment() {
             None => (
                 "The trustees can appoint one: the first gives someone the role of admin, and the \
-                 others vote for that. A trustee who is removed must be given it in a bundle."
+                 others vote for that."
                     .into(),
                 view.may_appoint_for_quorum(self.me).then(|| grant(self.me, Role::Admin)),
             ),
-            Some((motion, who)) => (
-                format!(
-                    "The trustees are voting to appoint {}, who has the vote of {}. A trustee who is \
-                     removed must be given that in a bundle.",
-                    Person::of(view, who),
-                    finality::people(view, self.me, &voters(view, motion), "and")
-                ),
-                self.remedies().vote(view.graph().op_of(motion)),
-            ),
+            Some(motion) => {
+                let who = Person::of(view, permissions.ledger.get(motion).who()?);
+                let voters = Vec::from_iter(permissions.roster.voters(motion));
+                let voters = finality::people(view, self.me, &voters, "and");
+                let progress = format!(
+                    "The trustees are voting to appoint {who}, who has the vote of {voters}."
+                );
+                match permissions.op_of(motion) {
+                    Some(op) => (progress, self.remedies().vote(op)),
+                    None => (
+                        progress
+                            + " That follows text which you lack. If you are a trustee who is \
+                         removed, a colleague must choose to give it to you in a bundle.",
+                        None,
+                    ),
+                }
+            }
         };
         Some(Alert { remedy, ..self.alert(Concern::NoAdmin, self.me, |_| message.into(), hint) })
     }
-}
-
-/// The grant with most votes among those that would make an admin if they were carried, and its
-/// subject. All trustees pick the same, though several began at once.
-fn leading_appointment(view: &View) -> Option<(Entry, Key)> {
-    let (ledger, roster) = (view.ledger(), view.roster());
-    let pending = ledger.endorsed().filter_map(|motion| {
-        let who = ledger.get(motion).who()?;
-        let seat = ledger.seat(who, motion).filter(|seat| seat.role == Role::Admin)?;
-        let would_be_open = roster.closers(ledger, seat).next().is_none();
-        (would_be_open && !voters(view, motion).is_empty()).then_some((motion, who))
-    });
-    pending.max_by_key(|&(motion, _)| (voters(view, motion).len(), ledger.id(motion)))
-}
-
-fn voters(view: &View, motion: Entry) -> Vec<Key> {
-    view.roster().voters(motion).collect()
 }
 
 fn grant(who: Key, role: Role) -> Intention {

@@ -16,12 +16,15 @@ use tideline_core::{
 
 use super::{
     consequences::{Change, Effects, Work},
+    intention::Intention,
     plan::Plan,
 };
 use crate::{Kind, Problem, count};
 
 /// All that is needed to sign a plan later, perhaps in another process.
 pub(crate) struct Outline {
+    /// Stands for what the person asked for.
+    asked: Digest,
     rehearsal: Rehearsal,
     names: BTreeMap<Key, String>,
     removed: Option<Key>,
@@ -36,10 +39,11 @@ pub(crate) struct Outline {
 }
 
 impl Outline {
-    pub fn of(plan: &Plan) -> Result<Self, Problem> {
+    pub fn of(intention: &Intention, plan: &Plan) -> Result<Self, Problem> {
         let (at_once, with_quorum) = plan.previews()?;
         let subjects = subjects(plan, [&at_once].into_iter().chain(&with_quorum));
         Ok(Self {
+            asked: asked(intention),
             rehearsal: plan.rehearsal(),
             names: plan.names.clone(),
             removed: plan.removed,
@@ -51,7 +55,18 @@ impl Outline {
     }
 
     /// The plan that was shown, on the dossier as it is now.
-    pub fn plan<'a>(&self, dossier: &'a Dossier, signer: &'a Signer) -> Result<Plan<'a>, Problem> {
+    pub fn plan<'a>(
+        &self,
+        intention: &Intention,
+        dossier: &'a Dossier,
+        signer: &'a Signer,
+    ) -> Result<Plan<'a>, Problem> {
+        if asked(intention) != self.asked {
+            let cause = "nothing was signed, since that is not the act that was previewed";
+            return Err(
+                Kind::Conflict.because(cause, "give it just as for the preview, or ask again")
+            );
+        }
         if self.drops_unnamed {
             let cause =
                 "nothing was signed, since that takes back a decision that you have not named";
@@ -91,6 +106,7 @@ impl Outline {
             Ok::<_, Malformed>((Key::decode(from)?, from.text(most, "a name")?.to_owned()))
         };
         let outline = Self {
+            asked: Digest::decode(&mut from)?,
             rehearsal: Rehearsal::decode(&mut from)?,
             names: from.list(most, "names", name)?.into_iter().collect(),
             removed: from.option(Key::decode)?,
@@ -105,7 +121,7 @@ impl Outline {
 
 impl fmt::Display for Outline {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        let mut out = Vec::new();
+        let mut out = self.asked.0.to_vec();
         self.rehearsal.encode(&mut out);
         out.put_list(&Vec::from_iter(&self.names), |(who, name), out| {
             out.put(&who.0);
@@ -132,6 +148,10 @@ fn subjects<'a>(plan: &Plan, outcomes: impl Iterator<Item = &'a Preview>) -> BTr
     subjects.filter(|&who| who != plan.me()).collect()
 }
 
+fn asked(intention: &Intention) -> Digest {
+    digest(&[serde_json::json!(intention).to_string()])
+}
+
 fn effect(plan: &Plan, subjects: &BTreeSet<Key>) -> Digest {
     let ledger = plan.after.graph().ledger();
     plan.after.effect_of(&Vec::from_iter(plan.entries().map(|entry| ledger.id(entry))), subjects)
@@ -140,7 +160,10 @@ fn effect(plan: &Plan, subjects: &BTreeSet<Key>) -> Digest {
 /// What a plan changes at once, in sentences.
 fn changes(plan: &Plan, preview: &Preview) -> Vec<String> {
     let effects = Effects::of(&plan.before.now(), plan.me(), &plan.subjects(), preview);
-    let standing = |Change { person, after, .. }: &Change| match after {
+    let standing = |Change { person, before, after, .. }: &Change| match after {
+        Some(standing) if after == before => {
+            format!("{person} is still {standing}, whatever you were shown.")
+        }
         Some(standing) => format!("{person} is now: {standing}."),
         None => format!("{person} has no seat."),
     };
@@ -156,3 +179,6 @@ fn changes(plan: &Plan, preview: &Preview) -> Vec<String> {
 fn digest(sentences: &[String]) -> Digest {
     Digest(blake3::hash(sentences.join("\n").as_bytes()).into())
 }
+
+#[cfg(test)]
+mod tests;

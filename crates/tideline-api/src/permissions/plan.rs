@@ -323,7 +323,7 @@ impl<'a> Plan<'a> {
     fn revoke(&mut self, who: Key, since: Option<Op>) -> Result<Op, Problem> {
         let revocation = self.add(|view, me| view.plan_removal(me, who, since))?;
         self.removed = Some(who);
-        if self.after.now().has_no_admin() {
+        if self.after.permissions().has_no_admin() {
             let cause = "that would remove the last admin, and nobody could ever be invited again";
             return Err(Kind::Conflict.because(cause, "first make someone else an admin"));
         }
@@ -339,15 +339,10 @@ impl<'a> Plan<'a> {
 
     /// Nobody's revocation reaches back before their own appointment, unless the trustees carry it.
     fn require_excluded(&self, since: Op) -> Result<(), Problem> {
-        let (view, graph) = (self.after.now(), self.after.graph());
-        let is_their_edit =
-            graph.entry_of(since).is_none() && Some(graph.author(since)) == self.removed;
-        if !is_their_edit || !view.counts(since) {
-            return Ok(());
-        }
-        let (branch, seq) = graph.position(since);
-        let mut excluded = self.previews()?.1.into_iter().flat_map(|outcome| outcome.excluded);
-        match excluded.any(|(it, seqs)| it == branch && seqs.contains(&seq)) {
+        let Some(who) = self.removed else { return Ok(()) };
+        let (at_once, with_quorum) = self.previews()?;
+        let outcome = with_quorum.unwrap_or(at_once);
+        match self.before.now().excludes_all_since(self.me(), who, since, &outcome) {
             true => Ok(()),
             false => Err(Kind::Conflict.because(
                 "nothing was signed, since you cannot exclude work from before your own appointment",

@@ -248,3 +248,76 @@ fn since_is_refused_where_it_would_leave_the_work_in_place() -> Result<()> {
     assert_eq!(standing(&ben, &dee)?, "editor");
     Ok(())
 }
+
+#[test]
+fn since_is_refused_wherever_it_points_if_later_work_would_stay() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let mal = colleague(&sandbox, &ann, "Mal", "admin")?;
+    let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
+    let last_good = ann.field("edit d notes --at 0 --insert Good", "op")?;
+    dee.run("edit d notes --at 0 --insert Forged")?;
+    let puppet = Laptop::new(&sandbox, "Pup")?;
+    let appointment = mal.field(&format!("grant d {} --role editor", puppet.key), "op")?;
+    [&dee, &mal].into_iter().try_for_each(|other| ann.receive("d", other))?;
+    let ben = colleague(&sandbox, &ann, "Ben", "admin")?;
+    for line in [format!("Dee --since {last_good}"), format!("Mal --since {appointment}")] {
+        let complaint = refusal(&ben, &format!("revoke d {line} --yes"))?;
+        assert!(complaint.contains("before your own appointment"), "{complaint}");
+        ann.run(&format!("revoke d {line} --yes"))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_yes_is_not_stopped_by_an_old_key_that_its_subject_promotes_or_by_a_bystander() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let mal = colleague(&sandbox, &ann, "Mal", "admin")?;
+    let ben = colleague(&sandbox, &ann, "Ben", "admin")?;
+    let old = colleague(&sandbox, &ann, "Old", "reader")?;
+    let (puppet, guest) = (Laptop::new(&sandbox, "Pup")?, Laptop::new(&sandbox, "Guest")?);
+    agreeing_after(&ann, "revoke d Mal", || {
+        mal.receive("d", &ann)?;
+        mal.run(&format!("grant d {} --role admin", old.key))?;
+        old.receive("d", &mal)?;
+        old.run(&format!("grant d {} --role admin", puppet.key))?;
+        ben.receive("d", &old)?;
+        ben.run(&format!("grant d {} --role reader", guest.key))?;
+        ann.receive("d", &ben)
+    })??;
+    let members =
+        json!({ &ann.key: "admin", &ben.key: "admin", &old.key: "reader", &guest.key: "reader" });
+    assert_eq!(ann.json("members d")?["members"], members);
+    Ok(())
+}
+
+#[test]
+fn a_yes_says_so_when_its_subject_has_struck_first_and_stays() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let mal = colleague(&sandbox, &ann, "Mal", "admin")?;
+    let ben = colleague(&sandbox, &ann, "Ben", "admin")?;
+    let said = agreeing_after(&ben, "revoke d Mal", || {
+        mal.receive("d", &ben)?;
+        mal.run("revoke d Ben --yes")?;
+        ben.receive("d", &mal)
+    })??;
+    assert!(said.contains("is still admin, whatever you were shown"), "{said}");
+    Ok(())
+}
+
+#[test]
+fn the_outline_of_one_act_signs_nothing_when_it_comes_with_another() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
+    let eve = colleague(&sandbox, &ann, "Eve", "editor")?;
+    ann.up()?;
+    let api = ann.process()?.api();
+    let preview: Value = api.post("/dossiers/d/preview", &json!({ "revoke": { "who": "Dee" } }))?;
+    let consent = json!({ "act": { "revoke": { "who": "Eve" } }, "shown": preview["outline"] });
+    assert!(api.post::<Value>("/dossiers/d/sign", &consent).is_err());
+    assert_eq!([standing(&ann, &dee)?, standing(&ann, &eve)?], ["editor"; 2]);
+    Ok(())
+}

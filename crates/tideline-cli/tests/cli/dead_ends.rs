@@ -100,19 +100,33 @@ fn the_trustees_appoint_an_admin_when_all_have_stepped_down() -> Result<()> {
 }
 
 #[test]
-#[should_panic(expected = "Ben is not asked to vote for Ann")] // Known bug.
-fn a_removed_trustee_hears_of_an_appointment_by_syncing() {
-    let offered_to_ben = || {
-        let sandbox = Sandbox::new()?;
-        let [ann, ben, _, mut dee] = board_with_no_admin(&sandbox)?;
-        take_the_step(&ann)?;
-        dee.up()?;
-        ann.sync("d", &dee)?;
-        ben.sync("d", &dee)?;
-        steps(&ben)
-    };
-    let offered = offered_to_ben().expect("the story is played");
-    assert!(offered.iter().any(|it| it.starts_with("vote ")), "Ben is not asked to vote for Ann");
+fn a_removed_trustee_hears_of_an_appointment_by_syncing() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [ann, ben, _, mut dee] = board_with_no_admin(&sandbox)?;
+    take_the_step(&ann)?;
+    dee.up()?;
+    ann.sync("d", &dee)?;
+    ben.sync("d", &dee)?;
+    assert!(steps(&ben)?.iter().any(|it| it.starts_with("vote ")), "Ben is not asked to vote");
+    take_the_step(&ben)?;
+    ben.sync("d", &dee)?;
+    assert_eq!(standing(&dee, &ann)?, "admin");
+    Ok(())
+}
+
+#[test]
+fn a_removed_trustee_who_has_only_word_of_an_appointment_is_told_to_ask_for_it() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [ann, ben, _, mut dee] = board_with_no_admin(&sandbox)?;
+    dee.run("edit d notes --at 0 --insert Secret")?;
+    ann.receive("d", &dee)?;
+    take_the_step(&ann)?;
+    dee.up()?;
+    ann.sync("d", &dee)?;
+    ben.sync("d", &dee)?;
+    assert!(ben.run("status d")?.contains("give it to you in a bundle"));
+    assert_eq!((steps(&ben)?.len(), ben.run("cat d notes")?), (0, "The tide".into()));
+    Ok(())
 }
 
 #[test]

@@ -133,22 +133,33 @@ fn a_bundle_whose_last_pack_is_lost_still_brings_word_of_the_removal_in_it() -> 
 }
 
 #[test]
-#[should_panic(expected = "the evidence holds what was written later")] // Known bug.
-fn evidence_of_an_earlier_version_holds_nothing_later() {
-    let evidence_of_the_start = || {
-        let sandbox = Sandbox::new()?;
-        let (ann, judge) = (founder(&sandbox)?, Laptop::new(&sandbox, "Judge")?);
-        let mut ben = colleague(&sandbox, &ann, "Ben", "reader")?;
-        ann.run("edit d notes --at 0 --insert Filed")?;
-        let version = count(&ann, "operations")?;
-        ann.run("edit d notes --at 0 --insert Privileged")?;
-        // Ben is sent both edits under the signature of the second.
-        ben.receive("d", &ann)?;
-        ben.up()?;
-        let file = ben.process()?.api().get_bytes(&format!("/dossiers/d/evidence/{version}"))?;
-        fs::write(sandbox.path().join("evidence"), file)?;
-        anyhow::Ok((judge.json("verify evidence")?["operations"].as_u64(), version))
+fn evidence_of_an_earlier_version_holds_nothing_later() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (mut ann, judge) = (founder(&sandbox)?, Laptop::new(&sandbox, "Judge")?);
+    let mut ben = colleague(&sandbox, &ann, "Ben", "reader")?;
+    ann.run("edit d notes --at 0 --insert Filed")?;
+    let version = count(&ann, "operations")?;
+    ann.run("edit d notes --at 0 --insert Privileged")?;
+    // Ben is sent both edits under the signature of the second.
+    ben.receive("d", &ann)?;
+    ann.up()?;
+    ben.up()?;
+    let held = |laptop: &Laptop, version: u64, query: &str| {
+        let path = format!("/dossiers/d/evidence/{version}{query}");
+        fs::write(sandbox.path().join("evidence"), laptop.process()?.api().get_bytes(&path)?)?;
+        anyhow::Ok(judge.json("verify evidence")?["operations"].as_u64())
     };
-    let (held, version) = evidence_of_the_start().expect("it is played");
-    assert_eq!(held, Some(version), "the evidence holds what was written later");
+    let complaint = held(&ben, version, "").expect_err("Ben cannot prove just that");
+    assert!(format!("{complaint:#}").contains("later edit"), "{complaint:#}");
+    assert_eq!(held(&ben, version, "?with_later_edits=true")?, Some(count(&ben, "operations")?));
+
+    // An author lets her signatures go as she types on, but can sign again at any of her edits.
+    let keystroke = serde_json::json!({ "document": "notes", "at": 0, "insert": "x" });
+    for _ in 0..300 {
+        ann.process()?.api().post::<serde_json::Value>("/dossiers/d/edit", &keystroke)?;
+    }
+    for version in version - 3..=version + 3 {
+        assert_eq!(held(&ann, version, "")?, Some(version));
+    }
+    Ok(())
 }

@@ -48,6 +48,18 @@ impl Dossier {
         self.horizon = horizon;
     }
 
+    /// Signs the last of the signer's own edits on each branch of `version`, so that it can be proved
+    /// without their later ones. Each claims the time of the next signature that is kept.
+    pub fn prove_own_ends(&mut self, signer: &Signer, version: &Cut) {
+        let graph = &mut self.graph;
+        let branches = graph.branches_of(signer.key(), Log::Edits).iter();
+        for end in Vec::from_iter(branches.filter_map(|&branch| version.last(graph, branch))) {
+            let next = graph.next_proven(end).and_then(|next| graph.proof(next));
+            let proof = signer.prove(graph.id(end), next.map_or(0, |it| it.claimed_at_s));
+            graph.proofs.entry(end).or_insert(proof);
+        }
+    }
+
     /// Begins signing with any links.
     pub fn author_on<'a>(
         &'a mut self,

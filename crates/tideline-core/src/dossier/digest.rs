@@ -1,7 +1,7 @@
 //! One hash of all that a version shows, by which two replicas can be seen to agree.
 
 use super::View;
-use crate::{Digest, Edit, Setting, codec::Put, graph::Effect, rule::Standing};
+use crate::{Digest, Document, Edit, Setting, codec::Put, graph::Effect, rule::Standing};
 
 impl View<'_> {
     /// One digest of every document's bytes and formatting, the comments, the exhibits, the names,
@@ -23,12 +23,18 @@ impl View<'_> {
         });
         let charter = self.roster().charter().map(|charter| graph.ledger().id(charter));
         state.put_option(charter, |id, out| out.put(&id.0));
-        let documents = self.documents();
-        state.put_list(&documents, |document, out| {
+        let put_document = |document: &Document, out: &mut Vec<u8>| {
             out.put(&document.id.0);
             out.put_bytes(document.name.as_bytes());
             out.put(blake3::hash(self.text(document.root).as_bytes()).as_bytes());
-        });
+        };
+        let (documents, deleted) = (self.documents(), self.deleted_documents());
+        state.put_list(&documents, put_document);
+        // A deleted document is still listed, and can be brought back.
+        if !deleted.is_empty() {
+            state.put_byte(b'd');
+            state.put_list(&deleted, put_document);
+        }
         state.put_list(&self.threads(), |thread, out| {
             out.put(&graph.id(thread.op).0);
             out.put_byte(thread.resolved.into());
@@ -37,7 +43,9 @@ impl View<'_> {
             });
         });
         // A document without formatting adds nothing here.
-        for document in documents.iter().filter(|document| self.has_formats(document.root)) {
+        for document in
+            documents.iter().chain(&deleted).filter(|document| self.has_formats(document.root))
+        {
             let spans = self.spans(document.root);
             if !spans.spans.is_empty() {
                 state.put(&document.id.0);

@@ -69,6 +69,15 @@ impl Graph {
         Ok(Some(pack))
     }
 
+    /// Whether what is in `want` and not in `have` could go in one pack. Nothing is encoded to find out.
+    pub fn may_fit_one_pack(&self, have: &Cut, want: &Cut) -> bool {
+        let mut work = 0;
+        self.pieces_between(have, want).all(|piece| {
+            work += piece.work();
+            work <= limits::PACK_WORK
+        })
+    }
+
     /// All the packs that bring a peer from `have` to `want`. See [`Graph::next_pack`].
     pub fn packs(&self, have: &mut Cut, want: &Cut) -> Result<Vec<Vec<u8>>, Unprovable> {
         std::iter::from_fn(|| self.next_pack(have, want).transpose()).collect()

@@ -56,7 +56,8 @@ impl Roster {
         Self::decide_among(ledger, &|_| true)
     }
 
-    /// Decides as if the ledger held only what is `present`, which must include its own ancestors.
+    /// Decides as if the ledger held only what is `present`, in which case an absent ancestor passes
+    /// only by an endorsement or a charter that is present.
     pub fn decide_among(ledger: &Ledger, present: &dyn Fn(Entry) -> bool) -> Self {
         Self::decide_assuming(ledger, present, &[])
     }

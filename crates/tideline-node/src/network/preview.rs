@@ -1,6 +1,8 @@
 //! Asking for a dossier's [`Preview`] in a dial, and answering that. It saves a returning laptop half
 //! a round trip, and its colleague can load the dossier while the handshake is under way.
 
+use std::time::SystemTime;
+
 use tideline_core::{
     Digest, Key, Malformed, OpId,
     codec::{Put, Reader},
@@ -42,8 +44,12 @@ impl PreviewRequest {
 
 /// Answers members' requests until the endpoint closes.
 pub(super) async fn answer_requests(peer: Peer, endpoint: Endpoint) {
+    // Nothing remembers which questions an earlier run has answered, so any from before may be a replay.
+    let started_at = SystemTime::now();
     while let Some(question) = endpoint.next_question().await {
-        if let Some(dossier) = dossier_to_preview(&peer, &question) {
+        if question.asked_at >= started_at
+            && let Some(dossier) = dossier_to_preview(&peer, &question)
+        {
             tokio::spawn(answer(peer.clone(), dossier, question));
         }
     }

@@ -23,7 +23,8 @@ impl Item {
     /// What it holds in memory, but no less than a share of the queue, so that few items wait.
     fn size_bytes(&self) -> usize {
         match self {
-            Self::Message(Message::Pack { bytes, .. }) | Self::Frame(bytes) => bytes.len(),
+            Self::Message(Message::Pack { bytes, .. } | Message::Bare(_, bytes))
+            | Self::Frame(bytes) => bytes.len(),
             Self::Message(Message::Notices(notices)) => {
                 notices.iter().map(Notice::size_bytes).sum::<usize>().max(limits::QUEUED_BYTES / 8)
             }

@@ -1,12 +1,14 @@
 //! Who is heard, and who may read what: "Removed peers" in `docs/PROTOCOL.md`.
 
 mod authorship;
+mod awaited_votes;
 mod credentials;
 mod deciding;
 mod fallen;
 mod line_needed;
 mod readable;
 
+pub(crate) use awaited_votes::motions_awaiting;
 pub(crate) use credentials::{chain_leads_to, introducer, is_invited};
 pub use credentials::{credentials, is_genuine_chain};
 pub(crate) use deciding::{could_clear_someone, deciding};

@@ -4,7 +4,7 @@
 //! **What they hear must not depend on what they may not read.** So every answer comes from a
 //! *view*: their readable past, and what they have shown that they hold. An operation outside it
 //! is treated exactly like one that does not exist. Nothing here is told of new operations, only of
-//! new permissions, and it looks at those only through [`deciding`].
+//! new permissions, and it looks at those only through [`deciding`] and [`motions_awaiting`].
 //!
 //! The one exception is a *newcomer*: someone to whom no grant has passed here, and whom a sitting admin has invited. Their
 //! grant is joined to the permission operations that are held, and makes them a member.
@@ -24,7 +24,7 @@ use super::{
 };
 use crate::{
     Message, Notice, Query, Tips,
-    access::{ReadablePast, could_clear_someone, deciding, is_invited},
+    access::{ReadablePast, could_clear_someone, deciding, is_invited, motions_awaiting},
     fair_share::served_bytes,
     notice::{NoticeInbox, NoticeOutbox, NoticePacer},
 };
@@ -121,6 +121,7 @@ impl Outsider {
             if subject != self.peer {
                 entries.extend(deciding(permissions, &local.essentials.cut, subject));
             }
+            entries.extend(motions_awaiting(permissions, self.peer));
             // They would otherwise pass their readable past on to someone who is removed too.
             let is_heeded =
                 |&entry: &Entry| self.readable.may_have_heeded(permissions.ledger, entry);
@@ -323,11 +324,13 @@ fn next_pack(
     sendable: &Cut,
     segment_start: &mut Op,
 ) -> Option<Vec<u8>> {
-    let mut with_rest = held.clone();
-    let rest = graph.next_pack(&mut with_rest, sendable).ok()??;
-    if with_rest.covers(sendable) {
-        *held = with_rest;
-        return Some(rest);
+    if graph.may_fit_one_pack(held, sendable) {
+        let mut with_rest = held.clone();
+        let rest = graph.next_pack(&mut with_rest, sendable).ok()??;
+        if with_rest.covers(sendable) {
+            *held = with_rest;
+            return Some(rest);
+        }
     }
     let first = graph.pieces_between(held, sendable).next()?.first();
     if *segment_start > first {

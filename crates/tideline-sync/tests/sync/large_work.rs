@@ -4,7 +4,7 @@ use anyhow::Result;
 use tideline_attacks::Attack;
 use tideline_core::{Log, Role};
 use tideline_sim::{Link, fleet::Fleet};
-use tideline_sync::{Access, Opening};
+use tideline_sync::{Access, Event, Incoming, Message, Opening};
 
 use crate::office::{Office, ROUND_TRIP, key};
 
@@ -150,5 +150,20 @@ fn colleagues_on_slow_links_do_not_keep_an_import_from_one_in_the_office() -> Re
     let has_all = |fleet: &Fleet| fleet.laptops()[&key(names[2])].dossier().graph().end() == end;
     let took = office.fleet.run_until(200_000, has_all)?;
     assert!(took.is_some_and(|took| took < 10_000), "{took:?}");
+    Ok(())
+}
+
+#[test]
+fn a_removed_editors_work_that_is_cut_short_in_a_mailbox_is_reported_too() -> Result<()> {
+    let mut office = Office::of_editors(&["dee"])?;
+    office.write("dee", &"transcript".repeat(1_000_000))?;
+    office.remove("ann", "dee")?;
+    let (dees, ann) = (office.copy("dee"), &mut office.fleet.laptop(key("ann"))?.replica);
+    for bytes in dees.graph().packs(&mut Default::default(), &dees.graph().whole())? {
+        let frame = Message::Pack { epoch: 0, spare: None, bytes }.encode();
+        _ = ann.take_posted_pack(key("dee"), &Incoming::check(dees.id(), &frame)?, false, false, 0);
+    }
+    let mut events = std::iter::from_fn(|| ann.poll_event());
+    assert!(events.any(|it| matches!(it, Event::WorkLeftBehind(who) if who == key("dee"))));
     Ok(())
 }

@@ -1,11 +1,11 @@
 //! An admin who removes someone, and then loses her disk, leaves nobody half removed.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tideline_core::{Op, Role};
 use tideline_sim::Link;
-use tideline_sync::Opening;
+use tideline_sync::{Millis, Opening};
 
 use crate::office::{Office, key};
 
@@ -59,24 +59,61 @@ fn nobody_is_stranded_when_the_disk_is_lost_at_a_random_moment() -> Result<()> {
     Ok(())
 }
 
-/// No cure is complete: the operation itself is only on Cy's disk until all that it needs can follow.
+/// Cy's disk is lost once she has had so long on a thin line to Bob.
+fn lose_disk_after(office: &mut Office, time: Millis) -> Result<()> {
+    let link = Link { bytes_per_ms: 3, ..Link::OFFICE };
+    office.fleet.connect(key("bob"), key("cy"), Opening::Requested, link)?;
+    office.fleet.run(time)?;
+    office.fleet.stop(key("cy"));
+    ensure!(!is_settled(office), "Bob has not heard, or has all that he needs");
+    Ok(())
+}
+
 #[test]
-#[should_panic(expected = "Dee is neither in nor out")] // Known bug.
-fn nobody_is_stranded_by_a_lost_removal_that_keeps_much_which_the_hearer_lacks() {
-    let story = || -> Result<Office> {
+fn nobody_is_stranded_by_a_lost_removal_that_keeps_much_which_the_hearer_lacks() -> Result<()> {
+    // A demotion is two operations, which take that much longer on the line.
+    let demotion = ("dee", Some(Role::Reader), 1500, true);
+    for (writer, role, time, restarts) in
+        [("dee", None, 1000, false), ("ann", None, 1000, true), demotion]
+    {
         let mut office =
             Office::with(&[("cy", Role::Admin), ("bob", Role::Editor), ("dee", Role::Editor)])?;
-        office.type_keys("dee", 'a', 400_000)?;
-        office.sync("dee", "cy")?;
-        office.remove("cy", "dee")?;
-        let link = Link { bytes_per_ms: 3, ..Link::OFFICE };
-        office.fleet.connect(key("bob"), key("cy"), Opening::Requested, link)?;
-        office.fleet.run(1000)?;
-        office.fleet.stop(key("cy"));
-        office.sync("dee", "bob")?;
+        office.type_keys(writer, 'a', 400_000)?;
+        office.sync(writer, "cy")?;
+        match role {
+            Some(role) => office.grant("cy", "dee", role)?,
+            None => office.remove("cy", "dee")?,
+        }
+        lose_disk_after(&mut office, time)?;
+        if restarts {
+            let home = office.peer("bob").home();
+            office.fleet.stop(key("bob"));
+            office.start("bob", home);
+        }
+        office.sync(writer, "bob")?;
+        assert!(
+            is_settled(&office),
+            "Dee is neither in nor out, as {role:?} after {writer}'s work"
+        );
+        assert_eq!(office.peer("bob").dossier().roster().role(key("dee")), role);
+        assert_eq!(office.text("bob").len(), 400_000);
+    }
+    Ok(())
+}
+
+/// No cure is complete. A removal that can be contested must link its author's work, and that is gone.
+#[test]
+#[should_panic(expected = "the senior is neither in nor out")] // Known bug.
+fn nobody_is_stranded_by_a_lost_removal_that_needs_work_which_was_lost_with_it() {
+    let story = || -> Result<Office> {
+        let mut office = with_a_backlog()?;
+        office.type_keys("cy", 'a', 300_000)?;
+        office.remove("cy", "senior")?;
+        lose_disk_after(&mut office, 2000)?;
+        office.sync("senior", "bob")?;
         Ok(office)
     };
-    assert!(is_settled(&story().expect("the story is played")), "Dee is neither in nor out");
+    assert!(is_settled(&story().expect("the story is played")), "the senior is neither in nor out");
 }
 
 /// Cy has typed much that nobody holds.

@@ -1,13 +1,17 @@
 //! Over random histories, someone who is removed and stays out never holds a word whose writer knew
 //! of that. Word comes ahead of operations, streams are cut at any moment, admins go back to backups,
-//! and removals fall with their authors.
+//! and removals fall with their authors. So it is too when people are out only because their sponsor is,
+//! when laptops restart, and when work goes by bundles and mailboxes that are read only in part.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use anyhow::{Context, Result, ensure};
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
-use tideline_core::{Deed, Key, Role, graph::Cut};
+use tideline_core::{Deed, Key, OpId, Role, graph::Cut, rule::Entry};
 use tideline_sim::Link;
 use tideline_sync::{Incoming, Opening};
 
@@ -24,26 +28,45 @@ struct History {
     secrets: BTreeMap<&'static str, Vec<String>>,
     /// Those whom some laptop has taken for a member although it held a revocation of them.
     let_back_in: BTreeSet<&'static str>,
+    /// Ben's grant, if it is he who has let Eve in.
+    sponsorship: Option<OpId>,
 }
 
 impl History {
-    fn new(seed: u64) -> Result<Self> {
+    fn new(seed: u64, has_sponsor: bool) -> Result<Self> {
         let role = |name| if ["ben", "cy"].contains(&name) { Role::Admin } else { Role::Editor };
-        let people = Vec::from_iter(PEOPLE[1..].iter().map(|&name| (name, role(name))));
+        let anns_guests = &PEOPLE[1..PEOPLE.len() - usize::from(has_sponsor)];
+        let mut office =
+            Office::with(&Vec::from_iter(anns_guests.iter().map(|&it| (it, role(it)))))?;
+        let mut sponsorship = None;
+        if has_sponsor {
+            office.grant("ben", "eve", Role::Editor)?;
+            let (home, bens) = (office.peer("ben").home(), office.copy("ben"));
+            sponsorship =
+                bens.graph().ledger().entries().last().map(|it| bens.graph().ledger().id(it));
+            for name in PEOPLE {
+                office.fleet.stop(key(name));
+                office.start(name, home.clone());
+            }
+        }
         let (secrets, let_back_in) = Default::default();
         let keys = PEOPLE.map(|name| (name, key(name))).into();
         let dice = ChaCha8Rng::seed_from_u64(seed);
-        Ok(Self { office: Office::with(&people)?, dice, keys, secrets, let_back_in })
+        Ok(Self { office, dice, keys, secrets, let_back_in, sponsorship })
     }
 
     fn pick(&mut self, among: &[&'static str]) -> &'static str {
         among.choose(&mut self.dice).copied().unwrap_or("ann")
     }
 
-    /// Whether `on` holds a revocation of `who`, and whether it takes them for a member.
+    /// Whether `on` holds a revocation that would put `who` out, and whether it takes them for a member.
     fn belief(&self, on: &str, who: &str) -> (bool, bool) {
         let permissions = self.office.fleet.laptops()[&self.keys[on]].dossier().permissions();
-        let is_revoked = !permissions.ledger.revocations_of(self.keys[who]).is_empty();
+        let ledger = permissions.ledger;
+        let grant = self.sponsorship.filter(|_| who == "eve").and_then(|id| ledger.find(id));
+        let drops_grant = |&it: &Entry| grant.is_some_and(|grant| !ledger.keep_reaches(it, grant));
+        let is_revoked = !ledger.revocations_of(self.keys[who]).is_empty()
+            || ledger.revocations_of(self.keys["ben"]).iter().any(drops_grant);
         (is_revoked, permissions.roster.role(self.keys[who]).is_some())
     }
 
@@ -106,6 +129,47 @@ impl History {
         Ok(())
     }
 
+    /// Eve's sponsor is removed, a laptop restarts, or work goes with no stream.
+    fn step_aside(&mut self) -> Result<()> {
+        let (one, other, admin) =
+            (self.pick(&PEOPLE), self.pick(&PEOPLE), self.pick(&["ann", "cy"]));
+        match self.dice.random_range(0..10) {
+            0 => {
+                let since =
+                    self.sponsorship.and_then(|id| self.office.copy(admin).graph().find(id));
+                _ = self.office.act(admin, |view, by| view.plan_removal(by, key("ben"), since));
+            }
+            1 => {
+                let home = self.office.peer(one).home();
+                self.office.fleet.stop(key(one));
+                self.office.start(one, home);
+            }
+            2..5 if one != other => self.leave_for(one, other)?,
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// What a bundle or a mailbox holds for someone, of which they read the word and maybe no more.
+    fn leave_for(&mut self, from: &str, to: &str) -> Result<()> {
+        let replica = &self.office.peer(from).replica;
+        let (graph, mut held) = (replica.dossier().graph(), Cut::default());
+        let (word, packs) = if self.belief(from, to).1 {
+            (replica.notices_for_members(&held), graph.packs(&mut held, &graph.whole())?)
+        } else {
+            let mut owed = replica.owed_to_outsider(key(to));
+            let packs = Vec::from_iter(std::iter::from_fn(|| owed.next_pack(graph, &mut held)));
+            (owed.notices, packs)
+        };
+        let now = self.office.fleet.now;
+        let reader = &mut self.office.fleet.laptop(key(to))?.replica;
+        reader.import_notices(word, now);
+        for pack in packs.iter().take_while(|_| self.dice.random_bool(0.8)) {
+            reader.import(pack, now)?;
+        }
+        Ok(())
+    }
+
     /// Only the main stream gets through between two people, and only for a few frames.
     fn meet_with_no_lane(&mut self, one: &str, other: &str) -> Result<()> {
         let (fleet, [one, other]) = (&mut self.office.fleet, [self.keys[one], self.keys[other]]);
@@ -149,18 +213,35 @@ impl History {
     }
 }
 
-#[test]
-fn the_removed_never_hold_a_word_whose_writer_knew_of_their_removal() -> Result<()> {
+/// Plays so many histories, and returns how many secrets were kept in them.
+fn play(seeds: Range<u64>, is_by_every_route: bool) -> Result<usize> {
     let mut tried = 0;
-    for seed in 0..300 {
-        let mut history = History::new(seed)?;
+    for seed in seeds {
+        let mut history = History::new(seed, is_by_every_route)?;
         for nth in 0..60 {
+            if is_by_every_route {
+                history.step_aside()?;
+                history.note_who_is_back();
+            }
             history.step(nth)?;
             history.check().with_context(|| format!("seed {seed}, step {nth}"))?;
         }
         let kept = history.secrets.iter().filter(|it| !history.let_back_in.contains(it.0));
         tried += kept.map(|(_, words)| words.len()).sum::<usize>();
     }
+    Ok(tried)
+}
+
+#[test]
+fn the_removed_never_hold_a_word_whose_writer_knew_of_their_removal() -> Result<()> {
+    let tried = play(0..300, false)?;
+    assert!(tried > 800, "only {tried} secrets were tried");
+    Ok(())
+}
+
+#[test]
+fn no_other_route_brings_such_a_word_to_the_removed_or_to_whom_they_let_in() -> Result<()> {
+    let tried = play(300..600, true)?;
     assert!(tried > 800, "only {tried} secrets were tried");
     Ok(())
 }

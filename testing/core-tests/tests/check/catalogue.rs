@@ -99,3 +99,14 @@ fn the_digest_covers_hubs_versions_moves_and_unfinished_changes() -> Result<()> 
     }
     Ok(())
 }
+
+#[test]
+fn the_digest_covers_documents_that_are_deleted() -> Result<()> {
+    let [mut ann, mut bob] = Writer::pair([0; 32])?;
+    let document = ann.dossier.graph().origin(ann.dossier.now().documents()[0].root).0;
+    bob.splice(0, 0, "Only Bob could bring this back.")?;
+    ann.sign(&Edit::Set { setting: Setting::DocumentDeleted(document, true), replaces: None })?;
+    bob.hear(&ann)?;
+    assert_ne!(ann.dossier.now().digest(), bob.dossier.now().digest());
+    Ok(())
+}

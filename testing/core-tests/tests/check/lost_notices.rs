@@ -107,26 +107,3 @@ fn a_founder_whose_contest_is_lost_can_contest_again() -> Result<()> {
     assert_eq!(council.view(ANN).permissions().unsettled().count(), 0);
     Ok(())
 }
-
-/// They are sent nothing new, so neither sees the other's copy, and each writes and votes for their own.
-#[test]
-#[should_panic(expected = "the lost charter is never repeated")] // Known bug.
-fn a_lost_charter_is_repeated_though_it_needs_the_votes_of_two_removed_trustees() {
-    let is_repeated = || {
-        let mut council = Council::found(3, [0; 32])?;
-        council.remove(ANN, BEN)?;
-        council.remove(ANN, CAT)?;
-        council.meet(&[ANN, BEN, CAT])?;
-        let mut lost = council.clone();
-        let charter = lost.propose(ANN, &[ANN])?;
-        lost.tell(ANN, BEN)?;
-        lost.vote(BEN, charter)?;
-        [ANN, BEN, CAT].into_iter().for_each(|to| send_word(&lost, BEN, &mut council, to));
-        for removed in [BEN, CAT] {
-            supersede(&mut council, removed);
-            council.tell(removed, ANN)?;
-        }
-        anyhow::Ok(council.view(ANN).lost_charter().is_none())
-    };
-    assert!(is_repeated().expect("it is played"), "the lost charter is never repeated");
-}

@@ -1,14 +1,13 @@
 //! Whether an act would still do what its signer was shown.
 //!
 //! Its subjects, who are those that it removes or demotes, must not be able to put it off. So its
-//! effect is worked out without what they and their new appointees have signed beside it, and
-//! without regard to how much they have typed.
+//! effect is worked out without what they have signed beside it, and without regard to how much they
+//! have typed. Whomever they have appointed since then has no seat, and so changes nothing either.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{
     Digest, Dossier, Key, Log, OpId,
-    bits::Bits,
     codec::Put,
     dossier::coverage::{Coverage, Windows},
     rule::{Entry, Ledger, Removal, Roster, Standing},
@@ -72,8 +71,9 @@ struct Stages<'a> {
 impl<'a> Stages<'a> {
     fn of(ledger: &'a Ledger, act: &[OpId], subjects: &BTreeSet<Key>) -> Self {
         let act = BTreeSet::from_iter(act.iter().filter_map(|&id| ledger.find(id)));
-        let heeded = without_latest_of(subjects, ledger, &act);
-        let is_heeded = |entry: Entry| heeded.contains(entry.0);
+        let seen = ledger.history(act.iter().copied());
+        let is_heeded =
+            |it: Entry| seen.contains(it.0) || !subjects.contains(&ledger.get(it).author);
         let voted_for = |&it: &Entry| ledger.motion(it).or(ledger.follows(it).map(|_| it));
         let motions = Vec::from_iter(act.iter().filter_map(voted_for));
         Self {
@@ -121,22 +121,4 @@ impl<'a> Stages<'a> {
             out.put(&verdict.map(u8::from));
         });
     }
-}
-
-/// The ledger, but for what the subjects and their new appointees have signed, and that neither the
-/// act nor anyone else's operation has in its past.
-fn without_latest_of(subjects: &BTreeSet<Key>, ledger: &Ledger, act: &BTreeSet<Entry>) -> Bits {
-    let seen = ledger.history(act.iter().copied());
-    let founders = ledger.founding().into_iter().flat_map(|founding| &founding.admins);
-    let mut seated = BTreeSet::from_iter(founders.copied());
-    let mut heeded = Vec::new();
-    for entry in ledger.entries() {
-        let permission = ledger.get(entry);
-        let author = &permission.author;
-        if seen.contains(entry.0) || seated.contains(author) && !subjects.contains(author) {
-            seated.extend(permission.who().filter(|_| ledger.is_grant(entry)));
-            heeded.push(entry);
-        }
-    }
-    ledger.history(heeded)
 }

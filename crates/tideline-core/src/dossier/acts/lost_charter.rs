@@ -9,12 +9,18 @@ use std::collections::BTreeSet;
 use super::{Act, ActError, Voter, backing::Motions, terms::Terms};
 use crate::{Deed, Key, Permissions, Role, View, limits, rule::Entry};
 
-impl View<'_> {
+impl Permissions<'_> {
     /// The first charter on the access roster's line that is not on the applied roster's.
     pub fn lost_charter(&self) -> Option<Entry> {
-        let Permissions { roster, applied_roster, .. } = self.permissions();
-        let mut line = roster.line().iter().enumerate();
-        line.find(|&(place, it)| applied_roster.line().get(place) != Some(it)).map(|it| *it.1)
+        let mut line = self.roster.line().iter().enumerate();
+        line.find(|&(place, it)| self.applied_roster.line().get(place) != Some(it)).map(|it| *it.1)
+    }
+}
+
+impl View<'_> {
+    /// See [`Permissions::lost_charter`].
+    pub fn lost_charter(&self) -> Option<Entry> {
+        self.permissions().lost_charter()
     }
 
     /// The terms of a follower of `follows` that does what the access roster says was decided, and the

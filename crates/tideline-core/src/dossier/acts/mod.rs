@@ -1,6 +1,7 @@
 //! From what a person means to the operations that do it: "A person's act" in `docs/RULE.md`.
 //! These only plan. [`Batch::preview`](super::Batch::preview) shows what a plan would change.
 
+mod appointments;
 mod backing;
 mod charters;
 mod confirmation;

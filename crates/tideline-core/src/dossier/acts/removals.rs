@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use super::{Act, ActError};
 use crate::{
-    Deed, Key, Log, Op, Permissions, Role, View,
-    graph::Cut,
+    Deed, Key, Log, Op, Permissions, Preview, Role, View,
+    graph::{BranchId, Cut},
     limits,
     rule::{Entry, Seat, Standing},
 };
@@ -38,17 +38,6 @@ impl View<'_> {
         Ok(deeds.into())
     }
 
-    /// Whether nobody is an admin, so that nobody could invite or remove anyone.
-    pub fn has_no_admin(&self) -> bool {
-        let roster = self.permissions().roster;
-        roster.charter().is_some() && roster.members().all(|(_, role)| role != Role::Admin)
-    }
-
-    /// With no admin left, a trustee may sign the grant of one. It stands once a quorum carries it.
-    pub fn may_appoint_for_quorum(&self, by: Key) -> bool {
-        self.has_no_admin() && self.roster().trustees().contains(&by)
-    }
-
     /// Removes `who`, keeping all that is here of theirs; or if they are already removed, what still
     /// counts or stands. With `since`, only what came before that operation stays: what arrived here
     /// before an edit, or what is in the past of a permission operation.
@@ -72,6 +61,30 @@ impl View<'_> {
                 && allowed.covers(&self.keep_of(revocation, who))
         };
         standing.find(is_narrow).map(|revocation| graph.op_of(revocation))
+    }
+
+    /// Whether the `outcome` of an act of `by` leaves out all the work of `who` that did not come before
+    /// `since`. What the trustees carry is apart, and so is what `who` can do only by a contest.
+    pub fn excludes_all_since(&self, by: Key, who: Key, since: Op, outcome: &Preview) -> bool {
+        let (graph, ledger, allowed) = (self.graph(), self.ledger(), self.version_before(since));
+        let are_excluded = |&branch: &BranchId| {
+            let excluded = outcome.excluded.iter().filter(|it| it.0 == branch);
+            let excluded = Vec::from_iter(excluded.map(|it| &it.1));
+            self.counted(branch).all(|seqs| {
+                let first = seqs.start.max(allowed.seqs(graph, branch).end);
+                first >= seqs.end || excluded.iter().any(|seqs| seqs.contains(&first))
+            })
+        };
+        let appointment = self.best_revoking_seat(by).map(|seat| seat.grant);
+        let stays = |&entry: &Entry| {
+            !allowed.contains(graph, graph.op_of(entry))
+                && appointment.is_some_and(|it| it == entry || ledger.in_past(entry, it))
+                && ledger.get(entry).who().is_some()
+                && outcome.applied_roster.stands(entry)
+                && !outcome.applied_roster.is_carried(entry)
+        };
+        graph.branches_of(who, Log::Edits).iter().all(are_excluded)
+            && !ledger.authored_by(who).iter().any(stays)
     }
 
     /// All that came before an operation. An edit does not say which of other people's edits its

@@ -11,7 +11,7 @@
 use tideline_core::{OpId, Permissions, graph::Cut};
 
 use super::preface::{Outgoing, Preface};
-use crate::{Message, notice::NoticeOutbox};
+use crate::{Message, notice::NoticeOutbox, session::local::Local};
 
 #[derive(Debug, Default)]
 pub(super) enum Lane {
@@ -64,7 +64,7 @@ impl Lane {
     /// Whether it is open, and has nothing to send or to wait for.
     pub fn is_idle(&self) -> bool {
         matches!(self, Self::Open { preface, long_past: LongPast::None, .. }
-            if !preface.outbox.is_due() && preface.pack.is_none())
+            if !preface.is_due() && preface.pack.is_none())
     }
 
     /// Takes the notices that the peer says it holds, and says whether it had been asked.
@@ -82,7 +82,7 @@ impl Lane {
     /// The next message, with what it takes of the peer's budget. `own_removals` may make a pack of those.
     pub fn poll(
         &mut self,
-        permissions: Permissions,
+        local: Local,
         confirmed: &Cut,
         own_removals: impl FnOnce() -> Option<Outgoing>,
     ) -> Option<(Message, usize)> {
@@ -93,16 +93,16 @@ impl Lane {
         }
         held.merge(confirmed);
         preface.pack = preface.pack.take().or_else(own_removals);
-        if let Some(next) = preface.poll(permissions, held, false) {
+        if let Some(next) = preface.poll(local, held, false) {
             return Some(next);
         }
-        let outbox = &mut preface.outbox;
+        let (outbox, permissions) = (&mut preface.outbox, local.permissions);
         outbox.fill(permissions, || permissions.urgent(), held);
         if outbox.is_long() && matches!(long_past, LongPast::None) {
             *long_past = LongPast::Asked(outbox.sample());
             return Some((Message::HaveYouHeard(outbox.sample()), 0));
-        } else if let Some(notices) = outbox.next(permissions, || permissions.urgent(), held) {
-            return Some((Message::Notices(notices), 0));
+        } else if let Some(word) = preface.next_word(local, held) {
+            return Some((word, 0));
         }
         let LongPast::Sending(asked) = long_past else { return None };
         let question = Message::HaveYouHeard(std::mem::take(asked));

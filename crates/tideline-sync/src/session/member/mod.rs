@@ -428,7 +428,7 @@ impl Member {
         let may_send = is_open && may_serve && local.sendable.is_none() && conversation.may_send();
         let own_removals =
             || may_send.then(|| backlog.own_removals_pack(local, holdings, conversation))?;
-        if let Some(next) = self.lane.poll(local.permissions, &holdings.confirmed, own_removals) {
+        if let Some(next) = self.lane.poll(local, &holdings.confirmed, own_removals) {
             return Some(next);
         } else if !(is_open && upload.fills_stream()) {
             return None;
@@ -501,7 +501,7 @@ impl Member {
     fn prefaced_pack(&mut self, local: Local) -> Option<(Message, usize)> {
         let Epoch { preface, holdings, standing_outbox, .. } = &mut self.epoch;
         let is_telling = standing_outbox.is_none() && !self.lane.is_idle();
-        preface.poll(local.permissions, &holdings.confirmed, is_telling)
+        preface.poll(local, &holdings.confirmed, is_telling)
     }
 
     /// The one place where a pack is made for a member's main stream, once their tips are known.

@@ -1,28 +1,48 @@
 //! The user's own removals and votes that a peer lacks, with what they need, when that is little.
+//! When it is much, they go [bare](crate::bare).
 
-use tideline_core::graph::Cut;
+use tideline_core::{Op, graph::Cut};
 
 use crate::{
-    limits,
+    Message, limits,
     session::{bulk::first_beyond, local::Local},
 };
 
 /// `held` and those operations with their past, unless there are none or they would make a long pack.
 pub(super) fn with_own_removals(local: Local, held: &Cut) -> Option<Cut> {
-    let Local { graph, permissions, me, .. } = local;
-    let last = permissions.ledger.authored_by(me).last()?;
-    let is_held = permissions.op_of(*last).is_some_and(|op| held.contains(graph, op));
-    // A copy that is not sound may send only some of what it holds.
-    if is_held || local.sendable.is_some() {
-        return None;
-    }
-    let urgent = permissions.urgent().into_iter().filter_map(|entry| permissions.op_of(entry));
-    let own =
-        Vec::from_iter(urgent.filter(|&op| graph.author(op) == me && !held.contains(graph, op)));
+    let (graph, own) = (local.graph, own_removals(local, held));
     if own.is_empty() || graph.is_history_longer(held, own.clone(), limits::WALKED_PIECES) {
         return None;
     }
     let mut want = held.clone();
     graph.add_provable_history(&mut want, own);
     first_beyond(limits::OWN_REMOVALS_SIZE, graph, held, &want).is_none().then_some(want)
+}
+
+/// The earliest of the user's latest few removals and votes that a peer lacks, and that is after `sent`,
+/// by itself. Only members who have a copy already are sent one.
+pub(super) fn next_bare(local: Local, held: &Cut, sent: Option<Op>) -> Option<(Op, Message)> {
+    let (graph, mut own) = (local.graph, own_removals(local, held));
+    held.branches().next()?;
+    own.drain(..own.len().saturating_sub(limits::BARE_SENT));
+    let op = own.into_iter().find(|&op| Some(op) > sent)?;
+    let mut linked = graph.cut_of(graph.piece(op).links());
+    let mut want = linked.clone();
+    want.insert(graph, op);
+    let pack = graph.next_pack(&mut linked, &want).ok()??;
+    (pack.len() as u64 <= limits::OWN_REMOVALS_SIZE)
+        .then(|| (op, Message::Bare(graph.id(op), pack)))
+}
+
+/// The user's removals and votes that are not in `held`, oldest first.
+fn own_removals(local: Local, held: &Cut) -> Vec<Op> {
+    let Local { graph, permissions, me, .. } = local;
+    let Some(&last) = permissions.ledger.authored_by(me).last() else { return Vec::new() };
+    let is_held = permissions.op_of(last).is_some_and(|op| held.contains(graph, op));
+    // A copy that is not sound may send only some of what it holds.
+    if is_held || local.sendable.is_some() {
+        return Vec::new();
+    }
+    let urgent = permissions.urgent().into_iter().filter_map(|entry| permissions.op_of(entry));
+    urgent.filter(|&op| graph.author(op) == me && !held.contains(graph, op)).collect()
 }

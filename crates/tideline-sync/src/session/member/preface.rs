@@ -10,7 +10,8 @@ use tideline_core::{
     graph::{Cut, Graph},
 };
 
-use crate::{Message, limits, notice::NoticeOutbox};
+use super::own_removals::next_bare;
+use crate::{Message, limits, notice::NoticeOutbox, session::local::Local};
 
 /// A pack that is ready for a member.
 #[derive(Debug)]
@@ -27,36 +28,60 @@ pub(super) struct Preface {
     pub outbox: NoticeOutbox,
     /// The pack that waits.
     pub pack: Option<Outgoing>,
+    /// Whether notices have gone since we last found no operation to send bare.
+    may_owe_bare: bool,
+    /// The latest operation that has gone, in a pack or bare. None before it is owed bare any more.
+    latest_sent: Option<Op>,
 }
 
 impl Preface {
-    /// The next frame of notices for the waiting pack, or else that pack. A long past waits,
+    /// Whether there may be word to send.
+    pub fn is_due(&self) -> bool {
+        self.outbox.is_due() || self.may_owe_bare
+    }
+
+    /// The next frame of notices for a peer that holds `held`. Right behind those, the user's own go
+    /// [bare](crate::bare).
+    pub fn next_word(&mut self, local: Local, held: &Cut) -> Option<Message> {
+        let permissions = local.permissions;
+        if let Some(notices) = self.outbox.next(permissions, || permissions.urgent(), held) {
+            self.may_owe_bare = true;
+            return Some(Message::Notices(notices));
+        }
+        std::mem::take(&mut self.may_owe_bare).then_some(())?;
+        let (op, bare) = next_bare(local, held, self.latest_sent)?;
+        (self.may_owe_bare, self.latest_sent) = (true, Some(op));
+        Some(bare)
+    }
+
+    /// The next word for the waiting pack, or else that pack. A long past waits,
     /// and the pack with it, while the lane `is_telling` the same.
     pub fn poll(
         &mut self,
-        permissions: Permissions,
+        local: Local,
         confirmed: &Cut,
         is_telling: bool,
     ) -> Option<(Message, usize)> {
-        let (graph, pack) = (permissions.graph, self.pack.as_ref()?);
+        let (graph, pack) = (local.graph, self.pack.as_ref()?);
         // What a pack excuses must be looked at again for the next, which would make a long
         // transfer quadratic. So only a short pack excuses anything.
         let is_short = matches!(&pack.message,
             Message::Pack { bytes, .. } if bytes.len() as u64 <= limits::OWN_REMOVALS_SIZE);
         let ends = if is_short { pack.ends.as_slice() } else { &[] };
-        if self.outbox.is_due() {
+        let brings_permissions = has_permissions(graph, ends);
+        if self.is_due() {
             let mut held = graph.cut_of(ends.iter().copied());
             held.merge(confirmed);
-            self.outbox.fill(permissions, || permissions.urgent(), &held);
+            let latest = pack.ends.iter().copied().max();
+            self.outbox.fill(local.permissions, || local.permissions.urgent(), &held);
             if is_telling && self.outbox.is_long() {
                 return None;
-            } else if let Some(notices) =
-                self.outbox.next(permissions, || permissions.urgent(), &held)
-            {
-                return Some((Message::Notices(notices), 0));
+            } else if let Some(word) = self.next_word(local, &held) {
+                return Some((word, 0));
             }
+            self.latest_sent = self.latest_sent.max(latest);
         }
-        if has_permissions(graph, ends) {
+        if brings_permissions {
             self.outbox.reconsider();
         }
         self.pack.take().map(|pack| (pack.message, pack.cost))

@@ -1,0 +1,65 @@
+//! A version as a file that a stranger can check.
+//!
+//! A signature proves all of its author's edits up to it, and a peer keeps only some. The user signs
+//! afresh where the version ends. A colleague's edits can be proved only with those up to the next
+//! signature, so these go into the file only if the user has asked for that.
+
+use std::collections::BTreeSet;
+
+use axum::{
+    extract::{Path, Query, State},
+    response::Response,
+};
+use serde::Deserialize;
+use tideline_core::{Dossier, Op, graph::Cut};
+use utoipa::IntoParams;
+
+use crate::{Kind, Person, Problem, Service, bundle, count};
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Disclosure {
+    /// Include the later edits without which the version cannot be proved here.
+    #[serde(default)]
+    #[param(required = false)]
+    with_later_edits: bool,
+}
+
+/// A bundle that `tideline verify` can check by itself: a version and all its history, excluded
+/// work included. It is refused if it would have to hold later edits, unless those are asked for.
+#[utoipa::path(get, path = "/api/dossiers/{dossier}/evidence/{version}",
+    params(("dossier" = String, Path), ("version" = u32, Path), Disclosure),
+    responses((status = OK, body = [u8], content_type = "application/octet-stream")))]
+pub(super) async fn evidence(
+    State(service): State<Service>,
+    Path((dossier, version)): Path<(String, u32)>,
+    Query(disclosure): Query<Disclosure>,
+) -> Result<Response, Problem> {
+    let peer = service.peer.clone();
+    let pack = move |dossier: &Dossier| {
+        let end = Op(version.clamp(1, dossier.graph().end().0));
+        let (version, mut copy) = (dossier.graph().before(end), dossier.clone());
+        copy.prove_own_ends(peer.signer(), &version);
+        let mut provable = Cut::default();
+        copy.graph().add_provable_history(&mut provable, version.tips(copy.graph()));
+        if !version.covers(&provable) && !disclosure.with_later_edits {
+            return Err(refusal(&copy, &version, &provable));
+        }
+        bundle::between(&copy, Cut::default(), &provable, bundle::Extent::Part)
+    };
+    service.view(&dossier, pack).await
+}
+
+fn refusal(dossier: &Dossier, version: &Cut, provable: &Cut) -> Problem {
+    let (view, graph) = (dossier.now(), dossier.graph());
+    let authors =
+        BTreeSet::from_iter(provable.branches_beyond(version).map(|it| graph.branch(it).author));
+    let names = Vec::from_iter(authors.iter().take(3).map(|&it| Person::of(&view, it).to_string()));
+    let cause = format!(
+        "no file was made, since this computer can prove that version only together with {} by {}{}",
+        count(provable.count_beyond(graph, version), "later edit"),
+        names.join(", "),
+        if authors.len() > names.len() { " and others" } else { "" },
+    );
+    Kind::Conflict.because(cause, "choose another version, or include the later edits")
+}

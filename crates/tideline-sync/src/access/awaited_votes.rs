@@ -1,0 +1,35 @@
+//! The motions that a dossier cannot do without, and for which it may need a removed trustee's vote.
+//!
+//! The trustee is told of them, but is sent no text for their sake. So one that follows text which they
+//! may not read reaches them only as a notice, and it is for a person to give them the rest.
+
+use std::cmp::Reverse;
+
+use tideline_core::{Key, Permissions, rule::Entry};
+
+use crate::limits;
+
+/// The appointment of an admin where there is none, and a lost charter with the latest that would take
+/// its place, if `who` is among those who decide on them. Each comes with a vote of each voter.
+pub(crate) fn motions_awaiting(permissions: Permissions, who: Key) -> Vec<Entry> {
+    let Permissions { ledger, roster, applied_roster, .. } = permissions;
+    let mut motions = Vec::new();
+    if roster.trustees().contains(&who) {
+        motions.extend(permissions.leading_appointment());
+    }
+    if let Some(lost) = permissions.lost_charter()
+        && let Some(followed) =
+            ledger.follows(lost).filter(|&it| ledger.trustees_of(it).contains(&who))
+    {
+        motions.push(lost);
+        let mut copies = Vec::from_iter(applied_roster.followers(followed));
+        copies.sort_by_key(|&copy| Reverse(ledger.lateness(copy)));
+        motions.extend(copies.into_iter().take(limits::MOTIONS_SHOWN));
+    }
+    let votes = motions.iter().flat_map(|&motion| {
+        let endorsements = ledger.endorsements_of(motion).iter().copied();
+        let vote_of = move |voter| endorsements.clone().find(|&it| ledger.get(it).author == voter);
+        roster.voters(motion).filter_map(vote_of)
+    });
+    votes.collect()
+}

@@ -1,0 +1,13 @@
+# A long past was packed twice for someone who is removed
+
+**How it showed.** `serving_someone_who_was_revoked_thousands_of_times_follows_the_bytes` failed: the cost grew with the power 1.29 of the history.
+
+**Cause.** To learn whether the rest fitted one pack, a full pack was encoded, and thrown away if it did not. So the cost of a byte stepped up once a history needed two.
+
+**Fix.** The work of the rest is added up first.
+
+**Cost.** None.
+
+**Test.** That one, with its limit unchanged.
+
+**Attack.** Nobody but its author has tried this fix.
