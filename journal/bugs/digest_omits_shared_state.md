@@ -11,4 +11,4 @@ knew of a move.
 
 **Test.** `the_digest_covers_hubs_versions_moves_and_unfinished_changes`. Only the story was seen to fail before the fix.
 
-**Attack.** A second engineer found that deleted documents, which are listed and can be brought back, were left out too. They are now covered, which changes the digest of a dossier that has any: `the_digest_covers_documents_that_are_deleted`. Marks and excluded work are still not in it.
+**Attack.** A second engineer found that deleted documents, which are listed and can be brought back, were left out too. They are now covered, which changes the digest of a dossier that has any: `the_digest_covers_documents_that_are_deleted`, which was not run without the fix. Marks and excluded work are still not in it.

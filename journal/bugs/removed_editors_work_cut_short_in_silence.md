@@ -13,4 +13,4 @@ editor shows the alert, but not yet the warning beside *Restore*. A third peer c
 
 **Test.** `excluded_work_that_is_cut_short_is_reported_on_both_sides_and_not_restored_as_whole`. Only the story was seen to fail before the fix.
 
-**Attack.** A second engineer found that work which came by a mailbox was still cut short in silence. It is now noted wherever a pack is declined: `a_removed_editors_work_that_is_cut_short_in_a_mailbox_is_reported_too`. That tells the receiver, and not the author.
+**Attack.** A second engineer found that work which came by a mailbox was still cut short in silence. It is now noted wherever a pack is declined: `a_removed_editors_work_that_is_cut_short_in_a_mailbox_is_reported_too`, which was not run without the fix. That tells the receiver, and not the author.

@@ -8,6 +8,6 @@
 
 **Cost.** None.
 
-**Test.** That one, with its limit unchanged.
+**Test.** That one, with its limit unchanged. The power is now 1.08.
 
 **Attack.** Nobody but its author has tried this fix.
