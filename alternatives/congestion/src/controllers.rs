@@ -25,7 +25,7 @@ impl FromStr for Contender {
         reno.initial_window(window);
         let factory: Arc<dyn ControllerFactory + Send + Sync> = match kind {
             "cubic" => cubic,
-            "filtered" => Arc::new(shipped::Factory(cubic)),
+            "filtered" => Arc::new(shipped::Factory(Arc::new(move || window as u32))),
             "reno" => Arc::new(reno),
             "gentle-reno" => Arc::new(reno.loss_reduction_factor(0.95).clone()),
             "bbr" => Arc::new(Bbr3Config::default().initial_window(window).clone()),

@@ -106,3 +106,7 @@ pub const MAILBOX_IDLE: Duration = Duration::from_secs(5);
 /// What the mailboxes send before anything is confirmed. An ordinary catch-up that was left in 300
 /// parcels is a page of 370 kB, and is paced by this too. `journal/mailbox.md` has the trade-off.
 pub const MAILBOX_FIRST_FLIGHT_BYTES: u32 = 1 << 20;
+/// The hub's line is taken for busy while this much of the mailboxes' replies is unconfirmed.
+pub const MAILBOX_BUSY_BYTES: usize = 512 << 10;
+/// What they then send a new caller before anything is confirmed.
+pub const MAILBOX_BUSY_FIRST_FLIGHT_BYTES: u32 = 16 << 10;

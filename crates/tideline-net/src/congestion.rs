@@ -24,12 +24,17 @@ const RANDOM_LOSS: f64 = 0.05;
 /// That share is an average over about this many packets.
 const AVERAGED_PACKETS: f64 = 200.0;
 
+/// Gives the first congestion window of each new path: the bytes that are sent before any is confirmed.
+pub type FirstFlight = Arc<dyn Fn() -> u32 + Send + Sync>;
+
 /// Makes a [`LossFilter`] for each path.
-pub(crate) struct Factory(pub Arc<CubicConfig>);
+pub(crate) struct Factory(pub FirstFlight);
 
 impl ControllerFactory for Factory {
     fn build(self: Arc<Self>, now: Instant, packet_bytes: u16) -> Box<dyn Controller> {
-        let cubic = Cubic::new(self.0.clone(), now, packet_bytes);
+        let mut config = CubicConfig::default();
+        config.initial_window(self.0().into());
+        let cubic = Cubic::new(config.into(), now, packet_bytes);
         Box::new(LossFilter { cubic, signs: Signs::default() })
     }
 }

@@ -22,8 +22,8 @@ use tokio::{
 };
 
 use crate::{
-    BindError, Budget, Change, Connection, DialError, Discovery, Hub, HubState, Key, Password,
-    Question,
+    BindError, Budget, Change, Connection, DialError, Discovery, FirstFlight, Hub, HubState, Key,
+    Password, Question,
     addressee::{self, Addressee},
     aliases::Remote,
     changes, ciphers,
@@ -60,7 +60,7 @@ pub struct Config {
     /// Whether to ask each router to forward a port. It has no effect on those peers either.
     pub port_mapping: bool,
     /// The first congestion window towards a caller: what is sent to them before anything is confirmed.
-    pub first_flight_bytes: u32,
+    pub first_flight: FirstFlight,
     /// What its connections are charged to, with whatever else the process holds for remote parties.
     pub budget: Budget,
     /// Whether a key is known here, so that it is answered even during a flood of strangers.
@@ -78,7 +78,7 @@ impl Config {
             advertise: None,
             discovery: false,
             port_mapping: false,
-            first_flight_bytes: limits::FIRST_CONGESTION_WINDOW_BYTES,
+            first_flight: Arc::new(|| limits::FIRST_CONGESTION_WINDOW_BYTES),
             budget: Budget::new(limits::BUDGET_BYTES),
             knows: Arc::new(|_| true),
             password: None,
@@ -133,7 +133,7 @@ impl Endpoint {
         let mut tasks = JoinSet::new();
         let narrow =
             quic.create_server_config_builder(vec![PROTOCOL.to_vec()]).set_transport_config(
-                limits::transport_config(limits::NARROW_WINDOW_BYTES, config.first_flight_bytes),
+                limits::transport_config(limits::NARROW_WINDOW_BYTES, config.first_flight.clone()),
             );
         let own = Addressee { quic: quic.clone(), listen, advertise: config.advertise };
         let (narrow, budget) = (Arc::new(narrow.build()), config.budget.clone());
@@ -393,7 +393,7 @@ fn builder(config: &Config) -> Builder {
         .alpns(vec![PROTOCOL.to_vec()])
         .transport_config(limits::transport_config(
             limits::WIDE_WINDOW_BYTES,
-            config.first_flight_bytes,
+            config.first_flight.clone(),
         ))
         // Resuming a session with a narrower first window than it began with is a protocol error,
         // so a member who redialled a besieged peer would be turned away.

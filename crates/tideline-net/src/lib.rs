@@ -62,6 +62,7 @@ mod throttle;
 
 pub use budget::{Account, Budget, Charge, Origin};
 pub use changes::Change;
+pub use congestion::FirstFlight;
 pub use connection::{Connection, Traffic};
 pub use discovery::{Circle, Discovery, Neighbour};
 pub use endpoint::{Config, Endpoint, Knows};

@@ -3,9 +3,8 @@
 use std::{num::NonZeroUsize, sync::Arc, time::Duration};
 
 use iroh::endpoint::{QuicTransportConfig, QuicTransportConfigBuilder, VarInt};
-use noq_proto::congestion::CubicConfig;
 
-use crate::congestion;
+use crate::{FirstFlight, congestion};
 
 const KIB: u32 = 1024;
 const MIB: u32 = 1024 * KIB;
@@ -187,25 +186,23 @@ pub(crate) const SOCKET_BUFFER_BYTES: usize = 4 * MIB as usize;
 /// The settings with which every call is answered.
 pub(crate) fn transport_config(
     first_window_bytes: u32,
-    first_flight_bytes: u32,
+    first_flight: FirstFlight,
 ) -> QuicTransportConfig {
-    let builder = transport_builder(first_window_bytes, first_flight_bytes);
+    let builder = transport_builder(first_window_bytes, first_flight);
     builder.keep_alive_interval(LISTENERS_KEEP_ALIVE).build()
 }
 
 /// The settings for a dial. If it `asks` a question, the answer comes on a one-way stream.
 pub(crate) fn transport_config_for_dialling(asks: bool) -> QuicTransportConfig {
-    let builder = transport_builder(WIDE_WINDOW_BYTES, FIRST_CONGESTION_WINDOW_BYTES)
+    let builder = transport_builder(WIDE_WINDOW_BYTES, Arc::new(|| FIRST_CONGESTION_WINDOW_BYTES))
         .keep_alive_interval(DIALLERS_KEEP_ALIVE);
     builder.max_concurrent_uni_streams(u32::from(asks).into()).build()
 }
 
 fn transport_builder(
     first_window_bytes: u32,
-    first_flight_bytes: u32,
+    first_flight: FirstFlight,
 ) -> QuicTransportConfigBuilder {
-    let mut cubic = CubicConfig::default();
-    cubic.initial_window(first_flight_bytes.into());
     QuicTransportConfig::builder()
         .max_concurrent_bidi_streams(STRANGER_STREAMS.into())
         .max_concurrent_uni_streams(0_u32.into())
@@ -219,5 +216,5 @@ fn transport_builder(
         .mtu_discovery_config(None)
         .initial_rtt(INITIAL_ROUND_TRIP)
         .persistent_congestion_threshold(OUTAGE_PROBE_TIMEOUTS)
-        .congestion_controller_factory(Arc::new(congestion::Factory(cubic.into())))
+        .congestion_controller_factory(Arc::new(congestion::Factory(first_flight)))
 }

@@ -2,6 +2,7 @@
 //! is shown to the keys that its poster wrapped it for.
 
 mod alarms;
+mod line;
 mod listing;
 mod posting;
 mod service;

@@ -11,14 +11,15 @@ use std::{
 use tideline_core::Key;
 use tideline_mailbox::{Request, limits::FRAME_BYTES};
 use tideline_net::{
-    BindError, Config, Connection, Endpoint, FrameReceiver, FrameSender, Hub, Knows, Password,
+    BindError, Config, Connection, Endpoint, FirstFlight, FrameReceiver, FrameSender, Hub, Knows,
+    Password,
 };
 use tokio::{
     task::spawn_blocking,
     time::{interval, timeout},
 };
 
-use super::{Caller, Store, turns::Turns};
+use super::{Caller, Store, line::Line, turns::Turns};
 use crate::{identity::Identity, limits, metrics::Metrics};
 
 pub(crate) struct Service {
@@ -26,6 +27,7 @@ pub(crate) struct Service {
     password: Password,
     store: Mutex<Store>,
     turns: Turns,
+    line: Line,
     metrics: Arc<Metrics>,
 }
 
@@ -43,10 +45,13 @@ impl Service {
         // A laptop whose clock is wrong cannot show the password in a question, but has shown it to the relay.
         let relay = metrics.clone();
         let knows: Knows = Arc::new(move |key| relay.clients.has(key));
+        let line = Line::default();
+        let watched = line.clone();
+        let first_flight: FirstFlight = Arc::new(move || watched.first_flight_bytes());
         let config = |listen| Config {
             knows: knows.clone(),
             password: Some(identity.password),
-            first_flight_bytes: limits::MAILBOX_FIRST_FLIGHT_BYTES,
+            first_flight: first_flight.clone(),
             budget: metrics.clients.budget.clone(),
             ..Config::new(identity.secret, listen)
         };
@@ -61,7 +66,7 @@ impl Service {
             Hub::new(identity.key(), identity.password, vec![from_this_machine(listen)]);
         endpoint.set_hubs(own_relay.into_iter().map(|hub| (hub, BTreeSet::new())).collect());
         let (password, store) = (identity.password, Mutex::new(store));
-        Ok(Self { endpoint, password, store, turns: Turns::default(), metrics })
+        Ok(Self { endpoint, password, store, turns: Turns::default(), line, metrics })
     }
 
     /// Answers callers until the endpoint is closed.
@@ -137,7 +142,7 @@ impl Service {
         let reply = reply.await?.encode();
         drop((charge, turn));
         self.metrics.mailbox_requests.inc();
-        sender.send(connection.account().charged(reply)).await.ok()
+        sender.send(self.line.carry(connection.account().charged(reply))).await.ok()
     }
 
     async fn with_store<T: Send + 'static>(
