@@ -9,8 +9,9 @@ use super::{Context, Outcome};
 use crate::{arguments::Consent, client::Client, home};
 
 /// How long a command may be online before it gives way to another. Each further try has this much
-/// longer, so that a slow transfer ends however often it is interrupted.
-const ONLINE_TURN: Duration = Duration::from_secs(5);
+/// longer, so that a slow transfer ends however often it is interrupted. It is more than a `sync`
+/// gives a slow second hub.
+const ONLINE_TURN: Duration = Duration::from_secs(8);
 
 impl Context {
     /// Fails, saying `otherwise`, unless the user answers yes to `question`.

@@ -39,7 +39,10 @@ impl Peer {
         {
             outcome = outcome.into_iter().chain([visited]).reduce(Result::or);
         }
-        let patience = began.elapsed().max(limits::MAIL_STRAGGLER_PATIENCE);
+        // If a hub has yet to be heard, the time so far may have gone on waiting for that very hub.
+        let are_heard = routes.iter().all(|it| it.progress.borrow().heard >= Some(began));
+        let as_long_again = if are_heard { began.elapsed() } else { Duration::ZERO };
+        let patience = as_long_again.max(limits::MAIL_STRAGGLER_PATIENCE);
         if timeout(patience, async { while visits.join_next().await.is_some() {} }).await.is_err() {
             self.leave_stragglers(visits, &routes, began).await;
         }
@@ -49,7 +52,8 @@ impl Peer {
     /// Ends the visits of a round that are still under way, once they have been heard for removals.
     async fn leave_stragglers(&self, mut visits: Visits, routes: &[Arc<Route>], began: Instant) {
         if let Some(endpoint) = self.0.endpoint.get() {
-            self.await_round(endpoint, routes, began).await;
+            let patience = limits::MAIL_REMOVAL_PATIENCE.saturating_sub(began.elapsed());
+            _ = timeout(patience, self.await_round(endpoint, routes, began)).await;
         }
         visits.shutdown().await;
         for route in
