@@ -2,10 +2,12 @@
 
 **How it showed.** `stops/crowd_jams_its_hubs_line`.
 
-**Cause.** Every member is sent every parcel's label, and each visit begins at a window of 1 MiB.
+**Cause.** Every member is sent every parcel's label, and each visit began at a window of 1 MiB.
 
-**Fix.** **Open.** No change was tried: the story needs twelve quiet cores. The hub's [budget](few_connections_fill_a_hubs_memory.md) now breaks off visits once 128 MiB of replies are unconfirmed, which this crowd may reach. That has not been measured.
+**Fix.** **Still open, and eased.** While 512 KiB of the mailboxes' replies are unconfirmed, a new caller begins at 16 KiB (`mailbox/line.rs`). On 32 cores the story took 3.6 s without that and failed, and 1.4 s with it and held. That is one run of each, and the first was short of processor time. Every label still goes to every member, so the line can still be full, and an earlier trial of 16 KiB for all once took 5.5 s.
 
-**Cost.** None.
+**Cost.** A caller who comes while the hub is sending much takes several more round trips. Someone who leaves a reply unread can bring that about.
 
-**Test.** The story, which is played only by name.
+**Test.** The story, which is played only by name, and `the_first_window_is_narrow_for_as_long_as_much_is_unconfirmed`.
+
+**Attack.** Nobody but its author has tried it.

@@ -6,7 +6,7 @@
 
 **Fix.** While a command holds the home, its output waits in memory and a thread writes it (`tideline-cli/src/spool.rs`). Questions, and the wait for a pipe, let go of the home (`commands/waiting.rs`). An exhibit is read from its pipe to the end first, into a nameless file under a key that is never written down (`piped.rs`).
 
-**Cost.** Output that its reader has not taken is held in memory. A piped exhibit needs twice its size on the disk while it is being attached. A `sync` or `join` that is online with no running peer [gives way](slow_hub_locks_the_laptop.md) after five seconds.
+**Cost.** Output that its reader has not taken is held in memory. A piped exhibit needs twice its size on the disk while it is being attached. A `sync` or `join` that is online with no running peer [gives way](slow_hub_locks_the_laptop.md) after eight seconds.
 
 **Test.** `cli files::a_command_that_waits_for_a_pipe_leaves_the_home_to_others`. Only the story was seen to fail without the fix.
 
