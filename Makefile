@@ -51,14 +51,15 @@ test-alone: alone-programs
 
 # Flips every eleventh byte of a log in turn, where `make test` tries a small sample.
 .PHONY: test-damage
-test-damage:
-	cargo test -p tideline-store --locked -- --ignored
+test-damage: test-programs
+	cargo test --workspace --locked --test store -- --ignored
 
 # The attacks of docs/DEFECTS.md on real peers, with those that are too long for `make test`. They need
-# libfaketime and 12 GB of memory.
+# libfaketime, and 6 GB of memory for each that runs at once.
+ATTACKS_AT_ONCE ?= 2
 .PHONY: test-attacks
-test-attacks:
-	cargo test -p tideline-cli --locked --test cli -- --include-ignored --test-threads 2 hostile:: never_stopped::
+test-attacks: test-programs
+	cargo test --workspace --locked --test cli -- --include-ignored --test-threads $(ATTACKS_AT_ONCE) hostile:: never_stopped::
 
 # Real peers behind every kind of router, after every kind of absence, where `make test` tries a
 # few. It needs root, and fails if a catch-up takes over ten seconds, or stays relayed where it need not.
