@@ -242,8 +242,9 @@ async fn a_member_hundreds_of_grants_deep_is_heard_and_served() -> Result<()> {
     for nth in 0..DEPTH {
         sign(&mut dossier, nth, &Deed::Grant(signer(nth + 1).key(), Role::Admin))?;
     }
-    let chain = Message::Notices(credentials(&dossier, signer(DEPTH).key()));
-    assert!(chain.encode().len() > limits::HELLO_BYTES, "it fits what a stranger may send");
+    let chain = credentials(&dossier, signer(DEPTH).key());
+    let chain_bytes: usize = chain.iter().map(Notice::size_bytes).sum();
+    assert!(chain_bytes > limits::HELLO_BYTES, "it fits what a stranger may send");
     let last = start_with(&homes.path().join("last"), seed(DEPTH), &dossier).await?;
     write(&founder, dossier.id(), "news".into()).await?;
     let progress = last.sync(dossier.id(), founder.key(), &founder.addresses(), |_| {}).await?;
