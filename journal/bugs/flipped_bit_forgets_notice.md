@@ -9,3 +9,5 @@
 **Cost.** Each change of notices syncs two records, and the inventory is written then rather than when the removal is applied. The inventory is longer; one of format 3 is still read.
 
 **Test.** `hostile::kept_notices`, whose first three tests spoil one record, both, and the inventory too. Seen to fail on the earlier program.
+
+**Attack.** A second engineer deleted the whole folder of records. That went unnoticed, so a notice was forgotten and the peer sent at once. An empty file beside the log now says that it had an anchor, and without one it counts as [restored](restored_home_serves_the_removed.md): `restored::a_home_that_has_lost_all_its_records_listens_before_it_sends`. If the removed person is then the first to be heard, they are still served.

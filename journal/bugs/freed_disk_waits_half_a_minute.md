@@ -8,4 +8,6 @@
 
 **Cost.** One look, and one small write, each second while a disk is full.
 
-**Test.** `disks::work_that_was_declined_for_want_of_space_comes_as_soon_as_room_is_made`. The hub's part has no test. Only the story was seen to fail without the fix.
+**Test.** `disks::work_that_was_declined_for_want_of_space_comes_as_soon_as_room_is_made`. The visit that fails on a write has no test. Only the story was seen to fail without the fix.
+
+**Attack.** A second engineer tried the same by mail. A parcel that was declined for want of space was passed over until a colleague came back to post it again. The laptop now goes back for it once more is free, and visits every four seconds until then: `delivery::work_for_which_there_was_no_space_is_collected_as_soon_as_room_is_made`.

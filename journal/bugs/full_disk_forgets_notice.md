@@ -9,3 +9,5 @@
 **Cost.** 64 KiB for each dossier. After a mark the copy is damaged, and sends nothing new, until the removal comes again.
 
 **Test.** `hostile::kept_notices::a_notice_that_comes_to_a_full_disk_outlasts_a_power_cut`, with and without the reserve. Seen to fail on the earlier program.
+
+**Attack.** A second engineer spoilt both records after a notice had come to a full disk. The inventory had had no room to list it, so the person was served. Each copy of the inventory now keeps 2 KiB to grow into, and is overwritten in place if need be: `hostile::kept_notices::a_notice_that_came_to_a_full_disk_is_missed_if_both_its_records_are_then_spoilt`, seen to fail first.

@@ -9,3 +9,5 @@
 **Cost.** A damaged copy cannot vote until it is mended or the loss is accepted. The editor has no override, and names the command line's.
 
 **Test.** `soundness::a_removal_waits_for_its_subjects_lost_work_unless_the_admin_runs_that_risk`, and `a_damaged_copy_casts_no_vote_until_it_is_mended`. Seen to fail on the earlier program.
+
+**Attack.** A second engineer tried grants, which had no test, with and without the override. They held: `soundness::a_damaged_copy_grants_a_role_only_if_it_has_every_change_of_permissions`. The editor showed a bare flag as its hint, and now says to use the command in a terminal.

@@ -9,3 +9,5 @@
 **Cost.** After a restoration, or a move to another disk, unused links must be sent again. Their holders are told that the link was used.
 
 **Test.** `invitations::restoring_a_backup_voids_the_links_that_were_open_in_it`. Seen to fail on the earlier program.
+
+**Attack.** A second engineer read the code and reran the story, and tried nothing more.

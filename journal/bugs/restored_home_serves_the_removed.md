@@ -9,3 +9,7 @@
 **Cost.** One more round trip at the first sync, and five syncs of the disk when the user changes permissions. A home that is moved to another disk, or whose files' owner or mode is changed, is taken for restored. A rollback of a whole disk, a backup from before format 4, and hearing the removed person out first are not caught.
 
 **Test.** `disks::a_restored_copy_sends_nothing_until_it_has_heard_a_member_out`, `two_restored_copies_do_not_wait_for_each_other`, and `restored::a_restoration_of_only_the_files_that_differ_is_noticed`. The first also shows the leak from a copy that does not know.
+
+**Attack.** A second engineer killed a peer just after it had heard of a removal, and restored only the files that differed. That went unnoticed, since the witness was replaced only at the next edit or a clean stop. It is now replaced as soon as a removal is heard of, at five more syncs of the disk, after the word has been passed on: `restored::a_restoration_is_noticed_though_the_peer_was_killed…`, seen to fail first.
+
+No trap was found in a home that is wrongly taken for a copy: after a `chmod` with no colleague but a newcomer, with an empty hub, or facing another restored copy. A folder that is only moved is not taken for one. Each is now a test, and the simulator has days on which every restored home listens first.

@@ -9,3 +9,5 @@
 **Cost.** Trustees who meet only through hubs or bundles need the override, since neither shows that what it brought is recent. The second endorsement does not wait.
 
 **Test.** `restored::a_restored_trustee_votes_only_once_he_has_synced_with_every_other_trustee`, and `a_trustee_who_is_back_with_an_empty_disk_waits_for_the_others_too`. Seen to fail on the earlier program.
+
+**Attack.** A second engineer checked the older test `trustees_are_alerted_to_a_motion_that_a_restored_backup_lost`. It had come to look for the alerts only after two more syncs, and again looks before them. Nothing new was tried against the wait itself.

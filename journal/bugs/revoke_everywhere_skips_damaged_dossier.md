@@ -9,3 +9,5 @@
 **Cost.** It fails until that copy is mended, even if they never were a member there.
 
 **Test.** `soundness::removing_someone_everywhere_fails_where_the_copy_cannot_tell_who_is_a_member`. Seen to fail on the earlier program.
+
+**Attack.** A second engineer tried a dossier that cannot be opened at all. It held: `soundness::removing_someone_everywhere_fails_where_the_copy_cannot_be_read`.

@@ -9,3 +9,5 @@
 **Cost.** Starting and stopping each sync one small file.
 
 **Test.** Both tests of `full_disk` in the command line's suite. Only the story was seen to fail without the fix.
+
+**Attack.** A second engineer reran the story, and tried nothing more.

@@ -34,6 +34,8 @@ pub struct Damage {
 pub struct AcceptLoss {
     /// Whether people whose removal was lost may be members again.
     pub readmit: bool,
+    /// Whether what is given up is the rest of a first copy, rather than what a disk has lost.
+    pub half_copy: bool,
 }
 
 impl Damage {
@@ -79,6 +81,8 @@ impl Damage {
             let why = "Nor is anyone else for now, even by bundle, since they could pass it on.";
             let unnamed = "Nobody is sent anything new for now, even by bundle.";
             sentences.push(if barred.is_empty() { unnamed } else { why }.into());
+            let alone = "So your new work is only on this disk, and a bundle is no backup of it.";
+            sentences.push(alone.into());
         }
         let hint = format!(
             "sync with colleagues, or read a bundle from a backup; if nobody has what is missing, \
@@ -107,20 +111,25 @@ pub(crate) async fn list_damage(State(service): State<Service>) -> Answer<Vec<Da
 }
 
 /// Stops waiting for what is missing, and answers with what that was. The damaged file is kept, and
-/// so is every bar unless `readmit` is given.
+/// so is every bar unless `readmit` is given. With `half_copy`, it stops waiting for the rest of a first
+/// copy instead.
 #[utoipa::path(post, path = "/api/dossiers/{dossier}/accept-loss",
     request_body = AcceptLoss, responses((status = OK, body = Damage)))]
 pub(crate) async fn accept_loss(
     State(service): State<Service>,
     Path(dossier): Path<String>,
-    Json(AcceptLoss { readmit }): Json<AcceptLoss>,
+    Json(AcceptLoss { readmit, half_copy }): Json<AcceptLoss>,
 ) -> Answer<Damage> {
     let accept = move |desk: &mut Desk| {
-        let damage = Damage::of(desk.open)
-            .or_else(|| Damage::of_bars(desk.open).filter(|_| readmit))
-            .ok_or_else(|| {
-                Kind::Conflict.because("this copy is not damaged", "nothing need be done")
-            })?;
+        if half_copy {
+            return accept_half_copy(desk).map(Json);
+        }
+        let Some(damage) =
+            Damage::of(desk.open).or_else(|| Damage::of_bars(desk.open).filter(|_| readmit))
+        else {
+            desk.require_complete()?;
+            return Err(Kind::Conflict.because("this copy is not damaged", "nothing need be done"));
+        };
         // An admin can do better than a bar, which binds no colleague.
         let can_remove = desk.require(Role::Admin).is_ok() && !readmit;
         let view = desk.dossier().now();
@@ -136,4 +145,23 @@ pub(crate) async fn accept_loss(
         Ok(Json(damage))
     };
     service.with(&dossier, accept).await
+}
+
+/// Lets someone whose colleagues are out of reach work with the part of a first copy that has arrived.
+fn accept_half_copy(desk: &mut Desk) -> Result<Damage, Problem> {
+    if desk.open.is_complete() {
+        return Err(Kind::Conflict.because("this copy is complete", "leave out --half-copy"));
+    }
+    if desk.dossier().now().require(desk.me(), Role::Editor).is_err() {
+        let cause = "the part that has arrived does not let you write, so nothing would be gained";
+        return Err(Kind::Conflict.because(cause, "finish the first copy with `tideline sync`"));
+    }
+    desk.open.accept_half_copy()?;
+    Ok(Damage {
+        dossier: desk.dossier().id().to_string(),
+        missing: 0,
+        barred: Vec::new(),
+        message: "You can now work with the part of this dossier that has arrived.".into(),
+        hint: "the rest still comes when you sync with a colleague".into(),
+    })
 }

@@ -244,9 +244,11 @@ impl From<tideline_node::Error> for Problem {
             Error::Refused(refusal) => return refusal.into(),
             Error::UnknownDossier(_) => (Kind::NotFound, "`tideline list` shows those that are"),
             Error::UnsavedRemoval => (Kind::Failed, "free some space, or check the disk"),
-            Error::Incomplete => {
-                (Kind::Conflict, "finish it with `tideline join` or `tideline sync`")
-            }
+            Error::Incomplete => (
+                Kind::Conflict,
+                "finish it with `tideline join` or `tideline sync`; if nobody can send the rest, \
+                 see `tideline accept-loss --half-copy`",
+            ),
             Error::Bind(BindError::PortBusy(_)) => {
                 (Kind::Conflict, "give --listen another port; port 0 picks a free one")
             }

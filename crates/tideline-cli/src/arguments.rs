@@ -317,6 +317,9 @@ pub enum Request {
         /// Serve those whose removal was lost as members again. Without this they stay barred
         #[arg(long)]
         readmit: bool,
+        /// Stop waiting for the rest of a first copy instead, and work with the part that has arrived
+        #[arg(long, conflicts_with = "readmit")]
+        half_copy: bool,
         #[command(flatten)]
         consent: Consent,
     },

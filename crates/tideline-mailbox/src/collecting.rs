@@ -13,6 +13,7 @@ use crate::{
     label::{Label, Report, Served},
     limits, removals,
     sealer::{Body, BodyKey, Received, Unsealed},
+    shortage::Shortage,
     wire::Serial,
 };
 
@@ -130,7 +131,7 @@ impl<D: Disk> Collector<'_, D> {
             Label::Pack { served, ends, removals, is_needed } => {
                 let is_served = self.serves_user(poster, served, contents);
                 let body = if self.knows(removals) { &contents.body } else { &Body::Bad };
-                self.take_pack(poster, body, ends, (*is_needed, is_served))?;
+                self.take_pack(parcel, body, ends, (*is_needed, is_served))?;
             }
             Label::Copy { served, tips } if self.serves_user(poster, served, contents) => {
                 let lacking = self.lacking(tips);
@@ -149,7 +150,7 @@ impl<D: Disk> Collector<'_, D> {
 
     fn take_pack(
         &mut self,
-        poster: Key,
+        &Received { poster, serial, .. }: &Received,
         body: &Body,
         ends: &[Name],
         (is_needed, is_served): (bool, bool),
@@ -166,6 +167,10 @@ impl<D: Disk> Collector<'_, D> {
             Body::Absent(_) | Body::Packed(_) | Body::Bad => Err(Rejection::Unusable),
         };
         let lacking = self.lacking(ends);
+        if let (Err(Rejection::Space), true, Some(&end)) = (&outcome, is_needed, lacking.first()) {
+            let shortage = Shortage::after(self.mailbox.shortage, serial, end, self.replica);
+            self.mailbox.shortage = Some(shortage);
+        }
         match outcome {
             Err(Rejection::Disk) => return Err(VisitError::Disk),
             Ok(()) if lacking.is_empty() => self.mailbox.sources.extend(is_start.then_some(poster)),

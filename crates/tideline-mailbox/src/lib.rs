@@ -28,6 +28,7 @@ mod reach;
 mod removals;
 mod repair;
 mod sealer;
+mod shortage;
 mod strangers;
 mod visit;
 pub mod wire;

@@ -108,3 +108,6 @@ pub const VISIT_BELIEVED_S: u32 = 24 * 3600;
 pub const NOTE_BYTES: usize = 160;
 /// How many notes of one slot are listed.
 pub const SLOT_NOTES: usize = 16;
+
+/// The wait between visits while the disk has no space for a parcel. Room may be made at any moment.
+pub const ROOM_PAUSE_S: u32 = 4;

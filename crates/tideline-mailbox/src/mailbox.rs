@@ -15,6 +15,7 @@ use crate::{
     label::encode_keys,
     limits,
     repair::Repair,
+    shortage::Shortage,
     strangers::Strangers,
     wire::{
         Alarm, Audience, Collect, Cursor, KeyId, MailboxId, Page, PosterHint, Reply, Request,
@@ -53,6 +54,8 @@ pub struct Mailbox {
     pub(crate) sources: Vec<Key>,
     /// If excluded work was passed over: the size of the ledger then. More permissions may make it count.
     pub(crate) passed_over_at: Option<u32>,
+    /// The parcels for which the disk had no space.
+    pub(crate) shortage: Option<Shortage>,
     /// The size of the ledger when no former member was owed anything. It is not saved.
     pub(crate) outsiders_served_at: Option<usize>,
     /// The digest of the replica's tips when a visit last found nothing to post.
@@ -140,9 +143,12 @@ impl Mailbox {
             && !replica.is_worth_dialling(poster)
     }
 
-    /// Goes back to the first parcel of anyone who was a stranger and is not now. Says whether it did.
+    /// Goes back to the first parcel of anyone who was a stranger and is not now, or for which room has
+    /// been made. Says whether it did.
     pub(crate) fn rewind<D: Disk>(&mut self, replica: &Replica<D>) -> bool {
-        let first = self.strangers.take_first(&self.posters(replica), &self.asked.posters);
+        let skipped = self.strangers.take_first(&self.posters(replica), &self.asked.posters);
+        let unstored = self.shortage.take_if(|it| it.is_over(replica)).map(|it| it.serial);
+        let first = skipped.into_iter().chain(unstored).min();
         first
             .map(|first| self.cursor.serial = self.cursor.serial.min(first.saturating_sub(1)))
             .is_some()
@@ -178,6 +184,7 @@ impl Mailbox {
         out.put_list(&self.posted_keys, |id, out| out.put(id));
         encode_keys(&self.sources, out);
         out.put_option(self.passed_over_at, |size, out| out.put_number(size));
+        out.put_option(self.shortage, Shortage::encode);
         bytes
     }
 
@@ -201,6 +208,7 @@ impl Mailbox {
             posted_keys: from.list(usize::MAX, WHAT, Reader::array)?,
             sources: from.list(usize::MAX, WHAT, Key::decode)?,
             passed_over_at: from.option(Reader::number)?,
+            shortage: from.option(Shortage::decode)?,
             outsiders_served_at: None,
         })
     }

@@ -62,7 +62,8 @@ pub enum Outcome {
     Unfinished,
     /// Only work that can wait is left to post. A later visit should volunteer.
     Deferred,
-    /// The hub keeps losing what is posted, so the next visit should wait for so many seconds.
+    /// The next visit should be in so many seconds, because the hub keeps losing what is posted, or
+    /// this disk has no space for what is waiting.
     Paused(u32),
 }
 
@@ -229,12 +230,13 @@ impl Visit {
             }
             self.outcome = match mailbox.held_back {
                 _ if post.has_deferred => Outcome::Deferred,
+                _ if mailbox.shortage.is_some() => Outcome::Paused(limits::ROOM_PAUSE_S),
                 Some(Shortfall::Paused) => {
                     Outcome::Paused(mailbox.losses.left_s(limits::PROMPT_REPOSTS, now_s))
                 }
                 _ => Outcome::Settled,
             };
-            let is_done = !post.has_deferred && mailbox.held_back.is_none();
+            let is_done = self.outcome == Outcome::Settled && mailbox.held_back.is_none();
             mailbox.settled = replica.hello().digest.filter(|_| is_done);
             return Step::Over(self.outcome);
         }

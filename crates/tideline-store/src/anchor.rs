@@ -5,7 +5,9 @@
 //! restores only the files which differ leaves an old witness alone, so it is replaced whenever
 //! something happens that must not be forgotten.
 
-use crate::{Durability, Error, Records};
+use std::path::PathBuf;
+
+use crate::{DossierId, Durability, Error, Home, Records, error::At, files};
 
 const ANCHOR: &str = "anchor";
 /// They take turns, so that a crash always leaves the one that the anchor names.
@@ -52,5 +54,23 @@ impl Records {
         WITNESSES
             .iter()
             .position(|it| self.change_time(it).is_ok_and(|it| it.as_ref() == Some(&anchor)))
+    }
+}
+
+impl Home {
+    /// [Anchors](Records::anchor) a dossier's records, and says so in an empty file beside its log.
+    pub fn anchor(&self, dossier: &DossierId) -> Result<(), Error> {
+        self.dossier_records(dossier).anchor()?;
+        let path = self.anchored_path(dossier);
+        files::private_file().open(&path).map(drop).at(&path)
+    }
+
+    /// Whether that has ever been done, even if the records have since vanished.
+    pub fn was_anchored(&self, dossier: &DossierId) -> bool {
+        self.anchored_path(dossier).exists()
+    }
+
+    fn anchored_path(&self, dossier: &DossierId) -> PathBuf {
+        self.log_path(dossier).with_extension("anchored")
     }
 }

@@ -3,7 +3,8 @@
 //! The [inventory](crate::Inventory) lists everyone who is removed, with the revocations that did it.
 //! If the disk then loses one of those, as an operation or as a notice, its subject is *barred*: sent
 //! nothing new, whatever the roster says. So is anyone whom only a barred admin has let in. A bar
-//! lasts until the removal is back or is signed afresh. Accepting the loss does not lift it.
+//! lasts until the removal is back or is signed afresh. Accepting the loss does not lift it, and nor
+//! does a demotion by a colleague who never heard of the removal.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -32,20 +33,20 @@ impl Bars {
         self.lists(who) || !(self.is_empty() || self.members.contains(&who))
     }
 
-    /// The people whose removal is waited for, and has yet to come back.
-    pub fn missing(&self, permissions: Permissions) -> impl Iterator<Item = Key> {
-        let missing = move |(&who, ids)| (!self.is_back(permissions, who, ids)).then_some(who);
-        self.awaited.iter().filter_map(missing)
+    /// The people whose removal is waited for on the laptop of `me`, and has yet to come back.
+    pub fn missing(&self, permissions: Permissions, me: Key) -> impl Iterator<Item = Key> {
+        let is_missing = move |&(&who, ids): &_| !self.is_back(permissions, me, who, ids);
+        self.awaited.iter().filter(is_missing).map(|(&who, _)| who)
     }
 
     /// Lifts the bars that are needed no longer. While the copy `lacks_permissions`, it may lack the
-    /// very votes that made a removal hold, so the revocation alone lifts none.
-    pub fn review(&mut self, permissions: Permissions, lacks_permissions: bool) {
+    /// very votes that made a removal hold, so only a revocation by `me` lifts one.
+    pub fn review(&mut self, permissions: Permissions, me: Key, lacks_permissions: bool) {
         let mut bars = self.clone();
-        bars.given_up.retain(|&who, ids| !self.is_back(permissions, who, ids));
-        bars.awaited.retain(|&who, ids| {
-            let is_whole = !lacks_permissions && holds_all(permissions, ids);
-            !is_whole && !self.is_repeated(permissions, who, ids)
+        bars.given_up.retain(|&who, ids| !self.is_back(permissions, me, who, ids));
+        bars.awaited.retain(|&who, ids| match lacks_permissions {
+            true => !self.repeaters(permissions, who, ids).any(|it| it == me),
+            false => !holds_all(permissions, ids) && !self.is_back(permissions, me, who, ids),
         });
         *self = bars;
         if self.is_empty() {
@@ -94,21 +95,26 @@ impl Bars {
         self.awaited.contains_key(&who) || self.given_up.contains_key(&who)
     }
 
-    fn is_back(&self, permissions: Permissions, who: Key, ids: &BTreeSet<OpId>) -> bool {
+    /// A colleague's revocation stands in for the lost one only while it keeps `who` out, since it may
+    /// be half of a demotion. The user was told of the bar, so whatever they sign is meant.
+    fn is_back(&self, permissions: Permissions, me: Key, who: Key, ids: &BTreeSet<OpId>) -> bool {
         let is_removed = matches!(permissions.roster.standing(who), Some(Standing::Removed(_)));
-        is_removed && holds_all(permissions, ids) || self.is_repeated(permissions, who, ids)
+        is_removed && holds_all(permissions, ids)
+            || self.repeaters(permissions, who, ids).any(|it| is_removed || it == me)
     }
 
-    /// Whether someone who is not barred has revoked `who` afresh. An inventory of format 3 names no
+    /// Those who have revoked `who` afresh, and are not barred. An inventory of format 3 names no
     /// revocations, so it cannot tell a fresh one from an old one.
-    fn is_repeated(&self, permissions: Permissions, who: Key, ids: &BTreeSet<OpId>) -> bool {
-        let Permissions { ledger, roster, .. } = permissions;
-        !ids.is_empty()
-            && ledger.revocations_of(who).iter().any(|&it| {
-                roster.stands(it)
-                    && !ids.contains(&ledger.id(it))
-                    && !self.bars(ledger.get(it).author)
-            })
+    fn repeaters(
+        &self,
+        Permissions { ledger, roster, .. }: Permissions,
+        who: Key,
+        ids: &BTreeSet<OpId>,
+    ) -> impl Iterator<Item = Key> {
+        let is_fresh =
+            move |&&it: &&_| !ids.is_empty() && roster.stands(it) && !ids.contains(&ledger.id(it));
+        let fresh = ledger.revocations_of(who).iter().filter(is_fresh);
+        fresh.map(|&it| ledger.get(it).author).filter(|&author| !self.bars(author))
     }
 }
 

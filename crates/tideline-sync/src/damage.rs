@@ -109,7 +109,9 @@ impl<D: Disk> Replica<D> {
             BTreeSet::from_iter(lacking.tips.iter().chain(stranded).map(|it| (it.author, it.log)));
         let has_work = |who: &Key| logs.iter().any(|(author, _)| who.0.starts_with(author));
         let permissions = self.dossier.permissions();
-        let barred = BTreeSet::from_iter(lacking.bars.missing(permissions).chain(self.barred()));
+        let barred = BTreeSet::from_iter(
+            lacking.bars.missing(permissions, self.owner()).chain(self.barred()),
+        );
         Some(Damage {
             missing: lacking.tips.iter().map(gap).sum::<usize>().max(self.stranded()),
             stranded: self.stranded(),

@@ -31,6 +31,13 @@ impl<D: Disk> Replica<D> {
         self.review_access(now);
     }
 
+    /// Stops waiting for the rest of a first copy, on the user's word. The other half may hold removals
+    /// and the user's own votes, so what is here counts as a restored copy.
+    pub fn accept_half_copy(&mut self, now: Millis) {
+        self.note_restored(now);
+        self.complete();
+    }
+
     /// Notes that the user may have cast votes of which this copy knows nothing.
     pub fn note_forgotten_votes(&mut self) {
         self.rollback.heard_trustees = Some(BTreeSet::new());

@@ -24,6 +24,8 @@ pub enum Rejection {
     Unusable,
     /// It is beyond some budget, for now or for good.
     Declined,
+    /// It is too much for the space that is free, and may be taken once there is more.
+    Space,
     /// It could not be stored.
     Disk,
 }
@@ -105,6 +107,7 @@ impl<D: Disk> Replica<D> {
             Err(NotTaken::Declined(Decline::Disk) | NotTaken::Disk(_)) => {
                 return Err(Rejection::Disk);
             }
+            Err(NotTaken::Declined(Decline::Space(_))) => return Err(Rejection::Space),
             Err(NotTaken::Declined(_)) => return Err(Rejection::Declined),
         }
         Ok(())

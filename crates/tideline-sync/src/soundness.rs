@@ -8,7 +8,7 @@
 //! a colleague would hand its new text to the person removed. It therefore sends only what cannot have
 //! been written after the removal, which is enough for two damaged copies to mend each other.
 
-use tideline_core::graph::{Cut, Name};
+use tideline_core::graph::Cut;
 
 use crate::{Disk, Replica};
 
@@ -36,11 +36,17 @@ impl<D: Disk> Replica<D> {
         self.sendable.as_ref()
     }
 
+    /// All that may go in a bundle, unless everything may. Unlike [`Replica::sendable`], this does not
+    /// wait for a restored copy to have listened, since the user chooses who gets a bundle.
+    pub fn shareable(&self) -> Option<Cut> {
+        self.lacks_removal().then(|| self.survivors().unwrap_or_default())
+    }
+
     /// Whether a removal is known to be missing.
     pub fn lacks_removal(&self) -> bool {
         let lacking = &self.loss.lacking;
         lacking.has_lost_notices
-            || lacking.bars.missing(self.dossier.permissions()).next().is_some()
+            || lacking.bars.missing(self.dossier.permissions(), self.owner()).next().is_some()
     }
 
     /// Brings the bars up to date, and with them what may be sent and what a removal may let its
@@ -48,7 +54,7 @@ impl<D: Disk> Replica<D> {
     pub(crate) fn review_soundness(&mut self) -> bool {
         let (graph, lacks_permissions) = (self.dossier.graph(), self.loss.has_permissions());
         let lacking = &mut self.loss.lacking;
-        lacking.bars.review(self.dossier.permissions(), lacks_permissions);
+        lacking.bars.review(self.dossier.permissions(), self.signer.key(), lacks_permissions);
         if lacking.bars.is_empty() && !lacking.has_lost_notices {
             lacking.survivors = None;
         } else if lacking.survivors.is_none() {
@@ -56,8 +62,7 @@ impl<D: Disk> Replica<D> {
             let tips = if lacks_permissions { graph.whole().tips(graph) } else { Vec::new() };
             lacking.survivors = Some(tips.into_iter().map(|tip| graph.name(tip)).collect());
         }
-        let locate = |tips: &Vec<Name>| graph.cut_of(tips.iter().filter_map(|it| graph.locate(it)));
-        let survivors = lacking.survivors.as_ref().map(locate);
+        let survivors = self.survivors();
         self.dossier.set_horizon(survivors.clone());
         let sendable = if self.must_listen() {
             Some(Cut::default())
@@ -70,5 +75,11 @@ impl<D: Disk> Replica<D> {
         };
         let before = std::mem::replace(&mut self.sendable, sendable);
         before.is_some_and(|it| self.sendable.as_ref().is_none_or(|now| !it.covers(now)))
+    }
+
+    /// While a removal may be missing: what cannot have been written after it.
+    fn survivors(&self) -> Option<Cut> {
+        let (graph, tips) = (self.dossier.graph(), self.loss.lacking.survivors.as_ref()?);
+        Some(graph.cut_of(tips.iter().filter_map(|tip| graph.locate(tip))))
     }
 }

@@ -67,7 +67,8 @@ export interface paths {
         put?: never;
         /**
          * Stops waiting for what is missing, and answers with what that was. The damaged file is kept, and
-         *     so is every bar unless `readmit` is given.
+         *     so is every bar unless `readmit` is given. With `half_copy`, it stops waiting for the rest of a first
+         *     copy instead.
          */
         post: operations["accept_loss"];
         delete?: never;
@@ -1595,6 +1596,11 @@ export interface components {
     schemas: {
         /** @description The user's word that what a damaged disk has lost need not be waited for. */
         AcceptLoss: {
+            /**
+             * @description Whether what is given up is the rest of a first copy, rather than what a disk has lost.
+             * @default false
+             */
+            half_copy?: boolean;
             /**
              * @description Whether people whose removal was lost may be members again.
              * @default false

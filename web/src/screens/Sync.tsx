@@ -83,6 +83,8 @@ function obstacles(status: Status, isReachable: boolean): string[] {
     !isReachable &&
       "Tideline is not running on this computer, so nothing is being saved or sent. Start it again.",
     !complete && "Your copy is not complete yet. You can write once a colleague has sent the rest.",
+    !complete &&
+      "If nobody can send it, “tideline accept-loss --half-copy” in a terminal lets you work with what is here.",
     disk_full &&
       "The disk is full, so nothing new can be saved. Free some space; nothing saved is lost.",
     held > 0 && `Waiting for earlier work to arrive before showing ${count(held, "edit")}.`,

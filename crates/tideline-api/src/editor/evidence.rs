@@ -14,7 +14,7 @@ use serde::Deserialize;
 use tideline_core::{Dossier, Op, graph::Cut};
 use utoipa::IntoParams;
 
-use crate::{Kind, Person, Problem, Service, bundle, count};
+use crate::{Damage, Kind, Person, Problem, Service, bundle, count, service::Desk};
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -36,12 +36,18 @@ pub(super) async fn evidence(
     Query(disclosure): Query<Disclosure>,
 ) -> Result<Response, Problem> {
     let peer = service.peer.clone();
+    let limit = |desk: &mut Desk| Ok(desk.open.shareable().zip(Damage::of(desk.open)));
+    let limit = service.with(&dossier, limit).await?;
     let pack = move |dossier: &Dossier| {
         let end = Op(version.clamp(1, dossier.graph().end().0));
         let (version, mut copy) = (dossier.graph().before(end), dossier.clone());
         copy.prove_own_ends(peer.signer(), &version);
         let mut provable = Cut::default();
         copy.graph().add_provable_history(&mut provable, version.tips(copy.graph()));
+        // Like any bundle, it could be passed on to someone whose removal is missing.
+        if let Some((_, damage)) = limit.filter(|(shareable, _)| !shareable.covers(&provable)) {
+            return Err(damage.into());
+        }
         if !version.covers(&provable) && !disclosure.with_later_edits {
             return Err(refusal(&copy, &version, &provable));
         }

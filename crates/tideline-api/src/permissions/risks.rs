@@ -3,6 +3,7 @@
 //! A damaged copy may sign a grant if it has every permission operation, and a revocation if it has
 //! all of its subject's work too. It casts no vote. A restored copy signs anything but a vote, which
 //! waits until it has synced with the other trustees. So that neither is a trap, each has an override.
+//! The editor has neither, and hides any hint with a backquote, so the hints that name them have none.
 
 use serde::{Deserialize, Serialize};
 use tideline_core::rule::Entry;
@@ -46,7 +47,8 @@ impl Risks {
              contradicts it can undo a final removal. It has yet to sync with {}",
             Vec::from_iter(unheard).join(", "),
         );
-        let hint = "sync with each of them; if one stays silent, --despite-restore runs that risk";
+        let hint = "sync with each of them; if one stays silent, do this with the tideline command \
+                    in a terminal, where --despite-restore runs that risk";
         Err(Kind::Conflict.because(cause, hint))
     }
 
@@ -80,7 +82,8 @@ impl Risks {
             None => Ok(()),
             Some(risk) => Err(Kind::Conflict.because(
                 format!("nothing was signed, since that could {risk}. {message}"),
-                "sync with colleagues first; if it cannot wait, --despite-damage runs that risk",
+                "sync with colleagues first; if it cannot wait, do this with the tideline command \
+                 in a terminal, where --despite-damage runs that risk",
             )),
         }
     }

@@ -1,9 +1,12 @@
-//! What every command says of a damaged dossier, and `tideline accept-loss`.
+//! What every command says of a damaged or half received dossier, and `tideline accept-loss`.
 
 use tideline_api::{AcceptLoss, Damage, Problem, Status};
 
 use super::{Context, Outcome};
-use crate::{arguments::Consent, client::within};
+use crate::{
+    arguments::{Consent, Request},
+    client::within,
+};
 
 impl Context {
     /// Adds the damage that is known to a command's outcome, which it may well explain.
@@ -14,14 +17,15 @@ impl Context {
             return Ok(());
         };
         let Problem { cause, hint, .. } = &mut problem;
-        for Damage { message, .. } in all.iter().filter(|damage| damage.message != *cause) {
+        for Damage { message, .. } in all.iter().filter(|damage| !cause.contains(&damage.message)) {
             *hint = format!("{hint}. {message}");
         }
         Err(problem)
     }
 
-    /// Says on standard error if what is about to be read is half a first copy.
-    pub async fn warn_of_half_copy(&self, dossier: &str) -> Outcome {
+    /// Says on standard error if `request` is about to read half a first copy.
+    pub async fn warn_of_half_copy(&self, request: &Request) -> Outcome {
+        let Some(dossier) = dossier_read_by(request) else { return Ok(()) };
         let status: Status = self.client.get(&within(dossier, "status?digest=false")).await?;
         if !status.complete && status.damage.is_none() {
             self.console.alarm(
@@ -30,6 +34,17 @@ impl Context {
             );
         }
         Ok(())
+    }
+
+    pub async fn accept_half_copy(&mut self, dossier: &str, consent: Consent) -> Outcome {
+        let risk = "The part that has arrived will pass for the whole dossier. It may show old text \
+                    and list people who have been removed, and removing someone will exclude, for \
+                    everyone, whatever work of theirs has not arrived.";
+        self.console.say([risk.to_owned()])?;
+        self.ask("Stop waiting for the rest?", "nothing was changed", consent).await?;
+        let request = AcceptLoss { readmit: false, half_copy: true };
+        let accepted: Damage = self.client.post(&within(dossier, "accept-loss"), &request).await?;
+        self.console.report(&accepted, |accepted| vec![accepted.message.clone()])
     }
 
     pub async fn accept_loss(&mut self, dossier: &str, readmit: bool, consent: Consent) -> Outcome {
@@ -46,10 +61,30 @@ impl Context {
             self.ask("Accept the loss?", "nothing was changed", consent).await?;
         }
         let path = within(&status.dossier, "accept-loss");
-        let accepted: Damage = self.client.post(&path, &AcceptLoss { readmit }).await?;
+        let request = AcceptLoss { readmit, half_copy: false };
+        let accepted: Damage = self.client.post(&path, &request).await?;
         self.console.report(&accepted, |_| {
             let folder = self.home.path().join("dossiers");
             vec![format!("The loss is accepted. What was damaged is kept in {}.", folder.display())]
         })
+    }
+}
+
+/// The dossier whose text, files, history or people a command gives out.
+fn dossier_read_by(request: &Request) -> Option<&str> {
+    match request {
+        Request::List { dossier } => dossier.as_deref(),
+        Request::Exhibits(request) => Some(&request.dossier),
+        Request::Cat { dossier, .. }
+        | Request::Export { dossier, .. }
+        | Request::Fetch { dossier, .. }
+        | Request::Excluded { dossier, .. }
+        | Request::Collisions { dossier }
+        | Request::Log { dossier }
+        | Request::Why { dossier, .. }
+        | Request::Members { dossier }
+        | Request::Trustees { dossier }
+        | Request::Permissions { dossier } => Some(dossier),
+        _ => None,
     }
 }

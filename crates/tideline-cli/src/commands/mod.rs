@@ -93,6 +93,7 @@ pub async fn run(arguments: Arguments, console: Console) -> Outcome {
 
 impl Context {
     async fn run(&mut self, request: Request) -> Outcome {
+        self.warn_of_half_copy(&request).await?;
         match request {
             Request::Open { dossier } => self.open_editor(dossier).await,
             Request::Id { name } => self.id(name).await,
@@ -209,7 +210,10 @@ impl Context {
             }
             Request::Unchoose { dossier, choice } => self.unchoose(&dossier, choice).await,
             Request::Verify(verify) => self.verify(verify).await,
-            Request::AcceptLoss { dossier, readmit, consent } => {
+            Request::AcceptLoss { dossier, half_copy: true, consent, .. } => {
+                self.accept_half_copy(&dossier, consent).await
+            }
+            Request::AcceptLoss { dossier, readmit, consent, .. } => {
                 self.accept_loss(&dossier, readmit, consent).await
             }
         }

@@ -23,7 +23,6 @@ fn document_path(dossier: &str, name: &str) -> String {
 
 impl Context {
     pub async fn list_documents(&self, dossier: &str) -> Outcome {
-        self.warn_of_half_copy(dossier).await?;
         let documents: Vec<Document> = self.client.get(&within(dossier, "documents")).await?;
         let row = |it: &Document| {
             let caution = if it.has_lookalike { format!("; {LOOKALIKE}") } else { String::new() };
@@ -62,9 +61,8 @@ impl Context {
         }
     }
 
-    /// Says on standard error what is here only in part: the first copy, or some large changes.
+    /// Says on standard error which large changes are here only in part.
     pub async fn warn_of_unfinished(&self, dossier: &str) -> Outcome {
-        self.warn_of_half_copy(dossier).await?;
         let changes: Vec<Unfinished> = self.client.get(&within(dossier, "unfinished")).await?;
         changes.iter().for_each(|change| self.console.warn(&change.message));
         Ok(())
@@ -75,7 +73,6 @@ impl Context {
     }
 
     pub async fn excluded(&self, dossier: &str, by: Option<String>, skip: usize) -> Outcome {
-        self.warn_of_half_copy(dossier).await?;
         let whose = by.map(|by| format!("&by={}", segment(&by))).unwrap_or_default();
         let path = within(dossier, &format!("excluded?skip={skip}{whose}"));
         self.console.report(&self.client.get(&path).await?, |excluded| {

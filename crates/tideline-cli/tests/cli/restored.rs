@@ -1,12 +1,14 @@
 //! A home that is put back from a backup knows it, and catches up before it votes or honours a link.
 
+use std::{fs, path::Path, process::Command};
+
 use anyhow::Result;
 use serde_json::Value;
-use tideline_harness::{HubProcess, Sandbox};
+use tideline_harness::{HubProcess, Laptop, Sandbox};
 
 use crate::{
     colleague, copy_folder,
-    damage::assert_sound,
+    damage::{assert_sound, ruin},
     founder, refusal, standing,
     trustees::{as_trustees, trustees},
 };
@@ -47,7 +49,7 @@ fn a_trustee_who_is_back_with_an_empty_disk_waits_for_the_others_too() -> Result
     ben.run("edit d notes --at 0 --insert Ben.")?;
     cat.receive("d", &ben)?;
     for folder in ["dossiers", "records"] {
-        std::fs::remove_dir_all(ben.home().join(folder))?;
+        fs::remove_dir_all(ben.home().join(folder))?;
     }
     ben.receive("d", &cat)?;
     let vote = format!("propose d {} --yes", as_trustees(&[&ann, &ben]));
@@ -55,7 +57,27 @@ fn a_trustee_who_is_back_with_an_empty_disk_waits_for_the_others_too() -> Result
     ben.run(&format!("{vote} --despite-restore")).map(drop)
 }
 
-/// Such a tool leaves alone every file that has not changed since the backup.
+/// Restores a home as a tool does that leaves alone every file which has not changed since the backup.
+fn restore_what_differs(backup: &Path, laptop: &Laptop) -> Result<()> {
+    for folder in ["dossiers", "records"] {
+        for file in fs::read_dir(laptop.home().join(folder))? {
+            let file = file?;
+            if !backup.join(folder).join(file.file_name()).exists() {
+                fs::remove_file(file.path())?;
+            }
+        }
+        for file in fs::read_dir(backup.join(folder))? {
+            let file = file?;
+            let (old, path) =
+                (fs::read(file.path())?, laptop.home().join(folder).join(file.file_name()));
+            if fs::read(&path).ok().as_ref() != Some(&old) {
+                fs::write(path, old)?;
+            }
+        }
+    }
+    Ok(())
+}
+
 #[test]
 fn a_restoration_of_only_the_files_that_differ_is_noticed() -> Result<()> {
     let sandbox = Sandbox::new()?;
@@ -66,16 +88,7 @@ fn a_restoration_of_only_the_files_that_differ_is_noticed() -> Result<()> {
     ann.run("revoke d Eve --yes")?;
     assert_eq!(ann.json("status d")?["caveats"], Value::Null);
 
-    for folder in ["dossiers", "records"] {
-        for file in std::fs::read_dir(backup.join(folder))? {
-            let file = file?;
-            let (old, path) =
-                (std::fs::read(file.path())?, ann.home().join(folder).join(file.file_name()));
-            if std::fs::read(&path).ok().as_ref() != Some(&old) {
-                std::fs::write(path, old)?;
-            }
-        }
-    }
+    restore_what_differs(&backup, &ann)?;
     assert!(ann.run("status d")?.contains("sends nothing until it has heard"));
     Ok(())
 }
@@ -104,4 +117,116 @@ fn a_restored_copy_sends_again_once_it_has_read_a_hubs_mailbox() -> Result<()> {
         ["Secret. The tide", "The tide"]
     );
     Ok(())
+}
+
+#[test]
+fn a_restoration_is_noticed_though_the_peer_was_killed_just_after_it_heard_of_a_removal()
+-> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let eve = colleague(&sandbox, &ann, "Eve", "editor")?;
+    let mut bob = colleague(&sandbox, &ann, "Bob", "editor")?;
+    let backup = sandbox.path().join("backup");
+    copy_folder(bob.home(), &backup)?;
+    ann.run("revoke d Eve --yes")?;
+    bob.up()?;
+    ann.sync("d", &bob)?;
+    assert_eq!(standing(&bob, &eve)?, "final");
+    drop(bob.take_process());
+
+    restore_what_differs(&backup, &bob)?;
+    assert!(bob.run("status d")?.contains("sends nothing until it has heard"));
+    Ok(())
+}
+
+/// Changing the mode of its files is enough for that, and so are some tools that make backups.
+#[test]
+fn a_home_that_is_wrongly_taken_for_a_copy_is_no_trap() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let touch = |ann: &Laptop| {
+        assert!(Command::new("chmod").args(["-R", "u+r"]).arg(ann.home()).status()?.success());
+        assert!(ann.run("status d")?.contains("sends nothing until it has heard"));
+        anyhow::Ok(())
+    };
+    // She has no colleague to hear but the newcomer, who has nothing to say.
+    touch(&ann)?;
+    let bob = Laptop::new(&sandbox, "Bob")?;
+    ann.up()?;
+    ann.invite("d", &bob, "admin")?;
+    assert_eq!(bob.run("cat d notes")?, "The tide");
+    assert_eq!(ann.json("status d")?["caveats"], Value::Null);
+    ann.down()?;
+
+    // As the only trustee, she waits for nobody's votes.
+    touch(&ann)?;
+    let cy = colleague(&sandbox, &ann, "Cy", "editor")?;
+    ann.run(&format!("vote-out d {} --yes", cy.key))?;
+    ann.run("edit d notes --at 0 --insert 'New. '")?;
+    ann.up()?;
+    bob.sync("d", &ann)?;
+    assert_eq!(bob.run("cat d notes")?, "New. The tide");
+    assert_eq!(ann.json("status d")?["caveats"], Value::Null);
+    ann.down()?;
+
+    // A folder that is only moved is still the original.
+    let elsewhere = sandbox.path().join("elsewhere");
+    fs::rename(ann.home(), &elsewhere)?;
+    fs::rename(&elsewhere, ann.home())?;
+    assert_eq!(ann.json("status d")?["caveats"], Value::Null);
+    Ok(())
+}
+
+#[test]
+fn a_restored_copy_leaves_its_work_at_a_hub_that_holds_nothing_yet() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let hub = HubProcess::start(&sandbox, "hub")?;
+    let ann = founder(&sandbox)?;
+    let bob = colleague(&sandbox, &ann, "Bob", "editor")?;
+    let backup = sandbox.path().join("backup");
+    copy_folder(ann.home(), &backup)?;
+    copy_folder(&backup, ann.home())?;
+    ann.run(&format!("hubs d --add {}", hub.address()))?;
+    bob.receive("d", &ann)?;
+    ann.run("edit d notes --at 0 --insert 'New. '")?;
+    ann.run("sync d")?;
+    bob.run("sync d")?;
+    assert_eq!(bob.run("cat d notes")?, "New. The tide");
+    Ok(())
+}
+
+#[test]
+fn a_restored_copy_that_also_lacks_a_removal_still_puts_its_old_work_in_a_bundle() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    colleague(&sandbox, &ann, "Eve", "editor")?;
+    let bob = colleague(&sandbox, &ann, "Bob", "editor")?;
+    ann.run("edit d notes --at 0 --insert 'Old. '")?;
+    ann.run("revoke d Eve --yes")?;
+    ruin(&ann, 0)?;
+    let backup = sandbox.path().join("backup");
+    copy_folder(ann.home(), &backup)?;
+    copy_folder(&backup, ann.home())?;
+    ann.run("edit d notes --at 0 --insert 'New. '")?;
+    bob.receive("d", &ann)?;
+    assert_eq!(bob.run("cat d notes")?, "Old. The tide");
+    Ok(())
+}
+
+#[test]
+fn a_home_that_has_lost_all_its_records_listens_before_it_sends() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let bob = colleague(&sandbox, &ann, "Bob", "editor")?;
+    assert!(
+        ann.json("status d")?["caveats"].is_null() && bob.json("status d")?["caveats"].is_null()
+    );
+    fs::remove_dir_all(bob.home().join("records"))?;
+    assert!(bob.run("status d")?.contains("sends nothing until it has heard"));
+
+    bob.run("edit d notes --at 0 --insert 'New. '")?;
+    ann.up()?;
+    bob.sync("d", &ann)?;
+    assert_eq!(ann.run("cat d notes")?, "New. The tide");
+    assert_sound(&bob)
 }

@@ -108,7 +108,11 @@ fn a_lost_manifest_loses_nothing() -> Result<()> {
     let status = ann.json("status d")?;
     fs::remove_dir_all(ann.home().join("records"))?;
     assert_eq!(count(&ann, "operations")?, status["operations"]);
-    assert_eq!(ann.json("status d")?, status);
+    // Her other records went too, so the copy counts as a restored one. Nothing else differs.
+    let mut after = ann.json("status d")?;
+    let caveats = after.as_object_mut().and_then(|it| it.remove("caveats"));
+    assert!(caveats.is_some_and(|it| it.to_string().contains("until it has heard")));
+    assert_eq!(after, status);
     Ok(())
 }
 

@@ -2,10 +2,10 @@
 
 use anyhow::Result;
 use tideline_api::bundle::{Bundle, Extent};
-use tideline_harness::{Laptop, Sandbox};
+use tideline_harness::{HubProcess, Laptop, Sandbox};
 
 use crate::{
-    colleague,
+    colleague, count,
     damage::{assert_sound, ruin, warnings},
     founder, reads_news_at, refusal, standing,
     trustees::trustees,
@@ -113,19 +113,26 @@ fn a_copy_that_lacks_a_removal_puts_nothing_new_in_a_bundle() -> Result<()> {
     Ok(())
 }
 
+/// Gives `to` a first copy that is not known to be whole, and leaves the bundle `whole`.
+fn read_half_copy(sandbox: &Sandbox, from: &Laptop, to: &Laptop) -> Result<()> {
+    from.run("bundle write d whole")?;
+    let whole = std::fs::read(sandbox.path().join("whole"))?;
+    let part = Bundle { extent: Extent::Part, ..Bundle::decode(&whole)? };
+    std::fs::write(sandbox.path().join("part"), part.encode())?;
+    to.run("bundle read part").map(drop)
+}
+
 #[test]
 fn text_from_half_a_first_copy_is_said_to_be_a_part() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let (ann, bob) = (founder(&sandbox)?, Laptop::new(&sandbox, "Bob")?);
     ann.run(&format!("grant d {} --role editor", bob.key))?;
-    ann.run("bundle write d whole")?;
-    let whole = std::fs::read(sandbox.path().join("whole"))?;
-    let part = Bundle { extent: Extent::Part, ..Bundle::decode(&whole)? };
-    std::fs::write(sandbox.path().join("part"), part.encode())?;
-    bob.run("bundle read part")?;
+    read_half_copy(&sandbox, &ann, &bob)?;
 
     let lines = ["cat d notes", "export d out", "--json export d out", "list d", "excluded d"];
-    for line in lines {
+    let more = ["collisions d", "log d", "exhibits d", "members d", "trustees d", "permissions d"];
+    let lines = [&lines[..], &more].concat();
+    for line in &lines {
         assert!(warnings(&bob, line)?.contains("Only part of this dossier"), "`{line}` is silent");
     }
     // The record that says so is not all that remembers it.
@@ -173,5 +180,109 @@ fn a_move_leaves_behind_someone_who_is_still_barred_after_an_accepted_loss() -> 
     assert_eq!(standing(&ann, &eve)?, "editor");
     ann.run("move d --yes")?;
     assert_eq!(standing(&ann, &eve)?, "unlisted");
+    Ok(())
+}
+
+#[test]
+fn a_copy_that_lacks_a_removal_exports_nothing_new_as_evidence() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    colleague(&sandbox, &ann, "Eve", "editor")?;
+    let old = count(&ann, "operations")?;
+    ann.run("revoke d Eve --yes")?;
+    ruin(&ann, 0)?;
+    ann.run("edit d notes --at 0 --insert 'New. '")?;
+    let new = count(&ann, "operations")?;
+    assert!(warnings(&ann, "bundle write d backup")?.contains("no backup of it"));
+
+    ann.up()?;
+    let api = ann.process()?.api();
+    let evidence = |version| api.get_bytes(&format!("/dossiers/d/evidence/{version}"));
+    assert!(evidence(old).is_ok() && evidence(new).is_err());
+    ann.run("revoke d Eve --yes")?;
+    evidence(new).map(drop)
+}
+
+#[test]
+fn removing_someone_everywhere_fails_where_the_copy_cannot_be_read() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
+    let log = ann.home().join(format!("dossiers/{}.db", ann.field("status d", "dossier")?));
+    ann.run("new other")?;
+    ann.run(&format!("grant other {} --role editor", dee.key))?;
+    std::fs::remove_file(&log)?;
+    std::fs::create_dir(&log)?;
+    let said = refusal(&ann, &format!("revoke --everywhere {} --yes", dee.key))?;
+    assert!(said.contains("may still be a member"), "{said}");
+    assert_eq!(ann.json("members other")?["removed"][&dee.key], "final");
+    Ok(())
+}
+
+#[test]
+fn an_admin_with_half_a_first_copy_can_stop_waiting_and_then_type_and_remove() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (mut ann, bob) = (founder(&sandbox)?, Laptop::new(&sandbox, "Bob")?);
+    let eve = colleague(&sandbox, &ann, "Eve", "editor")?;
+    ann.run(&format!("grant d {} --role admin", bob.key))?;
+    read_half_copy(&sandbox, &ann, &bob)?;
+    ann.run("edit d memo --at 0 --insert 'The rest'")?;
+
+    let (typing, removal) = ("edit d notes --at 0 --insert 'New. '", "revoke d Eve --yes");
+    for line in ["accept-loss d --yes", typing, removal] {
+        assert!(refusal(&bob, line)?.contains("--half-copy"), "`{line}` names no way out");
+    }
+    assert!(bob.run("accept-loss d --half-copy --yes")?.contains("will exclude"));
+    assert!(bob.run("status d")?.contains("sends nothing until it has heard"));
+    bob.run(typing)?;
+    bob.run(removal)?;
+
+    ann.up()?;
+    bob.sync("d", &ann)?;
+    assert_eq!([ann.run("cat d notes")?, bob.run("cat d memo")?], ["New. The tide", "The rest"]);
+    assert_eq!(standing(&ann, &eve)?, "final");
+    assert_sound(&bob)
+}
+
+#[test]
+fn a_damaged_copy_grants_a_role_only_if_it_has_every_change_of_permissions() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, dee) = (founder(&sandbox)?, Laptop::new(&sandbox, "Dee")?);
+    let bob = colleague(&sandbox, &ann, "Bob", "editor")?;
+    ruin(&ann, 0)?;
+    let grant = format!("grant d {} --role editor --yes", dee.key);
+    for line in [grant.clone(), format!("{grant} --despite-damage")] {
+        assert!(refusal(&ann, &line)?.contains("depends on what is missing"));
+    }
+    ann.receive("d", &bob)?;
+    bob.run("edit d notes --at 0 --insert Bob.")?;
+    ann.receive("d", &bob)?;
+    ruin(&ann, 0)?;
+    assert!(warnings(&ann, &grant)?.contains("damaged on disk"));
+    Ok(())
+}
+
+#[test]
+fn a_copy_that_lacks_a_removal_leaves_its_new_work_at_a_hub_only_with_that_removal() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let hub = HubProcess::start(&sandbox, "hub")?;
+    let ann = founder(&sandbox)?;
+    let eve = colleague(&sandbox, &ann, "Eve", "editor")?;
+    let bob = colleague(&sandbox, &ann, "Bob", "editor")?;
+    ann.run(&format!("hubs d --add {}", hub.address()))?;
+    ann.run("sync d")?;
+    [&bob, &eve].into_iter().try_for_each(|it| it.receive("d", &ann))?;
+    ann.run("revoke d Eve --yes")?;
+    ruin(&ann, 0)?;
+    ann.run("edit d notes --at 0 --insert 'New. '")?;
+    let texts = || {
+        [&ann, &bob, &eve].iter().for_each(|it| _ = it.run("sync d"));
+        anyhow::Ok([bob.run("cat d notes")?, eve.run("cat d notes")?])
+    };
+    assert!(ann.run("sync d").is_err());
+    assert_eq!(texts()?, ["The tide"; 2]);
+
+    ann.run("revoke d Eve --yes")?;
+    assert_eq!(texts()?, ["New. The tide", "The tide"]);
     Ok(())
 }

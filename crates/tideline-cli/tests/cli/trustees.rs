@@ -371,11 +371,16 @@ fn trustees_are_alerted_to_a_motion_that_a_restored_backup_lost() -> Result<()> 
     assert!(refusal(&ben, &format!("vote d {charter} --yes"))?.contains("forgotten a vote"));
     ben.run(&format!("vote d {charter} --yes --despite-restore"))?;
     share(&[&ann, &ben, &cat])?;
+    for trustee in [&ann, &ben, &cat] {
+        assert_eq!(alerts(trustee)?[0]["concern"], "dropped");
+    }
+
+    // The step is a vote, so Ben's waits until he has synced with the others.
     for other in [&mut ann, &mut cat] {
         other.up()?;
         ben.sync("d", other)?;
+        other.down()?;
     }
-
     for trustee in [&ann, &ben, &cat] {
         assert_eq!(alerts(trustee)?[0]["concern"], "dropped");
         take_step(trustee)?;

@@ -35,6 +35,8 @@ pub(crate) struct DamageRecords {
     serial: u32,
     /// Whether both copies hold it.
     is_kept_twice: bool,
+    /// Whether the removals that it lists have changed since that was last asked.
+    has_new_removals: bool,
 }
 
 impl DamageRecords {
@@ -54,7 +56,16 @@ impl DamageRecords {
         let (saved, serial) = newest.unwrap_or_default();
         loader.expect(saved.clone(), damage.as_ref().map_or(0, |damage| damage.intact_from));
         let symptom = damage.map(|damage| damage.symptom);
-        Ok(Self { records, symptom, listed: None, due: None, saved, serial, is_kept_twice })
+        Ok(Self {
+            records,
+            symptom,
+            listed: None,
+            due: None,
+            saved,
+            serial,
+            is_kept_twice,
+            has_new_removals: false,
+        })
     }
 
     /// The inventory that was loaded or last saved.
@@ -92,7 +103,13 @@ impl DamageRecords {
         if has_permissions && !replica.has_removals_of(&self.saved) {
             self.outdate_inventory();
             self.save_inventory(replica);
+            self.has_new_removals = true;
         }
+    }
+
+    /// Whether the removals have changed since this was last called.
+    pub fn take_new_removals(&mut self) -> bool {
+        std::mem::take(&mut self.has_new_removals)
     }
 
     /// Says that the open log was found damaged, and was written again.
@@ -170,15 +187,23 @@ impl DamageRecords {
             (self.serial, self.is_kept_twice) = (self.serial.saturating_add(1), false);
             let mut bytes = inventory.encode();
             bytes.put_number(self.serial);
-            for name in INVENTORIES {
-                self.records.put(name, &bytes, Durability::Durable)?;
-            }
+            INVENTORIES.iter().try_for_each(|name| write_inventory(&self.records, name, &bytes))?;
             self.is_kept_twice = true;
         }
         self.saved = inventory;
         self.listed = Some(graph_end);
         Ok(())
     }
+}
+
+/// Saves one copy with room to grow, so that on a full disk the next can be written over it.
+fn write_inventory(records: &Records, name: &str, bytes: &[u8]) -> Result<(), Error> {
+    let mut padded = [bytes, &[0; limits::INVENTORY_RESERVE_BYTES]].concat();
+    records.put(name, &padded, Durability::Durable).or_else(|error| {
+        let old = records.get(name).ok().flatten().filter(|old| old.len() >= bytes.len());
+        padded.resize(old.ok_or(error)?.len(), 0);
+        records.overwrite(name, &padded)
+    })
 }
 
 /// Each copy that can be read.

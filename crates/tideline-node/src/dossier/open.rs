@@ -140,7 +140,9 @@ impl OpenDossier {
             notice_records.recall(&mut replica, peer.now());
         }
         let provenance = records.provenance();
-        if provenance == Provenance::Copied {
+        // A log whose records have all gone may have lost a notice with them.
+        let is_bare = provenance == Provenance::Unknown && peer.home().was_anchored(&id.0);
+        if provenance == Provenance::Copied || is_bare && replica.is_complete() {
             replica.note_restored(peer.now());
         }
         replica.recall_quotas(&records.get(QUOTAS).ok().flatten().unwrap_or_default());
@@ -238,6 +240,15 @@ impl OpenDossier {
         self.publish();
     }
 
+    /// Stops waiting for the rest of a first copy, so that the user can sign with what is here.
+    pub fn accept_half_copy(&mut self) -> Result<(), Error> {
+        self.replica.accept_half_copy(self.peer.now());
+        self.publish();
+        self.peer.post_soon(self.dossier().id());
+        self.damage_records.save_inventory_now(&mut self.replica)?;
+        Ok(self.forget_incompleteness()?)
+    }
+
     /// Whether the first copy is complete.
     pub fn is_complete(&self) -> bool {
         self.replica.is_complete()
@@ -265,7 +276,7 @@ impl OpenDossier {
 
     /// All that colleagues may be given, while a removal is missing that they could not be told of.
     pub fn shareable(&self) -> Option<Cut> {
-        self.replica.lacks_removal().then(|| self.replica.sendable().cloned())?
+        self.replica.shareable()
     }
 
     /// Stops waiting for what the disk has lost. Whoever is barred stays so, unless told to `readmit`.
@@ -490,10 +501,11 @@ impl OpenDossier {
 
     /// Makes sure that any backup taken until now is known for one if it is restored.
     fn renew_anchor(&mut self) {
+        self.damage_records.take_new_removals();
         // The old anchor may be all that says that this copy is itself restored.
         self.damage_records.save_inventory(&mut self.replica);
         if self.damage_records.is_listed(&self.replica) {
-            self.is_anchor_due = self.records().anchor().is_err();
+            self.is_anchor_due = self.peer.home().anchor(&self.dossier().id().0).is_err();
         }
     }
 
@@ -501,6 +513,14 @@ impl OpenDossier {
     pub(super) fn anchor_if_due(&mut self) {
         if self.is_anchor_due && self.is_complete() {
             self.renew_anchor();
+        }
+    }
+
+    /// Anchors the records at once if a removal has just been heard of, even as a notice.
+    pub(super) fn anchor_new_removals(&mut self) {
+        if self.damage_records.take_new_removals() {
+            self.is_anchor_due = true;
+            self.anchor_if_due();
         }
     }
 

@@ -232,3 +232,43 @@ fn work_that_was_declined_for_want_of_space_comes_as_soon_as_room_is_made() -> R
     assert!(office.converge(&["ann", "bob"], 2000)?.is_some());
     Ok(())
 }
+
+#[test]
+fn a_colleagues_demotion_does_not_stand_in_for_a_lost_removal() -> Result<()> {
+    for is_accepted in [false, true] {
+        let mut office = Office::with(&[("bob", Role::Admin), ("mal", Role::Editor)])?;
+        office.remove("ann", "mal")?;
+        office.grant("bob", "mal", Role::Reader)?;
+        office.sync("mal", "bob")?;
+        office.fleet.isolate(key("bob"));
+        lose_block(&mut office, "ann", 0);
+        if is_accepted {
+            let now = office.fleet.now;
+            office.fleet.laptop(key("ann"))?.replica.accept_loss(now);
+        }
+        office.write("ann", "secret")?;
+        for _ in 0..2 {
+            office.sync("mal", "ann")?;
+            office.start("ann", office.peer("ann").home());
+        }
+        assert_eq!(office.text("mal"), "", "accepted: {is_accepted}");
+        assert_eq!(office.peer("ann").replica.lacks_removal(), !is_accepted);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_restored_copy_learns_of_a_removal_from_another_that_is_still_listening() -> Result<()> {
+    let mut office = Office::of_editors(&["bob", "mal"])?;
+    office.remove("ann", "mal")?;
+    for name in ["ann", "bob"] {
+        office.fleet.laptop(key(name))?.replica.note_restored(0);
+    }
+    office.write("bob", "secret")?;
+    office.connect("mal", "bob")?;
+    office.fleet.run(1)?;
+    office.connect("ann", "bob")?;
+    office.fleet.run(5000)?;
+    assert_eq!(["ann", "mal"].map(|name| office.text(name)), ["secret", ""]);
+    Ok(())
+}

@@ -184,3 +184,21 @@ fn removing_an_admin_ends_the_harm_of_his_oversized_removal() -> Result<()> {
     assert_eq!((is_complete, office.text("dee")), (true, "Urgent".into()));
     Ok(())
 }
+
+#[test]
+fn work_for_which_there_was_no_space_is_collected_as_soon_as_room_is_made() -> Result<()> {
+    let mut office = Office::of_editors(&["ben"])?;
+    office.visits(&["ann", "ben"])?;
+    office.write("ann", "The tide")?;
+    let disk = office.person("ben")?.laptop.replica.disk();
+    disk.set_capacity(disk.size_bytes() as u64);
+    office.visits(&["ann", "ben", "ben"])?;
+    assert_eq!(office.text("ben"), "");
+
+    // Ann has left, so she will not post it again.
+    office.restart("ben")?;
+    office.person("ben")?.laptop.replica.disk().set_capacity(1 << 20);
+    office.visits(&["ben"])?;
+    assert_eq!(office.text("ben"), "The tide");
+    Ok(())
+}

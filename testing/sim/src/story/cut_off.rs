@@ -3,7 +3,7 @@
 //! That may keep a member from converging only while people are told of it, and one step must end it.
 
 use anyhow::{Result, bail, ensure};
-use tideline_core::{Deed, Dossier, Permissions, Role, View, rule::Entry};
+use tideline_core::{Deed, Dossier, Role, View};
 use tideline_sync::Access;
 
 use super::{HONEST, Story};
@@ -61,36 +61,6 @@ impl Story {
         let is_suspended = laptop.dossier().permissions().unsettled().any(|who| who == to);
         let is_barred = laptop.replica.barred().contains(&to);
         laptop.replica.access(to) != Access::Member && (is_suspended || is_barred)
-    }
-
-    /// A copy that lacks a removal sends nothing new until its user accepts the loss, which lifts no
-    /// bar. Has each of these people do that if need be, and says whether any did. It must not be
-    /// needed for a removal that a colleague among them could have sent.
-    pub(super) fn give_up_lost_removals(&mut self, people: &[&str]) -> Result<bool> {
-        let mut has_acted = false;
-        for name in people {
-            let ours = &self.laptop_of(name).replica;
-            let Some(damage) = ours.damage().filter(|it| it.lacks_removal) else { continue };
-            for theirs in people.iter().map(|it| &self.laptop_of(it).replica) {
-                let Permissions { ledger, roster, .. } = theirs.dossier().permissions();
-                let is_unsent = |&it: &Entry| {
-                    roster.stands(it)
-                        && ours.dossier().permissions().ledger.find(ledger.id(it)).is_none()
-                };
-                let mut held = damage.barred.iter().flat_map(|&who| ledger.revocations_of(who));
-                let are_colleagues = theirs.access(ours.owner()) == Access::Member
-                    && ours.access(theirs.owner()) == Access::Member;
-                ensure!(
-                    !(are_colleagues && held.any(is_unsent)),
-                    "{name} was not sent a lost removal"
-                );
-            }
-            let now = self.fleet.now;
-            self.steps.push(format!("{now:6} {name} gives up on a lost removal"));
-            self.laptop(name)?.replica.accept_loss(now);
-            has_acted = true;
-        }
-        Ok(has_acted)
     }
 
     /// Says whether anyone had barred a member.

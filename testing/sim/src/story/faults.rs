@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use rand::Rng;
 use tideline_core::OpId;
 
-use super::{HONEST, Story};
+use super::{Day, HONEST, Story};
 use crate::{
     disk::Health,
     laptop::{Home, Laptop},
@@ -30,7 +30,7 @@ impl Story {
         format!("{side:?} are cut off from {}", only.unwrap_or("the rest"))
     }
 
-    pub(super) fn break_down(&mut self, who: &'static str) -> Result<String> {
+    pub(super) fn break_down(&mut self, who: &'static str, day: Day) -> Result<String> {
         let roll = self.dice.random_range(0..16);
         let block = self.dice.random::<u16>();
         // So a later start finds a snapshot that is fresh, stale, or of blocks that are gone.
@@ -52,12 +52,23 @@ impl Story {
                 self.backups.insert(who, home);
                 "makes a backup"
             }
-            5..8 => self.destroy(who, self.backups[who].clone()).map(|()| "restores the backup")?,
+            5..8 => {
+                self.destroy(who, self.backups[who].clone())?;
+                if day == Day::OfNoticedRestores {
+                    let now = self.fleet.now;
+                    self.laptop(who)?.replica.note_restored(now);
+                }
+                "restores the backup"
+            }
             8 => self.destroy(who, Home::default()).map(|()| "gets an empty disk")?,
             9..11 => {
                 let home = self.laptop(who)?.home();
                 home.disk.damage(usize::from(block) % disk.blocks().max(1));
-                self.destroy(who, home).map(|()| "loses a block")?
+                let before = self.permissions_of(who);
+                self.destroy(who, home)?;
+                let lost = &before - &self.permissions_of(who);
+                self.lost_permissions.entry(who).or_default().extend(lost);
+                "loses a block"
             }
             11 | 12 => replica.tidy().map_or("fails to compact", |()| "compacts"),
             _ => {

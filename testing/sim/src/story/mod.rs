@@ -9,6 +9,7 @@ mod faults;
 mod promises;
 mod sieges;
 mod trustees;
+mod withholding;
 
 use std::{
     cell::RefCell,
@@ -46,6 +47,8 @@ pub enum Day {
     Ordinary,
     /// The trustees also propose charters, vote, and vote one another out.
     OfCharters,
+    /// As an ordinary one, but a home that is restored from a backup notices that it is a copy.
+    OfNoticedRestores,
 }
 
 /// What a story came to.
@@ -95,6 +98,8 @@ struct Story {
     welcomed_outcast: Rc<RefCell<BTreeSet<Key>>>,
     /// Whose it was, for each write that may have been stored without its replica's knowing.
     doubtful_writes: Vec<&'static str>,
+    /// The permission operations that each person's disk has ever lost with a block.
+    lost_permissions: BTreeMap<&'static str, BTreeSet<OpId>>,
 }
 
 impl Story {
@@ -152,6 +157,7 @@ impl Story {
             acknowledged: BTreeSet::new(),
             doubtful_writes: Vec::new(),
             welcomed_outcast,
+            lost_permissions: BTreeMap::new(),
         })
     }
 
@@ -167,7 +173,7 @@ impl Story {
                 1 => self.administer(who)?,
                 2 => self.dial(who)?,
                 3 => self.cut(who),
-                4 => self.break_down(who)?,
+                4 => self.break_down(who, day)?,
                 _ => self.attack()?,
             };
             self.steps.push(format!("{:6} {told}", self.fleet.now));
@@ -271,11 +277,11 @@ impl Story {
         self.check_pair(pair)
     }
 
-    /// Connects people for the promised time, and once more if one of them then has to give up on a
-    /// lost removal. Returns when each last gained something essential.
+    /// Connects people for the promised time, and once more if [withheld work](withholding) is all that
+    /// then keeps them apart. Returns when each last gained something essential.
     fn heal(&mut self, people: &[&str]) -> Result<BTreeMap<Key, Millis>> {
         let settled = self.connect_all(people)?;
-        if self.give_up_lost_removals(people)? { self.connect_all(people) } else { Ok(settled) }
+        if self.release_withheld_work(people)? { self.connect_all(people) } else { Ok(settled) }
     }
 
     /// Keeps the streams that there are, however stuck.

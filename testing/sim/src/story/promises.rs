@@ -123,7 +123,7 @@ impl Story {
 
     /// One replica of all that these people hold, which they must be able to prove. Someone
     /// who was never invited may have been handed a copy by an attacker, but is heard by nobody.
-    fn pool(&self, people: &[&str]) -> Result<Dossier> {
+    pub(super) fn pool(&self, people: &[&str]) -> Result<Dossier> {
         let mut all = Dossier::new(self.dawn.0.id());
         let is_invited = |laptop: &&Laptop| {
             self.fleet

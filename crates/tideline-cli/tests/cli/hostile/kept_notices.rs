@@ -93,7 +93,8 @@ fn a_notice_that_comes_to_a_full_disk_outlasts_a_power_cut() -> Result<()> {
         let sandbox = Sandbox::new()?;
         let [ann, mut bob, eve] = office(&sandbox)?;
         if !has_reserve {
-            records(&bob, ".notices")?.iter().try_for_each(fs::remove_file)?;
+            let reserves = [records(&bob, ".notices")?, records(&bob, ".inventory")?];
+            reserves.iter().flatten().try_for_each(fs::remove_file)?;
         }
         let disk = Disk::new(bob.home(), &sandbox.path().join("control"))?;
         disk.set_full(true)?;
@@ -114,5 +115,21 @@ fn a_notice_that_comes_to_a_full_disk_outlasts_a_power_cut() -> Result<()> {
         ann.sync("d", &bob)?;
         assert!(bob.json("status d")?["damage"].is_null() && reads_news_at(&ann, &bob)?);
     }
+    Ok(())
+}
+
+#[test]
+fn a_notice_that_came_to_a_full_disk_is_missed_if_both_its_records_are_then_spoilt() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [ann, mut bob, eve] = office(&sandbox)?;
+    let disk = Disk::new(bob.home(), &sandbox.path().join("control"))?;
+    disk.set_full(true)?;
+    bob.up_with(|command| disk.attach(command.arg("--manual")))?;
+    Intruder::on(&sandbox, &ann)?.send_word([revocation_of(&eve)?], &bob)?;
+    bob.down()?;
+    records(&bob, ".notices")?.iter().try_for_each(flip)?;
+
+    bob.up()?;
+    assert!(!reads_news_at(&eve, &bob)?);
     Ok(())
 }

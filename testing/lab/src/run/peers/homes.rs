@@ -141,6 +141,8 @@ pub fn write(path: &Path, secret: Seed, recipes: &[Recipe]) -> Result<()> {
                 // Unless it is synced now, the peer's first save waits for it while the clock runs.
                 records.put(name, value, Durability::Durable)?;
             }
+            // The records are copies, so the home would otherwise be taken for a restored one.
+            home.anchor(&dossier.0)?;
         }
         append(&home, *dossier, rest)?;
     }

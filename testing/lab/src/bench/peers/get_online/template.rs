@@ -44,6 +44,7 @@ impl Template {
         for (name, value) in &self.records {
             records.put(name, value, Durability::Durable)?;
         }
-        Ok(())
+        // The records are copies, so the home would otherwise be taken for a restored one.
+        Ok(home.anchor(&self.dossier.0)?)
     }
 }
