@@ -24,6 +24,13 @@ fn every_promise_holds_while_restored_homes_wait_to_hear_a_member() -> Result<()
 }
 
 #[test]
+fn work_is_withheld_for_a_lost_notice_and_for_a_lost_operation_whose_notice_is_left() -> Result<()>
+{
+    run(9192)?;
+    run_day(17_279, Day::OfCharters).map(drop)
+}
+
+#[test]
 fn a_seed_replays_exactly() -> Result<()> {
     assert_eq!(run(7)?, run(7)?);
     Ok(())

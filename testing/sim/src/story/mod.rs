@@ -99,7 +99,7 @@ struct Story {
     /// Whose it was, for each write that may have been stored without its replica's knowing.
     doubtful_writes: Vec<&'static str>,
     /// The permission operations that each person's disk has ever lost with a block.
-    lost_permissions: BTreeMap<&'static str, BTreeSet<OpId>>,
+    lost_permissions: BTreeMap<&'static str, BTreeSet<withholding::Held>>,
 }
 
 impl Story {

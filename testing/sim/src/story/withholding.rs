@@ -11,6 +11,15 @@ use tideline_sync::Access;
 
 use super::{HONEST, Story};
 
+/// How a laptop holds a permission operation.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Held {
+    /// At least as a notice.
+    Known(OpId),
+    /// In its graph.
+    Applied(OpId),
+}
+
 impl Story {
     /// Has those of these people accept the loss whose withholding keeps them from converging, and
     /// says whether any did. Fails if a member lacks anything that was not withheld.
@@ -66,10 +75,12 @@ impl Story {
         Ok(())
     }
 
-    /// The permission operations that someone's laptop holds, even if only as notices.
-    pub(super) fn permissions_of(&self, name: &str) -> BTreeSet<OpId> {
-        let ledger = self.laptop_of(name).dossier().permissions().ledger;
-        ledger.entries().map(|entry| ledger.id(entry)).collect()
+    /// The permission operations that someone's laptop knows of, and those that it has applied. A lost
+    /// block can take either.
+    pub(super) fn permissions_of(&self, name: &str) -> BTreeSet<Held> {
+        let Permissions { graph, ledger, .. } = self.laptop_of(name).dossier().permissions();
+        let applied = graph.ledger().entries().map(|it| Held::Applied(graph.ledger().id(it)));
+        ledger.entries().map(|it| Held::Known(ledger.id(it))).chain(applied).collect()
     }
 
     fn check_that_no_colleague_has_the_removal(&self, name: &str, people: &[&str]) -> Result<()> {
