@@ -79,6 +79,7 @@ Four more profiles were therefore run, with seeds 7301 and 7302:
 
 If a killed peer loses the end of its log, it may say that "not all that it lost is known" until `accept-loss`, though it has since come to agree
 with everyone. The judge counts that against *intact*. It is a report of real damage, and errs on the safe side, but the peer does not vote meanwhile.
+It is [still open](bugs/loss_after_a_crash_is_reported_until_accepted.md).
 
 ### The audit's checks, put back
 
@@ -99,8 +100,33 @@ Seeds 7201 to 7208 had no hub, and 7209 to 7213 had one or two. Together they te
 | It reported | The cause | What changed |
 |---|---|---|
 | Seed 7203: *rule*, *authentic* and *convergence* | An attacker's edit linked the clerk's, which the record leaves out, so its content could not be worked out | The record keeps those links beside the edit. The seed was run again, and passed. |
-| Seed 7207: *told* | The outcast had only a warning. A removed admin's backdated revocation of her had fallen, and narrowed what she is sent, so the real one could not be applied. The checker held that she was owed the fallen one, which would have seemed to stand. | A revocation that has fallen is owed only as the past of something else. **This loosens the check**, and a second engineer has yet to review it. |
-| Seed 7209: *exhibits* | Someone removed finished a file from their own restored backup, which was made in mid-fetch and held it as a `.part` | Such a file is excused. **This loosens the check too**, and is not reviewed either. |
-| Seed 7212: *mailbox* | **A bug.** A laptop lost its log just after the hub was emptied, and fetched it again but for 78 operations. It then said for good that none of its history was left at the hub, though every colleague collected its new edit. | Nothing |
+| Seed 7207: *told* | The outcast had only a warning. A removed admin's backdated revocation of her had fallen, and narrowed what she is sent, so the real one could not be applied. The checker held that she was owed the fallen one, which would have seemed to stand. | A revocation that has fallen is owed only as the past of something else. **This loosens the check.** A second engineer has reviewed it, below. |
+| Seed 7209: *exhibits* | Someone removed finished a file from their own restored backup, which was made in mid-fetch and held it as a `.part` | Such a file is excused. **This loosens the check too.** The review found the first form of it too loose, and replaced it. |
+| Seed 7212: *mailbox* | **A bug.** A laptop lost its log just after the hub was emptied, and fetched it again but for 78 operations. It then said for good that none of its history was left at the hub, though every colleague collected its new edit. | [It is fixed.](bugs/damaged_copy_never_says_its_work_is_left.md) |
+
+A second engineer, who wrote neither loosening, checked both against the records of those runs.
+
+- ***told*: the old check was wrong, and the new one is kept.** The revocation that stands followed seven edits which she may not read. The old check
+  could be met only by having her apply one that every member excludes, and so believe in a removal that never took effect. A revocation that stands
+  and can be applied is still owed, and a warning is still required. Nothing tested the change, so a doctored record now tests both sides of it.
+  But the check is weaker than at `27b17ac`, by an earlier change: a former admin's junk can leave someone with
+  [only a warning](bugs/fallen_revocation_widens_reading.md) for good. That is the recorded cost of a fix for secrecy, and seed 7207 is a case of it.
+- ***exhibits*: the old check was wrong, and the new one was too loose.** The backup's `.part` did hold every byte. But the excuse went by the time of the backup
+  alone, so it also covered an empty `.part` that a member then filled, which is the very breach. It also missed a peer that is killed just before it renames
+  the file. Now the recorder hashes each unfinished file before the last fetches, and only one that already has every byte is excused. That
+  hashing was tried on the files of seeds 7209 and 7212, and a doctored record tests the checker.
 
 The test of `make test-damage` passed, in a release build. `make test-attacks` was not run, since it did not finish compiling in the time that this check had.
+
+### The lab's checks, put back
+
+A second engineer, who did not write it, checked commit `ac115a8a`. None of it loosens a check.
+
+| Change | Verdict |
+|---|---|
+| The small scripts say ten seconds | Sound. 61 deadlines went from 120 s to 10 s, and two from 60 s to 2 s. `make test` puts back exactly those, and leaves the mailbox's eight at 10 s as before. All eight scripts passed as written, once, in a debug build on a busy machine. |
+| Retries are reported | Sound, but they are only reported: no number of them fails a check. That run had one, at a full disk. |
+| No addresses are handed out after a restart | Stricter. They still are after a disk is wiped, restored or damaged, and a `sync` step still dials by address. |
+| The simulator loads snapshots | It does, and draws no new random number for it. Of 2,059 restarts in seeds 0 to 499, 257 loaded one, and 139 more had one that was not used. That is one restart in eight, or one in six of those with any blocks. Each is compared with a load that has none. |
+| The siege's clock | Stricter: it now stops when the digests are seen to match. Earlier figures, such as [the 5.5 and 6.3 s](../docs/PERFORMANCE.md), may be only what it now calls `applied_after_removal_ms`. By reading only. |
+| `--as-equals` | It does what it says, but it is off by default and no test uses it. So the benchmark still favours the hubs unless it is given. By reading only. |

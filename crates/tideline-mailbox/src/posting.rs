@@ -302,8 +302,8 @@ impl<'a, D: Disk> Post<'a, D> {
         let has_copy = |key| self.covered.get(&key).is_some_and(|it| it.has_copy);
         let served =
             Served::new(&self.members, |key| !has_copy(key) && self.is_covered(key, essentials));
-        let can_vouch = !self.replica.is_damaged()
-            && self.replica.access(self.replica.owner()) == Access::Member;
+        let can_vouch =
+            self.replica.can_vouch() && self.replica.access(self.replica.owner()) == Access::Member;
         if can_vouch && !self.is_full() && served.keys(&self.members).next().is_some() {
             let label = Label::Copy {
                 served,

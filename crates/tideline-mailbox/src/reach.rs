@@ -25,6 +25,9 @@ pub enum Shortfall {
     /// The user's copy may lack a removal, and so sends nothing new.
     #[error("this copy is damaged or was restored, and sends nothing new for now")]
     Withheld,
+    /// Nobody has told them that their copy is whole, and the user's has blocks that it cannot apply.
+    #[error("this copy is damaged, and cannot tell them that what it has left is whole")]
+    Unvouched,
     /// The hub may have lost it since it was last heard.
     #[error("the hub has not been heard from lately")]
     Unconfirmed,
@@ -65,6 +68,9 @@ impl Mailbox {
                     (&recipient.reported, Shortfall::Exposed)
                 }
                 () if replica.sendable().is_some() => (&recipient.reachable, Shortfall::Withheld),
+                () if !replica.can_vouch() && !recipient.addressed.has_copy => {
+                    (&recipient.reachable, Shortfall::Unvouched)
+                }
                 () if recipient.addressed.operations.covers(replica.essentials())
                     && !knows_user(replica, key, recipient) =>
                 {

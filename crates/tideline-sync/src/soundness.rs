@@ -10,7 +10,7 @@
 
 use tideline_core::graph::Cut;
 
-use crate::{Disk, Replica};
+use crate::{CopyState, Disk, Replica};
 
 /// Why a copy lacks something that it ought to hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,6 +29,12 @@ impl<D: Disk> Replica<D> {
         } else {
             (!self.is_complete).then_some(Flaw::Incomplete)
         }
+    }
+
+    /// Whether someone who is given all of this copy may take their own for complete, by a session or
+    /// a mailbox. A copy that has merely lost some work is no worse than one that has yet to get it.
+    pub fn can_vouch(&self) -> bool {
+        self.copy_state() == CopyState::Complete
     }
 
     /// All that members may be sent, by any route, unless they may be sent everything.

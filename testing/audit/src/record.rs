@@ -67,6 +67,9 @@ pub enum Event {
     Fetched(String, Result<(), String>),
     /// The hash of the bytes that a peer gave for this exhibit, or why it gave none.
     Opened(String, Result<String, String>),
+    /// Every byte of this exhibit is on a peer's disk, but a crash or a backup came before the peer
+    /// called it whole. It needs nobody in order to finish.
+    Unfinished(String),
     /// A fault began.
     Fault(Fault),
     /// A fault of a hub began.

@@ -39,6 +39,32 @@ fn a_dossier_whose_log_has_vanished_is_listed_as_damaged_and_a_colleague_mends_i
 }
 
 #[test]
+#[should_panic(expected = "the report outlasts the loss")] // Known bug.
+fn a_log_that_is_lost_just_after_a_crash_is_called_sound_once_all_of_it_is_back() {
+    let damage_after_syncing = || {
+        let sandbox = Sandbox::new()?;
+        let ann = founder(&sandbox)?;
+        let mut bob = colleague(&sandbox, &ann, "Bob", "editor")?;
+        let (id, log) = (ann.field("status d", "dossier")?, log_of(&ann, "d")?);
+        let inventories = ["inventory", "inventory-copy"]
+            .map(|name| ann.home().join(format!("records/{id}.{name}.record")));
+        let earlier = [fs::read(&inventories[0])?, fs::read(&inventories[1])?];
+        bob.run("edit d notes --at 8 --insert ' is out'")?;
+        bob.up()?;
+        ann.sync("d", &bob)?;
+        // A crash within ten seconds of that sync would have left the inventories as they were.
+        inventories.iter().zip(earlier).try_for_each(|(path, bytes)| fs::write(path, bytes))?;
+        fs::remove_file(log)?;
+        // The command fails for as long as the copy is called damaged.
+        _ = ann.sync("d", &bob);
+        assert_eq!(ann.run("cat d notes")?, "The tide is out");
+        anyhow::Ok(ann.json("status d")?["damage"].take())
+    };
+    let damage = damage_after_syncing().expect("it is played");
+    assert!(damage.is_null(), "the report outlasts the loss: {damage}");
+}
+
+#[test]
 fn verify_finds_a_file_that_was_ruined_under_a_running_peer_and_writes_it_again() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let mut ann = founder(&sandbox)?;

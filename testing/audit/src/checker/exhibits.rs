@@ -104,9 +104,10 @@ fn check_fetches(
         let holders = inventory.iter().filter(|it| it.to < entry.from).filter(has_opened);
         let holders = Vec::from_iter(holders.map(|it| it.peer.as_str()));
         let asker = entry.peer.as_str();
-        if holders.contains(&asker)
-            || !members.contains(asker) && was_backed_up_in_mid_fetch(calm, asker, name)
-        {
+        let had_every_byte = inventory
+            .iter()
+            .any(|it| it.peer == asker && matches!(&it.event, Event::Unfinished(it) if it == name));
+        if holders.contains(&asker) || had_every_byte && !members.contains(asker) {
             continue;
         }
         let has_a_member = holders.iter().any(|holder| members.contains(holder));
@@ -124,15 +125,4 @@ fn check_fetches(
     }
     verdict.needs("a member who asked for a file that only others had", was_passed_on);
     verdict.needs("someone removed who asked for a file that a member had", was_withheld);
-}
-
-/// A backup that was made during a fetch can hold all of the file's bytes without calling it whole.
-/// Its owner then needs nobody in order to finish.
-fn was_backed_up_in_mid_fetch(calm: &Evidence, peer: &str, name: &str) -> bool {
-    let is_fetch = |it: &&Entry| matches!(&it.event, Event::Fetched(it, Ok(())) if it == name);
-    let mut fetches = calm.entries.iter().filter(|it| it.peer == peer).filter(is_fetch);
-    fetches.any(|fetch| {
-        let mut backups = calm.harms(peer).filter(|&(_, fault)| fault == Fault::OldDisk);
-        backups.any(|(backup, _)| (fetch.from..=fetch.to).contains(&backup.from))
-    })
 }

@@ -55,6 +55,7 @@ fn within_reach(graph: &Graph, decision: &Decision, person: &str, log: &[String]
     }
     // A revocation that has fallen is not the removal of which they must learn, though it would seem
     // to stand to someone who lacks what felled it. It is owed only as the past of something else.
+    // So is a fallen grant, which removes nobody and may have such a revocation in its own past.
     let has_fallen =
         |x| graph.operation(x).act.is_grant_or_revocation() && !decision.takes_effect(x);
     let is_owed = |&x: &Index| {

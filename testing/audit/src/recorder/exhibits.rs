@@ -1,6 +1,7 @@
 //! The user who attaches files and opens their colleagues'. After the calm, everyone takes an inventory.
 
 use std::{
+    fs,
     thread::{self, sleep},
     time::Duration,
 };
@@ -26,9 +27,20 @@ const SMALL_BYTES: usize = 20_000;
 /// During the faults a user soon gives up, which leaves part of a file on the disk.
 const FETCH_PATIENCE: Duration = Duration::from_secs(2);
 
+/// A file is kept encrypted in segments of this size, each of which ends with a tag.
+const SEGMENT_BYTES: usize = 256 << 10;
+const TAG_BYTES: usize = 16;
+
 #[derive(Deserialize)]
-struct Listing {
-    exhibits: Vec<Exhibit>,
+struct Listing<T> {
+    exhibits: Vec<T>,
+}
+
+/// An exhibit, and the name of its file on the disk.
+#[derive(Deserialize)]
+struct Stored {
+    name: String,
+    blob: String,
 }
 
 impl Laptop<'_> {
@@ -55,6 +67,17 @@ impl Laptop<'_> {
     fn open_own_copies(&self, api: &Api) -> Result<()> {
         let listed = self.list_exhibits(api)?;
         listed.iter().filter(|it| it.here).try_for_each(|it| self.open_exhibit(api, &it.name))
+    }
+
+    fn note_unfinished(&self, api: &Api) -> Result<()> {
+        let Ok(Listing { exhibits }) = api.get("exhibits") else { return Ok(()) };
+        for Stored { name, blob } in exhibits {
+            let path = self.home.join(format!("blobs/{}/{blob}.part", self.cast.dossier));
+            if fs::read(path).is_ok_and(|part| has_every_byte(&part, &blob)) {
+                self.note(Event::Unfinished(name))?;
+            }
+        }
+        Ok(())
     }
 
     fn fetch_all(&self, api: &Api) -> Result<()> {
@@ -99,6 +122,7 @@ pub fn take_inventory(laptops: &[&Laptop]) -> Result<()> {
     let staff = laptops.iter().filter(|laptop| laptop.person().part != Part::Stranger);
     let staff = Vec::from_iter(staff.filter_map(|&laptop| Some((laptop, laptop.api()?))));
     staff.iter().try_for_each(|(laptop, api)| laptop.open_own_copies(api))?;
+    staff.iter().try_for_each(|(laptop, api)| laptop.note_unfinished(api))?;
     thread::scope(|scope| {
         join(staff.iter().map(|(laptop, api)| scope.spawn(|| laptop.fetch_all(api))).collect())
     })
@@ -119,4 +143,14 @@ pub fn contents(name: &str, size: usize) -> Vec<u8> {
 
 fn hash(bytes: &[u8]) -> String {
     blake3::hash(bytes).to_string()
+}
+
+/// Whether an unfinished file begins with all of a blob's ciphertext. A blob's name is the hash of
+/// that, and then the size of the plain file.
+fn has_every_byte(part: &[u8], blob: &str) -> bool {
+    let Some((wanted, size)) = blob.split_once('-') else { return false };
+    size.parse().is_ok_and(|size: usize| {
+        let segments = size.div_ceil(SEGMENT_BYTES - TAG_BYTES).max(1);
+        part.get(..size + segments * TAG_BYTES).is_some_and(|bytes| hash(bytes) == wanted)
+    })
 }

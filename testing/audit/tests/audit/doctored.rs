@@ -371,11 +371,16 @@ fn merely_warn(stage: &mut Stage, follow_secrets: &[bool]) {
         let revocation = stage.invent(id, &create.by, after, revoke);
         log.extend([secret, revocation]);
     }
-    stage.show("ann", &[&grant]);
+    show_a_warning(stage, &log);
+}
+
+/// Bob holds all of `log`. Ann holds only its first operation, which is her grant, and a warning.
+fn show_a_warning(stage: &mut Stage, log: &[String]) {
+    stage.show("ann", &[&log[0]]);
     if let Some(Event::Read(reading)) = stage.0.last_mut().map(|entry| &mut entry.event) {
         reading.status.alerts = vec![alert("removal_expected", "ann")];
     }
-    stage.show("bob", &Vec::from_iter(&log));
+    stage.show("bob", &Vec::from_iter(log));
     stage.leave_only_inventions();
 }
 
@@ -389,6 +394,25 @@ fn a_mere_warning_of_a_removal_that_could_have_been_applied_is_caught() {
 #[test]
 fn a_warning_is_enough_where_each_revocation_follows_text_that_may_not_be_read() {
     assert_eq!(breaches(Promise::Told, |it| merely_warn(it, &[true, true])), 0);
+}
+
+#[test]
+fn a_fallen_revocation_excuses_a_warning_only_if_the_one_that_stands_follows_a_secret() {
+    let warn = |follows_a_secret: bool| {
+        breaches(Promise::Told, |stage| {
+            let create = stage.create();
+            let revoke = |who: &str| Act::Revoke { who: who.into(), keep: Vec::new() };
+            let grant = stage.invent("a", &create.by, &create.id, Act::grant("ann", Role::Editor));
+            let promotion = stage.invent("b", &create.by, &grant, Act::grant("mal", Role::Admin));
+            let fallen = stage.invent("c", "mal", &promotion, revoke("ann"));
+            let secret = stage.invent("d", &create.by, &promotion, Act::Edit);
+            let after = if follows_a_secret { &secret } else { &promotion };
+            let felling = stage.invent("e", &create.by, after, revoke("mal"));
+            let standing = stage.invent("f", &create.by, &felling, revoke("ann"));
+            show_a_warning(stage, &[grant, promotion, fallen, secret, felling, standing]);
+        })
+    };
+    assert_eq!([warn(true), warn(false)], [0, 1]);
 }
 
 #[test]
@@ -616,18 +640,21 @@ fn a_file_that_is_listed_as_gone_or_is_listed_uncounted_is_caught() {
 
 #[test]
 fn a_file_that_is_denied_to_a_member_or_given_to_the_removed_is_caught() {
-    let fetch = |is_member: bool, outcome: Result<(), String>| {
+    let fetch = |is_member: bool, unfinished: &str, outcome: Result<(), String>| {
         breaches(Promise::Exhibits, |stage| {
             let (holder, members) = (attach(stage), stage.last().1.roster.members.clone());
             stage.add(&holder, opened(Ok("true")));
             let is_asker = |it: &&str| *it != holder && members.contains_key(*it) == is_member;
             let asker = stage.readings().map(|it| it.0).find(is_asker).unwrap().to_owned();
+            stage.add(&asker, Event::Unfinished(unfinished.into()));
             stage.add(&asker, Event::Fetched("deed".into(), outcome));
         })
     };
     let refusal = || Err("nobody has it".to_owned());
-    assert_eq!([fetch(true, Ok(())), fetch(false, refusal())], [0, 0]);
-    assert!(fetch(true, refusal()) > 0 && fetch(false, Ok(())) > 0);
+    assert_eq!([fetch(true, "other", Ok(())), fetch(false, "other", refusal())], [0, 0]);
+    assert!(fetch(true, "other", refusal()) > 0 && fetch(false, "other", Ok(())) > 0);
+    // Someone removed who had every byte already was given nothing.
+    assert!(fetch(false, "deed", Ok(())) == 0 && fetch(true, "deed", refusal()) > 0);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Real replicas visiting a hub's real store, with no network and on a clock of their own.
 
 mod alarms;
+mod damaged;
 mod delivery;
 mod hostile;
 mod keeping;
