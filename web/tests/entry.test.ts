@@ -10,7 +10,7 @@ import { pathToFileURL } from "node:url";
 import { expect } from "@playwright/test";
 import { knownBug } from "./support/known-bug";
 import { TIDELINE } from "./support/laptop";
-import { press, test, truth } from "./support/office";
+import { press, test, truth, visit } from "./support/office";
 
 test("the browser is started with only the path of a private page, which lets it in once", async ({
   office,
@@ -143,6 +143,22 @@ test("whoever has the port is not sent what is filled in on a form", async ({ of
   await page.keyboard.press("Enter");
   await expect(page.getByRole("alert")).toContainText("has not proved that it is your Tideline");
   expect(posted.join()).not.toContain("Private");
+});
+
+test("whoever has the port is not sent the words of a search", async ({ office }) => {
+  const [ann] = await office.found("Text.");
+  const page = await office.open(ann);
+  await visit(page, "Search");
+  await ann.kill();
+  const asked: string[] = [];
+  await page.route("**/api/**", (route) => {
+    const url = route.request().url();
+    asked.push(url);
+    return url.includes("/api/proof") ? route.fulfill({ json: {} }) : route.abort();
+  });
+  await page.getByLabel("Search the dossier").fill("private");
+  await expect.poll(() => asked.join()).toMatch(/\/api\/proof|private/);
+  expect(asked.join()).not.toContain("private");
 });
 
 knownBug(

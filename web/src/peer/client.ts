@@ -88,7 +88,8 @@ export class Problem extends Error {
 
 /** Answers with JSON, a file or nothing, as the route's description says. */
 export async function request<T>(method: "GET" | "POST", path: string, body?: unknown): Promise<T> {
-  if (body !== undefined) await requireOwnPeer();
+  const isSearch = new URL(path, location.href).searchParams.has("words");
+  if (body !== undefined || isSearch) await requireOwnPeer();
   const response = await sendWithToken(method, path, body);
   const isJson = response.headers.get("content-type") === "application/json";
   return isJson ? response.json() : (response.blob() as Promise<T>);

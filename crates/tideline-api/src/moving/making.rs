@@ -1,7 +1,7 @@
 //! Carrying out a move: one exact and whole cut is copied, written at once, and pointed at.
 
 use tideline_core::{Dossier, Op, OpId, Role};
-use tideline_node::{Founded, Inheritance, Peer};
+use tideline_node::{Founded, Inheritance, OpenDossier, Peer};
 use tideline_store::Records;
 
 use super::{
@@ -124,9 +124,11 @@ impl Service {
     /// Does that for a dossier that has just been joined, if it was made by a move. Its files would not
     /// follow by themselves if the old one's pointer is missing or in doubt, as it is after an escape.
     pub(crate) async fn bring_exhibits_along(&self, new: OpId) -> Result<(), Problem> {
-        match self.peer.with(new, |open| open.dossier().now().moved_from()).await? {
-            Some(old) => self.share_exhibits(old, new).await,
-            None => Ok(()),
+        let origin = |open: &mut OpenDossier| open.inheritance().map(|it| it.origin.clone());
+        let Some(origin) = self.peer.with(new, origin).await? else { return Ok(()) };
+        match self.copy(&origin.dossier.to_string()).await {
+            Ok(old) if origin.is_credible(&old) => self.share_exhibits(old.id(), new).await,
+            _ => Ok(()),
         }
     }
 

@@ -532,6 +532,23 @@ fn an_exhibit_whose_file_has_vanished_is_reported_unless_it_was_freed() -> Resul
 }
 
 #[test]
+fn an_exhibit_that_an_earlier_version_stored_cannot_vanish_unreported_once_it_is_listed()
+-> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, _) = (founder(&sandbox)?, write(&sandbox, "deed", 100)?);
+    ann.run("attach d deed")?;
+    // An earlier version kept the file in the same place, and no record of it.
+    let mut records = Vec::from_iter(fs::read_dir(ann.home().join("records"))?.flatten());
+    records.retain(|it| it.file_name().to_string_lossy().contains(".holds-"));
+    assert_eq!(records.len(), 1);
+    fs::remove_file(records[0].path())?;
+    ann.run("status d")?;
+    fs::remove_file(&blobs(&ann)?[0])?;
+    assert!(refusal(&ann, "verify d")?.contains("\"deed\""));
+    Ok(())
+}
+
+#[test]
 fn two_holders_who_free_a_file_at_once_in_dossiers_that_share_it_leave_a_copy() -> Result<()> {
     let (sandbox, network) = (Sandbox::new()?, Network::start(5)?);
     let (mut ann, _) = (founder(&sandbox)?, write(&sandbox, "deed", 100)?);

@@ -20,7 +20,7 @@ pub fn gets_news(reader: &Laptop, holder: &Laptop, dossier: &str) -> Result<bool
 }
 
 /// The concerns of the alerts about moves that `laptop` has in a dossier.
-fn concerns(laptop: &Laptop, dossier: &str) -> Result<Vec<String>> {
+pub fn concerns(laptop: &Laptop, dossier: &str) -> Result<Vec<String>> {
     let wanted =
         ["doubtful_move", "barred", "missed_removal", "work_left_behind", "withdrawn_work"];
     let status = laptop.json(&format!("status {dossier}"))?;
@@ -29,13 +29,21 @@ fn concerns(laptop: &Laptop, dossier: &str) -> Result<Vec<String>> {
 }
 
 /// Has `laptop` sign a setting in `d` that no command would.
-fn set_unchecked(sandbox: &Sandbox, laptop: &Laptop, setting: Setting) -> Result<()> {
+pub fn set_unchecked(sandbox: &Sandbox, laptop: &Laptop, setting: Setting) -> Result<()> {
     write_unchecked(sandbox, laptop, |dossier, signer| {
         let mut author = dossier.author(signer, 0);
         author.edit(&Edit::Set { setting, replaces: None })?;
         author.seal()?.commit();
         Ok(())
     })
+}
+
+/// Writes all of a dossier to a bundle of that name.
+pub fn write_bundle(sandbox: &Sandbox, name: &str, dossier: &Dossier) -> Result<()> {
+    let packs = dossier.graph().packs(&mut Default::default(), &dossier.graph().whole())?;
+    let (packs, notices) = (packs.iter().map(Vec::as_slice).collect(), Vec::new());
+    let bundle = Bundle { dossier: dossier.id(), extent: Extent::Whole, packs, notices };
+    Ok(fs::write(sandbox.path().join(name), bundle.encode())?)
 }
 
 #[test]
@@ -364,10 +372,7 @@ fn dossiers_that_claim_to_come_from_each_other_do_not_wait_for_each_other() -> R
             author.edit(&Edit::Set { setting, replaces: None })?;
         }
         author.seal()?.commit();
-        let packs = dossier.graph().packs(&mut Default::default(), &dossier.graph().whole())?;
-        let (packs, notices) = (packs.iter().map(Vec::as_slice).collect(), Vec::new());
-        let bundle = Bundle { dossier: dossier.id(), extent: Extent::Whole, packs, notices };
-        fs::write(sandbox.path().join("circle"), bundle.encode())?;
+        write_bundle(&sandbox, "circle", &dossier)?;
         ann.run("bundle read circle")?;
     }
     for is_running in [false, true] {

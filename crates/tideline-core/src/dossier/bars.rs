@@ -9,14 +9,24 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::{View, catalogue::Subject, missed_removals::MissedRemoval, moving::Origin};
 use crate::{Action, Bar, Edit, Key, Op, OpId, Permissions, Role, Setting, graph::Effect};
 
+/// The record of a bar, after its witness, its subject and their remover.
+type Record<'a> = ((Key, Key, Key), &'a Bar);
+
 impl View<'_> {
     /// The people who are to be sent nothing new because of removals that missed the move. Some may
     /// have ceased to be members, and what they signed still settles nothing.
     pub fn bars(&self, origin: &Origin, missed: &[MissedRemoval]) -> BTreeSet<Key> {
         let binding = || missed.iter().filter(|it| self.is_binding(it));
-        let but_for_waivers = self.with_appointees(origin, binding().map(|it| it.who).collect());
-        let unsettled = binding().filter(|it| self.is_unsettled(it, &but_for_waivers));
-        self.with_appointees(origin, unsettled.map(|it| it.who).collect())
+        let mut barred = self.with_appointees(origin, binding().map(|it| it.who).collect());
+        // Whoever is cleared may have cleared others, but no two of the barred can clear each other.
+        loop {
+            let unsettled = binding().filter(|it| self.is_unsettled(it, &barred));
+            let left = self.with_appointees(origin, unsettled.map(|it| it.who).collect());
+            if left.len() >= barred.len() {
+                return left;
+            }
+            barred = left;
+        }
     }
 
     /// Whether a removal that missed the move bars its subject. Its author must be an admin here, or
@@ -53,24 +63,41 @@ impl View<'_> {
     /// removal bars is not taken at all.
     pub fn with_recorded(&self, origin: &Origin, held: &[MissedRemoval]) -> Vec<MissedRemoval> {
         let (barred, role) = (self.bars(origin, held), |who| self.permissions().roster.role(who));
-        let records = self.latest_bars(self.settings().of_bars());
-        let believed = records.into_iter().filter(|&((witness, who, author), bar)| {
-            let could_bind = role(author) == Some(Role::Admin) && origin.carried.contains_key(&who);
-            could_bind
+        let could_bind = |&((witness, who, author), _): &Record| {
+            role(author) == Some(Role::Admin)
+                && origin.carried.contains_key(&who)
                 && !barred.contains(&witness)
-                && role(witness)
-                    .is_some_and(|it| it == Role::Admin || bar.is_proven(origin.dossier))
+        };
+        let known = self.waived_by_move();
+        let is_proven =
+            |bar: &Bar| !known.contains(&(bar.who, bar.id())) && bar.is_proven(origin.dossier);
+        let in_effect = self.latest_bars(self.settings().of_bars()).into_iter().filter(could_bind);
+        let believed = in_effect.filter_map(|((witness, ..), bar)| {
+            (role(witness)? == Role::Admin || is_proven(bar)).then_some((bar, Some(witness)))
         });
-        let recorded = believed.map(|((witness, who, author), bar)| MissedRemoval {
-            who,
+        // Removing a witness excludes their record, which must be no way out for its own subject.
+        let all = self.latest_bars(self.dossier.catalogue.settings.iter().copied());
+        let silenced = all.into_iter().filter(could_bind).filter_map(|((witness, who, _), bar)| {
+            (self.has_revoked(origin, who, witness) && is_proven(bar)).then_some((bar, None))
+        });
+        let recorded = believed.chain(silenced).map(|(bar, witness)| MissedRemoval {
+            who: bar.who,
             role_left: None,
             revocation: bar.id(),
-            author,
+            author: bar.revocation.author,
             was_seen: false,
-            witness: Some(witness),
+            witness,
             record: None,
         });
         held.iter().cloned().chain(recorded).collect()
+    }
+
+    /// Whether a revocation of `who` stands that was signed by `admin`, or by someone whom only they let in.
+    fn has_revoked(&self, origin: &Origin, admin: Key, who: Key) -> bool {
+        let Permissions { ledger, roster, .. } = self.permissions();
+        let standing = ledger.revocations_of(who).iter().filter(|&&it| roster.stands(it));
+        let removers = BTreeSet::from_iter(standing.map(|&it| ledger.get(it).author));
+        !removers.is_empty() && !removers.is_disjoint(&self.with_appointees(origin, [admin].into()))
     }
 
     /// What `me` should sign, so that whoever gets their next edit knows whom they bar. Everyone who
@@ -98,15 +125,19 @@ impl View<'_> {
         unrecorded.map(|bar| Edit::Set { setting: record(bar), replaces: None }).collect()
     }
 
-    /// Of the records of bars among `ops`, the latest for each witness, subject and remover.
+    /// Of the records of bars among `ops`, the latest for each witness, subject and remover. They are
+    /// ordered by name, so that a witness who forks has the same latest everywhere.
     fn latest_bars(&self, ops: impl Iterator<Item = Op>) -> BTreeMap<(Key, Key, Key), &Bar> {
         let describe = |op| match self.graph().piece(op).effect() {
             Effect::Edit(Edit::Set { setting: Setting::Barred(bar), .. }) => {
-                Some(((self.graph().author(op), bar.who, bar.revocation.author), &**bar))
+                let about = (self.graph().author(op), bar.who, bar.revocation.author);
+                Some((self.graph().name(op), (about, &**bar)))
             }
             _ => None,
         };
-        BTreeSet::from_iter(ops).into_iter().filter_map(describe).collect()
+        let mut records = Vec::from_iter(ops.filter_map(describe));
+        records.sort_by_key(|&(name, _)| name);
+        records.into_iter().map(|(_, record)| record).collect()
     }
 
     /// Some people, and everyone whom only they have let in since the move.

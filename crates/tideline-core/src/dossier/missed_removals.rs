@@ -21,7 +21,7 @@ pub struct MissedRemoval {
     pub author: Key,
     /// Whether the mover held it, when it did not have this effect.
     pub was_seen: bool,
-    /// Who recorded it in the new dossier, if it was not learned from the old one.
+    /// Who recorded it in the new dossier, if it counts only while they are a member.
     pub witness: Option<Key>,
     /// What to record in the new dossier, if it was learned from the old one.
     pub record: Option<Bar>,

@@ -45,6 +45,9 @@ impl Predecessor {
         if let Some(Inheritance { missed, barred, .. }) = &self.inheritance {
             removals.extend(origin.missed_again(&self.dossier.now(), missed, barred));
         }
+        if !origin.is_credible(&self.dossier) {
+            removals.iter_mut().for_each(|it| it.record = None);
+        }
         removals
     }
 }

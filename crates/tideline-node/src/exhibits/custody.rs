@@ -36,9 +36,9 @@ impl Peer {
                 && self.records(dossier).contains(&record(id))?;
             if has_vanished { blobs.mark_lost(id) } else { Ok(()) }
         };
-        if !blobs.contains(id)
-            && let Err(error) = recover()
-        {
+        if blobs.contains(id) {
+            self.record_if_unrecorded(dossier, id);
+        } else if let Err(error) = recover() {
             tracing::warn!(%error, "an exhibit's file could not be looked for");
         }
         blobs
@@ -49,8 +49,19 @@ impl Peer {
         _ = self.records(dossier).put(&record(id), &[], Durability::Cache);
     }
 
+    /// Gives a record to a blob that is here without one, as those that an earlier version stored are.
+    fn record_if_unrecorded(&self, dossier: OpId, id: BlobId) {
+        if self.records(dossier).contains(&record(id)).is_ok_and(|is_recorded| !is_recorded) {
+            let _turn = self.0.transfers.lock_custody();
+            if self.blobs(dossier).contains(id) {
+                self.note_custody(dossier, id);
+            }
+        }
+    }
+
     /// Deletes a blob. Its record goes first, so that no crash makes this look like a loss.
     pub(super) fn give_up(&self, dossier: OpId, id: BlobId) -> Result<(), tideline_store::Error> {
+        let _turn = self.0.transfers.lock_custody();
         self.records(dossier).remove(&record(id))?;
         self.blobs(dossier).remove(id)
     }

@@ -17,6 +17,8 @@ pub(crate) struct Transfers {
     pub(super) downloads: Semaphore,
     /// Held from reading a record of holders until writing it.
     revising_holders: Mutex<()>,
+    /// Held while a blob that has no record is given one, and while a blob and its record are deleted.
+    revising_custody: Mutex<()>,
     /// Says that the user has asked for a dossier's exhibits to be kept.
     pub(crate) keeping_changed: Notify,
 }
@@ -35,6 +37,7 @@ impl Transfers {
             fetches: Mutex::default(),
             downloads: Semaphore::new(limits::EXHIBIT_DOWNLOADS),
             revising_holders: Mutex::default(),
+            revising_custody: Mutex::default(),
             keeping_changed: Notify::new(),
         }
     }
@@ -55,6 +58,10 @@ impl Transfers {
     /// Whether a blob is being fetched or freed for any dossier. Those that share it are freed together.
     pub(super) fn is_in_use(&self, blob: BlobId) -> bool {
         lock(&self.fetches).iter().any(|(&(_, it), fetch)| it == blob && fetch.strong_count() > 0)
+    }
+
+    pub(super) fn lock_custody(&self) -> MutexGuard<'_, ()> {
+        lock(&self.revising_custody)
     }
 
     pub(super) fn lock_holders(&self) -> MutexGuard<'_, ()> {

@@ -1,0 +1,240 @@
+//! Attacks on the records and waivers by which a new dossier keeps the removals that missed its move.
+
+use std::fs;
+
+use anyhow::{Context, Result};
+use tideline_core::{Bar, Dossier, Edit, Exhibit, Founding, Notice, Setting, Signer};
+use tideline_harness::{HubProcess, Laptop, Sandbox};
+use tideline_store::Home;
+
+use crate::{
+    colleague, copy_of, founder,
+    moving::id_of,
+    moving_origin::{concerns, gets_news, set_unchecked, write_bundle},
+    refusal,
+};
+
+/// A record of the first revocation of `subject` that `holder` has in `d`.
+fn record_of(sandbox: &Sandbox, holder: &Laptop, subject: &Laptop) -> Result<Bar> {
+    let (old, who) = (copy_of(sandbox, holder)?, subject.key.parse()?);
+    let notice = Notice::of(old.graph(), old.graph().ledger().revocations_of(who)[0]);
+    let Notice { permission, proof } = notice.context("no notice")?;
+    Ok(Bar { who, dossier: old.id(), revocation: permission, signature: proof.signature })
+}
+
+#[test]
+fn an_editor_cannot_bar_the_mover_by_a_removal_that_was_undone_before_the_move() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let mal = colleague(&sandbox, &ann, "Mal", "editor")?;
+    let ben = colleague(&sandbox, &ann, "Ben", "admin")?;
+    ann.run("revoke d Ben --yes")?;
+    ann.run(&format!("grant d {} --role admin --yes", ben.key))?;
+    ben.receive("d", &ann)?;
+    let (old, record) = (id_of(&ann)?, record_of(&sandbox, &ann, &ben)?);
+    let new = ben.field("move d --yes", "dossier")?;
+    for dossier in [&old, &new] {
+        mal.receive(dossier, &ben)?;
+    }
+    set_unchecked(&sandbox, &mal, Setting::Barred(Box::new(record)))?;
+    ann.receive(&new, &mal)?;
+    ann.up()?;
+    assert!(gets_news(&ben, &ann, &new)?);
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "the demoted colleague is cut off")] // Known bug.
+fn an_editor_cannot_pass_off_a_demotion_that_missed_the_move_as_a_removal() {
+    let is_served = || {
+        let sandbox = Sandbox::new()?;
+        let mut ann = founder(&sandbox)?;
+        let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
+        let mal = colleague(&sandbox, &ann, "Mal", "editor")?;
+        let ben = colleague(&sandbox, &ann, "Ben", "admin")?;
+        ben.run(&format!("grant d {} --role reader --yes", dee.key))?;
+        let (old, record) = (id_of(&ann)?, record_of(&sandbox, &ben, &dee)?);
+        let new = ann.field("move d --yes", "dossier")?;
+        for dossier in [&old, &new] {
+            mal.receive(dossier, &ann)?;
+        }
+        set_unchecked(&sandbox, &mal, Setting::Barred(Box::new(record)))?;
+        ann.receive(&old, &ben)?;
+        ann.receive(&new, &mal)?;
+        ann.up()?;
+        gets_news(&dee, &ann, &new)
+    };
+    assert!(is_served().unwrap(), "the demoted colleague is cut off");
+}
+
+#[test]
+fn an_admin_whose_own_bar_has_been_waived_can_waive_anothers() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
+    let mut cat = colleague(&sandbox, &ann, "Cat", "admin")?;
+    let ben = colleague(&sandbox, &ann, "Ben", "admin")?;
+    let (old, new) = (id_of(&ann)?, ben.field("move d --yes", "dossier")?);
+    ann.run("revoke d Cat --yes")?;
+    ann.run("revoke d Dee --yes")?;
+    ben.receive(&old, &ann)?;
+    ben.run(&format!("move {new} --waive Cat"))?;
+    cat.receive(&new, &ben)?;
+    cat.run(&format!("move {new} --waive Dee"))?;
+    cat.up()?;
+    assert!(gets_news(&dee, &cat, &new)?);
+    Ok(())
+}
+
+#[test]
+fn a_barred_admin_does_not_lift_his_bar_by_removing_whoever_recorded_it() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
+    let mut cat = colleague(&sandbox, &ann, "Cat", "editor")?;
+    let mal = colleague(&sandbox, &ann, "Mal", "admin")?;
+    let (old, new) = (id_of(&ann)?, mal.field("move d --yes", "dossier")?);
+    ann.run("revoke d Mal --yes")?;
+    dee.receive(&new, &mal)?;
+    dee.receive(&old, &ann)?;
+    dee.run(&format!("edit {new} notes --at 0 --insert Secret"))?;
+    cat.receive(&new, &dee)?;
+    mal.run(&format!("revoke {new} Dee --yes"))?;
+    cat.receive(&new, &mal)?;
+    cat.up()?;
+    assert!(!gets_news(&mal, &cat, &new)?);
+    assert!(concerns(&cat, &new)?.contains(&"barred".into()));
+    Ok(())
+}
+
+#[test]
+fn forked_records_bar_the_same_people_in_whichever_order_they_arrive() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
+    let cat = colleague(&sandbox, &ann, "Cat", "editor")?;
+    let mal = colleague(&sandbox, &ann, "Mal", "editor")?;
+    let ben = colleague(&sandbox, &ann, "Ben", "admin")?;
+    ben.run("revoke d Dee --yes")?;
+    let genuine = record_of(&sandbox, &ben, &dee)?;
+    let forged = Bar { signature: [0; 64], ..genuine.clone() };
+    let new = ann.field("move d --yes", "dossier")?;
+    cat.receive(&new, &ann)?;
+    let signer = Signer::from_seed(Home::open(mal.home())?.seed()?);
+    for (file, record) in [("genuine", genuine), ("forged", forged)] {
+        let mut dossier = copy_of(&sandbox, &ann)?;
+        let mut author = dossier.author(&signer, 0);
+        author.edit(&Edit::Set { setting: Setting::Barred(Box::new(record)), replaces: None })?;
+        author.seal()?.commit();
+        write_bundle(&sandbox, file, &dossier)?;
+    }
+    let is_barred_at = |laptop: &Laptop, files: [&str; 2]| {
+        files.iter().try_for_each(|it| laptop.run(&format!("bundle read {it}")).map(drop))?;
+        anyhow::Ok(concerns(laptop, &new)?.contains(&"barred".into()))
+    };
+    assert_eq!(
+        is_barred_at(&ann, ["genuine", "forged"])?,
+        is_barred_at(&cat, ["forged", "genuine"])?
+    );
+    Ok(())
+}
+
+#[test]
+fn a_bar_holds_through_a_hub_until_it_is_waived() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let hub = HubProcess::start(&sandbox, "hub")?;
+    let ann = founder(&sandbox)?;
+    ann.run(&format!("hubs d --add {}", hub.address()))?;
+    let [dee, cat, mal] = ["Dee", "Cat", "Mal"].map(|it| colleague(&sandbox, &ann, it, "editor"));
+    let (dee, cat, mal) = (dee?, cat?, mal?);
+    let ben = colleague(&sandbox, &ann, "Ben", "admin")?;
+    ben.run("revoke d Mal --yes")?;
+    let (old, new) = (id_of(&ann)?, ann.field("move d --yes", "dossier")?);
+    [&dee, &cat, &mal].iter().try_for_each(|it| it.receive(&new, &ann))?;
+    let (sync, read) = (format!("sync {new}"), format!("cat {new} notes"));
+    [&ann, &dee, &cat, &mal].iter().try_for_each(|it| it.run(&sync).map(drop))?;
+
+    dee.receive(&old, &ben)?;
+    for writer in [&dee, &cat, &ann] {
+        writer.run(&format!("edit {new} notes --at 0 --insert Secret"))?;
+        writer.run(&sync)?;
+    }
+    _ = mal.run(&sync);
+    assert_eq!(mal.run(&read)?, "The tide");
+    ann.run(&format!("move {new} --waive Mal"))?;
+    ann.run(&sync)?;
+    mal.run(&sync)?;
+    assert_eq!(mal.run(&read)?, "SecretSecretSecretThe tide");
+    Ok(())
+}
+
+/// What Mal learns of Ann's dossier, from which he has been removed, when Ben joins one of his that
+/// claims to have been moved from it: whether he gets a later removal, and an exhibit's file.
+fn leaks_to_a_false_successor(role: &str) -> Result<[bool; 2]> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    fs::write(sandbox.path().join("scan"), "scanned")?;
+    let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
+    let mut ben = colleague(&sandbox, &ann, "Ben", "editor")?;
+    let cat = colleague(&sandbox, &ann, "Cat", "admin")?;
+    ben.run("attach d scan")?;
+    ann.receive("d", &ben)?;
+    let mut mal = colleague(&sandbox, &ann, "Mal", role)?;
+    let (old, exhibits) = (id_of(&ann)?, copy_of(&sandbox, &mal)?.now().exhibits());
+    ann.run("revoke d Mal --yes")?;
+    cat.run("revoke d Dee --yes")?;
+    ben.receive(&old, &ann)?;
+    ben.receive(&old, &cat)?;
+
+    let signer = Signer::from_seed(Home::open(mal.home())?.seed()?);
+    let admins = [&mal, &cat, &ben, &dee].map(|it| it.key.parse()).into_iter();
+    let admins = admins.collect::<Result<_, _>>()?;
+    let founding = Founding { admins, ..Founding::sole(signer.key(), [1; 32]) };
+    let mut bait = Dossier::create(founding, &signer, 0)?;
+    let mut author = bait.author(&signer, 0);
+    let listed = exhibits.into_iter().map(Exhibit::into_setting);
+    for setting in std::iter::once(Setting::MovedFrom(old.parse()?)).chain(listed) {
+        author.edit(&Edit::Set { setting, replaces: None })?;
+    }
+    author.seal()?.commit();
+    write_bundle(&sandbox, "bait", &bait)?;
+    mal.run("bundle read bait")?;
+
+    let bait = bait.id();
+    mal.up()?;
+    ben.up()?;
+    ben.run(&format!("join {}", mal.field(&format!("ticket {bait}"), "ticket")?))?;
+    ben.run(&format!("edit {bait} notes --at 0 --insert Hello"))?;
+    mal.sync(&bait.to_string(), &ben)?;
+    let has_removal = concerns(&mal, &bait.to_string())?.contains(&"barred".into());
+    Ok([has_removal, mal.run(&format!("fetch {bait} scan copy")).is_ok()])
+}
+
+#[test]
+fn a_former_editor_learns_nothing_by_claiming_that_his_dossier_came_from_ours() -> Result<()> {
+    assert_eq!(leaks_to_a_false_successor("editor")?, [false; 2]);
+    Ok(())
+}
+
+/// No peer can tell his dossier from one to which an admin has escaped.
+#[test]
+#[should_panic(expected = "a former admin got something")] // Known bug.
+fn nor_does_a_former_admin() {
+    let leaks = leaks_to_a_false_successor("admin").unwrap();
+    assert_eq!(leaks, [false; 2], "a former admin got something");
+}
+
+#[test]
+fn an_admin_who_has_heard_of_her_removal_cannot_move_but_can_take_the_text_along() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mal = founder(&sandbox)?;
+    let ann = colleague(&sandbox, &mal, "Anna", "admin")?;
+    mal.run("revoke d Anna --yes")?;
+    ann.receive("d", &mal)?;
+    refusal(&ann, "move d --yes")?;
+    for line in ["export d kept", "new refuge", "import refuge kept"] {
+        ann.run(line)?;
+    }
+    assert!(ann.run("cat refuge notes")?.contains("The tide"));
+    Ok(())
+}
