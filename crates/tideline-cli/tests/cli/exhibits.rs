@@ -532,8 +532,7 @@ fn an_exhibit_whose_file_has_vanished_is_reported_unless_it_was_freed() -> Resul
 }
 
 #[test]
-fn an_exhibit_that_an_earlier_version_stored_cannot_vanish_unreported_once_it_is_listed()
--> Result<()> {
+fn an_exhibit_that_an_earlier_version_stored_cannot_vanish_unreported() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let (ann, _) = (founder(&sandbox)?, write(&sandbox, "deed", 100)?);
     ann.run("attach d deed")?;

@@ -174,9 +174,10 @@ fn leaks_to_a_false_successor(role: &str) -> Result<[bool; 2]> {
     let sandbox = Sandbox::new()?;
     let ann = founder(&sandbox)?;
     fs::write(sandbox.path().join("scan"), "scanned")?;
-    let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
     let mut ben = colleague(&sandbox, &ann, "Ben", "editor")?;
     let cat = colleague(&sandbox, &ann, "Cat", "admin")?;
+    let dee = colleague(&sandbox, &ann, "Dee", "admin")?;
+    cat.receive("d", &ann)?;
     ben.run("attach d scan")?;
     ann.receive("d", &ben)?;
     let mut mal = colleague(&sandbox, &ann, "Mal", role)?;

@@ -1,6 +1,8 @@
 //! Which files this peer should have: those that it has been given and has not freed, and those of
 //! the dossier from which one was moved.
 
+use std::fmt::Display;
+
 use tideline_core::{Attachment, OpId};
 use tideline_store::{
     Durability,
@@ -36,9 +38,9 @@ impl Peer {
                 && self.records(dossier).contains(&record(id))?;
             if has_vanished { blobs.mark_lost(id) } else { Ok(()) }
         };
-        if blobs.contains(id) {
-            self.record_if_unrecorded(dossier, id);
-        } else if let Err(error) = recover() {
+        if !blobs.contains(id)
+            && let Err(error) = recover()
+        {
             tracing::warn!(%error, "an exhibit's file could not be looked for");
         }
         blobs
@@ -49,12 +51,12 @@ impl Peer {
         _ = self.records(dossier).put(&record(id), &[], Durability::Cache);
     }
 
-    /// Gives a record to a blob that is here without one, as those that an earlier version stored are.
-    fn record_if_unrecorded(&self, dossier: OpId, id: BlobId) {
-        if self.records(dossier).contains(&record(id)).is_ok_and(|is_recorded| !is_recorded) {
-            let _turn = self.0.transfers.lock_custody();
-            if self.blobs(dossier).contains(id) {
-                self.note_custody(dossier, id);
+    /// Gives a record to each blob that is here without one, as those that an earlier version stored are.
+    pub(crate) fn take_stock_of_blobs(&self, dossier: OpId) {
+        let (_turn, records) = (self.0.transfers.lock_custody(), self.records(dossier));
+        for name in self.blobs(dossier).whole().into_iter().map(record) {
+            if records.contains(&name).is_ok_and(|is_recorded| !is_recorded) {
+                _ = records.put(&name, &[], Durability::Cache);
             }
         }
     }
@@ -77,6 +79,6 @@ impl Peer {
 }
 
 /// The name of the record which says that a blob should be here.
-fn record(id: BlobId) -> String {
+fn record(id: impl Display) -> String {
     format!("holds-{id}")
 }

@@ -101,6 +101,13 @@ impl Blobs {
         found.map_or(Condition::Absent, |(condition, _)| condition)
     }
 
+    /// The id, as it is displayed, of each blob that is here whole.
+    pub fn whole(&self) -> Vec<String> {
+        let files = files::files_in(&self.directory).unwrap_or_default();
+        let whole = files.iter().filter(|path| path.extension().is_none());
+        whole.filter_map(|path| Some(path.file_name()?.to_str()?.into())).collect()
+    }
+
     /// Whether any blob here is known to be damaged.
     pub fn has_damage(&self) -> bool {
         let files = files::files_in(&self.directory).unwrap_or_default();

@@ -100,6 +100,29 @@ fn a_member_who_offers_a_long_past_and_never_sends_it_delays_it_by_three_seconds
 }
 
 #[test]
+fn a_member_who_ignores_the_question_or_lies_lets_no_text_get_ahead_of_a_removal_elsewhere()
+-> Result<()> {
+    for is_lying in [false, true] {
+        let mut office = Office::of_editors(&["bob", "cy", "eve", "mal"])?;
+        office.connect("bob", "cy")?;
+        office.connect("mal", "cy")?;
+        office.fleet.run(1000)?;
+        office.dial_by_hand("eve", "bob", Opening::Accepted)?;
+        let (notices, now) = (long_past(&office)?, office.fleet.now);
+        let newest = notices.last().map(|it| it.permission.id(office.peer("bob").dossier().id()));
+        office.fleet.laptop(key("bob"))?.replica.import_notices(notices, now);
+        office.write("bob", "secret")?;
+        if is_lying {
+            office.say("eve", "bob", &Message::Heard(Vec::from_iter(newest)))?;
+        }
+        office.fleet.run(10_000)?;
+        assert!(office.text("cy").contains("secret") && !serves(&office, "cy", "mal"));
+        assert!(!office.text("mal").contains("secret"));
+    }
+    Ok(())
+}
+
+#[test]
 fn a_list_of_notices_that_compresses_too_well_is_sent_plain_and_refused_otherwise() -> Result<()> {
     let office = Office::of_editors(&["mal"])?;
     let notices = sign_notices("ann", office.copy("ann"), &revocation("mal"))?;
