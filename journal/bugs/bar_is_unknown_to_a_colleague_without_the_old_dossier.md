@@ -12,4 +12,4 @@ Still open: an editor cannot prove a removal that is two moves back, or that tak
 
 **Test.** `moving_origin::a_bar_holds_at_a_colleague_who_has_only_the_new_dossier` and `a_bar_of_which_only_an_editor_knows_holds_at_a_colleague`. `a_bar_from_two_moves_back_of_which_only_an_editor_knows_holds_at_a_colleague` is expected to fail.
 
-**Attack.** A second engineer found that the first fix, in which only admins recorded bars, left an editor's text unguarded, and added the editor's record. Forged and replayed records are tried in `a_false_record_of_a_bar_counts_only_while_its_signer_is_an_admin`. Nobody else has attacked the editor's record.
+**Attack.** A second engineer found that the first fix, in which only admins recorded bars, left an editor's text unguarded, and added the editor's record. Forged and replayed records are tried in `a_false_record_of_a_bar_counts_only_while_its_signer_is_an_admin`. A third engineer [replayed a revocation against the mover](editor_replays_a_revocation_as_a_bar.md), [removed the witness](barred_admin_removes_the_witness.md), [forked the records](forked_records_of_a_bar_split_the_peers.md) and [drew one out by a false move](false_move_draws_out_exhibits_and_removals.md), and all four worked. The bar held through a hub (`moving_bars::a_bar_holds_through_a_hub_until_it_is_waived`), and the other tests carry the records in bundles. Reading showed no way to make a peer sign without end, since a second record needs a waiver and a new revocation. It did show that a barred admin's own records are believed by colleagues who lack the old dossier, until he is removed; that was not run.

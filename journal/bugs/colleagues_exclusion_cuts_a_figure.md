@@ -9,3 +9,5 @@
 **Cost.** Someone who is typing in the very sentence that an exclusion changes has to type the last keystrokes again.
 
 **Test.** "typing in a colleague's figure", in `web/tests/stranded.test.ts`, which failed before the fix.
+
+**Attack.** A third engineer read the peer's side of the fix, and tried nothing more.

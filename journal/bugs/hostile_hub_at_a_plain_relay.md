@@ -10,4 +10,4 @@
 
 **Test.** `a_laptop_gives_a_hub_nothing_that_admits_it_to_a_plain_relay`. What is left is shown by `a_laptop_gives_a_relay_nothing_that_admits_it_to_another`, which is expected to fail.
 
-**Attack.** Nobody but its author has tried it. A unit test replays a stand-in under another key and at another hub.
+**Attack.** A unit test replays a stand-in under another key and at another hub. A third engineer read the token's checks and ran nothing: the word names the hub and the throwaway key, which must sign that very TLS session, and a token with no word admits only the key that signed.

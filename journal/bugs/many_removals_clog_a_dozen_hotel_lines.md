@@ -12,4 +12,4 @@
 
 **Test.** `sync many_removals::`. The first of them failed without the fix.
 
-**Attack.** Only its author has tried it, with a peer that holds a part of the past, with one who offers it and never sends it, and with a compressed list that repeats one notice.
+**Attack.** Its author tried it with a peer that holds a part of the past, with one who offers it and never sends it, and with a compressed list that repeats one notice. A third engineer had a member ignore the question, and answer it falsely. Neither held the removal back from a colleague, or let text go ahead of it (`a_member_who_ignores_the_question_or_lies_…`).

@@ -9,3 +9,5 @@
 **Cost.** Of a paste's style sheet, only rules for a tag or a class are read. A table's style that strikes only some rows is reported, and not followed.
 
 **Test.** `web/tests/unusual-conversion.test.ts`, in which all but the last test, of export and import, failed before the fix.
+
+**Attack.** A third engineer found that [an overridden rule dropped words](overridden_style_rule_drops_pasted_words.md). The changes to Word's styles were only read.

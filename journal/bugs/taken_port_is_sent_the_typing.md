@@ -4,8 +4,10 @@
 
 **Cause.** The browser proved itself to the peer, and the peer proved nothing.
 
-**Fix.** Before it opens a socket or sends a body, the page has `/api/proof` answer a fresh challenge with the browser's secret, bound to the address.
+**Fix.** Before it opens a socket, sends a body or searches, the page has `/api/proof` answer a fresh challenge with the browser's secret, bound to the address.
 
-**Cost.** One more request on loopback each time. The words of a search are still in an address that he can see, and a browser that could store no secret checks nothing.
+**Cost.** One more request on loopback each time. A browser that could store no secret checks nothing.
 
 **Test.** The two tests "whoever has the port is", in `web/tests/entry.test.ts`, which failed before the fix.
+
+**Attack.** A third engineer showed that the words of a search were still sent to him, and fixed that ("whoever has the port is not sent the words of a search"). Relaying the challenge to a peer at another port was only read: that peer refuses a foreign `Host`. He can still give false answers to requests that only read, and see which ids they name.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** The first four in `web/tests/unusual-conversion.test.ts`, which failed before the fix.
+
+**Attack.** A third engineer read the changes to the numbering, and tried nothing more.

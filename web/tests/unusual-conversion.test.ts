@@ -112,6 +112,17 @@ test("a paste: what its style sheet strikes, hides, raises or letters is read so
   expect(spelt(fromHtml(sheet + body))).toBe("We will <strike>not</> pay 10⁶\nA. one");
 });
 
+test("a paste: a rule of its style sheet that is overridden neither hides nor raises words", () => {
+  const sheet =
+    "<style>.tab{display:none} span.open{display:inline} .up{vertical-align:super}" +
+    ".gone{display:none !important}</style>";
+  const body =
+    "<p>We <span class=tab style='display:inline'>will</span> <span class='tab open'>not</span> " +
+    "<span class=gone style='display:inline'>ever </span>" +
+    "pay 10<span class=up style='vertical-align:baseline'>6</span>";
+  expect(fromHtml(sheet + body).text).toBe("We will not pay 106");
+});
+
 test("a paste: figures that the page's layout parts or raises are not run together", () => {
   const flex = '<div style="display: flex"><span>12</span><span>34</span></div>';
   expect(fromHtml(flex).text).toBe("12 34");

@@ -4,7 +4,7 @@
 const TELLING = /^\s*(display|visibility|mso-hide|text-decoration|vertical-align|list-style)/;
 
 export class Sheet {
-  /** The declarations for each selector. Only a tag, a class, or a tag with a class is ever looked up. */
+  /** Each selector's declarations, latest first. Only a tag, a class, or a tag with a class is ever looked up. */
   private readonly rules = new Map<string, string>();
 
   add(source: string) {
@@ -17,16 +17,30 @@ export class Sheet {
     }
   }
 
-  /** An element's own style, followed by what the sheet gives it, the most particular first. */
+  /** An element's own style, followed by what the sheet gives it and nothing overrides. */
   styleOf(tag: string, classes = "", own = ""): string {
     const names = classes.toLowerCase().split(/\s+/);
     const selectors = [...names.flatMap((name) => [`${tag}.${name}`, `.${name}`]), tag];
-    return [own, ...selectors.flatMap((it) => this.rules.get(it) ?? [])].join(";");
+    const given = selectors.flatMap((it) => this.rules.get(it)?.split(";") ?? []);
+    const settled = new Set(own.split(";").map(propertyOf));
+    const holds = (declaration: string) => {
+      const isOverridden = settled.has(propertyOf(declaration));
+      settled.add(propertyOf(declaration));
+      return !isOverridden || declaration.includes("!important");
+    };
+    return [own, ...given.filter(holds)].join(";");
   }
 
   private addRule(selectors: string, declarations: string) {
-    const telling = declarations.split(";").filter((it) => TELLING.test(it));
+    const telling = declarations
+      .split(";")
+      .filter((it) => TELLING.test(it))
+      .reverse();
     for (const selector of telling.length ? selectors.split(",").map((it) => it.trim()) : [])
       this.rules.set(selector, [...telling, this.rules.get(selector) ?? ""].join(";"));
   }
+}
+
+function propertyOf(declaration: string): string {
+  return declaration.split(":")[0].trim();
 }

@@ -1,0 +1,13 @@
+# Honest peers disagreed about a bar whose witness had forked
+
+**How it showed.** An editor signed a genuine record on one fork and a forged one on another. Ann and Cat read both, in opposite orders, and only one of them kept the bar.
+
+**Cause.** A witness's latest record was the one that had arrived last.
+
+**Fix.** Records are ordered by their place in the witness's log, and then by id.
+
+**Cost.** None.
+
+**Test.** `moving_bars::forked_records_bar_the_same_people_in_whichever_order_they_arrive`, which failed before the fix.
+
+**Attack.** Nobody but its author has tried to break this fix.
