@@ -20,7 +20,7 @@ export class Sheet {
   /** An element's own style, followed by what the sheet gives it and nothing overrides. */
   styleOf(tag: string, classes = "", own = ""): string {
     const names = classes.toLowerCase().split(/\s+/);
-    const selectors = [...names.flatMap((name) => [`${tag}.${name}`, `.${name}`]), tag];
+    const selectors = [...names.map((it) => `${tag}.${it}`), ...names.map((it) => `.${it}`), tag];
     const given = selectors.flatMap((it) => this.rules.get(it)?.split(";") ?? []);
     const settled = new Set(own.split(";").map(propertyOf));
     const holds = (declaration: string) => {

@@ -177,14 +177,13 @@ fn leaks_to_a_false_successor(role: &str) -> Result<[bool; 2]> {
     let mut ben = colleague(&sandbox, &ann, "Ben", "editor")?;
     let cat = colleague(&sandbox, &ann, "Cat", "admin")?;
     let dee = colleague(&sandbox, &ann, "Dee", "admin")?;
-    cat.receive("d", &ann)?;
     ben.run("attach d scan")?;
     ann.receive("d", &ben)?;
     let mut mal = colleague(&sandbox, &ann, "Mal", role)?;
     let (old, exhibits) = (id_of(&ann)?, copy_of(&sandbox, &mal)?.now().exhibits());
     ann.run("revoke d Mal --yes")?;
+    cat.receive(&old, &ann)?;
     cat.run("revoke d Dee --yes")?;
-    ben.receive(&old, &ann)?;
     ben.receive(&old, &cat)?;
 
     let signer = Signer::from_seed(Home::open(mal.home())?.seed()?);
