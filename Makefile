@@ -56,10 +56,10 @@ test-damage: test-programs
 
 # The attacks of docs/DEFECTS.md on real peers, with those that are too long for `make test`. They need
 # libfaketime, and 6 GB of memory for each that runs at once.
-ATTACKS_AT_ONCE ?= 2
+ATTACK_OPTIONS ?= --test-threads 2
 .PHONY: test-attacks
 test-attacks: test-programs
-	cargo test --workspace --locked --test cli -- --include-ignored --test-threads $(ATTACKS_AT_ONCE) hostile:: never_stopped::
+	cargo test --workspace --locked --test cli -- --include-ignored $(ATTACK_OPTIONS) hostile:: never_stopped::
 
 # Real peers behind every kind of router, after every kind of absence, where `make test` tries a
 # few. It needs root, and fails if a catch-up takes over ten seconds, or stays relayed where it need not.
