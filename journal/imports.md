@@ -30,6 +30,11 @@ Unrelated text is the price: the search is longest when there is nothing to find
 on a copy, so no save waits for it. That division has a cost of its own. Where over 256 KiB of consecutive lines all differ, words near
 a boundary may be rewritten needlessly.
 
+## What the later fixes cost
+
+Importing a 2.5 MB file of which a tenth is new took 0.7 s at `27b17ac`, and 1.1 to 2.4 s at `517c5e06`, over 50 such imports. Both were release builds, on a busy
+machine. The time goes to examining the changed sentences, and it levels off.
+
 ## A change that has arrived in part
 
 | Option | Why not, or why |
