@@ -1,0 +1,58 @@
+# Changed tests
+
+A test that was wrong may be replaced only with one as strict, and someone who did not write the change must check that. This is that check
+for the changes from `27b17ac` to `9be8d30a`. **It was made by reading, and nothing was run**, so the remedies below are untried.
+The audit's and the lab's other changes were [checked earlier](promise-checks.md#the-audits-checks-put-back).
+
+## Weaker, and to be put back
+
+| The test | What changed | Why | As strict? | What must be put back |
+|---|---|---|---|---|
+| The model's `a_counted_edit_has_a_standing_grant…` | A revocation is excused if it is in the edit's past. It used to have to be in the grant's past, or waived. | Version 4 of the rule | **No.** It now catches an edit beside a waived revocation, but passes one that *follows* its author's removal with no new grant. | Both conditions: the grant follows or waives the revocation, and the edit follows it. |
+| `an_admin_who_restores_a_backup_a_hundred_times…` | Nothing, but a removal now leaves out its author's unsent import | Its neighbours were given `link_backlog`, and it was missed | **No.** Its removal no longer follows the import. | `link_backlog` between the import and the removal |
+| `make cost-mutants` | The line that "Views run on the dossier's thread" replaces is gone | Views moved to a queue for each dossier | **No.** The run stops there, and CI does not notice. | The mutant, on the new line of `service.rs` |
+| The audit's storms in CI | They need not test any promise. Storms used to be repeated until one tested ten. | A drill now tests all nineteen | **In part.** The drill is stricter, but has no random faults, and a storm that tests little passes. | The search for a storm that tests those ten, beside the drill |
+| The lost charter that needs two removed trustees | It moved from a model to real sessions, with a third turn, a second case and a check for leaks | The fix is in what sessions send | **Nearly.** It never asserts that a charter is lost, so it would pass if the notices were ignored. | That assertion, after the notices are imported |
+| `a_choice_leaves_alone_what_a_side_went_on_to_type` | Ann's wording need only begin with her words. The result must have one rent, and no 900. | It had accepted both rents | **Stricter in the result, looser in the wording.** Ben's sentences could be doubled. | That her rent shows, and that each of his sentences shows once |
+| `a_lost_manifest_loses_nothing` | The statuses are compared without their caveats, of which one must be about listening first | A home that has lost all its records counts as restored | **Nearly.** A second, false caveat would pass. | That there is just one |
+| `kept_notices`, with no reserve | The inventory is deleted too | It now has a reserve of its own | **The same assertions, on another fault.** No case has an inventory but no record of notices. | That case, in which the person must still not be served |
+
+## Weaker, as the cost of a fix
+
+These cannot be put back while the fix stays.
+
+| The test | What changed | Why | As strict? |
+|---|---|---|---|
+| The simulator's healing (`withholding.rs`) | A laptop that lacks a removal may accept the loss, and all then get ten more seconds | The old check demanded [the leak](bugs/barred_person_reads_through_colleague.md) | **No: such work misses the ten seconds until a person acts.** The excuse is narrow, and all else must have come in the first ten. But any lost permission operation counts as the loss, the replica itself says what it may send, and colleagues are searched only for standing removals of those whom it has barred. The time that is reported is that of the second spell alone. |
+| The audit's *told* | Fallen revocations narrow what is owed, and a fallen grant earns no text | [A fall widened what was sent](bugs/fallen_revocation_widens_reading.md) | **No.** More people may be left with only a warning, which is still required. The bound is the system's own new one, so the check cannot show that it is too narrow. |
+| The lab's `awareness.rs`, and the puppet in `a_member_who_was_promoted_or_added_since…` | The same. The puppet need only have word of its maker's removal. | The same, and [a puppet is sent no text](bugs/puppet_reads_past_its_makers_removal.md) | **No**, in the same way. The second now also asserts that the puppet has no text. |
+| `random_choices_do_as_shown…` | The list need not grow shorter if fewer sentences are marked | [An entry can come apart](bugs/choice_repeats_words_or_settles_nothing.md) | Weaker in that, and stricter in that nothing new may be marked |
+
+## As strict
+
+| The test | What changed | Why | As strict? |
+|---|---|---|---|
+| The simulator's `cut_off.rs` | It lifts the bars as well as accepting the loss | A bar now outlasts that | Yes. The two steps do what the one did, and everyone must then converge. |
+| `a_newcomer_for_whom_the_quota…` | Seven eighths of the quota are spent, where it was half | First copies may now use more | Yes. A new test spends half, and requires the copy. |
+| The mailbox's pauses | Over 20 of 40 visits must pause, where it was over 10 of 20 | The first seven losses are now made good at once | Not alone, since it allows 19 posts where it allowed 9, and it was changed with the limit that it tests. With the new test that pins each pause to the second, it is stricter. |
+| `evidence_of_an_earlier_version…` | A colleague must refuse, and the author must give the exact file | Only an author can sign in mid-stretch | Yes, for what is disclosed. It no longer asks a colleague for an exact file, which none can make. |
+| `a_member_hundreds_of_grants_deep…` | Its precondition measures the chain uncompressed | That is how a hello carries it | Yes |
+| The cost fuzzer's evidence route | It asks for the later edits too | It might be refused otherwise | Yes. It measures the packing, as before. The refusal is not measured. |
+| The cost fuzzer's `/sign` | The route is left out | It needs an outline | Nothing is lost, since no outline was ever sent. **But it is a gap:** the editor signs by this route, and `Outline::plan` and `Outline::news` are measured by no other. |
+| The audit's excuse for a `.part` | Someone removed may finish a file if they had every byte | They were given nothing | Yes. The recorder hashes it before the last fetches, and a member gets no excuse. |
+| The false holder in `outsiders.rs` | It answers again when it is dialled again | A fetcher may now come back | Yes, with the same lies and the same patience |
+| The lab's homes | Those built from copied records are anchored | They were taken for restored | Yes. They start as they did. Only the building of a home does this, so a scripted restore is left to be noticed. |
+| Tests that gained `link_backlog`, the import in `lane.rs`, and `worlds.rs` | The removal is made to follow the long import | It would leave it out | Yes. That keeps the hard case. |
+| Tests of a killed move | They build the state that a kill leaves | The moment is too short to hit | Yes, with the new test that really kills one |
+| `a_lost_revocation_is_reported…`, `an_admin_whose_removal_was_lost…`, `…a_restored_backup_lost`, `another_dossiers_file…` | Each asserts the new refusal, and then the old outcome | They asserted the bugs | Yes |
+| Tests that expect *announced*, *contestable* or *waived*; `nothing_is_signed_that…`; the flood's alert | Their expected answers | Each old answer was a bug | Yes |
+| The store's blobs | Damage to the hash tree has a test of its own | It is now rebuilt | Yes |
+
+No test was deleted without a successor, none was newly ignored, and no script's deadline grew.
+
+## Loosened before `27b17ac`, and still so
+
+- `make check-rule` searches its smaller sizes. [Larger searches gave no answer](checking-the-rule.md).
+- The benchmark of getting online favours the hubs unless it is given `--as-equals`.
+- `scripts/full/absence.jsonl` allows 25 s for a long absence on a thin line.
+- The simulator excuses a member who is cut off by a lost notice until one step is taken, and a day with no admin.
