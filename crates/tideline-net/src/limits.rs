@@ -172,6 +172,8 @@ pub(crate) const ROLL_CALL_PERIOD: Duration = Duration::from_secs(60);
 pub(crate) const HUB_PATH_WATCH: Duration = Duration::from_secs(8);
 /// How long that path is muted. The peer counts [`PATH_SILENCE`] from its first unanswered ping.
 pub(crate) const HUB_PATH_MUTE: Duration = Duration::from_secs(15);
+/// How often something is sent on the direct path meanwhile.
+pub(crate) const MUTED_KEEP_ALIVE: Duration = Duration::from_secs(1);
 /// Traffic moves to another path of the same kind only if that is quicker by this much.
 pub(crate) const PATH_SWITCH_GAIN: Duration = Duration::from_millis(5);
 /// How many changes a listener may fall behind: a roll call of the largest dossiers.

@@ -57,7 +57,9 @@ fn a_counted_edit_has_a_standing_grant_and_no_concurrent_standing_revocation() {
                 graph.held(edit, seat)
                     && decision.takes_effect(seat.grant)
                     && revocations().all(|revocation| {
-                        graph.past(edit).contains(&revocation)
+                        let is_answered = graph.past(seat.grant).contains(&revocation)
+                            || graph.waives(seat.grant, revocation);
+                        is_answered && graph.past(edit).contains(&revocation)
                             || graph.past(revocation).contains(&edit)
                     })
             });

@@ -32,6 +32,7 @@ fn an_admin_who_restores_a_backup_a_hundred_times_loses_nothing_and_is_still_hea
     }
     copy_folder(&backup, ann.home())?;
     import(&sandbox, &ann, "archive", 900_000)?;
+    crate::link_backlog(&sandbox, &ann)?;
     ann.run(&format!("revoke d {} --yes", mal.key))?;
     assert_eq!(ann.sync("d", &bob)?, bob.field("status d", "digest")?);
 

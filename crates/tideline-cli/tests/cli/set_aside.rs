@@ -110,8 +110,9 @@ fn a_lost_manifest_loses_nothing() -> Result<()> {
     assert_eq!(count(&ann, "operations")?, status["operations"]);
     // Her other records went too, so the copy counts as a restored one. Nothing else differs.
     let mut after = ann.json("status d")?;
-    let caveats = after.as_object_mut().and_then(|it| it.remove("caveats"));
-    assert!(caveats.is_some_and(|it| it.to_string().contains("until it has heard")));
+    let caveats = after.as_object_mut().and_then(|it| it.remove("caveats")).unwrap_or_default();
+    assert_eq!(caveats.as_array().map(Vec::len), Some(1), "{caveats}");
+    assert!(caveats.to_string().contains("until it has heard"));
     assert_eq!(after, status);
     Ok(())
 }

@@ -10,11 +10,12 @@ use std::{
     sync::{Arc, Mutex, MutexGuard, PoisonError},
 };
 
+use bytes::Bytes;
 use iroh::{
     TransportAddr,
     endpoint::{Connection, WeakConnectionHandle},
 };
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::{Key, aliases::is_hub, limits};
 
@@ -51,7 +52,7 @@ impl Leaving {
             sleep(limits::HUB_PATH_WATCH).await;
             if open().is_some_and(|it| has_spare_hub_path(&it)) {
                 self.stages().entry(peer).and_modify(|stage| *stage = Stage::Muted);
-                sleep(limits::HUB_PATH_MUTE).await;
+                keep_alive_while_muted(&connection).await;
             }
             self.stages().remove(&peer);
         }
@@ -59,6 +60,17 @@ impl Leaving {
 
     fn stages(&self) -> MutexGuard<'_, BTreeMap<Key, Stage>> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// Sends empty datagrams on the direct path for as long as the other is muted. QUIC's own pings may
+/// take either path, and the peer would end a connection on which they all took the muted one.
+async fn keep_alive_while_muted(connection: &WeakConnectionHandle) {
+    let end = Instant::now() + limits::HUB_PATH_MUTE;
+    while Instant::now() < end {
+        // A connection that has ended refuses it, and needs nothing more.
+        _ = connection.upgrade().map(|it| it.send_datagram(Bytes::new()));
+        sleep(limits::MUTED_KEEP_ALIVE).await;
     }
 }
 

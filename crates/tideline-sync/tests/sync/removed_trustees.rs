@@ -42,6 +42,7 @@ fn a_lost_charter_is_repeated_though_it_needs_the_votes_of_two_removed_trustees(
         sign(&mut lost, "ben", vec![Deed::Endorse(charter)].into())?;
         let word = lost.graph().ledger().entries().filter_map(|it| Notice::of(lost.graph(), it));
         office.fleet.laptop(key("ann"))?.replica.import_notices(word.collect(), 0);
+        assert!(office.peer("ann").dossier().now().lost_charter().is_some());
         office.write("ann", "A secret.")?;
 
         // Ann casts no vote, and the two who do never meet.

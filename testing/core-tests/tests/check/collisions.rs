@@ -380,6 +380,9 @@ fn a_choice_leaves_alone_what_a_side_went_on_to_type() -> Result<()> {
                 (ann.text().matches("rent").count(), ann.text().contains("900")),
                 (1, false)
             );
+            for part in ["The rent is 500", "Pets are banned", "So is smoking"] {
+                assert_eq!(ann.text().matches(part).count(), 1, "{}", ann.text());
+            }
         }
         assert!(ann.text().contains("Pets are banned.\n\nSo is smoking."), "{}", ann.text());
     }

@@ -89,12 +89,11 @@ fn with_the_inventory_lost_too_nobody_is_served_until_the_loss_is_accepted() -> 
 
 #[test]
 fn a_notice_that_comes_to_a_full_disk_outlasts_a_power_cut() -> Result<()> {
-    for has_reserve in [true, false] {
+    for deleted in [[].as_slice(), &[".notices"], &[".notices", ".inventory"]] {
         let sandbox = Sandbox::new()?;
         let [ann, mut bob, eve] = office(&sandbox)?;
-        if !has_reserve {
-            let reserves = [records(&bob, ".notices")?, records(&bob, ".inventory")?];
-            reserves.iter().flatten().try_for_each(fs::remove_file)?;
+        for part in deleted {
+            records(&bob, part)?.iter().try_for_each(fs::remove_file)?;
         }
         let disk = Disk::new(bob.home(), &sandbox.path().join("control"))?;
         disk.set_full(true)?;
@@ -106,7 +105,7 @@ fn a_notice_that_comes_to_a_full_disk_outlasts_a_power_cut() -> Result<()> {
 
         for _ in 0..2 {
             bob.up()?;
-            assert_eq!(bob.json("status d")?["damage"].is_null(), has_reserve);
+            assert_eq!(bob.json("status d")?["damage"].is_null(), deleted.is_empty());
             assert!(!reads_news_at(&eve, &bob)?);
             bob.down()?;
         }
