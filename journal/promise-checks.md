@@ -130,3 +130,58 @@ A second engineer, who did not write it, checked commit `ac115a8a`. None of it l
 | The simulator loads snapshots | It does, and draws no new random number for it. Of 2,059 restarts in seeds 0 to 499, 257 loaded one, and 139 more had one that was not used. That is one restart in eight, or one in six of those with any blocks. Each is compared with a load that has none. |
 | The siege's clock | Stricter: it now stops when the digests are seen to match. Earlier figures, such as [the 5.5 and 6.3 s](../docs/PERFORMANCE.md), may be only what it now calls `applied_after_removal_ms`. By reading only. |
 | `--as-equals` | It does what it says, but it is off by default and no test uses it. So the benchmark still favours the hubs unless it is given. By reading only. |
+
+## 9be8d30a, after the last fixes
+
+All thirteen profiles with seeds 9101 to 9104, on the release programs that CI built, six runs at a time on eight cores. CI's tests shared those cores
+throughout. **52 of 52 runs kept every promise**, and none broke down. The members agreed within 1.4 s of each heal. No run was repeated.
+
+| Check | Runs that tested it | Things looked at | Runs with a breach |
+|---|---|---|---|
+| *saved* | 52 | 6823 | 0 |
+| *held* | 52 | 4528 | 0 |
+| *authority* | 52 | 4528 | 0 |
+| *rule* | 52 | 7203 | 0 |
+| *agreement* | 52 | 2704 | 0 |
+| *text* | 52 | 8025 | 0 |
+| *converge* | 52 | 832 | 0 |
+| *secrecy* | 45 | 1480 | 0 |
+| *final* | 45 | 7930 | 0 |
+| *kept* | 47 | 92 | 0 |
+| *told* | 43 | 128 | 0 |
+| *in-sync* | 52 | 5786 | 0 |
+| *sync-done* | 11 | 71 | 0 |
+| *left-at-hub* | 4 | 119 | 0 |
+| *exhibits* | 12 | 850 | 0 |
+| *copies* | 4 | 28 | 0 |
+| *move* | 4 | 116 | 0 |
+| *intact* | 52 | 10916 | 0 |
+
+The four further profiles were run too. **Ten of those twelve runs kept every promise.**
+
+| Profile | Seeds | Result |
+|---|---|---|
+| `waiver`, in which an admin's appointment links the import | 9301, 9302 | Kept. Both runs had a waiver, as had two of the four plain ones. |
+| Homes are put back from before a removal | 9301 to 9306 | Kept. The first two seeds drew no hub, so four were added, and each of those had two. |
+| Every home is put back from a copy at once | 9301, 9302 | Kept |
+| A peer is killed, and its log and two other files are harmed | 9301, 9302 | **Both broke *intact*.** All converged, and nothing leaked. |
+
+In those two runs, three laptops and one went on failing `verify` with "Not all that it lost is known". Each had been killed and had its log harmed, so
+this matches [the open bug](bugs/loss_after_a_crash_is_reported_until_accepted.md) by its symptom. For these profiles the judge lets a laptop that was harmed report damage.
+
+### The audit
+
+Seeds 9201 to 9203 had no hub, and 9204 to 9206 had one or two. **None broke a promise**, and together they tested all nineteen. Only 9204 tested *access*.
+The members agreed within 2.8 s. In 9201 a hostile admin removed every honest member and no vote against him reached its quorum, so that run did not test *convergence*.
+
+The auditor was a debug build of the sources of `6b69901e`, which are also those of this commit, except for a trial change to *told*. That change fails
+the record of seed 7207, as the older and stricter check did. The programs that it ran were those above.
+
+### The first cases
+
+Of the 109 stories that showed the bugs of `27b17ac`, 108 were played once, six at a time. **107 hold**, and none broke down.
+
+| Story | Result |
+|---|---|
+| `many_removals_clog_a_dozen_hotel_lines` | **It shows its bug**, which is a known issue: twelve peers took 13.0 s to agree. |
+| `crowd_jams_its_hubs_line` | Not played, since it needs twelve quiet cores. It is a known issue too. |
