@@ -1,12 +1,14 @@
 # Changed tests
 
 A test that was wrong may be replaced only with one as strict, and someone who did not write the change must check that. This is that check
-for the changes from `27b17ac` to `9be8d30a`. **It was made by reading, and nothing was run**, so the remedies below are untried.
+for the changes from `27b17ac` to `9be8d30a`. **It was made by reading, and nothing was run**.
 The audit's and the lab's other changes were [checked earlier](promise-checks.md#the-audits-checks-put-back).
 
-## Weaker, and to be put back
+## Weaker, and since put back
 
-| The test | What changed | Why | As strict? | What must be put back |
+Each remedy has been applied and passes, with two exceptions. The mutant is rewritten but has not been run. **The audit's storms are not yet put back.**
+
+| The test | What changed | Why | As strict? | The remedy |
 |---|---|---|---|---|
 | The model's `a_counted_edit_has_a_standing_grant…` | A revocation is excused if it is in the edit's past. It used to have to be in the grant's past, or waived. | Version 4 of the rule | **No.** It now catches an edit beside a waived revocation, but passes one that *follows* its author's removal with no new grant. | Both conditions: the grant follows or waives the revocation, and the edit follows it. |
 | `an_admin_who_restores_a_backup_a_hundred_times…` | Nothing, but a removal now leaves out its author's unsent import | Its neighbours were given `link_backlog`, and it was missed | **No.** Its removal no longer follows the import. | `link_backlog` between the import and the removal |
@@ -52,7 +54,7 @@ No test was deleted without a successor, none was newly ignored, and no script's
 
 ## Loosened before `27b17ac`, and still so
 
-- `make check-rule` searches its smaller sizes. [Larger searches gave no answer](checking-the-rule.md).
+- `make check-rule` has one claim back at 20 operations and 7 keys. For the other two, [larger searches gave no answer](checking-the-rule.md).
 - The benchmark of getting online favours the hubs unless it is given `--as-equals`.
 - `scripts/full/absence.jsonl` allows 25 s for a long absence on a thin line.
 - The simulator excuses a member who is cut off by a lost notice until one step is taken, and a day with no admin.

@@ -101,10 +101,10 @@ if it is left out. They broke nothing else.
 |---|---|---|
 | Lasting | 11, 5; **13, 5**; 12, 6 | 179; 1,083; 1,004 |
 | Deletion | 11, 5; **12, 6**; 13, 5 | 345; 1,039; 3,392 |
-| Unruly | **16, 6** | 208 |
+| Unruly | 16, 6; **20, 7**, under version 4 | 208; 3,340 |
 
 None has a breach, and every lemma was proved. The sizes in bold are those of `make check-rule`. Two larger searches were stopped with
-no answer: lasting at 14 and 6 after an hour, and unruly at 18 and 7 after 2,000 s.
+no answer: lasting at 14 and 6 after an hour, and unruly at 18 and 7 after 2,000 s. Under version 4, lasting at 15 and 6 had none after 75 minutes.
 
 The circuit gives every vector its outcome, waivers and firmness included. Each of these is a test, and is replayed on the naive model:
 
