@@ -79,7 +79,7 @@ async fn none_of_many_connections_falls_silent_while_its_hub_path_is_muted() {
     let errors = Vec::from_iter(outcomes.iter().filter_map(|it| it.as_ref().err()));
     // It is a known issue that a new direct path now and then never works, before any muting.
     let is_known = errors.iter().all(|it| it.to_string().contains("the direct path is gone"));
-    assert!(is_known && errors.len() <= 10, "{errors:?}");
+    assert!(is_known && errors.len() <= 4, "{errors:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
