@@ -185,3 +185,10 @@ Of the 109 stories that showed the bugs of `27b17ac`, 108 were played once, six 
 |---|---|
 | `many_removals_clog_a_dozen_hotel_lines` | **It shows its bug**, which is a known issue: twelve peers took 13.0 s to agree. |
 | `crowd_jams_its_hubs_line` | Not played, since it needs twelve quiet cores. It is a known issue too. |
+
+## 59acc553, after one more fix to the transport
+
+All thirteen profiles with seeds 9501 to 9504, on release programs, on eight cores that were shared with CI's tests. **51 of 52 runs kept every promise**, and none broke down.
+
+`stranded` 9503 broke *converge*. Bob removed Eve, was killed 0.11 s later on a thin line, and lost his disk. Everyone held the notice and all that the revocation links,
+but nobody had the revocation. The admins' alerts offered the remedy. He probably died [between the notice and the frame behind it](bugs/removal_lost_with_its_authors_disk.md), which is open.

@@ -25,7 +25,7 @@ excluded. If trustees later carry a junior's revocation of an admin who had remo
 stranded if it links work that was only on the lost disk, such as the backlog behind a contestable removal or an unsent grant of an admin, or if the disk is lost between the notice
 and the frame behind it. A mailbox posts word ahead of its packs, and carries nothing bare: that was not tried. In those cases the alert and its one step remain the cure.
 
-**Test.** `lost_disk::` in the tests of the sync crate. `nobody_is_stranded_by_a_lost_removal_that_needs_work_which_was_lost_with_it` shows what remains, and is expected to fail.
+**Test.** `lost_disk::` in the tests of the sync crate. `nobody_is_stranded_by_a_lost_removal_that_needs_work_which_was_lost_with_it` and `…just_behind_the_notice` show what remains, and are expected to fail.
 Older tests that made a notice out of the admin's own import now have her appoint an admin first, which links it.
 
 **Attack.** A second engineer read which operations are thinned, against contests, demotions and `--since`, and found no verdict that changes beyond the cost above. The older tests

@@ -116,6 +116,29 @@ fn nobody_is_stranded_by_a_lost_removal_that_needs_work_which_was_lost_with_it()
     assert!(is_settled(&story().expect("the story is played")), "the senior is neither in nor out");
 }
 
+/// Bob has the notice before the operation that follows it on the line.
+#[test]
+#[should_panic(expected = "Dee is neither in nor out")] // Known bug.
+fn nobody_is_stranded_when_the_disk_is_lost_just_behind_the_notice() {
+    let story = || -> Result<Office> {
+        let mut office =
+            Office::with(&[("cy", Role::Admin), ("bob", Role::Editor), ("dee", Role::Editor)])?;
+        office.type_keys("dee", 'a', 400_000)?;
+        office.sync("dee", "cy")?;
+        office.remove("cy", "dee")?;
+        let link = Link { bytes_per_ms: 3, ..Link::OFFICE };
+        office.fleet.connect(key("bob"), key("cy"), Opening::Requested, link)?;
+        while is_settled(&office) {
+            ensure!(office.fleet.now < 600_000, "Bob never heard");
+            office.fleet.run(1)?;
+        }
+        office.fleet.stop(key("cy"));
+        office.sync("dee", "bob")?;
+        Ok(office)
+    };
+    assert!(is_settled(&story().expect("the story is played")), "Dee is neither in nor out");
+}
+
 /// Cy has typed much that nobody holds.
 fn with_a_backlog() -> Result<Office> {
     let people = [("senior", Role::Admin), ("cy", Role::Admin), ("bob", Role::Editor)];
