@@ -38,15 +38,25 @@ known-bug-floods: build
 known-bug-overload: build
 	testing/known-bugs/run stops/overloaded_peers_miss_ten_seconds; test $$? = 1
 
-# The tests and stories that depend on a race, time or memory. They need a quiet machine.
-.PHONY: alone-programs test-alone
-ALONE = cargo test --release --locked --no-fail-fast -p tideline-cli -p tideline-lab -p tideline-audit --test protocol --test hub_abuse --test audit
-alone-programs: editor
-	$(ALONE) --no-run
+# The tests and stories that depend on a race, time or memory. Each part needs eight quiet cores.
+.PHONY: alone-programs test-alone alone-protocol alone-hub alone-storms alone-stories
+ALONE = cargo test --release --locked --no-fail-fast -p tideline-cli -p tideline-lab -p tideline-audit
+test-alone: alone-protocol alone-hub alone-storms alone-stories
 
-test-alone: alone-programs
-	testing/known-bugs/tolerate-luck $(ALONE) -- --test-threads 1
+alone-programs: editor
+	$(ALONE) --test protocol --test hub_abuse --test audit --no-run
+
+alone-protocol: alone-programs
+	testing/known-bugs/tolerate-luck $(ALONE) --test protocol -- --test-threads 1
+
+alone-hub: alone-programs
+	testing/known-bugs/tolerate-luck $(ALONE) --test hub_abuse -- --test-threads 1
 	testing/known-bugs/tolerate-luck cargo test --workspace --locked --test departed_keys
+
+alone-storms: alone-programs
+	$(ALONE) --test audit -- --test-threads 1
+
+alone-stories: alone-programs
 	testing/known-bugs/run --alone
 
 # Flips every eleventh byte of a log in turn, where `make test` tries a small sample.
