@@ -261,21 +261,42 @@ impl Service {
         agreement: Agreement,
         risks: Risks,
     ) -> Result<Acted, Problem> {
+        let outline = agreement.shown.as_deref().map(Outline::parse).transpose()?;
         let peer = self.peer.clone();
         let carry_out = move |desk: &mut Desk| {
             let before = copy_to_plan_on(desk)?;
-            let (plan, meanwhile) = agreement.plan(&intention, &before, peer.signer())?;
+            let plan = match &outline {
+                Some(outline) => outline.plan(&intention, &before, peer.signer())?,
+                None => plan_unshown(&intention, &before, peer.signer())?,
+            };
             risks.check(&plan, &desk.open.report())?;
             desk.sign(|author| plan.sign(author))?;
             let view = desk.dossier().now();
-            Ok(Acted {
+            let acted = Acted {
                 signed: desk.signed(plan.principal()),
                 removal: plan.removed.and_then(|who| finality::removal(&view, who)),
                 missing_steps: plan.missing_steps(),
-                meanwhile,
-            })
+                meanwhile: Vec::new(),
+            };
+            Ok((acted, outline.map(|outline| (outline, before))))
         };
-        self.with(dossier, carry_out).await
+        let (mut acted, shown) = self.with(dossier, carry_out).await?;
+        if let Some((outline, before)) = shown {
+            acted.meanwhile = self.meanwhile(outline, before).await;
+        }
+        Ok(acted)
+    }
+
+    /// What the person must be told has happened since their preview. Finding that costs as much as a
+    /// preview, so saves do not wait for it. The act is signed by now, so nothing here can fail it.
+    async fn meanwhile(&self, outline: Outline, before: Dossier) -> Vec<String> {
+        let peer = self.peer.clone();
+        let news = self.aside(move || outline.news(&before, peer.signer())).await.flatten();
+        news.unwrap_or_else(|problem| {
+            let opening =
+                "You signed only what you were shown. Whether more had arrived is unknown";
+            vec![format!("{opening}: {}.", problem.cause)]
+        })
     }
 
     async fn act_and_invite(
@@ -294,27 +315,19 @@ fn copy_to_plan_on(desk: &mut Desk) -> Result<Dossier, Problem> {
     desk.require_complete().map(|()| desk.dossier().clone())
 }
 
-impl Agreement {
-    /// What is to be signed, and what the person must be told has happened since their preview.
-    fn plan<'a>(
-        &self,
-        intention: &Intention,
-        dossier: &'a Dossier,
-        signer: &'a Signer,
-    ) -> Result<(Plan<'a>, Vec<String>), Problem> {
-        if let Some(shown) = &self.shown {
-            let outline = Outline::parse(shown)?;
-            let plan = outline.plan(intention, dossier, signer)?;
-            return outline.news(&plan).map(|news| (plan, news));
-        }
-        let plan = Plan::make(intention, dossier, signer)?;
-        Droppable::refusal(&Droppable::all_of(&plan)).map_or(Ok(()), Err)?;
-        match &plan.unchecked_promotion {
-            None => Ok((plan, Vec::new())),
-            Some(person) => Err(Kind::Conflict.because(
-                "nothing was signed, since a promotion by name must be checked first",
-                format!("if you mean {person}, add --yes or give their key, {}", person.key),
-            )),
-        }
+/// Plans an act that nobody has previewed, unless it is one that must be checked first.
+fn plan_unshown<'a>(
+    intention: &Intention,
+    dossier: &'a Dossier,
+    signer: &'a Signer,
+) -> Result<Plan<'a>, Problem> {
+    let plan = Plan::make(intention, dossier, signer)?;
+    Droppable::refusal(&Droppable::all_of(&plan)).map_or(Ok(()), Err)?;
+    match &plan.unchecked_promotion {
+        None => Ok(plan),
+        Some(person) => Err(Kind::Conflict.because(
+            "nothing was signed, since a promotion by name must be checked first",
+            format!("if you mean {person}, add --yes or give their key, {}", person.key),
+        )),
     }
 }

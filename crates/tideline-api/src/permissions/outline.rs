@@ -78,14 +78,20 @@ impl Outline {
                 "nothing was signed; ask again to see anew",
             )
         };
-        let mut plan = Plan::repeat(&self.rehearsal, dossier, signer).map_err(|_| stale())?;
-        (plan.names, plan.removed) = (self.names.clone(), self.removed);
+        let plan = self.repeat(dossier, signer).map_err(|_| stale())?;
         if effect(&plan, &self.subjects) == self.effect { Ok(plan) } else { Err(stale()) }
     }
 
-    /// If the subjects have signed more since the preview, what the plan now changes, in sentences.
-    pub fn news(&self, plan: &Plan) -> Result<Vec<String>, Problem> {
-        let changes = changes(plan, &plan.previews()?.0);
+    fn repeat<'a>(&self, dossier: &'a Dossier, signer: &'a Signer) -> Result<Plan<'a>, Problem> {
+        let mut plan = Plan::repeat(&self.rehearsal, dossier, signer)?;
+        (plan.names, plan.removed) = (self.names.clone(), self.removed);
+        Ok(plan)
+    }
+
+    /// If the subjects have signed more since the preview, what the act changes in `dossier`, in sentences.
+    pub fn news(&self, dossier: &Dossier, signer: &Signer) -> Result<Vec<String>, Problem> {
+        let plan = self.repeat(dossier, signer)?;
+        let changes = changes(&plan, &plan.previews()?.0);
         if digest(&changes) == self.changes {
             return Ok(Vec::new());
         }
