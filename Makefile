@@ -51,7 +51,7 @@ alone-protocol: alone-programs
 
 alone-hub: alone-programs
 	testing/known-bugs/tolerate-luck $(ALONE) --test hub_abuse -- --test-threads 1
-	testing/known-bugs/tolerate-luck cargo test --workspace --locked --test departed_keys
+	cargo test --workspace --locked --test departed_keys
 
 alone-storms: alone-programs
 	$(ALONE) --test audit -- --test-threads 1

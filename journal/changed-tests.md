@@ -58,3 +58,9 @@ No test was deleted without a successor, none was newly ignored, and no script's
 - The benchmark of getting online favours the hubs unless it is given `--as-equals`.
 - `scripts/full/absence.jsonl` allows 25 s for a long absence on a thin line.
 - The simulator excuses a member who is cut off by a lost notice until one step is taken, and a day with no admin.
+
+## Not yet checked
+
+- `net streams::after_a_flood_of_strangers_from_one_host_only_known_keys_are_answered` demanded that strangers be refused after the first 512, to bound what iroh keeps. [Nothing is kept now](bugs/endpoint_remembers_every_key.md), so
+  it demands that 600 are answered, and then the known key. `hub_abuse.rs` and `departed_keys.rs` hold the memory to their old limits.
+- `nor_does_one_that_dawdles_during_an_approval` lost its mark, and now also demands that the other command succeeds.

@@ -1,11 +1,11 @@
-# 64 made-up keys keep a newcomer from being heard through a hub (open)
+# 64 made-up keys kept a newcomer from being heard through a hub
 
-**How it showed.** It was read from the code, and admitted in [the hostile reviews](../hostile-reviews.md). It lasts until the laptop has her grant from a colleague or a mailbox, after which it seeks her key.
+**How it showed.** It was read from the code, and admitted in [the hostile reviews](../hostile-reviews.md). It lasted until the laptop had her grant from a colleague or a mailbox.
 
-**Cause.** In each second a laptop hears the first 64 keys that it does not seek (`screening.rs`).
+**Cause.** In each second a laptop heard the first 64 keys that it did not seek, so the quickest won for ever (`screening.rs`).
 
-**Fix.** None was written. Drawing lots, or putting keys first that were not heard lately, only raises the number of keys that it takes. Without the limit, the same flood would use up the room for [departed strangers](strangers_who_hang_up_hold_memory.md), and she would be turned away there. Only her grant tells her from them, and she cannot show that before she is heard.
+**Fix.** Strangers take turns of four seconds, 64 at a time, in the order that they came. One call keeps a place, and the laptop calls back when its turn has come. The queue is dropped once the flood is over.
 
-**Cost.** None yet.
+**Cost.** Up to 500 kB for each hub. Nothing tells her from a made-up key before she is heard, so she still waits four seconds for each 64 that are ahead of her, and beyond 4,096 she must win a place by lot.
 
-**Test.** `made_up_keys_do_not_use_up_a_laptops_hearing_for_a_newcomer`, which is expected to fail.
+**Test.** `made_up_keys_do_not_use_up_a_laptops_hearing_for_a_newcomer`, which failed before, and the two that follow it.

@@ -5,12 +5,9 @@ use std::{num::NonZero, time::Duration};
 use anyhow::{Context, Result, anyhow};
 use futures_util::{SinkExt, StreamExt};
 use iroh_base::{PublicKey, SecretKey};
-use iroh_relay::{
-    client::Client,
-    protos::relay::{ClientToRelayMsg, Datagrams, RelayToClientMsg},
-};
+use iroh_relay::protos::relay::{ClientToRelayMsg, Datagrams, RelayToClientMsg};
 use tideline_hub::{Config, Server};
-use tideline_net::Endpoint;
+use tideline_net::{Endpoint, RelayClient as Client};
 use tokio::time::timeout;
 
 const PATIENCE: Duration = Duration::from_secs(20);

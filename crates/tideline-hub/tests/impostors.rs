@@ -72,7 +72,6 @@ fn hub_identity() -> Result<(Key, ServerConfig)> {
 
 /// A plain relay takes that answer from anyone, so whoever asked for it can be the laptop there.
 #[tokio::test]
-#[should_panic(expected = "the laptop signed a challenge that names no relay")] // Known bug.
 async fn a_laptop_gives_a_relay_nothing_that_admits_it_to_another() {
     let (secret, challenge) = (SecretKey::from_bytes(&[2; 32]), [7; 16]);
     let given = answer_to_a_hostile_relay(secret.clone(), &challenge).await.expect("it is played");

@@ -26,7 +26,7 @@ fn password_of(hub: &Hub) -> Result<Password> {
     Ok(Password(u128::from_str_radix(digits, 16)?.to_be_bytes()))
 }
 
-async fn connect(hub: &Hub) -> Result<iroh_relay::client::Client> {
+async fn connect(hub: &Hub) -> Result<tideline_net::RelayClient> {
     hub.connect(&SecretKey::from_bytes(&[7; 32])).await.map_err(|error| anyhow!(error))
 }
 

@@ -9,15 +9,16 @@ use crate::{
     Account, Budget, Disconnected, FrameReceiver, FrameSender, Key, Origin,
     aliases::Remote,
     frames::{Meter, framed},
-    hubs, limits,
+    limits,
     question::Asked,
+    quic::Quic,
     stall, throttle,
 };
 
 /// A handle to a connection. It closes when every clone and every stream has been dropped.
 #[derive(Clone, Debug)]
 pub struct Connection {
-    pub(crate) quic: iroh::endpoint::Connection,
+    pub(crate) quic: Quic,
     admitted: Arc<Notify>,
     junk: Arc<Notify>,
     has_sent: Arc<Notify>,
@@ -36,18 +37,13 @@ pub struct Traffic {
 }
 
 impl Connection {
-    pub(crate) fn new(
-        quic: iroh::endpoint::Connection,
-        admitted: Arc<Notify>,
-        budget: &Budget,
-    ) -> Self {
+    pub(crate) fn new(quic: Quic, admitted: Arc<Notify>, budget: &Budget) -> Self {
         let has_sent = Arc::<Notify>::default();
         tokio::spawn(stall::probe(quic.weak_handle(), has_sent.clone()));
-        hubs::close_on_fallback(&quic);
         let handle = quic.weak_handle();
-        let account = budget.open(Origin::Lobby, *quic.remote_id().as_bytes(), move || {
+        let account = budget.open(Origin::Lobby, quic.remote_key(), move || {
             if let Some(quic) = handle.upgrade() {
-                quic.close(0_u32.into(), b"it held the most when memory ran short");
+                quic.close("it held the most when memory ran short");
             }
         });
         let meter = Meter { account, read_bytes: Arc::default() };
@@ -56,26 +52,26 @@ impl Connection {
 
     /// The key whose secret the peer proved that it holds.
     pub fn remote_key(&self) -> Key {
-        *self.quic.remote_id().as_bytes()
+        self.quic.remote_key()
     }
 
     /// Where the peer's packets come from, or `None` while they come through a hub.
     pub fn remote_address(&self) -> Option<SocketAddr> {
-        self.quic.paths().iter().find_map(|path| socket_address(path.remote_addr()))
+        self.quic.routes().iter().find_map(socket_address)
     }
 
     /// Declares that the peer is no stranger: it leaves the lobby, from which newcomers could have
     /// pushed it out, and gets full windows. A connection that we dialled is admitted already.
     pub fn admit(&self) {
-        self.quic.set_receive_window(limits::ADMITTED_WINDOW_BYTES.into());
+        self.quic.set_receive_window(limits::ADMITTED_WINDOW_BYTES);
         self.leave_lobby();
     }
 
     /// As [`Connection::admit`], but a caller gets its full window only after a few round trips, and
     /// any peer can be [throttled](Connection::throttle). Call it once.
     pub fn admit_on_probation(&self) {
-        if self.quic.side().is_server() {
-            self.quic.set_receive_window(limits::WIDE_WINDOW_BYTES.into());
+        if self.quic.is_incoming() {
+            self.quic.set_receive_window(limits::WIDE_WINDOW_BYTES);
         }
         let probation = self.round_trip().unwrap_or_default() * limits::PROBATION_ROUND_TRIPS;
         tokio::spawn(throttle::regulate(self.quic.weak_handle(), probation, self.junk.clone()));
@@ -105,24 +101,34 @@ impl Connection {
 
     fn leave_lobby(&self) {
         self.account().move_to(Origin::of(self.remote_address()));
-        self.quic.set_max_concurrent_bi_streams(limits::ADMITTED_STREAMS.into());
+        self.quic.set_max_streams(limits::ADMITTED_STREAMS);
         self.admitted.notify_one();
     }
 
     /// Opens a stream, at no cost in round trips. The peer learns of it with its first frame.
     pub async fn open_stream(&self) -> Result<(FrameSender, FrameReceiver), Disconnected> {
-        Ok(framed(self.quic.open_bi().await?, self.has_sent.clone(), self.meter.clone()))
+        Ok(framed(
+            self.quic.open_bi().await?,
+            &self.quic,
+            self.has_sent.clone(),
+            self.meter.clone(),
+        ))
     }
 
     /// Waits for a stream that the peer opened. Cancel-safe.
     pub async fn accept_stream(&self) -> Result<(FrameSender, FrameReceiver), Disconnected> {
-        Ok(framed(self.quic.accept_bi().await?, self.has_sent.clone(), self.meter.clone()))
+        Ok(framed(
+            self.quic.accept_bi().await?,
+            &self.quic,
+            self.has_sent.clone(),
+            self.meter.clone(),
+        ))
     }
 
     /// Waits for the answer to the question that we [dialled](crate::Endpoint::dial_asking) with.
     /// It is given once, and the peer may never give it.
     pub async fn answer(&self) -> Option<Vec<u8>> {
-        self.asked.as_ref()?.answer(&self.quic).await
+        self.asked.as_ref()?.answer(self.quic.as_tracked()?).await
     }
 
     /// The bytes that have travelled so far.
@@ -133,12 +139,12 @@ impl Connection {
 
     /// The smoothed round trip of the best route, or `None` if no route is open.
     pub fn round_trip(&self) -> Option<Duration> {
-        self.quic.paths().iter().map(|path| path.rtt()).min()
+        self.quic.round_trip()
     }
 
     /// Closes at once and tells the peer why. Frames that it has not yet read may be lost.
     pub fn close(&self, reason: &str) {
-        self.quic.close(0_u32.into(), reason.as_bytes());
+        self.quic.close(reason);
     }
 
     /// Waits until the connection has ended.

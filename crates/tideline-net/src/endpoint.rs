@@ -23,17 +23,17 @@ use tokio::{
 
 use crate::{
     BindError, Budget, Change, Connection, DialError, Discovery, FirstFlight, Hub, HubState, Key,
-    Password, Question,
+    Question,
     addressee::{self, Addressee},
     aliases::Remote,
     changes, ciphers,
-    departed::GuestList,
     hubs::{self, Hubs},
     limits, lobby,
     lost_handshake::HandshakeWatch,
     pinned::PinnedSocket,
     port_mapping,
     question::Asked,
+    quic::Quic,
 };
 
 /// Names the protocol in the handshake. Its version covers the framing and the rule, since peers
@@ -63,10 +63,9 @@ pub struct Config {
     pub first_flight: FirstFlight,
     /// What its connections are charged to, with whatever else the process holds for remote parties.
     pub budget: Budget,
-    /// Whether a key is known here, so that it is answered even during a flood of strangers.
+    /// Whether a caller's key is known here, as are those that are sought at hubs. Something is kept of
+    /// each such key for good, so they must not be free to make. Anyone else stays on their first path.
     pub knows: Knows,
-    /// Whoever [asks](Endpoint::dial_asking) with this is answered during such a flood too.
-    pub password: Option<Password>,
 }
 
 impl Config {
@@ -80,8 +79,7 @@ impl Config {
             port_mapping: false,
             first_flight: Arc::new(|| limits::FIRST_CONGESTION_WINDOW_BYTES),
             budget: Budget::new(limits::BUDGET_BYTES),
-            knows: Arc::new(|_| true),
-            password: None,
+            knows: Arc::new(|_| false),
         }
     }
 
@@ -137,15 +135,9 @@ impl Endpoint {
             );
         let own = Addressee { quic: quic.clone(), listen, advertise: config.advertise };
         let (narrow, budget) = (Arc::new(narrow.build()), config.budget.clone());
-        tasks.spawn(lobby::run(
-            own,
-            hubs.clone(),
-            narrow,
-            budget,
-            GuestList { knows: config.knows.clone(), password: config.password },
-            arrived,
-            asked,
-        ));
+        let (seeker, is_named) = (hubs.clone(), config.knows.clone());
+        let knows = Arc::new(move |key| seeker.seeks(&key) || is_named(key));
+        tasks.spawn(lobby::run(own, hubs.clone(), narrow, budget, knows, arrived, asked));
         if config.advertise.is_none() {
             tasks.spawn(hubs.clone().help_to_punch_holes(quic.clone()));
         }
@@ -221,9 +213,7 @@ impl Endpoint {
     /// Whether the path that a connection uses goes through a hub that has failed. It had better be
     /// closed, or it will hold up its own streams, and dials to its peer, until its silence is noticed.
     pub fn is_stranded(&self, connection: &Connection) -> bool {
-        let paths = connection.quic.paths();
-        let in_use = paths.iter().find(|path| path.is_selected()).or_else(|| paths.iter().next());
-        in_use.is_some_and(|path| self.shared.hubs.is_lost(path.remote_addr()))
+        connection.quic.routes().first().is_some_and(|route| self.shared.hubs.is_lost(route))
     }
 
     /// Reports what changes from now on.
@@ -360,6 +350,7 @@ impl Endpoint {
                 Err(error) => return Err(DialError::Failed(error.into())),
                 Ok(quic) => {
                     self.shared.hubs.leave_once_direct(&quic);
+                    let quic = Quic::tracked(quic);
                     let mut connection = Connection::new(quic, Arc::default(), &self.shared.budget);
                     connection.asked = asked.map(Arc::new);
                     connection.admit();

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use iroh::endpoint::{RecvStream, SendStream};
 use tokio::sync::Notify;
 
-use crate::{Account, Charge, StreamError, limits};
+use crate::{Account, Charge, StreamError, limits, quic::Quic};
 
 const PREFIX_BYTES: usize = size_of::<u32>();
 
@@ -29,13 +29,15 @@ impl Meter {
 /// `has_sent` is told of each frame that is sent.
 pub(crate) fn framed(
     (send, receive): (SendStream, RecvStream),
+    quic: &Quic,
     has_sent: Arc<Notify>,
     meter: Meter,
 ) -> (FrameSender, FrameReceiver) {
     let charge = meter.account.charge(0);
     let (prefix, frame, read_bytes) = (Vec::new(), Vec::new(), meter.read_bytes);
-    let receiver = FrameReceiver { stream: receive, prefix, frame, charge, read_bytes };
-    (FrameSender { stream: send, has_sent }, receiver)
+    let receiver =
+        FrameReceiver { stream: receive, prefix, frame, charge, read_bytes, _open: quic.clone() };
+    (FrameSender { stream: send, has_sent, _open: quic.clone() }, receiver)
 }
 
 /// The sending half of a stream. Dropping it ends the stream, after what was sent has arrived.
@@ -43,6 +45,8 @@ pub(crate) fn framed(
 pub struct FrameSender {
     stream: SendStream,
     has_sent: Arc<Notify>,
+    /// Held so that the connection can be closed for as long as the stream keeps it open.
+    _open: Quic,
 }
 
 impl FrameSender {
@@ -92,6 +96,8 @@ pub struct FrameReceiver {
     /// For the frame that is partly read.
     charge: Charge,
     read_bytes: Arc<AtomicU64>,
+    /// Held for the same reason as by a [`FrameSender`].
+    _open: Quic,
 }
 
 impl FrameReceiver {

@@ -44,7 +44,6 @@ mod changes;
 mod ciphers;
 mod congestion;
 mod connection;
-mod departed;
 mod discovery;
 mod endpoint;
 mod error;
@@ -56,6 +55,7 @@ mod lost_handshake;
 mod pinned;
 mod port_mapping;
 mod question;
+mod quic;
 mod received;
 mod stall;
 mod throttle;
@@ -68,7 +68,7 @@ pub use discovery::{Circle, Discovery, Neighbour};
 pub use endpoint::{Config, Endpoint, Knows};
 pub use error::{BindError, Cause, DialError, Disconnected, StreamError};
 pub use frames::{FrameReceiver, FrameSender};
-pub use hubs::{BadHub, Hub, HubState, Password, StandIn};
+pub use hubs::{BadHub, Hub, HubState, Password, RelayClient, RelayFrames, StandIn};
 pub use question::Question;
 
 /// An Ed25519 public key, which names a peer.

@@ -27,14 +27,8 @@ pub(crate) const NARROW_WINDOW_BYTES: u32 = 2 * KIB;
 pub(crate) const STRANGER_IGNORED: Duration = Duration::from_secs(4);
 /// How many such sockets are remembered.
 pub(crate) const REMEMBERED_STRANGERS: usize = 16_384;
-/// How long iroh remembers a key whose connections have ended.
-pub(crate) const DEPARTED_KEPT: Duration = Duration::from_secs(60);
-/// How many strangers it may be made to remember, in some 24 MB,
-pub(crate) const DEPARTED: usize = 1536;
-/// and how many of those may be from one host.
-pub(crate) const DEPARTED_OF_A_HOST: usize = 512;
-/// How often a handshake that only a known key may complete is looked at for its key.
-pub(crate) const KEY_REVIEW: Duration = Duration::from_millis(10);
+/// How often a stranger who is connected is looked for among the known keys.
+pub(crate) const KEY_REVIEW: Duration = Duration::from_millis(250);
 const STRANGER_STREAMS: u32 = 32;
 /// Unread bytes that an admitted peer may have us hold, and unconfirmed bytes that we hold for it.
 pub(crate) const ADMITTED_WINDOW_BYTES: u32 = 8 * MIB;
@@ -156,14 +150,24 @@ pub(crate) fn hub_ping_patience_after_pause(round_trip: Duration) -> Duration {
 /// How many times each of a hub's addresses is tried in one attempt, a quarter of a second apart.
 /// The kernel repeats an unanswered try only after a second, which is half the time that we have.
 pub(crate) const HUB_TRIES_PER_ADDRESS: usize = 2;
+/// The time between the starts of the tries at each of a plain relay's addresses.
+pub(crate) const RELAY_ADDRESS_STAGGER: Duration = Duration::from_millis(250);
+/// The longest frame that is read from a plain relay: its largest batch of packets, with room to spare.
+pub(crate) const RELAY_FRAME_BYTES: usize = 65 * KIB as usize;
+/// The most that is read of a proxy's reply.
+pub(crate) const PROXY_REPLY_BYTES: usize = 8 * KIB as usize;
 /// How many batches of packets may wait to be sent to one hub, or to be read from all of them.
 pub(crate) const HUB_QUEUE: usize = 512;
 /// The most packets in such a batch, which must fit the relay's frame of 64 KiB.
 pub(crate) const HUB_BATCH_PACKETS: NonZeroUsize = NonZeroUsize::new(32).expect("it is not zero");
 /// No QUIC packet is shorter.
 pub(crate) const SHORTEST_PACKET_BYTES: usize = 21;
-/// How many keys that are not sought at a hub are heard there in each second.
-pub(crate) const STRANGERS_A_SECOND: usize = 64;
+/// How many keys that are not sought at a hub are heard there at a time,
+pub(crate) const HEARD_STRANGERS: usize = 64;
+/// and for how many seconds, which is time to dial and show a grant over the field link.
+pub(crate) const HEARING_S: u64 = 4;
+/// How many more may wait for their turn.
+pub(crate) const WAITING_STRANGERS: usize = 4096;
 /// How many roll calls of one key are answered in a second. All strangers together then get 30 kB.
 pub(crate) const CALLS_A_SECOND: u32 = 8;
 /// How often the absent are called again. Whoever arrives calls at once, so this is only for repair.

@@ -9,26 +9,26 @@
 //! window, which costs a member one round trip, and sockets that lately proved to be strangers get
 //! no answer at all.
 
-use std::{collections::HashMap, net::SocketAddr, sync::Arc, time::Instant};
+use std::{collections::HashMap, net::SocketAddr, pin::pin, sync::Arc, time::Instant};
 
 use iroh::{
     TransportAddr,
-    endpoint::{self, Accepting, ConnectingError, ServerConfig},
+    endpoint::{Accepting, ConnectingError, ServerConfig},
 };
 use tokio::{
     sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot},
     task::JoinSet,
-    time::sleep,
+    time::{MissedTickBehavior, interval, sleep},
 };
 
 use crate::{
-    Budget, Connection, Key, Knows, Origin, Question,
+    Budget, Connection, Key, Knows, Question,
     addressee::Addressee,
     connection::socket_address,
-    departed::{Departed, GuestList},
     hubs::{self, Hubs},
     limits,
     question::PendingAnswer,
+    quic::Quic,
 };
 
 /// Shakes hands with everyone who dials, side by side, until the endpoint closes. `narrow` is the
@@ -38,7 +38,7 @@ pub(crate) async fn run(
     hubs: Arc<Hubs>,
     narrow: Arc<ServerConfig>,
     budget: Budget,
-    guests: GuestList,
+    knows: Knows,
     arrivals: mpsc::Sender<Connection>,
     questions: mpsc::Sender<Question>,
 ) {
@@ -46,15 +46,28 @@ pub(crate) async fn run(
     let mut lobby = Lobby::default();
     let wide_windows = Arc::new(Semaphore::new(limits::WIDE_WINDOWS));
     let mut visits = JoinSet::new();
-    while let Some(incoming) = own.quic.accept().await {
+    let mut forgetting = interval(limits::STRANGER_IGNORED);
+    forgetting.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        let incoming = tokio::select! {
+            biased;
+            Some(ended) = visits.join_next() => {
+                ended.into_iter().for_each(|(source, departure)| lobby.remember(source, departure));
+                continue;
+            }
+            _ = forgetting.tick(), if !lobby.strangers.is_empty() => {
+                lobby.forget_old_strangers();
+                continue;
+            }
+            incoming = own.quic.accept() => incoming,
+        };
+        let Some(incoming) = incoming else { return };
         if !own.is_meant_by(&incoming) {
             incoming.ignore();
             continue;
         }
-        while let Some(ended) = visits.try_join_next() {
-            ended.into_iter().for_each(|(source, departure)| lobby.remember(source, departure));
-        }
-        let source = Source::of(&incoming.remote_addr().into(), &hubs);
+        let route = incoming.remote_addr().into();
+        let source = Source::of(&route, &hubs);
         let wide_window = wide_windows.clone().try_acquire_owned().ok();
         if wide_window.is_none() && lobby.is_known_stranger(source) {
             incoming.ignore();
@@ -67,8 +80,6 @@ pub(crate) async fn run(
         }
         // A besieged lobby does no more for a caller than it must.
         let question = wide_window.as_ref().and_then(|_| Question::in_call(&incoming, &seed));
-        let is_flood = !lobby.departed.has_room_for(source.origin());
-        let guest_list = is_flood.then(|| guests.for_call(&incoming, &seed));
         let handshake = match wide_window {
             Some(_) => incoming.accept(),
             None => incoming.accept_with(narrow.clone()),
@@ -76,7 +87,7 @@ pub(crate) async fn run(
         if let Ok(handshake) = handshake {
             let answer =
                 question.and_then(|(it, answer)| questions.try_send(it).ok().map(|()| answer));
-            let handshake = shake_hands(handshake, answer, guest_list);
+            let handshake = shake_hands(handshake, route, answer, knows.clone());
             let visit = attend(handshake, lobby.enter(source), budget.clone(), arrivals.clone());
             visits.spawn(async move { (source, settle(visit.await, wide_window)) });
         }
@@ -106,47 +117,25 @@ fn settle(departure: Departure, wide_window: Option<OwnedSemaphorePermit>) -> De
     departure
 }
 
-/// Finishes a handshake. If the caller asked a question, the answer goes as soon as it is ready. If
-/// there is a `guest_list`, nobody else's is finished.
+/// Finishes a handshake. If the caller asked a question, the answer goes as soon as it is ready.
 async fn shake_hands(
     handshake: Accepting,
+    route: TransportAddr,
     answer: Option<PendingAnswer>,
-    guest_list: Option<Knows>,
-) -> Result<endpoint::Connection, ConnectingError> {
-    if let Some(knows) = guest_list {
-        return shake_hands_if_known(handshake, knows).await;
-    }
-    let Some(answer) = answer else { return handshake.await };
-    let unproven = handshake.into_0rtt();
-    let quic = tokio::select! {
-        outcome = unproven.handshake_completed() => outcome,
-        _ = answer.send(&unproven) => unproven.handshake_completed().await,
-    }?;
-    // iroh takes the end of a handshake for its success, as long as the caller has shown a key.
-    quic.close_reason().map_or(Ok(quic), |reason| Err(reason.into()))
-}
-
-/// iroh remembers a caller once it is asked for the handshake's outcome, so the key is awaited without that.
-async fn shake_hands_if_known(
-    handshake: Accepting,
     knows: Knows,
-) -> Result<endpoint::Connection, ConnectingError> {
+) -> Result<Quic, ConnectingError> {
     let unproven = handshake.into_0rtt();
-    loop {
-        match (unproven.close_reason(), unproven.remote_id()) {
-            (Some(reason), _) => return Err(reason.into()),
-            (None, Ok(key)) if knows(*key.as_bytes()) => {
-                return unproven.handshake_completed().await;
-            }
-            (None, Ok(_)) => unproven.close(0_u32.into(), b"too many strangers"),
-            (None, Err(_)) => sleep(limits::KEY_REVIEW).await,
-        }
+    let mut finished = pin!(Quic::answered(unproven.clone(), route, knows));
+    let Some(answer) = answer else { return finished.await };
+    tokio::select! {
+        outcome = &mut finished => outcome,
+        _ = answer.send(&unproven) => finished.await,
     }
 }
 
 /// Holds one caller's place, which is given up by dropping `eviction`.
 async fn attend(
-    handshake: impl Future<Output = Result<endpoint::Connection, ConnectingError>>,
+    handshake: impl Future<Output = Result<Quic, ConnectingError>>,
     mut eviction: Eviction,
     budget: Budget,
     arrivals: mpsc::Sender<Connection>,
@@ -172,10 +161,10 @@ async fn attend(
     tokio::select! {
         biased;
         () = admission => Departure::Admitted,
-        _ = closed => Departure::Stranger,
+        () = closed => Departure::Stranger,
         _ = eviction => {
             if let Some(quic) = handle.upgrade() {
-                quic.close(0_u32.into(), b"too many strangers");
+                quic.close("too many strangers");
             }
             Departure::PushedOut
         }
@@ -204,13 +193,6 @@ impl Source {
         }
     }
 
-    fn origin(self) -> Origin {
-        match self {
-            Self::Socket(socket) => Origin::of(Some(socket)),
-            Self::Colleague(_) | Self::Relayed(_) => Origin::Relayed,
-        }
-    }
-
     /// What is left of it without the part that costs an attacker nothing: a port, or a fresh key.
     fn host(self) -> Self {
         match self {
@@ -232,20 +214,21 @@ struct Lobby {
     places: Vec<Place>,
     /// The sources that proved to be strangers, and when.
     strangers: HashMap<Source, Instant>,
-    departed: Departed,
 }
 
 impl Lobby {
     fn remember(&mut self, source: Source, departure: Departure) {
-        if matches!(departure, Departure::Stranger | Departure::PushedOut) {
-            self.departed.note(source.origin());
-        }
         if departure == Departure::Stranger {
             if self.strangers.len() >= limits::REMEMBERED_STRANGERS {
                 self.strangers.clear();
             }
             self.strangers.insert(source, Instant::now());
         }
+    }
+
+    fn forget_old_strangers(&mut self) {
+        self.strangers.retain(|_, proven_at| proven_at.elapsed() < limits::STRANGER_IGNORED);
+        self.strangers.shrink_to_fit();
     }
 
     fn is_known_stranger(&self, source: Source) -> bool {

@@ -31,7 +31,7 @@ impl HandshakeWatch {
             let Some(quic) = handle.upgrade() else { return };
             let heard = quic.stats().frame_rx;
             if heard.handshake_done == 0 && heard.path_acks == 0 && watch.take_turn() {
-                quic.close(0_u32.into(), b"the handshake was not confirmed");
+                quic.close("the handshake was not confirmed");
             }
         });
     }

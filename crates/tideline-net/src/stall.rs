@@ -7,15 +7,16 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
-use iroh::endpoint::{Connection, WeakConnectionHandle};
 use tokio::{sync::Notify, time::sleep};
 
-use crate::limits;
+use crate::{
+    limits,
+    quic::{Quic, WeakQuic},
+};
 
 /// Probes a connection whenever it stalls, for as long as it lasts. `has_sent` is told of each frame,
 /// so that an idle connection costs no timer.
-pub(crate) async fn probe(quic: WeakConnectionHandle, has_sent: Arc<Notify>) {
+pub(crate) async fn probe(quic: WeakQuic, has_sent: Arc<Notify>) {
     let probing = async {
         loop {
             has_sent.notified().await;
@@ -23,19 +24,19 @@ pub(crate) async fn probe(quic: WeakConnectionHandle, has_sent: Arc<Notify>) {
         }
     };
     tokio::select! {
-        _ = quic.closed() => {}
+        () = quic.closed() => {}
         () = probing => {}
     }
 }
 
-async fn probe_until_idle(quic: &WeakConnectionHandle) -> Option<()> {
+async fn probe_until_idle(quic: &WeakQuic) -> Option<()> {
     let mut before = Packets::of(&quic.upgrade()?);
     loop {
-        let round_trip = quic.upgrade()?.paths().iter().map(|path| path.rtt()).min()?;
+        let round_trip = quic.upgrade()?.round_trip()?;
         sleep(limits::stall_probe_period(round_trip)).await;
         let now = Some(Packets::of(&quic.upgrade()?)).filter(|now| *now != before)?;
         if now.received == before.received {
-            quic.upgrade()?.send_datagram(Bytes::new()).ok()?;
+            quic.upgrade()?.send_probe()?;
         }
         before = now;
     }
@@ -49,7 +50,7 @@ struct Packets {
 }
 
 impl Packets {
-    fn of(quic: &Connection) -> Self {
+    fn of(quic: &Quic) -> Self {
         let stats = quic.stats();
         Self { sent: stats.udp_tx.datagrams, received: stats.udp_rx.datagrams }
     }

@@ -7,15 +7,13 @@
 
 use std::{sync::Arc, time::Duration};
 
-use iroh::endpoint::WeakConnectionHandle;
 use tokio::{sync::Notify, time::timeout};
 
-use crate::limits;
+use crate::{limits, quic::WeakQuic};
 
 /// Sets a connection's window, for as long as it lasts. `junk` is told whenever the peer sends some.
-pub(crate) async fn regulate(quic: WeakConnectionHandle, probation: Duration, junk: Arc<Notify>) {
-    let set_window =
-        |bytes: u32| quic.upgrade().inspect(|quic| quic.set_receive_window(bytes.into()));
+pub(crate) async fn regulate(quic: WeakQuic, probation: Duration, junk: Arc<Notify>) {
+    let set_window = |bytes: u32| quic.upgrade().inspect(|quic| quic.set_receive_window(bytes));
     let regulating = async {
         let mut has_sent_junk = timeout(probation, junk.notified()).await.is_ok();
         for _ in 0..limits::WIDENINGS {
@@ -31,6 +29,6 @@ pub(crate) async fn regulate(quic: WeakConnectionHandle, probation: Duration, ju
     };
     tokio::select! {
         () = regulating => {}
-        _ = quic.closed() => {}
+        () = quic.closed() => {}
     }
 }

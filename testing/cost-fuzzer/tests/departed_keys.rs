@@ -8,9 +8,8 @@ use tideline_cost_fuzzer::allocator::reset_peak;
 use tideline_net::{Config, Endpoint};
 use tokio::time::sleep;
 
-/// So few are all answered, even from one host.
 const CALLERS: usize = 500;
-/// iroh keeps a task for each key for a minute.
+/// iroh keeps a task for a minute for each key that it is told of.
 const SETTLING: Duration = Duration::from_secs(70);
 
 /// Has made-up keys each dial and hang up. Says what the process holds once they are long gone.
@@ -26,7 +25,6 @@ async fn held_after_a_crowd(listener: &Endpoint, here: SocketAddr) -> Result<usi
 
 /// The first crowd fills whatever is bounded.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "bytes for each key")] // Known bug.
 async fn an_endpoint_keeps_nothing_of_keys_that_have_long_gone() {
     let measure = async {
         let here = "127.0.0.1:0".parse()?;

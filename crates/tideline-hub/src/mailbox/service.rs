@@ -11,8 +11,7 @@ use std::{
 use tideline_core::Key;
 use tideline_mailbox::{Request, limits::FRAME_BYTES};
 use tideline_net::{
-    BindError, Config, Connection, Endpoint, FirstFlight, FrameReceiver, FrameSender, Hub, Knows,
-    Password,
+    BindError, Config, Connection, Endpoint, FirstFlight, FrameReceiver, FrameSender, Hub, Password,
 };
 use tokio::{
     task::spawn_blocking,
@@ -42,15 +41,10 @@ impl Service {
     ) -> Result<Self, BindError> {
         let beside = SocketAddr::new(listen.ip(), listen.port().wrapping_add(1));
         let advertise = address.mailbox_sockets().first().copied();
-        // A laptop whose clock is wrong cannot show the password in a question, but has shown it to the relay.
-        let relay = metrics.clone();
-        let knows: Knows = Arc::new(move |key| relay.clients.has(key));
         let line = Line::default();
         let watched = line.clone();
         let first_flight: FirstFlight = Arc::new(move || watched.first_flight_bytes());
         let config = |listen| Config {
-            knows: knows.clone(),
-            password: Some(identity.password),
             first_flight: first_flight.clone(),
             budget: metrics.clients.budget.clone(),
             ..Config::new(identity.secret, listen)

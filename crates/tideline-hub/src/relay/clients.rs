@@ -82,11 +82,6 @@ impl Clients {
         self.table().count
     }
 
-    /// Whether the holder of a key is connected.
-    pub fn has(&self, key: Key) -> bool {
-        PublicKey::from_bytes(&key).is_ok_and(|key| self.table().by_key.contains_key(&key))
-    }
-
     pub fn count_at(&self, host: Host) -> usize {
         self.table().count_at(host)
     }

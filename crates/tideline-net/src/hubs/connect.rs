@@ -7,47 +7,68 @@ use std::{
     pin::Pin,
 };
 
+use futures_util::{Sink, SinkExt, Stream, TryStreamExt};
 use iroh::{
     RelayUrl, SecretKey,
     dns::{BoxIter, DnsError, DnsResolver, Resolver, TxtRecordData},
 };
-use iroh_relay::client::{Client, ClientBuilder};
+use iroh_relay::{
+    client::ClientBuilder,
+    protos::relay::{ClientToRelayMsg, RelayToClientMsg},
+};
 use tokio::time::timeout;
 
-use super::{Hub, StandIn, address::Kind, proxy};
+use super::{Hub, StandIn, address::Kind, plain, proxy, tunnel};
 use crate::{Cause, limits};
+
+/// A connection to a hub or a plain relay, in the frames of the relay's protocol.
+pub type RelayClient = Pin<Box<dyn RelayFrames>>;
+
+/// What a [`RelayClient`] can do.
+pub trait RelayFrames:
+    Stream<Item = io::Result<RelayToClientMsg>> + Sink<ClientToRelayMsg, Error = io::Error> + Send
+{
+}
+
+impl<T> RelayFrames for T where
+    T: Stream<Item = io::Result<RelayToClientMsg>>
+        + Sink<ClientToRelayMsg, Error = io::Error>
+        + Send
+{
+}
 
 impl Hub {
     /// Connects as the holder of `secret`, with nothing but the relay's protocol on top. Peers leave
     /// this to their [`Endpoint`](crate::Endpoint); it is public for those who test or load a hub.
-    pub async fn connect(&self, secret: &SecretKey) -> Result<Client, Cause> {
-        let mut tls = self.tls()?;
-        let url = self.url()?;
+    pub async fn connect(&self, secret: &SecretKey) -> Result<RelayClient, Cause> {
+        timeout(limits::HUB_CONNECT_TIMEOUT, self.shake_hands(secret))
+            .await
+            .map_err(io::Error::from)?
+    }
+
+    async fn shake_hands(&self, secret: &SecretKey) -> Result<RelayClient, Cause> {
+        let (mut tls, url) = (self.tls()?, self.url()?);
         let proxy = proxy::from_environment(&url)?;
-        let builder = match &self.0 {
-            Kind::Relay(_) => ClientBuilder::new(url, secret.clone(), system_resolver()),
-            Kind::Tideline { key, password, sockets } => {
-                tls.enable_sni = false;
-                tls.alpn_protocols = vec![b"http/1.1".into(), password.knock()];
-                let (throwaway, stand_in) = StandIn::draw(secret, *key);
-                let builder = if proxy.is_some() {
-                    ClientBuilder::new(url, throwaway, system_resolver())
-                } else {
-                    // iroh cannot put an IPv6 address in a URL. Given a name that stands for all the
-                    // hub's addresses, it also races them.
-                    let url: RelayUrl =
-                        format!("https://hub.invalid:{}", sockets[0].port()).parse()?;
-                    let ips = Vec::from_iter(sockets.iter().map(SocketAddr::ip));
-                    let resolver = FixedResolver(ips.repeat(limits::HUB_TRIES_PER_ADDRESS));
-                    ClientBuilder::new(url, throwaway, DnsResolver::custom(resolver))
-                };
-                builder.auth_token(password.token() + &stand_in.encode())
+        let Kind::Tideline { key, password, sockets } = &self.0 else {
+            return plain::connect(tunnel::open(&url, proxy, tls).await?, &url, secret).await;
+        };
+        tls.enable_sni = false;
+        tls.alpn_protocols = vec![b"http/1.1".into(), password.knock()];
+        let (throwaway, stand_in) = StandIn::draw(secret, *key);
+        let builder = match proxy {
+            Some(proxy) => ClientBuilder::new(url, throwaway, system_resolver()).proxy_url(proxy),
+            // iroh cannot put an IPv6 address in a URL. Given a name that stands for all the hub's
+            // addresses, it also races them.
+            None => {
+                let url: RelayUrl = format!("https://hub.invalid:{}", sockets[0].port()).parse()?;
+                let ips = Vec::from_iter(sockets.iter().map(SocketAddr::ip));
+                let resolver = FixedResolver(ips.repeat(limits::HUB_TRIES_PER_ADDRESS));
+                ClientBuilder::new(url, throwaway, DnsResolver::custom(resolver))
             }
         };
-        let builder =
-            proxy.into_iter().fold(builder.tls_client_config(tls), ClientBuilder::proxy_url);
-        let connected = timeout(limits::HUB_CONNECT_TIMEOUT, builder.connect()).await;
-        Ok(connected.map_err(io::Error::from)??)
+        let builder = builder.auth_token(password.token() + &stand_in.encode());
+        let client = builder.tls_client_config(tls).connect().await?;
+        Ok(Box::pin(client.map_err(io::Error::other).sink_map_err(io::Error::other)))
     }
 
     /// What a proxy is asked for. Of a hub's sockets, only one with an IPv4 address will do.

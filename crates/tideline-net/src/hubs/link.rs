@@ -11,19 +11,19 @@ use std::{
     sync::{Arc, Mutex, MutexGuard, PoisonError},
 };
 
-use futures_util::{SinkExt, StreamExt};
-use iroh::{PublicKey, SecretKey};
-use iroh_relay::{
-    client::{Client, ClientSink, ClientStream},
-    protos::relay::{ClientToRelayMsg, Datagrams, RelayToClientMsg},
+use futures_util::{
+    SinkExt, StreamExt,
+    stream::{SplitSink, SplitStream},
 };
+use iroh::{PublicKey, SecretKey};
+use iroh_relay::protos::relay::{ClientToRelayMsg, Datagrams, RelayToClientMsg};
 use tokio::{
     sync::{Notify, broadcast, mpsc},
     time::{Instant, interval, sleep, sleep_until, timeout},
 };
 
 use super::{
-    Hub,
+    Hub, RelayClient,
     screening::{Screen, could_be_quic},
     transport::{Arrival, HubId},
 };
@@ -201,12 +201,12 @@ impl Link {
 
     async fn converse(
         &self,
-        client: Client,
+        client: RelayClient,
         outgoing: &mut mpsc::Receiver<ClientToRelayMsg>,
     ) -> Result<Infallible, Cause> {
         while outgoing.try_recv().is_ok() {}
         self.enter(HubState::Connected);
-        let (stream, sink) = client.split();
+        let (sink, stream) = client.split();
         let has_sent = Notify::new();
         tokio::select! {
             ending = self.read(stream, &has_sent) => ending,
@@ -216,7 +216,7 @@ impl Link {
 
     async fn write(
         &self,
-        mut sink: ClientSink,
+        mut sink: SplitSink<RelayClient, ClientToRelayMsg>,
         outgoing: &mut mpsc::Receiver<ClientToRelayMsg>,
         has_sent: &Notify,
     ) -> Result<Infallible, Cause> {
@@ -249,7 +249,11 @@ impl Link {
 
     /// Reads until the hub closes the connection or falls silent. A hub is pinged after a long quiet,
     /// or after a short one if packets have been sent, so a dead one is noticed when that matters.
-    async fn read(&self, mut stream: ClientStream, has_sent: &Notify) -> Result<Infallible, Cause> {
+    async fn read(
+        &self,
+        mut stream: SplitStream<RelayClient>,
+        has_sent: &Notify,
+    ) -> Result<Infallible, Cause> {
         // The first ping measures the round trip, so that a slow line is given more time.
         let (began, mut round_trip) = (Instant::now(), limits::HUB_CONNECT_TIMEOUT);
         self.ping(FIRST_PING);
@@ -302,7 +306,11 @@ impl Link {
         let (key, is_call) = (*from.as_bytes(), datagrams.contents == CALL);
         let has_arrived = {
             let mut roll = self.roll();
-            if !roll.heeds(key, is_call) {
+            let is_heeded = roll.heeds(key, is_call);
+            // Their own calls went unanswered, so they must be told that they can be heard now.
+            let summoned = roll.screen.take_summoned();
+            summoned.iter().filter_map(call_to).for_each(|call| _ = self.outbox.try_send(call));
+            if !is_heeded {
                 return;
             }
             roll.sought.contains(&key) && (roll.present.insert(key) || is_call)

@@ -10,12 +10,15 @@ mod connect;
 mod fallback;
 mod leaving;
 mod link;
+mod mask;
+mod plain;
 mod proxy;
 mod punching;
 mod screening;
 mod stand_in;
 mod transport;
 mod trust;
+mod tunnel;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -24,6 +27,7 @@ use std::{
 
 pub use address::{BadHub, Hub, Password};
 pub(crate) use connect::system_resolver;
+pub use connect::{RelayClient, RelayFrames};
 pub(crate) use fallback::close_on_fallback;
 use iroh::{
     SecretKey, TransportAddr,

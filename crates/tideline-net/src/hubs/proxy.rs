@@ -27,6 +27,13 @@ fn choose(target: &Url, variable: impl Fn(&str) -> Option<String>) -> Result<Opt
     Ok(Some(proxy.ok_or("HTTPS_PROXY or ALL_PROXY names something other than an HTTP proxy")?))
 }
 
+/// The value of the header that shows a proxy the name and password in its URL, if it has any.
+pub(super) fn credentials(proxy: &Url) -> Result<Option<String>, Cause> {
+    let matcher = Matcher::builder().all(proxy.to_string()).build_strict()?;
+    let found = matcher.intercept(&"https://relay.invalid".parse()?);
+    Ok(found.and_then(|it| Some(it.basic_auth()?.to_str().ok()?.to_owned())))
+}
+
 /// The matcher is asked only about the exemptions, as it would strip a proxy's URL of its password.
 fn is_exempt(target: &Url, exemptions: String) -> Result<bool, Cause> {
     let matcher = Matcher::builder().all("http://proxy.invalid").no(exemptions).build_strict()?;

@@ -2,10 +2,12 @@
 //!
 //! A hub shares a laptop's inward line fairly, but cannot see what a packet costs there. A roll call
 //! costs an answer on the slower outward line, a batch is looked at packet by packet, and each new source
-//! takes an [alias](crate::aliases).
+//! takes an [alias](crate::aliases). So only a few strangers are heard at a time. Nothing tells a
+//! newcomer from a made-up key before she is heard, so the rest wait their turn, in the order that they came.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    hash::{BuildHasher, RandomState},
     time::{Duration, Instant},
 };
 
@@ -13,22 +15,47 @@ use iroh_relay::protos::relay::Datagrams;
 
 use crate::{Key, limits};
 
-/// Who has been heard at one hub in the present second.
+/// Who is being heard at one hub.
 #[derive(Debug, Default)]
 pub(super) struct Screen {
+    /// When the present second began.
     since: Option<Instant>,
-    strangers: BTreeSet<Key>,
+    /// How many seconds came before it.
+    seconds: u64,
     calls: BTreeMap<Key, u32>,
+    /// The strangers whose turn it is.
+    heard: BTreeSet<Key>,
+    /// Those of them who had to wait, and have yet to be told that it is.
+    summoned: Vec<Key>,
+    /// How many packets all strangers have sent in this turn.
+    packets: usize,
+    /// The others, by the turn in which they came and then by lot, so that speed wins no place.
+    queue: BTreeSet<(u64, u64, Key)>,
+    queued: BTreeSet<Key>,
+    lots: RandomState,
 }
 
 impl Screen {
     /// Whether to hear a key that is not sought.
     pub fn admits_stranger(&mut self, key: Key) -> bool {
         self.renew();
-        if self.strangers.len() < limits::STRANGERS_A_SECOND {
-            self.strangers.insert(key);
+        self.packets += 1;
+        if self.heard.len() < limits::HEARD_STRANGERS {
+            self.heard.insert(key);
         }
-        self.strangers.contains(&key)
+        let is_heard = self.heard.contains(&key);
+        if !is_heard && self.queued.insert(key) {
+            self.queue.insert((self.turn(), self.lots.hash_one((self.turn(), key)), key));
+            if self.queue.len() > limits::WAITING_STRANGERS {
+                self.queue.pop_last().inspect(|(.., last)| _ = self.queued.remove(last));
+            }
+        }
+        is_heard
+    }
+
+    /// The strangers whose turn has come since this was last asked.
+    pub fn take_summoned(&mut self) -> Vec<Key> {
+        std::mem::take(&mut self.summoned)
     }
 
     /// Counts a roll call, and says whether to answer it.
@@ -39,10 +66,31 @@ impl Screen {
         *calls <= limits::CALLS_A_SECOND
     }
 
+    fn turn(&self) -> u64 {
+        self.seconds / limits::HEARING_S
+    }
+
     fn renew(&mut self) {
-        if self.since.is_none_or(|since| since.elapsed() >= Duration::from_secs(1)) {
-            *self = Self { since: Some(Instant::now()), ..Self::default() };
+        let elapsed = self.since.map_or(Duration::from_secs(1), |since| since.elapsed());
+        if elapsed.as_secs() == 0 {
+            return;
         }
+        let last_turn = self.turn();
+        (self.since, self.seconds) = (Some(Instant::now()), self.seconds + elapsed.as_secs());
+        self.calls.clear();
+        if self.turn() == last_turn {
+            return;
+        }
+        // Nobody must wait behind the keys of a flood that is over.
+        if std::mem::take(&mut self.packets) < limits::HEARD_STRANGERS
+            || self.turn() > last_turn + 1
+        {
+            (self.queue, self.queued) = Default::default();
+        }
+        let next = std::iter::from_fn(|| self.queue.pop_first()).take(limits::HEARD_STRANGERS);
+        self.summoned = next.map(|(.., key)| key).collect();
+        self.heard = self.summoned.iter().copied().collect();
+        self.heard.iter().for_each(|key| _ = self.queued.remove(key));
     }
 }
 
@@ -62,13 +110,12 @@ mod tests {
     fn a_stranger_who_is_being_heard_is_not_pushed_out_by_fresh_keys() {
         let mut screen = Screen::default();
         let admitted = (0..=u8::MAX).filter(|&name| screen.admits_stranger([name; 32])).count();
-        assert_eq!(admitted, limits::STRANGERS_A_SECOND);
+        assert_eq!(admitted, limits::HEARD_STRANGERS);
         assert!(screen.admits_stranger([0; 32]));
     }
 
     /// Until her grant has come, nothing tells a newcomer from a former member's made-up keys.
     #[test]
-    #[should_panic(expected = "the newcomer is not heard")] // Known bug.
     fn made_up_keys_do_not_use_up_a_laptops_hearing_for_a_newcomer() {
         let mut screen = Screen::default();
         let is_heard_in_a_second = |_| {
@@ -77,5 +124,33 @@ mod tests {
             screen.admits_stranger([u8::MAX; 32])
         };
         assert!((0..10).any(is_heard_in_a_second), "the newcomer is not heard");
+    }
+
+    /// Plays a second in which so many fresh keys call, and returns those whose turn has come.
+    fn flood(screen: &mut Screen, keys: usize) -> Vec<Key> {
+        screen.since = None;
+        (0..keys).for_each(|_| _ = screen.admits_stranger(rand::random()));
+        screen.take_summoned()
+    }
+
+    #[test]
+    fn one_call_keeps_her_place_however_many_fresh_keys_come_after_her() {
+        let (mut screen, newcomer) = (Screen::default(), [1; 32]);
+        flood(&mut screen, 300);
+        assert!(!screen.admits_stranger(newcomer));
+        flood(&mut screen, 0);
+        flood(&mut screen, 0);
+        assert!((0..20).any(|_| flood(&mut screen, 1000).contains(&newcomer)));
+        assert!(screen.admits_stranger(newcomer));
+        assert!(screen.queued.len() <= limits::WAITING_STRANGERS);
+    }
+
+    #[test]
+    fn nobody_waits_behind_a_flood_that_is_over() {
+        let mut screen = Screen::default();
+        flood(&mut screen, 5000);
+        assert!(
+            (0..8).any(|_| flood(&mut screen, 0).is_empty() && screen.admits_stranger([1; 32]))
+        );
     }
 }

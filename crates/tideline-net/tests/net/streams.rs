@@ -182,21 +182,21 @@ async fn a_throttled_caller_gets_its_full_window_only_once_the_junk_has_stopped(
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn after_a_flood_of_strangers_from_one_host_only_known_keys_are_answered() -> Result<()> {
+async fn after_a_flood_of_strangers_from_one_host_known_and_new_keys_are_answered() -> Result<()> {
     let ana = Endpoint::bind(loopback(1)).await?;
     let anas_key = ana.key();
     let knows = Arc::new(move |key| key == anas_key);
     let ben = Endpoint::bind(Config { knows, ..loopback(2) }).await?;
     let mut answered = 0;
-    while answered < 1000 {
+    while answered < 600 {
         let stranger = Endpoint::bind(Config { secret: rand::random(), ..loopback(0) }).await?;
         let Ok(to_ben) = stranger.dial(ben.key(), &ben.addresses()).await else { continue };
         tokio::select! {
+            biased;
             _ = ben.accept() => answered += 1,
-            _ = to_ben.closed() => break,
+            _ = to_ben.closed() => anyhow::bail!("only {answered} strangers were answered"),
         }
     }
-    assert!((512..1000).contains(&answered), "{answered}");
     let (to_ben, to_ana) = connect(&ana, &ben).await?;
     carries_a_frame(&to_ben, &to_ana).await
 }

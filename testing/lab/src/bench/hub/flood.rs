@@ -5,7 +5,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use anyhow::{Context, Result, anyhow};
 use futures_util::{SinkExt, StreamExt, stream};
 use iroh_base::{PublicKey, SecretKey};
-use iroh_relay::{client::Client, protos::relay::ClientToRelayMsg};
+use iroh_relay::protos::relay::ClientToRelayMsg;
 use tideline_harness::HubProcess;
 use tideline_net::Hub;
 use tokio::{
@@ -37,8 +37,8 @@ pub async fn start(hub: &HubProcess, flooders: usize) -> Result<JoinSet<Result<(
 }
 
 /// Sends itself the smallest packets, which cost the hub most for each byte.
-async fn flood(client: Client, key: PublicKey) -> Result<()> {
-    let (echoes, mut sink) = client.split();
+async fn flood(client: tideline_net::RelayClient, key: PublicKey) -> Result<()> {
+    let (mut sink, echoes) = client.split();
     let packet = ClientToRelayMsg::Datagrams { dst_endpoint_id: key, datagrams: [0].into() };
     let sending = async {
         loop {

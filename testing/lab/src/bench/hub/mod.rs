@@ -15,10 +15,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, ensure};
 use futures_util::{SinkExt, StreamExt, stream};
 use iroh_base::{PublicKey, SecretKey};
-use iroh_relay::{
-    client::Client,
-    protos::relay::{ClientToRelayMsg, RelayToClientMsg},
-};
+use iroh_relay::protos::relay::{ClientToRelayMsg, RelayToClientMsg};
 use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tideline_harness::{HubProcess, Sandbox};
@@ -160,7 +157,7 @@ async fn load(arguments: &Arguments, hub: &HubProcess) -> Result<()> {
 
 /// Plays the `nth` client through every step.
 async fn play(
-    mut client: Client,
+    mut client: tideline_net::RelayClient,
     nth: usize,
     keys: Arc<Vec<PublicKey>>,
     mut steps: watch::Receiver<Option<Arc<Step>>>,
