@@ -1,11 +1,11 @@
-# Junk that is pushed out of a mailbox pauses its members (open)
+# Junk that was pushed out of a mailbox paused its members
 
-**How it showed.** A second engineer had made-up keys post to a dossier's own mailbox at a full hub, round after round. From the eighth, Ann's backlog waited for a pause. She is told so, and removals and small edits still go.
+**How it showed.** A second engineer had made-up keys post to a dossier's own mailbox at a full hub, round after round. From the eighth, Ann's backlog waited for a pause.
 
-**Cause.** A hub says only through which serial a mailbox may have lost parcels, and not whose they were. So the loss of junk looks like the loss of her own.
+**Cause.** A hub said only through which serial a mailbox may have lost parcels, and not whose they were. So the loss of junk looked like the loss of her own.
 
-**Fix.** None was written. A mark for each poster is a row for each made-up key that outlives its parcels, and folding the oldest into one mark brings the bug back. A mark for each visitor must outlive the parcel key that pays for that visitor's row.
+**Fix.** Each parcel key that remains has a mark of how far parcels have been lost whose posters are in its audience (`losses.rs`). A visitor is told the mark of the members whom she knows, and of whatever those may have built on. The marks go when their keys do, so junk leaves no row behind.
 
-**Cost.** None yet.
+**Cost.** Two more queries for each page, and a pass over a mailbox's keys for each eviction. An audience that has no key yet starts from the whole mailbox's mark, so junk can still cause one repost for each change of members. Its loss still prompts reports.
 
-**Test.** `junk_that_is_pushed_out_of_a_mailbox_does_not_pause_its_members`, which is expected to fail.
+**Test.** `junk_that_is_pushed_out_of_a_mailbox_does_not_pause_its_members`, which failed before, and the two that follow it.

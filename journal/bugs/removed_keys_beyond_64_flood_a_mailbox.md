@@ -8,6 +8,6 @@
 
 **Cost.** None.
 
-**Test.** None: no test shows it. The other limit of 64, on a laptop's hearing for strangers, is [open](made_up_keys_use_up_a_hearing.md).
+**Test.** None: no test shows it. The other limit of 64, on a laptop's hearing for strangers, has [its own page](made_up_keys_use_up_a_hearing.md).
 
 **Attack.** A second engineer read the fix, and tried nothing.

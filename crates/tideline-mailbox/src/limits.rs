@@ -79,6 +79,11 @@ pub(crate) const JOINED_PACKS: usize = 128;
 pub(crate) const PARCELS_FOR_A_THREAD: usize = 16;
 /// A visit ends after this many posts that had room to spare, or it would last as long as the user types.
 pub(crate) const VISIT_POSTS: u32 = 4;
+/// Packs are sealed on the word of a page that came at most this long ago. After a long fetch, or a wait
+/// for another hub, the mailbox is listed again first,
+pub(crate) const PAGE_BELIEVED_MS: tideline_sync::Millis = 1000;
+/// but only so often for one post, or a busy mailbox would keep a slow laptop from ever posting.
+pub(crate) const RELISTINGS: u32 = 2;
 /// How many times a visit goes back to a pack whose ancestors may have come after it.
 pub(crate) const VISIT_RETRIES: u32 = 2;
 

@@ -86,6 +86,11 @@ impl Mailbox {
         self.visited_at_s.abs_diff(now_s) <= limits::VISIT_BELIEVED_S
     }
 
+    /// Notes that the hub could not be heard, so that what it last listed is no longer believed.
+    pub fn note_unheard(&mut self) {
+        self.visited_at_s = 0;
+    }
+
     /// Whether some parcels were lost or spoilt, so that colleagues must leave their work again.
     pub fn has_gap<D: Disk>(&self, replica: &Replica<D>) -> bool {
         let ledger = replica.dossier().permissions().ledger;

@@ -44,7 +44,7 @@ pub enum Step {
     /// not outlast them in a crash.
     SaveNotices,
     /// Wait until the dossier's other hubs have been heard for removals, and poll again. Packs are
-    /// about to be sealed. A visit says this only once.
+    /// about to be sealed. A visit says this once for each post of them.
     AwaitOtherHubs,
     /// Seal and send this, and give the reply to [`Visit::handle`].
     Send(Draft),
@@ -102,8 +102,12 @@ pub struct Visit {
     asked: Asked,
     /// Whether the last page showed a loss of parcels that were relied on, and that is not yet counted.
     has_new_loss: bool,
-    /// Whether the host has been told to wait for the dossier's other hubs.
+    /// Whether the host has been told to wait for the dossier's other hubs, since the last post.
     has_awaited_hubs: bool,
+    /// When the latest page began to be taken.
+    listed_at: Option<Millis>,
+    /// How often the mailbox has been listed again since the last post, because that was too long ago.
+    relistings: u32,
     /// Whether a member has said that what is here is a whole copy.
     has_whole_copy: bool,
     /// Whether the latest post has yet to be seen in a page.
@@ -139,6 +143,12 @@ impl Visit {
         self.has_heard
     }
 
+    /// Whether the reply that was just handled shows that parcels which were relied on are lost. The
+    /// host should then save the mailbox, in case the visit never ends.
+    pub fn has_found_loss(&self) -> bool {
+        self.has_new_loss
+    }
+
     /// Takes the reply to the last request.
     pub fn handle(&mut self, mailbox: &mut Mailbox, reply: Opened) -> Result<(), VisitError> {
         match (reply.0, &mut self.phase) {
@@ -150,6 +160,7 @@ impl Visit {
             (Contents::Page(page, parcels), Phase::Listing | Phase::Posting) => {
                 self.has_new_loss |= mailbox.begin_page(&page, std::mem::take(&mut self.asked));
                 self.awaits_receipt &= !page.is_restart;
+                self.listed_at = None;
                 self.room_bytes = page.room_bytes.into();
                 self.has_skipped |= !page.skipped.is_empty();
                 let end =
@@ -178,6 +189,7 @@ impl Visit {
     ) -> Result<Step, VisitError> {
         mailbox.repair.note_time(now_s);
         mailbox.settled = None;
+        let listed_at = *self.listed_at.get_or_insert(now);
         if std::mem::take(&mut self.has_new_loss) {
             mailbox.losses.note(now_s);
         }
@@ -188,7 +200,10 @@ impl Visit {
         match self.phase {
             Phase::Taking { .. } => self.take_parcel(Collector { mailbox, replica, now, now_s }),
             Phase::Listing => Ok(self.exchange(mailbox, replica, Vec::new(), false)),
-            Phase::Posting => Ok(self.post(mailbox, replica, now_s)),
+            Phase::Posting => {
+                let is_stale = now.saturating_sub(listed_at) > limits::PAGE_BELIEVED_MS;
+                Ok(self.post(mailbox, replica, is_stale, now_s))
+            }
         }
     }
 
@@ -221,7 +236,14 @@ impl Visit {
         }
     }
 
-    fn post<D: Disk>(&mut self, mailbox: &mut Mailbox, replica: &Replica<D>, now_s: u32) -> Step {
+    /// Posts what is lacking. If the last page `is_stale`, a removal may have been left since.
+    fn post<D: Disk>(
+        &mut self,
+        mailbox: &mut Mailbox,
+        replica: &Replica<D>,
+        is_stale: bool,
+        now_s: u32,
+    ) -> Step {
         let post = Post::choose(mailbox, replica, self.room_bytes, self.is_volunteer, now_s);
         if post.parcels.is_empty() {
             // Until the hub hears of a new member, that member's removals would raise no alarm.
@@ -243,6 +265,11 @@ impl Visit {
         if post.holds_packs() && !std::mem::replace(&mut self.has_awaited_hubs, true) {
             return Step::AwaitOtherHubs;
         }
+        if post.holds_packs() && is_stale && self.relistings < limits::RELISTINGS {
+            self.relistings += 1;
+            return self.exchange(mailbox, replica, Vec::new(), false);
+        }
+        (self.has_awaited_hubs, self.relistings) = (false, 0);
         self.short_posts += u32::from(!post.is_full());
         if self.short_posts > limits::VISIT_POSTS {
             return Step::Over(self.outcome);

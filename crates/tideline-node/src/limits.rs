@@ -196,7 +196,6 @@ pub const MAIL_SECOND_HUB_PATIENCE: Duration = Duration::from_millis(500);
 /// They wait this long in all for a hub that has answered, and may hold a removal.
 pub const MAIL_REMOVAL_PATIENCE: Duration = Duration::from_secs(30);
 /// A visit that began at most this long before another is of the same round, and its word will do.
-/// It is less than [`MAIL_OWN_DELAY`], so that word is newer than the edit that is to be posted.
 pub const MAIL_ROUND: Duration = Duration::from_millis(100);
 /// Once a `sync` has settled with one hub, the others have this long, or as long again as that took.
 pub const MAIL_STRAGGLER_PATIENCE: Duration = Duration::from_secs(5);

@@ -1635,6 +1635,8 @@ export interface components {
         };
         /** @description Grants what an invitation offered. */
         Approve: {
+            /** @description Whether this was asked before and broken off. If the grant was signed then, the hubs are only told. */
+            is_repeat?: boolean | null;
             /** @description The whole key of someone who has asked. */
             key: string;
             shown?: components["schemas"]["JoinRequest"] | null;

@@ -76,6 +76,9 @@ pub struct Approve {
     /// if the key waits with only one link.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub shown: Option<JoinRequest>,
+    /// Whether this was asked before and broken off. If the grant was signed then, the hubs are only told.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub is_repeat: Option<bool>,
 }
 
 /// An approval that is durable.
@@ -132,7 +135,7 @@ pub(crate) async fn requests(
 pub(crate) async fn approve(
     State(service): State<Service>,
     Path(dossier): Path<String>,
-    Json(Approve { key, shown }): Json<Approve>,
+    Json(Approve { key, shown, is_repeat }): Json<Approve>,
 ) -> Answer<Approved> {
     let (id, who) = (service.find(&dossier).await?, lookup::key(&key)?);
     let has_hubs = service.reach_for_hubs(id).await?;
@@ -141,7 +144,31 @@ pub(crate) async fn approve(
         _ = service.peer.visit_hubs(id).await;
     }
     service.check_invitations(id).await?;
-    let (copy, invitations) = (service.copy(&dossier).await?, service.peer.invitations(id).await?);
+    let acted = match service.earlier_approval(&dossier, who).await? {
+        Some(acted) if is_repeat == Some(true) => acted,
+        _ => sign_approval(&service, &dossier, who, shown).await?,
+    };
+
+    // The copy goes first, so that it is there when the newcomer hears.
+    let is_told = !has_hubs
+        || (service.peer.visit_hubs(id).await.is_ok() && service.check_invitations(id).await?);
+    let caveat = "No hub could be told. They can join once Tideline has run here while online.";
+    let caveat = match is_told {
+        true => service.lack_of_copy_at_hubs(id, who).await?,
+        false => Some(caveat.into()),
+    };
+    Ok(Json(Approved { acted, caveat }))
+}
+
+/// Uses up the invitation with which `who` is waiting, and grants what it offered.
+async fn sign_approval(
+    service: &Service,
+    dossier: &str,
+    who: Key,
+    shown: Option<JoinRequest>,
+) -> Result<Acted, Problem> {
+    let id = service.find(dossier).await?;
+    let (copy, invitations) = (service.copy(dossier).await?, service.peer.invitations(id).await?);
     copy.now().require(service.peer.key(), core::Role::Admin)?;
     let not_waiting = || {
         let cause = "that key is not waiting with an invitation that is still good";
@@ -169,21 +196,12 @@ pub(crate) async fn approve(
     if !service.peer.use_invitation(invitation, who).await? {
         return Err(not_waiting());
     }
-    let grant =
-        Grant { who: key, role: invitation.role.into(), name: Some(invitation.name.clone()) };
-    let acted = service
-        .act(&dossier, Intention::Grant(grant), Agreement::default(), Risks::default())
-        .await?;
-
-    // The copy goes first, so that it is there when the newcomer hears.
-    let is_told = !has_hubs
-        || (service.peer.visit_hubs(id).await.is_ok() && service.check_invitations(id).await?);
-    let caveat = "No hub could be told. They can join once Tideline has run here while online.";
-    let caveat = match is_told {
-        true => service.lack_of_copy_at_hubs(id, who).await?,
-        false => Some(caveat.into()),
+    let grant = Grant {
+        who: who.to_string(),
+        role: invitation.role.into(),
+        name: Some(invitation.name.clone()),
     };
-    Ok(Json(Approved { acted, caveat }))
+    service.act(dossier, Intention::Grant(grant), Agreement::default(), Risks::default()).await
 }
 
 impl JoinRequest {
@@ -219,6 +237,23 @@ fn waiting(
 }
 
 impl Service {
+    /// The user's grant to a member for whom an invitation was used, if there is one.
+    async fn earlier_approval(&self, dossier: &str, who: Key) -> Result<Option<Acted>, Problem> {
+        let invitations = self.peer.invitations(self.find(dossier).await?).await?;
+        if invitations.iter().all(|it| it.approved != Some(who)) {
+            return Ok(None);
+        }
+        self.with(dossier, move |desk| {
+            let permissions = desk.dossier().permissions();
+            let grants = permissions.ledger.seats_of(who).iter().map(|seat| seat.grant);
+            let own = grants.filter(|&it| permissions.ledger.get(it).author == desk.me()).max();
+            let op = permissions.roster.role(who).and(own).and_then(|it| permissions.op_of(it));
+            let (removal, missing_steps, meanwhile) = Default::default();
+            Ok(op.map(|op| Acted { signed: desk.signed(op), removal, missing_steps, meanwhile }))
+        })
+        .await
+    }
+
     /// Exchanges notes with a dossier's hubs, if it has invitations, and says whether that succeeded.
     async fn check_invitations(&self, id: OpId) -> Result<bool, Problem> {
         if self.peer.invitations(id).await?.is_empty() || !self.reach_for_hubs(id).await? {

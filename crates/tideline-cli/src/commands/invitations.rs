@@ -1,6 +1,6 @@
 //! Commands that invite by a link, approve, and join.
 
-use std::time::Duration;
+use std::{cell::Cell, time::Duration};
 
 use tideline_api::{
     self as api, Approve, Approved, Created, Identity, Invitation, Invited, JoinRequest,
@@ -69,8 +69,13 @@ impl Context {
                 shown = Some(self.choose_request(requests, consent).await?);
             }
         }
-        let approved =
-            self.client.post(&within(dossier, "approve"), &Approve { key, shown }).await?;
+        let has_begun = Cell::new(false);
+        let approve = async |client: &Client| {
+            let is_repeat = has_begun.replace(true).then_some(true);
+            let request = Approve { key: key.clone(), shown: shown.clone(), is_repeat };
+            client.post(&within(dossier, "approve"), &request).await
+        };
+        let approved = self.request_online(approve).await?;
         self.console.report(&approved, |Approved { caveat, .. }| {
             vec![format!(
                 "Approved. {}",

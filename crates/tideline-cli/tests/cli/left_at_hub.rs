@@ -68,3 +68,18 @@ fn sync_names_whoever_cannot_collect_the_work_and_says_why() -> Result<()> {
     assert!(dee.run("sync d")?.contains("and left your work there."));
     Ok(())
 }
+
+#[test]
+fn once_a_sync_has_found_the_hub_gone_status_no_longer_says_that_work_is_left_there() -> Result<()>
+{
+    let sandbox = Sandbox::new()?;
+    let hub = HubProcess::start(&sandbox, "hub")?;
+    let [ann, _, _] = office(&sandbox, &hub, ["editor", "editor"])?;
+    ann.run("edit d notes --at 0 --insert 'Urgent. '")?;
+    ann.run("sync d")?;
+    assert_eq!(ann.json("status d")?["hubs"][0]["unposted"], 0);
+    drop(hub);
+    assert!(ann.run("sync d").is_err());
+    assert_ne!(ann.json("status d")?["hubs"][0]["unposted"], 0);
+    Ok(())
+}

@@ -12,7 +12,7 @@ use tideline_mailbox::{
     },
 };
 
-use super::shelter;
+use super::{losses, shelter};
 use crate::limits;
 
 /// The next page for `caller`, who has this much room to post.
@@ -39,8 +39,16 @@ pub(super) fn page(
     let cursor =
         Cursor { timeline: timelines.last().map(|&(id, _)| id).unwrap_or_default(), serial };
     let (has_lost, exposed) = (serial < lost_through, shelter::exposed(database, id, caller)?);
-    let page =
-        Page { cursor, is_restart, has_lost, lost_through, exposed, room_bytes, ..Page::default() };
+    let of_members = losses::of_members(database, mailbox, caller, collect.known_audience)?;
+    let page = Page {
+        cursor,
+        is_restart,
+        has_lost,
+        lost_through: of_members.unwrap_or(lost_through),
+        exposed,
+        room_bytes,
+        ..Page::default()
+    };
 
     let mut listing =
         Listing { database, caller, page, keys: BTreeMap::new(), body_sizes: Vec::new(), bytes: 0 };

@@ -4,6 +4,7 @@
 mod alarms;
 mod line;
 mod listing;
+mod losses;
 mod posting;
 mod service;
 mod shares;

@@ -9,7 +9,7 @@ use tideline_mailbox::{
 };
 
 use super::{
-    Caller, alarms, shares,
+    Caller, alarms, losses, shares,
     shelter::{Claim, IS_LOOSE},
 };
 use crate::limits;
@@ -154,6 +154,7 @@ impl Post<'_> {
         for (recipient, wrap) in audience.keys().iter().zip(wraps) {
             insert.execute(params![row, recipient.0, wrap])?;
         }
+        losses::inherit(self.database, row)?;
         Ok(row)
     }
 
@@ -186,10 +187,7 @@ impl Post<'_> {
             let parcel = params![mailbox, serial];
             self.database
                 .execute("DELETE FROM parcels WHERE mailbox = ? AND serial = ?", parcel)?;
-            self.database.execute(
-                "UPDATE mailboxes SET lost_through = max(lost_through, ?2) WHERE row = ?1",
-                parcel,
-            )?;
+            losses::note(self.database, mailbox, Some(self.poster.key), serial)?;
             excess = excess.saturating_sub(bytes.into());
             if excess == 0 {
                 return Ok(Ok(()));

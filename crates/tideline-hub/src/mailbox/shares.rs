@@ -12,7 +12,7 @@ use rusqlite::{Connection, OptionalExtension, Result, params};
 use tideline_core::Key;
 use tideline_mailbox::wire::Parcel;
 
-use super::shelter::IS_LOOSE;
+use super::{losses, shelter::IS_LOOSE};
 use crate::limits;
 
 /// Who makes a request.
@@ -149,11 +149,9 @@ fn evict(database: &Connection, poster: Key) -> Result<()> {
         database.execute("UPDATE posters SET bytes = 0 WHERE key = ?", [poster.0])?;
         return forget_if_gone(database, poster);
     };
-    let lose = format!(
-        "UPDATE mailboxes SET lost_through = max(lost_through,
-             (SELECT max(serial) FROM parcels WHERE key = ? AND {IS_LOOSE})) WHERE row = ?"
-    );
-    database.execute(&lose, [key, mailbox])?;
+    let last = format!("SELECT max(serial) FROM parcels WHERE key = ? AND {IS_LOOSE}");
+    let last = database.prepare_cached(&last)?.query_row([key], |row| row.get(0))?;
+    losses::note(database, mailbox, Some(poster), last)?;
     database.execute(&format!("DELETE FROM parcels WHERE key = ? AND {IS_LOOSE}"), [key])?;
     database.execute(
         "DELETE FROM keys WHERE row = ?1 AND NOT EXISTS (SELECT 1 FROM parcels WHERE key = ?1)",

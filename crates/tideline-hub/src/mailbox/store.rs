@@ -12,7 +12,7 @@ use rusqlite::{Connection, ErrorCode, Transaction};
 use tideline_core::Key;
 use tideline_mailbox::wire::{Alarms, Refusal, Reply, Request};
 
-use super::{Caller, alarms, listing, posting::Post, shares, slots};
+use super::{Caller, alarms, listing, losses, posting::Post, shares, slots};
 use crate::limits;
 
 const SCHEMA: &str = "
@@ -52,6 +52,8 @@ const SCHEMA: &str = "
         parcel INTEGER PRIMARY KEY REFERENCES parcels ON DELETE CASCADE, poster BLOB NOT NULL,
         network BLOB NOT NULL, is_new INTEGER NOT NULL, bytes INTEGER NOT NULL,
         is_sheltered INTEGER NOT NULL);
+    CREATE TABLE IF NOT EXISTS losses (
+        key INTEGER PRIMARY KEY REFERENCES keys ON DELETE CASCADE, through INTEGER NOT NULL);
     CREATE INDEX IF NOT EXISTS listeners_by_key ON listeners (key);
     CREATE INDEX IF NOT EXISTS urgent_by_poster ON urgent (poster, is_sheltered);
     CREATE INDEX IF NOT EXISTS keys_by_audience ON keys (mailbox, audience);
@@ -144,12 +146,13 @@ impl Store {
     pub fn expire(&mut self, now_s: u32) {
         let before_s = now_s.saturating_sub(limits::PARCEL_LIFETIME_S);
         _ = self.transact(|database| {
-            database.execute(
-                "UPDATE mailboxes SET lost_through = max(lost_through, lost.serial)
-                 FROM (SELECT mailbox, max(serial) AS serial FROM parcels WHERE posted_at_s < ?1 GROUP BY mailbox) AS lost
-                 WHERE mailboxes.row = lost.mailbox",
-                [before_s],
+            let mut expired = database.prepare(
+                "SELECT mailbox, max(serial) FROM parcels WHERE posted_at_s < ? GROUP BY mailbox",
             )?;
+            for lost in expired.query_map([before_s], |row| row.try_into())? {
+                let (mailbox, serial) = lost?;
+                losses::note(database, mailbox, None, serial)?;
+            }
             database.execute("DELETE FROM parcels WHERE posted_at_s < ?1", [before_s])?;
             database.execute("DELETE FROM slots WHERE posted_at_s < ?1", [before_s])?;
             database.execute_batch(

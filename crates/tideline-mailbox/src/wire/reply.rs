@@ -45,7 +45,8 @@ pub struct Page {
     pub is_restart: bool,
     /// Some parcels after the caller's cursor have expired.
     pub has_lost: bool,
-    /// Any parcel up to this one may have expired or been pushed out, whoever has read it.
+    /// Any parcel up to this one may have expired or been pushed out, whoever has read it. None after
+    /// it has that the caller's members posted or built on.
     pub lost_through: Serial,
     /// The caller's latest urgent parcel, if that found no room among those that cannot be pushed
     /// out. Otherwise it is 0.

@@ -71,6 +71,9 @@ impl OpenDossier {
     ) -> Result<Step, VisitError> {
         let mailbox = self.mailboxes.get(hub, &self.records(), &self.replica);
         reply.map_or(Ok(()), |reply| visit.handle(mailbox, reply))?;
+        if visit.has_found_loss() {
+            self.save_mailbox(hub);
+        }
         // The peers that wait for the removals to be heard are let in before the packs are taken.
         let had_heard = visit.has_heard_removals();
         loop {
@@ -86,8 +89,16 @@ impl OpenDossier {
         }
     }
 
-    /// Saves what a visit has learned. The cursor must not pass notices that a crash would lose.
-    pub(crate) fn save_mailbox(&mut self, hub: Key) {
+    /// Saves what a visit has learned, as it ends. One that `has_listed` has read all that the hub holds.
+    pub(crate) fn end_visit(&mut self, hub: Key, has_listed: bool) {
+        if !has_listed {
+            self.mailboxes.get(hub, &self.records(), &self.replica).note_unheard();
+        }
+        self.save_mailbox(hub);
+    }
+
+    /// Saves a mailbox. The cursor must not pass notices that a crash would lose.
+    fn save_mailbox(&mut self, hub: Key) {
         self.keep_notices();
         let records = self.records();
         let bytes = self.mailboxes.get(hub, &records, &self.replica).encode(&self.replica);

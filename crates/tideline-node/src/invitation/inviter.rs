@@ -10,7 +10,10 @@ use tideline_core::{
 use tideline_mailbox::limits::SLOT_NOTES;
 use tideline_net::{Endpoint, Hub};
 use tideline_store::{Durability, Provenance};
-use tokio::{task::spawn_blocking, time::sleep};
+use tokio::{
+    task::spawn_blocking,
+    time::{sleep, timeout},
+};
 
 use super::{
     Link,
@@ -158,6 +161,7 @@ impl Peer {
     }
 
     /// Leaves an answer at the hubs, if there is one. It gives the notes at each hub that was reached.
+    /// Once one has been, the others have only a while.
     async fn leave_answer(
         &self,
         hubs: &[Hub],
@@ -165,8 +169,20 @@ impl Peer {
         answer: Option<Answer>,
     ) -> Vec<Vec<Note>> {
         let note = answer.map(|_| Note::sign(self.signer(), &secret, answer));
-        let heard = self.exchange_notes(hubs, secret, &note.unwrap_or_default());
-        heard.join_all().await.into_iter().flatten().collect()
+        let mut exchanges = self.exchange_notes(hubs, secret, &note.unwrap_or_default());
+        let mut heard = Vec::new();
+        while heard.is_empty()
+            && let Some(notes) = exchanges.join_next().await
+        {
+            heard.extend(notes.ok().flatten());
+        }
+        let stragglers = async {
+            while let Some(notes) = exchanges.join_next().await {
+                heard.extend(notes.ok().flatten());
+            }
+        };
+        _ = timeout(limits::MAIL_STRAGGLER_PATIENCE, stragglers).await;
+        heard
     }
 
     /// Shows `change` the invitations that have not expired, and saves what it leaves of them.

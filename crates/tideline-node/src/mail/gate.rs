@@ -41,16 +41,15 @@ impl Peer {
         }
     }
 
-    /// Waits until no removal that was left by the time of `round` can be waiting at any of these hubs
-    /// that answers. The caller has heard one of them already.
+    /// Waits until no removal that was left before `since` can be waiting at any of these hubs that
+    /// answers. The caller has heard one of the dossier's hubs already.
     pub(super) async fn await_round(
         &self,
         endpoint: &Endpoint,
         routes: &[Arc<Route>],
-        round: Instant,
+        since: Instant,
     ) {
-        let (since, began) =
-            (round.checked_sub(limits::MAIL_ROUND).unwrap_or(round), Instant::now());
+        let began = Instant::now();
         for route in routes.iter().filter(|route| self.word(route, since) == Word::Silent) {
             let (endpoint, route) = (endpoint.clone(), route.clone());
             tokio::spawn(
@@ -60,7 +59,8 @@ impl Peer {
         let mut unvisited = Vec::from_iter(routes);
         loop {
             let news = self.0.mail_heard.notified();
-            let words = Vec::from_iter(routes.iter().map(|route| self.word(route, since)));
+            let words = routes.iter().map(|route| self.word(route, since));
+            let words = Vec::from_iter(words.chain([Word::Heard]));
             let pending =
                 unvisited.extract_if(.., |route| self.word(route, since) == Word::Pending);
             pending.for_each(|route| self.visit_at_once(route));

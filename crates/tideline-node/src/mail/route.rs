@@ -23,6 +23,11 @@ pub struct LastVisit {
     pub failure: Option<MailError>,
 }
 
+/// Whether a visit that ended so had read all that its hub lists. A post is refused only after that.
+pub(super) fn has_listed(failure: Option<MailError>) -> bool {
+    matches!(failure, None | Some(MailError::Visit(VisitError::Refused(_))))
+}
+
 /// Every route that has been used, and the clients that they share.
 #[derive(Default)]
 pub(crate) struct Mail {
@@ -51,7 +56,7 @@ pub(super) struct Route {
     pub progress: watch::Sender<Progress>,
 }
 
-/// How far visits have got. Each time is that at which a visit began.
+/// How far visits have got. The time of a visit is that at which it began.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Progress {
     /// The latest visit that has enforced all the removals that were waiting.
@@ -62,6 +67,8 @@ pub(super) struct Progress {
     pub last: Option<LastVisit>,
     /// When the link to the hub last dropped or came back. It may have lost its disk in between.
     pub relinked: Option<Instant>,
+    /// When the user last added to the dossier.
+    pub signed: Option<Instant>,
 }
 
 impl Route {
@@ -100,10 +107,8 @@ impl Peer {
         let route = self.state().mail.routes.get(&(id, hub.clone()))?.clone();
         let Progress { last, relinked, .. } = *route.progress.borrow();
         let Some(LastVisit { began, failure }) = last else { return relinked.map(|_| false) };
-        // A hub refuses a post only after the visit has read all that it lists.
-        let has_listed = matches!(failure, None | Some(MailError::Visit(VisitError::Refused(_))));
         let is_recent = began.elapsed().as_secs() <= VISIT_BELIEVED_S.into();
-        Some(has_listed && is_recent && Some(began) > relinked)
+        Some(has_listed(failure) && is_recent && Some(began) > relinked)
     }
 
     /// Makes one request of a hub's mailboxes, apart from any visit.

@@ -121,7 +121,10 @@ async fn watch_link(endpoint: Endpoint, route: Arc<Route>) {
 impl Peer {
     /// The user has added to a dossier, so its mailboxes are visited almost at once.
     pub(crate) fn post_soon(&self, id: OpId) {
-        self.routes(id).iter().for_each(|route| route.hasten(limits::MAIL_OWN_DELAY));
+        for route in self.routes(id) {
+            route.progress.send_modify(|progress| progress.signed = Some(Instant::now()));
+            route.hasten(limits::MAIL_OWN_DELAY);
+        }
     }
 
     /// Someone else's work has come. Its author has probably left it at the hubs already.

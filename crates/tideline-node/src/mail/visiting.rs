@@ -15,7 +15,10 @@ use tokio::{
     time::timeout,
 };
 
-use super::{LastVisit, MailError, route::Route};
+use super::{
+    LastVisit, MailError,
+    route::{Route, has_listed},
+};
 use crate::{
     Error, OpenDossier, Peer, Ticket,
     dossier::{mailboxes::saved_mailbox, worker::Worker},
@@ -53,7 +56,7 @@ impl Peer {
     async fn leave_stragglers(&self, mut visits: Visits, routes: &[Arc<Route>], began: Instant) {
         if let Some(endpoint) = self.0.endpoint.get() {
             let patience = limits::MAIL_REMOVAL_PATIENCE.saturating_sub(began.elapsed());
-            _ = timeout(patience, self.await_round(endpoint, routes, began)).await;
+            _ = timeout(patience, self.await_round(endpoint, routes, start_of_round(began))).await;
         }
         visits.shutdown().await;
         for route in
@@ -161,6 +164,12 @@ impl Trip<'_> {
         self.peer.0.mail_heard.notify_waiters();
     }
 
+    /// The other hubs' word must be of this round, and newer than the user's edits that are to be sealed.
+    fn word_needed_since(&self) -> Instant {
+        let round = start_of_round(self.began);
+        self.route.progress.borrow().signed.map_or(round, |signed| signed.max(round))
+    }
+
     /// Reads what the last visit saved, and tells the gate which alarm rules out a removal.
     fn read_bookmark(&self) -> Option<Bookmark> {
         let Route { dossier, hub_key, progress, .. } = self.route;
@@ -190,7 +199,7 @@ impl Trip<'_> {
         let worker = self.peer.background_worker(self.route.dossier).await;
         let (worker, hub) = (worker.map_err(|_| MailError::Interrupted)?, self.route.hub_key);
         let outcome = self.take_turns(&worker, sealer).await;
-        on_thread(&worker, move |open| open.save_mailbox(hub)).await?;
+        on_thread(&worker, move |open| open.end_visit(hub, has_listed(outcome.err()))).await?;
         self.read_bookmark();
         outcome
     }
@@ -201,6 +210,7 @@ impl Trip<'_> {
         mut sealer: OwnedMutexGuard<Sealer>,
     ) -> Result<Outcome, MailError> {
         let (mut visit, mut reply, mut wrapping) = (Visit::new(self.is_volunteer), None, None);
+        let mut awaited = None;
         loop {
             let step;
             (visit, step) = advance(worker, self.route.hub_key, visit, reply.take()).await?;
@@ -216,8 +226,18 @@ impl Trip<'_> {
                     continue;
                 }
                 Step::AwaitOtherHubs => {
-                    let routes = self.peer.routes(self.route.dossier);
-                    self.peer.await_round(self.endpoint, &routes, self.began).await;
+                    let since = Some(self.word_needed_since());
+                    if let Some(since) = since.filter(|_| awaited != since) {
+                        let mut others = self.peer.routes(self.route.dossier);
+                        others.retain(|other| other.hub != self.route.hub);
+                        tokio::select! {
+                            biased;
+                            () = self.peer.await_round(self.endpoint, &others, since) => {}
+                            // Another hub's visit needs a newer word from this one, and must not wait in a circle.
+                            () = self.route.summons.notified() => return Ok(Outcome::Unfinished),
+                        }
+                    }
+                    awaited = since;
                     continue;
                 }
                 Step::Send(draft) => draft,
@@ -233,6 +253,11 @@ impl Trip<'_> {
             reply = Some(opened);
         }
     }
+}
+
+/// The earliest that a visit can have begun, and be of the same round as one that `began` then.
+fn start_of_round(began: Instant) -> Instant {
+    began.checked_sub(limits::MAIL_ROUND).unwrap_or(began)
 }
 
 /// Polls a visit on the dossier's thread, until it needs the hub or the thread is needed elsewhere.

@@ -2,8 +2,8 @@
 
 use anyhow::{Context, Result};
 use tideline_core::Role;
-use tideline_mail_sim::{Office, junk, key};
-use tideline_mailbox::{Bookmark, wire::MailboxId};
+use tideline_mail_sim::{Office, junk, key, seed};
+use tideline_mailbox::{Bookmark, Sealer, Step, Visit, wire::MailboxId};
 
 fn has_news(office: &Office, name: &str) -> Result<bool> {
     let person = &office.people[name];
@@ -74,5 +74,34 @@ fn no_alarm_is_trusted_until_the_hub_has_been_told_of_a_new_admin() -> Result<()
     office.visits(&["ben"])?;
     office.restart("ben")?;
     assert!(heeds_cy(&office));
+    Ok(())
+}
+
+/// Ben has read the mailbox, and then waits for another hub while Ann leaves a removal at this one.
+#[test]
+fn a_removal_that_is_left_during_a_long_wait_is_heard_before_anything_is_sealed() -> Result<()> {
+    let mut office = Office::of_editors(&["ben", "mal"])?;
+    office.write("ben", "Secret. ")?;
+    let (mut visit, mut now) = (Visit::new(true), 0);
+    let mut sealer = Sealer::new(seed("ben"), office.dossier);
+    loop {
+        let (now_s, ben) = (office.now_s, office.person("ben")?);
+        match visit.poll(&mut ben.mailbox, &mut ben.laptop.replica, now, now_s)? {
+            Step::AwaitOtherHubs if now == 0 => {
+                now += 20_000;
+                office.remove("ann", "mal")?;
+                office.visits(&["ann"])?;
+            }
+            Step::Send(draft) => {
+                let request = sealer.seal(draft, &rand::random());
+                let reply = office.hub.ask(key("ben"), &request, now_s);
+                visit.handle(&mut office.person("ben")?.mailbox, sealer.open(reply))?;
+            }
+            Step::Over(_) => break,
+            _ => {}
+        }
+    }
+    assert!(office.says_all_is_left("ben"));
+    assert!(!office.hub.loot.read_with(&seed("mal")).contains("Secret"));
     Ok(())
 }

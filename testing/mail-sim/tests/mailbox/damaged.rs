@@ -72,3 +72,39 @@ fn with_a_block_lost(nth_last: usize) -> Result<Office> {
     assert!(office.people["ann"].laptop.replica.is_damaged());
     Ok(office)
 }
+
+/// Whichever block it has lost, and whether or not the hub has lost everything too.
+#[test]
+fn a_laptop_that_cannot_apply_all_its_blocks_comes_to_rest() -> Result<()> {
+    let cases = (0..12).flat_map(|block| (0..8).map(move |flags| (block, flags)));
+    for (nth_last, flags) in cases {
+        let (name, is_wiped, has_record) =
+            (["ann", "ben"][flags & 1], flags & 2 > 0, flags & 4 > 0);
+        let mut office = Office::with(&[("ben", Role::Admin), ("mal", Role::Editor)], 0)?;
+        for step in 0..6 {
+            office.write(name, "Word. ")?;
+            match step {
+                1 => office.remove(name, "mal")?,
+                2 => office.write("ben", "Ben's. ").and(office.visits(&["ben", "ann"]))?,
+                4 => office.invite(name, "cy", Role::Admin)?,
+                _ => {}
+            }
+            office.restart(name)?;
+        }
+        let person = &office.people[name];
+        let (home, record) = (person.laptop.home(), person.mailbox.encode(&person.laptop.replica));
+        home.disk.damage(home.disk.blocks().saturating_sub(1 + nth_last));
+        office.restore(name, home, if has_record { &record } else { &[] })?;
+        if is_wiped {
+            office.hub.store = Store::open(None, u64::MAX)?;
+        }
+        _ = office.write(name, "After. ");
+        let mut posted = Vec::new();
+        for _ in 0..12 {
+            office.visits(&["ann", "ben", "cy"])?;
+            posted.push(office.hub.last_serial());
+        }
+        assert_eq!(posted[7], posted[11], "block {nth_last}, case {flags}: {posted:?}");
+    }
+    Ok(())
+}

@@ -118,3 +118,28 @@ fn an_admin_who_has_used_her_quota_can_still_leave_a_removal() -> Result<()> {
     _ = office.visit("ann");
     assert_that_ben_hears(&mut office)
 }
+
+/// However full the shelter is, a removal either outlasts any flood or is not said to be left.
+#[test]
+fn an_admin_is_never_told_that_a_removal_is_left_which_can_be_pushed_out() -> Result<()> {
+    let mut assurances = 0;
+    for puppets in [0, 20, 40, 70] {
+        let mut office = office()?;
+        for nth in 0..puppets {
+            let request = junk(MailboxId([nth; 32]), &[], 0, true);
+            office.hub.store.answer(key(&format!("puppet {nth}")), &request, office.now_s);
+        }
+        office.remove("ann", "mal")?;
+        office.visits(&["ann"])?;
+        office.restart("ann")?;
+        office.write("ann", "More. ")?;
+        office.visits(&["ann"])?;
+        let was_assured = office.says_all_is_left("ann");
+        flood(&mut office, None);
+        _ = office.visit("ben");
+        assert!(!was_assured || office.knows_of_removal("ben", "mal"), "{puppets} puppets");
+        assurances += usize::from(was_assured);
+    }
+    assert!((1..4).contains(&assurances), "the shelter was never full, or always");
+    Ok(())
+}

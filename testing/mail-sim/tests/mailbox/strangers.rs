@@ -54,20 +54,65 @@ fn nor_a_newcomers_work_from_someone_who_hears_of_her_many_visits_later() -> Res
     Ok(())
 }
 
-/// A hub says only how far a mailbox has lost parcels, and not whose they were.
 #[test]
-#[should_panic(expected = "Ann's work waits for a pause")] // Known bug.
-fn junk_that_is_pushed_out_of_a_mailbox_does_not_pause_its_members() {
-    let play = || {
-        let mut office = Office::of_editors(&["ben"])?;
-        office.hub.store = Store::open(None, 2_000_000)?;
-        for _ in 0..20 {
-            office.write("ann", &noise(2_000))?;
-            office.visits(&["ann"])?;
-            assert!(office.says_all_is_left("ann"), "Ann's work waits for a pause");
-            crowd(&mut office, 4, 1_000_000);
-        }
-        anyhow::Ok(())
-    };
-    play().expect("the story plays");
+fn junk_that_is_pushed_out_of_a_mailbox_does_not_pause_its_members() -> Result<()> {
+    let mut office = Office::of_editors(&["ben"])?;
+    office.hub.store = Store::open(None, 2_000_000)?;
+    for _ in 0..20 {
+        office.write("ann", &noise(2_000))?;
+        office.visits(&["ann"])?;
+        assert!(office.says_all_is_left("ann"), "Ann's work waits for a pause");
+        crowd(&mut office, 4, 1_000_000);
+    }
+    Ok(())
+}
+
+#[test]
+fn nor_does_junk_under_a_former_members_own_key() -> Result<()> {
+    let mut office = Office::of_editors(&["ben", "mal"])?;
+    office.hub.store = Store::open(None, 2_000_000)?;
+    office.visits(&["ann"])?;
+    office.remove("ann", "mal")?;
+    for _ in 0..20 {
+        office.write("ann", &noise(2_000))?;
+        office.visits(&["ann"])?;
+        assert!(office.says_all_is_left("ann"), "Ann's work waits for a pause");
+        let request = junk(MailboxId::of(office.dossier), &[], 2_000_000, false);
+        office.hub.store.answer(key("mal"), &request, office.now_s);
+        crowd(&mut office, 1, 0);
+    }
+    Ok(())
+}
+
+/// Cy's parcel builds on Mal's, which is pushed out before Ann has read either. Mal is no member to her.
+#[test]
+fn the_loss_of_a_former_members_parcel_counts_if_a_colleague_has_built_on_it() -> Result<()> {
+    let mut office = Office::of_editors(&["ben", "cy", "mal"])?;
+    office.hub.store = Store::open(None, 2_000_000)?;
+    office.visits(&["ann", "ben", "cy", "mal"])?;
+    office.write("cy", "One. ")?;
+    office.hand_over("cy", "mal")?;
+    office.visits(&["mal"])?;
+    office.write("cy", "Two. ")?;
+    office.visits(&["cy"])?;
+    office.hand_over("cy", "ann")?;
+    office.remove("ann", "mal")?;
+    // Any key for the audience that she now knows will do to keep its mark.
+    let mailbox = MailboxId::of(office.dossier);
+    office.hub.store.answer(
+        key("ann"),
+        &junk(mailbox, &["ann", "ben", "cy"], 0, false),
+        office.now_s,
+    );
+    office.hub.store.answer(
+        key("mal"),
+        &junk(MailboxId([1; 32]), &[], 2_000_000, false),
+        office.now_s,
+    );
+    crowd(&mut office, 1, 0);
+    office.visits(&["ann"])?;
+    assert!(office.says_all_is_left("ann"));
+    office.visits(&["ben"])?;
+    assert_eq!(office.text("ben"), "Two. One. ");
+    Ok(())
 }
