@@ -61,6 +61,8 @@ pub enum Event {
     NoCopy,
     /// A peer answered that its sync with this person was done.
     Synced(Key),
+    /// The same, but the answer had a caveat.
+    SyncedWithCaveat(Key),
     /// A peer listed its exhibits.
     Exhibits(Vec<Exhibit>),
     /// A peer answered that the whole of this exhibit is on its disk, or why not.

@@ -39,9 +39,7 @@ impl Client {
     pub async fn ask(&self, Request { name, uri, kind, .. }: &Request) -> Result<()> {
         let request = match kind {
             Kind::Get => http::Request::get(uri).body(Body::empty())?,
-            Kind::Post(body) => http::Request::post(uri)
-                .header(http::header::CONTENT_TYPE, "application/json")
-                .body(body.to_string().into())?,
+            Kind::Post(body) | Kind::Consent(body) => post(uri, body)?,
             Kind::Socket(turns) => {
                 let listener = TcpListener::bind("127.0.0.1:0").await?;
                 let url = format!("ws://{}{uri}", listener.local_addr()?);
@@ -52,9 +50,24 @@ impl Client {
             }
         };
         let status = send(self.0.clone(), request).await?;
-        ensure!(!matches!(status.as_u16(), 405 | 415 | 422 | 500), "{name} answered {status}");
+        let is_fair = match kind {
+            Kind::Consent(_) => status.is_success(),
+            _ => !matches!(status.as_u16(), 405 | 415 | 422 | 500),
+        };
+        ensure!(is_fair, "{name} answered {status}");
         Ok(())
     }
+
+    /// The answer to a post, which may be a refusal.
+    pub async fn answer(&self, uri: &str, body: &Value) -> Result<Value> {
+        let response = self.0.clone().oneshot(post(uri, body)?).await?;
+        Ok(serde_json::from_slice(&response.into_body().collect().await?.to_bytes())?)
+    }
+}
+
+fn post(uri: &str, body: &Value) -> http::Result<http::Request<Body>> {
+    let request = http::Request::post(uri).header(http::header::CONTENT_TYPE, "application/json");
+    request.body(body.to_string().into())
 }
 
 /// Opens someone's home, once the tasks of any peer that had it have ended.

@@ -5,6 +5,7 @@ use anyhow::{Context, Result, bail};
 use serde_json::{Value, json};
 
 use crate::{
+    client::Client,
     history::{History, Person, STORY},
     program::EXHIBIT,
 };
@@ -20,7 +21,8 @@ pub struct Request {
 }
 
 /// The routes that sign something which may be as large as the attack, or change all its verdicts.
-const LARGE_SAVES: [&str; 12] = [
+const LARGE_SAVES: [&str; 13] = [
+    "sign",
     "restore",
     "choose",
     "unchoose",
@@ -45,6 +47,8 @@ pub fn is_large_save(stage: &str) -> bool {
 pub enum Kind {
     Get,
     Post(Value),
+    /// A post that must be granted, since a refusal of it does none of the work.
+    Consent(Value),
     /// A WebSocket: each message to send, if any, with what the reply that is awaited contains.
     Socket(Vec<(Option<Value>, &'static str)>),
 }
@@ -61,7 +65,7 @@ const LEFT_OUT: &[(&str, &str)] = &[
     ("/api/entry", "reads no dossier"),
     ("/api/reentry", "reads no dossier"),
     ("/api/dossiers/{dossier}/approve", "needs an invitee, and is then a grant"),
-    ("/api/dossiers/{dossier}/sign", "needs an outline, and is then a preview and a revocation"),
+    ("/api/dossiers/{dossier}/sign", "needs an outline, so `consent` asks it"),
     ("/api/seal", "reads no dossier"),
     ("/api/unlock", "reads no dossier"),
     ("/api/identity", "reads no dossier"),
@@ -149,6 +153,23 @@ pub fn requests(history: &History) -> Result<Vec<Request>> {
     }
     requests.sort_by_key(|&(order, _)| order);
     Ok(requests.into_iter().map(|(_, request)| request).collect())
+}
+
+/// The editor's yes to the attacker's removal or, where that would change nothing, to their return.
+pub async fn consent(history: &History, client: &Client) -> Result<Request> {
+    let (dossier, who) = (history.dossier.id(), Person::Attacker.key().to_string());
+    for act in [json!({"revoke": {"who": who}}), json!({"grant": {"who": who, "role": "editor"}})] {
+        let preview = client.answer(&format!("/api/dossiers/{dossier}/preview"), &act).await?;
+        if let Some(outline) = preview.get("outline") {
+            return Ok(Request {
+                name: "POST /sign".into(),
+                uri: format!("/api/dossiers/{dossier}/sign"),
+                kind: Kind::Consent(json!({"act": act, "shown": outline})),
+                is_large_save: true,
+            });
+        }
+    }
+    bail!("no act about the attacker has an outline")
 }
 
 fn conversation(route: &str) -> Result<Vec<(Option<Value>, &'static str)>> {

@@ -70,7 +70,22 @@ async fn run(history: &History, reach: Reach, homes: &Path) -> Result<(Costs, bo
         }
     }
     victim.peer.shut_down().await;
-    Ok((victim.costs, has_set_aside))
+    let mut costs = victim.costs;
+    costs.extend(measure_consent(history, &homes.join("afresh")).await?);
+    Ok((costs, has_set_aside))
+}
+
+/// The other requests have removed the attacker, so the editor's way of signing gets a new home.
+async fn measure_consent(history: &History, homes: &Path) -> Result<Costs> {
+    let dossier = history.dossier.id();
+    let peer = stocked_peer(Person::Victim, homes, dossier, &history.packs).await?;
+    let mut victim = Victim { peer, dossier, costs: Costs::new() }.restart(homes).await?;
+    let client = Client::of(&victim.peer);
+    let request = routes::consent(history, &client).await?;
+    victim.settle().await?;
+    victim.measure(&request.name, client.ask(&request)).await?;
+    victim.peer.shut_down().await;
+    Ok(victim.costs)
 }
 
 struct Victim {

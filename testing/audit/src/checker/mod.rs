@@ -205,7 +205,7 @@ fn census(entries: &[Entry]) -> Result<BTreeMap<String, u64>> {
             Event::Read(reading) if reading.is_still() => "still reading".to_owned(),
             Event::Read(_) => "moving reading".to_owned(),
             Event::Snapshot => "start with a snapshot".to_owned(),
-            Event::Synced(_) => "sync".to_owned(),
+            Event::Synced(_) | Event::SyncedWithCaveat(_) => "sync".to_owned(),
             Event::Fetched(_, Ok(())) => "fetch".to_owned(),
             Event::Partition(_) => "partition".to_owned(),
             Event::Failed(..) => "refused or unanswered".to_owned(),

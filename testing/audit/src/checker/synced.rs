@@ -11,12 +11,18 @@ pub fn check(evidence: &Evidence) -> Verdict {
     let mut verdict = Verdict::default();
     let mut was_anything_brought = false;
     for sync in evidence.entries {
-        let Event::Synced(other) = &sync.event else { continue };
+        let (Event::Synced(other) | Event::SyncedWithCaveat(other)) = &sync.event else { continue };
         let pair = [&sync.peer, other];
         let [Some(ours), Some(theirs)] = pair.map(|peer| around(evidence, peer, sync)) else {
             continue;
         };
-        let has_both = |it: &&Reading| pair.iter().all(|&who| it.roster.members.contains_key(who));
+        // Word of a removal stops the text as the removal itself does, but the answer must say so.
+        let was_told = matches!(sync.event, Event::SyncedWithCaveat(_));
+        let is_member = |it: &Reading, who| {
+            it.roster.members.contains_key(who)
+                && (!was_told || it.access.members.contains_key(who))
+        };
+        let has_both = |it: &&Reading| pair.iter().all(|&who| is_member(it, who));
         if !ours.iter().chain(&theirs).all(has_both) {
             continue;
         }

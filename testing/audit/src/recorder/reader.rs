@@ -98,7 +98,11 @@ impl Laptop<'_> {
         let from = now();
         let with = json!({"with": format!("{}@{}", other.key, other.address)});
         match api.post_within::<Value>(SYNC_PATIENCE, "sync", &with) {
-            Ok(_) => self.span(from, Event::Synced(other.key.clone())).map(|()| true),
+            Ok(answer) => {
+                let is_plain = answer["caveat"].is_null();
+                let event = if is_plain { Event::Synced } else { Event::SyncedWithCaveat };
+                self.span(from, event(other.key.clone())).map(|()| true)
+            }
             Err(failure) => self.failed(from, failure).map(|()| false),
         }
     }

@@ -484,24 +484,38 @@ fn any_effect_of_what_a_finally_removed_person_signs_is_caught() {
 }
 
 /// One of two members lacks a grant that the other has. A sync is then said to be done.
-fn sync_in_vain(stage: &mut Stage, asker: &str, other: &str) {
+/// Word has come of the removal of whoever is not `welcome`.
+fn sync_in_vain(stage: &mut Stage, asker: &str, answer: Event, welcome: &[&str]) {
     let (grant, _) = stage.hire_and_fire("dee");
     let show_both = |stage: &mut Stage| {
         for (peer, log) in [("ann", &[&grant][..]), ("bob", &[])] {
             stage.show(peer, log);
             let (_, reading) = stage.readings().next_back().unwrap();
             reading.roster.members.extend(["ann", "bob"].map(|it| (it.into(), Role::Editor)));
+            reading.access.members.extend(welcome.iter().map(|&it| (it.into(), Role::Editor)));
         }
     };
     show_both(stage);
-    stage.add(asker, Event::Synced(other.into()));
+    stage.add(asker, answer);
     show_both(stage);
 }
 
 #[test]
 fn a_sync_that_is_called_done_while_either_side_lacks_counted_work_is_caught() {
-    assert!(breaches(Promise::Synced, |it| sync_in_vain(it, "ann", "bob")) > 0);
-    assert!(breaches(Promise::Synced, |it| sync_in_vain(it, "bob", "ann")) > 0);
+    for (asker, other) in [("ann", "bob"), ("bob", "ann")] {
+        let done = Event::Synced(other.into());
+        assert!(breaches(Promise::Synced, |it| sync_in_vain(it, asker, done, &["ann", "bob"])) > 0);
+    }
+}
+
+#[test]
+fn such_a_sync_is_excused_only_by_word_of_a_removal_together_with_a_caveat() {
+    let is_caught = |answer: fn(String) -> Event, welcome| {
+        breaches(Promise::Synced, |it| sync_in_vain(it, "bob", answer("ann".into()), welcome)) > 0
+    };
+    assert!(is_caught(Event::Synced, &["ann"]));
+    assert!(is_caught(Event::SyncedWithCaveat, &["ann", "bob"]));
+    assert!(!is_caught(Event::SyncedWithCaveat, &["ann"]));
 }
 
 #[test]

@@ -7,7 +7,7 @@ mod doctored;
 use std::{fs, path::Path, sync::LazyLock};
 
 use tideline_audit::{
-    checker::{self, Report},
+    checker::{self, Promise, Report},
     record::{self, Entry},
     recorder::storm::{self, Settings},
 };
@@ -23,14 +23,14 @@ const SMALL: Settings = Settings {
 };
 
 static RECORD: LazyLock<Vec<Entry>> =
-    LazyLock::new(|| record("drill", Settings { drill: true, hubs: 2, ..SMALL }));
+    LazyLock::new(|| record("drill", 1, Settings { drill: true, hubs: 2, ..SMALL }));
 
 /// The record stays until the next run, so that a failure can be looked into.
-fn record(name: &str, settings: Settings) -> Vec<Entry> {
+fn record(name: &str, seed: u64, settings: Settings) -> Vec<Entry> {
     let directory = tempfile::tempdir().unwrap();
     let path = Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("audit-{name}.jsonl"));
     fs::write(&path, []).unwrap();
-    storm::run(settings, 1, directory.path(), &path).unwrap();
+    storm::run(settings, seed, directory.path(), &path).unwrap();
     record::load(&[path]).unwrap()
 }
 
@@ -53,12 +53,35 @@ fn a_drill_puts_every_promise_to_the_test_and_each_is_kept() {
 const IN_A_STORM: [&str; 7] =
     ["insert", "delete", "attach", "revoke", "power_cut", "partition", "still reading"];
 
+/// The scheduler decides what comes of a storm, so one may leave a promise untested.
+const MOST_STORMS: u64 = 8;
+
+/// Few short storms test all of these as well. Each storm is held to them, but only the drill and
+/// `make audit` insist on their being tested.
+const NOT_WAITED_FOR: [Promise; 9] = [
+    Promise::Trustees,
+    Promise::Finality,
+    Promise::Synced,
+    Promise::Blameless,
+    Promise::Damage,
+    Promise::Mailbox,
+    Promise::Collisions,
+    Promise::Access,
+    Promise::Exhibits,
+];
+
+/// Storms go on until one has put every other promise to the test. A breach in any of them fails.
 #[test]
 fn every_promise_is_kept_through_faults_and_attacks() {
-    assert_kept(&record("storm", SMALL), &IN_A_STORM);
+    let is_telling = |seed| {
+        let untested = assert_kept(&record("storm", seed, SMALL), &IN_A_STORM).untested();
+        eprintln!("a storm left untested: {untested:?}");
+        untested.iter().all(|it| NOT_WAITED_FOR.contains(it))
+    };
+    assert!((1..=MOST_STORMS).any(is_telling), "no storm tested every promise that is waited for");
 }
 
 #[test]
 fn every_promise_is_kept_through_faults_and_attacks_with_a_hub() {
-    assert_kept(&record("storm-with-a-hub", Settings { hubs: 1, ..SMALL }), &IN_A_STORM);
+    assert_kept(&record("storm-with-a-hub", 1, Settings { hubs: 1, ..SMALL }), &IN_A_STORM);
 }

@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeSet,
+    fs::File,
     ops::Range,
     sync::atomic::{AtomicU32, Ordering},
     thread,
@@ -119,7 +120,12 @@ impl<'a> Laptop<'a> {
         let mut command = process::up_on(&home, machine.socket(address.port()))?;
         machine.sandbox.enclose(&mut command).args(["--advertise", &address.to_string()]);
         let process = Process::start(&mut command, &home.with_extension("log"))?;
-        process.api().post::<Value>("/network", colleagues)?;
+        // After its first start, a laptop has only the addresses that it has kept.
+        let was_told = home.with_extension("told");
+        if !was_told.exists() {
+            process.api().post::<Value>("/network", colleagues)?;
+            File::create(was_told)?;
+        }
         machine.running().insert(person, process.id());
         Ok(Self { machine, person, process })
     }

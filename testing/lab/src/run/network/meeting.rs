@@ -84,13 +84,13 @@ impl Run<'_> {
         Ok(())
     }
 
-    /// Tells those of `names` whose disks have never been told where their `colleagues` are.
+    /// Tells those of `names` who are owed an address book where their `colleagues` are.
     fn give_addresses(&mut self, names: &[String], colleagues: &[Remote]) -> Result<()> {
         let mut strangers = self.era.running(names);
-        strangers.retain(|remote| !self.era.machines[&remote.name].has_addresses);
+        strangers.retain(|remote| self.era.machines[&remote.name].is_owed_addresses);
         in_parallel(&strangers, |remote| remote.introduce(colleagues))?;
         for remote in strangers {
-            self.era.machine_mut(&remote.name)?.has_addresses = true;
+            self.era.machine_mut(&remote.name)?.is_owed_addresses = false;
         }
         Ok(())
     }

@@ -180,7 +180,7 @@ impl Run<'_> {
         change(machine)?;
         machine.disk.settle()?;
         machine.has_secrets = true;
-        machine.has_addresses = false;
+        machine.is_owed_addresses = false;
         machine.stored.values_mut().for_each(|held| *held = Cut::default());
         let dossiers = Vec::from_iter(machine.stored.keys().cloned());
         self.era.typists.forget(name);

@@ -26,9 +26,9 @@ pub struct Machine {
     pub stored: BTreeMap<String, Cut>,
     /// Whether it may hold something that it did not get from the script.
     pub has_secrets: bool,
-    /// Whether this disk has been given the colleagues' addresses. That stands in for the address
-    /// book of a real home, and is not repeated when the peer merely restarts.
-    pub has_addresses: bool,
+    /// Whether the home that the lab wrote still lacks the address book that a real one would have
+    /// gathered. It is given once, and never to a disk that was wiped, restored or damaged.
+    pub is_owed_addresses: bool,
     host: Host,
     process: Option<Process>,
     scratch: PathBuf,
@@ -54,7 +54,7 @@ impl Machine {
             faults: Vec::new(),
             stored: BTreeMap::new(),
             has_secrets: false,
-            has_addresses: false,
+            is_owed_addresses: true,
             host,
             process: None,
             scratch,

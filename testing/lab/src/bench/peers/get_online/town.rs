@@ -58,9 +58,9 @@ pub struct Layout {
     /// The laptop's line. Everybody else's is the office link.
     #[arg(long, value_enum, default_value_t = Route::Office)]
     link: Route,
-    /// Give the colleagues as much of the processors as the hubs, and no extra time to settle
+    /// Have the colleagues give way to the hubs on the processors, and give them extra time to settle
     #[arg(long)]
-    as_equals: bool,
+    favour_hubs: bool,
 }
 
 /// Where a colleague's machine is.
@@ -131,7 +131,7 @@ impl Town {
                 false => Place::on(layout.colleagues.build(&internet, Link::OFFICE)?)?,
             };
             Ok(Member::new(key, place, &sandbox, cores(nth + 1))
-                .in_the_background(!layout.as_equals))
+                .in_the_background(layout.favour_hubs))
         })?;
 
         let mut town = Self {
@@ -148,7 +148,7 @@ impl Town {
             template: Template::of(&mut newsroom.world)?,
         };
         town.start_everybody(newsroom)?;
-        let crowd = if layout.as_equals { 0 } else { layout.online as u32 };
+        let crowd = if layout.favour_hubs { layout.online as u32 } else { 0 };
         thread::sleep(SETTLING + SETTLING_EACH * crowd);
         Ok(town)
     }
@@ -185,7 +185,7 @@ impl Town {
             };
             let next = Member::new(key, Place::on(premises)?, &self.sandbox, colleague.cores);
             let mut last =
-                std::mem::replace(colleague, next.in_the_background(!self.layout.as_equals));
+                std::mem::replace(colleague, next.in_the_background(self.layout.favour_hubs));
             last.stop()?;
             newsroom.world.write_home(key, &everything, &colleague.home)?;
             self.template.write(&colleague.home)?;
