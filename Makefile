@@ -86,12 +86,14 @@ test-networks: build
 	$(GET_ONLINE) --network hotel --hubs 2 --absence hub-dies,hub-returns
 
 # Has a SAT solver check the rule's guarantee on every history up to these sizes, where `make test`
-# stops at eight operations. Each line takes one core for up to an hour.
+# stops at eight operations. Each line takes one core for up to an hour, but the last two may take a day.
 .PHONY: check-rule
 check-rule:
 	cargo run --release --locked -p tideline-rule-check -- lasting --operations 13 --people 5
 	cargo run --release --locked -p tideline-rule-check -- deletion --operations 12 --people 6
 	cargo run --release --locked -p tideline-rule-check -- unruly --operations 20 --people 7
+	cargo run --release --locked -p tideline-rule-check -- lasting --operations 15 --people 6
+	cargo run --release --locked -p tideline-rule-check -- deletion --operations 15 --people 6
 
 # Breaks the engine on purpose, one way at a time, and fails if the tests do not notice.
 .PHONY: mutants

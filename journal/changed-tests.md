@@ -6,7 +6,7 @@ The audit's and the lab's other changes were [checked earlier](promise-checks.md
 
 ## Weaker, and since put back
 
-Each remedy has been applied and passes, with two exceptions. The mutant is rewritten but has not been run. **The audit's storms are not yet put back.**
+Each remedy has been applied and passes. Another engineer has since read those that were applied, found each to be as described here, and put back the audit's storms.
 
 | The test | What changed | Why | As strict? | The remedy |
 |---|---|---|---|---|
@@ -40,7 +40,7 @@ These cannot be put back while the fix stays.
 | `evidence_of_an_earlier_version…` | A colleague must refuse, and the author must give the exact file | Only an author can sign in mid-stretch | Yes, for what is disclosed. It no longer asks a colleague for an exact file, which none can make. |
 | `a_member_hundreds_of_grants_deep…` | Its precondition measures the chain uncompressed | That is how a hello carries it | Yes |
 | The cost fuzzer's evidence route | It asks for the later edits too | It might be refused otherwise | Yes. It measures the packing, as before. The refusal is not measured. |
-| The cost fuzzer's `/sign` | The route is left out | It needs an outline | Nothing is lost, since no outline was ever sent. **But it is a gap:** the editor signs by this route, and `Outline::plan` and `Outline::news` are measured by no other. |
+| The cost fuzzer's `/sign` | The route is left out | It needs an outline | Nothing is lost, since no outline was ever sent. But it was a gap, since the editor signs by this route. It is now asked. |
 | The audit's excuse for a `.part` | Someone removed may finish a file if they had every byte | They were given nothing | Yes. The recorder hashes it before the last fetches, and a member gets no excuse. |
 | The false holder in `outsiders.rs` | It answers again when it is dialled again | A fetcher may now come back | Yes, with the same lies and the same patience |
 | The lab's homes | Those built from copied records are anchored | They were taken for restored | Yes. They start as they did. Only the building of a home does this, so a scripted restore is left to be noticed. |
@@ -52,15 +52,31 @@ These cannot be put back while the fix stays.
 
 No test was deleted without a successor, none was newly ignored, and no script's deadline grew.
 
-## Loosened before `27b17ac`, and still so
+## Loosened before `27b17ac`
 
-- `make check-rule` has one claim back at 20 operations and 7 keys. For the other two, [larger searches gave no answer](checking-the-rule.md).
-- The benchmark of getting online favours the hubs unless it is given `--as-equals`.
-- `scripts/full/absence.jsonl` allows 25 s for a long absence on a thin line.
-- The simulator excuses a member who is cut off by a lost notice until one step is taken, and a day with no admin.
+These checks were weaker than the promises when the fixing began.
+
+| The check | Is it restored? |
+|---|---|
+| The benchmark of getting online favoured the hubs | **Yes.** That now takes `--favour-hubs`, which only the story of the jammed hub gives. No figure for a crowd has been taken without it. |
+| The siege's clock stopped before the digests were compared | **Yes** |
+| `make check-rule` searched smaller histories | **In part.** *Unruly* is back at 20 operations and 7 keys. The other two claims are back at 15 and 6 in its last two lines, but [nobody has run those to the end](checking-the-rule.md). |
+| The audit took any charter for a contest, and any vote for a `confirm` | **Yes** |
+| CI's storm could leave nine promises untested, and had no hub | **Yes.** A drill with two hubs tests all nineteen on purpose. Storms still go on until one tests the other ten, as eight of fourteen did, and one more has a hub. |
+| The oracle for needless marks; the bound of 1,024 on compression | **No, on purpose.** The bound is part of the format, and a needless mark hides nothing. |
+| The audit excused a member who was cut off by a lost notice | **Yes** |
+| The simulator excuses that member until one step is taken, and a day with no admin | **No** |
+| The lab handed out addresses again, and retried in silence | **Yes.** Each retry is reported. A home gets one address book, in place of the days that the lab skips, and none after a restart, a restore, damage or a wipe. The same goes for the fleet's laptops. |
+| Scripts allowed 120 s, or 25, where ten are promised | **Yes.** The 25 s are for 2.2 MB on 1 Mbit/s, which cannot cross in ten. That check stays, and the same absence must now also take under ten on 2.5 Mbit/s: it took 8.3 s. Only a full-size copy that was damaged or wiped has no deadline. `make test` extends the small scripts' deadlines, and CI also runs them as written. |
+| Long checks were outside CI | **In part.** The attacks, but for a year of imports, the damage tests and the audit's storms are in it. The full-size scripts, the networks, `check-rule`, the mutants and the fuzzers are too long for it. |
+| No simulated or audited peer had a snapshot, and the audit neither formatted nor moved text | **Yes** |
+| Tests of cost on real peers assert no time. The fleet of 40,000 ran an older protocol. | **No.** Cost is asserted in steps, by the cost fuzzer, which now asks `/sign` too and [found a stall](bugs/a_yes_holds_up_saves.md) there. That fleet needs many machines. |
+| Three flaky tests: random choices, the demo, and a waiver in a storm | **Yes**, each at its cause |
 
 ## Not yet checked
 
+- The audit's *synced* excuses a sync if its answer had a caveat *and* one of the two has word that either is removed. [Seed 11203](promise-checks.md#5d596bdb-before-the-last-round-of-fixes) failed without that,
+  though the promise allows for a caveat. A doctored record shows that neither excuses it alone.
 - `net streams::after_a_flood_of_strangers_from_one_host_only_known_keys_are_answered` demanded that strangers be refused after the first 512, to bound what iroh keeps. [Nothing is kept now](bugs/endpoint_remembers_every_key.md), so
   it demands that 600 are answered, and then the known key. `hub_abuse.rs` and `departed_keys.rs` hold the memory to their old limits.
 - `nor_does_one_that_dawdles_during_an_approval` lost its mark, and now also demands that the other command succeeds.

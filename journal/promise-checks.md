@@ -192,3 +192,34 @@ All thirteen profiles with seeds 9501 to 9504, on release programs, on eight cor
 
 `stranded` 9503 broke *converge*. Bob removed Eve, was killed 0.11 s later on a thin line, and lost his disk. Everyone held the notice and all that the revocation links,
 but nobody had the revocation. The admins' alerts offered the remedy. He probably died [between the notice and the frame behind it](bugs/removal_lost_with_its_authors_disk.md), which is open.
+
+## 5d596bdb, before the last round of fixes
+
+All thirteen profiles with seeds 11001 to 11004, on release programs, six runs at a time. Others were compiling throughout, and the load on the 32 cores was 32 to 130.
+**52 of 52 runs kept every promise**, and none broke down. The members agreed within 1.4 s of each heal.
+
+Twelve further profiles added the requests and faults behind the earlier fixes, with seeds 11102 to 11104. **26 of those 36 runs kept every promise.** They have three checks of their own.
+*damage*: a harmed laptop says so while it lacks anything, and no longer. *bar*: nobody who is barred gets what was written under the bar. *marks*: each clause reads as somebody wrote it, or is marked.
+
+| Profile | Runs with a breach, of three |
+|---|---|
+| A waiver, of a removal that waits behind an import | None |
+| Three to eight homes are put back from before a removal, with no hub or two; every home is | None; none |
+| A stopped peer's log and two other files are harmed, beside someone just removed | None |
+| An admin's disk loses a removal, and she repeats it | None |
+| Laptops meet only by two hubs, which are wiped, killed and filled amid removals | None |
+| Imports are cut short by kills and full disks, and run again | None |
+| A removal misses a move, whose mover may be killed, and is then repeated | **Three, *bar*: a new bug.** The person got nothing while barred. Once an admin had repeated the removal, they got all 375 to 398 words that were written meanwhile. |
+| Two people choose wordings while apart | **One, *marks*.** A choice in one sentence marked the next again, and offered as the chooser's a wording that nobody wrote. It was a known issue with no test, and shows every time that the choice changes a sentence's last word. |
+| A killed peer's log and two other files are harmed | **Two, *damage*:** [known](bugs/loss_after_a_crash_is_reported_until_accepted.md) |
+| A removal is announced, and lost with work that it needs | **Three, *converge*:** [known](bugs/removal_lost_with_its_authors_disk.md) |
+| The same, and an admin repeats it | **One, *final*:** the same bug. The new removal keeps edits that were signed after the lost one had been called final. |
+
+Ten of these profiles had first been tried with seed 11101, which broke *bar*, *damage* and *converge* in the same ways. In that run the choosers also settled collisions in the typists' documents, which the judge cannot follow, so the profile was corrected.
+
+### The audit
+
+Seeds 11201 to 11203 had no hub, and 11204 to 11206 had one or two. Together they tested all nineteen promises. Twelve small storms, of the size that CI runs, broke none.
+**Seed 11203 broke *synced*, by the audit's own fault.** Two people who were both removed synced with each other. Each held only word of the removals, so they were still members by what they had
+applied, and were rightly sent nothing. The audit did not record caveats. On their homes, the same sync answers "You have been removed from this dossier, so you are sent nothing new".
+[The check was changed](changed-tests.md).

@@ -11,3 +11,5 @@ If it cannot be made, the answer says so and is still a success, since the act h
 **Cost.** The operations are rehearsed once more, and the answer waits its turn behind other long requests. The removal itself does not.
 
 **Test.** `cost_follows_bytes_and_no_view_holds_up_a_save` in the cost fuzzer's `corpus.rs`, which now asks `/sign` of every entry.
+
+**Attack.** A second engineer asked `/sign` of every entry of the corpus, each on a fresh home. Before the fix that entry failed, and with it none does. A yes after which the subject has signed more was not measured.
