@@ -61,9 +61,20 @@ A move writes to two logs. Of ten kills spread over one, four left a dossier of 
 | Delete the first attempt | Its owner may have written in it, and nothing else in the program deletes a log. |
 | **Write the new dossier whole, and record the attempt first** | If the people are the same and the mover has signed nothing since, only the pointer is left to sign. Otherwise the outdated attempt is pointed at the new one, unless something was written in it. |
 
+## Colleagues who lack the old dossier
+
+They must keep the bars too, or text reaches the removed through them.
+
+| Option | Why not, or why |
+|---|---|
+| Believe whoever records a bar | Any editor could cut any two colleagues off from each other. |
+| Believe admins, and editors who show the revocation | This was built. A revocation alone proves neither that it stands nor whom else it takes out, and a barred admin was believed. |
+| Record the revocation's whole past with each bar | Three hundred editors would each copy three hundred grants, and one could still replay what was undone before the move. |
+| **The move records the permission operations, and members add what came later** | Everyone judges by the rule, with one function. Witnesses, the mover's waivers and the rules for believing went. |
+
 ## What remains
 
-- A removal that missed the move bars its subject only on laptops that hold it, until an admin repeats it. See [the bug](bugs/removal_that_missed_a_move_does_not_hold.md).
+- A removal that missed the move bars its subject until an admin repeats or waives it. See [the bug](bugs/removal_that_missed_a_move_does_not_hold.md).
 - Work that missed the move is copied across on request, beside the first copy, and is not merged with it.
 - Only the mover holds the new dossier at first, so they must be reachable until someone has followed.
 - Until an interrupted move is run again, the two dossiers share a name and must be given by id. An outdated attempt stays in the list.

@@ -1,15 +1,13 @@
-# A colleague who lacked a missed removal did not keep its bar (partly open)
+# A colleague who lacked a missed removal did not keep its bar
 
 **How it showed.** Reading the fix of [removal_that_missed_a_move_does_not_hold](removal_that_missed_a_move_does_not_hold.md) showed it. Ann held the removal and barred Mal, but Cat, who had only the new dossier, passed her text on to him.
 
-**Cause.** The bar was worked out from the old dossier, and nothing in the new one recorded it until an admin repeated the removal.
+**Cause.** The bar was worked out from the old dossier, and nothing in the new one recorded it. A first fix recorded the revocation alone, and believed an admin's record, or an editor's that named its subject. So an editor could not prove a removal that was two moves back, or that took someone out by undoing their grant.
 
-**Fix.** Whoever can write, and holds the removal, signs a record of it in the new dossier ahead of their next edit (setting 14, and `dossier/bars.rs` in the core). An admin's record is believed. An editor's must carry the revocation with its signature, name its subject, and be from the dossier that this one names as its origin. The mover waives the revocations that she had seen, so that an editor cannot replay an old demotion.
+**Fix.** A move records the old dossier's permission operations, with their signatures, and those of the dossiers before it (setting 14). While anyone is barred, whoever can write adds the later ones that decide it, ahead of their next edit. Every peer applies the rule to what it holds and what is recorded, so nobody is believed (`dossier/inheritance.rs` in the core). A laptop that cannot record a bar sends nobody anything new, and writes no bundle, until an admin repeats or waives the removal.
 
-Still open: an editor cannot prove a removal that is two moves back, or that takes someone out only by undoing their grant, since a colleague without the old dossiers cannot check the steps between. Those bars reach colleagues only once an admin has heard of them. Taking an editor's word was rejected, because any editor could then cut any two colleagues off from each other.
+**Cost.** A move writes about 300 bytes for each permission operation, and newcomers learn the keys and roles of the old dossier's people. A peer signs records unasked. No move or member records more than 1 MiB, so that no flood follows a move; in a longer history, a missed removal stops the work of those who know of it from leaving until it is settled. A removal is followed back through 16 moves. Records of the first fix are still read, but bar nobody until a holder of the old dossier has added their past.
 
-**Cost.** The format has one more setting. A peer signs these records unasked. A record outlasts the removal's fall in the old dossier, until an admin waives it.
+**Test.** In `moving_origin`, `a_bar_holds_at_a_colleague_who_has_only_the_new_dossier`, `a_bar_of_which_only_an_editor_knows_holds_at_a_colleague` and `a_bar_from_two_moves_back_of_which_only_an_editor_knows_holds_at_a_colleague`. In `moving_transcripts`, `a_removal_that_only_undoes_a_grant_holds_at_a_newcomer_though_only_an_editor_knows`, `a_bar_ends_at_a_newcomer_when_its_removal_falls_in_the_old_dossier` and `a_flood_of_grants_neither_follows_a_move_nor_lets_a_bar_be_passed_by`.
 
-**Test.** `moving_origin::a_bar_holds_at_a_colleague_who_has_only_the_new_dossier` and `a_bar_of_which_only_an_editor_knows_holds_at_a_colleague`. `a_bar_from_two_moves_back_of_which_only_an_editor_knows_holds_at_a_colleague` is expected to fail.
-
-**Attack.** A second engineer found that the first fix, in which only admins recorded bars, left an editor's text unguarded, and added the editor's record. Forged and replayed records are tried in `a_false_record_of_a_bar_counts_only_while_its_signer_is_an_admin`. A third engineer [replayed a revocation against the mover](editor_replays_a_revocation_as_a_bar.md), [removed the witness](barred_admin_removes_the_witness.md), [forked the records](forked_records_of_a_bar_split_the_peers.md) and [drew one out by a false move](false_move_draws_out_exhibits_and_removals.md), and all four worked. The bar held through a hub (`moving_bars::a_bar_holds_through_a_hub_until_it_is_waived`), and the other tests carry the records in bundles. Reading showed no way to make a peer sign without end, since a second record needs a waiver and a new revocation. It did show that a barred admin's own records are believed by colleagues who lack the old dossier, until he is removed; that was not run.
+**Attack.** These were attacks on the first fix; nobody but its author has yet tried to break the transcripts. A second engineer found that the first fix, in which only admins recorded bars, left an editor's text unguarded, and added the editor's record. Forged and replayed records are tried in `a_forged_or_replayed_revocation_bars_nobody_whoever_records_it`. A third engineer [replayed a revocation against the mover](editor_replays_a_revocation_as_a_bar.md), [removed the witness](barred_admin_removes_the_witness.md), [forked the records](forked_records_of_a_bar_split_the_peers.md) and [drew one out by a false move](false_move_draws_out_exhibits_and_removals.md), and all four worked. The bar held through a hub (`moving_bars::a_bar_holds_through_a_hub_until_it_is_waived`), and the other tests carry the records in bundles. Reading showed no way to make a peer sign without end, since a second record needs a waiver and a new revocation. It did show that [a barred admin's own records were believed](barred_admins_records_are_believed.md).

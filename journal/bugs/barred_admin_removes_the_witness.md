@@ -4,9 +4,9 @@
 
 **Cause.** His revocation excluded her record, and a record counted only while its signer was a member.
 
-**Fix.** A record that proves itself still counts if its signer was revoked by its subject, or by someone whom only he let in (`View::with_recorded`).
+**Fix.** A record in the [transcripts](bar_is_unknown_to_a_colleague_without_the_old_dossier.md) proves itself, so it is read whoever signed it, and whether or not it is excluded.
 
-**Cost.** An admin who is [falsely barred by an editor](editor_replays_a_revocation_as_a_bar.md) and removes that editor herself needs another admin's waiver. Each review of the bars looks through all the settings. A record that cannot prove itself still falls with its signer.
+**Cost.** Each review of the bars looks through all the settings.
 
 **Test.** `moving_bars::a_barred_admin_does_not_lift_his_bar_by_removing_whoever_recorded_it`, which failed before the fix.
 

@@ -1,13 +1,13 @@
-# An editor could bar a colleague by a revocation that no longer removed them (partly open)
+# An editor could bar a colleague by a revocation that no longer removed them
 
-**How it showed.** Ben had once been removed and appointed again, and later moved the dossier. Mal, an editor, recorded that old revocation as a bar, and Ben was cut off. Mal can do the same with a demotion that missed the move.
+**How it showed.** Ben had once been removed and appointed again, and later moved the dossier. Mal, an editor, recorded that old revocation as a bar, and Ben was cut off. Mal could do the same with a demotion that missed the move.
 
-**Cause.** The mover waives the revocations that he holds, but the record barred him, and the waivers of the barred are void. A demotion is a revocation and then a grant, and a record shows only the first.
+**Cause.** A record showed one revocation, and nothing of what had followed it. Those who knew better could not say so.
 
-**Fix.** An editor's record is not believed if the move itself waived it (`waived_by_move` in the core). **Open** for a revocation that the mover had not seen, or whose author became an admin again only after the move. No record can prove that nothing followed a revocation, and an honest editor who has heard only half of a demotion signs the very same one. Having those who hold the old dossier overrule it was considered and not built: they would disagree with those who do not, and an admin among them would see no bar to waive. The alert names the editor, and a waiver or his removal by a third person ends it.
+**Fix.** Records are now [transcripts](bar_is_unknown_to_a_colleague_without_the_old_dossier.md), judged together with what a peer holds. The move's own shows what was undone before it. Whoever holds the rest of a demotion serves its subject, and records that rest for the others.
 
-**Cost.** A mover whose program is hostile can waive his own removal in the move, at colleagues who lack the old dossier and hear only from an editor. He could already leave his remover out.
+**Cost.** A colleague who has only the first half bars its subject until the second comes, as a member of the old dossier would. Nothing can show that no grant followed.
 
-**Test.** In `moving_bars`, `an_editor_cannot_bar_the_mover_by_a_removal_that_was_undone_before_the_move`, which failed before the fix. `an_editor_cannot_pass_off_a_demotion_that_missed_the_move_as_a_removal` is expected to fail.
+**Test.** In `moving_bars`, `an_editor_cannot_bar_the_mover_by_a_removal_that_was_undone_before_the_move` and `an_editor_cannot_pass_off_a_demotion_that_missed_the_move_as_a_removal`. Each failed before its fix.
 
 **Attack.** Nobody but its author has tried to break this fix.

@@ -10,4 +10,4 @@
 
 **Test.** `exhibits::an_exhibit_follows_a_move_though_its_holder_comes_by_a_ticket`. The tests of the command line that are named here fail with the program of 27b17ac.
 
-**Attack.** A second engineer found that the file still stayed behind after an escape, whose pointer is excluded. Joining now brings it along (`exhibits::an_exhibit_follows_an_escape_whose_pointer_has_been_excluded`). A third found that this [gave files to a false move](false_move_draws_out_exhibits_and_removals.md).
+**Attack.** A second engineer found that the file still stayed behind after an escape, whose pointer is excluded. Joining now brings it along, once the user trusts the mover (`exhibits::an_exhibit_follows_an_escape_whose_pointer_has_been_excluded`). A third found that this [gave files to a false move](false_move_draws_out_exhibits_and_removals.md).

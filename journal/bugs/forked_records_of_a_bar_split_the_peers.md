@@ -4,7 +4,7 @@
 
 **Cause.** A witness's latest record was the one that had arrived last.
 
-**Fix.** Records are ordered by their place in the witness's log, and then by id.
+**Fix.** Records are read in the order of their names, and none now replaces another.
 
 **Cost.** None.
 

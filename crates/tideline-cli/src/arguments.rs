@@ -430,6 +430,9 @@ pub struct Move {
     /// Instead, in the new dossier, copy across the work that missed the move
     #[arg(long, group = "instead", conflicts_with_all = MOVING)]
     pub copy_missed: bool,
+    /// Instead, let the new dossier have your files of the old one, although its mover is no admin there
+    #[arg(long, group = "instead", conflicts_with_all = MOVING)]
+    pub trust_mover: bool,
     /// Instead, stop showing the present alerts about a move on this laptop
     #[arg(long, group = "instead", conflicts_with_all = MOVING)]
     pub dismiss: bool,

@@ -88,19 +88,19 @@ mod text;
 
 pub use dossier::{
     Act, ActError, Author, Ballot, Batch, Choice, Collision, Deed, Deleters, Difference, Dispute,
-    Document, Dossier, Doubt, Draft, Exhibit, Load, MissedRemoval, NameChange, NextLinks, Notice,
-    Obstacle, Origin, Overtaken, Passage, Permissions, Pointer, Preview, Proposal, Reason,
-    Recorder, Reformatting, Rehearsal, Remark, Restoration, Restore, Reversal, Ruling, Splice,
-    Survey, Thread, Update, View, Voter, Wording,
+    Document, Dossier, Doubt, Draft, Exhibit, Inheritance, Load, MissedRemoval, NameChange,
+    NextLinks, Notice, Obstacle, Origin, Overtaken, Passage, Permissions, Pointer, Preview,
+    Proposal, Reason, Recorder, Reformatting, Rehearsal, Remark, Restoration, Restore, Reversal,
+    Ruling, Source, Splice, Survey, Thread, Update, View, Voter, Wording,
 };
 pub use dossier::{Formatting, Replaced, Span, Spans};
 pub use dossier::{Revision, UnfinishedChange};
 pub use error::{Malformed, Refusal, Unprovable};
 pub use graph::{After, Links, Salt};
 pub use operation::{
-    Action, Anchor, Attachment, Bar, Char, Charter, Digest, Edit, Fingerprint, Founding, Key, Log,
-    Move, NotHex, Op, OpId, Permission, Proof, Role, Setting, Side, Signature, Signer, verify,
-    verify_all,
+    Action, Anchor, Attachment, Char, Charter, Digest, Edit, Fingerprint, Founding, Key, Log, Move,
+    NotHex, Op, OpId, Permission, Proof, Role, Setting, Side, Signature, Signer, Transcription,
+    verify, verify_all,
 };
 pub use operation::{Attribute, Format, Growth};
 pub use pack::{

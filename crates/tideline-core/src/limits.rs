@@ -43,8 +43,14 @@ pub const NAME_BYTES: usize = 1024;
 pub const ATTACHMENT_BYTES: u64 = 16 << 30;
 /// The longest comment or reply.
 pub const COMMENT_BYTES: usize = 64 << 10;
-/// The longest record of a bar, with the revocation in it. An honest one takes a few hundred bytes.
-pub const BAR_BYTES: usize = 64 << 10;
+/// The longest record of an earlier dossier's permission operation. An honest one takes about 300 bytes.
+pub const TRANSCRIPTION_BYTES: usize = 64 << 10;
+/// The most of those records that are read from a move, and from any one member after it.
+pub const TRANSCRIBED_BYTES: usize = 1 << 20;
+/// For how many moves a removal that missed them still bars its subject.
+pub const MOVES_HEEDED: usize = 16;
+/// The longest chain of appointments that is followed back to someone whose removal missed a move.
+pub const SPONSORS_FOLLOWED: usize = 64;
 /// How many attributes a character can have.
 pub const ATTRIBUTES: u8 = 16;
 /// The longest value of an attribute, such as the address of a link.

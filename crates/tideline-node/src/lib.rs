@@ -91,7 +91,6 @@ mod network;
 mod peer;
 
 pub use dossier::left_behind::work_left_behind;
-pub use dossier::origin::Inheritance;
 pub use dossier::{
     mailboxes::Deposit,
     open::{Event, OpenDossier, Report},

@@ -82,14 +82,17 @@ pub(crate) struct Slot {
     pub streams: BTreeMap<Key, Stream>,
     /// The admins with whom there has been no stream since the user last signed something.
     pub unmet_admins: BTreeSet<Key>,
-    /// The dossier from which it was moved, once it has asked after that one.
+    /// The dossiers from which it has come, once it has been loaded.
+    pub ancestors: Vec<OpId>,
+    /// The one of those for whose answer it waited then.
     pub consulted: Option<OpId>,
 }
 
 impl Slot {
-    /// The dossier from which it was moved, as far as is known without loading it.
-    pub fn origin(&self) -> Option<OpId> {
-        self.consulted.or(self.summary.as_ref().and_then(|summary| summary.moved_from))
+    /// Whether it has come from the dossier `old`, as far as is known without loading it.
+    pub fn comes_from(&self, old: OpId) -> bool {
+        let moved_from = self.summary.as_ref().and_then(|summary| summary.moved_from);
+        self.ancestors.contains(&old) || moved_from == Some(old)
     }
 
     pub fn open_worker(&self) -> Option<&Worker> {

@@ -69,7 +69,9 @@ impl<D: Disk> Replica<D> {
             lacking.survivors = Some(tips.into_iter().map(|tip| graph.name(tip)).collect());
         }
         let survivors = self.survivors();
-        self.dossier.set_horizon(survivors.clone());
+        // Nobody knows what was written before a removal that missed a move, so its repetition links nothing.
+        let nothing = (!self.barred_by_host.is_empty()).then(Cut::default);
+        self.dossier.set_horizon(nothing.or(survivors.clone()));
         let sendable = if self.must_listen() {
             Some(Cut::default())
         } else if self.lacks_removal() {

@@ -16,6 +16,7 @@ export function hasBanner({ concern }: Alert): boolean {
 /** The alerts about a move, which every member must see before they write. */
 export const MOVE_CONCERNS: Alert["concern"][] = [
   "doubtful_move",
+  "untrusted_mover",
   "barred",
   "missed_removal",
   "withdrawn_work",

@@ -199,6 +199,8 @@ export function MoveAlerts({ dossier }: Within) {
         {dossier.canEdit.value &&
           alerts.some((it) => it.concern === "work_left_behind") &&
           button("Copy the missed work here", "copy_missed")}
+        {alerts.some(({ concern }) => concern === "untrusted_mover") &&
+          button("Trust them with my exhibits", "trust_mover")}
         {barred.length < alerts.length && button("Dismiss", "dismiss")}
       </div>
       <Failure message={failure} />

@@ -163,8 +163,8 @@ fn setting_summary(view: &View, setting: &Setting) -> String {
         Setting::PersonName(who, name) => format!("named {who:.8} {}", excerpt(name.chars())),
         Setting::MovedTo(Some(id)) => format!("moved the work to the dossier {id:.12}"),
         Setting::MovedFrom(id) => format!("moved the work here from the dossier {id:.12}"),
-        Setting::Barred(bar) => {
-            format!("recorded a removal of {:.8} that missed the move", bar.who)
+        Setting::Transcribed(record) => {
+            format!("recorded a step in the old dossier that concerns {:.8}", record.about)
         }
         Setting::Waived(who, _) => format!("waived a removal of {who:.8} in the old dossier"),
         Setting::MovedTo(None) => "called off the move to another dossier".into(),

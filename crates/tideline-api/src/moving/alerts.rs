@@ -2,8 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tideline_core::{Dossier, Doubt, Key, MissedRemoval, Origin, Pointer, View};
-use tideline_node::Inheritance;
+use tideline_core::{Dossier, Doubt, Inheritance, Key, MissedRemoval, OpId, Origin, Pointer, View};
 use tideline_store::{Durability, Records};
 
 use super::pointer::{Divergence, copied};
@@ -83,8 +82,14 @@ impl MoveAlerts {
 
 impl Arrival {
     fn differences(&self, dossier: &Dossier) -> Vec<Alert> {
-        let known = self.old.as_ref().zip(self.inheritance.as_ref());
-        known.map(|(old, it)| of_origin(dossier, old, &it.origin)).unwrap_or_default()
+        let Some(inheritance @ Inheritance { origin, .. }) = &self.inheritance else {
+            return Vec::new();
+        };
+        let differences = self.old.iter().flat_map(|old| of_origin(dossier, old, origin));
+        let untrusted = inheritance.source().filter(|it| !it.is_mover_trusted);
+        differences
+            .chain(untrusted.map(|it| of_untrusted(dossier, origin.mover, it.dossier)))
+            .collect()
     }
 
     fn undismissed(&self, mut alerts: Vec<Alert>) -> Vec<Alert> {
@@ -159,6 +164,19 @@ fn of_origin(new: &Dossier, old: &Dossier, origin: &Origin) -> Vec<Alert> {
     alerts
 }
 
+fn of_untrusted(new: &Dossier, mover: Key, from: OpId) -> Alert {
+    let (mover, here) = (Person::of(&new.now(), mover), new.id());
+    let message = format!(
+        "{mover} made the dossier {here:.12}, and is no admin of {from:.12}, from which it claims to \
+         come. Your exhibits there, and word of later removals, are not passed on to it."
+    );
+    let hint = format!(
+        "That may be an escape from a hostile admin, or bait from someone who was rightly removed. \
+         If you trust them with those, run `tideline move {here:.12} --trust-mover`."
+    );
+    alert(Concern::UntrustedMover, mover, message, hint)
+}
+
 fn of_missed_removals(new: &Dossier, old: &Dossier, inheritance: &Inheritance) -> Vec<Alert> {
     let (view, old_view, Inheritance { missed, barred, .. }) = (new.now(), old.now(), inheritance);
     let unsettled = missed.iter().filter(|it| view.is_unsettled(it, barred));
@@ -173,11 +191,13 @@ fn of_missed_removals(new: &Dossier, old: &Dossier, inheritance: &Inheritance) -
     binding.retain(|it| is_member(&it.who) || !appointees.is_empty());
     let bar = |missed: &MissedRemoval| {
         let (who, author) = (Person::of(&view, missed.who), Person::of(&view, missed.author));
-        let source = missed.witness.map(|it| format!(", according to {}", Person::of(&view, it)));
+        let others = match inheritance.is_withholding {
+            true => "else, since this laptop cannot show your colleagues that removal",
+            false => "whom only they have let in",
+        };
         let message = format!(
-            "{author} removed {who} from the old dossier{}, and that missed the move. Nothing new is \
-             sent to them, or to anyone whom only they have let in.",
-            source.unwrap_or_default()
+            "{author} removed {who} from the old dossier, and that missed the move. Nothing new is \
+             sent to them, or to anyone {others}."
         );
         let mut hint = format!(
             "An admin must repeat it with `tideline revoke {0:.12} {1}`, or waive it with `tideline \

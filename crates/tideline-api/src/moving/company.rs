@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use serde_json::json;
 use tideline_core::{
-    Author, Deed, Dossier, Edit, Founding, Key, Refusal, Role, Setting, View, limits,
+    Author, Deed, Dossier, Edit, Founding, Inheritance, Key, Refusal, Role, Setting, View, limits,
 };
 
 use super::Move;
@@ -17,6 +17,8 @@ pub(super) struct Company {
     pub left_out: Vec<Key>,
     pub trustees: Vec<Key>,
     pub quorum: u32,
+    /// What the old dossier knows of those from which it came in turn.
+    pub inheritance: Option<Inheritance>,
 }
 
 pub(super) struct Member {
@@ -74,6 +76,7 @@ impl Company {
             left_out,
             quorum: trustees.len() as u32 / 2 + 1,
             trustees,
+            inheritance: None,
         })
     }
 
@@ -93,7 +96,7 @@ impl Company {
     }
 
     /// Gives those who are not founders their roles, says that they all came from the dossier `old`,
-    /// and gives everyone their names.
+    /// records its permission operations, and gives everyone their names.
     pub fn admit(&self, author: &mut Author, old: &Dossier) -> Result<(), Refusal> {
         let founders =
             self.members.iter().filter(|it| it.role == Role::Admin).take(limits::FOUNDERS);
@@ -101,24 +104,12 @@ impl Company {
             author.deed(&Deed::Grant(*key, *role))?;
         }
         author.edit(&Edit::Set { setting: Setting::MovedFrom(old.id()), replaces: None })?;
+        for record in Inheritance::bequest(old, self.inheritance.as_ref()) {
+            author.edit(&record)?;
+        }
         for Member { key, name, .. } in &self.members {
             if let Some(name) = name {
                 let setting = Setting::PersonName(*key, name.clone());
-                author.edit(&Edit::Set { setting, replaces: None })?;
-            }
-        }
-        self.waive_past_removals(author, old)
-    }
-
-    /// Waives each revocation that an admin who comes along has signed of someone else who does, such
-    /// as a demotion. Otherwise an editor could pass it off as one that missed the move.
-    fn waive_past_removals(&self, author: &mut Author, old: &Dossier) -> Result<(), Refusal> {
-        let ledger = old.permissions().ledger;
-        let is_admin = |who| self.members.iter().any(|it| it.key == who && it.role == Role::Admin);
-        for &Member { key, .. } in &self.members {
-            let revocations = ledger.revocations_of(key).iter();
-            for &entry in revocations.filter(|&&it| is_admin(ledger.get(it).author)) {
-                let setting = Setting::Waived(key, ledger.id(entry));
                 author.edit(&Edit::Set { setting, replaces: None })?;
             }
         }

@@ -1,7 +1,7 @@
 //! Carrying out a move: one exact and whole cut is copied, written at once, and pointed at.
 
-use tideline_core::{Dossier, Op, OpId, Role};
-use tideline_node::{Founded, Inheritance, OpenDossier, Peer};
+use tideline_core::{Dossier, Inheritance, Op, OpId, Role};
+use tideline_node::{Founded, OpenDossier, Peer};
 use tideline_store::Records;
 
 use super::{
@@ -55,15 +55,23 @@ impl Service {
         let me = self.peer.key();
         let plan = move || {
             let view = old.now();
-            if let Some(Inheritance { origin, mut missed, .. }) = inheritance {
+            if let Some(Inheritance { origin, mut missed, .. }) = inheritance.clone() {
                 // Those whom an earlier move left barred stay behind, unless their remover does.
                 let company = Company::of(&view, me, &request)?;
                 let comes = |who| company.members.iter().any(|it| it.key == who);
-                missed.retain(|it| comes(it.author) && it.witness.is_none_or(comes));
-                let barred = view.bars(&origin, &missed).into_iter().filter(|&who| comes(who));
-                request.without.extend(barred.map(|who| who.to_string()));
+                missed.retain(|it| comes(it.author));
+                let barred = view.bars(&origin, &missed);
+                if barred.contains(&me) {
+                    let hint = "another admin must waive it, or its author must stay behind";
+                    return Err(
+                        Kind::Forbidden.because("a removal of you missed the last move", hint)
+                    );
+                }
+                request
+                    .without
+                    .extend(barred.into_iter().filter(|&it| comes(it)).map(|it| it.to_string()));
             }
-            Company::of(&view, me, &request).map(|it| (old, it))
+            Company::of(&view, me, &request).map(|it| (old, Company { inheritance, ..it }))
         };
         self.aside(plan).await?
     }
@@ -121,14 +129,13 @@ impl Service {
         Ok(self.peer.share_attachments(old, new, self.aside(listed).await?).await?)
     }
 
-    /// Does that for a dossier that has just been joined, if it was made by a move. Its files would not
+    /// Does that for a dossier that was made by a move, if its mover is trusted. Its files would not
     /// follow by themselves if the old one's pointer is missing or in doubt, as it is after an escape.
     pub(crate) async fn bring_exhibits_along(&self, new: OpId) -> Result<(), Problem> {
-        let origin = |open: &mut OpenDossier| open.inheritance().map(|it| it.origin.clone());
-        let Some(origin) = self.peer.with(new, origin).await? else { return Ok(()) };
-        match self.copy(&origin.dossier.to_string()).await {
-            Ok(old) if origin.is_credible(&old) => self.share_exhibits(old.id(), new).await,
-            _ => Ok(()),
+        let source = |open: &mut OpenDossier| open.inheritance()?.source();
+        match self.peer.with(new, source).await?.filter(|it| it.is_mover_trusted) {
+            Some(old) => self.share_exhibits(old.dossier, new).await,
+            None => Ok(()),
         }
     }
 

@@ -158,14 +158,17 @@ pub(crate) async fn follow(
         return Err(Kind::Conflict
             .because("the dossier has not moved there", "`tideline status` says where it points"));
     };
-    if let Some(doubt) = doubt.filter(|_| !despite_doubt) {
-        let cause = format!("someone moved the work there, but {}", alerts::why(doubt));
+    let mover = old.graph().author(op);
+    let is_barred = service.peer.with(old.id(), move |open| open.bars(mover)).await?;
+    let objection = doubt.map(alerts::why).or(is_barred.then_some("they are barred here"));
+    if let Some(objection) = objection.filter(|_| !despite_doubt) {
+        let cause = format!("someone moved the work there, but {objection}");
         return Err(
             Kind::Conflict.because(cause, "nothing was joined; `tideline status` says more")
         );
     }
     if !service.peer.has_complete_copy(new) {
-        let ticket = service.peer.ticket_after_move(old.id(), new, old.graph().author(op));
+        let ticket = service.peer.ticket_after_move(old.id(), new, mover);
         service.join(&ticket).await?;
     }
     let from = old.id();

@@ -7,8 +7,7 @@ use axum::{
     extract::{Path, State},
 };
 use serde::{Deserialize, Serialize};
-use tideline_core::{Dossier, Role, Setting};
-use tideline_node::Inheritance;
+use tideline_core::{Dossier, Inheritance, Role, Setting};
 use utoipa::ToSchema;
 
 use super::{contents::Contents, pointer::copied};
@@ -23,6 +22,9 @@ pub enum Settlement {
     /// Copies each document that has changed in the old dossier since the move, beside the one that is
     /// here, and lists the exhibits that were attached there since.
     CopyMissed,
+    /// Lets this dossier have the files, the work and the later removals that this laptop holds of the
+    /// old one, although the mover is no admin there.
+    TrustMover,
     /// Stops showing the present alerts about the move on this laptop, unless someone is barred.
     Dismiss,
 }
@@ -45,6 +47,7 @@ pub(crate) async fn settle_move(
     match settlement {
         Settlement::Waive(who) => service.with(&dossier, move |desk| waive(desk, &who)).await?,
         Settlement::CopyMissed => return service.copy_missed(&dossier).await.map(Json),
+        Settlement::TrustMover => service.trust_mover(&dossier).await?,
         Settlement::Dismiss => {
             let (alerts, copy) =
                 (service.move_alerts(&dossier).await?, service.copy(&dossier).await?);
@@ -56,7 +59,10 @@ pub(crate) async fn settle_move(
 
 fn waive(desk: &mut Desk, typed: &str) -> Result<(), Problem> {
     desk.require(Role::Admin)?;
-    let (view, Inheritance { missed, barred, .. }) = (desk.dossier().now(), inheritance(desk)?);
+    let (view, inheritance) = (desk.dossier().now(), inheritance(desk)?);
+    // A colleague may keep a bar by the records that someone who holds the old dossier knows is lifted.
+    let missed = [inheritance.missed.clone(), inheritance.missed_by_record()].concat();
+    let barred = &inheritance.barred;
     if barred.contains(&desk.me()) {
         let cause = "a removal of you missed the move";
         return Err(Kind::Forbidden.because(cause, "only another admin can waive anything"));
@@ -80,15 +86,30 @@ fn inheritance<'a>(desk: &'a Desk) -> Result<&'a Inheritance, Problem> {
 }
 
 impl Service {
+    async fn trust_mover(&self, dossier: &str) -> Result<(), Problem> {
+        let trust = |desk: &mut Desk| {
+            desk.open.note_followed(inheritance(desk)?.origin.dossier)?;
+            Ok(desk.dossier().id())
+        };
+        self.bring_exhibits_along(self.with(dossier, trust).await?).await
+    }
+
     /// Merging the work into the text could make sentences that nobody wrote, with nothing to mark
     /// them. So each document comes whole, for a person to compare.
     async fn copy_missed(&self, dossier: &str) -> Result<Settled, Problem> {
-        let observe =
-            |desk: &mut Desk| Ok((desk.dossier().id(), inheritance(desk)?.origin.clone()));
-        let (new, origin) = self.with(dossier, observe).await?;
+        let observe = |desk: &mut Desk| Ok((desk.dossier().id(), inheritance(desk)?.clone()));
+        let (new, inheritance) = self.with(dossier, observe).await?;
+        let is_trusted = inheritance.source().is_some_and(|it| it.is_mover_trusted);
+        let origin = inheritance.origin;
         let from = origin.dossier;
         let copy = |desk: &mut Desk| desk.require_sound().map(|()| desk.dossier().clone());
         let (old, surveys) = (self.with(&from.to_string(), copy).await?, self.surveys.clone());
+        if !is_trusted {
+            let cause = "the mover is no admin of the old dossier, and would read what is copied";
+            let hint =
+                format!("if you mean that, first run `tideline move {new:.12} --trust-mover`");
+            return Err(Kind::Forbidden.because(cause, hint));
+        }
         let plan = move |here: &Dossier| {
             let Some(pointer) = origin.pointer(&old.now(), new) else {
                 let cause = "your copy of the old dossier has no word of the move";

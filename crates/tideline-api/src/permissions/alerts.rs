@@ -88,6 +88,8 @@ pub enum Concern {
     DamagedExhibit,
     /// A move from this dossier, or to it, is one that the members should not follow.
     DoubtfulMove,
+    /// This dossier is given nothing of the one from which it claims to come, until the user says so.
+    UntrustedMover,
     /// A member is sent nothing new, because their removal from the old dossier missed the move.
     Barred,
     /// A removal or demotion missed the move, and has no effect here.

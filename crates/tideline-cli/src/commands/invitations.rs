@@ -127,7 +127,9 @@ impl Context {
                     last_word = Some(problem.cause);
                 }
                 joined => {
-                    return self.console.report(&joined?, |Created { dossier }| {
+                    let joined: Created = joined?;
+                    self.warn_of_untrusted_mover(&joined.dossier).await;
+                    return self.console.report(&joined, |Created { dossier }| {
                         vec![format!("Joined {dossier}. Your copy is complete.")]
                     });
                 }

@@ -22,11 +22,13 @@ impl Context {
             call_off,
             waive,
             copy_missed,
+            trust_mover,
             dismiss,
             consent,
         } = arguments;
         let settlement = (waive.map(Settlement::Waive))
             .or(copy_missed.then_some(Settlement::CopyMissed))
+            .or(trust_mover.then_some(Settlement::TrustMover))
             .or(dismiss.then_some(Settlement::Dismiss));
         if call_off {
             return self.call_off_move(&dossier).await;
@@ -91,10 +93,19 @@ impl Context {
         let settled = self.client.post(&within(dossier, "settle-move"), &settlement).await?;
         self.console.report(&settled, |Settled { copied }| match settlement {
             Settlement::Waive(_) => vec!["That removal bars them no more.".into()],
+            Settlement::TrustMover => vec!["Your files and later removals there follow it.".into()],
             Settlement::Dismiss => vec!["Those alerts are dismissed, until they change.".into()],
             Settlement::CopyMissed if copied.is_empty() => vec!["Nothing is left to copy.".into()],
             Settlement::CopyMissed => copied.iter().map(|it| format!("Copied {it:?}.")).collect(),
         })
+    }
+
+    /// Says so if a dossier that has just been joined is given nothing of the one that it claims to follow.
+    pub(super) async fn warn_of_untrusted_mover(&self, dossier: &str) {
+        let alerts = self.brief_status(dossier).await.into_iter().flat_map(|it| it.alerts);
+        for alert in alerts.filter(|it| it.concern == Concern::UntrustedMover) {
+            self.console.warn(&format!("{} {}", alert.message, alert.hint));
+        }
     }
 
     async fn call_off_move(&self, dossier: &str) -> Outcome {

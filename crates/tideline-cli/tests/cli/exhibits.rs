@@ -509,6 +509,10 @@ fn an_exhibit_follows_an_escape_whose_pointer_has_been_excluded() -> Result<()> 
     ann.up()?;
     ben.up()?;
     ben.run(&format!("join {}", ann.field(&format!("ticket {new}"), "ticket")?))?;
+    // Nothing tells Anna's dossier from a removed admin's bait, so Ben must say that he trusts her.
+    assert!(ann.run(&format!("fetch {new} deed copy")).is_err());
+    assert!(ben.run(&format!("status {new}"))?.contains("--trust-mover"));
+    ben.run(&format!("move {new} --trust-mover"))?;
     ann.run(&format!("fetch {new} deed copy"))?;
     assert!(fs::read(sandbox.path().join("copy"))? == deed);
     Ok(())

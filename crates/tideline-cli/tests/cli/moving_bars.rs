@@ -3,7 +3,7 @@
 use std::fs;
 
 use anyhow::{Context, Result};
-use tideline_core::{Bar, Dossier, Edit, Exhibit, Founding, Notice, Setting, Signer};
+use tideline_core::{Dossier, Edit, Exhibit, Founding, Notice, Setting, Signer, Transcription};
 use tideline_harness::{HubProcess, Laptop, Sandbox};
 use tideline_store::Home;
 
@@ -11,15 +11,16 @@ use crate::{
     colleague, copy_of, founder,
     moving::id_of,
     moving_origin::{concerns, gets_news, set_unchecked, write_bundle},
+    moving_transcripts::transcribed,
     refusal,
 };
 
 /// A record of the first revocation of `subject` that `holder` has in `d`.
-fn record_of(sandbox: &Sandbox, holder: &Laptop, subject: &Laptop) -> Result<Bar> {
+pub fn record_of(sandbox: &Sandbox, holder: &Laptop, subject: &Laptop) -> Result<Transcription> {
     let (old, who) = (copy_of(sandbox, holder)?, subject.key.parse()?);
     let notice = Notice::of(old.graph(), old.graph().ledger().revocations_of(who)[0]);
     let Notice { permission, proof } = notice.context("no notice")?;
-    Ok(Bar { who, dossier: old.id(), revocation: permission, signature: proof.signature })
+    Ok(Transcription::new(old.id(), permission, proof.signature))
 }
 
 #[test]
@@ -36,7 +37,7 @@ fn an_editor_cannot_bar_the_mover_by_a_removal_that_was_undone_before_the_move()
     for dossier in [&old, &new] {
         mal.receive(dossier, &ben)?;
     }
-    set_unchecked(&sandbox, &mal, Setting::Barred(Box::new(record)))?;
+    set_unchecked(&sandbox, &mal, Setting::Transcribed(Box::new(record)))?;
     ann.receive(&new, &mal)?;
     ann.up()?;
     assert!(gets_news(&ben, &ann, &new)?);
@@ -44,27 +45,29 @@ fn an_editor_cannot_bar_the_mover_by_a_removal_that_was_undone_before_the_move()
 }
 
 #[test]
-#[should_panic(expected = "the demoted colleague is cut off")] // Known bug.
-fn an_editor_cannot_pass_off_a_demotion_that_missed_the_move_as_a_removal() {
-    let is_served = || {
-        let sandbox = Sandbox::new()?;
-        let mut ann = founder(&sandbox)?;
-        let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
-        let mal = colleague(&sandbox, &ann, "Mal", "editor")?;
-        let ben = colleague(&sandbox, &ann, "Ben", "admin")?;
-        ben.run(&format!("grant d {} --role reader --yes", dee.key))?;
-        let (old, record) = (id_of(&ann)?, record_of(&sandbox, &ben, &dee)?);
-        let new = ann.field("move d --yes", "dossier")?;
-        for dossier in [&old, &new] {
-            mal.receive(dossier, &ann)?;
-        }
-        set_unchecked(&sandbox, &mal, Setting::Barred(Box::new(record)))?;
-        ann.receive(&old, &ben)?;
-        ann.receive(&new, &mal)?;
-        ann.up()?;
-        gets_news(&dee, &ann, &new)
-    };
-    assert!(is_served().unwrap(), "the demoted colleague is cut off");
+fn an_editor_cannot_pass_off_a_demotion_that_missed_the_move_as_a_removal() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
+    let mal = colleague(&sandbox, &ann, "Mal", "editor")?;
+    let ben = colleague(&sandbox, &ann, "Ben", "admin")?;
+    ben.run(&format!("grant d {} --role reader --yes", dee.key))?;
+    let (old, record) = (id_of(&ann)?, record_of(&sandbox, &ben, &dee)?);
+    let new = ann.field("move d --yes", "dossier")?;
+    for dossier in [&old, &new] {
+        mal.receive(dossier, &ann)?;
+    }
+    set_unchecked(&sandbox, &mal, Setting::Transcribed(Box::new(record)))?;
+    ann.receive(&old, &ben)?;
+    ann.receive(&new, &mal)?;
+    ann.up()?;
+    assert!(gets_news(&dee, &ann, &new)?, "the demoted colleague is cut off");
+
+    // Ann has recorded the other half, for a colleague who has never had the old dossier.
+    let mut cat = colleague(&sandbox, &ann, "Cat", "editor")?;
+    cat.up()?;
+    assert!(gets_news(&dee, &cat, &new)?, "the demoted colleague is cut off by a newcomer");
+    Ok(())
 }
 
 #[test]
@@ -117,14 +120,15 @@ fn forked_records_bar_the_same_people_in_whichever_order_they_arrive() -> Result
     let ben = colleague(&sandbox, &ann, "Ben", "admin")?;
     ben.run("revoke d Dee --yes")?;
     let genuine = record_of(&sandbox, &ben, &dee)?;
-    let forged = Bar { signature: [0; 64], ..genuine.clone() };
+    let forged = Transcription { signature: [0; 64], ..genuine.clone() };
     let new = ann.field("move d --yes", "dossier")?;
     cat.receive(&new, &ann)?;
     let signer = Signer::from_seed(Home::open(mal.home())?.seed()?);
     for (file, record) in [("genuine", genuine), ("forged", forged)] {
         let mut dossier = copy_of(&sandbox, &ann)?;
         let mut author = dossier.author(&signer, 0);
-        author.edit(&Edit::Set { setting: Setting::Barred(Box::new(record)), replaces: None })?;
+        author
+            .edit(&Edit::Set { setting: Setting::Transcribed(Box::new(record)), replaces: None })?;
         author.seal()?.commit();
         write_bundle(&sandbox, file, &dossier)?;
     }
@@ -205,9 +209,16 @@ fn leaks_to_a_false_successor(role: &str) -> Result<[bool; 2]> {
     ben.up()?;
     ben.run(&format!("join {}", mal.field(&format!("ticket {bait}"), "ticket")?))?;
     ben.run(&format!("edit {bait} notes --at 0 --insert Hello"))?;
-    mal.sync(&bait.to_string(), &ben)?;
+    _ = mal.sync(&bait.to_string(), &ben);
     let has_removal = concerns(&mal, &bait.to_string())?.contains(&"barred".into());
-    Ok([has_removal, mal.run(&format!("fetch {bait} scan copy")).is_ok()])
+    let has_file = |name| mal.run(&format!("fetch {bait} scan {name}")).is_ok();
+    let has_file_at_once = has_file("copy");
+    // Ben sends nothing at all while he cannot record Dee's bar, so Mal lifts that.
+    mal.run(&format!("revoke {bait} {} --yes", dee.key))?;
+    ben.receive(&bait.to_string(), &mal)?;
+    assert!(gets_news(&mal, &ben, &bait.to_string())?);
+    let has_record = transcribed(&sandbox, &mal, &bait.to_string())? > 0;
+    Ok([has_removal || has_record, has_file_at_once || has_file("later")])
 }
 
 #[test]
@@ -216,12 +227,10 @@ fn a_former_editor_learns_nothing_by_claiming_that_his_dossier_came_from_ours() 
     Ok(())
 }
 
-/// No peer can tell his dossier from one to which an admin has escaped.
 #[test]
-#[should_panic(expected = "a former admin got something")] // Known bug.
-fn nor_does_a_former_admin() {
-    let leaks = leaks_to_a_false_successor("admin").unwrap();
-    assert_eq!(leaks, [false; 2], "a former admin got something");
+fn nor_does_a_former_admin() -> Result<()> {
+    assert_eq!(leaks_to_a_false_successor("admin")?, [false; 2]);
+    Ok(())
 }
 
 #[test]

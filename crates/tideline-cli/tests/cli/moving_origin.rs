@@ -5,7 +5,7 @@ use std::fs;
 use anyhow::{Context, Result};
 use serde_json::Value;
 use tideline_api::bundle::{Bundle, Extent};
-use tideline_core::{Bar, Dossier, Edit, Founding, Notice, Setting, Signer};
+use tideline_core::{Dossier, Edit, Founding, Notice, Setting, Signer, Transcription};
 use tideline_harness::{Laptop, Sandbox};
 
 use crate::{colleague, founder, moving::id_of, refusal, write_unchecked};
@@ -318,6 +318,8 @@ fn a_mover_whose_new_dossier_names_no_origin_is_barred_by_those_who_followed() -
         ben.receive(dossier, &mal)?;
     }
     ben.run(&format!("follow {old} --yes"))?;
+    // Only this record ties the two together, so one fault of the disk must not lose it.
+    fs::write(ben.home().join(format!("records/{new}.followed-from.record")), "rot")?;
     ann.run("revoke d Mal --yes")?;
     ben.up()?;
     ben.receive(&old, &ann)?;
@@ -327,7 +329,7 @@ fn a_mover_whose_new_dossier_names_no_origin_is_barred_by_those_who_followed() -
 }
 
 #[test]
-fn a_false_record_of_a_bar_counts_only_while_its_signer_is_an_admin() -> Result<()> {
+fn a_forged_or_replayed_revocation_bars_nobody_whoever_records_it() -> Result<()> {
     for (role, is_forged) in [("editor", true), ("editor", false), ("admin", true)] {
         let sandbox = Sandbox::new()?;
         let mut ann = founder(&sandbox)?;
@@ -340,14 +342,15 @@ fn a_false_record_of_a_bar_counts_only_while_its_signer_is_an_admin() -> Result<
         let notice = Notice::of(old.graph(), old.graph().ledger().revocations_of(who)[0]);
         let Notice { permission: mut revocation, proof } = notice.context("no notice")?;
         revocation.prev.take_if(|_| is_forged);
-        let bar = Bar { who, dossier: old.id(), revocation, signature: proof.signature };
+        let record = Transcription::new(old.id(), revocation, proof.signature);
 
         let new = ann.field("move d --yes", "dossier")?;
         mal.receive(&old.id().to_string(), &ann)?;
         mal.receive(&new, &ann)?;
-        set_unchecked(&sandbox, &mal, Setting::Barred(Box::new(bar)))?;
+        set_unchecked(&sandbox, &mal, Setting::Transcribed(Box::new(record)))?;
         ann.receive(&new, &mal)?;
-        assert_eq!(ann.run("status d")?.contains("according to Mal"), role == "admin");
+        let cat = colleague(&sandbox, &ann, "Cat", "editor")?;
+        assert!(concerns(&ann, &new)?.is_empty() && concerns(&cat, &new)?.is_empty());
         ann.run("revoke d Mal --yes")?;
         ann.up()?;
         assert!(gets_news(&dee, &ann, &new)? && concerns(&ann, &new)?.is_empty());
@@ -428,26 +431,24 @@ fn a_bar_of_which_only_an_editor_knows_holds_at_a_colleague() -> Result<()> {
 }
 
 #[test]
-#[should_panic(expected = "Mal read an editor's text through a colleague")] // Known bug.
-fn a_bar_from_two_moves_back_of_which_only_an_editor_knows_holds_at_a_colleague() {
-    let has_read = || {
-        let sandbox = Sandbox::new()?;
-        let mut ann = founder(&sandbox)?;
-        let mal = colleague(&sandbox, &ann, "Mal", "editor")?;
-        let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
-        let ben = colleague(&sandbox, &ann, "Ben", "admin")?;
-        let first = id_of(&ann)?;
-        ben.run("revoke d Mal --yes")?;
-        let [second, third] = [ann.field("move d", "dossier")?, ann.field("move d", "dossier")?];
-        for (dossier, source) in [(&second, &ann), (&third, &ann), (&first, &ben)] {
-            dee.receive(dossier, source)?;
-        }
-        dee.run(&format!("edit {third} notes --at 0 --insert Secret"))?;
-        ann.receive(&third, &dee)?;
-        ann.up()?;
-        gets_news(&mal, &ann, &third)
-    };
-    assert!(!has_read().unwrap(), "Mal read an editor's text through a colleague");
+fn a_bar_from_two_moves_back_of_which_only_an_editor_knows_holds_at_a_colleague() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let mal = colleague(&sandbox, &ann, "Mal", "editor")?;
+    let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
+    let ben = colleague(&sandbox, &ann, "Ben", "admin")?;
+    let first = id_of(&ann)?;
+    ben.run("revoke d Mal --yes")?;
+    let [second, third] = [ann.field("move d", "dossier")?, ann.field("move d", "dossier")?];
+    for (dossier, source) in [(&second, &ann), (&third, &ann), (&first, &ben)] {
+        dee.receive(dossier, source)?;
+    }
+    dee.run(&format!("edit {third} notes --at 0 --insert Secret"))?;
+    ann.receive(&third, &dee)?;
+    ann.up()?;
+    assert!(!gets_news(&mal, &ann, &third)?, "Mal read an editor's text through a colleague");
+    assert!(gets_news(&dee, &ann, &third)?);
+    Ok(())
 }
 
 #[test]

@@ -23,8 +23,8 @@ pub(super) enum Subject {
     MovedFrom,
     /// A digest of the person and the revocation.
     Waived([u8; 32]),
-    /// Each record of a bar has its effect by itself, so one value in force means nothing here.
-    Barred,
+    /// Each record is read by itself, so one value in force means nothing here.
+    Transcribed,
     /// The id of the attachment.
     Exhibit(Digest),
     /// A digest of the version's name.
@@ -47,7 +47,7 @@ impl Subject {
             Setting::MovedTo(_) => Self::MovedTo,
             Setting::MovedFrom(_) => Self::MovedFrom,
             Setting::Waived(who, id) => Self::Waived(blake3::hash(&[who.0, id.0].concat()).into()),
-            Setting::Barred(_) => Self::Barred,
+            Setting::Transcribed(_) => Self::Transcribed,
             Setting::Exhibit { ref attachment, .. } => Self::Exhibit(attachment.id()),
         }
     }

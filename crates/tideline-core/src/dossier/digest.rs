@@ -80,7 +80,7 @@ fn adds_to_state(setting: &Setting) -> bool {
     match setting {
         Setting::Hub(_, is_set) | Setting::Version(_, is_set) => *is_set,
         Setting::MovedTo(dossier) => dossier.is_some(),
-        Setting::MovedFrom(_) | Setting::Waived(..) | Setting::Barred(_) => true,
+        Setting::MovedFrom(_) | Setting::Waived(..) | Setting::Transcribed(_) => true,
         Setting::Unfinished(_, document) => document.is_some(),
         Setting::Title(_)
         | Setting::PersonName(..)

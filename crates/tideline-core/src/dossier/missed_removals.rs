@@ -1,14 +1,17 @@
-//! Finding the removals in an old dossier that a move to a new one did not heed.
+//! Finding the removals in earlier dossiers that a move did not heed. Those who hold the dossiers and
+//! those who have only transcripts find them alike, by the rule.
 
 use std::collections::BTreeSet;
 
-use super::{Dossier, View, moving::Origin};
+use super::{moving::Origin, transcript::Transcript};
 use crate::{
-    Bar, Key, Notice, OpId, Permissions, Role, limits,
+    Key, OpId, Role,
+    bits::Bits,
+    limits,
     rule::{Entry, Seat},
 };
 
-/// A revocation in the old dossier that lowers someone below the role with which they came along.
+/// A revocation in an earlier dossier that lowers someone below the role with which they came along.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct MissedRemoval {
     /// Whom it removes or demotes.
@@ -19,25 +22,66 @@ pub struct MissedRemoval {
     pub revocation: OpId,
     /// Who signed it.
     pub author: Key,
-    /// Whether the mover held it, when it did not have this effect.
+    /// Whether the mover held it, and had no cause to heed it.
     pub was_seen: bool,
-    /// Who recorded it in the new dossier, if it counts only while they are a member.
-    pub witness: Option<Key>,
-    /// What to record in the new dossier, if it was learned from the old one.
-    pub record: Option<Bar>,
+}
+
+/// What only someone who holds an earlier dossier knows of a move.
+#[derive(Debug, Default)]
+pub(super) struct Hindsight {
+    /// The entries of the old dossier in the past of the mover's pointer. They show what she had seen, if
+    /// the move recorded nothing.
+    pub behind_pointer: Option<Bits>,
+    /// The people who are barred there, if the mover is among them. That he saw their removal is no excuse.
+    pub unexcused: BTreeSet<Key>,
 }
 
 impl Origin {
-    /// The removals and demotions that stand in the `old` dossier, as notices or whole, and that
-    /// the move to `new` did not heed.
-    pub fn missed_removals(&self, old: &Dossier, new: OpId) -> Vec<MissedRemoval> {
-        let permissions = old.permissions();
-        let Permissions { graph, ledger, roster, .. } = permissions;
-        let seen = self.pointer(&old.now(), new).map(|pointer| {
-            let heads = graph.piece(pointer.op).after().iter();
-            ledger.history(heads.filter_map(|&head| graph.entry_of(head)))
-        });
-        let was_seen = |entry: Entry| seen.as_ref().map(|seen| seen.contains(entry.0));
+    /// The removals and demotions that stand in the `known` transcripts, the latest dossier first, and
+    /// that the move did not heed. The mover had seen what is `by_move`.
+    pub(super) fn missed_removals(
+        &self,
+        known: &[Transcript],
+        by_move: &[Transcript],
+        Hindsight { behind_pointer, unexcused }: &Hindsight,
+    ) -> Vec<MissedRemoval> {
+        let mut missed = Vec::new();
+        for (age, transcript) in known.iter().enumerate() {
+            let seen = by_move.get(age).filter(|it| !it.ledger.is_empty());
+            let was_seen = |entry: Entry| match seen {
+                Some(seen) => Some(seen.holds(transcript.ledger.id(entry))),
+                None => {
+                    behind_pointer.as_ref().filter(|_| age == 0).map(|past| past.contains(entry.0))
+                }
+            };
+            let stood = seen.map(|it| self.lowerings(it, &by_move[..age], &|_| Some(true)));
+            let stood = stood.into_iter().flatten().map(|it| (it.who, it.revocation));
+            let stood = BTreeSet::from_iter(stood);
+            for mut removal in self.lowerings(transcript, &known[..age], &was_seen) {
+                if stood.contains(&(removal.who, removal.revocation)) {
+                    // A move takes only members of the old dossier. But someone who was removed from
+                    // an older one may have been let in again since, or had the bar waived. Only of
+                    // the mover herself is that worth an alert.
+                    removal.was_seen = age > 0 && !unexcused.contains(&removal.who);
+                    if removal.was_seen && removal.role_left.is_none() && removal.who != self.mover
+                    {
+                        continue;
+                    }
+                }
+                missed.push(removal);
+            }
+        }
+        missed
+    }
+
+    /// The revocations in one transcript that lower those who came along. The dossiers to which it led
+    /// are `later`.
+    fn lowerings(
+        &self,
+        Transcript { ledger, roster, .. }: &Transcript,
+        later: &[Transcript],
+        was_seen: &dyn Fn(Entry) -> Option<bool>,
+    ) -> Vec<MissedRemoval> {
         // Those whom the move left out must not be able to lift a bar by granting a new seat.
         let is_heeded = |seat: &&Seat| {
             self.carried.get(&ledger.get(seat.grant).author) == Some(&Role::Admin)
@@ -60,48 +104,35 @@ impl Origin {
         for (&who, &role) in self.carried.iter().filter(|&(&who, &role)| role_of(who) < Some(role))
         {
             let (role_left, mut found) = (role_of(who), causes(who, role));
-            // Someone who never had the role there has it on the mover's word alone.
-            if found.is_empty() && role_of(self.mover).is_none() {
-                found = causes(self.mover, Role::Admin);
+            // Someone who never had the role there has it on the word of whoever gave it to them since.
+            let mut sponsors = self.sponsors(who, later);
+            if found.is_empty()
+                && let Some(sponsor) = sponsors.find(|&it| seats_of(it).next().is_some())
+                && role_of(sponsor).is_none()
+            {
+                found = causes(sponsor, Role::Admin);
             }
-            let record = |Notice { permission, proof }| Bar {
+            missed.extend(found.into_iter().map(|entry| MissedRemoval {
                 who,
-                dossier: self.dossier,
-                revocation: permission,
-                signature: proof.signature,
-            };
-            missed.extend(found.into_iter().map(|entry| {
-                MissedRemoval {
-                    who,
-                    role_left,
-                    revocation: ledger.id(entry),
-                    author: ledger.get(entry).author,
-                    was_seen: was_seen(entry) == Some(true),
-                    witness: None,
-                    record: permissions
-                        .notice(entry)
-                        .map(record)
-                        .filter(|it| it.size_bytes() <= limits::BAR_BYTES),
-                }
+                role_left,
+                revocation: ledger.id(entry),
+                author: ledger.get(entry).author,
+                was_seen: was_seen(entry) == Some(true),
             }));
         }
         missed
     }
 
-    /// Those of the removals that missed an `earlier` move, to the `old` dossier, which have missed this
-    /// one too. A waiver there counts only if its author came along as an admin, and is not `barred`.
-    pub fn missed_again(
-        &self,
-        old: &View,
-        earlier: &[MissedRemoval],
-        barred: &BTreeSet<Key>,
-    ) -> Vec<MissedRemoval> {
-        let role = |who| self.carried.get(&who).copied();
-        let is_heeded = |admin| role(admin) == Some(Role::Admin) && !barred.contains(&admin);
-        let is_missed = |it: &&MissedRemoval| {
-            role(it.who) > it.role_left
-                && !old.waived_by(it.who, it.revocation).is_some_and(is_heeded)
+    /// Whoever first let `who` into one of the `later` dossiers, or else the mover; then whoever let
+    /// that person in, and so on.
+    fn sponsors(&self, who: Key, later: &[Transcript]) -> impl Iterator<Item = Key> {
+        let sponsor = move |&who: &Key| {
+            let grantor = later.iter().rev().find_map(|Transcript { ledger, roster, .. }| {
+                let seats = ledger.seats_of(who).iter().filter(|it| roster.passed(it.grant));
+                Some(ledger.get(seats.min_by_key(|it| it.rank)?.grant).author)
+            });
+            Some(grantor.unwrap_or(self.mover)).filter(|&it| it != who)
         };
-        earlier.iter().filter(is_missed).cloned().collect()
+        std::iter::successors(sponsor(&who), sponsor).take(limits::SPONSORS_FOLLOWED)
     }
 }

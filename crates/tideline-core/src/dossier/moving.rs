@@ -3,8 +3,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Dossier, View};
-use crate::{Action, Edit, Key, Log, Op, OpId, Role, Setting, graph::Effect, rule::Roster};
+use super::View;
+use crate::{Edit, Key, Log, Op, OpId, Role, Setting, graph::Effect, rule::Roster};
 
 /// An admin's edit that points the members at a new dossier. Its past is what was copied there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -95,48 +95,13 @@ impl View<'_> {
         Some(Origin { dossier: old, mover, carried })
     }
 
-    /// The revocations, each with its subject, that were waived by the move itself. Its first edit is
-    /// followed by people's names and these waivers, and then by what it copied.
-    pub(super) fn waived_by_move(&self) -> BTreeSet<(Key, OpId)> {
-        let (graph, mut waived) = (self.graph(), BTreeSet::new());
-        let Some(first) = self.founders_first_edit() else { return waived };
-        let branch = graph.branch(graph.position(first).0);
-        for seq in 1..branch.seqs.end {
-            match graph.piece(branch.op_at(seq)).effect() {
-                Effect::Edit(Edit::Set { setting: Setting::PersonName(..), .. }) => {}
-                Effect::Edit(&Edit::Set { setting: Setting::Waived(who, revocation), .. }) => {
-                    waived.insert((who, revocation));
-                }
-                _ => break,
-            }
-        }
-        waived
-    }
-
-    fn founders_first_edit(&self) -> Option<Op> {
+    pub(super) fn founders_first_edit(&self) -> Option<Op> {
         let (graph, &founder) = (self.graph(), self.ledger().founding()?.admins.first()?);
         Some(graph.branch(*graph.branches_of(founder, Log::Edits).first()?).op_at(0))
     }
 }
 
 impl Origin {
-    /// Whether the mover has ever been an admin of the `old` dossier. Anyone can name that as the origin
-    /// of their own, so nothing of it may be passed on to the new one otherwise. A removal is no objection,
-    /// since the move may be an escape from its author.
-    pub fn is_credible(&self, old: &Dossier) -> bool {
-        let ledger = old.permissions().ledger;
-        let founders = ledger.founding().into_iter().flat_map(|it| it.admins.iter().copied());
-        let mut admins = BTreeSet::from_iter(founders);
-        for entry in ledger.entries() {
-            if let Action::Grant { who, role: Role::Admin, .. } = ledger.get(entry).action
-                && admins.contains(&ledger.get(entry).author)
-            {
-                admins.insert(who);
-            }
-        }
-        admins.contains(&self.mover)
-    }
-
     /// The mover's pointer from the `old` dossier to the `new`, if it is held.
     pub fn pointer(&self, old: &View, new: OpId) -> Option<Pointer> {
         let is_its_own = |it: &Pointer| it.to == new && old.graph().author(it.op) == self.mover;

@@ -54,13 +54,6 @@ impl Settings {
         self.0.range((first, EARLIEST)..=(last, LATEST)).map(|&(_, (.., op))| op)
     }
 
-    /// Every record of a bar.
-    pub fn of_bars(&self) -> impl Iterator<Item = Op> {
-        self.0
-            .range((Subject::Barred, EARLIEST)..=(Subject::Barred, LATEST))
-            .map(|&(_, (.., op))| op)
-    }
-
     /// The id of each exhibit.
     pub fn exhibits(&self) -> impl Iterator<Item = Digest> {
         self.down_from(Subject::Exhibit(Digest([u8::MAX; 32]))).map_while(|found| match found {

@@ -51,8 +51,8 @@ impl Piece<'_> {
             }
             Effect::Edit(Edit::Format(format)) => FORMAT + text_size(format.value.len()),
             Effect::Edit(Edit::Moved(_)) => CATALOGUE_EDIT + 4 * LINK,
-            Effect::Edit(Edit::Set { setting: Setting::Barred(bar), .. }) => {
-                CATALOGUE_EDIT + text_size(bar.size_bytes())
+            Effect::Edit(Edit::Set { setting: Setting::Transcribed(record), .. }) => {
+                CATALOGUE_EDIT + text_size(record.size_bytes())
             }
             Effect::Edit(edit) => CATALOGUE_EDIT + text_size(edit.text().map_or(0, str::len)),
             Effect::Permission { entry, kept_edits } => {

@@ -184,9 +184,10 @@ impl Graph {
         match *setting {
             Setting::Title(_) | Setting::Hub(..) | Setting::MovedTo(_) => Ok(()),
             Setting::MovedFrom(_) | Setting::Waived(..) => Ok(()),
-            Setting::Barred(ref bar) => {
-                require(bar.size_bytes() <= limits::BAR_BYTES, "the record of a bar is too long")
-            }
+            Setting::Transcribed(ref record) => require(
+                record.size_bytes() <= limits::TRANSCRIPTION_BYTES,
+                "a transcription is too long",
+            ),
             Setting::PersonName(_, ref name) => require(
                 !name.is_empty() && !name.contains(char::is_control),
                 "a person's name must be one line of text",

@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use super::{Attachment, Bar, Format, Key, OpId};
+use super::{Attachment, Format, Key, OpId, Transcription};
 use crate::{
     Malformed, Refusal,
     codec::{Put, Reader},
@@ -86,8 +86,8 @@ pub enum Setting {
     /// That this revocation, in the dossier from which this one was moved, is not to bar this person
     /// here. Only an admin can say so.
     Waived(Key, OpId),
-    /// That a removal missed the move, for the members who do not hold it.
-    Barred(Box<Bar>),
+    /// A permission operation of an earlier dossier, for the members who do not hold that.
+    Transcribed(Box<Transcription>),
     /// How an attached file is listed.
     Exhibit {
         /// The file.
@@ -418,9 +418,9 @@ impl Setting {
                 out.put(&who.0);
                 out.put(&revocation.0);
             }
-            Self::Barred(bar) => {
+            Self::Transcribed(record) => {
                 out.put_byte(14);
-                bar.encode(out);
+                record.encode(out);
             }
             Self::Exhibit { attachment, name, is_deleted } => {
                 out.put_byte(10);
@@ -450,7 +450,7 @@ impl Setting {
             11 => Self::Remark(links.op(from)?, remark(from)?),
             12 => Self::MovedFrom(OpId::decode(from)?),
             13 => Self::Waived(Key::decode(from)?, OpId::decode(from)?),
-            14 => Self::Barred(Box::new(Bar::decode(from)?)),
+            14 => Self::Transcribed(Box::new(Transcription::decode(from)?)),
             _ => return Err(Malformed::Unknown("setting").into()),
         })
     }

@@ -1,21 +1,21 @@
 //! What an operation says, and its one canonical encoding. `docs/FORMAT.md` gives the bytes.
 
 mod attachment;
-mod bar;
 mod edit;
 mod format;
 mod id;
 mod permission;
 mod signature;
+mod transcription;
 
 pub use attachment::Attachment;
-pub use bar::Bar;
 pub use edit::{Anchor, Char, Edit, Fingerprint, Move, Op, Setting, Side};
 pub(crate) use edit::{LinkReader, LinkWriter};
 pub use format::{Attribute, Format, Growth};
 pub use id::{Digest, Key, NotHex, OpId};
 pub use permission::{Action, Charter, Founding, Permission, Role};
 pub use signature::{Proof, Signature, Signer, verify, verify_all};
+pub use transcription::Transcription;
 
 /// Each author keeps two logs, so that the roster can be worked out with no content at all.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -8,7 +8,8 @@ use std::{
 };
 
 use tideline_core::{
-    Author, Dossier, Key, Log, Notice, OpId, Pack, Refusal, Update, codec::Reader, graph::Cut,
+    Author, Dossier, Inheritance, Key, Log, Notice, OpId, Pack, Refusal, Update, codec::Reader,
+    graph::Cut,
 };
 use tideline_store::{Durability, Provenance, Records};
 use tideline_sync::{Damage, Flaw, Inventory, Loader, Millis, Progress, QuotaUse, Replica};
@@ -19,7 +20,6 @@ use super::{
     disk::LogDisk,
     mailboxes::Mailboxes,
     notices::NoticeRecords,
-    origin::Inheritance,
     sending::Sender,
     set_aside::{SNAPSHOT, SetAsideWork},
 };
@@ -357,6 +357,11 @@ impl OpenDossier {
         let mut summary = Summary::of(&self.replica, self.peer.key());
         if let Some(inheritance) = &self.inheritance {
             summary.moved_from = Some(inheritance.origin.dossier);
+        }
+        // No file may follow the pointer of an admin who is barred.
+        let pointer = self.dossier().now().sound_pointer();
+        if pointer.is_some_and(|it| self.bars(self.dossier().graph().author(it.op))) {
+            summary.moved_to = None;
         }
         // The user must still be able to name a dossier that has lost its name with its log.
         if summary.title.is_none() && (summary.damaged || self.given_up() > 0) {

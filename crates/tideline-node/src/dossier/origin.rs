@@ -1,54 +1,35 @@
 //! Enforcing, in a dossier that was made by a move, the removals in the old one that the move missed.
 //!
 //! The new dossier asks the old one before it serves anybody, and the old one tells it of every later
-//! change of permissions. It passes on those that missed the move which made it, too. The user
-//! also records each bar in the new dossier, for the members who lack the old one.
+//! change of permissions. It passes on what it knows of its own origin, too. [`Inheritance`] says
+//! whom that bars, and what the user must record for the members who lack the old dossier.
 
 use std::{collections::BTreeSet, sync::mpsc};
 
-use tideline_core::{Author, Dossier, Key, MissedRemoval, OpId, Origin};
+use tideline_core::{Author, Dossier, Inheritance, Key, OpId, Role};
 use tideline_store::Durability;
 
 use crate::{Error, OpenDossier, Peer, unix_seconds};
 
-/// The record of the dossier from which the user followed a pointer, if this one does not name it.
-const FOLLOWED: &str = "followed-from";
-
-/// What a dossier knows of the one from which it was moved.
-#[derive(Clone, Debug)]
-pub struct Inheritance {
-    /// Which that is, and who came along.
-    pub origin: Origin,
-    /// The removals there that the move missed, whether or not they have been settled here.
-    pub missed: Vec<MissedRemoval>,
-    /// The people who are sent nothing new because of those.
-    pub barred: BTreeSet<Key>,
-    /// Those of the removals that were learned from the old dossier, and not from a record here.
-    held: Vec<MissedRemoval>,
-}
+/// The record of the dossier from which the user chose to follow the move that made this one. It is kept
+/// twice, since nothing else may tie the two together.
+const FOLLOWED: [&str; 2] = ["followed-from", "followed-from-copy"];
 
 /// A copy of the dossier from which one was moved, with what it knows of its own origin.
 #[derive(Clone)]
 struct Predecessor {
     dossier: Dossier,
     inheritance: Option<Inheritance>,
+    /// Its admins who are not barred.
+    admins: BTreeSet<Key>,
 }
 
 impl Predecessor {
     fn of(open: &OpenDossier) -> Self {
-        Self { dossier: open.dossier().clone(), inheritance: open.inheritance.clone() }
-    }
-
-    /// The removals that missed the move to `new`.
-    fn missed_removals(&self, origin: &Origin, new: OpId) -> Vec<MissedRemoval> {
-        let mut removals = origin.missed_removals(&self.dossier, new);
-        if let Some(Inheritance { missed, barred, .. }) = &self.inheritance {
-            removals.extend(origin.missed_again(&self.dossier.now(), missed, barred));
-        }
-        if !origin.is_credible(&self.dossier) {
-            removals.iter_mut().for_each(|it| it.record = None);
-        }
-        removals
+        let members = open.dossier().permissions().roster.members();
+        let admins = members.filter(|&(who, role)| role == Role::Admin && !open.bars(who));
+        let admins = admins.map(|(who, _)| who).collect();
+        Self { dossier: open.dossier().clone(), inheritance: open.inheritance.clone(), admins }
     }
 }
 
@@ -58,67 +39,86 @@ impl OpenDossier {
         self.inheritance.as_ref()
     }
 
-    /// Takes `old`, whose pointer the user has followed, for this dossier's origin. The mover's program
-    /// may have named none or another, because it is an earlier version or to escape a removal.
+    /// Whether a member is barred, because of a removal that missed the move or that the disk has lost.
+    pub fn bars(&self, who: Key) -> bool {
+        self.inheritance.as_ref().is_some_and(|it| it.barred.contains(&who))
+            || self.replica.barred().contains(&who)
+    }
+
+    /// Notes that the user has chosen to follow the move from `old`, and so trusts the mover with what
+    /// that holds. It becomes this dossier's origin, since the mover's program may have named none or
+    /// another, because it is an earlier version or to escape a removal.
     pub fn note_followed(&mut self, old: OpId) -> Result<(), Error> {
         let known = self.inheritance.as_ref().map(|it| it.origin.dossier);
         // A dossier that is already tied to another which is here must not lose that one's bars.
-        if old == self.dossier().id() || known.is_some_and(|it| self.peer.home().has_dossier(&it.0))
-        {
+        let is_tied = known.is_some_and(|it| it != old && self.peer.home().has_dossier(&it.0));
+        if old == self.dossier().id() || is_tied {
             return Ok(());
         }
-        self.records().put(FOLLOWED, &old.0, Durability::Durable)?;
+        FOLLOWED.iter().try_for_each(|it| self.records().put(it, &old.0, Durability::Durable))?;
         self.inheritance = None;
         self.review_bars();
         self.peer.set_summary(self.summary());
+        self.tell_successors();
         Ok(())
     }
 
-    fn origin(&self) -> Option<Origin> {
-        let view = self.dossier().now();
-        let followed =
-            self.records().get(FOLLOWED).ok().flatten().and_then(|it| it.try_into().ok());
-        view.origin_in(followed.map(OpId).or_else(|| view.moved_from())?)
+    fn followed(&self) -> Option<OpId> {
+        FOLLOWED.iter().find_map(|it| self.records().get(it).ok()??.try_into().ok().map(OpId))
     }
 
     /// Works out afresh who is barred. The first time, this waits for the old dossier to load.
     pub(super) fn review_bars(&mut self) {
-        if self.inheritance.is_none() {
-            let Some(origin) = self.origin() else { return };
-            let id = self.dossier().id();
-            let old = self.peer.consult_origin(id, origin.dossier);
-            let held = old.map(|old| old.missed_removals(&origin, id)).unwrap_or_default();
-            let (missed, barred) = (held.clone(), BTreeSet::new());
-            self.inheritance = Some(Inheritance { origin, missed, barred, held });
-        }
         // Half a first copy serves nobody, and whoever is barred may be the one who is sending it.
-        let inheritance = self.inheritance.as_mut().filter(|_| self.replica.is_complete());
-        if let Some(Inheritance { origin, missed, barred, held }) = inheritance {
+        if !self.replica.is_complete() {
+            return;
+        } else if self.inheritance.is_none() {
+            self.find_inheritance();
+        }
+        if let Some(inheritance) = &mut self.inheritance {
             let view = self.replica.dossier().now();
-            *missed = view.with_recorded(origin, held);
-            *barred = view.bars(origin, missed);
-            let others = barred.iter().copied().filter(|&who| who != self.peer.key()).collect();
-            let is_change = self.replica.bar(others, self.peer.now());
-            if self.record_bars() || is_change {
+            inheritance.review(&view);
+            let mut barred = inheritance.barred.clone();
+            if inheritance.is_withholding {
+                barred.extend(view.permissions().roster.members().map(|(who, _)| who));
+            }
+            barred.remove(&self.peer.key());
+            let is_change = self.replica.bar(barred, self.peer.now());
+            // A copy that lacks anything might fork, so it signs only when its user does.
+            let is_sound = self.replica.flaw().is_none() && self.replica.sendable().is_none();
+            if is_sound && self.record_bars() || is_change {
                 // What was queued for them must be withdrawn before their sessions say anything more.
                 self.publish();
             }
         }
     }
 
-    /// Signs a record of each bar that this user has yet to record, and says whether there was any.
-    /// A copy that lacks anything may lack its waiver, so it signs nothing.
-    pub(super) fn record_bars(&mut self) -> bool {
-        let Some(Inheritance { missed, barred, .. }) = &self.inheritance else { return false };
-        if barred.is_empty() || self.replica.flaw().is_some() || self.replica.sendable().is_some() {
-            return false;
+    fn find_inheritance(&mut self) {
+        let view = self.dossier().now();
+        let old = self.followed().or_else(|| view.moved_from());
+        let Some(origin) = old.and_then(|old| view.origin_in(old)) else { return };
+        let mut inheritance = Inheritance::new(origin, self.peer.key());
+        inheritance.review(&view);
+        let old = self.peer.consult_origin(self.dossier().id(), inheritance.ancestors());
+        self.inheritance = Some(inheritance);
+        if let Some(old) = old {
+            self.inherit(&old);
         }
-        let edits = self.dossier().now().unrecorded_bars(self.peer.key(), missed, barred);
+    }
+
+    /// Signs the records that the user's colleagues need to keep the bars, and says whether any were due.
+    pub(super) fn record_bars(&mut self) -> bool {
+        let Some(inheritance) = &mut self.inheritance else { return false };
+        let edits = inheritance.due();
         let write = |author: &mut Author| edits.iter().try_for_each(|it| author.edit(it).map(drop));
-        !edits.is_empty()
+        let is_signed = !edits.is_empty()
             && (self.replica.sign(unix_seconds(), self.peer.now(), write))
                 .inspect_err(|error| tracing::warn!(%error, "a bar could not be recorded"))
-                .is_ok()
+                .is_ok();
+        if is_signed {
+            inheritance.review(&self.replica.dossier().now());
+        }
+        is_signed
     }
 
     /// Has the dossiers that were moved from this one heed its permissions, ahead of the user's next edit.
@@ -126,21 +126,32 @@ impl OpenDossier {
         let id = self.dossier().id();
         let successors = {
             let state = self.peer.state();
-            let slots = state.dossiers.iter().filter(|(_, slot)| slot.origin() == Some(id));
+            let slots =
+                state.dossiers.iter().filter(|&(&new, slot)| new != id && slot.comes_from(id));
             Vec::from_iter(slots.map(|(&new, _)| new))
         };
         successors.into_iter().for_each(|new| self.peer.tell_successor(new, Predecessor::of(self)));
     }
 
+    /// Takes in what the old dossier knows, and says whether any of it was news.
+    fn inherit(&mut self, old: &Predecessor) -> bool {
+        let is_followed = self.followed().is_some();
+        let Some(inheritance) = &mut self.inheritance else { return false };
+        // Anyone can name any origin, and a removed admin's bait has just the history of an honest escape.
+        // So the mover must be an admin there now, unless the user has chosen to follow.
+        let mover = inheritance.origin.mover;
+        let is_trusted = is_followed || old.admins.contains(&mover) || mover == self.peer.key();
+        let view = self.replica.dossier().now();
+        inheritance.heed(&view, &old.dossier, old.inheritance.as_ref(), is_trusted)
+    }
+
     fn heed_origin(&mut self, mut old: Predecessor) {
-        let id = self.dossier().id();
-        let Some(Inheritance { origin, held, .. }) = &mut self.inheritance else { return };
-        let is_circular = self.peer.is_own_ancestor(id);
+        let is_circular = self.peer.is_own_ancestor(self.dossier().id());
         old.inheritance.take_if(|_| is_circular);
-        let earlier = std::mem::replace(held, old.missed_removals(origin, id));
-        let is_news = earlier != *held;
+        let barred = |open: &Self| open.inheritance.as_ref().map(|it| it.barred.clone());
+        let (barred_before, is_news) = (barred(self), self.inherit(&old));
         self.review_bars();
-        if is_news {
+        if is_news || !is_circular && barred_before != barred(self) {
             self.tell_successors();
         }
         self.peer.set_summary(self.summary());
@@ -149,14 +160,14 @@ impl OpenDossier {
 }
 
 impl Peer {
-    /// A copy of the dossier `old`, if it is here. Dossiers that claim to come from each other in a
-    /// circle must not wait for each other, so then the answer comes later, as a job for `new`.
-    fn consult_origin(&self, new: OpId, old: OpId) -> Option<Predecessor> {
+    /// A copy of the first of the `ancestors` that is here. Dossiers that claim to come from each other
+    /// in a circle must not wait for each other, so then the answer comes later, as a job for `new`.
+    fn consult_origin(&self, new: OpId, ancestors: Vec<OpId>) -> Option<Predecessor> {
+        // These are noted first, so that one which arrives meanwhile tells `new` by itself.
+        self.state().dossiers.get_mut(&new)?.ancestors = ancestors.clone();
+        let old = ancestors.into_iter().find(|&it| it != new && self.home().has_dossier(&it.0))?;
         self.state().dossiers.get_mut(&new)?.consulted = Some(old);
         let may_wait = !self.is_own_ancestor(new);
-        if !self.home().has_dossier(&old.0) {
-            return None;
-        }
         let (answer, answered) = mpsc::channel();
         self.post_job(old, move |open| match may_wait {
             true => _ = answer.send(Predecessor::of(open)),

@@ -1,0 +1,223 @@
+//! What a dossier that was made by a move knows of the earlier ones, and whom that bars.
+//!
+//! The move records in the new dossier the permission operations of the old. While anyone is barred,
+//! whoever can write adds those that have come since, ahead of their next edit. So nobody is believed:
+//! a member who lacks the old dossier judges the same operations by the same rule. A hostile member can
+//! only leave some out, as in any dossier, and whoever holds those then records them.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use super::{
+    Dossier, MissedRemoval, Origin, View,
+    missed_removals::Hindsight,
+    recorded::{Recorded, lineage},
+    transcript::{Transcript, fitting},
+};
+use crate::{Edit, Key, OpId, Role, Setting, Transcription, limits, rule::Entry};
+
+/// What one user knows of the dossiers from which one was moved.
+#[derive(Clone, Debug)]
+pub struct Inheritance {
+    /// The last of those, and who came along from it.
+    pub origin: Origin,
+    /// The removals that the move missed, whether or not they have been settled here.
+    pub missed: Vec<MissedRemoval>,
+    /// The people who are sent nothing new because of those.
+    pub barred: BTreeSet<Key>,
+    /// Whether some bar cannot be recorded. Then nobody may be sent anything new, as they could pass it on.
+    pub is_withholding: bool,
+    me: Key,
+    held: Arc<Held>,
+    recorded: Arc<Recorded>,
+    /// What is held and what is recorded together, the latest dossier first.
+    known: Arc<[Transcript]>,
+    /// What the user should record next.
+    due: Arc<[Transcription]>,
+}
+
+/// What was learned from the user's own copy of the latest earlier dossier that they hold.
+#[derive(Debug, Default)]
+struct Held {
+    transcripts: Vec<Transcript>,
+    hindsight: Hindsight,
+    /// See [`Source::is_mover_trusted`].
+    is_mover_trusted: bool,
+    /// Whether each earlier mover is trusted too, or the user holds nothing from before that move.
+    are_earlier_movers_trusted: bool,
+}
+
+/// The earlier dossier from which the user's laptop could pass things on to the new one.
+#[derive(Clone, Copy, Debug)]
+pub struct Source {
+    /// Which that is.
+    pub dossier: OpId,
+    /// Whether it may.
+    pub is_mover_trusted: bool,
+}
+
+impl Inheritance {
+    /// That of the user `me`, before it has been [reviewed](Inheritance::review).
+    pub fn new(origin: Origin, me: Key) -> Self {
+        let (missed, barred, held, recorded, known, due) = Default::default();
+        Self { origin, missed, barred, is_withholding: false, me, held, recorded, known, due }
+    }
+
+    /// The dossiers from which the move says that this one comes, the latest first.
+    pub fn ancestors(&self) -> Vec<OpId> {
+        self.recorded.by_move.iter().map(Transcript::dossier).collect()
+    }
+
+    /// Takes in the user's copy of an `old` dossier, with what that inherits, unless a later one is held.
+    /// Says whether there was news. Nothing of it is passed on unless the mover `is_trusted`.
+    pub fn heed(
+        &mut self,
+        new: &View,
+        old: &Dossier,
+        its: Option<&Self>,
+        is_trusted: bool,
+    ) -> bool {
+        let (permissions, mover) = (old.permissions(), self.origin.mover);
+        let is_held =
+            |&it: &OpId| it == old.id() || self.source().is_some_and(|held| held.dossier == it);
+        if self.ancestors().into_iter().find(is_held) != Some(old.id()) {
+            return false;
+        }
+        let pointer = self.origin.pointer(&old.now(), new.dossier.id());
+        let behind_pointer = pointer.filter(|_| old.id() == self.origin.dossier).map(|pointer| {
+            let heads = old.graph().piece(pointer.op).after().iter();
+            permissions.ledger.history(heads.filter_map(|&head| old.graph().entry_of(head)))
+        });
+        let unexcused = its.map(|it| it.barred.clone()).filter(|it| it.contains(&mover));
+        let earlier = its.into_iter().flat_map(|it| it.known.iter().cloned());
+        let outline = |it: &Self| {
+            (Vec::from_iter(it.known.iter().map(|it| it.ledger.len())), it.may_tell_all())
+        };
+        let before = outline(self);
+        self.held = Arc::new(Held {
+            transcripts: [Transcript::of(old)].into_iter().chain(earlier).collect(),
+            hindsight: Hindsight { behind_pointer, unexcused: unexcused.unwrap_or_default() },
+            is_mover_trusted: is_trusted,
+            are_earlier_movers_trusted: its.is_none_or(Self::may_tell_all),
+        });
+        self.combine();
+        before != outline(self)
+    }
+
+    /// The latest of the earlier dossiers that the user holds.
+    pub fn source(&self) -> Option<Source> {
+        let Held { transcripts, is_mover_trusted, .. } = &*self.held;
+        Some(Source {
+            dossier: transcripts.first()?.dossier(),
+            is_mover_trusted: *is_mover_trusted,
+        })
+    }
+
+    /// Works out afresh who is barred in the new dossier, and what is to be recorded there.
+    pub fn review(&mut self, new: &View) {
+        if let Some(recorded) = self.recorded.reread(new, self.origin.dossier, self.me) {
+            self.recorded = Arc::new(recorded);
+            self.combine();
+        }
+        self.barred = new.bars(&self.origin, &self.missed);
+        let barred_by = |transcripts: &[_]| new.bars(&self.origin, &self.missed_in(transcripts));
+        let is_needed = new.require(self.me, Role::Editor).is_ok()
+            && !(self.barred.is_empty() && barred_by(&self.recorded.by_anyone).is_empty());
+        if !is_needed {
+            (self.due, self.is_withholding) = Default::default();
+            return;
+        }
+        let due = self.unrecorded_for(new);
+        let told = Vec::from_iter(self.recorded.by_user.iter().map(|it| it.clone().with(&due)));
+        (self.is_withholding, self.due) = (!barred_by(&told).is_superset(&self.barred), due.into());
+    }
+
+    /// What the user should sign, so that whoever gets their next edit knows whom they bar.
+    pub fn due(&self) -> Vec<Edit> {
+        self.due.iter().cloned().map(record).collect()
+    }
+
+    /// The removals that seem to have missed the move, to a member who has only the records.
+    pub fn missed_by_record(&self) -> Vec<MissedRemoval> {
+        self.missed_in(&self.recorded.by_anyone)
+    }
+
+    /// The records with which a move from the `old` dossier begins, given what that inherits. A history
+    /// that is too long is left out, since no flood may hinder a move or follow it to the new dossier.
+    pub fn bequest(old: &Dossier, its: Option<&Self>) -> Vec<Edit> {
+        let earlier = its.map_or(&[][..], |it| match it.may_tell_all() {
+            true => &it.known,
+            false => &it.recorded.by_anyone,
+        });
+        let (mut records, mut room_bytes) = (Vec::new(), limits::TRANSCRIBED_BYTES);
+        for transcript in [&Transcript::of(old)].into_iter().chain(earlier) {
+            let choices = [transcript.ledger.entries().collect(), transcript.deciding(|_| true)];
+            let fit = |entries: Vec<Entry>| fitting(transcript.records(entries), room_bytes);
+            let Some(chosen) = choices.into_iter().find_map(fit) else { break };
+            room_bytes -= chosen.iter().map(Transcription::size_bytes).sum::<usize>();
+            records.extend(chosen.into_iter().map(record));
+        }
+        records
+    }
+
+    fn may_tell_all(&self) -> bool {
+        let Held { transcripts, is_mover_trusted, are_earlier_movers_trusted, .. } = &*self.held;
+        transcripts.is_empty() || *is_mover_trusted && *are_earlier_movers_trusted
+    }
+
+    fn combine(&mut self) {
+        let (Held { transcripts: held, hindsight, .. }, recorded) =
+            (&*self.held, &self.recorded.by_anyone);
+        let combine = |dossier| {
+            let recorded = Transcript::among(recorded, dossier);
+            let Some(held) = Transcript::among(held, dossier) else { return recorded.cloned() };
+            let records = recorded.into_iter().flat_map(|it| it.records(it.ledger.entries()));
+            Some(held.clone().with(&Vec::from_iter(records)))
+        };
+        let dossiers = lineage(recorded.iter().chain(held).map(Transcript::dossier));
+        self.known = dossiers.into_iter().filter_map(combine).collect();
+        let by_move = &self.recorded.by_move;
+        self.missed = self.origin.missed_removals(&self.known, by_move, hindsight);
+    }
+
+    fn missed_in(&self, transcripts: &[Transcript]) -> Vec<MissedRemoval> {
+        self.origin.missed_removals(transcripts, &self.recorded.by_move, &Hindsight::default())
+    }
+
+    /// The records that the user lacks of all that decides the bars, or failing that, of just the
+    /// revocations behind them.
+    fn unrecorded_for(&self, new: &View) -> Vec<Transcription> {
+        let is_barring =
+            |it: &&MissedRemoval| new.is_binding(it) && new.is_unsettled(it, &self.barred);
+        let revocations = |it: &Transcript| {
+            let barring = self.missed.iter().filter(is_barring);
+            barring.filter_map(|missed| it.ledger.find(missed.revocation)).collect()
+        };
+        self.unrecorded(|it| it.deciding(|who| self.origin.carried.contains_key(&who)))
+            .or_else(|| self.unrecorded(revocations))
+            .unwrap_or_default()
+    }
+
+    /// The records that the user lacks of the `wanted` entries and their past, if they fit and may all
+    /// be told. Even an untrusted mover may know what is recorded already, and the past of his removal.
+    fn unrecorded(&self, wanted: impl Fn(&Transcript) -> Vec<Entry>) -> Option<Vec<Transcription>> {
+        let Recorded { by_user, by_anyone, room_bytes, .. } = &*self.recorded;
+        let mut records = Vec::new();
+        for ((known, own), all) in self.known.iter().zip(by_user).zip(by_anyone) {
+            let ledger = &known.ledger;
+            let movers = ledger.history(ledger.revocations_of(self.origin.mover).iter().copied());
+            let may_tell = |id| {
+                self.may_tell_all()
+                    || all.holds(id)
+                    || ledger.find(id).is_some_and(|it| movers.contains(it.0))
+            };
+            let lacking = known.records(wanted(known)).filter(|it| !own.holds(it.id()));
+            let lacking = fitting(lacking, *room_bytes)?;
+            lacking.iter().all(|it| may_tell(it.id())).then(|| records.extend(lacking))?;
+        }
+        fitting(records.into_iter(), *room_bytes)
+    }
+}
+
+fn record(transcription: Transcription) -> Edit {
+    Edit::Set { setting: Setting::Transcribed(Box::new(transcription)), replaces: None }
+}

@@ -1,0 +1,95 @@
+//! Reading the transcripts that a dossier's own edits hold.
+//!
+//! A record proves itself, so it is read whoever signed it and whether or not it is excluded. Otherwise
+//! a barred admin could lift his bar by removing whoever had recorded it.
+
+use std::collections::BTreeMap;
+
+use super::{View, transcript::Transcript};
+use crate::{Edit, Key, Op, OpId, Setting, Signature, Transcription, graph::Effect, limits};
+
+/// What a member who lacks the earlier dossiers knows of them. Each list has the latest dossier first.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Recorded {
+    /// What the move itself recorded, which is what the mover had seen.
+    pub by_move: Vec<Transcript>,
+    /// That, and the user's records. Whoever gets the user's next edit has at least these.
+    pub by_user: Vec<Transcript>,
+    /// That, and everyone's records.
+    pub by_anyone: Vec<Transcript>,
+    /// How much more the user may record.
+    pub room_bytes: usize,
+    /// How many records there were.
+    count: Option<usize>,
+    /// Whether each signature is good, so that none is checked twice.
+    checked: BTreeMap<(OpId, Signature), bool>,
+}
+
+impl Recorded {
+    /// Reads afresh a dossier that was moved from `old`, unless it has no new record.
+    pub fn reread(&self, view: &View, old: OpId, me: Key) -> Option<Self> {
+        let graph = view.graph();
+        let settings = view.dossier.catalogue.settings.iter();
+        let mut later = Vec::from_iter(settings.filter_map(|&op| view.record_in(op)));
+        let count = Some(later.len()).filter(|&it| self.count != Some(it))?;
+        let first = view.records_of_move();
+        later.retain(|(op, _)| first.binary_search_by_key(op, |&(op, _)| op).is_err());
+        // In the order of their names, the records of someone who forks read the same everywhere.
+        later.sort_by_cached_key(|&(op, _)| graph.name(op));
+        let mut spent = BTreeMap::<Key, usize>::new();
+        for &(op, record) in &later {
+            *spent.entry(graph.author(op)).or_default() += record.size_bytes();
+        }
+        later.retain(|&(op, _)| spent[&graph.author(op)] <= limits::TRANSCRIBED_BYTES);
+
+        let mut checked = self.checked.clone();
+        let mut is_genuine = |(_, it): &(Op, &Transcription)| {
+            *checked.entry((it.id(), it.signature)).or_insert_with(|| it.is_genuine())
+        };
+        let first = Vec::from_iter(first.into_iter().filter(&mut is_genuine).map(|(_, it)| it));
+        later.retain(is_genuine);
+        let dossiers = lineage([old].into_iter().chain(first.iter().map(|it| it.dossier)));
+        let by_move = dossiers.into_iter().map(|it| Transcript::new(it).with(first.clone()));
+        let by_move = Vec::from_iter(by_move);
+        let with_those_of = |is_read: &dyn Fn(Key) -> bool| {
+            let records = later.iter().filter(|&&(op, _)| is_read(graph.author(op)));
+            by_move.iter().map(|it| it.clone().with(records.clone().map(|&(_, it)| it))).collect()
+        };
+        let (by_user, by_anyone) = (with_those_of(&|it| it == me), with_those_of(&|_| true));
+        let room_bytes = limits::TRANSCRIBED_BYTES.saturating_sub(*spent.get(&me).unwrap_or(&0));
+        Some(Self { by_move, by_user, by_anyone, room_bytes, count: Some(count), checked })
+    }
+}
+
+/// Each of these dossiers once, for as many moves back as are heeded.
+pub(super) fn lineage(dossiers: impl Iterator<Item = OpId>) -> Vec<OpId> {
+    let mut distinct = Vec::new();
+    for dossier in dossiers {
+        if !distinct.contains(&dossier) && distinct.len() < limits::MOVES_HEEDED {
+            distinct.push(dossier);
+        }
+    }
+    distinct
+}
+
+impl View<'_> {
+    /// The records that directly follow the founder's first edit, as far as the limit.
+    fn records_of_move(&self) -> Vec<(Op, &Transcription)> {
+        let (graph, mut spent_bytes) = (self.graph(), 0);
+        let Some(first) = self.founders_first_edit() else { return Vec::new() };
+        let branch = graph.branch(graph.position(first).0);
+        let records = (1..branch.seqs.end).map_while(|seq| self.record_in(branch.op_at(seq)));
+        let fits = |(_, record): &(Op, &Transcription)| {
+            spent_bytes += record.size_bytes();
+            spent_bytes <= limits::TRANSCRIBED_BYTES
+        };
+        records.take_while(fits).collect()
+    }
+
+    fn record_in(&self, op: Op) -> Option<(Op, &Transcription)> {
+        match self.graph().piece(op).effect() {
+            Effect::Edit(Edit::Set { setting: Setting::Transcribed(it), .. }) => Some((op, it)),
+            _ => None,
+        }
+    }
+}

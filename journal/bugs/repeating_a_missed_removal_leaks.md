@@ -1,0 +1,13 @@
+# Repeating a missed removal handed its subject all that had been withheld
+
+**How it showed.** The check of the promises barred Dee for five seconds, in which she got nothing. An admin then revoked her in the new dossier, as the alert says, and she got all 381 words of that time.
+
+**Cause.** Someone who is removed may read the past of their removal, and the repetition had the withheld text in its past.
+
+**Fix.** While a move bars anyone, permission operations link no edits but those that a revocation keeps, as after a lost notice (`review_soundness`).
+
+**Cost.** An admin who is appointed meanwhile can reach further back with `--since`. The work of someone else who is removed or demoted meanwhile is kept by that revocation, and so is still in the past of the repetition.
+
+**Test.** `moving_transcripts::repeating_a_missed_removal_hands_its_subject_nothing_that_was_withheld`, which failed before the fix.
+
+**Attack.** Nobody but its author has tried to break this fix.
