@@ -77,6 +77,10 @@ These checks were weaker than the promises when the fixing began.
 
 - The audit's *synced* excuses a sync if its answer had a caveat *and* one of the two has word that either is removed. [Seed 11203](promise-checks.md#5d596bdb-before-the-last-round-of-fixes) failed without that,
   though the promise allows for a caveat. A doctored record shows that neither excuses it alone.
+- `exhibits::an_exhibit_follows_an_escape_whose_pointer_has_been_excluded` demanded that a ticket alone bring the file, which [is the leak](bugs/false_move_draws_out_exhibits_and_removals.md). It now demands
+  that the file stay, that `status` say why, and that it follow after `--trust-mover`. `leaks_to_a_false_successor` lets Ben's sync fail, and then also looks for the leaks once he sends again.
+- `a_false_record_of_a_bar_counts_only_while_its_signer_is_an_admin` demanded that an admin's forgery be believed. As `a_forged_or_replayed_revocation_bars_nobody_whoever_records_it`, it demands that none is.
+  The three expected failures about moves lost their marks and gained assertions, and `a_mover_whose_new_dossier_names_no_origin…` now damages a record.
 - `net streams::after_a_flood_of_strangers_from_one_host_only_known_keys_are_answered` demanded that strangers be refused after the first 512, to bound what iroh keeps. [Nothing is kept now](bugs/endpoint_remembers_every_key.md), so
   it demands that 600 are answered, and then the known key. `hub_abuse.rs` and `departed_keys.rs` hold the memory to their old limits.
 - `nor_does_one_that_dawdles_during_an_approval` lost its mark, and now also demands that the other command succeeds.
