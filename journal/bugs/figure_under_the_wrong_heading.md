@@ -6,8 +6,8 @@
 
 **Fix.** The peer lists a row with more or fewer cells than its first row among the collisions, and offers each way to make it fit (`content/misplaced/ragged.rs`). Undo and redo refuse to remove a rule or a line's end beside a colleague's later words.
 
-**Cost.** Listing collisions now reads the formatting of every formatted document. Ragged tables that were imported earlier are marked. A row that is added while one column is added and another deleted has the right count, and is not marked.
+**Cost.** Listing collisions now reads the formatting of every formatted document. Ragged tables that were imported earlier are marked.
 
 **Test.** Those tests, in `web/tests/faithful-editing.test.ts`, which failed before the fix. `web/tests/misplaced.test.ts` settles the marks.
 
-**Attack.** A second engineer ran the tests on 27b17ac, where they fail, [had the marks counted everywhere](misplaced_words_are_not_counted.md), and wrote a test of [the row that is still unmarked](row_added_while_a_column_is_replaced.md).
+**Attack.** A second engineer ran the tests on 27b17ac, where they fail, [had the marks counted everywhere](misplaced_words_are_not_counted.md), and wrote a test of [a row that was still unmarked](row_added_while_a_column_is_replaced.md).

@@ -5,7 +5,6 @@ import type { RichText } from "../src/format/formatting";
 import { fromMarkdown } from "../src/import/markdown";
 import type { Collision } from "../src/peer/types";
 import { saved } from "./support/formatted";
-import { knownBug } from "./support/known-bug";
 import type { Laptop } from "./support/laptop";
 import { DOCUMENT, type Office, press, sheet, test, visit } from "./support/office";
 
@@ -117,24 +116,54 @@ test("a preview counts the rows that an exclusion would leave ragged", async ({ 
   expect(misplaced).toMatchObject([{ document, text: "Port\t1\t2" }]);
 });
 
-knownBug(
-  "a row that is added while a colleague adds one column and deletes another is marked",
-  /900 is under the new heading, unmarked/,
-  async ({ office }) => {
-    const [ann, ben] = await office.found(table("Party\tOwed\tPaid", "Port\t100\t20"), {
-      Ben: "editor",
-    });
-    await Promise.all([ann.disconnect(), ben.disconnect()]);
-    const edit = (at: number, insert: string, deleted = 0) =>
-      office.ask(ann, "edit", { document: DOCUMENT, at, insert, delete: deleted });
-    await edit(24, "", 3);
-    await edit(10, "", 5);
-    await edit(15, "\t");
-    await edit(5, "\tLate");
-    await office.insert(ben, 27, "\nPilot\t900\t60");
-    await office.sync(ben, ann);
-    const isWrong = (await office.text(ann)) === "Party\tLate\tOwed\nPort\t\t100\nPilot\t900\t60";
-    const { total } = await office.ask(ann, "collisions");
-    expect(isWrong && !total, "900 is under the new heading, unmarked").toBe(false);
-  },
-);
+/** Has someone put a column "Late" before "Owed", and delete the column "Paid". */
+async function replaceColumn(office: Office, who: Laptop) {
+  const edits = [
+    [24, "", 3],
+    [10, "", 5],
+    [15, "\t", 0],
+    [5, "\tLate", 0],
+  ];
+  for (const [at, insert, deleted] of edits)
+    await office.ask(who, "edit", { document: DOCUMENT, at, insert, delete: deleted });
+}
+
+const DEBTS = table("Party\tOwed\tPaid", "Port\t100\t20");
+
+test("a row that is added while a colleague adds one column and deletes another is marked", async ({
+  office,
+}) => {
+  const [ann, ben] = await office.found(DEBTS, { Ben: "editor" });
+  await Promise.all([ann.disconnect(), ben.disconnect()]);
+  await replaceColumn(office, ann);
+  await office.insert(ben, 27, "\nPilot\t900\t60");
+  await office.sync(ben, ann);
+  await office.insert(ben, 38, "\nTug\t\t70");
+  await office.sync(ben, ann);
+  const text = "Party\tLate\tOwed\nPort\t\t100\nPilot\t900\t60\nTug\t\t70";
+  expect(await office.text(ann)).toBe(text);
+  const { listed } = await office.ask(ann, "collisions");
+  expect(listed).toMatchObject([{ misplacement: "shifted_row", text: "Pilot\t900\t60" }]);
+  expect((await office.ask(ben, "collisions")).listed).toEqual(listed);
+  expect((await office.ask(ann, "preview-move", {})).collisions).toBe(1);
+
+  await press(await office.open(ben), "Keep it as it reads");
+  await expect.poll(async () => (await office.ask(ann, "collisions")).total).toBe(0);
+  expect(await office.text(ann)).toBe(text);
+});
+
+test("so is a row that was made for columns which an exclusion has taken back", async ({
+  office,
+}) => {
+  const [ann, dee] = await office.found(DEBTS, { Dee: "editor" });
+  await replaceColumn(office, dee);
+  await office.sync(ann, dee);
+  await office.insert(ann, 25, "\nPilot\t900\t60");
+  expect((await office.ask(ann, "collisions")).total).toBe(0);
+  const { op: since } = (await office.ask(ann, `stints/${dee.key}`)).at(-1);
+  await office.ask(ann, "revoke", { who: dee.key, since });
+  const { listed } = await office.ask(ann, "collisions");
+  const shifted = listed.find((it: Collision) => it.text.startsWith("Pilot"));
+  await office.ask(ann, "choose", { collision: shifted.id });
+  expect(JSON.stringify(await office.ask(ann, "collisions"))).not.toContain("shifted_row");
+});

@@ -138,6 +138,8 @@ function Card({ dossier, surface, collision }: Props & { collision: Collision })
 function causeOf({ follows_exclusion, follows_move, misplacement }: Collision): string {
   if (misplacement === "ragged_row")
     return "This row has more or fewer cells than its table, so a figure may be under the wrong heading.";
+  if (misplacement === "shifted_row")
+    return "This row was made while its table had other columns, so a figure may be under the wrong heading.";
   if (misplacement)
     return "Words that were typed elsewhere have landed at the end of a new footnote or row.";
   if (follows_exclusion) return "An edit to it was excluded.";

@@ -56,8 +56,9 @@ impl Contents {
             }
         }
         let sentences = collisions.iter().map(|it| (it.document.op, dossier.position_of(it.first)));
-        let strays = Layout::all(dossier, None).flat_map(|it| Vec::from_iter(it.strays()));
-        for (document, at) in sentences.chain(strays) {
+        let misplaced =
+            Layout::all(dossier, None).flat_map(|it| Vec::from_iter(it.faults_of_history()));
+        for (document, at) in sentences.chain(misplaced) {
             if let Some(document) = documents.get_mut(&document) {
                 document.collisions.push(at);
             }

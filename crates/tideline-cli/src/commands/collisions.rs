@@ -73,6 +73,7 @@ fn with_wordings(collision: &Collision) -> Vec<String> {
     };
     let trouble = match collision.misplacement {
         Some(Misplacement::RaggedRow) => "a row does not fit its table's headings".into(),
+        Some(Misplacement::ShiftedRow) => "a row was made for other columns".into(),
         Some(Misplacement::StrayText) => "words have strayed into a new footnote or row".into(),
         None => format!("{cause} has left"),
     };

@@ -119,8 +119,13 @@ impl<'a> Author<'a> {
         let deleted = splice.deleted.iter().flat_map(|chars| [chars.start, chars.end - 1]);
         let touched = deleted.chain((!text.is_empty()).then_some(splice.anchor.char));
         // Text that was signed in this draft is not placed yet, and nobody else has changed it.
-        let placed = touched.filter(|&char| !drafted.contains(&dossier.graph.origin(char).0));
-        let edits = self.recorder.before_changing(dossier, placed);
+        let is_placed = |&char: &Char| !drafted.contains(&dossier.graph.origin(char).0);
+        let mut edits = self.recorder.before_changing(dossier, touched.filter(is_placed));
+        // A tab may part two cells of a row, whose meaning hangs on headings in another sentence.
+        let place = Some(splice.anchor.char).filter(|it| text.contains('\t') && is_placed(it));
+        if place.is_some_and(|it| dossier.now().has_formats(dossier.root_of(it))) {
+            edits.extend(self.recorder.record_all(dossier));
+        }
         edits.iter().try_for_each(|edit| self.edit(edit).map(drop))
     }
 

@@ -1,10 +1,11 @@
 //! Words that a merge has left in the wrong place, though every sentence reads as someone wrote it:
 //! figures under another heading, and text inside a footnote or a row that it was not typed in.
 //!
-//! These are listed and settled along with the collisions. They follow from the text and its
-//! formatting alone, so settling one is an ordinary edit, and no record of it is needed.
+//! These are listed and settled along with the collisions. They follow from the text, its formatting
+//! and who had seen what, so settling one is an ordinary edit, and no record of it is needed.
 
 mod ragged;
+mod shifted;
 mod strays;
 
 use std::{
@@ -28,6 +29,8 @@ const MOST_CELLS: usize = 63;
 pub enum Misplacement {
     /// A row has more or fewer cells than the first of its table.
     RaggedRow,
+    /// A row was made for other columns than its table has now.
+    ShiftedRow,
     /// They were typed where someone else was beginning a footnote or a row, and are now inside it.
     StrayText,
 }
@@ -47,8 +50,10 @@ struct Finding {
 }
 
 enum Fault {
-    /// The first row of its table is the paragraph with this index.
-    Ragged { first_row: usize },
+    /// The rows of its table are the paragraphs with these indices.
+    Ragged { table: Range<usize> },
+    /// It is a row that was made for other columns.
+    Shifted,
     /// The text from this position on was not typed in it.
     Stray { from: usize },
 }
@@ -114,10 +119,18 @@ impl<'a> Layout<'a> {
             let style = styles.range(..=start).next_back().filter(|(_, (end, _))| start < *end);
             let positions = start..start + line.len();
             start = positions.end + 1;
-            if let Some((_, &(_, is_row))) = style {
-                let cells = is_row.then(|| line.split(|&char| char == '\t').count());
-                paragraphs
-                    .push(Paragraph { positions, cells: cells.filter(|&it| it <= MOST_CELLS) });
+            let cells = line.split(|&char| char == '\t').count();
+            // The command line sets no styles, so a row that it adds to the end of a table has none.
+            let is_like_above = paragraphs.last().is_some_and(|above: &Paragraph| {
+                above.positions.end + 1 == positions.start
+                    && above.cells == Some(cells)
+                    && cells > 1
+            });
+            if let Some(is_row) =
+                style.map(|(_, &(_, is_row))| is_row).or(is_like_above.then_some(true))
+            {
+                let cells = (is_row && cells <= MOST_CELLS).then_some(cells);
+                paragraphs.push(Paragraph { positions, cells });
             }
         }
         Some(Self { dossier, document, text, spans, paragraphs })
@@ -146,11 +159,12 @@ impl<'a> Layout<'a> {
         findings.into_iter().map(|finding| self.describe(&finding))
     }
 
-    /// The document, and the last position of each stretch of stray text in it. A copy of the text
-    /// would not show these, as it shows a ragged row.
-    pub fn strays(&self) -> impl Iterator<Item = (Op, u32)> {
-        let ends = strays::find(self).into_iter().map(|(it, _)| self.paragraphs[it].positions.end);
-        ends.map(|end| (self.document.op, end as u32 - 1))
+    /// The document, and the last position of each marked paragraph in it whose fault a copy of the text
+    /// would not show, as it shows a ragged row.
+    pub fn faults_of_history(&self) -> impl Iterator<Item = (Op, u32)> {
+        let unseen =
+            self.findings().into_iter().filter(|it| !matches!(it.fault, Fault::Ragged { .. }));
+        unseen.map(|it| (self.document.op, self.paragraphs[it.paragraph].positions.end as u32 - 1))
     }
 
     /// The edit that a choice asks for, if it is a choice for one of this document's marks.
@@ -171,13 +185,15 @@ impl<'a> Layout<'a> {
 
     /// At most one for each paragraph. Stray text comes first, since it may be what makes a row ragged.
     fn findings(&self) -> Vec<Finding> {
-        let faults = BTreeMap::from_iter(ragged::find(self).into_iter().chain(strays::find(self)));
+        let faults = [shifted::find(self), ragged::find(self), strays::find(self)];
+        let faults = BTreeMap::from_iter(faults.into_iter().flatten());
         faults.into_iter().map(|(paragraph, fault)| Finding { paragraph, fault }).collect()
     }
 
     fn offer(&self, finding: &Finding) -> Offer {
         match finding.fault {
-            Fault::Ragged { first_row } => ragged::offer(self, finding.paragraph, first_row),
+            Fault::Ragged { ref table } => ragged::offer(self, finding.paragraph, table.clone()),
+            Fault::Shifted => shifted::offer(self, finding.paragraph),
             Fault::Stray { from } => strays::offer(self, finding.paragraph, from),
         }
     }
@@ -186,7 +202,8 @@ impl<'a> Layout<'a> {
     fn id_of(&self, finding: &Finding) -> String {
         let positions = &self.paragraphs[finding.paragraph].positions;
         let measure = match finding.fault {
-            Fault::Ragged { first_row } => self.paragraphs[first_row].cells.unwrap_or(0),
+            Fault::Ragged { ref table } => self.paragraphs[table.start].cells.unwrap_or(0),
+            Fault::Shifted => 0,
             Fault::Stray { from } => from,
         };
         let text = self.spell(positions.clone());
@@ -214,6 +231,7 @@ impl<'a> Layout<'a> {
             follows_move: false,
             misplacement: Some(match finding.fault {
                 Fault::Ragged { .. } => Misplacement::RaggedRow,
+                Fault::Shifted => Misplacement::ShiftedRow,
                 Fault::Stray { .. } => Misplacement::StrayText,
             }),
             wordings: wordings.iter().map(wording).collect(),
@@ -258,6 +276,21 @@ impl<'a> Layout<'a> {
             Insert::Tabs(count) => "\t".repeat(*count),
             Insert::Copy(source) => self.spell(source.clone()),
         }
+    }
+
+    /// The indices of the rows of each table.
+    fn tables(&self) -> impl Iterator<Item = Range<usize>> {
+        let is_row = |index: usize| self.paragraphs.get(index).is_some_and(|it| it.cells.is_some());
+        let continues = move |it| is_row(it) && self.adjoins_previous(it) && is_row(it - 1);
+        let firsts = (0..self.paragraphs.len()).filter(move |&it| is_row(it) && !continues(it));
+        firsts.map(move |first| {
+            first..first + 1 + (first + 1..).take_while(|&it| continues(it)).count()
+        })
+    }
+
+    /// The positions of the tabs in the paragraph with this index.
+    fn tabs(&self, index: usize) -> impl Iterator<Item = usize> {
+        self.paragraphs[index].positions.clone().filter(|&at| self.text[at] == '\t')
     }
 
     /// Whether the paragraph with this index comes straight after the one before it in the list.

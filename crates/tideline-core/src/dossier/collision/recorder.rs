@@ -232,14 +232,20 @@ impl Recorder {
         (!is_watched).then_some(sides)
     }
 
+    /// The records of all that the author has seen, in whatever sentence.
+    pub(crate) fn record_all(&mut self, dossier: &Dossier) -> Vec<Edit> {
+        if self.has_recorded_all {
+            return Vec::new();
+        }
+        let records = self.records(dossier, everyone(dossier));
+        self.has_recorded_all = true;
+        records
+    }
+
     /// The records of all that the author has seen, and a doubt at each end of their change. Only
     /// the sentences at its ends outlast it.
     fn doubts(&mut self, dossier: &Dossier, ends: [Char; 2], positions: &Range<u32>) -> Vec<Edit> {
-        let mut edits = Vec::new();
-        if !self.has_recorded_all {
-            edits = self.records(dossier, everyone(dossier));
-            self.has_recorded_all = true;
-        }
+        let mut edits = self.record_all(dossier);
         let mut logs = dossier.graph.branches().filter(|it| it.1.log == Log::Edits);
         let has_colleagues = logs.nth(1).is_some();
         // Whoever types on, having seen nothing new, can hide nothing that their last keystroke did not.

@@ -159,14 +159,14 @@ impl Sightings {
 }
 
 impl Dossier {
-    /// Whether the author of `edit` had seen `other` on making it.
-    pub(super) fn had_seen(&self, edit: Op, other: Op) -> bool {
+    /// Whether the author of `edit` had seen `other` on making it, as far as their records say.
+    pub fn had_seen(&self, edit: Op, other: Op) -> bool {
         let (branch, seq) = self.graph.position(other);
         seq < self.collision_index.sightings.horizon(&self.graph, edit, branch)
     }
 
     /// Whether neither of two edits had seen the other.
-    pub(super) fn are_concurrent(&self, [one, other]: [Op; 2]) -> bool {
+    pub fn are_concurrent(&self, [one, other]: [Op; 2]) -> bool {
         !self.had_seen(one, other) && !self.had_seen(other, one)
     }
 }
