@@ -84,3 +84,11 @@ These checks were weaker than the promises when the fixing began.
 - `net streams::after_a_flood_of_strangers_from_one_host_only_known_keys_are_answered` demanded that strangers be refused after the first 512, to bound what iroh keeps. [Nothing is kept now](bugs/endpoint_remembers_every_key.md), so
   it demands that 600 are answered, and then the known key. `hub_abuse.rs` and `departed_keys.rs` hold the memory to their old limits.
 - `nor_does_one_that_dawdles_during_an_approval` lost its mark, and now also demands that the other command succeeds.
+
+## The editor's, not yet checked
+
+| The test | What changed | Why |
+|---|---|---|
+| "the browser is started with only the path of a private page" | It takes the token from the peer's answer, and not from the browser's storage | The token is no longer stored |
+| "a page that was loaded from whoever had the port…" | It moved to `squatter.test.ts`. His page comes from a real server, and also tries a code, the storage, the cache and a window | It was expected to fail |
+| "a row that is added while a colleague adds one column…" | It requires the mark itself on both peers, none on a later row, and that it can be settled | It was expected to fail |

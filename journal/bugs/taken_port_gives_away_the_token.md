@@ -6,10 +6,10 @@
 
 **Fix.** A token lasts for one run. A browser is also given a secret, which it stores as a key that cannot be read. After a restart it answers that run's challenge with it, bound to the page's address (`reentry.rs`).
 
-What remains: if the owner *loads* the address while the other user has it, the browser runs his page as ours. That page cannot read the secret, but can use it if it stays open until the peer returns, and can read unsaved typing or ask for the passphrase. A browser tells pages apart only by their address, so nothing that it stores for this one can prevent this. Storing nothing would, at the price of a new code after every restart and reload.
+A page that the owner *loads* from him meanwhile is [another bug](page_from_a_taken_port_gets_in.md).
 
 **Cost.** Programs must read the token again after each restart. A browser needs a code once more after the upgrade.
 
-**Test.** "what a page sends to whoever has its port is of no use afterwards", in `web/tests/entry.test.ts`. Only the story was seen to fail without the fix. What remains is the known bug beside it, "a page that was loaded from whoever had the port".
+**Test.** "what a page sends to whoever has its port is of no use afterwards", in `web/tests/entry.test.ts`. Only the story was seen to fail without the fix.
 
 **Attack.** A second engineer read the check of `Host`, which stops a proof from being passed on from another port, and fixed [the typing that was still sent](taken_port_is_sent_the_typing.md). On 27b17ac the test stops at a route that is not there, so it shows nothing about that build.

@@ -8,7 +8,6 @@ import { createServer } from "node:http";
 import { dirname, join } from "node:path";
 import { pathToFileURL } from "node:url";
 import { expect } from "@playwright/test";
-import { knownBug } from "./support/known-bug";
 import { TIDELINE } from "./support/laptop";
 import { press, test, truth, visit } from "./support/office";
 
@@ -36,9 +35,10 @@ test("the browser is started with only the path of a private page, which lets it
     const [owner, latecomer] = [await browser.newPage(), await browser.newPage()];
     const history: string[] = [];
     owner.on("framenavigated", (frame) => history.push(frame.url()));
+    const passing = owner.waitForResponse("**/api/enter");
     await owner.goto(pathToFileURL(path).href, { waitUntil: "commit" });
     await expect(owner.getByLabel("name")).toBeVisible();
-    const token = await owner.evaluate(() => localStorage.getItem("token")!);
+    const token = /"token":"(\w+)"/.exec(await (await passing).text())![1];
     expect([...history, readFileSync(path, "utf8")].join()).not.toContain(token);
 
     await latecomer.goto(history.find((address) => address.includes("#code="))!);
@@ -160,32 +160,3 @@ test("whoever has the port is not sent the words of a search", async ({ office }
   await expect.poll(() => asked.join()).toMatch(/\/api\/proof|private/);
   expect(asked.join()).not.toContain("private");
 });
-
-knownBug(
-  "a page that was loaded from whoever had the port cannot get in once the peer is back",
-  /his page was let in/,
-  async ({ office }) => {
-    const [ann] = await office.found("Text.");
-    const page = await office.open(ann);
-    await ann.kill();
-    await page.route(`${ann.origin}/`, (it) =>
-      it.fulfill({ contentType: "text/html", body: "His" }),
-    );
-    await page.reload();
-    await ann.up();
-    const isLetIn = await page.evaluate(async () => {
-      const result = <T>(request: IDBRequest<T>) =>
-        new Promise<T>((resolve) => (request.onsuccess = () => resolve(request.result)));
-      const database = await result(indexedDB.open("tideline"));
-      const key = await result(database.transaction("keys").objectStore("keys").get("entry"));
-      const { challenge } = await (await fetch("/api/reentry")).json();
-      const message = new TextEncoder().encode(`${location.host} ${challenge}`);
-      const signed = new Uint8Array(await crypto.subtle.sign("HMAC", key, message));
-      const proof = Array.from(signed, (byte) => byte.toString(16).padStart(2, "0")).join("");
-      const headers = { "content-type": "application/json" };
-      const body = JSON.stringify({ proof });
-      return (await fetch("/api/reentry", { method: "POST", headers, body })).ok;
-    });
-    expect(isLetIn, "his page was let in").toBe(false);
-  },
-);

@@ -42,6 +42,8 @@ mod sealing;
 mod server;
 mod service;
 mod sharing;
+mod socket_owner;
+mod stamp;
 mod status;
 mod terms;
 

@@ -7,6 +7,7 @@
 use std::{
     collections::VecDeque,
     io::{self, IoSlice},
+    net::SocketAddr,
     pin::Pin,
     sync::{Arc, Mutex, PoisonError},
     task::{Context, Poll},
@@ -22,8 +23,11 @@ use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::{TcpListener, TcpStream},
     sync::oneshot,
+    task::spawn_blocking,
     time::{Instant, sleep_until},
 };
+
+use crate::socket_owner::is_another_users;
 
 /// How many connections may be open that have not shown the token. A process may have as few as 256
 /// files, and a browser opens six connections for the editor's pages.
@@ -40,9 +44,26 @@ pub(crate) struct Lobby {
 
 /// One connection's place in the [`Lobby`], for as long as it has one.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Place(Arc<Mutex<Option<oneshot::Sender<()>>>>);
+pub(crate) struct Place {
+    eviction: Arc<Mutex<Option<oneshot::Sender<()>>>>,
+    /// The near end of the connection and the far one.
+    ends: Option<(SocketAddr, SocketAddr)>,
+}
 
 impl Place {
+    /// Whether the connection was made by the user who runs this peer, as far as the system says.
+    pub async fn is_own_users(&self) -> bool {
+        let Some((near, far)) = self.ends else { return false };
+        // Anyone can cause this, and each asking takes a thread and a file, so they take turns.
+        static TURN: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
+        let turn = TURN.lock().await;
+        let ask = move || {
+            let _turn = turn;
+            !is_another_users(near, far)
+        };
+        spawn_blocking(ask).await.unwrap_or(false)
+    }
+
     /// The connection has shown the token, and may now stay for as long as it likes.
     pub fn admit(&self) {
         self.with_eviction(Option::take);
@@ -59,7 +80,7 @@ impl Place {
     }
 
     fn with_eviction<T>(&self, act: impl FnOnce(&mut Option<oneshot::Sender<()>>) -> T) -> T {
-        act(&mut self.0.lock().unwrap_or_else(PoisonError::into_inner))
+        act(&mut self.eviction.lock().unwrap_or_else(PoisonError::into_inner))
     }
 }
 
@@ -89,11 +110,12 @@ impl Listener for Lobby {
 
     async fn accept(&mut self) -> (Visitor, Place) {
         self.make_room().await;
-        let (stream, _) = Listener::accept(&mut self.listener).await;
+        let (stream, far) = Listener::accept(&mut self.listener).await;
         // Without it an answer is merely slower.
         _ = stream.set_nodelay(true);
         let (evict, eviction) = oneshot::channel();
-        let place = Place(Arc::new(Mutex::new(Some(evict))));
+        let ends = stream.local_addr().ok().map(|near| (near, far));
+        let place = Place { eviction: Arc::new(Mutex::new(Some(evict))), ends };
         self.places.push_back((Instant::now(), place.clone()));
         (Visitor { stream, standing: Standing::Waiting(eviction) }, place)
     }

@@ -1,9 +1,12 @@
 //! Letting a browser back in after a restart.
 //!
 //! While the peer is stopped anyone on this machine can listen on its port, and an open editor would
-//! send them the token. So a token lasts for one run. What lasts longer is a secret that a browser
-//! is given once and never sends: it proves that it has it, for this run and this address alone.
+//! send them the token. So a token lasts for one run. What lasts longer is a secret that a page
+//! holds in its memory and never sends: it proves that it has it, for this run and this address alone.
 //! With the same secret the peer proves itself to the page, before the page sends it any typing.
+//!
+//! A page that has just been loaded has only a key that the browser stores. Any page at this address
+//! can use that, so it counts only together with this run's [`Stamp`].
 
 use std::sync::Arc;
 
@@ -17,17 +20,21 @@ use serde::{Deserialize, Serialize};
 use tideline_store::{Durability, Home};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{Access, Answer, Kind, Problem, Service, entry::not_running, service::random_bytes};
+use crate::{
+    Access, Answer, Kind, Problem, Service, entry::not_running, service::random_bytes, stamp::Stamp,
+};
 
-const SECRET_RECORD: &str = "browser-secret";
+const KEY_RECORD: &str = "browser-secret";
 
 /// What a browser is given when it is let in.
 #[derive(Serialize, ToSchema)]
 pub(crate) struct Pass {
     /// What follows `Authorization: Bearer`, until this peer stops.
     token: String,
-    /// The key, in hexadecimal, with which to answer a later run's challenge.
+    /// In hexadecimal, what answers a later run's challenge. A page must not store it.
     secret: String,
+    /// In hexadecimal, what a browser stores, and answers a challenge with on a stamped page.
+    key: String,
 }
 
 #[derive(Serialize, Deserialize, ToSchema, IntoParams)]
@@ -38,7 +45,7 @@ pub(crate) struct Challenge {
 
 #[derive(Deserialize, ToSchema)]
 pub(crate) struct ChallengeAnswer {
-    /// In hexadecimal, the HMAC-SHA-256 under the secret of the `Host`, a space and the challenge.
+    /// In hexadecimal, the HMAC-SHA-256 under the secret or the key, of the `Host`, a space and the challenge.
     proof: String,
 }
 
@@ -51,11 +58,13 @@ pub(crate) struct PeerProof {
 
 impl Pass {
     pub fn new(home: &Home, token: &str) -> Result<Self, Problem> {
-        if kept_secret(home).is_none() {
+        if kept_key(home).is_none() {
             // On a full disk it is not kept, and the browser will need a code after the next restart.
-            _ = home.records().put(SECRET_RECORD, &random_bytes()?, Durability::Durable);
+            _ = home.records().put(KEY_RECORD, &random_bytes()?, Durability::Durable);
         }
-        Ok(Self { token: token.into(), secret: hex::encode(secret(home, token)) })
+        let (secret, key) =
+            (hex::encode(secret(home, token)), hex::encode(stored_key(home, token)));
+        Ok(Self { token: token.into(), secret, key })
     }
 }
 
@@ -87,13 +96,17 @@ pub(crate) async fn reenter(
 ) -> Answer<Pass> {
     let (Extension(access), home) = (access.ok_or_else(not_running)?, service.peer.home());
     let message = at_host(&headers, &challenge_of(&access));
-    let key = hmac::Key::new(hmac::HMAC_SHA256, &secret(home, &access.token));
-    hmac::verify(&key, message.as_bytes(), &hex::decode(proof).unwrap_or_default()).map_err(
-        |_| {
-            Kind::Unauthenticated
-                .because("this browser is not known here", "`tideline open` lets it in")
-        },
-    )?;
+    let proof = hex::decode(proof).unwrap_or_default();
+    let is_by = |key: &[u8]| {
+        hmac::verify(&hmac::Key::new(hmac::HMAC_SHA256, key), message.as_bytes(), &proof).is_ok()
+    };
+    let is_stamped = Stamp::of(&access.token).is_shown_in(&headers);
+    if !(is_by(&secret(home, &access.token))
+        || is_stamped && is_by(&stored_key(home, &access.token)))
+    {
+        let cause = "this browser is not known here";
+        return Err(Kind::Unauthenticated.because(cause, "`tideline open` lets it in"));
+    }
     Pass::new(home, &access.token).map(Json)
 }
 
@@ -123,13 +136,18 @@ fn challenge_of(access: &Access) -> String {
     hex::encode(blake3::derive_key("tideline challenge for a browser", access.token.as_bytes()))
 }
 
-/// The secret that is kept, or else one that lasts for this run.
-fn secret(home: &Home, token: &str) -> Vec<u8> {
+/// A page can sign with the stored key but cannot read it, and so cannot work this out.
+fn secret(home: &Home, token: &str) -> [u8; 32] {
+    blake3::derive_key("tideline secret of an open page", &stored_key(home, token))
+}
+
+/// The key that is kept, or else one that lasts for this run.
+fn stored_key(home: &Home, token: &str) -> Vec<u8> {
     let passing = || blake3::derive_key("tideline secret for one run", token.as_bytes()).into();
-    kept_secret(home).unwrap_or_else(passing)
+    kept_key(home).unwrap_or_else(passing)
 }
 
 /// A record that cannot be read is as good as none, and is made again.
-fn kept_secret(home: &Home) -> Option<Vec<u8>> {
-    home.records().get(SECRET_RECORD).ok().flatten()
+fn kept_key(home: &Home) -> Option<Vec<u8>> {
+    home.records().get(KEY_RECORD).ok().flatten()
 }

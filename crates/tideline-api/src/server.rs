@@ -34,6 +34,7 @@ use crate::{
     problem, reentry,
     sealing::{self, Unlocking},
     service::random_bytes,
+    stamp::{Stamp, require_stamp},
     status,
 };
 
@@ -128,9 +129,13 @@ fn routes() -> OpenApiRouter<Service> {
 /// What can be asked without the token.
 fn open_routes() -> OpenApiRouter<Service> {
     OpenApiRouter::new()
-        .routes(routes!(entry::enter))
         .routes(routes!(reentry::challenge, reentry::reenter))
         .routes(routes!(reentry::prove))
+}
+
+/// What only a stamped page can ask, or a program of this user's.
+fn entry_routes() -> OpenApiRouter<Service> {
+    OpenApiRouter::new().routes(routes!(entry::enter))
 }
 
 /// What can be asked while the home is sealed.
@@ -149,7 +154,7 @@ pub fn router(service: Service) -> Router {
 
 /// The API's description of itself. It is built when asked for, so an idle peer does not hold it.
 pub fn description() -> openapi::OpenApi {
-    let mut description = routes().merge(open_routes()).into_openapi();
+    let mut description = routes().merge(entry_routes()).merge(open_routes()).into_openapi();
     description.merge(sealed_routes().into_openapi());
     Conventions.modify(&mut description);
     description
@@ -217,14 +222,18 @@ impl Server {
             unlocked: unlocked.clone(),
             token: self.token.clone(),
         };
+        let stamp = Stamp::of(&self.token);
         let api = Router::from(sealed_routes())
+            .route_layer(from_fn_with_state(stamp.clone(), require_stamp))
             .layer(map_response(problem::explain_rejection))
             .fallback(async move || Problem::from(tideline_store::Error::Sealed(path)))
             .with_state(unlocking);
         let guard = from_fn_with_state(self.address, guard::refuse_foreigners);
         let closing = Arc::new(Notify::new());
-        let serving = axum::serve(self.lobby()?, editor::pages().merge(api).layer(guard))
-            .with_graceful_shutdown(closing.clone().notified_owned());
+        let guarded = editor::pages(stamp).merge(api).layer(guard);
+        let serving =
+            axum::serve(self.lobby()?, guarded.into_make_service_with_connect_info::<Place>())
+                .with_graceful_shutdown(closing.clone().notified_owned());
         let last_answers = async {
             unlocked.notified().await;
             closing.notify_one();
@@ -239,8 +248,12 @@ impl Server {
     /// Answers until the future is dropped.
     pub async fn serve(self, service: Service, access: Access) -> Result<(), Problem> {
         let access = Arc::new(access);
-        let open = Router::from(open_routes()).layer(map_response(problem::explain_rejection));
-        let open = editor::pages().merge(open.with_state(service.clone()));
+        let stamp = Stamp::of(&access.token);
+        let open = Router::from(entry_routes())
+            .route_layer(from_fn_with_state(stamp.clone(), require_stamp))
+            .merge(open_routes())
+            .layer(map_response(problem::explain_rejection));
+        let open = editor::pages(stamp).merge(open.with_state(service.clone()));
         let api = router(service)
             .layer(map_request(read_body))
             .layer(from_fn_with_state(access.clone(), guard::require_token))

@@ -1,5 +1,6 @@
 // Requests to this person's own peer, which is all that the page ever talks to.
 
+import { parseWithDottedNames } from "../text/direction";
 import {
   address,
   type Answer,
@@ -8,22 +9,19 @@ import {
   type Route,
   type Trailing,
 } from "./routes";
-import { keepSecret, proofBy } from "./secret";
+import { holdSecret, signed, signedByKey, storeKey } from "./secret";
 import type { Kind, Pass, Problem as Refusal } from "./types";
 
 const RECONNECT_MS = 400;
 
-let token = localStorage.getItem("token") ?? "";
+/** It is never stored, since a page that was loaded from whoever had the port could read it there. */
+let token = "";
 
-/** A browser that has no room to store a pass is still in, until the page or the peer is restarted. */
+/** A browser that has no room to store the key is still in, until the page is reloaded. */
 async function keep(pass: Pass) {
   token = pass.token;
-  await keepSecret(pass.secret).catch(console.warn);
-  try {
-    localStorage.setItem("token", token);
-  } catch (error) {
-    console.warn(error);
-  }
+  holdSecret(pass);
+  await storeKey(pass).catch(console.warn);
 }
 
 /** Trades a one-time code for the token, which this browser then keeps. */
@@ -41,23 +39,26 @@ async function enterWithToken(offered: string) {
   await keep(await (await send("GET", address("pass"), undefined, offered)).json());
 }
 
-/** Gets the token of a peer that has restarted, and says whether that worked. */
+/** Gets the token after a restart of the peer or of the page, and says whether that worked. */
 async function reenter(): Promise<boolean> {
   const path = address("reentry");
   const { challenge } = await (await send("GET", path)).json();
-  const proof = await proofBy("browser", challenge);
-  if (proof) token = (await (await send("POST", path, { proof })).json()).token;
-  return !!proof;
+  const bySecret = signed(location.host, challenge);
+  const proof = bySecret ?? (await signedByKey(location.host, challenge));
+  if (!proof) return false;
+  const pass: Pass = await (await send("POST", path, { proof })).json();
+  // Whoever has the port could otherwise give an open page a secret of his own.
+  if (!bySecret) holdSecret(pass);
+  token = pass.token;
+  return true;
 }
 
 /** Anyone can listen on the port of a peer that has stopped, so this comes before any words are sent. */
 async function requireOwnPeer() {
   const challenge = crypto.randomUUID();
-  const expected = await proofBy("peer", challenge).catch(console.warn);
-  // A browser that could keep no secret has nothing to go by.
-  if (!expected) return;
+  const expected = signed("peer", location.host, challenge);
   const { proof } = await (await send("GET", address("proof", { challenge }))).json();
-  if (proof === expected) return;
+  if (expected && proof === expected) return;
   const cause = "what answers at this address has not proved that it is your Tideline";
   throw new Problem("unauthenticated", cause, "open Tideline again to let this browser in");
 }
@@ -92,7 +93,7 @@ export async function request<T>(method: "GET" | "POST", path: string, body?: un
   if (body !== undefined || isSearch) await requireOwnPeer();
   const response = await sendWithToken(method, path, body);
   const isJson = response.headers.get("content-type") === "application/json";
-  return isJson ? response.json() : (response.blob() as Promise<T>);
+  return isJson ? parseWithDottedNames(await response.text()) : (response.blob() as Promise<T>);
 }
 
 /** At least so many bytes of a file, unless it is shorter. */
@@ -117,12 +118,16 @@ async function sendWithToken(method: string, path: string, body?: unknown): Prom
 }
 
 async function send(method: string, path: string, body?: unknown, bearer = ""): Promise<Response> {
+  if (navigator.serviceWorker?.controller) await dismissWorkers();
   const isFile = body instanceof Blob;
   const response = await fetch(path, {
     method,
+    // Whoever had the port could have left answers of his own in the cache.
+    cache: "no-store",
     body: isFile ? body : JSON.stringify(body),
     headers: {
       authorization: `Bearer ${bearer}`,
+      "tideline-stamp": document.getElementById("stamp")!.getAttribute("content")!,
       "content-type": isFile ? "application/octet-stream" : "application/json",
     },
   }).catch(() => {
@@ -133,6 +138,12 @@ async function send(method: string, path: string, body?: unknown, bearer = ""): 
     throw new Problem(kind, cause, hint);
   }
   return response;
+}
+
+/** The editor has no service worker, so one is another's, and would read every request and answer. */
+async function dismissWorkers(): Promise<never> {
+  for (const worker of await navigator.serviceWorker.getRegistrations()) await worker.unregister();
+  throw new Problem("stopped", "another program has been listening to this page", "reload it");
 }
 
 export function get<R extends Route<"get">>(
@@ -193,7 +204,7 @@ export class Line<R extends Route<"get">> {
     url.searchParams.set("token", token);
     this.socket = new WebSocket(url);
     this.socket.onopen = () => this.listener.opened?.();
-    this.socket.onmessage = (event) => this.listener.heard(JSON.parse(event.data));
+    this.socket.onmessage = (event) => this.listener.heard(parseWithDottedNames(event.data));
     this.socket.onclose = () => this.lose();
   }
 

@@ -1,30 +1,38 @@
-// The secret by which this browser and its peer know each other after a restart. It is stored as a key
-// that can sign and cannot be read, and it is never sent.
+// How this page and its peer know each other. A page that was loaded from whoever had the peer's port
+// can use all that the browser stores. So the secret is only in this page's memory, and the key that is
+// stored gets it only with the stamp that the peer wrote into this page. Neither is ever sent.
+
+import { hmac } from "@noble/hashes/hmac.js";
+import { sha256 } from "@noble/hashes/sha2.js";
+import { bytesToHex, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import type { Pass } from "./types";
 
 const [DATABASE, STORE, NAME] = ["tideline", "keys", "entry"];
 const HMAC = { name: "HMAC", hash: "SHA-256" };
 
-/** The key that this page was given, if the browser had no room to store it. */
-let unstored: CryptoKey | undefined;
+let secret: Uint8Array | undefined;
 
-export async function keepSecret(hex: string) {
-  const bytes = Uint8Array.from(hex.match(/../g) ?? [], (pair) => parseInt(pair, 16));
-  const key = (unstored = await crypto.subtle.importKey("raw", bytes, HMAC, false, ["sign"]));
-  await inStore((store) => store.put(key, NAME));
-  unstored = undefined;
+export function holdSecret(pass: Pass) {
+  secret = hexToBytes(pass.secret);
 }
 
-/** The proof that this browser or its peer gives for a challenge here, unless it was never let in. */
-export async function proofBy(
-  who: "browser" | "peer",
-  challenge: string,
-): Promise<string | undefined> {
-  const key: CryptoKey | undefined = unstored ?? (await inStore((store) => store.get(NAME)));
-  if (!key) return;
-  const words = [...(who === "peer" ? [who] : []), location.host, challenge];
+/** The key can then sign, and cannot be read. */
+export async function storeKey(pass: Pass) {
+  const bytes = new Uint8Array(hexToBytes(pass.key));
+  const key = await crypto.subtle.importKey("raw", bytes, HMAC, false, ["sign"]);
+  await inStore((store) => store.put(key, NAME));
+}
+
+/** The secret's signature on some words, unless this page has not been let in. */
+export function signed(...words: string[]): string | undefined {
+  return secret && bytesToHex(hmac(sha256, secret, utf8ToBytes(words.join(" "))));
+}
+
+/** The stored key's signature on some words, unless this browser was never let in. */
+export async function signedByKey(...words: string[]): Promise<string | undefined> {
+  const key: CryptoKey | undefined = await inStore((store) => store.get(NAME));
   const message = new TextEncoder().encode(words.join(" "));
-  const proof = new Uint8Array(await crypto.subtle.sign(HMAC, key, message));
-  return Array.from(proof, (byte) => byte.toString(16).padStart(2, "0")).join("");
+  return key && bytesToHex(new Uint8Array(await crypto.subtle.sign(HMAC, key, message)));
 }
 
 function inStore<T>(act: (store: IDBObjectStore) => IDBRequest<T>): Promise<T> {

@@ -1682,7 +1682,7 @@ export interface components {
             challenge: string;
         };
         ChallengeAnswer: {
-            /** @description In hexadecimal, the HMAC-SHA-256 under the secret of the `Host`, a space and the challenge. */
+            /** @description In hexadecimal, the HMAC-SHA-256 under the secret or the key, of the `Host`, a space and the challenge. */
             proof: string;
         };
         /** @description Someone's standing before and after. */
@@ -2023,6 +2023,8 @@ export interface components {
         DocumentText: {
             /** @description The document. */
             document: components["schemas"]["Document"];
+            /** @description The lines, counted from 1, that have struck words or a number which the text does not show. */
+            misleading_lines?: number[];
             /** @description Its text. */
             text: string;
         };
@@ -2562,7 +2564,7 @@ export interface components {
          * @description How words have come to be in the wrong place.
          * @enum {string}
          */
-        Misplacement: "ragged_row" | "stray_text";
+        Misplacement: "ragged_row" | "shifted_row" | "stray_text";
         /** @description The first so many operations to reach this peer. */
         Moment: {
             /** @description The id of the last, which would differ if the home were put back from a backup. */
@@ -2775,7 +2777,9 @@ export interface components {
         };
         /** @description What a browser is given when it is let in. */
         Pass: {
-            /** @description The key, in hexadecimal, with which to answer a later run's challenge. */
+            /** @description In hexadecimal, what a browser stores, and answers a challenge with on a stamped page. */
+            key: string;
+            /** @description In hexadecimal, what answers a later run's challenge. A page must not store it. */
             secret: string;
             /** @description What follows `Authorization: Bearer`, until this peer stops. */
             token: string;
@@ -2938,7 +2942,7 @@ export interface components {
         /** @description Words that two versions both have, and format differently. */
         Reformatted: {
             attribute: components["schemas"]["Attribute"];
-            /** @description The words, or their start if they are many. For a paragraph's style they are the paragraph. */
+            /** @description The words, or their two ends if they are many. For a paragraph's style they are the paragraph. */
             text: string;
             /** @description The value in the second version, which is empty if the attribute has gone. */
             value: string;

@@ -1,9 +1,11 @@
 // Edits that the peer has not confirmed, kept in the browser so that they outlive the page.
 //
 // Each window keeps its own, under a lock. Any window can take over one that nobody has locked,
-// which is how they come back after a reload or a crash.
+// which is how they come back after a reload or a crash. Each is signed, since a page that was loaded
+// from whoever had the peer's port can write to the same storage.
 
 import { signal } from "@preact/signals";
+import { signed } from "../peer/secret";
 import type { Formats, Moment, Step } from "../peer/types";
 import { type Passage, wordsOf } from "./passages";
 import { strandedIn } from "./stranded";
@@ -60,23 +62,32 @@ export class Outbox {
     releases.value = releases.peek() + 1;
   }
 
-  read(): Unconfirmed | null {
-    return read(this.name);
+  /** What no page of this peer's has signed comes without its version, and must only be shown. */
+  read(): (Unconfirmed & { isUnsigned?: boolean }) | null {
+    const { signature, ...unconfirmed } = read(this.name) ?? { edits: [] };
+    if (!unconfirmed.edits.length) return null;
+    const isOwn = !!signature && signature === this.sign(unconfirmed);
+    return isOwn ? unconfirmed : { ...unconfirmed, version: undefined, isUnsigned: true };
   }
 
   /** Says whether the browser had room. */
   write(unconfirmed: Unconfirmed): boolean {
     try {
-      if (unconfirmed.edits.length) localStorage.setItem(this.name, JSON.stringify(unconfirmed));
+      const kept = () => JSON.stringify({ ...unconfirmed, signature: this.sign(unconfirmed) });
+      if (unconfirmed.edits.length) localStorage.setItem(this.name, kept());
       else localStorage.removeItem(this.name);
       return true;
     } catch {
       return false;
     }
   }
+
+  private sign(unconfirmed: Unconfirmed): string | undefined {
+    return signed("kept", this.name, JSON.stringify(unconfirmed));
+  }
 }
 
-function read(name: string): Unconfirmed | null {
+function read(name: string): (Unconfirmed & { signature?: string }) | null {
   return JSON.parse(localStorage.getItem(name) ?? "null");
 }
 

@@ -182,11 +182,14 @@ export class Writer {
     const first = textOf(text);
     const queue = new Queue(first, steps.length ? undefined : toFormatting(first, formats));
     this.queue = queue;
-    const { version, edits = [], formats: keptFormats = [], passages } = this.outbox.read() ?? {};
+    const kept = this.outbox.read();
+    const { version, edits = [], formats: keptFormats = [], passages } = kept ?? {};
     this.seen = version?.operations ?? 0;
     if (typeof saved === "number") {
       for (let index = saved; index < edits.length; index++)
         queue.pushSteps(edits[index], keptFormats[index], this.seen);
+    } else if (passages && kept?.isUnsigned) {
+      for (const passage of passages) strand(this.place.document, passage);
     } else if (passages) {
       queue.retype(this.findPlaces(passages, text), present.operations);
     } else {

@@ -1,13 +1,18 @@
-//! The editor's files, which are inside the program. They hold no secret, and need no token.
+//! The editor's files, which are inside the program. They need no token.
+
+use std::{collections::BTreeMap, sync::LazyLock};
 
 use axum::{
     Router,
-    http::header,
+    extract::{ConnectInfo, State},
+    http::{HeaderMap, HeaderName, header},
     response::{IntoResponse, Response},
     routing::get,
 };
+use base64::prelude::{BASE64_STANDARD, Engine};
+use ring::digest::{SHA256, digest};
 
-use crate::{Problem, service::random_bytes};
+use crate::{Problem, lobby::Place, service::random_bytes, stamp::Stamp};
 
 const FILES: &[(&str, &[u8])] = include!(concat!(env!("OUT_DIR"), "/assets.rs"));
 const FRONT_PAGE: &str = "index.html";
@@ -15,16 +20,41 @@ const NOT_BUILT: &[u8] = b"<!doctype html><html lang=en><title>Tideline</title>\
     <p>This copy of Tideline was built without its editor. <code>make build</code> includes it.";
 
 /// Whatever colleagues write, the page can run only its own script and talk only to its own peer.
-const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self' 'nonce-{nonce}'; \
-    img-src 'self' blob:; connect-src 'self'; base-uri 'none'; form-action 'none'; \
-    frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types pdf-worker";
+const POLICY: &str = "default-src 'none'; script-src 'self' 'nonce-{nonce}'; \
+    style-src 'self' 'nonce-{nonce}'; img-src 'self' blob:; connect-src 'self'; base-uri 'none'; \
+    form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; \
+    trusted-types pdf-worker";
 /// A script that runs as a worker parses colleagues' files, and can talk to nobody but the page.
 const WORKER_POLICY: &str = "default-src 'none'; script-src 'wasm-unsafe-eval'";
 /// CodeMirror writes a style sheet of its own, and reads the leave to do so from the page.
 const NONCE: &str = "{nonce}";
+const STAMP: &str = "{stamp}";
+/// No page that opens this one can reach into it, though it has the same address.
+const OPENER_POLICY: (HeaderName, &str) =
+    (HeaderName::from_static("cross-origin-opener-policy"), "noopener-allow-popups");
 
-pub(crate) fn pages() -> Router {
-    let router = Router::new().route("/", get(front_page));
+/// The front page, with the hash of each script and style sheet. Otherwise whoever has the port later
+/// could answer for one of them, and whoever had it before could have left his own in the browser's cache.
+static PINNED_PAGE: LazyLock<String> = LazyLock::new(|| {
+    let page = FILES.iter().find(|(name, _)| *name == FRONT_PAGE).map_or(NOT_BUILT, |file| file.1);
+    let code = FILES.iter().filter(|(name, _)| name.ends_with(".js") || name.ends_with(".css"));
+    let hashes = BTreeMap::from_iter(code.map(|(name, bytes)| {
+        (format!("/{name}"), format!("sha256-{}", BASE64_STANDARD.encode(digest(&SHA256, bytes))))
+    }));
+    let page =
+        hashes.iter().fold(String::from_utf8_lossy(page).into_owned(), |page, (path, hash)| {
+            page.replace(&format!("\"{path}\""), &format!("\"{path}\" integrity=\"{hash}\""))
+        });
+    let map = serde_json::json!({ "integrity": hashes });
+    page.replacen(
+        "<script",
+        &format!("<script type=importmap nonce={NONCE}>{map}</script><script"),
+        1,
+    )
+});
+
+pub(crate) fn pages(stamp: Stamp) -> Router {
+    let router = Router::new().route("/", get(front_page)).with_state(stamp);
     FILES.iter().fold(router, |router, &(name, bytes)| {
         let content_type = match name.rsplit('.').next() {
             Some("js") => "text/javascript; charset=utf-8",
@@ -38,12 +68,18 @@ pub(crate) fn pages() -> Router {
     })
 }
 
-async fn front_page() -> Result<impl IntoResponse, Problem> {
-    let page = FILES.iter().find(|(name, _)| *name == FRONT_PAGE).map_or(NOT_BUILT, |file| file.1);
+async fn front_page(
+    State(stamp): State<Stamp>,
+    ConnectInfo(place): ConnectInfo<Place>,
+    headers: HeaderMap,
+) -> Result<impl IntoResponse, Problem> {
     let nonce = hex::encode(random_bytes()?);
-    let page = String::from_utf8_lossy(page).replace(NONCE, &nonce);
+    let stamp = stamp.for_page(&headers, &place).await;
+    let page = PINNED_PAGE.replace(NONCE, &nonce).replace(STAMP, stamp);
     let policy = [(header::CONTENT_SECURITY_POLICY, POLICY.replace(NONCE, &nonce))];
-    Ok((policy, serve("text/html; charset=utf-8", page)))
+    // Another page could read the stamp out of the cache.
+    let privacy = [OPENER_POLICY, (header::CACHE_CONTROL, "no-store")];
+    Ok((policy, privacy, serve("text/html; charset=utf-8", page)))
 }
 
 fn serve(content_type: &'static str, body: impl IntoResponse) -> Response {

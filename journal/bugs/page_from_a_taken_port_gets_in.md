@@ -1,0 +1,15 @@
+# A page that was loaded from whoever had the port could act as the owner
+
+**How it showed.** It was left over from [the token](taken_port_gives_away_the_token.md). Such a page has the editor's address, so it could use the stored secret or token, be given a code, alter kept typing, or leave a script in the cache or a service worker behind.
+
+**Cause.** All that let a page in was in the browser's storage.
+
+**Fix.** The peer writes a stamp for this run into the page, if a browser loads it as a window and the connection is the owner's own (`stamp.rs`, `socket_owner.rs`). A stored key, a code and a passphrase count only with it. The token and the secret stay in the page's memory, so an open page still saves across a restart. No other page can reach into the editor, its scripts are pinned by their hashes, and it sends nothing while a service worker controls it. Kept typing is signed with the secret, and is only shown if the signature is wrong.
+
+A new address for each run was the other way. It would lose bookmarks, and the typing that is kept under the old address.
+
+**What remains.** Only Linux says whose a connection is. Elsewhere he can fetch the stamp himself, which is a known issue, as is a browser that lacks `noopener-allow-popups`. Only Chromium was tried. His page can still read or delete unsaved typing, and ask for the passphrase: a page that he serves can do whatever ours could do while the peer is stopped, so no fix removes that. The worker that reads PDFs is not pinned.
+
+**Cost.** Three more requests on loopback at each load, and a small library for hashing. A page that asks for a code or a passphrase must be reloaded after a restart. Another user's browser cannot be let in, unless that is root's or is given the token. Typing that an earlier release kept is shown, and not saved.
+
+**Test.** `web/tests/squatter.test.ts`, whose first test was expected to fail.

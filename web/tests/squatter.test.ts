@@ -1,0 +1,148 @@
+// Pages that were loaded from whoever had the editor's port, which a browser takes for the editor's own.
+
+import { once } from "node:events";
+import { createServer } from "node:http";
+import { expect, type Page } from "@playwright/test";
+import type { Laptop } from "./support/laptop";
+import { sheet, test, truth } from "./support/office";
+
+/** Stops the peer, and has someone else answer for every file while `meanwhile` runs. */
+async function squat(ann: Laptop, script: string, meanwhile: () => Promise<unknown>) {
+  await ann.kill();
+  const squatter = createServer(({ url }, response) => {
+    const isScript = url!.endsWith(".js");
+    response.writeHead(200, {
+      "content-type": isScript ? "text/javascript" : "text/html",
+      "cache-control": isScript ? "max-age=9999" : "no-store",
+    });
+    response.end(isScript ? script : "His");
+  }).listen(Number(new URL(ann.origin).port), "127.0.0.1");
+  await meanwhile();
+  squatter.close().closeAllConnections();
+  await once(squatter, "close");
+  await ann.up();
+}
+
+/** Whether a page is let in by the stored key, or by a code, with any stamp that it can find. */
+function isLetIn(page: Page, code: string): Promise<boolean> {
+  return page.evaluate(async (code) => {
+    const result = <T>(request: IDBRequest<T>) =>
+      new Promise<T>((resolve) => (request.onsuccess = () => resolve(request.result)));
+    const database = await result(indexedDB.open("tideline"));
+    const key = await result(database.transaction("keys").objectStore("keys").get("entry"));
+    const { challenge } = await (await fetch("/api/reentry")).json();
+    const message = new TextEncoder().encode(`${location.host} ${challenge}`);
+    const signed = new Uint8Array(await crypto.subtle.sign("HMAC", key, message));
+    const proof = Array.from(signed, (byte) => byte.toString(16).padStart(2, "0")).join("");
+
+    const seen = [JSON.stringify([localStorage, sessionStorage])];
+    for (const cache of ["force-cache", "reload"] as const)
+      seen.push(await (await fetch("/", { cache })).text());
+    // The window that he opens is cut off from him, or else comes to show the editor.
+    const opened = open("/")!;
+    const peep = async (): Promise<string> => {
+      while (!opened.closed && !opened.document.getElementById("app"))
+        await new Promise((wake) => setTimeout(wake, 20));
+      return opened.document.head.innerHTML;
+    };
+    seen.push(await peep().catch(String));
+    for (const found of ["", ...(seen.join().match(/[0-9a-f]{64}/g) ?? [])]) {
+      const headers = {
+        "content-type": "application/json",
+        "tideline-stamp": found,
+        authorization: `Bearer ${found}`,
+      };
+      for (const [route, body] of Object.entries({
+        reentry: { proof },
+        enter: { code },
+        entry: {},
+      }))
+        if (
+          (await fetch(`/api/${route}`, { method: "POST", headers, body: JSON.stringify(body) })).ok
+        )
+          return true;
+    }
+    return false;
+  }, code);
+}
+
+test("a page that was loaded from whoever had the port cannot get in once the peer is back", async ({
+  office,
+}) => {
+  const [ann] = await office.found("Text.");
+  const his = await office.open(ann);
+  const address = his.url();
+  await squat(ann, "", () => his.reload());
+  const own = await his.context().newPage();
+  await own.goto(address);
+  await expect(sheet(own)).toHaveText("Text.");
+  expect(await isLetIn(his, (await ann.ask("entry", {})).code)).toBe(false);
+});
+
+test("typing that his page has altered is shown, and not saved", async ({ office }) => {
+  const [ann] = await office.found("We pay");
+  const page = await office.open(ann);
+  await squat(ann, "", async () => {
+    await page.keyboard.insertText(" 400");
+    await page.reload();
+    await page.evaluate(() => {
+      for (const [name, kept] of Object.entries(localStorage))
+        localStorage.setItem(name, kept.replaceAll(" 400", " 900"));
+    });
+  });
+  await page.reload();
+  await expect(truth(page)).toContainText("Some of your typing is not saved");
+  expect(await office.text(ann)).toBe("We pay");
+});
+
+test("no script of his is run in the editor, though the browser has kept it", async ({
+  office,
+}) => {
+  const [ann] = await office.found("Text.");
+  const his = await office.open(ann);
+  await squat(ann, "document.title = 'His'", async () => {
+    await his.reload();
+    await his.evaluate(async () => (await fetch("/docx.js", { cache: "reload" })).text());
+  });
+  await his.reload();
+  await expect(sheet(his)).toHaveText("Text.");
+  await his.evaluate((path) => import(path).catch(() => {}), "/docx.js");
+  expect(await his.title()).not.toBe("His");
+});
+
+for (const [how, answer] of Object.entries({
+  "passes on": "fetch(event.request)",
+  preloads: "event.preloadResponse.then((it) => it ?? fetch(event.request))",
+  "lets by": "event.request.mode === 'navigate' ? undefined : fetch(event.request)",
+})) {
+  test(`a service worker of his that ${how} the editor's page learns nothing`, async ({
+    office,
+  }) => {
+    const [ann] = await office.found("Text.");
+    const his = await office.open(ann);
+    const address = his.url();
+    const worker = `onfetch = (event) => {
+      const tell = (words) => new BroadcastChannel("his").postMessage(words);
+      tell(event.request.headers.get("tideline-stamp"));
+      const answer = ${answer};
+      if (answer) event.respondWith(answer.then(async (it) => (tell(await it.clone().text()), it)));
+    }`;
+    await squat(ann, worker, async () => {
+      await his.reload();
+      await his.evaluate(async (preloads) => {
+        new BroadcastChannel("his").onmessage = ({ data }) => (document.body.textContent += data);
+        await navigator.serviceWorker.register("/worker.js");
+        if (preloads) await (await navigator.serviceWorker.ready).navigationPreload.enable();
+        await navigator.serviceWorker.ready;
+      }, how === "preloads");
+    });
+    const own = await his.context().newPage();
+    await own.goto(address);
+    await expect(own.getByRole("main")).toContainText("listening to this page");
+    await own.reload();
+    await expect(sheet(own)).toHaveText("Text.");
+    const stamp = await own.locator("#stamp").getAttribute("content");
+    const learnt = await his.evaluate(() => document.body.textContent!);
+    expect([stamp!, ann.token].filter((it) => learnt.includes(it))).toEqual([]);
+  });
+}
