@@ -10,4 +10,4 @@
 
 **Test.** "a rule of its style sheet that is overridden", in `web/tests/unusual-conversion.test.ts`, which failed before the fix.
 
-**Attack.** Nobody but its author has tried to break this fix.
+**Attack.** A second engineer broke it with two declarations in one style, with two classes and with an id. [The ranking was rewritten](pastes_from_office_programs_change_words.md), which ends the cost above.

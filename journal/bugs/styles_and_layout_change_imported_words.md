@@ -10,4 +10,4 @@
 
 **Test.** `web/tests/unusual-conversion.test.ts`, in which all but the last test, of export and import, failed before the fix.
 
-**Attack.** A third engineer found that [an overridden rule dropped words](overridden_style_rule_drops_pasted_words.md). The changes to Word's styles were only read.
+**Attack.** A third engineer found that [an overridden rule dropped words](overridden_style_rule_drops_pasted_words.md). A fourth found more in [Word files](word_files_of_other_programs_change_words.md) and in [pastes](pastes_from_office_programs_change_words.md).

@@ -10,4 +10,4 @@
 
 **Test.** The first four in `web/tests/unusual-conversion.test.ts`, which failed before the fix.
 
-**Attack.** A third engineer read the changes to the numbering, and tried nothing more.
+**Attack.** Another engineer compared 60 random files from python-docx with LibreOffice. The numbers differed only where a list starts again at a level that its first item passes over, which is [now reported](word_files_of_other_programs_change_words.md).

@@ -109,12 +109,12 @@ function insertion(state: EditorState, from: number, to: number, rich: RichText)
   };
 }
 
-/** A numbered item or a row that ran into the words beside it would lose its number or its columns. */
+/** An item, a row, a footnote or a picture that ran into the words beside it would cease to be one. */
 function setApart({ text, spans }: RichText, hasBefore: boolean, hasAfter: boolean): RichText {
   const needsOwnLine = (start: number) =>
     spans.some(
       ({ attribute, from, value }) =>
-        attribute === "paragraph" && from === start && /^(number|row)/.test(value),
+        attribute === "paragraph" && from === start && /^(number|row|note|picture)/.test(value),
     );
   const before = hasBefore && needsOwnLine(0) ? "\n" : "";
   const after = hasAfter && needsOwnLine(text.lastIndexOf("\n") + 1) ? "\n" : "";

@@ -54,9 +54,12 @@ export class Pdf {
 
   /** The words of a page. A scan has none, unless its scanner recognised them. */
   async text(number: number): Promise<string> {
-    const { items } = await (await (await this.document).getPage(number)).getTextContent();
+    const page = await (await this.document).getPage(number);
+    const [{ items }, notes] = [await page.getTextContent(), await page.getAnnotations()];
     const words = items.map((item) => ("str" in item ? item.str + (item.hasEOL ? "\n" : "") : ""));
-    return words.join("");
+    // What was filled in on a form, or written on the page afterwards, is kept apart from its text.
+    const added = notes.flatMap((it) => [it.fieldValue, it.contentsObj?.str].flat());
+    return [words.join(""), ...added.filter((it) => it && typeof it === "string")].join("\n");
   }
 
   /** Stops the worker, even if a hostile file has sent it round in circles. */

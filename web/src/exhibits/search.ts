@@ -38,15 +38,31 @@ export function useExhibitSearch(dossier: Dossier, words: string, mostHits: numb
   );
   // Anyone can rename an exhibit, so a name is trusted only to say that a file may be a PDF.
   const isPdf = ({ id, name }: Exhibit) => texts.get(id) || /\.pdf( \(\d+\))?$/i.test(name);
-  const unread = exhibits.filter((it) => isPdf(it) && !texts.get(it.id)?.some(({ text }) => text));
+  const unread = exhibits.filter((it) => isPdf(it) && !isReadWhole(texts.get(it.id)));
   const unknown = exhibits.filter((it) => !isPdf(it) && !it.here).length;
   return { hits, unread: unread.length, unknown, isReading: listed.isStale || !!next };
 }
 
+/** A page with no text may be a scan among pages that were typed. */
+function isReadWhole(pages?: PageText[] | null): boolean {
+  return !!pages?.length && pages.every(({ text }) => text);
+}
+
+/** Where some words begin on a page. They may run on to the next, or have been hyphenated at a line's end. */
+function placeOf(wanted: string, page: string, next = ""): number {
+  const joinings = (text: string) => [text, text.replaceAll("- ", "-"), text.replaceAll("- ", "")];
+  const [pages, both] = [
+    joinings(`${page} `),
+    joinings(`${page} ${next.slice(0, 2 * wanted.length)}`),
+  ];
+  const places = both.map((text) => text.indexOf(wanted));
+  return places.find((at, index) => at >= 0 && at < pages[index].length) ?? -1;
+}
+
 function hitsIn(exhibit: Exhibit, words: string): Hit[] {
   const wanted = fold(words);
-  const onPages = (texts.get(exhibit.id) ?? []).flatMap(({ text, folded }, index) => {
-    const at = folded.indexOf(wanted);
+  const onPages = (texts.get(exhibit.id) ?? []).flatMap(({ text, folded }, index, all) => {
+    const at = placeOf(wanted, folded, all[index + 1]?.folded);
     if (at < 0) return [];
     const [from, to] = [Math.max(0, at - CONTEXT_CHARS), at + wanted.length + CONTEXT_CHARS];
     const start = from ? fromWholeWord(text.slice(from, to)) : text.slice(0, to);

@@ -1,6 +1,6 @@
 // How an exported Word document looks: its styles, and the numbering of its lists.
 
-import { bulletAt } from "../format/numbering";
+import { bulletAt, isSpelt } from "../format/numbering";
 import { DEEPEST } from "../format/styles";
 
 export const TABLE_TWIPS = 9000;
@@ -66,7 +66,7 @@ export function numberingPart(lists: { depth: number; start: number }[]): string
   const numbered = lists.map((list) =>
     levels((depth) => [
       depth === list.depth ? list.start : 1,
-      NUMBER_FORMATS[depth % 3],
+      depth === list.depth && !isSpelt(list.start) ? "decimal" : NUMBER_FORMATS[depth % 3],
       depth % 3 ? `(%${depth + 1})` : `%${depth + 1}.`,
     ]),
   );

@@ -2,6 +2,7 @@
 
 import { strToU8, zipSync } from "fflate";
 import type { Emphasis } from "../format/formatting";
+import { isSpelt } from "../format/numbering";
 import { exhibitAt, type Item } from "../format/styles";
 import { drawing, PICTURE_TYPES, type WordPicture } from "./docx-pictures";
 import { numberingPart, stylesPart, TABLE_TWIPS } from "./docx-styles";
@@ -127,8 +128,11 @@ class Writer {
     this.counters.length = depth + 1;
     const outer = this.counters[depth - 1];
     const expected = this.counters[depth] ?? (outer && { ...outer, next: 1 });
-    const id =
-      expected?.next === number ? expected.id : this.lists.push({ depth, start: number }) + 1;
+    // Word would go on in letters or Roman numerals where the screen gives way to digits.
+    const changesNumerals =
+      depth % 3 && this.counters[depth] && isSpelt(number) !== isSpelt(number - 1);
+    const countsOn = expected?.next === number && !changesNumerals;
+    const id = countsOn ? expected.id : this.lists.push({ depth, start: number }) + 1;
     this.counters[depth] = { id, next: number + 1 };
     return id;
   }

@@ -53,6 +53,12 @@ export function paragraphsOf(
     // A carriage return before a line feed is part of the line's ending.
     const end = Math.min(to, line.to - Number(line.text.endsWith("\r")));
     const runs = runsOf(text, formatting, Math.max(from, line.from), end, notes);
+    // The cells before the range stand empty, or those in it would move to other columns.
+    const passed =
+      style.kind === "row"
+        ? line.text.slice(0, Math.max(0, from - line.from)).replace(/[^\t]/g, "")
+        : "";
+    if (passed) runs.unshift({ text: passed, emphases: [] });
     const number = style.kind === "note" ? notes.get(style.label) : items.get(index);
     paragraphs.push({ style, number, runs });
   }
@@ -121,7 +127,15 @@ export function withoutNotes(paragraphs: Paragraph[]) {
     isNote(it) ? [] : it.runs.flatMap((run) => run.note ?? []),
   );
   const notes = new Map(references.map(({ number }) => [number, [] as Paragraph[]]));
-  const body = paragraphs.filter((it) => !(isNote(it) && notes.get(it.number!)?.push(it)));
+  const body: Paragraph[] = [];
+  for (const [index, paragraph] of paragraphs.entries()) {
+    const texts = isNote(paragraph) ? notes.get(paragraph.number!) : undefined;
+    (texts ?? body).push(paragraph);
+    const partsTables = [body.at(-1), paragraphs[index + 1]].every(
+      (it) => it?.style.kind === "row",
+    );
+    if (texts && partsTables) body.push({ style: PLAIN, runs: [] });
+  }
   return { body, notes };
 }
 

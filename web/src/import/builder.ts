@@ -28,6 +28,8 @@ interface Paragraph {
 }
 
 export class Builder {
+  /** Whether a space has been put between two figures that had none. */
+  hasPartedFigures = false;
   private readonly paragraphs: Paragraph[] = [];
   private readonly losses: Loss[] = [];
   private latestText = "";
@@ -41,6 +43,8 @@ export class Builder {
   private isInRow = false;
   /** Whether a line of the cell has ended since the last text. */
   private hasLineEnded = false;
+  /** Whether something that is not text has come since the last text. */
+  private isParted = false;
   private changes = 0;
 
   /** Grows whenever text is added or a paragraph is begun. */
@@ -67,6 +71,11 @@ export class Builder {
   breakParagraph(style: Style) {
     if (this.isInRow) [this.space, this.hasLineEnded] = [this.space ?? {}, true];
     else this.due = style;
+  }
+
+  /** Keeps a digit before this place from running into one after it. */
+  partFigures() {
+    this.isParted = true;
   }
 
   /** Ends the line, even if it is empty. */
@@ -120,11 +129,12 @@ export class Builder {
     const row = this.paragraphs.at(-1)!;
     if (column >= MOST_CELLS && row.column < MOST_CELLS) this.omit("the grid of a very wide table");
     if (column > row.column) this.append("\t".repeat(column - row.column), {});
-    [row.column, this.space, this.isAtStart] = [Math.max(column, row.column), undefined, true];
+    [row.column, this.space] = [Math.max(column, row.column), undefined];
+    [this.isAtStart, this.hasLineEnded] = [true, false];
   }
 
   endRow() {
-    [this.isInRow, this.due] = [false, PLAIN];
+    [this.isInRow, this.hasLineEnded, this.due] = [false, false, PLAIN];
   }
 
   /** A picture is a paragraph of its own, after which the text goes on in the style `next`. */
@@ -149,12 +159,16 @@ export class Builder {
   /** Adds text exactly, apart from a tab in a cell. It must have no line feed. */
   write(text: string, values: Values) {
     if (!text) return;
+    if (this.isInRow && text.includes("\t")) return this.writeTabbed(text, values);
     this.beginParagraph();
     if (this.hasLineEnded && !this.isAtStart && /\d$/.test(this.place) && /^\s*\d/.test(text))
       this.omit("a line's end between two figures");
+    if (this.isParted && !this.space && /\d$/.test(this.latestText) && /^\d/.test(text))
+      [this.space, this.hasPartedFigures] = [{}, true];
     if (this.space && !this.isAtStart) this.append(" ", this.space);
-    [this.space, this.isAtStart, this.hasLineEnded] = [undefined, false, false];
-    this.append(this.isInRow ? text.replaceAll("\t", " ") : text, values);
+    [this.space, this.isAtStart, this.isParted] = [undefined, false, false];
+    this.hasLineEnded &&= !text.trim();
+    this.append(text, values);
   }
 
   finish(): Imported {
@@ -162,6 +176,15 @@ export class Builder {
     fillRows(this.paragraphs);
     relaxNumbers(this.paragraphs);
     return { ...assemble(this.paragraphs), losses: this.losses };
+  }
+
+  /** A tab would end the cell, so it becomes a space, as the end of a line does. */
+  private writeTabbed(text: string, values: Values) {
+    for (const [index, part] of text.split("\t").entries()) {
+      if (index) this.write(" ", values);
+      this.hasLineEnded ||= index > 0;
+      this.write(part, values);
+    }
   }
 
   private addEmpty(style: Style) {

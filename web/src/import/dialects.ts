@@ -1,5 +1,7 @@
 // How footnotes and lists are written in the HTML of Word, LibreOffice, the importers and this editor.
 
+import { TELLING_BULLET } from "./symbols";
+
 export type Attributes = Record<string, string | undefined>;
 
 /** Word, LibreOffice, converters of Word files, and markdown-it, in that order. */
@@ -38,7 +40,27 @@ export function isWordLabel(css: string): boolean {
 
 /** Word writes a bullet as a sign, or as a letter that its symbol fonts draw as one. */
 export function isWordBullet(label: string): boolean {
-  return /^([^\p{L}\p{N}]|[oØü])$/u.test(label);
+  return /^([^\p{L}\p{N}]|[oØü])$/u.test(label) && !TELLING_BULLET.test(label);
+}
+
+/** Word puts the text of its comments after the body, and their authors' initials in it. */
+export function isWordComment({ class: name = "", style = "" }: Attributes): boolean {
+  return name === "msocomanchor" || declared("mso-element", style) === "comment-list";
+}
+
+/** Excel hides the end of a cell's text wherever the column is too narrow for it. */
+export function isSignOfExcel(
+  tag: string,
+  { content = "", "xmlns:x": space = "" }: Attributes,
+): boolean {
+  return (tag === "meta" && content === "Excel.Sheet") || space.endsWith(":office:excel");
+}
+
+/** The font that an element sets, if it sets one. */
+export function fontOf({ face, style = "" }: Attributes): string | undefined {
+  const named =
+    declared("font-family", style) ?? declared("font", style)?.replace(/.*\d\S*\s/, "") ?? face;
+  return named?.split(",")[0].replace(/["']/g, "").trim();
 }
 
 /** The value that an element's style gives a property. */
@@ -46,6 +68,8 @@ export function declared(property: string, css: string): string | undefined {
   return css ? new RegExp(`(?:^|[;\\s])${property}\\s*:([^;]*)`).exec(css)?.[1] : undefined;
 }
 
-export function count(written?: string): number | undefined {
-  return /^\d{1,9}$/.test(written ?? "") ? Number(written) : undefined;
+/** A browser reads as much of an attribute as makes a number. */
+export function count(written = ""): number | undefined {
+  const digits = /^\s*\+?(\d{1,9})(?!\d)/.exec(written)?.[1];
+  return digits ? Number(digits) : undefined;
 }

@@ -10,12 +10,14 @@ import {
   type Style,
 } from "../format/styles";
 import { Builder } from "./builder";
+import { Bindings } from "./docx-bindings";
 import { Fields } from "./docx-fields";
 import { Labeller } from "./docx-numbering";
 import type { Part } from "./docx-package";
 import { type Look, scriptOf, Styles } from "./docx-styles";
-import { inFont, UNKNOWN_SYMBOL } from "./docx-symbols";
+import { inFont, UNKNOWN_SYMBOL } from "./symbols";
 import { type Element, NOTHING } from "./docx-xml";
+import { PLACE_CHARS } from "./losses";
 import { inScript } from "./scripts";
 
 const MOST_PICTURES = 100;
@@ -29,7 +31,7 @@ const SILENT = named(
     "del moveFrom delText delInstrText",
 );
 /** These add nothing to what is inside them. */
-const WRAPPERS = named("body sdt sdtContent customXml smartTag ins moveTo dir ruby rubyBase");
+const WRAPPERS = named("body sdtContent customXml smartTag ins moveTo dir ruby rubyBase");
 const CHARACTERS = new Map([
   ["w:tab", "\t"],
   ["w:ptab", "\t"],
@@ -58,6 +60,8 @@ interface Context {
   paragraph: Element;
   /** The innermost table. */
   table?: Element;
+  /** How many columns the first row of that table covers. */
+  width?: number;
   /** How far the paragraph as a whole is moved up from its line, in half-points. */
   baseline?: number;
   look?: Look;
@@ -71,11 +75,12 @@ export class BodyReader {
   /** The text shows each of these as if its index were the id of an exhibit. */
   readonly pictures: Embedded[] = [];
   private readonly fields = new Fields(this.builder);
+  private readonly bindings: Bindings;
   private readonly styles: Styles;
   private readonly labeller: Labeller;
   /** The label of each note that is referred to, by its kind and id. */
   private readonly notes = new Map<string, string>();
-  /** The content of paragraphs whose end a tracked change has deleted, which joins the next. */
+  /** What joins the next paragraph: a dropped capital, or one whose end a tracked change has deleted. */
   private carried: Element[] = [];
   /** Text boxes, which are read after the paragraph that they are tied to. */
   private boxes: Element[] = [];
@@ -83,6 +88,7 @@ export class BodyReader {
   private isAtNoteStart = false;
 
   constructor(private readonly main: Part) {
+    this.bindings = new Bindings(main);
     this.styles = new Styles(main.related("styles").root);
     this.labeller = new Labeller(main.related("numbering").root, this.styles);
   }
@@ -151,6 +157,13 @@ export class BodyReader {
         const link = target && safeAddress(anchor ? `${target.split("#")[0]}#${anchor}` : target);
         return this.readInside(element, { ...context, link });
       }
+      case "w:sdt": {
+        const [shown, stored] =
+          this.bindings.mismatchIn(element)?.map((it) => it.slice(0, PLACE_CHARS).toWellFormed()) ??
+          [];
+        if (shown) builder.omit(`“${shown}”, which Word shows in place of “${stored}”`);
+        return this.readInside(element, context);
+      }
       case "w:fldSimple":
         fields.begin(attributes["w:instr"] ?? "");
         if (element.children.length) fields.beginResult();
@@ -172,7 +185,7 @@ export class BodyReader {
         else builder.beginTable();
         if (this.styles.strikesPartOf(element))
           builder.omit("the striking or hiding of part of a table by its style");
-        return this.readInside(element, { ...context, table: element });
+        return this.readInside(element, { ...context, table: element, width: widthOf(element) });
       case "w:tr":
         return this.readRow(element, context);
       case "w:tc":
@@ -195,6 +208,12 @@ export class BodyReader {
     const mark = paragraph.child("w:pPr")?.child("w:rPr");
     if (mark?.child("w:del") || mark?.child("w:moveFrom"))
       return void this.carried.push(...paragraph.children);
+    if (
+      /drop|margin/.test(
+        paragraph.child("w:pPr")?.child("w:framePr")?.attributes["w:dropCap"] ?? "",
+      )
+    )
+      return void this.carried.push(...paragraph.children.map(onTheLine));
     const style = outer.style.kind === "note" ? outer.style : this.styles.kindOf(paragraph);
     const setting = { paragraph, table: outer.table };
     const looks = paragraph.find("w:r").map((run) => this.styles.look(run.child("w:rPr"), setting));
@@ -219,6 +238,10 @@ export class BodyReader {
     this.builder.beginRow();
     const row = { column: columns(element.value("w:trPr", "w:gridBefore") ?? "0") };
     this.readInside(element, { ...outer, row });
+    // Word lays such a row out by the widths of its cells, so one of them may stand under two headings.
+    const width = row.column + columns(element.value("w:trPr", "w:gridAfter") ?? "0");
+    if (width < outer.width!)
+      this.builder.omit("the layout of a row with fewer cells than its table");
     this.builder.endRow();
   }
 
@@ -226,7 +249,7 @@ export class BodyReader {
     const [{ row }, properties] = [context, cell.child("w:tcPr") ?? NOTHING];
     if (row) {
       this.builder.beginCell(row.column);
-      row.column += columns(properties.value("w:gridSpan") ?? "1") || 1;
+      row.column += spanOf(cell);
     }
     if (properties.value("w:gridSpan") || properties.value("w:vMerge") === "restart")
       this.builder.omit("the merging of cells");
@@ -234,7 +257,11 @@ export class BodyReader {
     const isCovered = properties.child("w:vMerge") && properties.value("w:vMerge") !== "restart";
     if (isCovered && !cell.find("w:r").length) {
       if (cell.find("w:numPr").length) this.builder.omit("a number in a merged cell");
-    } else if (!properties.child("w:cellDel")) this.readBlocks(cell, context);
+    } else if (!properties.child("w:cellDel")) {
+      if (isCovered && cell.find("w:t").length)
+        this.builder.omit("the hiding of a cell by the one above it");
+      this.readBlocks(cell, context);
+    }
   }
 
   private readDrawing(drawing: Element, { part, style, look }: Context) {
@@ -243,6 +270,7 @@ export class BodyReader {
     const hasOtherWords = drawing.find("a:t", "v:textpath", "c:chart").length > 0;
     if (!shown.length || hasOtherWords || drawing.name === "w:object")
       this.builder.omit("a chart, a shape or an embedded object");
+    if (!drawing.child("wp:anchor")) this.builder.partFigures();
     for (const element of shown) {
       if (element.name === "w:txbxContent") {
         this.builder.omit("the frame of a text box, whose words follow the paragraph");
@@ -280,6 +308,8 @@ export class BodyReader {
       " ",
     );
     this.isAtNoteStart = false;
+    if (look?.isInCapitals && text !== text.toUpperCase())
+      this.builder.omit("the showing of some text in capitals");
     const values = { ...look?.values, link: link ?? this.fields.link };
     this.builder.write(inScript(text, look && scriptOf(look, baseline), this.builder), values);
   }
@@ -289,6 +319,22 @@ export class BodyReader {
     if (text.includes(UNKNOWN_SYMBOL)) this.builder.omit("a symbol");
     this.write(text, context);
   }
+}
+
+/** A dropped capital is moved down to fill several lines, which does not make it a lowered letter. */
+function onTheLine(run: Element): Element {
+  const properties = run.child("w:rPr");
+  if (properties)
+    properties.children = properties.children.filter((it) => it.name !== "w:position");
+  return run;
+}
+
+function widthOf(table: Element): number {
+  return (table.child("w:tr")?.all("w:tc") ?? []).reduce((sum, cell) => sum + spanOf(cell), 0);
+}
+
+function spanOf(cell: Element): number {
+  return columns(cell.value("w:tcPr", "w:gridSpan") ?? "1") || 1;
 }
 
 function columns(written: string): number {

@@ -6,12 +6,16 @@ import { type Element, NOTHING } from "./docx-xml";
 
 /** These only feed an index or another field, and show nothing. */
 const SILENT = /^(XE|TC|TA|RD|SET|ASK|ADVANCE|PRIVATE|)$/;
+/** These always show something, so a program that stores no result has left that to Word. */
+const NEVER_EMPTY = /^(SEQ|REF|NOTEREF|PAGEREF|STYLEREF|LISTNUM|AUTONUM\w*|SYMBOL|EQ|DATE|TOC)$/;
 
 interface Field {
   instruction: string;
   /** The state of a tick box or a list of choices. */
   form: Element;
   hasResult: boolean;
+  /** The builder's progress when it began. */
+  begunAt: number;
 }
 
 export class Fields {
@@ -37,7 +41,7 @@ export class Fields {
   }
 
   begin(instruction: string, form = NOTHING) {
-    this.open.push({ instruction, form, hasResult: false });
+    this.open.push({ instruction, form, hasResult: false, begunAt: this.builder.progress });
   }
 
   beginResult() {
@@ -54,9 +58,10 @@ export class Fields {
     const chosen = Number(choices?.value("w:result") ?? choices?.value("w:default") ?? 0);
     if (choices) return choices.all("w:listEntry")[chosen]?.value() ?? "";
     const name = /\w*/.exec(field.instruction.trim())![0].toUpperCase();
-    if (field.hasResult || SILENT.test(name)) return "";
+    const isOwed = NEVER_EMPTY.test(name) && field.begunAt === this.builder.progress;
+    if ((field.hasResult && !isOwed) || SILENT.test(name)) return "";
     this.builder.omit(`what a ${name} field shows`);
-    return " ";
+    return field.hasResult ? "" : " ";
   }
 
   /** Ends the fields that the file never ends, which have swallowed the text after them. */

@@ -4,12 +4,10 @@
 import type { Builder, Label } from "./builder";
 import { numeral } from "./docx-numerals";
 import type { Styles } from "./docx-styles";
-import { inFont } from "./docx-symbols";
+import { inFont, TELLING_BULLET } from "./symbols";
 import { type Element, NOTHING } from "./docx-xml";
 
 const LONGEST_PATTERN = 200;
-/** A bullet that says something: a word, a figure, or a box that may be ticked. */
-const TELLING_BULLET = /\p{L}{2}|\d|[☐☑☒🗷🗹]/u;
 
 interface Level {
   start: number;
@@ -74,6 +72,9 @@ export class Labeller {
     const level = list?.levels[depth];
     if (!level) return void builder.omit("a paragraph's number that the file does not define");
 
+    // Readers disagree about a list that is to start again at a level which its first item passes over.
+    if ([...list.restarts].some((it) => it < depth))
+      builder.omit("a list's new start, which may be counted otherwise");
     count(list, depth);
     if (level.isHidden) return;
     if (level.format === "bullet")

@@ -5,7 +5,9 @@ import { type Element, NOTHING, parseXml } from "./docx-xml";
 
 /** The most that is unpacked. The text of a book is a tenth of this. */
 const MOST_BYTES = 64 << 20;
+const STORE = /^(customxml\/item\d*|docprops\/(core|app))\.xml$/;
 
+/** By name, in lower case, since Word pays no heed to the case of one. */
 type Files = Record<string, Uint8Array | undefined>;
 
 export class Part {
@@ -41,19 +43,28 @@ export class Part {
     return this.files[this.resolve(target)];
   }
 
+  /** The roots of the parts whose data a content control can be bound to. */
+  stores(): Element[] {
+    const names = Object.keys(this.files).filter((it) => STORE.test(it));
+    return names.map((name) => new Part(this.files, name).root);
+  }
+
   private resolve(target: string): string {
-    return decodeURIComponent(new URL(target, `file:///${this.path}`).pathname.slice(1));
+    return decodeURIComponent(
+      new URL(target, `file:///${this.path}`).pathname.slice(1),
+    ).toLowerCase();
   }
 }
 
 /** Only the XML and the pictures, and no more of it than each part declares, so that no file can fill the memory. */
 function unpack(bytes: Uint8Array): Files {
   let total = 0;
-  return unzipSync(bytes, {
+  const files = unzipSync(bytes, {
     filter({ name, originalSize }) {
       if (!/\.(xml|rels|png|jpe?g|gif)$/i.test(name)) return false;
       if ((total += originalSize) > MOST_BYTES) throw new RangeError("It is too large.");
       return true;
     },
   });
+  return Object.fromEntries(Object.entries(files).map(([name, it]) => [name.toLowerCase(), it]));
 }

@@ -15,6 +15,7 @@ const QUOTES = ["quote", "intense quote", "quotations", "block text"];
 export interface Look {
   values: Values;
   isHidden: boolean;
+  isInCapitals: boolean;
   script?: Script;
   /** How far it is moved up from the line, in half-points. */
   shift: number;
@@ -96,14 +97,18 @@ export class Styles {
       strike: toggled("w:strike") || isOn("w:dstrike"),
     };
     const [alignment, position] = ["w:vertAlign", "w:position"].map((it) => nearest(it).value(it));
+    const fonts = [own, ...inner, ...outer].map(
+      (it) => (it.child("w:rFonts") ?? NOTHING).attributes,
+    );
     return {
       values: Object.fromEntries(
         Object.entries(emphases).map(([name, is]) => [name, is ? ON : ""]),
       ),
       isHidden: toggled("w:vanish"),
+      isInCapitals: toggled("w:caps"),
       script: alignment === "superscript" ? "sup" : alignment === "subscript" ? "sub" : undefined,
-      shift: parseFloat(position ?? "") || 0,
-      font: nearest("w:rFonts").child("w:rFonts")?.attributes["w:ascii"],
+      shift: (parseFloat(position ?? "") || 0) * (position?.endsWith("pt") ? 2 : 1),
+      font: fonts.find((it) => it["w:ascii"] ?? it["w:asciiTheme"])?.["w:ascii"],
     };
   }
 }

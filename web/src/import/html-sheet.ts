@@ -1,11 +1,31 @@
 // The style sheet that comes with a paste. Word and Excel strike, hide and raise words by their class.
 
+import type { Attributes } from "./dialects";
+
 /** Only what can change the meaning of the text is heeded. */
-const TELLING = /^\s*(display|visibility|mso-hide|text-decoration|vertical-align|list-style)/;
+const TELLING =
+  /^(display|visibility|mso-hide|text-decoration|vertical-align|list-style|font-family)/;
+/** A tag, a class or an id, or a tag with one of those. No other selector is ever looked up. */
+const SIMPLE = /^[\w-]*([.#][\w-]+)?$/;
+/** What must not be passed over in silence if it has any other selector. */
+const GRAVE = /line-through|display\s*:\s*none|vertical-align\s*:\s*su|counters?\(/;
+const ID_WEIGHT = 100;
+const CLASS_WEIGHT = 10;
+
+interface Declaration {
+  property: string;
+  value: string;
+  /** Of those for one property, the one whose rank is highest prevails, and then the latest. */
+  rank: number;
+  order: number;
+}
 
 export class Sheet {
-  /** Each selector's declarations, latest first. Only a tag, a class, or a tag with a class is ever looked up. */
-  private readonly rules = new Map<string, string>();
+  /** Whether a rule that strikes, hides, raises or numbers some words could not be followed. */
+  hasUnreadRule = false;
+  /** By selector, the declaration that prevails for each property. */
+  private readonly rules = new Map<string, Declaration[]>();
+  private count = 0;
 
   add(source: string) {
     const css = source.toLowerCase().replace(/\/\*.*?(\*\/|$)|<!--|-->/gs, "");
@@ -17,30 +37,48 @@ export class Sheet {
     }
   }
 
-  /** An element's own style, followed by what the sheet gives it and nothing overrides. */
-  styleOf(tag: string, classes = "", own = ""): string {
-    const names = classes.toLowerCase().split(/\s+/);
-    const selectors = [...names.map((it) => `${tag}.${it}`), ...names.map((it) => `.${it}`), tag];
-    const given = selectors.flatMap((it) => this.rules.get(it)?.split(";") ?? []);
-    const settled = new Set(own.split(";").map(propertyOf));
-    const holds = (declaration: string) => {
-      const isOverridden = settled.has(propertyOf(declaration));
-      settled.add(propertyOf(declaration));
-      return !isOverridden || declaration.includes("!important");
-    };
-    return [own, ...given.filter(holds)].join(";");
+  /** An element's style, from its own attribute and from the sheet, with each property once. */
+  styleOf(tag: string, { class: classes = "", id, style = "" }: Attributes): string {
+    const names = [...classes.split(/\s+/).map((it) => `.${it}`), `#${id ?? ""}`];
+    const selectors = [tag, ...names, ...names.map((it) => tag + it)];
+    const given = selectors.flatMap((it) => this.rules.get(it.toLowerCase()) ?? []);
+    const all = prevailing([...given, ...this.parse(style.toLowerCase(), 2 * ID_WEIGHT)]);
+    return all.map(({ property, value }) => `${property}:${value}`).join(";");
   }
 
-  private addRule(selectors: string, declarations: string) {
-    const telling = declarations
-      .split(";")
-      .filter((it) => TELLING.test(it))
-      .reverse();
-    for (const selector of telling.length ? selectors.split(",").map((it) => it.trim()) : [])
-      this.rules.set(selector, [...telling, this.rules.get(selector) ?? ""].join(";"));
+  private addRule(selectors: string, body: string) {
+    for (const selector of selectors.split(",").map((it) => it.trim())) {
+      if (!SIMPLE.test(selector)) {
+        this.hasUnreadRule ||= !selector.startsWith("@") && GRAVE.test(body);
+        continue;
+      }
+      const telling = this.parse(body, weightOf(selector)).filter((it) =>
+        TELLING.test(it.property),
+      );
+      this.rules.set(selector, prevailing([...(this.rules.get(selector) ?? []), ...telling]));
+    }
+  }
+
+  private parse(body: string, weight: number): Declaration[] {
+    return body.split(";").flatMap((written) => {
+      const colon = written.indexOf(":");
+      const [value, importance] = written.slice(colon + 1).split("!");
+      const property = written
+        .slice(0, colon)
+        .trim()
+        .replace(/(?<=^text-decoration)-line$/, "");
+      const rank = weight + (importance ? 3 * ID_WEIGHT : 0);
+      return colon < 0 ? [] : { property, value: value.trim(), rank, order: this.count++ };
+    });
   }
 }
 
-function propertyOf(declaration: string): string {
-  return declaration.split(":")[0].trim();
+function weightOf(selector: string): number {
+  const named = selector.includes("#") ? ID_WEIGHT : selector.includes(".") ? CLASS_WEIGHT : 0;
+  return named + Number(/^\w/.test(selector));
+}
+
+function prevailing(all: Declaration[]): Declaration[] {
+  const ranked = all.toSorted((one, other) => one.rank - other.rank || one.order - other.order);
+  return [...new Map(ranked.map((it) => [it.property, it])).values()];
 }

@@ -18,8 +18,11 @@ import { Builder, type Imported, type Values } from "./builder";
 import {
   type Attributes,
   declared,
+  fontOf,
   isBacklink,
+  isSignOfExcel,
   isWordBullet,
+  isWordComment,
   isWordLabel,
   noteDefined,
   noteReferred,
@@ -29,10 +32,14 @@ import { List } from "./html-lists";
 import { Sheet } from "./html-sheet";
 import { Grid } from "./html-tables";
 import { inScript, type Script } from "./scripts";
+import { inFont, isSymbolic, UNKNOWN_SYMBOL } from "./symbols";
 
 const words = (list: string) => new Set(list.split(" "));
 const UNSEEN = words("head title script style template noscript xml datalist rp");
-const HIDING_CSS = /display:\s*none|mso-hide:\s*all/;
+const HIDING_CSS = /(^|;)(display:none|mso-hide:all)/;
+/** These set an element off from the words beside it. */
+const PARTING_CSS =
+  /(^|;)(float:(left|right)|position:(absolute|fixed)|(margin|padding)(-left|-right)?:[^;]*[1-9])/;
 /** Word moves text up or down by its offset from the top. Less than this does not read as raised. */
 const SHIFT_POINTS = 2;
 /** What a reader of the page sees and a document cannot hold. */
@@ -64,12 +71,15 @@ interface Context {
   style: Style;
   keepsSpaces?: boolean;
   isUnseen?: boolean;
+  /** Whether it is unseen only for its style, so that its words are missed. */
+  isHidden?: boolean;
   /** Whether it takes its place, as a cell or an item, and shows no words there. */
   isBlank?: boolean;
   /** Whether the elements just inside it are laid out as boxes, each apart from the next. */
   partsChildren?: boolean;
   isSheet?: boolean;
   script?: Script;
+  font?: string;
   list?: List;
   /** That of the table that it is in, unless that table has to be run together as text. */
   grid?: Grid;
@@ -102,6 +112,7 @@ class Reader {
   private readonly sheet = new Sheet();
   private wordDepth = 0;
   private isInRow = false;
+  private isFromExcel = false;
   private addsCharacters = false;
 
   private get context(): Context {
@@ -109,17 +120,15 @@ class Reader {
   }
 
   onopentag(tag: string, written: Attributes) {
-    const [outer, css] = [
-      this.context,
-      this.sheet.styleOf(tag, written.class, written.style?.toLowerCase()),
-    ];
+    const [outer, css] = [this.context, this.sheet.styleOf(tag, written)];
     const attributes: Attributes = { ...written, style: css };
     const values = valuesOf(tag, attributes, css, outer.values);
     const context: Context = { ...outer, values, close: undefined, isSheet: tag === "style" };
     this.stack.push(context);
-    context.isUnseen ||= UNSEEN.has(tag) || "hidden" in attributes || HIDING_CSS.test(css);
-    context.isUnseen ||= tag === "a" && isBacklink(attributes);
+    this.isFromExcel ||= isSignOfExcel(tag, attributes);
+    this.hide(tag, attributes, css, context);
     if (context.isUnseen) return;
+    context.font = fontOf(attributes) ?? outer.font;
     context.keepsSpaces ||= tag === "pre" || /white-space:\s*(pre|break-spaces)/.test(css);
     context.script = scriptOf(tag, css) ?? outer.script;
     const visibility = declared("visibility", css);
@@ -128,6 +137,10 @@ class Reader {
     if (outer.partsChildren) this.builder.writeCollapsed(" ", {});
     this.wordDepth = wordDepth(css) ?? this.wordDepth;
     this.open(tag, attributes, css, context);
+    if (!context.close && (tag === "button" || PARTING_CSS.test(css))) {
+      context.close = () => this.builder.partFigures();
+      context.close();
+    }
   }
 
   onclosetag() {
@@ -136,11 +149,15 @@ class Reader {
   }
 
   ontext(source: string) {
-    const { isUnseen, isBlank, isSheet, label, keepsSpaces, script, values } = this.context;
+    const { isUnseen, isHidden, isBlank, isSheet, label, keepsSpaces, script, font, values } =
+      this.context;
     if (isSheet) this.sheet.add(source);
+    if (isHidden && source.trim()) this.builder.omit("hidden text");
     if (isUnseen || isBlank) return;
-    if (label) return void (label.text += source);
-    const text = inScript(source, script, this.builder);
+    const drawn = isSymbolic(font) ? inFont(source, font) : source;
+    if (label) return void (label.text += drawn);
+    if (drawn !== source && drawn.includes(UNKNOWN_SYMBOL)) this.builder.omit("a symbol");
+    const text = inScript(drawn, script, this.builder);
     this.addsCharacters ||= text !== source;
     if (!keepsSpaces) return this.builder.writeCollapsed(text, values);
     for (const [index, line] of text.split(/\r\n?|\n/).entries()) {
@@ -163,7 +180,21 @@ class Reader {
     for (const [note, after] of this.linked)
       if (kept.has(this.labelOf(note)))
         read.losses.push({ what: "a footnote, and the words that refer to it", after });
-    return { ...read, addsCharacters: this.addsCharacters };
+    if (this.sheet.hasUnreadRule)
+      read.losses.push({ what: "a rule of its style sheet that may strike, hide or number words" });
+    return { ...read, addsCharacters: this.addsCharacters || this.builder.hasPartedFigures };
+  }
+
+  private hide(tag: string, attributes: Attributes, css: string, context: Context) {
+    if (context.isUnseen) return void (context.isHidden &&= !UNSEEN.has(tag));
+    const isComment = isWordComment(attributes);
+    if (isComment) this.builder.omit("comments");
+    // The plain text of a paste has Word's comments too.
+    this.addsCharacters ||= isComment;
+    const isMarkup = isComment || UNSEEN.has(tag) || (tag === "a" && isBacklink(attributes));
+    const isClipped = this.isFromExcel && tag === "span";
+    context.isHidden = !isMarkup && !isClipped && ("hidden" in attributes || HIDING_CSS.test(css));
+    context.isUnseen = isMarkup || context.isHidden;
   }
 
   private open(tag: string, attributes: Attributes, css: string, context: Context) {
@@ -179,10 +210,12 @@ class Reader {
     } else if (isWordLabel(css) && !context.label) this.openWordLabel(context);
     else if (tag === "img") builder.placePicture(exhibitAt(attributes.src ?? ""), context.style);
     else if (tag === "input") this.writeInput(attributes);
+    else if (tag === "q") this.openQuotation(context);
+    else if (tag === "bdo") builder.omit("the reversing of some text");
     else if (tag === "br") builder.breakLine();
     else if (/^t(head|body|foot)$/.test(tag)) grid?.beginGroup();
-    else if (tag === "tr" && grid && !this.isInRow) this.openRow(context, grid);
-    else if (/^t[dh]$/.test(tag) && grid && this.isInRow) builder.beginCell(grid.place(attributes));
+    else if (tag === "tr" && grid) this.openRow(context, grid);
+    else if (/^t[dh]$/.test(tag) && grid) this.openCell(grid, attributes);
     else if (BLOCKS.has(tag) || BLOCK_CSS.test(css)) this.openBlock(tag, attributes, context);
   }
 
@@ -203,6 +236,7 @@ class Reader {
       const isEmpty = /^(p|li|h\d|blockquote)$/.test(tag) && openedAt === builder.progress;
       if (isEmpty && context.keepsSpaces) builder.beginParagraph();
       if (tag === "li" || tag === "p") builder.endItem();
+      if (tag === "table" && context.grid) this.endRow();
       builder.breakParagraph(around);
     };
   }
@@ -214,13 +248,31 @@ class Reader {
   }
 
   private openRow(context: Context, grid: Grid) {
+    this.beginRow(grid);
+    context.close = () => this.endRow();
+  }
+
+  /** A cell that is in no row begins one, which lasts until the next row or the end of the table. */
+  private openCell(grid: Grid, attributes: Attributes) {
+    if (!this.isInRow) this.beginRow(grid);
+    this.builder.beginCell(grid.place(attributes));
+  }
+
+  private beginRow(grid: Grid) {
+    this.endRow();
     grid.beginRow();
     this.builder.beginRow();
     this.isInRow = true;
-    context.close = () => {
-      this.builder.endRow();
-      this.isInRow = false;
-    };
+  }
+
+  private endRow() {
+    if (this.isInRow) this.builder.endRow();
+    this.isInRow = false;
+  }
+
+  private openQuotation(context: Context) {
+    this.builder.write("“", context.values);
+    context.close = () => this.builder.write("”", context.values);
   }
 
   private openWordLabel(context: Context) {

@@ -8,7 +8,9 @@ import { forWord } from "../export/docx-pictures";
 import { download, fileName } from "../export/download";
 import { hasLetteredItems, toMarkdown } from "../export/markdown";
 import { type Paragraph, picturesIn } from "../export/paragraphs";
+import { lossesOfPlainText } from "../export/plain";
 import { offerToPrint } from "../export/print";
+import { describeLosses } from "../import/losses";
 import { Menu } from "../parts/Menu";
 import { Avatar, Name } from "../parts/Name";
 import type { Document } from "../peer/types";
@@ -175,13 +177,18 @@ function FileMenu({ dossier, editor, document }: AtDesk & { document: Document }
     sayLeftOut(listOf(leftOut), "which Markdown cannot hold");
     return toMarkdown(paragraphs);
   }
+  function plainText() {
+    const [losses] = describeLosses(lossesOfPlainText(editor.paragraphs));
+    if (losses) dossier.notices.message.value = losses;
+    return editor.text;
+  }
   return (
     <Menu
       label="File"
       choices={[
         ["Export for Word", exported("docx", word)],
         ["Export as Markdown", exported("md", markdown)],
-        ["Export as plain text", exported("txt", () => editor.text)],
+        ["Export as plain text", exported("txt", plainText)],
         ["Print…", () => fetchPictures(editor.paragraphs).then(() => print())],
         canEdit && ["Rename…", () => renameDocument(dossier, document)],
         canEdit && ["Delete…", () => deleteDocument(dossier, document)],

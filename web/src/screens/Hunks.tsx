@@ -1,6 +1,7 @@
 // The differences between two versions of a document, each with some text around it.
 
-import { exhibitAt, parseStyle } from "../format/styles";
+import { itemLabel } from "../format/numbering";
+import { exhibitAt, parseStyle, type Style } from "../format/styles";
 import type { Comparison, Reformatted, Run } from "../peer/types";
 import { dotted } from "../text/direction";
 import { listOf, nameOf } from "../words";
@@ -49,11 +50,19 @@ const STYLES = {
 };
 
 function describe({ attribute, value }: Reformatted): string {
-  if (attribute === "paragraph") return `now ${STYLES[parseStyle(value).kind]}`;
+  if (attribute === "paragraph") return `now ${describeStyle(parseStyle(value))}`;
   if (attribute === "note")
     return value ? "now refers to another footnote" : "no longer refers to a footnote";
   if (attribute !== "link") return `${value ? "now" : "no longer"} ${LOOKS[attribute]}`;
   return value ? `now links to ${exhibitAt(value) ? "an exhibit" : value}` : "no longer a link";
+}
+
+/** An item can be given another number, and still be an item. */
+function describeStyle(style: Style): string {
+  if (style.kind !== "number") return STYLES[style.kind];
+  const { depth, start } = style;
+  if (typeof start === "number") return `item ${itemLabel(depth, start)}`;
+  return `${STYLES.number} at level ${depth + 1}${start ? ", which continues the numbering above" : ""}`;
 }
 
 /** Some text, with who is behind its being in only one of the two versions. */

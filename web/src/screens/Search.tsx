@@ -31,7 +31,7 @@ export function Search({ dossier }: Within) {
   const exhibits = useExhibitSearch(dossier, words, MOST_HITS);
   const nameOf = (document: string) => <bdi>{dossier.document(document)?.name}</bdi>;
   const total =
-    hits.length < MOST_HITS
+    Math.max(hits.length, titles.length, exhibits.hits.length) < MOST_HITS
       ? count(titles.length + hits.length + remarks.length + exhibits.hits.length, "result")
       : `The first ${MOST_HITS} results`;
   return (
@@ -52,7 +52,7 @@ export function Search({ dossier }: Within) {
       {words && exhibits.unread > 0 && !exhibits.isReading && (
         <p class="soft">
           Not searched: {count(exhibits.unread, "PDF")}, for being only on other laptops, too large,
-          or without text.
+          or without text on some or all pages.
         </p>
       )}
       {words && exhibits.unknown > 0 && !exhibits.isReading && (

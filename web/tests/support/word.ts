@@ -8,13 +8,18 @@ export const NAMESPACES =
   'xmlns:w14="http://schemas.microsoft.com/office/word/2010/wordml"';
 export const TRACKED = 'w:id="9" w:author="Ben"';
 
-export function readWord(body: string, others: Record<string, string> = {}) {
+export function readWord(
+  body: string,
+  others: Record<string, string> = {},
+  verbatim: Record<string, string> = {},
+) {
   const parts = { document: `<w:body>${body}</w:body>`, ...others };
   const files = Object.entries(parts).map(([name, xml]) => [
     `word/${name}.xml`,
     strToU8(`<w:${name} ${NAMESPACES}>${xml}</w:${name}>`),
   ]);
-  return fromDocx(zipSync(Object.fromEntries(files)));
+  const more = Object.entries(verbatim).map(([name, xml]) => [name, strToU8(xml)]);
+  return fromDocx(zipSync(Object.fromEntries([...files, ...more])));
 }
 
 export const run = (text: string, properties = "") =>

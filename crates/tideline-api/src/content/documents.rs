@@ -1,6 +1,10 @@
 //! Reading and changing text. Positions count Unicode code points.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    iter,
+    ops::Range,
+};
 
 use axum::{
     Json,
@@ -9,7 +13,7 @@ use axum::{
 };
 use serde::{Deserialize, Serialize};
 use tideline_core::{
-    ActError, Char, Dossier, Op, Replaced, Revision, Role, appearance::lookalikes,
+    ActError, Attribute, Char, Dossier, Op, Replaced, Revision, Role, View, appearance::lookalikes,
 };
 use utoipa::ToSchema;
 
@@ -37,6 +41,30 @@ pub struct DocumentText {
     pub document: Document,
     /// Its text.
     pub text: String,
+    /// The lines, counted from 1, that have struck words or a number which the text does not show.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub misleading_lines: Vec<usize>,
+}
+
+impl DocumentText {
+    fn of(view: &View, root: Char, document: Document) -> Self {
+        let text = view.text(root);
+        let mut lines = BTreeSet::new();
+        if view.has_formats(root) {
+            // The slot of a newline holds the style of the line that it begins.
+            let newlines = (1..).zip(text.chars()).filter(|it| it.1 == '\n').map(|it| it.0);
+            let starts = Vec::from_iter(iter::once(0).chain(newlines));
+            let lines_before = |slot: u32| starts.partition_point(|&it| it < slot);
+            for (attribute, Range { start, end }, value) in view.spans(root).iter() {
+                if attribute == Attribute::STRIKE {
+                    lines.extend(lines_before(start + 1)..=lines_before(end));
+                } else if attribute == Attribute::PARAGRAPH && value.starts_with("number ") {
+                    lines.extend(lines_before(start) + 1..=lines_before(end));
+                }
+            }
+        }
+        Self { document, text, misleading_lines: Vec::from_iter(lines) }
+    }
 }
 
 impl Document {
@@ -127,9 +155,8 @@ pub(crate) async fn texts(
     let read = |dossier: &Dossier| {
         let view = dossier.now();
         let documents = view.documents();
-        let texts = documents.iter().map(|it| view.text(it.root));
-        let both = Document::list(dossier, &documents).into_iter().zip(texts);
-        Ok(Json(Vec::from_iter(both.map(|(document, text)| DocumentText { document, text }))))
+        let both = Document::list(dossier, &documents).into_iter().zip(&documents);
+        Ok(Json(Vec::from_iter(both.map(|(listed, it)| DocumentText::of(&view, it.root, listed)))))
     };
     service.view(&dossier, read).await
 }

@@ -89,7 +89,7 @@ impl From<Formats> for core::Spans {
 /// Words that two versions both have, and format differently.
 #[derive(Serialize, ToSchema)]
 pub(super) struct Reformatted {
-    /// The words, or their start if they are many. For a paragraph's style they are the paragraph.
+    /// The words, or their two ends if they are many. For a paragraph's style they are the paragraph.
     text: String,
     attribute: Attribute,
     /// The value in the second version, which is empty if the attribute has gone.
@@ -99,19 +99,30 @@ pub(super) struct Reformatted {
 /// How the formatting changed from one version to another, whose characters are `text`.
 pub(super) fn reformatted([old, new]: [&View; 2], root: Char, text: &[char]) -> Vec<Reformatted> {
     let describe = |(attribute, slots, value): (core::Attribute, Range<u32>, &str)| {
-        let quoted = |from: usize| text[from..].iter().take(QUOTED_CHARS);
-        let text = if attribute == core::Attribute::PARAGRAPH {
-            let start =
-                slots.map(|slot| slot as usize).find(|&it| it == 0 || text[it - 1] == '\n')?;
-            quoted(start).take_while(|&&char| char != '\n').collect()
+        let Range { start, end } = slots.start as usize..slots.end as usize;
+        let quotations = if attribute == core::Attribute::PARAGRAPH {
+            let starts = (start..end).filter(|&it| it == 0 || text[it - 1] == '\n');
+            let lines = starts.filter_map(|it| text[it..].split(|&char| char == '\n').next());
+            Vec::from_iter(lines.take(LISTED_REFORMATTINGS + 1).map(quote))
         } else {
-            let positions = slots.start.saturating_sub(1)..slots.end - 1;
-            Some(String::from_iter(quoted(positions.start as usize).take(positions.len())))
-                .filter(|it| !it.trim().is_empty())?
+            let words = &text[start.saturating_sub(1)..end - 1];
+            Vec::from_iter(words.iter().any(|it| !it.is_whitespace()).then(|| quote(words)))
         };
-        Some(Reformatted { text, attribute: Attribute::named(attribute)?, value: value.into() })
+        let (attribute, value) = (Attribute::named(attribute), value.to_owned());
+        let describe =
+            move |text| Some(Reformatted { text, attribute: attribute?, value: value.clone() });
+        quotations.into_iter().filter_map(describe)
     };
-    old.reformatted(new, root).iter().filter_map(describe).take(LISTED_REFORMATTINGS + 1).collect()
+    old.reformatted(new, root).iter().flat_map(describe).take(LISTED_REFORMATTINGS + 1).collect()
+}
+
+/// A long stretch is given by both of its ends, or its start would pass for the whole.
+fn quote(words: &[char]) -> String {
+    if words.len() <= QUOTED_CHARS {
+        return words.iter().collect();
+    }
+    let (start, end) = (&words[..QUOTED_CHARS / 2], &words[words.len() - QUOTED_CHARS / 2..]);
+    [start, &[' ', '…', ' '], end].concat().into_iter().collect()
 }
 
 /// What an editor has been told of its document's formatting.

@@ -17,6 +17,8 @@ use crate::{Problem, Service};
 
 const HITS: usize = 200;
 const CONTEXT_CHARS: usize = 70;
+/// The editor draws this as the number of a footnote, which is no part of the words around it.
+const NOTE_SIGN: char = '†';
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -65,7 +67,8 @@ fn hits_in(document: &str, text: &[char], wanted: &[char]) -> impl Iterator<Item
 
 /// The positions of each stretch of a text that [folds](fold) to the wanted letters.
 fn places_in(text: &[char], wanted: &[char]) -> impl Iterator<Item = Range<usize>> {
-    let (positions, letters) = folded(text.iter().copied());
+    let is_read = |&(_, char): &(usize, char)| char != NOTE_SIGN || wanted.contains(&NOTE_SIGN);
+    let (positions, letters) = folded(text.iter().copied().enumerate().filter(is_read));
     let starts = 0..if wanted.is_empty() { 0 } else { letters.len() };
     starts.filter(move |&start| letters[start..].starts_with(wanted)).map(move |start| {
         let end = positions[start + wanted.len() - 1] + 1;
@@ -74,13 +77,13 @@ fn places_in(text: &[char], wanted: &[char]) -> impl Iterator<Item = Range<usize
 }
 
 fn letters_of(words: &str) -> Vec<char> {
-    folded(words.chars()).1
+    folded(words.chars().enumerate()).1
 }
 
 /// The letters that a text folds to, with one space for several, after the position of each.
-fn folded(text: impl Iterator<Item = char>) -> (Vec<usize>, Vec<char>) {
+fn folded(text: impl Iterator<Item = (usize, char)>) -> (Vec<usize>, Vec<char>) {
     let (mut positions, mut letters) = (Vec::new(), Vec::new());
-    for (at, char) in text.enumerate() {
+    for (at, char) in text {
         fold(char, |letter| {
             if letter != ' ' || letters.last() != Some(&' ') {
                 positions.push(at);
@@ -141,6 +144,14 @@ mod tests {
         assert_eq!(find(", "), [(4, 6), (11, 13)]);
         assert_eq!(find("lodz. o'n"), [(21, 30)]);
         assert_eq!(find(""), []);
+    }
+
+    #[test]
+    fn a_search_passes_over_the_sign_of_a_footnote() {
+        let text = Vec::from_iter("The pier† was sold.".chars());
+        for words in ["pier was sold", "†"] {
+            assert_eq!(places_in(&text, &letters_of(words)).count(), 1, "{words}");
+        }
     }
 
     #[test]
