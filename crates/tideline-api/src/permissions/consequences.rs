@@ -233,15 +233,16 @@ fn pieces<'a>(graph: &'a Graph, edits: &Edits) -> impl Iterator<Item = Piece<'a>
 
 fn work(view: &View, author: Key, edits: &Edits) -> Work {
     let pieces = Vec::from_iter(pieces(view.graph(), edits));
-    let typed = pieces.iter().flat_map(|piece| match piece.effect() {
-        Effect::Typed { chars, .. } | Effect::Pasted { chars, .. } => view.graph().chars(chars),
-        _ => view.graph().chars(0..0),
+    let typed = pieces.iter().filter_map(|piece| match piece.effect() {
+        Effect::Typed { chars, .. } | Effect::Pasted { chars, .. } => Some(chars),
+        _ => None,
     });
     let quotation = view.quote(&pieces);
     Work {
         author: Person::of(view, author),
         edits: edits.iter().map(|(_, seqs)| seqs.len()).sum(),
-        words: String::from_iter(typed).split_whitespace().count(),
+        // A flood has tens of millions of characters, which are too many to fetch one at a time.
+        words: view.graph().spell(typed).split_whitespace().count(),
         excerpt: (!quotation.is_empty()).then(|| excerpt(quotation.chars())),
     }
 }
