@@ -31,6 +31,8 @@ const RECORD_VERSION: &[u8; 8] = b"mailbox4";
 #[derive(Clone, Debug, Default)]
 pub struct Mailbox {
     pub(crate) cursor: Cursor,
+    /// The end of all pages so far. Coverage may rest on any of that, though the cursor has gone back.
+    pub(crate) furthest: Cursor,
     /// The alarm of the last page, when everything was last collected.
     pub(crate) alarm: Alarm,
     /// Whom the request for that page named.
@@ -104,6 +106,8 @@ impl Mailbox {
         if page.is_restart {
             self.forget_contents();
         }
+        let serial = page.cursor.serial.max(self.furthest.serial);
+        self.furthest = Cursor { serial, ..page.cursor };
         self.exposed = page.exposed;
         let has_lapsed = self.coverage.note_loss(page.lost_through);
         if page.has_lost {
@@ -117,6 +121,7 @@ impl Mailbox {
     /// Forgets all that was believed to be at the hub, which has lost some of it.
     fn forget_contents(&mut self) {
         self.coverage.forget();
+        self.furthest = Cursor::default();
         self.strangers = Strangers::default();
         self.posted_keys.clear();
         self.outsiders_served_at = None;
@@ -153,10 +158,11 @@ impl Mailbox {
     pub(crate) fn rewind<D: Disk>(&mut self, replica: &Replica<D>) -> bool {
         let skipped = self.strangers.take_first(&self.posters(replica), &self.asked.posters);
         let unstored = self.shortage.take_if(|it| it.is_over(replica)).map(|it| it.serial);
-        let first = skipped.into_iter().chain(unstored).min();
-        first
-            .map(|first| self.cursor.serial = self.cursor.serial.min(first.saturating_sub(1)))
-            .is_some()
+        let Some(first) = skipped.into_iter().chain(unstored).min() else { return false };
+        self.cursor.serial = self.cursor.serial.min(first.saturating_sub(1));
+        // A removal may be among those parcels, so the saved alarm no longer rules one out.
+        self.alarm = Alarm::default();
+        true
     }
 
     /// Whom a request would name now.
@@ -190,6 +196,7 @@ impl Mailbox {
         encode_keys(&self.sources, out);
         out.put_option(self.passed_over_at, |size, out| out.put_number(size));
         out.put_option(self.shortage, Shortage::encode);
+        self.furthest.encode(out);
         bytes
     }
 
@@ -214,6 +221,8 @@ impl Mailbox {
             sources: from.list(usize::MAX, WHAT, Key::decode)?,
             passed_over_at: from.option(Reader::number)?,
             shortage: from.option(Shortage::decode)?,
+            // The record of an earlier build ends here.
+            furthest: if from.rest().is_empty() { cursor } else { Cursor::decode(from)? },
             outsiders_served_at: None,
         })
     }

@@ -216,7 +216,8 @@ impl Visit {
     ) -> Step {
         self.asked = mailbox.to_ask(replica);
         let (members, posters) = (audience(replica), self.asked.posters.clone());
-        let collect = Collect { cursor: mailbox.cursor, posters, known_audience: members.id() };
+        let (cursor, furthest) = (mailbox.cursor, mailbox.furthest);
+        let collect = Collect { cursor, furthest, posters, known_audience: members.id() };
         let (generation, posted_keys) = (mailbox.generation, mailbox.posted_keys.clone());
         self.send(Drafted::Exchange {
             parcels,

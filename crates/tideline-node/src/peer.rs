@@ -455,8 +455,17 @@ impl Peer {
     }
 
     pub(crate) fn set_summary(&self, summary: Summary) {
-        let id = summary.id;
-        self.state().dossiers.entry(id).or_default().summary = Some(Arc::new(summary));
+        {
+            let State { dossiers, mail, .. } = &mut *self.state();
+            let known = &mut dossiers.entry(summary.id).or_default().summary;
+            if known
+                .as_ref()
+                .is_some_and(|old| summary.members.iter().any(|&it| !old.is_member(it)))
+            {
+                mail.note_new_member(summary.id);
+            }
+            *known = Some(Arc::new(summary));
+        }
         self.update_hubs();
         self.0.routes_changed.notify_one();
         self.reconsider_partners();

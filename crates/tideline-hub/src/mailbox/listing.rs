@@ -27,14 +27,10 @@ pub(super) fn page(
     let found =
         database.prepare_cached(find)?.query_row([id.0], |row| row.try_into()).optional()?;
     let Some((mailbox, last_serial, lost_through)): Option<(i64, Serial, Serial)> = found else {
-        return Ok(Page {
-            is_restart: collect.cursor != Cursor::default(),
-            room_bytes,
-            ..Page::default()
-        });
+        return Ok(Page { is_restart: !is_known(collect, &[], 0), room_bytes, ..Page::default() });
     };
     let timelines = timelines(database, mailbox)?;
-    let is_restart = !is_known(collect.cursor, &timelines, last_serial);
+    let is_restart = !is_known(collect, &timelines, last_serial);
     let serial = if is_restart { 0 } else { collect.cursor.serial };
     let cursor =
         Cursor { timeline: timelines.last().map(|&(id, _)| id).unwrap_or_default(), serial };
@@ -61,13 +57,17 @@ pub(super) fn page(
     Ok(page)
 }
 
-/// Whether the hub still has the history of a mailbox up to a cursor.
-pub(super) fn knows_cursor(database: &Connection, id: MailboxId, cursor: Cursor) -> Result<bool> {
+/// Whether the hub still has the history of a mailbox as far as the caller has read it.
+pub(super) fn knows_cursor(
+    database: &Connection,
+    id: MailboxId,
+    collect: &Collect,
+) -> Result<bool> {
     let mut find =
         database.prepare_cached("SELECT row, last_serial FROM mailboxes WHERE id = ?")?;
     match find.query_row([id.0], |row| row.try_into()).optional()? {
-        Some((mailbox, last)) => Ok(is_known(cursor, &timelines(database, mailbox)?, last)),
-        None => Ok(cursor == Cursor::default()),
+        Some((mailbox, last)) => Ok(is_known(collect, &timelines(database, mailbox)?, last)),
+        None => Ok(is_known(collect, &[], 0)),
     }
 }
 
@@ -78,14 +78,14 @@ fn timelines(database: &Connection, mailbox: i64) -> Result<Vec<([u8; 8], Serial
     timelines.query_map([mailbox], |row| row.try_into())?.collect()
 }
 
-/// Whether a cursor lies within one of a mailbox's timelines, each of which ends where the next begins.
-fn is_known(cursor: Cursor, timelines: &[([u8; 8], Serial)], last_serial: Serial) -> bool {
-    let ends = timelines.iter().skip(1).map(|&(_, after)| after).chain([last_serial]);
-    cursor == Cursor::default()
-        || timelines
-            .iter()
-            .zip(ends)
-            .any(|(&(id, _), end)| id == cursor.timeline && cursor.serial <= end)
+/// Whether the caller's cursors lie within a mailbox's timelines, each of which ends where the next begins.
+fn is_known(collect: &Collect, timelines: &[([u8; 8], Serial)], last_serial: Serial) -> bool {
+    [collect.cursor, collect.furthest].into_iter().all(|cursor| {
+        let ends = timelines.iter().skip(1).map(|&(_, after)| after).chain([last_serial]);
+        let mut stretches = timelines.iter().zip(ends);
+        cursor == Cursor::default()
+            || stretches.any(|(&(id, _), end)| id == cursor.timeline && cursor.serial <= end)
+    })
 }
 
 /// The bodies of the first few of `serials`.

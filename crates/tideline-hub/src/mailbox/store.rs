@@ -114,7 +114,7 @@ impl Store {
                     Post { database, mailbox: *mailbox, poster: caller, capacity_bytes, now_s };
                 // Parcels that build on a history which the hub has lost would mislead their readers.
                 if request.is_adding()
-                    && listing::knows_cursor(database, *mailbox, collect.cursor)?
+                    && listing::knows_cursor(database, *mailbox, collect)?
                     && let Err(refusal) = post.store(keys, parcels, *is_urgent, run)?
                 {
                     return Ok(Err(refusal));

@@ -44,6 +44,9 @@ impl Cursor {
 pub struct Collect {
     /// Only those after this.
     pub cursor: Cursor,
+    /// The furthest that the caller has ever been shown. A hub that does not know this too
+    /// has lost parcels that they believe to be there.
+    pub furthest: Cursor,
     /// Only those from these posters, unless this is empty.
     pub posters: Vec<PosterHint>,
     /// The id of the audience of the members whom the caller knows. The page need not spell it out,
@@ -110,6 +113,7 @@ impl Request {
                 out.put_list(parcels, Parcel::encode);
                 out.put_byte((*is_urgent).into());
                 collect.cursor.encode(out);
+                collect.furthest.encode(out);
                 out.put_list(&collect.posters, |hint, out| out.put(hint));
                 out.put(&collect.known_audience);
             }
@@ -139,6 +143,7 @@ impl Request {
                 is_urgent: from.flag()?,
                 collect: Collect {
                     cursor: Cursor::decode(from)?,
+                    furthest: Cursor::decode(from)?,
                     posters: from.list(limits::RECIPIENTS, "a list of posters", Reader::array)?,
                     known_audience: from.array()?,
                 },

@@ -36,6 +36,13 @@ pub(crate) struct Mail {
 }
 
 impl Mail {
+    /// Has a dossier's hubs heard afresh before anything more is sealed, as it has a new member.
+    pub fn note_new_member(&self, id: OpId) {
+        for route in self.routes.values().filter(|route| route.dossier == id) {
+            route.progress.send_modify(|it| (it.alarm, it.outdated) = (None, Some(Instant::now())));
+        }
+    }
+
     /// Closes every idle connection to a mailbox.
     pub fn hang_up(&self) {
         self.clients.values().for_each(|client| client.hang_up());
@@ -67,8 +74,9 @@ pub(super) struct Progress {
     pub last: Option<LastVisit>,
     /// When the link to the hub last dropped or came back. It may have lost its disk in between.
     pub relinked: Option<Instant>,
-    /// When the user last added to the dossier.
-    pub signed: Option<Instant>,
+    /// When all that the dossier's hubs had said became too old to seal anything on. That is when the
+    /// user adds to it, or a new member comes to be known, whose parcels may have been passed over.
+    pub outdated: Option<Instant>,
 }
 
 impl Route {

@@ -122,7 +122,7 @@ impl Peer {
     /// The user has added to a dossier, so its mailboxes are visited almost at once.
     pub(crate) fn post_soon(&self, id: OpId) {
         for route in self.routes(id) {
-            route.progress.send_modify(|progress| progress.signed = Some(Instant::now()));
+            route.progress.send_modify(|progress| progress.outdated = Some(Instant::now()));
             route.hasten(limits::MAIL_OWN_DELAY);
         }
     }

@@ -116,7 +116,11 @@ impl Peer {
     /// Has a mailbox visited at once, or as soon as the visit that is under way has ended.
     pub(super) fn visit_at_once(&self, route: &Arc<Route>) {
         if route.sealer.try_lock().is_err() {
-            return route.summon();
+            route.summon();
+            // Only a peer that roams has a task which answers that.
+            if self.is_roaming() {
+                return;
+            }
         }
         let (peer, route) = (self.clone(), route.clone());
         tokio::spawn(async move {
@@ -164,10 +168,10 @@ impl Trip<'_> {
         self.peer.0.mail_heard.notify_waiters();
     }
 
-    /// The other hubs' word must be of this round, and newer than the user's edits that are to be sealed.
+    /// The other hubs' word must be of this round, and not [outdated](super::route::Progress::outdated).
     fn word_needed_since(&self) -> Instant {
         let round = start_of_round(self.began);
-        self.route.progress.borrow().signed.map_or(round, |signed| signed.max(round))
+        self.route.progress.borrow().outdated.map_or(round, |at| at.max(round))
     }
 
     /// Reads what the last visit saved, and tells the gate which alarm rules out a removal.

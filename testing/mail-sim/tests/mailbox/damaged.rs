@@ -108,3 +108,26 @@ fn a_laptop_that_cannot_apply_all_its_blocks_comes_to_rest() -> Result<()> {
     }
     Ok(())
 }
+
+/// A damaged laptop reads the mailbox from its start, which a hub that has gone back still knows.
+#[test]
+fn a_laptop_that_is_reading_again_notices_that_the_hub_has_gone_back_to_an_old_disk() -> Result<()>
+{
+    let folder = tempfile::tempdir()?;
+    let mut office = with_a_block_lost(0)?;
+    office.hub.store = Store::open(Some(&folder.path().join("disk")), u64::MAX)?;
+    office.visits(&["ann", "ben"])?;
+    for (from, to) in [("disk", "backup"), ("disk-wal", "backup-wal")] {
+        std::fs::copy(folder.path().join(from), folder.path().join(to))?;
+    }
+    office.write("ann", "Three. ")?;
+    office.visits(&["ann"])?;
+
+    office.hub.store = Store::open(Some(&folder.path().join("backup")), u64::MAX)?;
+    office.restart("ann")?;
+    office.visits(&["ann"])?;
+    assert!(office.says_all_is_left("ann"));
+    office.visits(&["ben"])?;
+    assert_eq!(office.text("ben"), office.text("ann"));
+    Ok(())
+}
