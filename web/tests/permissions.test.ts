@@ -291,7 +291,10 @@ test("an editor whose work is beyond the quota is told so, and an admin can end 
   await visit(anns, "1 to review");
   await press(anns, "Remove…");
   await agree(anns, "Remove");
-  await expect.poll(async () => (await office.ask(ann, "status")).alerts).toEqual([]);
+  // Dee still has more than is kept of excluded work, which Ann is told as soon as it is offered.
+  await expect
+    .poll(async () => (await office.ask(ann, "status")).alerts)
+    .toMatchObject([{ concern: "work_cut_short", person: { key: dee.key } }]);
 });
 
 test("a removal keeps nothing that its subject signs while the preview is read", async ({
