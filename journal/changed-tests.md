@@ -90,5 +90,6 @@ These checks were weaker than the promises when the fixing began.
 | The test | What changed | Why |
 |---|---|---|
 | "the browser is started with only the path of a private page" | It takes the token from the peer's answer, and not from the browser's storage | The token is no longer stored |
+| "an editor whose work is beyond the quota…" | It ends by requiring exactly one alert, that the work is cut short, and not none | [It passed only by a race](bugs/flaky_removal_beyond_the_quota.md) |
 | "a page that was loaded from whoever had the port…" | It moved to `squatter.test.ts`. His page comes from a real server, and also tries a code, the storage, the cache and a window | It was expected to fail |
 | "a row that is added while a colleague adds one column…" | It requires the mark itself on both peers, none on a later row, and that it can be settled | It was expected to fail |

@@ -162,7 +162,16 @@ impl Consequences {
 }
 
 impl Effects {
-    pub(super) fn of(view: &View, me: Key, subjects: &[Key], preview: &Preview) -> Self {
+    fn of(view: &View, me: Key, subjects: &[Key], preview: &Preview) -> Self {
+        Self {
+            people: Self::people(view, me, subjects, preview),
+            excluded: by_author(view, &preview.excluded),
+            restored: by_author(view, &preview.restored),
+        }
+    }
+
+    /// Everyone who is named, or whose standing would change.
+    pub(super) fn people(view: &View, me: Key, subjects: &[Key], preview: &Preview) -> Vec<Change> {
         let (before, after) = (view.permissions().roster, &preview.roster);
         let was = |who| Standing::of(view.permissions(), me, who);
         let will_be = |who| {
@@ -178,11 +187,7 @@ impl Effects {
             after: will_be(who),
         };
         let people = BTreeSet::from_iter(changed.chain(subjects.iter().copied()));
-        Self {
-            people: people.into_iter().map(change).collect(),
-            excluded: by_author(view, &preview.excluded),
-            restored: by_author(view, &preview.restored),
-        }
+        people.into_iter().map(change).collect()
     }
 
     /// What these add to `earlier`, or undo of it.
@@ -220,29 +225,47 @@ fn last_seen(view: &View, who: Key) -> LastSeen {
 
 /// Sums up some edits for each of their authors.
 pub(crate) fn by_author(view: &View, edits: &Edits) -> Vec<Work> {
+    let count = |(author, edits): (Key, Vec<_>)| Work {
+        words: words_in(view.graph(), &edits),
+        ..uncounted(view, author, &edits)
+    };
+    of_each_author(view, edits).into_iter().map(count).collect()
+}
+
+/// The same with no count of words, for which all the text of a flood would have to be read.
+pub(super) fn by_author_uncounted(view: &View, edits: &Edits) -> Vec<Work> {
+    of_each_author(view, edits).iter().map(|(&who, edits)| uncounted(view, who, edits)).collect()
+}
+
+fn of_each_author(
+    view: &View,
+    edits: &Edits,
+) -> BTreeMap<Key, Vec<(BranchId, std::ops::Range<u32>)>> {
     let mut authors = BTreeMap::<Key, Vec<_>>::new();
     for stretch in edits {
         authors.entry(view.graph().branch(stretch.0).author).or_default().push(stretch.clone());
     }
-    authors.into_iter().map(|(author, edits)| work(view, author, &edits)).collect()
+    authors
 }
 
 fn pieces<'a>(graph: &'a Graph, edits: &Edits) -> impl Iterator<Item = Piece<'a>> {
     edits.iter().flat_map(|(branch, seqs)| graph.pieces_on(*branch, seqs.clone()))
 }
 
-fn work(view: &View, author: Key, edits: &Edits) -> Work {
-    let pieces = Vec::from_iter(pieces(view.graph(), edits));
-    let typed = pieces.iter().filter_map(|piece| match piece.effect() {
-        Effect::Typed { chars, .. } | Effect::Pasted { chars, .. } => Some(chars),
-        _ => None,
-    });
-    let quotation = view.quote(&pieces);
+fn uncounted(view: &View, author: Key, edits: &Edits) -> Work {
+    let quotation = view.quote(&Vec::from_iter(pieces(view.graph(), edits)));
     Work {
         author: Person::of(view, author),
         edits: edits.iter().map(|(_, seqs)| seqs.len()).sum(),
-        // A flood has tens of millions of characters, which are too many to fetch one at a time.
-        words: view.graph().spell(typed).split_whitespace().count(),
+        words: 0,
         excerpt: (!quotation.is_empty()).then(|| excerpt(quotation.chars())),
     }
+}
+
+fn words_in(graph: &Graph, edits: &Edits) -> usize {
+    let typed = pieces(graph, edits).filter_map(|piece| match piece.effect() {
+        Effect::Typed { chars, .. } | Effect::Pasted { chars, .. } => Some(chars),
+        _ => None,
+    });
+    graph.spell(typed).split_whitespace().count()
 }

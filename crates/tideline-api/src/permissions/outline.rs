@@ -15,7 +15,7 @@ use tideline_core::{
 };
 
 use super::{
-    consequences::{Change, Effects, Work},
+    consequences::{Change, Effects, Work, by_author_uncounted},
     intention::Intention,
     plan::Plan,
 };
@@ -165,7 +165,10 @@ fn effect(plan: &Plan, subjects: &BTreeSet<Key>) -> Digest {
 
 /// What a plan changes at once, in sentences.
 fn changes(plan: &Plan, preview: &Preview) -> Vec<String> {
-    let effects = Effects::of(&plan.before.now(), plan.me(), &plan.subjects(), preview);
+    let view = plan.before.now();
+    let people = Effects::people(&view, plan.me(), &plan.subjects(), preview);
+    let [excluded, restored] =
+        [&preview.excluded, &preview.restored].map(|it| by_author_uncounted(&view, it));
     let standing = |Change { person, before, after, .. }: &Change| match after {
         Some(standing) if after == before => {
             format!("{person} is still {standing}, whatever you were shown.")
@@ -177,9 +180,9 @@ fn changes(plan: &Plan, preview: &Preview) -> Vec<String> {
         let excerpt = excerpt.as_ref().map_or(".".into(), |excerpt| format!(": {excerpt}"));
         format!("{fate} {} by {author}{excerpt}", count(*edits, "edit"))
     };
-    let excluded = effects.excluded.iter().map(|it| work("This excluded", it));
-    let restored = effects.restored.iter().map(|it| work("This brought back", it));
-    effects.people.iter().map(standing).chain(excluded).chain(restored).collect()
+    let excluded = excluded.iter().map(|it| work("This excluded", it));
+    let restored = restored.iter().map(|it| work("This brought back", it));
+    people.iter().map(standing).chain(excluded).chain(restored).collect()
 }
 
 fn digest(sentences: &[String]) -> Digest {
