@@ -4,7 +4,7 @@
 
 **Cause.** An approval could not be repeated once it had signed, so it could not give way. Notes about invitations were awaited from every hub, for up to three minutes each.
 
-**Fix.** An approval that is repeated says so (`is_repeat`), and if its grant stands, it only tells the hubs. So it gives way like `sync`. Once one hub has answered about an invitation, the others have five seconds.
+**Fix.** An approval that is repeated says so (`is_repeat`), and if its grant stands, it only tells the hubs. So it gives way like `sync`. Invitations are checked side by side, and once one hub has answered about one, the others have five seconds.
 
 **Cost.** A field in the API. A request to join that is only at a slow second hub is not listed until that hub answers in time.
 

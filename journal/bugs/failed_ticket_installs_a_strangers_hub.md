@@ -9,3 +9,5 @@
 **Cost.** A newcomer no longer remembers where the ticket's other members were, and learns that from the first one.
 
 **Test.** `strange_tickets::a_ticket_that_fails_leaves_nothing_behind`, `strange_tickets::a_ticket_that_works_chooses_no_hub_for_somebody_else`. Only the story was seen to fail without the fix.
+
+**Attack.** A second engineer had a member join with a removed editor's ticket for their real dossier, which named his own hub. The `join` was run to its end, and killed at several moments. After a restart the laptop never called at that hub. By reading: while such a `join` runs, a hub that the ticket lists is left the dossier, sealed for its members, and so learns their keys.

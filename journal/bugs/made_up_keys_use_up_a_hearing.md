@@ -8,4 +8,4 @@
 
 **Cost.** Up to 500 kB for each hub. Nothing tells her from a made-up key before she is heard, so she still waits four seconds for each 64 that are ahead of her, and beyond 4,096 she must win a place by lot.
 
-**Test.** `made_up_keys_do_not_use_up_a_laptops_hearing_for_a_newcomer`, which failed before, and the two that follow it.
+**Test.** `made_up_keys_do_not_use_up_a_laptops_hearing_for_a_newcomer`, which failed before, and the two that follow it. `a_newcomer_reaches_a_laptop_that_a_hundred_made_up_keys_keep_calling` plays it at a real hub.

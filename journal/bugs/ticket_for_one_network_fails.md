@@ -9,3 +9,5 @@
 **Cost.** Such a join takes four seconds to fail.
 
 **Test.** `cli local_network::a_ticket_that_was_made_before_its_peer_had_any_address_works_on_one_network`. Only the story was seen to fail without the fix.
+
+**Attack.** A second engineer reran the story, and again with the ticket's peer starting two seconds after the `join`. Both held.

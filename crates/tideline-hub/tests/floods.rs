@@ -111,6 +111,28 @@ async fn a_laptop_does_not_echo_a_flood_of_roll_calls_and_still_answers_a_collea
     Ok(())
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_newcomer_reaches_a_laptop_that_a_hundred_made_up_keys_keep_calling() -> Result<()> {
+    let (hub, [_, mut colleague, _]) = start().await?;
+    let laptop = laptop(&hub, &mut colleague).await?;
+    let laptops_key = PublicKey::from_bytes(&laptop.key())?;
+    for seed in 100..200 {
+        let secret = SecretKey::from_bytes(&[seed; 32]);
+        let mut puppet = hub.address().connect(&secret).await.map_err(|error| anyhow!(error))?;
+        send(&mut puppet, laptops_key, b"?").await?;
+        ping(&mut puppet).await?;
+        tokio::spawn(async move {
+            while send(&mut puppet, laptops_key, b"?").await.is_ok() {
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+        });
+    }
+    let newcomer = bind(6).await?;
+    newcomer.set_hubs([(hub.address().clone(), [laptop.key()].into())].into());
+    let dialling = async { while newcomer.dial(laptop.key(), &[]).await.is_err() {} };
+    timeout(2 * PATIENCE, dialling).await.context("she was never heard")
+}
+
 /// Dials a laptop through its hub, while that is flooded with batches of packets of this size.
 async fn dial_through_a_flood(packet_bytes: u16, packets: usize) -> Result<()> {
     let (hub, [(mut flooder, _), mut colleague, _]) = start().await?;

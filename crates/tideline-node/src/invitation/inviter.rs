@@ -11,7 +11,7 @@ use tideline_mailbox::limits::SLOT_NOTES;
 use tideline_net::{Endpoint, Hub};
 use tideline_store::{Durability, Provenance};
 use tokio::{
-    task::spawn_blocking,
+    task::{JoinSet, spawn_blocking},
     time::{sleep, timeout},
 };
 
@@ -111,22 +111,26 @@ impl Peer {
     /// that was done at some hub for every invitation, as it trivially is if there are no hubs.
     pub async fn check_invitations(&self, dossier: OpId) -> Result<bool, Error> {
         let hubs = Vec::from_iter(self.state().mailbox_hubs(dossier).into_iter().map(|it| it.1));
-        let mut is_done = true;
-        for invitation in self.invitations(dossier).await? {
-            let (secret, answer) =
-                (invitation.secret, self.answer(&invitation, &invitation.requests));
-            let heard = self.leave_answer(&hubs, secret, answer).await;
-            is_done &= hubs.is_empty() || !heard.is_empty();
-            let hear = move |all: &mut Vec<Invitation>| {
-                let found = all.iter_mut().find(|invitation| invitation.secret == secret)?;
-                heard.into_iter().flatten().for_each(|note| found.hear(note));
-                Some(found.clone())
-            };
-            let revised = self.revise_invitations(hear).await?;
-            let latest = revised.and_then(|it| self.answer(&it, &it.requests));
-            if latest != answer {
-                self.leave_answer(&hubs, secret, latest).await;
-            }
+        // They go side by side, so that a slow hub is waited for only once.
+        let checks = self.invitations(dossier).await?.into_iter();
+        let checks = JoinSet::from_iter(checks.map(|it| self.clone().check(it, hubs.clone())));
+        checks.join_all().await.into_iter().try_fold(true, |are_done, it| Ok(it? && are_done))
+    }
+
+    /// Does that for one invitation.
+    async fn check(self, invitation: Invitation, hubs: Vec<Hub>) -> Result<bool, Error> {
+        let (secret, answer) = (invitation.secret, self.answer(&invitation, &invitation.requests));
+        let heard = self.leave_answer(&hubs, secret, answer).await;
+        let is_done = hubs.is_empty() || !heard.is_empty();
+        let hear = move |all: &mut Vec<Invitation>| {
+            let found = all.iter_mut().find(|invitation| invitation.secret == secret)?;
+            heard.into_iter().flatten().for_each(|note| found.hear(note));
+            Some(found.clone())
+        };
+        let revised = self.revise_invitations(hear).await?;
+        let latest = revised.and_then(|it| self.answer(&it, &it.requests));
+        if latest != answer {
+            self.leave_answer(&hubs, secret, latest).await;
         }
         Ok(is_done)
     }
