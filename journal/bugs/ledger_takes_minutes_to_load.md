@@ -10,4 +10,4 @@
 
 **Test.** `check long_ledgers::reappointments_are_decided_in_proportion_to_their_number`, which counts reads. The tests against the naive model still pass.
 
-**Attack.** The second engineer who wrote this also tried a neighbour, and it is **open**: if the puppet forks each time, every run has one operation, and eight times the ledger costs 59 times as much. `reappointments_of_a_puppet_who_forks…` shows it, and is marked as a known bug. Quotas slow that attack, since a fork costs 1 MiB first hand and 8 KiB when relayed. Revocations that are concurrent, or keep less and less, break runs too. In general the question is whether two arbitrary sets are disjoint, so what is left is to bound the seats of one key, which would make malformed what existing homes hold, or to keep the roster in the snapshot.
+**Attack.** The second engineer who wrote this also tried a neighbour, and found [a puppet who forks](forking_puppet_slows_every_load.md).

@@ -3,18 +3,25 @@
 //! Trying each against each seat and each revocation would take minutes for someone who has been
 //! appointed and removed thousands of times. So both are cut into *runs*, in which each follows the
 //! last, and a binary search finds the part of a run that matters. The verdicts are the same.
+//!
+//! Someone who forks makes many short runs. Those that one revocation has stopped are *shelved* under it,
+//! and are not looked at again until a seat comes that it does not bind.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use super::{Entry, Ledger, Seat};
 use crate::Key;
 
 pub(super) struct Candidates<'a> {
-    /// Each operation of a run reaches the last by `prev`, and its motion has the last's in its past.
-    runs: Vec<VecDeque<Candidate>>,
+    runs: Vec<Run>,
+    /// The runs of which a revocation keeps nothing, by that revocation.
+    shelves: BTreeMap<Entry, Vec<Run>>,
     /// The revocations that name the author. Each of a run has the last in its past, and keeps no less.
     revocation_runs: Vec<&'a [Entry]>,
 }
+
+/// Each operation of a run reaches the last by `prev`, and its motion has the last's in its past.
+type Run = VecDeque<Candidate>;
 
 struct Candidate {
     /// The operation, which the revocations that bind the seat must keep.
@@ -32,11 +39,11 @@ impl<'a> Candidates<'a> {
             ledger.in_past(last, next) && ledger.keep_includes(next, last)
         };
         let revocation_runs = ledger.revocations_of(author).chunk_by(is_run).collect();
-        Self { runs: Vec::new(), revocation_runs }
+        Self { runs: Vec::new(), shelves: BTreeMap::new(), revocation_runs }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.runs.is_empty()
+        self.runs.is_empty() && self.shelves.is_empty()
     }
 
     pub fn push(&mut self, ledger: &Ledger, signed: Entry, motion: Entry) {
@@ -50,15 +57,19 @@ impl<'a> Candidates<'a> {
         }
     }
 
-    /// Takes out the operations whose author held `seat`, unless a revocation `stops` them, and returns
-    /// their motions. A revocation never stops what its `keep` reaches, nor anything if it is in the
-    /// past of the seat's grant. If it stops an operation, it stops all that reach that by `prev`.
+    /// Takes out the operations whose author held `seat`, if each revocation that `binds` it `keeps`
+    /// them, and returns their motions. A revocation keeps what its `keep` reaches, and with an operation
+    /// all that it reaches by `prev`. It binds no seat whose grant has it in its past.
     pub fn admit(
         &mut self,
         ledger: &Ledger,
         seat: &Seat,
-        stops: impl Fn(Entry, Entry) -> bool,
+        binds: impl Fn(Entry) -> bool,
+        keeps: impl Fn(Entry, Entry) -> bool,
     ) -> Vec<Entry> {
+        let lifted = self.shelves.extract_if(.., |&revocation, _| !binds(revocation));
+        self.runs.extend(lifted.flat_map(|(_, runs)| runs));
+        let stops = |revocation, signed| binds(revocation) && !keeps(revocation, signed);
         let is_admitted = |Candidate { signed, stopped_by, .. }: &mut Candidate| {
             let suspects = self
                 .revocation_runs
@@ -74,6 +85,11 @@ impl<'a> Candidates<'a> {
             let start = run.partition_point(|it| !ledger.in_past(seat.grant, it.motion));
             let count = run.range_mut(start..).map(is_admitted).take_while(|&it| it).count();
             admitted.extend(run.drain(start..start + count).map(|it| it.motion));
+            if let Some(revocation) =
+                run.front().and_then(|it| it.stopped_by).filter(|_| start == 0)
+            {
+                self.shelves.entry(revocation).or_default().push(std::mem::take(run));
+            }
             !run.is_empty()
         });
         admitted

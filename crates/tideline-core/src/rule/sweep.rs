@@ -128,9 +128,9 @@ impl Sweeps {
         binds: impl Fn(Entry) -> bool,
         waiting: &mut Waiting,
     ) -> Vec<Entry> {
-        let stops = |it, signed| binds(it) && !self.keeps(ledger, it, signed);
+        let keeps = |it, signed| self.keeps(ledger, it, signed);
         let Some(candidates) = waiting.get_mut(&seat.holder) else { return Vec::new() };
-        let admitted = candidates.admit(ledger, seat, stops);
+        let admitted = candidates.admit(ledger, seat, binds, keeps);
         if candidates.is_empty() {
             waiting.remove(&seat.holder);
         }

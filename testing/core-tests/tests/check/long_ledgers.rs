@@ -1,10 +1,19 @@
 //! What it costs to decide the ledger of an admin who appoints and removes one puppet again and again.
 
 use tideline_core::{
-    Action, Founding, Key, OpId, Permission, Role, reads,
-    rule::{Ledger, Roster},
+    Action, Digest, Founding, Key, OpId, Permission, Role, reads,
+    rule::{Entry, Ledger, Roster},
 };
 use tideline_core_tests::signer_named;
+
+/// Who forks in each term of office.
+#[derive(Clone, Copy, PartialEq)]
+enum Forks {
+    Nobody,
+    Puppet,
+    /// Each term then begins from the create, and knows of no other.
+    Both,
+}
 
 fn sign(ledger: &mut Ledger, author: Key, prev: Option<OpId>, action: Action) -> OpId {
     let basis = Vec::from_iter(ledger.entries().next_back().map(|latest| ledger.id(latest)));
@@ -14,15 +23,25 @@ fn sign(ledger: &mut Ledger, author: Key, prev: Option<OpId>, action: Action) ->
 }
 
 /// The reads that deciding takes, if the puppet signs one grant in each of so many terms of office.
-fn cost_of(terms: usize, forks_each_time: bool) -> u64 {
+fn cost_of(terms: usize, forks: Forks) -> u64 {
     let [admin, puppet, reader] = ["mal", "puppet", "reader"].map(|it| signer_named(it).key());
     let create = Founding::sole(admin, [0; 32]).create().expect("it is well formed");
     let (ledger, mut work) = (&mut Ledger::new(create.dossier_id()), None);
     ledger.insert(create).expect("it is the create");
     let grant = |who, role| Action::Grant { who, role, waives: Vec::new() };
-    for _ in 0..terms {
+    for term in 0..terms {
+        if forks == Forks::Both {
+            // Any difference makes each appointment a new one.
+            let (basis, after) =
+                (vec![ledger.dossier()], Some(Digest::of_set([ledger.id(Entry(term as u32))])));
+            let action = grant(puppet, Role::Admin);
+            let appointment = Permission { author: admin, prev: None, basis, after, action };
+            ledger.insert(appointment).expect("it is well formed");
+            sign(ledger, puppet, None, grant(reader, Role::Reader));
+            continue;
+        }
         sign(ledger, admin, None, grant(puppet, Role::Admin));
-        let prev = work.filter(|_| !forks_each_time);
+        let prev = work.filter(|_| forks == Forks::Nobody);
         work = Some(sign(ledger, puppet, prev, grant(reader, Role::Reader)));
         let keep = Vec::from_iter(work);
         sign(ledger, admin, None, Action::Revoke { who: puppet, keep, keep_edits: None });
@@ -32,18 +51,23 @@ fn cost_of(terms: usize, forks_each_time: bool) -> u64 {
     reads::count() - before
 }
 
-fn assert_in_proportion(forks_each_time: bool) {
-    let [short, long] = [250, 2000].map(|terms| cost_of(terms, forks_each_time));
+fn assert_in_proportion(forks: Forks) {
+    let [short, long] = [250, 2000].map(|terms| cost_of(terms, forks));
     assert!(long < 16 * short, "eight times the ledger costs {} times as much", long / short);
 }
 
 #[test]
 fn reappointments_are_decided_in_proportion_to_their_number() {
-    assert_in_proportion(false);
+    assert_in_proportion(Forks::Nobody);
+}
+
+#[test]
+fn reappointments_of_a_puppet_who_forks_are_decided_in_proportion_to_their_number() {
+    assert_in_proportion(Forks::Puppet);
 }
 
 #[test]
 #[should_panic(expected = "eight times the ledger costs")] // Known bug.
-fn reappointments_of_a_puppet_who_forks_are_decided_in_proportion_to_their_number() {
-    assert_in_proportion(true);
+fn concurrent_appointments_of_one_puppet_are_decided_in_proportion_to_their_number() {
+    assert_in_proportion(Forks::Both);
 }
