@@ -11,7 +11,7 @@ muted one, so that the listener heard nothing for too long.
 **Cost.** Fifteen small packets and their answers, for each muting.
 
 **Test.** `none_of_many_connections_falls_silent_while_its_hub_path_is_muted`. It failed 9 times of 12 without the fix, and never in 12 with it.
-It lets pass [another fault](new_direct_path_never_works.md) that was found on the way.
+[Another fault](new_direct_path_never_works.md) was found on the way.
 
 **Attack.** A second engineer, by reading only, found no way for it to keep a dead connection open, fill a buffer or undo the muting, and had the
 new test excuse fewer of those other faults.

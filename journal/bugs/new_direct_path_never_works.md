@@ -1,11 +1,12 @@
-# Now and then a new direct path never works (open)
+# Now and then a new direct path was given up, and its connection with it
 
-**How it showed.** While testing [the fix for a muted path](direct_connection_dies_while_its_hub_path_is_muted.md), with 800 to 1,600 connections made
-at once on one machine. About one in 150 chose a direct path, gave it up exactly seven seconds later, and closed with "the direct path is gone".
-A real peer would dial again. `a_direct_connection_stops_sending_through_its_hub_and_lives_on` would fail if it met this.
+**How it showed.** With hundreds of connections made at once through hubs, about one in a hundred chose a direct path, gave it up exactly seven seconds later, and closed with "the direct path is gone".
 
-**Cause.** Not found.
+**Cause.** A trace of one showed that the hole had been punched before the listener's iroh took up the call, which a busy machine put off by 5 ms. iroh learns only of the first path, and of those that open later. So the
+listener went on answering through the hub, the dialler heard nothing on the direct path, and took that for a failed line. A caller whom the listener does not know would meet this every time.
 
-**What was tried.** Sending datagrams on the new path from the start, in case it was merely never pinged. The rate stayed the same, so that was taken out.
+**Fix.** What a colleague sends through a hub, handshakes aside, is held back until their call has been taken up (`tideline-net/src/hubs/holding.rs`). And a connection is not closed for losing a direct path on which it was never answered (`fallback.rs`).
 
-**Test.** None that is expected to fail, since we cannot yet bring it about on purpose.
+**Cost.** While a colleague's new call stalls, their older connection through a hub can be held up for two seconds. A caller who was a stranger stays on the hub until iroh next punches holes, which it does each minute.
+
+**Test.** In `tideline-hub/tests/direct.rs`: `a_listener_who_is_slow_to_take_up_a_call_…` and `a_connection_outlives_a_direct_path_that_the_listener_never_took`. `none_of_many_connections_falls_silent_…` now excuses nothing.

@@ -1,12 +1,12 @@
 //! Two peers that a hub has introduced stop costing it anything, and can still come back to it.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use tideline_hub::Server;
-use tideline_net::{Config, Connection, Endpoint};
+use tideline_net::{Config, Connection, Endpoint, Knows};
 use tokio::{
-    task::JoinSet,
+    task::{JoinSet, block_in_place},
     time::{sleep, timeout},
 };
 
@@ -77,9 +77,38 @@ async fn none_of_many_connections_falls_silent_while_its_hub_path_is_muted() {
     };
     let outcomes = JoinSet::from_iter((0..40).map(|_| outlast_muting())).join_all().await;
     let errors = Vec::from_iter(outcomes.iter().filter_map(|it| it.as_ref().err()));
-    // It is a known issue that a new direct path now and then never works, before any muting.
-    let is_known = errors.iter().all(|it| it.to_string().contains("the direct path is gone"));
-    assert!(is_known && errors.len() <= 4, "{errors:?}");
+    assert!(errors.is_empty(), "{errors:?}");
+}
+
+/// Has a caller reach a listener through a hub. The listener judges the caller's key by `knows`.
+async fn introduce_to(knows: Knows) -> Result<([Connection; 2], (Server, [Endpoint; 2]))> {
+    let hub = Server::start(tideline_hub::Config::new([1; 32], ([127, 0, 0, 1], 0).into())).await?;
+    let config = Config { knows, ..Config::new([3; 32], ([127, 0, 0, 1], 0).into()) };
+    let (ana, ben) = (bind(2).await?, Endpoint::bind(config).await?);
+    Ok((introduce(&hub, &ana, &ben).await?, (hub, [ana, ben])))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_listener_who_is_slow_to_take_up_a_call_takes_the_direct_path_too() -> Result<()> {
+    let dawdle = |_| {
+        block_in_place(|| std::thread::sleep(Duration::from_millis(200)));
+        true
+    };
+    let (ends, _running) = introduce_to(Arc::new(dawdle)).await?;
+    let direct = async {
+        while ends.iter().any(|end| end.remote_address().is_none()) {
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    timeout(PATIENCE / 2, direct).await.context("one end still sends through the hub")
+}
+
+/// A stranger is answered only on the path by which they called.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_connection_outlives_a_direct_path_that_the_listener_never_took() -> Result<()> {
+    let (ends, _running) = introduce_to(Arc::new(|_| false)).await?;
+    ensure!(timeout(2 * QUIET, ends[0].closed()).await.is_err(), "it has ended");
+    echo(&ends).await
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -11,6 +11,7 @@
 
 use std::{collections::HashMap, net::SocketAddr, pin::pin, sync::Arc, time::Instant};
 
+use futures_util::FutureExt;
 use iroh::{
     TransportAddr,
     endpoint::{Accepting, ConnectingError, ServerConfig},
@@ -87,7 +88,10 @@ pub(crate) async fn run(
         if let Ok(handshake) = handshake {
             let answer =
                 question.and_then(|(it, answer)| questions.try_send(it).ok().map(|()| answer));
+            let hold =
+                if let Source::Colleague(key) = source { Some(hubs.hold(key)) } else { None };
             let handshake = shake_hands(handshake, route, answer, knows.clone());
+            let handshake = handshake.inspect(|_| drop(hold));
             let visit = attend(handshake, lobby.enter(source), budget.clone(), arrivals.clone());
             visits.spawn(async move { (source, settle(visit.await, wide_window)) });
         }

@@ -2,6 +2,8 @@
 //!
 //! Usually the whole line is down, and the hub is as dead. What QUIC then sends that way it repeats only
 //! seconds later, even if a direct path is back by then. A new dial is quicker, whichever route works.
+//!
+//! A direct path that the peer never took up is no loss. It has been answering through the hub all along.
 
 use futures_util::StreamExt;
 use iroh::endpoint::{Connection, PathEvent};
@@ -12,13 +14,22 @@ use super::peer_at;
 pub(crate) fn close_on_fallback(connection: &Connection) {
     let (mut events, connection) = (connection.path_events(), connection.weak_handle());
     tokio::spawn(async move {
-        let mut has_been_direct = false;
+        let mut has_lost_direct_path = false;
         while let Some(event) = events.next().await {
-            let PathEvent::Selected { remote_addr, .. } = event else { continue };
-            if peer_at(&remote_addr).is_none() {
-                has_been_direct = true;
-            } else if has_been_direct && let Some(connection) = connection.upgrade() {
-                connection.close(0_u32.into(), b"the direct path is gone");
+            match event {
+                PathEvent::Closed { remote_addr, last_stats, .. }
+                    if peer_at(&remote_addr).is_none() =>
+                {
+                    has_lost_direct_path |= last_stats.frame_rx.path_acks > 0;
+                }
+                PathEvent::Selected { remote_addr, .. }
+                    if peer_at(&remote_addr).is_some() && has_lost_direct_path =>
+                {
+                    connection
+                        .upgrade()
+                        .inspect(|it| it.close(0_u32.into(), b"the direct path is gone"));
+                }
+                _ => {}
             }
         }
     });

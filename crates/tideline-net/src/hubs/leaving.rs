@@ -17,10 +17,8 @@ use iroh::{
 };
 use tokio::time::{Instant, sleep};
 
+use super::is_handshake;
 use crate::{Key, aliases::is_hub, limits};
-
-/// The bit of a QUIC packet's first byte that is set only during a handshake.
-const LONG_HEADER: u8 = 0x80;
 
 /// The peers whose paths through hubs are being given up.
 #[derive(Clone, Debug, Default)]
@@ -38,7 +36,7 @@ impl Leaving {
     /// the muting, since it begins a connection that has no other path yet.
     pub fn lets_pass(&self, peer: Key, packet: &[u8]) -> bool {
         let mut stages = self.stages();
-        if packet.first().is_some_and(|byte| byte & LONG_HEADER != 0) {
+        if is_handshake(packet) {
             stages.remove(&peer);
         }
         stages.get(&peer) != Some(&Stage::Muted)

@@ -8,6 +8,7 @@
 mod address;
 mod connect;
 mod fallback;
+mod holding;
 mod leaving;
 mod link;
 mod mask;
@@ -29,6 +30,7 @@ pub use address::{BadHub, Hub, Password};
 pub(crate) use connect::system_resolver;
 pub use connect::{RelayClient, RelayFrames};
 pub(crate) use fallback::close_on_fallback;
+use holding::{Hold, Holding};
 use iroh::{
     SecretKey, TransportAddr,
     endpoint::{Builder, Connection},
@@ -58,6 +60,7 @@ pub(crate) struct Hubs {
     tasks: Mutex<BTreeMap<HubId, JoinSet<()>>>,
     connected: watch::Sender<BTreeSet<Hub>>,
     leaving: Leaving,
+    holding: Holding,
     arrivals: mpsc::Sender<Arrival>,
     changes: broadcast::Sender<Change>,
 }
@@ -71,10 +74,11 @@ impl Hubs {
     ) -> (Arc<Self>, Builder) {
         let (arrivals, unread) = mpsc::channel(limits::HUB_QUEUE);
         let (links, connected) = (watch::Sender::default(), watch::Sender::default());
-        let leaving = Leaving::default();
+        let (leaving, holding) = (Leaving::default(), Holding::default());
         let transport = Transport {
             links: links.subscribe(),
             leaving: leaving.clone(),
+            holding: holding.clone(),
             arrivals: Mutex::new(Some(unread)),
         };
         let builder = builder
@@ -82,7 +86,8 @@ impl Hubs {
             .path_selector(Arc::new(punching::PreferDirect))
             .ca_tls_config(trust::trusting(connected.subscribe()));
         let (runtime, tasks) = (Handle::current(), Mutex::default());
-        let hubs = Self { secret, runtime, links, tasks, connected, leaving, arrivals, changes };
+        let hubs =
+            Self { secret, runtime, links, tasks, connected, leaving, holding, arrivals, changes };
         (Arc::new(hubs), builder)
     }
 
@@ -107,6 +112,11 @@ impl Hubs {
     pub fn leave_once_direct(&self, connection: &Connection) {
         let peer = *connection.remote_id().as_bytes();
         self.runtime.spawn(self.leaving.clone().follow(peer, connection.weak_handle()));
+    }
+
+    /// Holds back what a caller sends through any hub, but for handshakes.
+    pub fn hold(&self, caller: Key) -> Hold {
+        self.holding.hold(caller)
     }
 
     /// Connects to these hubs and no others, and seeks the given keys at each.
@@ -184,6 +194,11 @@ impl Hubs {
 /// The key to which a route leads, if it goes through a hub.
 pub(crate) fn peer_at(route: &TransportAddr) -> Option<Key> {
     hub_and_peer(route).map(|(_, peer)| peer)
+}
+
+/// Whether a QUIC packet is part of a handshake, which its first bit says.
+fn is_handshake(packet: &[u8]) -> bool {
+    packet.first().is_some_and(|byte| byte & 0x80 != 0)
 }
 
 fn hub_and_peer(route: &TransportAddr) -> Option<(HubId, Key)> {

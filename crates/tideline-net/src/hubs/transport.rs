@@ -19,7 +19,12 @@ use n0_watcher::Watchable;
 use noq_udp::RecvMeta;
 use tokio::sync::{mpsc, watch};
 
-use super::{Hub, leaving::Leaving, link::Link};
+use super::{
+    Hub,
+    holding::{Holding, Packet},
+    leaving::Leaving,
+    link::Link,
+};
 use crate::{
     Key,
     aliases::{Remote, is_hub},
@@ -50,6 +55,7 @@ pub(super) struct Arrival {
 pub(super) struct Transport {
     pub links: watch::Receiver<Links>,
     pub leaving: Leaving,
+    pub holding: Holding,
     /// Taken when iroh binds the transport, which it does once.
     pub arrivals: Mutex<Option<mpsc::Receiver<Arrival>>>,
 }
@@ -61,6 +67,7 @@ impl CustomTransport for Transport {
             sender: Sender { links: self.links.clone(), leaving: self.leaving.clone() },
             arrivals: arrivals.ok_or(io::ErrorKind::AddrInUse)?,
             unread: None,
+            holding: self.holding.clone(),
             addresses: Watchable::default(),
         }))
     }
@@ -104,20 +111,22 @@ struct Reader {
     arrivals: mpsc::Receiver<Arrival>,
     /// The rest of a batch that did not fit the last buffers.
     unread: Option<Arrival>,
+    holding: Holding,
     /// Stays empty: where a peer can be found is told by its dossiers, not by iroh.
     addresses: Watchable<Vec<CustomAddr>>,
 }
 
 impl Reader {
-    fn poll_datagram(&mut self, context: &mut Context) -> Option<(CustomAddr, Bytes)> {
+    fn poll_packet(&mut self, context: &mut Context) -> Option<Packet> {
         loop {
             if let Some(Arrival { hub, from, datagrams }) = &mut self.unread
                 && !datagrams.contents.is_empty()
             {
-                return Some((
-                    Remote::AtHub(*hub, *from).alias(),
-                    datagrams.take_segments(1).contents,
-                ));
+                return Some(Packet {
+                    hub: *hub,
+                    from: *from,
+                    bytes: datagrams.take_segments(1).contents,
+                });
             }
             let Poll::Ready(arrival) = self.arrivals.poll_recv(context) else { return None };
             self.unread = Some(arrival?);
@@ -141,7 +150,9 @@ impl CustomEndpoint for Reader {
         metas: &mut [RecvMeta],
         infos: &mut [RecvInfo],
     ) -> Poll<io::Result<usize>> {
-        let datagrams = std::iter::from_fn(|| self.poll_datagram(context));
+        let (holding, waker) = (self.holding.clone(), context.waker());
+        let packets = std::iter::from_fn(|| holding.next(waker, || self.poll_packet(context)));
+        let datagrams = packets.map(|it| (Remote::AtHub(it.hub, it.from).alias(), it.bytes));
         let count = received::fill(buffers, metas, infos, datagrams);
         if count == 0 { Poll::Pending } else { Poll::Ready(Ok(count)) }
     }
