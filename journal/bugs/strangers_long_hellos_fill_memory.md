@@ -6,6 +6,8 @@
 
 **Fix.** Every frame that is partly read is charged to one budget for the process (`tideline-net/src/budget.rs`). A laptop's is 48 MiB. When it runs out, the connection of whoever holds most is closed: all strangers count as one, and then hosts, keys and connections are compared.
 
-**Cost.** A laptop that is being sent over 48 MiB of frames at once loses a connection, which is dialled again. Bytes that QUIC holds unread are bounded only for each connection.
+**Cost.** A laptop that is being sent over 48 MiB of frames at once loses a connection, which is dialled again.
 
 **Test.** The one that showed it, `net streams::unfinished_frames_that_exceed_the_budget_end_their_connection_and_no_other`, and the tests in `budget.rs`.
+
+**Attack.** Another engineer went round the budget on real peers in two ways, and both are now closed: by [finishing the hellos](finished_hellos_fill_memory.md), and by [sending what is not read](unread_bytes_are_outside_the_budget.md).

@@ -2,17 +2,15 @@
 
 use std::{convert::Infallible, net::SocketAddr, sync::Arc, time::Duration};
 
-use iroh::TransportAddr;
-use tokio::{sync::Notify, time::sleep};
+use iroh::{
+    TransportAddr,
+    endpoint::{RecvStream, SendStream},
+};
+use tokio::sync::{Notify, watch};
 
 use crate::{
-    Account, Budget, Disconnected, FrameReceiver, FrameSender, Key, Origin,
-    aliases::Remote,
-    frames::{Meter, framed},
-    limits,
-    question::Asked,
-    quic::Quic,
-    stall, throttle,
+    Account, Budget, Disconnected, FrameReceiver, FrameSender, Key, Origin, aliases::Remote,
+    frames::framed, limits, question::Asked, quic::Quic, stall, throttle, unread::Reader,
 };
 
 /// A handle to a connection. It closes when every clone and every stream has been dropped.
@@ -22,7 +20,10 @@ pub struct Connection {
     admitted: Arc<Notify>,
     junk: Arc<Notify>,
     has_sent: Arc<Notify>,
-    meter: Meter,
+    account: Account,
+    is_evicted: watch::Receiver<bool>,
+    /// Stands for whoever accepts its streams, which hold bytes until then.
+    acceptor: Arc<Reader>,
     /// The question that we dialled with, if any.
     pub(crate) asked: Option<Arc<Asked>>,
 }
@@ -40,14 +41,24 @@ impl Connection {
     pub(crate) fn new(quic: Quic, admitted: Arc<Notify>, budget: &Budget) -> Self {
         let has_sent = Arc::<Notify>::default();
         tokio::spawn(stall::probe(quic.weak_handle(), has_sent.clone()));
-        let handle = quic.weak_handle();
+        let (handle, (evict, is_evicted)) = (quic.weak_handle(), watch::channel(false));
         let account = budget.open(Origin::Lobby, quic.remote_key(), move || {
+            evict.send_replace(true);
             if let Some(quic) = handle.upgrade() {
                 quic.close("it held the most when memory ran short");
             }
         });
-        let meter = Meter { account, read_bytes: Arc::default() };
-        Self { quic, admitted, junk: Arc::default(), has_sent, meter, asked: None }
+        let acceptor = Arc::new(Reader::first());
+        Self {
+            quic,
+            admitted,
+            junk: Arc::default(),
+            has_sent,
+            account,
+            is_evicted,
+            acceptor,
+            asked: None,
+        }
     }
 
     /// The key whose secret the peer proved that it holds.
@@ -85,18 +96,23 @@ impl Connection {
 
     /// Its part of the endpoint's budget, for whatever else is held on its behalf.
     pub fn account(&self) -> &Account {
-        &self.meter.account
+        &self.account
     }
 
-    /// Keeps it charged for what it has sent and nobody has read, until the future is dropped. QUIC
-    /// does not say how much that is, so headers and repeats are counted too.
+    /// Keeps it charged for what it has sent and nobody has read, until the future is dropped.
     pub async fn charge_for_unread(&self) -> Infallible {
-        let mut charge = self.account().charge(0);
-        loop {
-            sleep(limits::METER_PERIOD).await;
-            let unread = self.traffic().received_bytes.saturating_sub(self.meter.read_bytes());
-            charge.set(unread.min(limits::ADMITTED_WINDOW_BYTES.into()) as usize);
-        }
+        self.acceptor.charge(&self.quic, &self.account).await
+    }
+
+    /// Waits until the budget has ended it. What it holds is freed only when every clone and every
+    /// stream has been dropped, so whoever has one must let go then.
+    pub async fn evicted(&self) {
+        // The budget forgets a connection only by evicting it, or after its last clone has gone.
+        _ = self.is_evicted.clone().wait_for(|&is_evicted| is_evicted).await;
+    }
+
+    fn framed(&self, halves: (SendStream, RecvStream)) -> (FrameSender, FrameReceiver) {
+        framed(halves, &self.quic, self.has_sent.clone(), self.acceptor.another(), &self.account)
     }
 
     fn leave_lobby(&self) {
@@ -107,22 +123,12 @@ impl Connection {
 
     /// Opens a stream, at no cost in round trips. The peer learns of it with its first frame.
     pub async fn open_stream(&self) -> Result<(FrameSender, FrameReceiver), Disconnected> {
-        Ok(framed(
-            self.quic.open_bi().await?,
-            &self.quic,
-            self.has_sent.clone(),
-            self.meter.clone(),
-        ))
+        Ok(self.framed(self.quic.open_bi().await?))
     }
 
     /// Waits for a stream that the peer opened. Cancel-safe.
     pub async fn accept_stream(&self) -> Result<(FrameSender, FrameReceiver), Disconnected> {
-        Ok(framed(
-            self.quic.accept_bi().await?,
-            &self.quic,
-            self.has_sent.clone(),
-            self.meter.clone(),
-        ))
+        Ok(self.framed(self.acceptor.wait(self.quic.accept_bi()).await?))
     }
 
     /// Waits for the answer to the question that we [dialled](crate::Endpoint::dial_asking) with.

@@ -1,42 +1,28 @@
 //! The two halves of a stream. On the wire a frame is a little-endian `u32` length, then its bytes.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering},
-};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use iroh::endpoint::{RecvStream, SendStream};
 use tokio::sync::Notify;
 
-use crate::{Account, Charge, StreamError, limits, quic::Quic};
+use crate::{
+    Account, Charge, StreamError, limits, quic::Quic, reassembly::OrderedStream, unread::Reader,
+};
 
 const PREFIX_BYTES: usize = size_of::<u32>();
-
-/// What all the streams of one connection are charged to, and how much of them has been read.
-#[derive(Clone, Debug)]
-pub(crate) struct Meter {
-    pub account: Account,
-    pub read_bytes: Arc<AtomicU64>,
-}
-
-impl Meter {
-    pub fn read_bytes(&self) -> u64 {
-        self.read_bytes.load(Ordering::Relaxed)
-    }
-}
 
 /// `has_sent` is told of each frame that is sent.
 pub(crate) fn framed(
     (send, receive): (SendStream, RecvStream),
     quic: &Quic,
     has_sent: Arc<Notify>,
-    meter: Meter,
+    reader: Reader,
+    account: &Account,
 ) -> (FrameSender, FrameReceiver) {
-    let charge = meter.account.charge(0);
-    let (prefix, frame, read_bytes) = (Vec::new(), Vec::new(), meter.read_bytes);
-    let receiver =
-        FrameReceiver { stream: receive, prefix, frame, charge, read_bytes, _open: quic.clone() };
+    let (stream, charge) = (OrderedStream::new(receive, reader, account), account.charge(0));
+    let (prefix, frame) = (Vec::new(), Vec::new());
+    let receiver = FrameReceiver { stream, prefix, frame, charge, _open: quic.clone() };
     (FrameSender { stream: send, has_sent, _open: quic.clone() }, receiver)
 }
 
@@ -90,12 +76,11 @@ impl FrameSender {
 /// The receiving half of a stream. Dropping it tells the peer to stop sending.
 #[derive(Debug)]
 pub struct FrameReceiver {
-    stream: RecvStream,
+    stream: OrderedStream,
     prefix: Vec<u8>,
     frame: Vec<u8>,
     /// For the frame that is partly read.
     charge: Charge,
-    read_bytes: Arc<AtomicU64>,
     /// Held for the same reason as by a [`FrameSender`].
     _open: Quic,
 }
@@ -148,7 +133,7 @@ impl FrameReceiver {
 
     /// The stream's number within its connection, which is the same at both ends.
     pub fn stream_number(&self) -> u64 {
-        self.stream.id().into()
+        self.stream.number()
     }
 
     /// Reads more of a frame of which `length_bytes` are wanted, and says how many bytes came.
@@ -157,9 +142,7 @@ impl FrameReceiver {
             self.charge.set(length_bytes);
         }
         self.frame.reserve_exact(length_bytes - self.frame.len());
-        let count_bytes = read_some(&mut self.stream, &mut self.frame, length_bytes).await?;
-        self.read_bytes.fetch_add(count_bytes as u64, Ordering::Relaxed);
-        Ok(count_bytes)
+        read_some(&mut self.stream, &mut self.frame, length_bytes).await
     }
 
     async fn next_length(&mut self) -> Result<Option<usize>, StreamError> {
@@ -172,7 +155,7 @@ impl FrameReceiver {
 }
 
 async fn fill(
-    stream: &mut RecvStream,
+    stream: &mut OrderedStream,
     buffer: &mut Vec<u8>,
     length_bytes: usize,
 ) -> Result<(), StreamError> {
@@ -184,11 +167,11 @@ async fn fill(
 
 /// Reads towards a buffer of `length_bytes`, and says how many bytes came.
 async fn read_some(
-    stream: &mut RecvStream,
+    stream: &mut OrderedStream,
     buffer: &mut Vec<u8>,
     length_bytes: usize,
 ) -> Result<usize, StreamError> {
-    let chunk = stream.read_chunk(length_bytes - buffer.len()).await?;
+    let chunk = stream.read(length_bytes - buffer.len()).await?;
     let chunk = chunk.ok_or(StreamError::Truncated)?;
     buffer.extend_from_slice(&chunk);
     Ok(chunk.len())

@@ -56,9 +56,11 @@ mod pinned;
 mod port_mapping;
 mod question;
 mod quic;
+mod reassembly;
 mod received;
 mod stall;
 mod throttle;
+mod unread;
 
 pub use budget::{Account, Budget, Charge, Origin};
 pub use changes::Change;

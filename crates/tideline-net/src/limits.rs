@@ -51,13 +51,18 @@ pub(crate) const FIRST_CONGESTION_WINDOW_BYTES: u32 = 256 * KIB;
 /// connection that outlived an outage slower than a new one. After this many, a distant one has ended.
 const OUTAGE_PROBE_TIMEOUTS: u32 = 100;
 
-/// What a laptop holds for all its connections together, in frames that are partly read. That is a
-/// dozen of the largest, and only one partner at a time is cleared to send a dossier's bulk.
+/// What a laptop holds for all its connections together, unread or in frames that are partly read. That is a
+/// dozen of the largest frames, and only one partner at a time is cleared to send a dossier's bulk.
 pub(crate) const BUDGET_BYTES: usize = 48 * MIB as usize;
 /// A frame of at most this size is not charged to that, so a keystroke takes no lock.
 pub(crate) const UNCHARGED_FRAME_BYTES: usize = 2 * KIB as usize;
 /// How often a metered connection is charged for what it has sent and nobody has read.
 pub(crate) const METER_PERIOD: Duration = Duration::from_millis(100);
+/// The same while nothing comes but pings, which must not add up.
+pub(crate) const IDLE_METER_PERIOD: Duration = Duration::from_secs(60);
+/// The most that is taken from a stream at once, which is a packet's worth. A piece that comes ahead
+/// of its turn is charged this much however short it is, so that gaps are not free.
+pub(crate) const PIECE_BYTES: usize = 1500;
 /// How many sources of packets iroh is told of, which take some 10 MB. A hub's budget has room for
 /// fewer connections than this.
 pub(crate) const ALIASES: usize = 32_768;
@@ -178,6 +183,10 @@ pub(crate) const HUB_PATH_WATCH: Duration = Duration::from_secs(8);
 pub(crate) const HUB_PATH_MUTE: Duration = Duration::from_secs(15);
 /// How often something is sent on the direct path meanwhile.
 pub(crate) const MUTED_KEEP_ALIVE: Duration = Duration::from_secs(1);
+/// How many packets are held back for all the calls that iroh has yet to take up: two first flights.
+pub(crate) const HELD_PACKETS: usize = 512;
+/// A caller's are let go when one comes this long after the first.
+pub(crate) const LONGEST_HOLD: Duration = Duration::from_secs(2);
 /// Traffic moves to another path of the same kind only if that is quicker by this much.
 pub(crate) const PATH_SWITCH_GAIN: Duration = Duration::from_millis(5);
 /// How many changes a listener may fall behind: a roll call of the largest dossiers.

@@ -23,6 +23,11 @@ impl Incoming {
         frame.first() == Some(&tag::PACK)
     }
 
+    /// Whether a frame is a hello, which may have thousands of signatures to check.
+    pub fn is_hello(frame: &[u8]) -> bool {
+        frame.first() == Some(&tag::HELLO)
+    }
+
     /// The work of the pack that it is, which bounds its memory, or else 0.
     pub fn work(&self) -> u64 {
         match &self.content {

@@ -72,6 +72,43 @@ async fn unfinished_frames_that_exceed_the_budget_end_their_connection_and_no_ot
     carries_a_frame(&anas, &from_ana).await
 }
 
+/// Ben's end of a connection, which is admitted and charged to a budget of this size for what is unread.
+async fn metered_pair(budget_bytes: usize) -> Result<(Connection, Connection, [Endpoint; 2])> {
+    let ben = Endpoint::bind(Config { budget: Budget::new(budget_bytes), ..loopback(2) }).await?;
+    let ana = Endpoint::bind(loopback(1)).await?;
+    let (to_ben, to_ana) = connect(&ana, &ben).await?;
+    to_ana.admit();
+    let metered = to_ana.clone();
+    tokio::spawn(async move { metered.charge_for_unread().await });
+    Ok((to_ben, to_ana, [ana, ben]))
+}
+
+#[tokio::test]
+async fn bytes_that_nobody_reads_end_their_connection_when_they_exceed_the_budget() -> Result<()> {
+    let (to_ben, to_ana, _endpoints) = metered_pair(MIB).await?;
+    let (mut sender, _) = to_ben.open_stream().await?;
+    sender.send(vec![1; 1]).await?;
+    let _unread = to_ana.accept_stream().await?;
+    let accepting = async { to_ana.accept_stream().await.map(drop) };
+    _ = tokio::join!(timeout(40 * MOMENT, accepting), sender.send(vec![1; 2 * MIB]));
+    assert!(matches!(timeout(MOMENT * 40, to_ben.closed()).await?, Disconnected::ByPeer(_)));
+    Ok(())
+}
+
+/// Each stream is dropped unread, so its bytes are like headers: they came, and were never taken.
+#[tokio::test]
+async fn bytes_that_are_no_longer_held_do_not_add_up_against_a_connection() -> Result<()> {
+    let (to_ben, to_ana, _endpoints) = metered_pair(MIB).await?;
+    for _ in 0..12 {
+        let (mut sender, _) = to_ben.open_stream().await?;
+        sender.send(vec![1; MIB / 8]).await?;
+        sender.finish().await?;
+        drop(to_ana.accept_stream().await?);
+        assert!(timeout(MOMENT / 2, to_ana.accept_stream()).await.is_err());
+    }
+    carries_a_frame(&to_ben, &to_ana).await
+}
+
 #[tokio::test]
 async fn a_frame_over_the_limit_is_refused_from_its_length_alone() -> Result<()> {
     let (to_ben, to_ana, _endpoints) = pair().await?;

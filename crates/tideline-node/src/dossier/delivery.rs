@@ -4,11 +4,15 @@ use std::{collections::VecDeque, time::Duration};
 
 use cpu_time::ThreadTime;
 use tideline_core::{Key, OpId, Refusal};
-use tideline_sync::{Access, Handled, Incoming, Millis};
+use tideline_net::{Account, Charge};
+use tideline_sync::{Access, Handled, Incoming, Millis, limits::HELLO_BYTES};
 use tokio::{sync::oneshot, time::sleep};
 
 use super::worker::{Urgency, Worker};
-use crate::{OpenDossier, Peer, limits, network::send_queues::SendQueues};
+use crate::{
+    OpenDossier, Peer, limits,
+    network::{greeting::check_long_chain, send_queues::SendQueues},
+};
 
 /// Which of a peer's two streams a frame came by.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,6 +46,8 @@ pub(crate) struct Relay {
     dossier: OpId,
     worker: Worker,
     delivery: Delivery,
+    /// That of the stream's connection, to which a long frame is charged until it has been handled.
+    account: Account,
     /// For each frame that may not have been handled yet: the pause that it calls for.
     handled: VecDeque<oneshot::Receiver<Pause>>,
     /// Whether the last frame was short, if there has been one.
@@ -49,20 +55,32 @@ pub(crate) struct Relay {
 }
 
 impl Relay {
-    pub fn new(peer: Peer, dossier: OpId, worker: Worker, delivery: Delivery) -> Self {
-        Self { peer, dossier, worker, delivery, handled: VecDeque::new(), was_light: None }
+    pub fn new(
+        peer: Peer,
+        dossier: OpId,
+        worker: Worker,
+        delivery: Delivery,
+        account: Account,
+    ) -> Self {
+        Self { peer, dossier, worker, delivery, account, handled: VecDeque::new(), was_light: None }
     }
 
     /// Returns `None` if the stream is to end.
     pub async fn pass(&mut self, frame: Vec<u8>) -> Option<()> {
         let (dossier, is_heavy) = (self.dossier, frame.len() >= limits::HEAVY_FRAME_BYTES);
         let signatures = self.worker.signatures.clone();
-        let check = move || {
+        let charge = is_heavy.then(|| self.account.charge(frame.len()));
+        let check = move |frame: &[u8]| {
             let start = ThreadTime::now();
-            (Incoming::check_with(&signatures, dossier, &frame), start.elapsed())
+            (Incoming::check_with(&signatures, dossier, frame), start.elapsed())
         };
-        let (frame, spent) =
-            if is_heavy { tokio::task::spawn_blocking(check).await.ok()? } else { check() };
+        let (frame, spent) = if Incoming::is_hello(&frame) && frame.len() > HELLO_BYTES {
+            check_long_chain(&frame, check).await?
+        } else if is_heavy {
+            tokio::task::spawn_blocking(move || check(&frame)).await.ok()?
+        } else {
+            check(&frame)
+        };
         // A stream's first frame must not overtake the job that begins its session.
         let is_light = !is_heavy && self.was_light.is_some();
         let follows_light = self.was_light.replace(is_light) == Some(true);
@@ -74,7 +92,7 @@ impl Relay {
         let courtesies = if is_heavy { limits::COURTESIES } else { 0 };
         let (done, is_done) = oneshot::channel();
         self.handled.push_back(is_done);
-        let checked = Checked { frame, spent, urgency, courtesies, done };
+        let checked = Checked { frame, charge, spent, urgency, courtesies, done };
         self.delivery.clone().post(&self.worker, checked);
         Some(())
     }
@@ -98,6 +116,7 @@ impl Relay {
 /// The outcome of the checks that need no replica.
 struct Checked {
     frame: Result<Incoming, Refusal>,
+    charge: Option<Charge>,
     /// The processor time that they took.
     spent: Duration,
     urgency: Urgency,
@@ -117,7 +136,7 @@ impl Delivery {
         if !open.is_current(self.remote, &self.queues) {
             return;
         }
-        let Checked { frame, spent, urgency, courtesies, done } = checked;
+        let Checked { frame, charge, spent, urgency, courtesies, done } = checked;
         let (now, start) = (open.peer.now(), ThreadTime::now());
         open.replica.set_wall_clock(crate::peer::unix_seconds());
         let is_interrupted = || courtesies > 0 && worker.is_user_waiting();
@@ -145,7 +164,14 @@ impl Delivery {
             Ok(Handled::PutAside(frame)) => {
                 self.post(
                     worker,
-                    Checked { frame: Ok(frame), spent, urgency, courtesies: courtesies - 1, done },
+                    Checked {
+                        frame: Ok(frame),
+                        charge,
+                        spent,
+                        urgency,
+                        courtesies: courtesies - 1,
+                        done,
+                    },
                 );
             }
             Err(violation) => {

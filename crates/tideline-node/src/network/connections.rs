@@ -344,8 +344,21 @@ impl Peer {
         if is_named {
             self.adopt(&link);
         }
-        while let Ok(halves) = link.connection.accept_stream().await {
-            tokio::spawn(stream::answer(self.clone(), link.clone(), halves));
+        let answering = async {
+            while let Ok(halves) = link.connection.accept_stream().await {
+                let connection = link.connection.clone();
+                let answer = stream::answer(self.clone(), link.clone(), halves);
+                tokio::spawn(async move {
+                    tokio::select! {
+                        () = answer => {}
+                        () = connection.evicted() => {}
+                    }
+                });
+            }
+        };
+        tokio::select! {
+            () = answering => {}
+            never = link.connection.charge_for_unread() => match never {},
         }
         self.part_with(&link);
         self.reconsider_partners();

@@ -49,7 +49,7 @@ impl LaneHeader {
 /// The lane that a peer writes to.
 pub(super) enum IncomingLane {
     Awaited(oneshot::Receiver<FrameReceiver>),
-    Open(FrameReceiver),
+    Open(Box<FrameReceiver>),
     /// The main stream has been replaced, so none will come.
     Forgone,
 }
@@ -58,7 +58,7 @@ impl IncomingLane {
     /// Waits until the peer has opened it. Cancel-safe.
     pub async fn receiver(&mut self) -> &mut FrameReceiver {
         if let Self::Awaited(arrival) = self {
-            *self = arrival.await.map_or(Self::Forgone, Self::Open);
+            *self = arrival.await.map(Box::new).map_or(Self::Forgone, Self::Open);
         }
         match self {
             Self::Open(receiver) => receiver,

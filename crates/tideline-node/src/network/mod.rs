@@ -4,7 +4,7 @@ pub(crate) mod addresses;
 mod arrivals;
 pub(crate) mod connections;
 mod gossip;
-mod greeting;
+pub(crate) mod greeting;
 mod hubs;
 mod incidental;
 mod lane;

@@ -4,7 +4,7 @@
 use std::time::{Duration, Instant};
 
 use tideline_core::{Key, OpId};
-use tideline_net::{FrameReceiver, FrameSender};
+use tideline_net::{Account, FrameReceiver, FrameSender};
 use tideline_sync::{
     Hello, Message, Millis, Opening,
     limits::{FRAME_BYTES, LONG_HELLO_BYTES},
@@ -18,7 +18,7 @@ use super::{
     arrivals::Arrivals,
     connections::Link,
     gossip::Gossip,
-    greeting::{first_frame, is_heard},
+    greeting::{first_frame, heard_about},
     incidental,
     lane::{IncomingLane, LaneHeader},
     preview,
@@ -111,33 +111,26 @@ pub(crate) async fn answer(
         return;
     }
     let refusal = sleep(limits::REFUSAL_DELAY);
+    let charge = link.connection.account().charge(frame.len());
     if let Some(answer) = peer.answer_note(&frame).await {
         _ = sender.send(answer).await;
         return;
     }
     if let Some(upload) = Upload::accept(&peer, Key(link.connection.remote_key()), &frame).await {
+        drop((frame, charge));
         upload.run(sender, receiver).await;
         return;
     }
-    match Hello::decode(&frame) {
-        Ok(hello) if is_heard(&peer, Key(link.connection.remote_key()), &hello).await => {
-            peer.adopt(&link);
-            Task::run(
-                peer,
-                link,
-                hello.dossier,
-                (sender, receiver),
-                Opening::Accepted,
-                Some(frame),
-                is_incidental,
-            )
-            .await;
-        }
-        _ => {
-            refusal.await;
-            _ = sender.send(REFUSAL).await;
-        }
-    }
+    let Some(dossier) = heard_about(&peer, Key(link.connection.remote_key()), &frame).await else {
+        drop((frame, charge));
+        refusal.await;
+        _ = sender.send(REFUSAL).await;
+        return;
+    };
+    drop(charge);
+    peer.adopt(&link);
+    let halves = (sender, receiver);
+    Task::run(peer, link, dossier, halves, Opening::Accepted, Some(frame), is_incidental).await;
 }
 
 /// Gives a lane to the task of its main stream, if that is still running.
@@ -155,6 +148,7 @@ struct Task {
     remote: Key,
     round_trip: Millis,
     receiver: FrameReceiver,
+    account: Account,
     arrivals: Arrivals,
     queues: SendQueues,
     gossip: Gossip,
@@ -185,6 +179,7 @@ impl Task {
             round_trip: link.connection.round_trip().unwrap_or_default().as_millis() as Millis,
             queues: queues.clone(),
             has_heard: hello.is_some(),
+            account: link.connection.account().clone(),
             arrivals: Arrivals::default(),
             ending: Ending::Other,
             worker: None,
@@ -203,6 +198,7 @@ impl Task {
                 _ = task.converse(&link, opening, hello, lane) => {}
                 _ = writing => {}
                 () = queues.closed() => {}
+                () = link.connection.evicted() => {}
             }
         }
         task.ending
@@ -350,6 +346,7 @@ impl Task {
             self.dossier,
             worker.clone(),
             Delivery { remote: self.remote, queues, route },
+            self.account.clone(),
         )
     }
 
