@@ -1,15 +1,21 @@
 # 1,500 removals took twelve peers on hotel lines 20 s
 
-**How it showed.** `stops/many_removals_clog_a_dozen_hotel_lines`. In the simulator it took over 18 s, and 66 of the 79 MB of notices went between peers who all had them.
+**How it showed.** A story of this name, on real peers. In the simulator it took over 18 s, and 66 of the 79 MB of notices went between peers who all had them.
 
-**Cause.** Every partner was sent every notice that it had not confirmed, on the lane and again as a preface. Nobody said which notices they held.
+**Cause.** Every partner was sent every notice that it had not confirmed, and nobody said which they held. With that cured it still took 13 s, because the first holder sent eleven copies of the notices
+at once, and then eleven of the operations. Copies that share a line all arrive at the end, so nobody could help. An author's hold should have prevented the second lot, but its clock ran out behind the first.
 
-**Fix.** **In part.** Before more than 1,024 notices, the lane asks whether the peer has heard them, and leaves out what it has. It asks again afterwards, and a long preface waits for that answer (`session/member/lane.rs`). A long list of notices is compressed, which halves it. That passed in the simulator, where all finish at once, but real peers still took 17 s and 24 MB, since whoever finished first sent it all to the rest. So a peer that is being sent a past holds its answer to the next who offers the same, for three seconds at most (`notice/question.rs`).
+**Fix.** Before more than 1,024 notices, the lane asks whether the peer has heard them, and leaves out what it has (`session/member/lane.rs`). A peer that is being sent a past holds its answer to the next who offers
+the same (`notice/question.rs`). A long list is compressed. And only two copies of a long past, or of any bulk, leave a peer at a time (`upload.rs`). No pack is chosen while the lane has a long past.
 
-**Cost.** Three more kinds of frame. A removal behind a long past takes one more round trip for each hop, and a member who knows its id can delay it by three seconds.
+| | Before | After |
+|---|---|---|
+| The simulator | 8.5 s, of which the first holder sent 7.8 MB | 4.0 s and 2.7 MB |
+| The story, on a machine with three times as much work as cores | 13.8 s | 7.3 and 7.8 s |
 
-**What remains.** The first holder still sends a copy to each partner, and then the operations themselves. The simulator takes between 8 and 9 s. The story has **not been seen to hold**: five runs took 10.2 to 19.4 s and 14 to 16 MB, on a machine with four times as much work as cores. It was not run on a quiet one, and stays among the known bugs.
+**Cost.** Three kinds of frame. A removal behind a long past takes one more round trip for each hop, and a member who knows its id can delay it by three seconds. Two members who take their copies slowly can delay it by
+three more, and a bulk likewise. On a wide line, a third partner waits a few round trips for either.
 
-**Test.** `sync many_removals::`. The first of them failed without the fix.
+**Test.** `sync many_removals::`, and `scripts/small/many-removals.jsonl`, which is the story.
 
-**Attack.** Its author tried it with a peer that holds a part of the past, with one who offers it and never sends it, and with a compressed list that repeats one notice. A third engineer had a member ignore the question, and answer it falsely. Neither held the removal back from a colleague, or let text go ahead of it (`a_member_who_ignores_the_question_or_lies_…`).
+**Attack.** Of the question, but not of the two copies: its author tried a peer that holds a part of the past, one who offers it and never sends it, and a compressed list that repeats one notice. A third engineer had a member ignore the question, and answer it falsely. Neither held the removal back from a colleague, or let text go ahead of it (`a_member_who_ignores_the_question_or_lies_…`).

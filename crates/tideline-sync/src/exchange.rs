@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tideline_core::{Key, Permissions, Refusal, VerifiedPack, graph::Cut};
+use tideline_core::{Key, Permissions, Refusal, VerifiedPack};
 
 use crate::{
     Access, CopyState, Decline, Disk, Event, Hello, Incoming, Message, Millis, Opening, Preview,
@@ -12,7 +12,7 @@ use crate::{
     incoming::Content,
     limits,
     replica::{Delivery, NotTaken, Origin},
-    session::{Local, Request, Serving, Session, Timing},
+    session::{Local, Request, Serving, Session, Timing, Underway},
 };
 
 /// Why a stream must be closed, with nothing more said on it.
@@ -422,8 +422,10 @@ impl<D: Disk> Replica<D> {
             return None;
         }
         let may_serve = self.may_serve(peer, now);
-        let (message, served_bytes) =
-            self.with_session(peer, now, |session, local| session.poll_lane(local, may_serve))??;
+        let long_pasts = self.sessions.values().filter(|it| it.is_sending_long_past()).count();
+        let (message, served_bytes) = self.with_session(peer, now, |session, local| {
+            session.poll_lane(local, may_serve, long_pasts)
+        })??;
         self.charge_serving(peer, served_bytes, now);
         Some(message)
     }
@@ -433,9 +435,9 @@ impl<D: Disk> Replica<D> {
         if self.is_quiet(peer) {
             return None;
         }
-        let mut underway = Cut::default();
+        let mut underway = Underway::default();
         let others = self.sessions.values().filter(|session| session.peer != peer);
-        others.filter_map(Session::recent_upload).for_each(|sent| underway.merge(sent));
+        others.for_each(|session| session.add_upload(&mut underway));
         let serving = Serving { is_allowed: self.may_serve(peer, now), underway: &underway };
         let (message, served_bytes) =
             self.with_session(peer, now, |session, local| session.poll(local, serving))??;

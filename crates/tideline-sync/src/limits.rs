@@ -232,6 +232,8 @@ pub(crate) const PINGS_A_PACK: Millis = 75;
 pub(crate) const PING_JITTER: Millis = 10;
 /// The longest that an author holds back a bulk from a partner who is gaining none of it elsewhere.
 pub(crate) const LONGEST_HOLD: Millis = 15_000;
+/// How many partners are sent the same bulk, or a long past, at once. One would leave the line idle between two.
+pub(crate) const COPIES_UNDERWAY: usize = 2;
 /// How long a partner who has received an author's bulk is given to pass it on, unless
 /// uploading it took less.
 pub(crate) const RELAY_GRACE: Millis = 2000;

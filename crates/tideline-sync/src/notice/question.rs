@@ -19,9 +19,11 @@ pub(crate) enum Question {
 
 impl Question {
     /// A peer asks again once it has sent all that we lacked. That answer has nothing to wait for.
+    /// A question about nothing withdraws the offer, and gets no answer.
     pub fn on_asked(&mut self, ids: Vec<OpId>, now: Millis) {
         let is_again = self.awaited().is_some_and(|id| ids.first() == Some(&id));
-        *self = Self::Open { ids, due: if is_again { now } else { now + limits::BACKSTOP } };
+        let due = if is_again { now } else { now + limits::BACKSTOP };
+        *self = if ids.is_empty() { Self::None } else { Self::Open { ids, due } };
     }
 
     /// The newest of the notices that the peer is sending.

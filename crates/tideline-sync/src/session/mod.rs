@@ -21,7 +21,7 @@ pub(crate) use download::{Download, Transfer, Waiter};
 use fetch::Fetch;
 use holdings::Holdings;
 pub(crate) use local::{Essentials, Local};
-pub(crate) use member::{Growth, Source};
+pub(crate) use member::{Growth, Source, Underway};
 use member::{Member, Path};
 use outsider::Outsider;
 pub(crate) use outsider::{next_outsider_pack, outsider_entitlement};
@@ -58,7 +58,7 @@ pub(crate) struct Serving<'a> {
     /// Whether its budget allows any.
     pub is_allowed: bool,
     /// What other partners are being sent in bulk, or have just been.
-    pub underway: &'a Cut,
+    pub underway: &'a Underway,
 }
 
 #[derive(Debug)]
@@ -535,9 +535,16 @@ impl Session {
     }
 
     /// The next message for the lane, with what it takes of the peer's budget.
-    pub fn poll_lane(&mut self, local: Local, may_serve: bool) -> Option<(Message, usize)> {
+    pub fn poll_lane(
+        &mut self,
+        local: Local,
+        may_serve: bool,
+        long_pasts: usize,
+    ) -> Option<(Message, usize)> {
         match &mut self.treatment {
-            Treatment::Member(member) => member.poll_lane(&mut self.conversation, local, may_serve),
+            Treatment::Member(member) => {
+                member.poll_lane(&mut self.conversation, local, may_serve, long_pasts)
+            }
             Treatment::Outsider(_) => None,
         }
     }

@@ -2,7 +2,7 @@
 
 use tideline_core::graph::{Cut, Name};
 
-use super::{Local, Opening, Phase, Request, Session, Treatment};
+use super::{Local, Opening, Phase, Request, Session, Treatment, Underway};
 use crate::{Access, Decline, LeftBehind, Millis, Obstacle, Outcome, Place, Progress, Tie};
 
 /// Figures for people to read. The protocol never looks at them.
@@ -175,11 +175,15 @@ impl Session {
         self.conversation.request() == Request::Everything && self.conversation.has_received_all()
     }
 
-    /// All that a member has been sent, if a bulk of it is on its way or has only just arrived.
-    pub fn recent_upload(&self) -> Option<&Cut> {
-        match &self.treatment {
-            Treatment::Member(member) => member.recent_upload(),
-            Treatment::Outsider(_) => None,
+    /// Whether a long past of notices is on its way to the peer.
+    pub fn is_sending_long_past(&self) -> bool {
+        matches!(&self.treatment, Treatment::Member(member) if member.is_sending_long_past())
+    }
+
+    /// Adds what the peer has been sent, if they are a member who will pass a bulk of it on.
+    pub fn add_upload(&self, underway: &mut Underway) {
+        if let Treatment::Member(member) = &self.treatment {
+            member.add_upload(underway);
         }
     }
 

@@ -39,6 +39,10 @@ fn a_dozen_colleagues_on_hotel_lines_agree_on_many_removals_within_ten_seconds()
     }
     office.fleet.run(10_000)?;
     assert!(office.agree(&names));
+    // A real history of 1,500 removals is half as large again, and must fit the time too.
+    let uploads = office.fleet.sent_bytes.iter().filter(|((from, _), _)| *from == key("ann"));
+    let uploaded: usize = uploads.map(|(_, bytes)| bytes).sum();
+    assert!(uploaded < 4_000_000, "Ann sent {uploaded} bytes, where a copy has 700,000");
     Ok(())
 }
 
@@ -96,6 +100,25 @@ fn a_member_who_offers_a_long_past_and_never_sends_it_delays_it_by_three_seconds
         office.fleet.run(ROUND_TRIP)?;
     }
     assert!(!serves(&office, "dee", "mal"));
+    Ok(())
+}
+
+#[test]
+fn members_who_take_their_copies_at_a_crawl_keep_a_colleague_waiting_for_a_few_seconds_at_most()
+-> Result<()> {
+    let mut office = Office::of_editors(&["bob", "eve", "max", "mal"])?;
+    churn(&mut office, 600)?;
+    office.remove("ann", "mal")?;
+    for name in ["eve", "max"] {
+        office.fleet.share_line(key(name), 1);
+        office.connect(name, "ann")?;
+    }
+    office.fleet.run(8000)?;
+    office.connect("bob", "ann")?;
+    office.fleet.run(3000 + 8 * ROUND_TRIP)?;
+    assert!(!serves(&office, "bob", "mal") && serves(&office, "eve", "mal"));
+    office.fleet.run(3000 + 8 * ROUND_TRIP)?;
+    assert!(office.agree(&["ann", "bob"]));
     Ok(())
 }
 

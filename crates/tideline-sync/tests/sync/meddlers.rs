@@ -2,12 +2,13 @@
 //! it is, his colleagues agree within ten seconds at every step of a working day, with no excuse.
 
 use anyhow::{Result, ensure};
-use tideline_core::{Op, graph::Name};
+use tideline_core::{Malformed, Op, Role, graph::Name};
 use tideline_sim::{
     Link,
+    laptop::Home,
     meddling::{Meddling, Trick},
 };
-use tideline_sync::{Millis, Opening};
+use tideline_sync::{Message, Millis, Opening};
 
 use crate::office::{Office, key};
 
@@ -18,9 +19,9 @@ const HONEST: [&str; 3] = ["ann", "bob", "cy"];
 /// The meddler is nearer to each of them than they are to each other, so he is asked first.
 const NEAR: Link = Link { delay: 5, ..Link::OFFICE };
 
-/// The first byte of each kind of frame.
+/// The first byte of each kind of frame. A frame of no known kind is refused for that alone.
 fn kinds() -> impl Iterator<Item = u8> {
-    (0..=19).chain([48, 64])
+    (0..=u8::MAX).filter(|&kind| !matches!(Message::decode(&[kind]), Err(Malformed::Unknown(_))))
 }
 
 struct Day {
@@ -51,7 +52,10 @@ impl Day {
 
     /// Each colleague must come to hold all that any of them holds now.
     fn expect_agreement(&mut self, step: &str) -> Result<()> {
-        let awaited = HONEST.map(|name| self.latest(name));
+        self.expect_all_to_hold(&HONEST.map(|name| self.latest(name)), step)
+    }
+
+    fn expect_all_to_hold(&mut self, awaited: &[Name], step: &str) -> Result<()> {
         let deadline = self.office.fleet.now + PROMISED;
         let holds_all = |office: &Office, name| {
             awaited.iter().all(|op| office.peer(name).dossier().graph().locate(op).is_some())
@@ -80,9 +84,29 @@ impl Day {
         day.pulse()?;
         day.office.write("cy", &paste)?;
         day.expect_agreement("pastes")?;
-        day.office.remove("ann", meddler)?;
-        day.office.fleet.run(PROMISED)?;
-        ensure!(day.office.agree(&HONEST), "apart after the removal");
+        day.expect_agreement_on_removal()
+    }
+
+    /// The phases that an ordinary day lacks: a long past of notices, and a first copy.
+    fn play_rare_phases(meddler: &str, meddling: Meddling, homes: &[(&str, Home)]) -> Result<()> {
+        let mut day = Self { office: Office::of_editors(&[])?, meddler: meddler.into() };
+        day.office.fleet.meddlers.insert(key(meddler), meddling);
+        homes.iter().for_each(|(name, home)| day.office.start(name, home.clone()));
+        // The meddler holds all that Ann does, and is the first to offer it.
+        day.office.fleet.connect(key("cy"), key(meddler), Opening::Chosen, NEAR)?;
+        day.pulse()?;
+        for pair in HONEST.windows(2) {
+            day.office.fleet.connect(key(pair[1]), key(pair[0]), Opening::Chosen, Link::OFFICE)?;
+        }
+        let awaited = day.latest("ann");
+        day.expect_all_to_hold(&[awaited], "long past")?;
+        day.expect_agreement_on_removal()
+    }
+
+    fn expect_agreement_on_removal(&mut self) -> Result<()> {
+        self.office.remove("ann", &self.meddler)?;
+        self.office.fleet.run(PROMISED)?;
+        ensure!(self.office.agree(&HONEST), "apart after the removal");
         Ok(())
     }
 }
@@ -104,6 +128,32 @@ fn colleagues_agree_despite(trick: Trick) -> Result<()> {
                 let outcome = Day::play(&meddler, meddling);
                 failures.extend(outcome.err().map(|it| format!("{it}: {meddler}, {meddling:?}")));
             }
+        }
+    }
+    ensure!(failures.is_empty(), "{failures:#?}");
+    Ok(())
+}
+
+/// Ann and the meddler hold a long past that Bob lacks, and Cy holds nothing.
+fn homes_around_a_long_past(meddler: &str) -> Result<[(&str, Home); 4]> {
+    let mut office = Office::of_editors(&["bob", "cy", meddler])?;
+    for _ in 0..520 {
+        office.grant("ann", "temp", Role::Editor)?;
+        office.remove("ann", "temp")?;
+    }
+    let [long, short] = ["ann", "bob"].map(|name| office.peer(name).home());
+    Ok([("ann", long.clone()), (meddler, long), ("bob", short), ("cy", Home::default())])
+}
+
+#[test]
+fn an_editor_who_meddles_with_a_long_past_or_a_first_copy_keeps_nobody_apart() -> Result<()> {
+    let homes = homes_around_a_long_past("mal")?;
+    let mut failures = Vec::new();
+    for kind in kinds().map(Some).chain([None]) {
+        for trick in [Trick::Slow(2900), Trick::Silent, Trick::Chatty(5)] {
+            let meddling = Meddling { kind, victim: None, trick, is_deaf: false };
+            let outcome = Day::play_rare_phases("mal", meddling, &homes);
+            failures.extend(outcome.err().map(|it| format!("{it}: {meddling:?}")));
         }
     }
     ensure!(failures.is_empty(), "{failures:#?}");

@@ -21,6 +21,7 @@ use tideline_core::{
     graph::{BranchId, Cut, Graph, Name},
 };
 use tips::{AllTips, AwaitedTips};
+pub(crate) use upload::Underway;
 use upload::Upload;
 
 use super::{
@@ -374,7 +375,11 @@ impl Member {
     pub fn next_tick(&self, conversation: &Conversation, end: Op, now: Millis) -> Option<Millis> {
         let upload = self.epoch.upload.next_tick(now);
         let paces = [&self.pushes, &self.news].map(Pace::next_tick);
-        [self.digest_due(conversation, end), upload].into_iter().chain(paces).flatten().min()
+        [self.digest_due(conversation, end), upload, self.lane.next_tick(now)]
+            .into_iter()
+            .chain(paces)
+            .flatten()
+            .min()
     }
 
     /// Says whether tips must be compared again, because the digests still differ.
@@ -410,11 +415,13 @@ impl Member {
 impl Member {
     /// The next message for the lane, with what it takes of their budget. Notices always go by it.
     /// Live edits, and the offers and pulls that spread them, do while a bulk fills the main stream.
+    /// So many `long_pasts` are on their way to members.
     pub fn poll_lane(
         &mut self,
         conversation: &mut Conversation,
         local: Local,
         may_serve: bool,
+        long_pasts: usize,
     ) -> Option<(Message, usize)> {
         let Epoch { holdings, backlog, upload, their_request, standing_outbox, .. } =
             &mut self.epoch;
@@ -428,7 +435,7 @@ impl Member {
         let may_send = is_open && may_serve && local.sendable.is_none() && conversation.may_send();
         let own_removals =
             || may_send.then(|| backlog.own_removals_pack(local, holdings, conversation))?;
-        if let Some(next) = self.lane.poll(local, &holdings.confirmed, own_removals) {
+        if let Some(next) = self.lane.poll(local, &holdings.confirmed, long_pasts, own_removals) {
             return Some(next);
         } else if !(is_open && upload.fills_stream()) {
             return None;
@@ -505,8 +512,18 @@ impl Member {
     }
 
     /// The one place where a pack is made for a member's main stream, once their tips are known.
-    fn next_pack(&mut self, conversation: &mut Conversation, local: Local, underway: &Cut) -> Next {
+    fn next_pack(
+        &mut self,
+        conversation: &mut Conversation,
+        local: Local,
+        underway: &Underway,
+    ) -> Next {
         let Epoch { holdings, backlog, upload, .. } = &mut self.epoch;
+        // The pack would wait in its preface anyway, while the clocks of its turn and its hold ran out.
+        if self.lane.has_long_past() {
+            upload.finish(conversation, false);
+            return Next::Later;
+        }
         // Choosing is not cheap, so it is done again for a bulk that waits only if it may have changed.
         if let Some(mark) = upload.waiting()
             && backlog.is_as_chosen()
@@ -687,10 +704,16 @@ impl Member {
         }
     }
 
-    /// All that they have been sent, if a bulk of it is on its way or has only just arrived.
-    pub fn recent_upload(&self) -> Option<&Cut> {
+    pub fn is_sending_long_past(&self) -> bool {
+        self.lane.is_sending_long_past()
+    }
+
+    /// Adds what they have been sent, if a bulk of it is on its way or has only just arrived.
+    pub fn add_upload(&self, underway: &mut Underway) {
         let Epoch { holdings, backlog, upload, .. } = &self.epoch;
-        upload.is_recent().then_some(&holdings.sent).or(backlog.guessed())
+        if let Some(sent) = upload.is_recent().then_some(&holdings.sent).or(backlog.guessed()) {
+            underway.add(sent, &holdings.confirmed);
+        }
     }
 
     /// Whether the user has excluded edits that they are not known to hold, and will not keep.

@@ -5,6 +5,9 @@
 //! pass it on. They hold it for about as long as sending it would take, which a ping measures, so on
 //! a wide line nobody waits, and on a thin one a withholder costs one more upload's time.
 //!
+//! Whoever's it is, only two copies of a bulk leave at a time. Copies that share a line all arrive at the
+//! end, whereas two arrive early and are passed on. No bulk waits longer for that than the backstop.
+//!
 //! Someone else's flood waits briefly for any permission operations that the receiver has for us.
 //! They may remove its author, and a line that is full of the flood would bring them late.
 
@@ -27,10 +30,17 @@ pub(super) struct Upload {
     /// Since when it has waited with no part of it arriving from elsewhere.
     waiting_since: Millis,
     hold: Option<Hold>,
+    /// Until when the bulk waits for our line, if that is busy with other copies of it.
+    queued_until: Option<Millis>,
     flight: Flight,
     /// Until when a flood waits for the permission operations that the receiver's tips named.
     permissions_due: Option<Millis>,
 }
+
+/// The bulks that are on their way to other members, or have only just arrived: for each member, all that
+/// they have been sent, and what they have confirmed.
+#[derive(Debug, Default)]
+pub(crate) struct Underway(Vec<(Cut, Cut)>);
 
 /// Whether the receiver expects a bulk from us.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -106,7 +116,7 @@ impl Upload {
         conversation: &mut Conversation,
         local: Local,
         op: Op,
-        underway_elsewhere: &Cut,
+        underway: &Underway,
     ) -> bool {
         let earlier = self.waiting.replace(op);
         let has_moved_on = earlier.is_some_and(|earlier| earlier != op);
@@ -117,7 +127,7 @@ impl Upload {
         let may_hold = self.hold.is_some() || local.now < self.waiting_since + limits::BACKSTOP;
         if may_hold
             && local.graph.author(op) == local.me
-            && underway_elsewhere.contains(local.graph, op)
+            && underway.copies(local.graph, op).is_some()
         {
             let hold = self.hold.get_or_insert_with(|| Hold::begin(conversation, local.now));
             if has_moved_on {
@@ -129,6 +139,13 @@ impl Upload {
             }
         } else {
             self.hold = None;
+        }
+        let is_crowded = underway.copies(local.graph, op) >= Some(limits::COPIES_UNDERWAY);
+        let turn = self.waiting_since + limits::BACKSTOP;
+        self.queued_until = (is_crowded && !self.is_recent() && local.now < turn).then_some(turn);
+        if self.queued_until.is_some() {
+            self.give_up_clearance(conversation);
+            return false;
         }
         if self.clearance != Clearance::Given && self.clearance != Clearance::Requested(op) {
             self.clearance = Clearance::Requested(op);
@@ -157,7 +174,7 @@ impl Upload {
             self.clearance = Clearance::None;
         }
         self.give_up_clearance(conversation);
-        (self.waiting, self.hold) = (None, None);
+        (self.waiting, self.hold, self.queued_until) = (None, None, None);
     }
 
     fn give_up_clearance(&mut self, conversation: &mut Conversation) {
@@ -193,10 +210,8 @@ impl Upload {
     pub fn next_tick(&self, now: Millis) -> Option<Millis> {
         let landing = if let Flight::Landed { until } = self.flight { Some(until) } else { None };
         let release = self.hold.as_ref().map(|hold| hold.since + hold.span);
-        [release.filter(|&release| release > now), landing, self.permissions_due]
-            .into_iter()
-            .flatten()
-            .min()
+        let waits = [release, self.queued_until].into_iter().flatten().filter(|&due| due > now);
+        waits.chain(landing).chain(self.permissions_due).min()
     }
 
     pub fn tick(&mut self, now: Millis) {
@@ -204,6 +219,19 @@ impl Upload {
         if matches!(self.flight, Flight::Landed { until } if until <= now) {
             self.flight = Flight::None;
         }
+    }
+}
+
+impl Underway {
+    pub fn add(&mut self, sent: &Cut, confirmed: &Cut) {
+        self.0.push((sent.clone(), confirmed.clone()));
+    }
+
+    /// If any of those members has been sent an operation: how many have yet to confirm it.
+    fn copies(&self, graph: &Graph, op: Op) -> Option<usize> {
+        let mut receivers = self.0.iter().filter(|(sent, _)| sent.contains(graph, op)).peekable();
+        receivers.peek()?;
+        Some(receivers.filter(|(_, confirmed)| !confirmed.contains(graph, op)).count())
     }
 }
 
