@@ -84,6 +84,8 @@ These checks were weaker than the promises when the fixing began.
 - `net streams::after_a_flood_of_strangers_from_one_host_only_known_keys_are_answered` demanded that strangers be refused after the first 512, to bound what iroh keeps. [Nothing is kept now](bugs/endpoint_remembers_every_key.md), so
   it demands that 600 are answered, and then the known key. `hub_abuse.rs` and `departed_keys.rs` hold the memory to their old limits.
 - `nor_does_one_that_dawdles_during_an_approval` lost its mark, and now also demands that the other command succeeds.
+- `every_file::` has two more kinds of home: one with an exhibit, an invitation and a mailbox, and one that is already damaged. The earlier scenes and their assertions are the same.
+- `a_passphrase_that_could_be_guessed_is_never_set` tries one more passphrase. `a_log_that_is_lost_just_after_a_crash…` lost its mark, and now requires the sync and `verify` to pass too.
 
 ## The editor's, not yet checked
 

@@ -37,9 +37,9 @@ one piece, or a lost sector, still lose the block.
   means holding its past, so this is exact. It also notices a log that was swapped for an older, sound one.
 
 Writing it with each keystroke would treble the `fsync`s. It is written within ten seconds, at closing, and at once
-when the set of removed people changes. The store says how far into the log blocks may be missing, and if that is beyond the
-inventory, nothing can show the loss to be mended and only the user can end the report. That takes a crash and damage
-beyond repair within the same ten seconds' blocks, or the loss of both copies of the inventory as well.
+when the set of removed people changes. Meanwhile [an addendum](bugs/loss_after_a_crash_is_reported_until_accepted.md) goes with the log's mark. The store says how far
+into the log blocks may be missing, and if that is beyond both, nothing can show the loss to be mended and only the user can end the report. That takes
+the loss of the addendum, or of both copies of the inventory, as well as of the blocks.
 
 ## What should it do meanwhile?
 

@@ -77,9 +77,8 @@ Four more profiles were therefore run, with seeds 7301 and 7302:
 | Every home is put back from a copy at once | Kept |
 | A log and two other files are cut, zeroed, overwritten or deleted, beside someone just removed | All converged, and nothing leaked. In both runs `verify` went on failing on some laptops, as below. |
 
-If a killed peer loses the end of its log, it may say that "not all that it lost is known" until `accept-loss`, though it has since come to agree
-with everyone. The judge counts that against *intact*. It is a report of real damage, and errs on the safe side, but the peer does not vote meanwhile.
-It is [still open](bugs/loss_after_a_crash_is_reported_until_accepted.md).
+A killed peer that lost the end of its log said that "not all that it lost is known" until `accept-loss`, though it had since come to agree
+with everyone. The judge counts that against *intact*. It has [since been fixed](bugs/loss_after_a_crash_is_reported_until_accepted.md).
 
 ### The audit's checks, put back
 
@@ -167,7 +166,7 @@ The four further profiles were run too. **Ten of those twelve runs kept every pr
 | A peer is killed, and its log and two other files are harmed | 9301, 9302 | **Both broke *intact*.** All converged, and nothing leaked. |
 
 In those two runs, three laptops and one went on failing `verify` with "Not all that it lost is known". Each had been killed and had its log harmed, so
-this matches [the open bug](bugs/loss_after_a_crash_is_reported_until_accepted.md) by its symptom. For these profiles the judge lets a laptop that was harmed report damage.
+this matches [the bug that was then open](bugs/loss_after_a_crash_is_reported_until_accepted.md) by its symptom. For these profiles the judge lets a laptop that was harmed report damage.
 
 ### The audit
 

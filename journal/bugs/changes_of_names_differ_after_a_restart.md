@@ -12,3 +12,6 @@ claimed an admin's seat, neither of which depends on arrival.
 **Cost.** None.
 
 **Test.** That test, in the core's `hostile_notes.rs`. It failed before the fix.
+
+**Attack.** A second engineer had three peers hear the name and the appointment in different orders, with a second name given after the appointment, and restarted each. All six lists agreed:
+`the_changes_of_names_are_the_same_whether_a_name_or_its_authors_appointment_came_first`.

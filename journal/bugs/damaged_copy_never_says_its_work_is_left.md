@@ -18,4 +18,5 @@ its work is not left for a member whose Copy it could not read, until it is mend
 **Test.** The three in `testing/mail-sim/tests/mailbox/damaged.rs`, which failed before. Copies of the audit's own hub and home were also run again: after two
 syncs, 33,771 operations were said to be unposted without the fix, and none with it.
 
-**Attack.** Nobody else has tried to break it.
+**Attack.** A second engineer had a newcomer join through a hub alone from a damaged laptop. One that had lost its last edit gave a whole copy. One with stranded blocks gave its work and did not call it whole, and so did
+one that had lost a removal and both inventories, once it had read the hub. One that knew of a lost removal gave nothing. Nothing was found.

@@ -10,4 +10,5 @@
 
 **Test.** `soundness::an_admin_with_half_a_first_copy_can_stop_waiting_and_then_type_and_remove`. Seen to fail on the earlier program.
 
-**Attack.** Nobody but its author has tried it.
+**Attack.** A second engineer harmed each file of half a copy, under a running peer and a killed one. [One lost record made it whole](young_copy_has_no_inventory_or_anchor.md), and this step
+wrote its records in an unsafe order. Both are fixed.

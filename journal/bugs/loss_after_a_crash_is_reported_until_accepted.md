@@ -1,15 +1,18 @@
-# A loss just after a crash is reported until it is accepted (open)
+# A loss just after a crash was reported until it was accepted
 
 **How it showed.** In [the checks of the promises](../promise-checks.md), a peer that had just taken edits was killed, and lost its log. It fetched everything
-again and agreed with everyone, but went on saying "Not all that it lost is known". Until `accept-loss`, `sync` and `verify` fail and it casts no vote.
+again and agreed with everyone, but went on saying "Not all that it lost is known". Until `accept-loss`, `sync` and `verify` failed and it cast no vote.
 
-**Cause.** The log's mark is written at every save, but says only how many blocks there were. The inventory, which says what they held, follows within ten
-seconds. So the peer knows that it lost some blocks, and has nothing to compare with what comes back.
+**Cause.** The log's mark is written at every save, but said only how many blocks there were. The inventory, which says what they held, follows within ten
+seconds. So the peer knew that it had lost some blocks, and had nothing to compare with what came back.
 
-**Fix.** None was written. Ending the report once colleagues agree would be wrong: those blocks may have held the user's own last edits, which nobody else
-has, and that loss would then be silent. A real fix writes the graph's new tips with the mark, at every save. That changes the path that every
-acknowledged edit depends on, and there was no time left to test it under power cuts.
+**Fix.** Each save writes, beside the mark and under the same sync, the last operation of every branch that has grown since the inventory was saved
+(`dossier/addendum.rs`). A load adds those to the inventory. So the report ends just when all is back, and if the user's own last edit is not, it says so.
+The inventory is saved at once wherever no addendum can cover the log: after a crash, after a rewrite, and when over 1,024 branches have grown. One copy of
+it that could not be written also kept the other from being written, and no longer does.
 
-**Cost.** None yet. [The guide](../../docs/OPERATING.md#a-damaged-disk) says to sync first, and then accept the loss.
+**Cost.** About 85 more bytes in each save's write of the mark, and 28 for each further author of the last ten seconds. No further sync, but four at the first load after
+a crash. The mark's file is longer, and the earlier build of format 4 ignores the rest. If the addendum is ruined along with the log, the report is as it was.
 
-**Test.** `lost_files::a_log_that_is_lost_just_after_a_crash_is_called_sound_once_all_of_it_is_back`, which is expected to fail.
+**Test.** In `lost_files::`, `a_log_that_is_lost_just_after_a_crash_is_called_sound_once_all_of_it_is_back`, `a_log_that_is_lost_after_crashes_in_a_row…` and
+`own_work_that_is_lost_with_such_a_log_is_named_until_the_loss_is_accepted`. All three fail on the earlier program.

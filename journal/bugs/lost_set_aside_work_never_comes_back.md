@@ -11,12 +11,10 @@ opens. A member who has set aside work in one of those logs loads it and begins 
 author's excluded work as needed, and both set it aside again.
 
 **Cost.** One more list in each message of tips, under `tideline/5`. A member can make a colleague load that work and rewrite its
-log, once each time the dossier opens. A hub's mailbox does not carry the request.
+log, once each time the dossier opens.
 
 **Test.** `set_aside::what_is_set_aside_and_lost_comes_back_from_a_colleague_who_has_set_it_aside_too`. Only the story was seen to
 fail without the fix.
 
-**Attack.** A second engineer tried it with only a hub between the two. Work that counts again does come back that way
-(`what_is_set_aside_and_lost_comes_back_through_a_mailbox_once_it_counts_again`). Work that is still excluded does not, **and that is open**:
-`what_is_set_aside_and_lost_comes_back_through_a_mailbox_while_it_is_excluded` is expected to fail. A report could name the lost tips, but that was not written. Any member could
-then have colleagues fill their shares of the hub with a flood, which would push out work that counts. The colleague keeps the work, and a direct sync or a bundle brings it.
+**Attack.** A second engineer tried it with only a hub between the two. Work that counts again did come back that way
+(`what_is_set_aside_and_lost_comes_back_through_a_mailbox_once_it_counts_again`). Work that was still excluded [did not](mailbox_never_brings_lost_excluded_work.md).

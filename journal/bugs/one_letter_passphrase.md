@@ -9,3 +9,7 @@
 **Cost.** None. A home that has a short one still opens.
 
 **Test.** `sealing::a_passphrase_that_could_be_guessed_is_never_set`.
+
+**Attack.** A second engineer padded one letter with spaces, newlines and no-break spaces, and gave a short one to `recover` and as a change of passphrase. All were refused. Six accented
+letters passed if each was typed as two characters, and the same six in one character each then opened the home. Letters are now counted composed, and the test has that case. Length is all that is checked,
+so one letter twelve times passes.

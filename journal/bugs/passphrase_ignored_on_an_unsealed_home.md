@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `sealing::every_command_says_so_if_it_is_given_a_passphrase_that_protects_nothing`.
+
+**Attack.** A second engineer gave one to `id`, `list`, `verify`, `up` and `hub`, and with `--json`. Each warned. `seal` and `recover` take it for the new passphrase. Nothing was found.

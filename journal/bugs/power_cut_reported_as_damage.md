@@ -9,7 +9,8 @@ until the user accepted a loss.
 kept if it is whole and otherwise dropped whole, with no report (`Salvage::search`). The mark may be old, so a
 write that another followed, or that reached the main file, counts as acknowledged whatever the mark says.
 
-**Cost.** With no readable mark, as at the first opening of a home of format 3, a torn write is still called damage. A mark that is
+**Cost.** With no readable mark, as at the first opening of a home of format 3, a torn write is still called damage, as `27b17ac`
+called it. No fix exists: zeroing one sector of the last *saved* edit in such a home leaves just the bytes of a power cut during that save, and silence would hide that loss. A mark that is
 set back by exactly one write, together with a ruin of that write, leaves the same bytes as a power cut. No program can tell the two apart, so that
 loss is told only if the inventory lists it.
 

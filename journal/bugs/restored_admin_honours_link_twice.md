@@ -10,4 +10,4 @@
 
 **Test.** `invitations::restoring_a_backup_voids_the_links_that_were_open_in_it`. Seen to fail on the earlier program.
 
-**Attack.** A second engineer read the code and reran the story, and tried nothing more.
+**Attack.** A second engineer read the code and reran the story. A third put back the one record alone, [which went unnoticed](older_invitations_honour_a_link_twice.md).

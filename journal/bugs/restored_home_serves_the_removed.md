@@ -13,3 +13,5 @@
 **Attack.** A second engineer killed a peer just after it had heard of a removal, and restored only the files that differed. That went unnoticed, since the witness was replaced only at the next edit or a clean stop. It is now replaced as soon as a removal is heard of, at five more syncs of the disk, after the word has been passed on: `restored::a_restoration_is_noticed_though_the_peer_was_killed…`, seen to fail first.
 
 No trap was found in a home that is wrongly taken for a copy: after a `chmod` with no colleague but a newcomer, with an empty hub, or facing another restored copy. A folder that is only moved is not taken for one. Each is now a test, and the simulator has days on which every restored home listens first.
+
+A third engineer harmed the anchor, the witnesses and `.anchored` in eight ways, singly and with a second fault. No such harm to one file had a removed person served. But [a young copy had no anchor](young_copy_has_no_inventory_or_anchor.md).

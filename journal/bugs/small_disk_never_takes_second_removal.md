@@ -10,4 +10,4 @@
 
 **Test.** `set_aside::a_small_disk_takes_a_second_removal_that_keeps_a_little_more_than_was_set_aside`. Only the story was seen to fail without the fix.
 
-**Attack.** A second engineer reran the story, and tried nothing more.
+**Attack.** A second engineer reran the story. A third repeated the flood after each load, [which filled the disk](small_disk_is_filled_a_quarter_at_a_time.md).

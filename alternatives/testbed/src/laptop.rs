@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use tideline_core::{Block, Dossier, OpId, Signer};
 use tideline_lab::bench::timed;
 use tideline_store::{Durability, Error, Home, Log};
-use tideline_sync::{Disk, Loader, Position, Replica};
+use tideline_sync::{BranchEnds, Disk, Loader, Position, Replica};
 
 use crate::worked;
 
@@ -37,7 +37,7 @@ impl Shelf {
 impl Disk for Shelf {
     type Error = Error;
 
-    fn append(&mut self, blocks: &[Block]) -> Result<Range<Position>, Error> {
+    fn append(&mut self, blocks: &[Block], _: BranchEnds) -> Result<Range<Position>, Error> {
         self.write(|log| log.append(&Vec::from_iter(blocks.iter().map(Block::as_bytes))))
     }
 

@@ -7,6 +7,7 @@ use bip39::{Language, Mnemonic};
 use serde::{Deserialize, Serialize};
 use tideline_store::{Home, Seed};
 use tokio::sync::{Mutex, Notify};
+use unicode_normalization::UnicodeNormalization;
 use utoipa::ToSchema;
 
 use crate::{Answer, Kind, Problem, Service, keychain, reentry::Pass};
@@ -85,7 +86,8 @@ impl RecoveryPhrase {
 
 /// Fails unless a passphrase is fit to be set. One that is already set is never held to this.
 pub fn check_passphrase(passphrase: &str) -> Result<(), Problem> {
-    let cause = match passphrase.trim().chars().count() {
+    // Some keyboards send an accented letter as two characters, which makes it no harder to guess.
+    let cause = match passphrase.trim().nfc().count() {
         0 => "the passphrase is empty".into(),
         1..SHORTEST_PASSPHRASE => {
             format!(

@@ -131,7 +131,8 @@ impl<D: Disk> Collector<'_, D> {
             Label::Pack { served, ends, removals, is_needed } => {
                 let is_served = self.serves_user(poster, served, contents);
                 let body = if self.knows(removals) { &contents.body } else { &Body::Bad };
-                self.take_pack(parcel, body, ends, (*is_needed, is_served))?;
+                let is_needed = *is_needed || is_served && self.replica.has_lost_work_like(ends);
+                self.take_pack(parcel, body, ends, (is_needed, is_served))?;
             }
             Label::Copy { served, tips } if self.serves_user(poster, served, contents) => {
                 let lacking = self.lacking(tips);
@@ -200,6 +201,7 @@ impl<D: Disk> Collector<'_, D> {
         } else if self.replica.dossier().permissions().roster.standing(poster).is_some() {
             let graph = self.replica.dossier().graph();
             mailbox.coverage.note_report(graph, poster, parcel.serial, report);
+            mailbox.lost_work.note_report(poster, &report.lost);
             mailbox.outsiders_served_at = None;
             // The hub may have spoilt their wrap, and would go on handing it out.
             mailbox.generation =
@@ -225,7 +227,7 @@ impl<D: Disk> Collector<'_, D> {
             told: told.map(|removals| Digest::of_set(removals.iter().copied()).0),
         };
         let is_other = |key: &Key| *key != me && roster.standing(*key).is_some();
-        let Mailbox { coverage, outsiders_served_at, .. } = &mut *self.mailbox;
+        let Mailbox { coverage, lost_work, outsiders_served_at, .. } = &mut *self.mailbox;
         // The user's own parcels always count, or a repair would be posted for ever.
         if (is_member || poster == me) && coverage.is_standing(serial, grounds) {
             let reached = Vec::from_iter(grounds.reached.keys(audience));
@@ -234,6 +236,9 @@ impl<D: Disk> Collector<'_, D> {
                 let is_doubted = poster != me && recipient.doubts.contains(&poster);
                 if is_doubted || grounds.read_through < recipient.reported_at {
                     continue;
+                }
+                if poster != me {
+                    lost_work.note_left(key, ends);
                 }
                 recipient.addressed.add(graph, &addition);
                 recipient.has_had_copy |= addition.has_copy;

@@ -8,6 +8,7 @@ use tideline_core::{
 
 use crate::{
     limits,
+    lost_work::decode_lost_tips,
     wire::{Audience, Serial},
 };
 
@@ -45,6 +46,8 @@ pub(crate) struct Report {
     pub is_complete: bool,
     /// The posters whose parcels did not bring what they claimed to.
     pub doubts: Vec<Key>,
+    /// Some of the tips that the poster's disk has lost.
+    pub lost: Vec<Name>,
 }
 
 /// Those of a parcel's audience who have been left all that it builds on: a bit for each.
@@ -105,11 +108,12 @@ impl Label {
                 out.put_bytes(&served.0);
                 out.put_list(tips, Name::encode);
             }
-            Self::Report(Report { tips, is_complete, doubts }) => {
+            Self::Report(Report { tips, is_complete, doubts, lost }) => {
                 out.put_byte(3);
                 out.put_list(tips, Name::encode);
                 out.put_byte((*is_complete).into());
                 encode_keys(doubts, out);
+                out.put_list(lost, Name::encode);
             }
         }
         bytes
@@ -143,6 +147,7 @@ impl Label {
                 tips: decode_names(from)?,
                 is_complete: from.flag()?,
                 doubts: from.list(limits::DOUBTS, "a report", Key::decode)?,
+                lost: decode_lost_tips(from)?,
             }),
             4 => Self::Notices { served: Served::default(), removals: removals(from)? },
             6 => Self::Notices { served: served(from)?, removals: removals(from)? },

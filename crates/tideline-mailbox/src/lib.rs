@@ -22,6 +22,7 @@ mod coverage;
 mod key;
 mod label;
 pub mod limits;
+mod lost_work;
 mod mailbox;
 mod posting;
 mod reach;

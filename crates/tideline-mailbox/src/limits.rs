@@ -56,6 +56,8 @@ pub const QUOTA_BYTES: u64 = 256 * MIB as u64;
 pub(crate) const RESERVED_BYTES: u64 = QUOTA_BYTES / 2;
 /// Someone's first copy is no repair, and stops only when this much is left for the user's own work.
 pub const RESERVED_FROM_FIRST_COPIES_BYTES: u64 = QUOTA_BYTES / 8;
+/// Excluded work that a colleague has lost stops sooner than either, so that it crowds out no repair.
+pub(crate) const RESERVED_FROM_LOST_WORK_BYTES: u64 = QUOTA_BYTES / 4 * 3;
 /// The most, by size, that is posted of what nobody may need, such as someone else's excluded work.
 pub(crate) const OPTIONAL_SIZE: u64 = MIB as u64;
 /// How many of the latest people to be removed are told so, though they have never used the mailbox.

@@ -14,6 +14,7 @@ use crate::{
     coverage::Coverage,
     label::encode_keys,
     limits,
+    lost_work::LostWork,
     repair::Repair,
     shortage::Shortage,
     strangers::Strangers,
@@ -40,6 +41,7 @@ pub struct Mailbox {
     strangers: Strangers,
     pub(crate) coverage: Coverage,
     pub(crate) repair: Repair,
+    pub(crate) lost_work: LostWork,
     /// The times that the hub has lost parcels which were relied on.
     pub(crate) losses: Backoff,
     /// Why the last post left out something that members lack, if it did.
@@ -73,9 +75,14 @@ impl Mailbox {
             (mailbox.cursor.serial, mailbox.alarm) = (0, Alarm::default());
         }
         if replica.is_damaged() {
-            mailbox.repair.note_unknown_gap();
+            mailbox.note_damage();
         }
         mailbox
+    }
+
+    /// Has the next visit ask colleagues for whatever the disk has lost.
+    pub fn note_damage(&mut self) {
+        self.repair.note_unknown_gap();
     }
 
     /// Says who is on the ticket with which the user is joining.
@@ -197,6 +204,7 @@ impl Mailbox {
         out.put_option(self.passed_over_at, |size, out| out.put_number(size));
         out.put_option(self.shortage, Shortage::encode);
         self.furthest.encode(out);
+        self.lost_work.encode(out);
         bytes
     }
 
@@ -223,6 +231,7 @@ impl Mailbox {
             shortage: from.option(Shortage::decode)?,
             // The record of an earlier build ends here.
             furthest: if from.rest().is_empty() { cursor } else { Cursor::decode(from)? },
+            lost_work: LostWork::decode(from)?,
             outsiders_served_at: None,
         })
     }

@@ -14,7 +14,7 @@ use crate::{
     announcing::Announcements,
     coverage::{Holding, Recipient},
     label::{Grounds, Label, Report, Served, ends_beyond},
-    limits,
+    limits, lost_work,
     mailbox::{audience, colleagues},
     reach::knows_user,
     removals,
@@ -164,6 +164,30 @@ impl<'a, D: Disk> Post<'a, D> {
             self.held_back.get_or_insert(Shortfall::Rationed);
         }
         self.add_copy();
+        if self.parcels.is_empty() && !self.has_deferred {
+            self.add_lost_work(mailbox, room_bytes);
+        }
+    }
+
+    /// Adds the excluded work that members say they have [lost](lost_work), each for that member alone.
+    fn add_lost_work(&mut self, mailbox: &mut Mailbox, room_bytes: u64) {
+        let (graph, requests) = (self.graph(), &mut mailbox.lost_work);
+        requests.tips.retain(|key, _| self.covered.contains_key(key));
+        if self.is_paused || room_bytes <= limits::RESERVED_FROM_LOST_WORK_BYTES {
+            return;
+        }
+        if !self.is_volunteer || !requests.is_loaded {
+            self.has_deferred = !requests.tips.is_empty();
+            return;
+        }
+        // A request is done with once there is nothing more to add for it.
+        requests.tips.retain(|&key, lost| {
+            let mut have = self.covered[&key].operations.clone();
+            let mut want = have.clone();
+            graph.add_provable_history(&mut want, lost_work::tips_in_logs_of(graph, lost));
+            self.add_packs_for(Some(key), &mut have, &want, &self.removals.clone(), false);
+            !self.parcels.is_empty()
+        });
     }
 
     /// Adds the latest announcements for whoever has not been told of them. A notice is of no use
@@ -276,12 +300,25 @@ impl<'a, D: Disk> Post<'a, D> {
 
     /// Adds packs that lead from `have` to `want`, which nobody may take without knowing of `removals`.
     fn add_packs(&mut self, have: &mut Cut, want: &Cut, removals: &[OpId], is_needed: bool) {
+        self.add_packs_for(None, have, want, removals, is_needed);
+    }
+
+    /// As [`Post::add_packs`]. If `only` names a member, nobody else is told to fetch them.
+    fn add_packs_for(
+        &mut self,
+        only: Option<Key>,
+        have: &mut Cut,
+        want: &Cut,
+        removals: &[OpId],
+        is_needed: bool,
+    ) {
         let most_forks = Some((self.replica.owner(), tideline_sync::limits::OWN_FORKS_A_PACK));
         let options = PackOptions { most_forks, ..PackOptions::default() };
         while !self.is_full() {
             let base = have.clone();
             let Ok(Some(pack)) = self.graph().next_pack_with(have, want, options) else { return };
-            let served = Served::new(&self.members, |key| self.is_covered(key, &base));
+            let is_served = |key| only.is_none_or(|it| it == key) && self.is_covered(key, &base);
+            let served = Served::new(&self.members, is_served);
             for key in served.keys(&self.members) {
                 self.covered.entry(key).or_default().operations.merge(have);
             }
@@ -384,7 +421,8 @@ impl<'a, D: Disk> Post<'a, D> {
             let mut doubts = mailbox.repair.doubts.clone();
             doubts.sort_by_key(|&key| self.members.position(key).is_none());
             doubts.truncate(limits::DOUBTS);
-            self.push(audience, Label::Report(Report { tips, is_complete, doubts }), None);
+            let report = Report { tips, is_complete, doubts, lost: self.replica.lost_tips() };
+            self.push(audience, Label::Report(report), None);
         }
     }
 

@@ -156,7 +156,11 @@ impl Visit {
                 mailbox.posted_keys.clear();
                 self.awaits_receipt = false;
             }
-            (Contents::Refused(refusal), _) => return Err(VisitError::Refused(refusal)),
+            (Contents::Refused(refusal), _) => {
+                // Excluded work for which the hub has no room must not fail every later visit.
+                mailbox.lost_work.tips.clear();
+                return Err(VisitError::Refused(refusal));
+            }
             (Contents::Page(page, parcels), Phase::Listing | Phase::Posting) => {
                 self.has_new_loss |= mailbox.begin_page(&page, std::mem::take(&mut self.asked));
                 self.awaits_receipt &= !page.is_restart;
@@ -200,6 +204,9 @@ impl Visit {
         match self.phase {
             Phase::Taking { .. } => self.take_parcel(Collector { mailbox, replica, now, now_s }),
             Phase::Listing => Ok(self.exchange(mailbox, replica, Vec::new(), false)),
+            Phase::Posting if self.is_volunteer && mailbox.lost_work.load(replica) => {
+                Ok(Step::Again)
+            }
             Phase::Posting => {
                 let is_stale = now.saturating_sub(listed_at) > limits::PAGE_BELIEVED_MS;
                 Ok(self.post(mailbox, replica, is_stale, now_s))

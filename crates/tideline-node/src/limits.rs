@@ -27,6 +27,9 @@ pub const MAIL_ROOM_PAUSE: Duration = Duration::from_secs(5);
 pub const ROOM_PROBE_BYTES: usize = 256 << 10;
 /// New operations are listed in the inventory within this long. A removal is listed at once.
 pub const INVENTORY_DELAY: Duration = Duration::from_secs(10);
+/// Until then each save names the branches that have grown, in about 28 bytes each. If more than this
+/// many have, the inventory is saved at once.
+pub const ADDENDUM_NAMES: usize = 1024;
 /// Excluded work that comes with no change of permissions is weighed for setting aside after this long.
 pub const SET_ASIDE_DELAY: Duration = Duration::from_secs(2);
 /// The pause after a log is rewritten starts as that long too, and doubles up to this.

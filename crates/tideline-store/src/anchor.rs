@@ -1,7 +1,7 @@
 //! Telling whether some records are the originals, or were put back from a backup.
 //!
 //! No tool can give a copy of a file the *change time* of its original. So the record `anchor` holds
-//! the change time of an empty file, its witness, and the two disagree in any copy. A tool that
+//! the change time of a small file, its witness, and the two disagree in any copy. A tool that
 //! restores only the files which differ leaves an old witness alone, so it is replaced whenever
 //! something happens that must not be forgotten.
 
@@ -36,11 +36,23 @@ impl Records {
 
     /// Makes these records the originals, and every copy that has been taken so far an old one.
     pub fn anchor(&self) -> Result<(), Error> {
+        self.anchor_at(0)
+    }
+
+    /// As [`Records::anchor`]. It also keeps the `serial` number of one record, by which an older one
+    /// that is put back alone can be known.
+    pub fn anchor_at(&self, serial: u32) -> Result<(), Error> {
         let old = self.witness().unwrap_or(1);
         let new = WITNESSES[1 - old];
-        self.put(new, &[], Durability::Durable)?;
+        self.put(new, &serial.to_le_bytes(), Durability::Durable)?;
         self.put(ANCHOR, &self.change_time(new)?.unwrap_or_default(), Durability::Durable)?;
         if self.contains(WITNESSES[old])? { self.remove(WITNESSES[old]) } else { Ok(()) }
+    }
+
+    /// The serial number at which they were last [anchored](Records::anchor_at), or 0.
+    pub fn anchored_serial(&self) -> u32 {
+        let bytes = self.witness().and_then(|it| self.get(WITNESSES[it]).ok()?);
+        bytes.and_then(|it| it.try_into().ok()).map_or(0, u32::from_le_bytes)
     }
 
     /// Has these records taken for a copy until they are next anchored.

@@ -87,16 +87,19 @@ impl Home {
 
     /// Opens a sealed home for this value and its clones. It takes most of a second.
     pub fn unlock(&self, passphrase: &str) -> Result<(), Error> {
-        self.keyring.remember(key::unseal(&self.path, passphrase)?);
-        Ok(())
+        self.keyring.unlock(passphrase)
     }
 
     /// Puts the key, and with it everything else, under a new passphrase. Logs may stay open.
     pub fn seal(&self, passphrase: &str) -> Result<(), Error> {
         let seed = self.seed()?;
         self.records().put(KEY_CHECK_RECORD, &[], Durability::Durable)?;
-        self.keyring.remember(seed);
-        key::keep(&self.path, &seed, Some(passphrase))
+        self.keyring.keep(seed, Some(passphrase))
+    }
+
+    /// Writes the files of this home's key, `seed`, again if both are lost. A sealed home stays sealed.
+    pub fn mend_key(&self, seed: &Seed) -> Result<(), Error> {
+        self.keyring.mend(seed)
     }
 
     /// Puts a key into an empty home, or back into its own home, where it is damaged or its
@@ -114,7 +117,7 @@ impl Home {
         let has_lost_records = is_new || !ownership::opens_a_record(&self.path, &seed);
         match passphrase {
             Some(passphrase) => self.seal(passphrase)?,
-            None => key::keep(&self.path, &seed, None)?,
+            None => self.keyring.keep(seed, None)?,
         }
         if has_lost_records {
             // Logs that were rescued alone have lost the notices which were kept beside them.
@@ -197,6 +200,14 @@ impl Home {
             files::sweep_drafts(&self.path.join(name)).at(&self.path)?;
         }
         Ok(LockedHome { home: self.clone(), lock: Arc::new(lock) })
+    }
+
+    /// Upgrades a home in the previous format, for a process that will not keep it locked.
+    pub fn upgrade(&self) -> Result<(), Error> {
+        match format::declared(&self.path)? {
+            Some(format::FORMAT_VERSION) => Ok(()),
+            _ => self.lock(Duration::ZERO).map(drop),
+        }
     }
 
     fn has_had_log(&self, log: &Path) -> bool {

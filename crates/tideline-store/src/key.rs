@@ -73,19 +73,19 @@ pub(crate) fn exists(home: &Path) -> bool {
     has_any(home, COPIES) || has_any(home, SEALED_COPIES)
 }
 
-/// Keeps `seed` under `passphrase` and in no other way, or without one, in the clear.
-pub(crate) fn keep(home: &Path, seed: &Seed, passphrase: Option<&str>) -> Result<(), Error> {
-    let (names, label, bytes, superseded) = match passphrase {
-        Some(passphrase) => {
+/// Keeps `seed` only in its `wrapped` form, or if there is none, in the clear.
+pub(crate) fn keep(home: &Path, seed: &Seed, wrapped: Option<&[u8]>) -> Result<(), Error> {
+    let (names, label, bytes, superseded) = match wrapped {
+        Some(wrapped) => {
             // Until the first copy is written, the old passphrase still opens the home.
             let [first, second] = SEALED_COPIES;
-            ([second, first], SEALED_LABEL, passphrase::wrap(seed, passphrase).at(home)?, COPIES)
+            ([second, first], SEALED_LABEL, wrapped, COPIES)
         }
-        None => (COPIES, LABEL, seed.to_vec(), SEALED_COPIES),
+        None => (COPIES, LABEL, &seed[..], SEALED_COPIES),
     };
     let _turn = take_turn(home)?;
     for name in names {
-        files::write_checked(&home.join(name), label, &bytes, Durability::Durable)?;
+        files::write_checked(&home.join(name), label, bytes, Durability::Durable)?;
     }
     // A crash while the key was first written may have left it in a draft.
     let drafts = files::drafts_in(home).at(home)?;
@@ -93,9 +93,21 @@ pub(crate) fn keep(home: &Path, seed: &Seed, passphrase: Option<&str>) -> Result
     leftovers.try_for_each(|file| files::shred(&file).at(&file))
 }
 
-/// The seed of a sealed home. The copies differ if one is damaged or old, or if a change of passphrase
+/// Writes the key again from memory, in the form in which it was kept, if both its copies are lost.
+pub(crate) fn mend(home: &Path, seed: &Seed, wrapped: Option<&[u8]>) -> Result<(), Error> {
+    let is_lost = match wrapped {
+        Some(_) => read_pair(home, SEALED_COPIES, SEALED_LABEL)? == [None, None],
+        None => match read_or_create(home, None) {
+            Err(Error::KeyDamaged(_)) => true,
+            outcome => outcome.map(|_| false)?,
+        },
+    };
+    if is_lost { keep(home, seed, wrapped) } else { Ok(()) }
+}
+
+/// The seed of a sealed home, and its wrapped form. The copies differ if one is damaged or old, or if a change of passphrase
 /// was interrupted. Then the one that opens with `passphrase` takes the other's place.
-pub(crate) fn unseal(home: &Path, passphrase: &str) -> Result<Seed, Error> {
+pub(crate) fn unseal(home: &Path, passphrase: &str) -> Result<(Seed, Vec<u8>), Error> {
     let _turn = take_turn(home)?;
     let copies = read_pair(home, SEALED_COPIES, SEALED_LABEL)?;
     let mut candidates = Vec::from_iter(copies.iter().flatten());
@@ -123,7 +135,7 @@ pub(crate) fn unseal(home: &Path, passphrase: &str) -> Result<Seed, Error> {
                         Durability::Durable,
                     );
                 }
-                return Ok(seed);
+                return Ok((seed, wrapped.clone()));
             }
         }
     }

@@ -3,7 +3,7 @@
 use std::{
     fmt, io,
     path::PathBuf,
-    sync::{Arc, OnceLock},
+    sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError},
 };
 
 use crate::{
@@ -12,7 +12,7 @@ use crate::{
     error::{At, Error},
     files,
     home::DOSSIERS,
-    key,
+    key, passphrase,
 };
 
 /// The key of one home, as far as this process has it. Clones share what they learn.
@@ -21,12 +21,14 @@ pub(crate) struct Keyring {
     home: PathBuf,
     /// The key of a sealed home, once it has been unlocked.
     unlocked: Arc<OnceLock<Seed>>,
+    /// That key under its passphrase, from which its files can be written again.
+    wrapped: Arc<Mutex<Option<Vec<u8>>>>,
     cipher: Arc<OnceLock<Cipher>>,
 }
 
 impl Keyring {
     pub fn new(home: PathBuf) -> Self {
-        Self { home, unlocked: Arc::default(), cipher: Arc::default() }
+        Self { home, unlocked: Arc::default(), wrapped: Arc::default(), cipher: Arc::default() }
     }
 
     /// The key, which is drawn at random in a home that has never had one.
@@ -56,6 +58,34 @@ impl Keyring {
     /// Holds on to the key, which the home's files no longer give away.
     pub fn remember(&self, seed: Seed) {
         _ = self.unlocked.set(seed);
+    }
+
+    /// Opens a sealed home.
+    pub fn unlock(&self, passphrase: &str) -> Result<(), Error> {
+        let mut kept = self.wrapped();
+        let (seed, wrapped) = key::unseal(&self.home, passphrase)?;
+        self.remember(seed);
+        *kept = Some(wrapped);
+        Ok(())
+    }
+
+    /// Keeps `seed` under `passphrase` and in no other way, or without one, in the clear.
+    pub fn keep(&self, seed: Seed, passphrase: Option<&str>) -> Result<(), Error> {
+        let wrapped = passphrase.map(|it| passphrase::wrap(&seed, it)).transpose().at(&self.home)?;
+        let mut kept = self.wrapped();
+        self.remember(seed);
+        key::keep(&self.home, &seed, wrapped.as_deref())?;
+        *kept = wrapped;
+        Ok(())
+    }
+
+    /// Writes the files of `seed` again, if both are lost.
+    pub fn mend(&self, seed: &Seed) -> Result<(), Error> {
+        key::mend(&self.home, seed, self.wrapped().as_deref())
+    }
+
+    fn wrapped(&self) -> MutexGuard<'_, Option<Vec<u8>>> {
+        self.wrapped.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     pub fn cipher(&self) -> Result<Cipher, Error> {

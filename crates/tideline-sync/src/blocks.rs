@@ -1,10 +1,13 @@
 //! A dossier's blocks on disk. Nothing is decided or shown before it is stored.
 
-use std::ops::{Range, RangeInclusive};
+use std::{
+    collections::BTreeMap,
+    ops::{Range, RangeInclusive},
+};
 
 use tideline_core::{
     Batch, Block, Digest, Dossier, Op, Pack, Refusal, Signed, VerifiedPack,
-    graph::{Graph, Name},
+    graph::{BranchId, Graph, Name},
 };
 
 use crate::{SaveError, limits};
@@ -12,13 +15,21 @@ use crate::{SaveError, limits};
 /// Names a stored block. Later blocks have higher positions.
 pub type Position = u64;
 
+/// The last operation that some blocks add to each branch. Whoever holds these holds all of the blocks.
+pub type BranchEnds = BTreeMap<BranchId, Name>;
+
 /// Where a host keeps one dossier's blocks. Each call is all or nothing, and durable on return.
 pub trait Disk {
     /// Why it did not work.
     type Error: std::error::Error;
 
-    /// Adds blocks at the end, and returns their positions.
-    fn append(&mut self, blocks: &[Block]) -> Result<Range<Position>, Self::Error>;
+    /// Adds blocks at the end, and returns their positions. A host that keeps their `ends` apart from
+    /// them can [bring an inventory up to date](crate::Inventory::extend) after a crash.
+    fn append(
+        &mut self,
+        blocks: &[Block],
+        ends: BranchEnds,
+    ) -> Result<Range<Position>, Self::Error>;
 
     /// Replaces the blocks at these positions by one, and returns its position.
     fn replace(
@@ -87,8 +98,11 @@ impl BlockIndex {
     pub fn store<D: Disk>(&mut self, disk: &mut D, batch: &Batch) -> Result<(), D::Error> {
         let (ranges, blocks): (Vec<_>, Vec<_>) = batch.blocks().unzip();
         if !blocks.is_empty() {
+            let (graph, mut last_ops) = (batch.graph(), BTreeMap::new());
+            last_ops.extend(graph.pieces(batch.added()).map(|it| (it.branch(), it.last())));
+            let ends = last_ops.into_iter().map(|(id, op)| (id, graph.name(op))).collect();
             // A write that fails may still have left a block, which must not be joined over.
-            let positions = disk.append(&blocks).inspect_err(|_| self.tail.clear())?;
+            let positions = disk.append(&blocks, ends).inspect_err(|_| self.tail.clear())?;
             self.tail.extend(positions.zip(ranges));
         }
         Ok(())

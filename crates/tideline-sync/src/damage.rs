@@ -14,7 +14,7 @@ use tideline_core::{
 };
 
 use crate::{
-    Disk, Event, Inventory, Millis, Position, Replica, bars::Bars, blocks::Stranded,
+    Disk, Event, Inventory, Millis, Position, Replica, bars::Bars, blocks::Stranded, limits,
     replica::Origin,
 };
 
@@ -45,7 +45,6 @@ pub struct Damage {
 #[derive(Debug, Default)]
 pub(crate) struct Loss {
     pub lacking: Inventory,
-    has_unlisted_blocks: bool,
 }
 
 impl Loss {
@@ -54,7 +53,8 @@ impl Loss {
         let has_unlisted_blocks = intact_from > inventory.end;
         // There may have been a removal among them.
         inventory.rollback.must_listen |= has_unlisted_blocks;
-        Self { has_unlisted_blocks, lacking: inventory }
+        inventory.has_unlisted_blocks |= has_unlisted_blocks;
+        Self { lacking: inventory }
     }
 
     /// Adds tips that were lost from somewhere other than the log.
@@ -91,8 +91,8 @@ impl Loss {
 impl<D: Disk> Replica<D> {
     /// Whether something that was saved here is missing, or cannot be applied.
     pub fn is_damaged(&self) -> bool {
-        let Loss { lacking, has_unlisted_blocks } = &self.loss;
-        *has_unlisted_blocks
+        let lacking = &self.loss.lacking;
+        lacking.has_unlisted_blocks
             || lacking.has_lost_notices
             || !lacking.tips.is_empty()
             || !lacking.bars.awaited.is_empty()
@@ -117,13 +117,24 @@ impl<D: Disk> Replica<D> {
             stranded: self.stranded(),
             has_own_work: self.loss.has_work_of(self.owner()),
             has_permissions: logs.iter().any(|&(_, log)| log == Log::Permissions),
-            has_unlisted_blocks: self.loss.has_unlisted_blocks
+            has_unlisted_blocks: lacking.has_unlisted_blocks
                 || self.awaited_blocks().any(|block| block.signed.is_empty()),
             has_lost_notices: lacking.has_lost_notices,
             lacks_removal: self.lacks_removal(),
             barred: barred.into_iter().collect(),
             authors: permissions.ledger.named().filter(has_work).collect(),
         })
+    }
+
+    /// As many of the tips that the disk has lost as a colleague is told of at once.
+    pub fn lost_tips(&self) -> Vec<Name> {
+        self.loss.tips().iter().copied().take(limits::LOST_TIPS).collect()
+    }
+
+    /// Whether the disk has lost work by the author of any of `names`, which is then needed even if it is
+    /// excluded.
+    pub fn has_lost_work_like(&self, names: &[Name]) -> bool {
+        names.iter().any(|name| self.loss.tips().iter().any(|tip| tip.author == name.author))
     }
 
     /// Whether `peer` is sent nothing new whatever the roster says, because the disk has lost their
@@ -152,7 +163,7 @@ impl<D: Disk> Replica<D> {
     /// What the disk should hold, whose next block will be at `end`. It includes what is missing.
     pub fn inventory(&self, end: Position) -> Inventory {
         let (graph, set_aside) = (self.dossier.graph(), self.manifest().tips());
-        let Loss { lacking, has_unlisted_blocks } = &self.loss;
+        let lacking = &self.loss.lacking;
         // The part of a branch that counts stays in the log when the rest is set aside.
         let mut tips = graph.whole().tips(graph);
         // A partner may have sent the beginning of such work again, and the next division takes it out.
@@ -165,7 +176,7 @@ impl<D: Disk> Replica<D> {
         let held = held.into_iter().map(|tip| graph.name(tip)).filter(|it| !set_aside.contains(it));
         Inventory {
             // A later inventory knows no more of the lost blocks than the one that missed them.
-            end: if *has_unlisted_blocks { lacking.end } else { end },
+            end: if lacking.has_unlisted_blocks { lacking.end } else { end },
             tips: held.chain(lacking.tips.iter().copied()).collect(),
             bars: self.bars_to_keep(),
             covers_notices: true,
@@ -173,13 +184,14 @@ impl<D: Disk> Replica<D> {
             survivors: lacking.survivors.clone(),
             rollback: self.rollback.clone(),
             is_incomplete: !self.is_complete,
+            has_unlisted_blocks: lacking.has_unlisted_blocks,
             given_up: lacking.given_up.clone(),
         }
     }
 
     /// Notes that the host has lost something of which it cannot say what it was.
     pub fn note_unlisted_loss(&mut self) {
-        self.loss.has_unlisted_blocks = true;
+        self.loss.lacking.has_unlisted_blocks = true;
     }
 
     /// Notes that the host cannot read the notices that it kept. The inventory says whom they removed,

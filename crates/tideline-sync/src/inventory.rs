@@ -1,7 +1,7 @@
 //! What a disk should hold, and what its replica must remember of past losses. A host keeps this
 //! apart from the blocks, since it is needed just when some of those are gone.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::Range};
 
 use tideline_core::{
     Digest, Key, Malformed, OpId,
@@ -34,12 +34,25 @@ pub struct Inventory {
     pub(crate) survivors: Option<Vec<Name>>,
     pub(crate) rollback: Rollback,
     pub(crate) is_incomplete: bool,
+    /// Whether blocks were lost that no inventory covers.
+    pub(crate) has_unlisted_blocks: bool,
 }
 
 impl Inventory {
     /// The position before which it covers every block.
     pub fn end(&self) -> Position {
         self.end
+    }
+
+    /// Adds the `ends` of the blocks at `positions`, some of which were stored after it was saved. The
+    /// disk has lost no block from `intact_from` on.
+    pub fn extend(&mut self, positions: Range<Position>, ends: Vec<Name>, intact_from: Position) {
+        // Names do not say whom a lost block may have removed.
+        self.rollback.must_listen |= intact_from > self.end;
+        self.tips.extend(ends);
+        if positions.contains(&self.end) {
+            self.end = positions.end;
+        }
     }
 
     /// Whether it is of a first copy that was still arriving.
@@ -72,7 +85,7 @@ impl Inventory {
         out.put_option(self.survivors.as_ref(), |tips, out| out.put_list(tips, Name::encode));
         out.put_byte(self.rollback.must_listen.into());
         out.put_option(self.rollback.heard_trustees.as_ref(), put_keys);
-        out.put_byte(self.is_incomplete.into());
+        out.put_byte(u8::from(self.is_incomplete) | u8::from(self.has_unlisted_blocks) << 1);
         out
     }
 
@@ -99,7 +112,9 @@ impl Inventory {
             inventory.survivors = from.option(|from| from.list(usize::MAX, WHAT, Name::decode))?;
             inventory.rollback =
                 Rollback { must_listen: from.flag()?, heard_trustees: from.option(keys)? };
-            inventory.is_incomplete = from.flag()?;
+            let flags = from.byte()?;
+            (inventory.is_incomplete, inventory.has_unlisted_blocks) =
+                (flags & 1 != 0, flags & 2 != 0);
         }
         Ok(inventory)
     }

@@ -31,7 +31,7 @@ pub(crate) const SUMMARY_DIGESTS: usize = 32;
 /// The most sponsors whose excluded work a peer's tips can turn down beforehand.
 pub(crate) const DECLINED_SPONSORS: usize = 1024;
 /// The most lost tips that a damaged peer asks for at once.
-pub(crate) const LOST_TIPS: usize = 64;
+pub const LOST_TIPS: usize = 64;
 /// The longest message of presence.
 pub const PRESENCE_BYTES: usize = 1024;
 
@@ -111,6 +111,8 @@ pub(crate) const SPARE_DISK_BYTES: u64 = RELAYED_BYTES;
 pub(crate) fn room_to_set_aside(bytes: u64) -> u64 {
     4 * (bytes + LOADED_EXCLUDED_BYTES)
 }
+/// So much more of such work is taken, if members need it, by a disk that has given it its whole share.
+pub(crate) const TRIFLE_BYTES: u64 = 256 << 10;
 /// The excluded edits kept for someone who may not edit: about 350,000 keystrokes.
 pub const ALLOWANCE_BYTES: u64 = 16 * MIB;
 /// The branches with nothing but excluded work that are kept for one account, in each log.

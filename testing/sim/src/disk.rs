@@ -8,7 +8,7 @@ use std::{
 };
 
 use tideline_core::{Block, OpId};
-use tideline_sync::{Disk, Loader, Position};
+use tideline_sync::{BranchEnds, Disk, Loader, Position};
 
 /// How a disk answers writes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -118,7 +118,7 @@ impl MemoryDisk {
 impl Disk for MemoryDisk {
     type Error = WriteFailed;
 
-    fn append(&mut self, blocks: &[Block]) -> Result<Range<Position>, WriteFailed> {
+    fn append(&mut self, blocks: &[Block], _: BranchEnds) -> Result<Range<Position>, WriteFailed> {
         self.write(|contents| contents.append(blocks))
     }
 

@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use tideline_core::{
     Act, ActError, Author, Dossier, Founding, Key, Op, OpId, Refusal, Signer, View,
 };
-use tideline_sync::{Disk, Inventory, Millis, Replica, SignatureCache};
+use tideline_sync::{BranchEnds, Disk, Inventory, Millis, Replica, SignatureCache};
 
 use crate::{disk::MemoryDisk, set_aside::SetAside};
 
@@ -63,7 +63,7 @@ impl Laptop {
     pub fn found(founding: Founding, signer: Signer) -> Result<Self> {
         let dossier = Dossier::create(founding, &signer, 0)?;
         let mut home = Home { is_complete: true, ..Home::default() };
-        home.disk.append(&[dossier.graph().block(Op(0)..Op(1))?])?;
+        home.disk.append(&[dossier.graph().block(Op(0)..Op(1))?], BranchEnds::new())?;
         let mut laptop = Self::start(signer, dossier.id(), home, 0);
         laptop.sign(0, |author| author.new_document("notes"))?;
         Ok(laptop)

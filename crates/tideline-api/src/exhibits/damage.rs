@@ -43,8 +43,16 @@ impl Service {
         let mut damaged = Vec::new();
         for exhibit in exhibits {
             if let Some(segments) = self.peer.read_segments(id, &exhibit.attachment).await? {
+                let mut is_sound = true;
                 for segment in 0..blob_id(&exhibit.attachment).segments() {
-                    segments.get(segment).await?;
+                    is_sound &= segments.get(segment).await?.is_some();
+                }
+                // A file that the disk once failed to read counts as whole again.
+                if is_sound
+                    && self.is_damaged(id, &exhibit).await?
+                    && let Some(intake) = self.peer.begin_intake(id, &exhibit.attachment).await?
+                {
+                    intake.finish().await?;
                 }
             }
             if self.is_damaged(id, &exhibit).await? {

@@ -57,7 +57,10 @@ pub async fn run(home: &Home, options: Hub, console: Console) -> Outcome {
 
 async fn start(home: &Home, options: &Hub) -> Result<Server, Problem> {
     let seed = home.seed()?;
-    let kept = home.records().get(PORT_RECORD)?.and_then(|bytes| bytes.try_into().ok());
+    // The earlier version must refuse this home before the mailboxes are upgraded.
+    home.upgrade()?;
+    let kept =
+        home.records().get(PORT_RECORD).ok().flatten().and_then(|bytes| bytes.try_into().ok());
     let mut failure = StartError::Advertise;
     for listen in sockets_to_try(options, kept.map(u16::from_be_bytes)) {
         let config = Config {
@@ -70,7 +73,10 @@ async fn start(home: &Home, options: &Hub) -> Result<Server, Problem> {
         match Server::start(config).await {
             Ok(server) => {
                 let port = server.listen_address().port().to_be_bytes();
-                home.records().put(PORT_RECORD, &port, Durability::Durable)?;
+                // A hub whose disk is full must still start, to relay and to hand out parcels.
+                if kept != Some(port) {
+                    home.records().put(PORT_RECORD, &port, Durability::Durable)?;
+                }
                 return Ok(server);
             }
             Err(error) => failure = error,

@@ -209,6 +209,34 @@ fn a_loss_that_no_inventory_covers_is_never_taken_to_be_mended() -> Result<()> {
     assert_sound(&ann)
 }
 
+fn note_of_damage(laptop: &Laptop) -> Result<std::path::PathBuf> {
+    Ok(laptop.home().join(format!("dossiers/{}.damage", laptop.field("status d", "dossier")?)))
+}
+
+#[test]
+fn such_a_loss_is_still_reported_when_the_note_of_it_has_vanished() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    ann.run("edit d notes --at 8 --insert ' is out'")?;
+    ruin(&ann, 0)?;
+    fs::remove_dir_all(ann.home().join("records"))?;
+    fs::remove_file(note_of_damage(&ann)?)?;
+    assert_damaged(&ann)?;
+    ann.run("accept-loss d --yes")?;
+    assert_sound(&ann)
+}
+
+#[test]
+fn a_known_loss_is_still_mended_when_the_note_of_it_has_rotted() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let bob = colleague(&sandbox, &ann, "Bob", "editor")?;
+    ruin(&ann, 0)?;
+    fs::write(note_of_damage(&ann)?, "rot")?;
+    ann.receive("d", &bob)?;
+    assert_sound(&ann)
+}
+
 #[test]
 fn work_that_follows_a_lost_block_can_be_read_and_restored() -> Result<()> {
     // A link into a lost insertion is written in one way if that was a keystroke, and in another if not.

@@ -11,10 +11,12 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use tideline_attacks::junk::Junk;
 use tideline_disk_faults::Disk;
-use tideline_harness::{Laptop, Sandbox};
+use tideline_harness::{HubProcess, Laptop, Sandbox};
 
 use crate::{
-    colleague, founder,
+    colleague,
+    damage::ruin,
+    founder,
     set_aside::{await_a_small_log, litter},
 };
 
@@ -34,6 +36,27 @@ enum Moment {
     Running,
     Killed,
     Stopped,
+}
+
+/// What a home holds besides a dossier's usual files.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Extra {
+    Nothing,
+    /// Mal left so much junk that it is set aside.
+    Junk,
+    /// An exhibit, an invitation and the record of a hub's mailbox.
+    Furniture,
+    /// The note and the kept file of earlier damage, which took Mal's removal.
+    Damage,
+}
+
+const DEED: &str = "The deed of the pier.";
+
+/// A path with `ID` for each id, hash and time in it, so that it is the same in every scene.
+fn name_of(path: &Path) -> String {
+    let path = path.to_string_lossy();
+    let words = path.split(|it: char| !it.is_ascii_hexdigit()).filter(|word| word.len() >= 16);
+    words.fold(path.to_string(), |name, word| name.replace(word, "ID"))
 }
 
 /// The files of a home and what they hold, by their paths within it.
@@ -61,25 +84,32 @@ struct Scene<'a> {
     older: BTreeMap<PathBuf, Vec<u8>>,
     /// The words that she was told were saved.
     saved: Vec<&'static str>,
-    /// Whether Mal left so much junk that it is set aside.
-    has_junk: bool,
+    extra: Extra,
+    _hub: Option<HubProcess>,
 }
 
 impl<'a> Scene<'a> {
-    fn new(sandbox: &'a Sandbox, moment: Moment, has_junk: bool) -> Result<Self> {
+    fn new(sandbox: &'a Sandbox, moment: Moment, extra: Extra) -> Result<Self> {
         let ann = founder(sandbox)?;
         let mal = colleague(sandbox, &ann, "Mal", "editor")?;
         let (id, older) = (ann.field("status d", "dossier")?, files_of(ann.home())?);
+        let hub = (extra == Extra::Furniture).then(|| furnish(sandbox, &ann)).transpose()?;
         let disk = Disk::new(ann.home(), &sandbox.path().join("control"))?;
-        let mut scene = Self { ann, mal, id, disk, older, saved: vec!["The tide"], has_junk };
+        let saved = vec!["The tide"];
+        let mut scene = Self { ann, mal, id, disk, older, saved, extra, _hub: hub };
         scene.start()?;
         scene.save("Before.")?;
-        if has_junk {
+        if extra == Extra::Junk {
             let junk = litter(sandbox, &scene.mal, &scene.ann, Junk::Pastes)?;
             scene.ann.run(&format!("revoke d Mal --since {junk} --yes"))?;
             await_a_small_log(&scene.ann)?;
         } else {
             scene.ann.run("revoke d Mal --yes")?;
+        }
+        if extra == Extra::Damage {
+            scene.ann.down()?;
+            ruin(&scene.ann, 0)?;
+            scene.start()?;
         }
         scene.save("After.")?;
         match moment {
@@ -100,18 +130,13 @@ impl<'a> Scene<'a> {
         Ok(())
     }
 
-    /// The paths of her files within her home, with `ID` for the dossier's id.
-    fn file_names(&self) -> Result<Vec<String>> {
-        let paths = files_of(self.ann.home())?.into_keys();
-        Ok(paths.map(|path| path.to_string_lossy().replace(&self.id, "ID")).collect())
+    /// The paths of her files within her home, by their [names](name_of).
+    fn files(&self) -> Result<BTreeMap<String, PathBuf>> {
+        Ok(files_of(self.ann.home())?.into_keys().map(|path| (name_of(&path), path)).collect())
     }
 
-    fn path_of(&self, name: &str) -> PathBuf {
-        self.ann.home().join(name.replace("ID", &self.id))
-    }
-
-    fn do_harm(&self, harm: Harm, name: &str) -> Result<()> {
-        let (path, name) = (self.path_of(name), PathBuf::from(name.replace("ID", &self.id)));
+    fn do_harm(&self, harm: Harm, file: &Path) -> Result<()> {
+        let path = self.ann.home().join(file);
         let mut bytes = fs::read(&path)?;
         match harm {
             Harm::FlipBit => {
@@ -121,7 +146,7 @@ impl<'a> Scene<'a> {
             }
             Harm::CutShort => fs::write(path, &bytes[..bytes.len() / 2])?,
             Harm::Delete => fs::remove_file(path)?,
-            Harm::PutBackOlder => fs::write(path, self.older.get(&name).unwrap_or(&bytes))?,
+            Harm::PutBackOlder => fs::write(path, self.older.get(file).unwrap_or(&bytes))?,
             Harm::FailReads => self.disk.fail_reads(&path, 0..u64::MAX)?,
             Harm::FailWrites => self.disk.fail_writes(&path)?,
         }
@@ -144,16 +169,18 @@ impl<'a> Scene<'a> {
         Ok(is_verified)
     }
 
-    /// Checks what is left afterwards. Only harm to a log itself may lose anything.
+    /// Checks what is left afterwards. Only harm to a log or an exhibit itself may lose anything.
     fn judge(&self, was_verified: bool, may_lose: bool) -> Result<()> {
         let excluded = self.ann.run(&format!("excluded {}", self.id));
         let shown = self.ann.command(&format!("cat {} notes", self.id))?.output()?;
         let [text, warning] = [&shown.stdout, &shown.stderr].map(|it| String::from_utf8_lossy(it));
         let is_whole = self.saved.iter().all(|word| text.contains(word))
-            && (!self.has_junk || excluded.is_ok_and(|it| it.contains("JUNK 0")))
+            && (self.extra != Extra::Junk || excluded.is_ok_and(|it| it.contains("JUNK 0")))
             && self.ann.json(&format!("members {}", self.id))?["members"][&self.mal.key].is_null();
         let is_verified = self.ann.run(&format!("verify {}", self.id)).is_ok();
-        if is_whole {
+        if is_whole && self.extra == Extra::Furniture && !self.has_the_deed() {
+            ensure!(may_lose && !is_verified, "the exhibit is lost, or its loss is not told");
+        } else if is_whole {
             ensure!(is_verified, "nothing is lost, but the copy is called damaged");
         } else {
             ensure!(may_lose, "work is lost: {text:?} {warning}");
@@ -162,25 +189,49 @@ impl<'a> Scene<'a> {
         }
         Ok(())
     }
+
+    fn has_the_deed(&self) -> bool {
+        let copy = self.ann.home().with_extension("deed");
+        _ = self.ann.run(&format!("fetch {} deed '{}'", self.id, copy.display()));
+        fs::read(copy).is_ok_and(|bytes| bytes == DEED.as_bytes())
+    }
+}
+
+/// Gives Ann her [furniture](Extra::Furniture), and returns the hub.
+fn furnish(sandbox: &Sandbox, ann: &Laptop) -> Result<HubProcess> {
+    let hub = HubProcess::start(sandbox, "hub")?;
+    fs::write(sandbox.path().join("deed"), DEED)?;
+    ann.run("attach d deed")?;
+    ann.run(&format!("hubs d --add {}", hub.address()))?;
+    ann.run("invite d --role reader --name Dee")?;
+    ann.run("sync d").map(|_| hub)
 }
 
 fn harm_each_file(harm: Harm) -> Result<()> {
     let mut failures = Vec::new();
     let moments = [Moment::Running, Moment::Killed, Moment::Stopped];
     let mut harmed = BTreeSet::new();
-    for (moment, has_junk) in moments.into_iter().flat_map(|it| [(it, false), (it, true)]) {
-        let mut names = Scene::new(&Sandbox::new()?, moment, has_junk)?.file_names()?;
-        // Junk is slow to make, so it is there only for the sake of the files that it adds.
+    let extras = [Extra::Nothing, Extra::Junk, Extra::Furniture, Extra::Damage];
+    for (moment, extra) in moments.into_iter().flat_map(|it| extras.map(|extra| (it, extra))) {
+        // A kill leaves the files of those two just as a stop does.
+        if moment == Moment::Killed && matches!(extra, Extra::Furniture | Extra::Damage) {
+            continue;
+        }
+        let mut names =
+            Vec::from_iter(Scene::new(&Sandbox::new()?, moment, extra)?.files()?.into_keys());
+        // An extra is slow to make, so it is there only for the sake of the files that it adds.
         names.retain(|name| harmed.insert((moment, name.clone())));
         for name in names {
             let sandbox = Sandbox::new()?;
-            let mut scene = Scene::new(&sandbox, moment, has_junk)?;
+            let mut scene = Scene::new(&sandbox, moment, extra)?;
             // A record that is written after a delay is not in every scene. Holding the file keeps
             // its inode, by which its reads are failed, from passing to another.
-            let Ok(_held) = fs::File::open(scene.path_of(&name)) else { continue };
+            let Some(file) = scene.files()?.remove(&name) else { continue };
+            let Ok(_held) = fs::File::open(scene.ann.home().join(&file)) else { continue };
             let is_passing = matches!(harm, Harm::FailReads | Harm::FailWrites);
-            let may_lose = name.starts_with("dossiers/") && !is_passing;
-            let outcome = scene.do_harm(harm, &name).and_then(|()| scene.carry_on());
+            let may_lose = extra == Extra::Damage
+                || (name.starts_with("dossiers/") || name.starts_with("blobs/")) && !is_passing;
+            let outcome = scene.do_harm(harm, &file).and_then(|()| scene.carry_on());
             if let Err(error) = outcome.and_then(|verified| scene.judge(verified, may_lose)) {
                 failures.push(format!("{name}, {moment:?}: {error:#}"));
             }

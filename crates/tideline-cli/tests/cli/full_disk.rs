@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use tideline_disk_faults::Disk;
-use tideline_harness::Sandbox;
+use tideline_harness::{HubProcess, Sandbox};
 
 use crate::{colleague, founder, refusal};
 
@@ -48,4 +48,24 @@ fn a_peer_that_has_no_room_to_say_where_it_is_says_so_once_there_is() -> Result<
     assert!(refusal(&ann, "cat d notes")?.contains("too full"));
     disk.set_full(false)?;
     within_ten_seconds(|| Ok(ann.run("cat d notes").is_ok()))
+}
+
+#[test]
+fn a_hub_starts_on_a_full_disk_and_hands_out_what_it_holds() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let hub = HubProcess::start(&sandbox, "hub")?;
+    let [ann, ben, _] = crate::mailbox::office(&sandbox, &hub, ["editor", "editor"])?;
+    ann.run("edit d memo --at 0 --insert Left")?;
+    ann.run("sync d")?;
+    drop(hub);
+
+    let disk = Disk::new(&sandbox.path().join("hub"), &sandbox.path().join("control"))?;
+    disk.set_full(true)?;
+    let _hub = HubProcess::start_with(&sandbox, "hub", |command| {
+        disk.attach(command).args(["--listen", "127.0.0.1:0"])
+    })?;
+    // Whatever Ben has to leave is refused.
+    _ = ben.run("sync d");
+    assert_eq!(ben.run("cat d memo")?, "Left");
+    Ok(())
 }

@@ -213,3 +213,23 @@ fn an_invitee_is_told_when_the_inviter_can_no_longer_let_them_in() -> Result<()>
     }
     Ok(())
 }
+
+#[test]
+fn an_older_record_of_invitations_that_is_put_back_alone_voids_its_links() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let [dee, mal] = [Laptop::new(&sandbox, "Dee")?, Laptop::new(&sandbox, "Mal")?];
+    ann.up()?;
+    let link = ann.field("invite d --role editor --name Dee", "link")?;
+    let record = ann.home().join("records/invitations.record");
+    let older = std::fs::read(&record)?;
+    let waiting = Joining::start(&dee, &link)?;
+    await_requests(&ann, 1)?;
+    ann.run(&format!("approve d {} --yes", dee.key))?;
+    assert!(waiting.succeeds()?);
+
+    std::fs::write(record, older)?;
+    assert_eq!(ann.json("requests d")?, serde_json::json!({ "requests": [], "unanswered": [] }));
+    assert!(!Joining::start(&mal, &link)?.succeeds()?);
+    Ok(())
+}

@@ -38,30 +38,61 @@ fn a_dossier_whose_log_has_vanished_is_listed_as_damaged_and_a_colleague_mends_i
     Ok(())
 }
 
+/// Does `work`, and then loses the log of `d` as if a crash had come before the inventory was saved.
+fn lose_the_log_just_after(laptop: &Laptop, work: impl FnOnce() -> Result<()>) -> Result<()> {
+    let (id, log) = (laptop.field("status d", "dossier")?, log_of(laptop, "d")?);
+    let inventories = ["inventory", "inventory-copy"]
+        .map(|name| laptop.home().join(format!("records/{id}.{name}.record")));
+    let earlier = [fs::read(&inventories[0])?, fs::read(&inventories[1])?];
+    work()?;
+    inventories.iter().zip(earlier).try_for_each(|(path, bytes)| fs::write(path, bytes))?;
+    Ok(fs::remove_file(log)?)
+}
+
 #[test]
-#[should_panic(expected = "the report outlasts the loss")] // Known bug.
-fn a_log_that_is_lost_just_after_a_crash_is_called_sound_once_all_of_it_is_back() {
-    let damage_after_syncing = || {
-        let sandbox = Sandbox::new()?;
-        let ann = founder(&sandbox)?;
-        let mut bob = colleague(&sandbox, &ann, "Bob", "editor")?;
-        let (id, log) = (ann.field("status d", "dossier")?, log_of(&ann, "d")?);
-        let inventories = ["inventory", "inventory-copy"]
-            .map(|name| ann.home().join(format!("records/{id}.{name}.record")));
-        let earlier = [fs::read(&inventories[0])?, fs::read(&inventories[1])?];
-        bob.run("edit d notes --at 8 --insert ' is out'")?;
-        bob.up()?;
-        ann.sync("d", &bob)?;
-        // A crash within ten seconds of that sync would have left the inventories as they were.
-        inventories.iter().zip(earlier).try_for_each(|(path, bytes)| fs::write(path, bytes))?;
-        fs::remove_file(log)?;
-        // The command fails for as long as the copy is called damaged.
-        _ = ann.sync("d", &bob);
-        assert_eq!(ann.run("cat d notes")?, "The tide is out");
-        anyhow::Ok(ann.json("status d")?["damage"].take())
-    };
-    let damage = damage_after_syncing().expect("it is played");
-    assert!(damage.is_null(), "the report outlasts the loss: {damage}");
+fn a_log_that_is_lost_just_after_a_crash_is_called_sound_once_all_of_it_is_back() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let mut bob = colleague(&sandbox, &ann, "Bob", "editor")?;
+    bob.run("edit d notes --at 8 --insert ' is out'")?;
+    bob.up()?;
+    lose_the_log_just_after(&ann, || ann.sync("d", &bob).map(drop))?;
+    ann.sync("d", &bob)?;
+    assert_eq!(ann.run("cat d notes")?, "The tide is out");
+    crate::damage::assert_sound(&ann)
+}
+
+#[test]
+fn own_work_that_is_lost_with_such_a_log_is_named_until_the_loss_is_accepted() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let mut bob = colleague(&sandbox, &ann, "Bob", "editor")?;
+    bob.up()?;
+    lose_the_log_just_after(&ann, || ann.run("edit d notes --at 0 --insert Lost").map(drop))?;
+    assert!(ann.sync("d", &bob).is_err());
+    let complaint = refusal(&ann, "verify d")?;
+    assert!(complaint.contains("your own work") && !complaint.contains("Not all"), "{complaint}");
+    ann.run("accept-loss d --yes")?;
+    crate::damage::assert_sound(&ann)
+}
+
+#[test]
+fn a_log_that_is_lost_after_crashes_in_a_row_is_called_sound_once_all_of_it_is_back() -> Result<()>
+{
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let (bob, log) = (colleague(&sandbox, &ann, "Bob", "editor")?, log_of(&ann, "d")?);
+    for word in ["One", "Two"] {
+        ann.up()?;
+        ann.run(&format!("edit d notes --at 0 --insert {word}"))?;
+        bob.receive("d", &ann)?;
+        drop(ann.take_process());
+    }
+    fs::remove_file(log.with_extension("db-wal")).and_then(|()| fs::remove_file(log))?;
+    assert!(refusal(&ann, "verify d")?.contains("your own work"));
+    ann.receive("d", &bob)?;
+    assert_eq!(ann.run("cat d notes")?, "TwoOneThe tide");
+    crate::damage::assert_sound(&ann)
 }
 
 #[test]

@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::Result;
 use tideline_disk_faults::{Disk, copy_home};
-use tideline_harness::{Laptop, Sandbox};
+use tideline_harness::{HubProcess, Laptop, Sandbox};
 
 use crate::refusal;
 
@@ -144,6 +144,15 @@ fn an_upgrade_on_a_full_disk_or_with_a_power_cut_after_it_loses_nothing() -> Res
         assert_eq!(laptop.run("members d")?.contains("announced"), name == "closed");
         assert_upgraded(&laptop)?;
     }
+    Ok(())
+}
+
+#[test]
+fn a_hub_raises_the_format_of_its_home_so_that_the_earlier_program_refuses_it() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let home = with_old_home(&sandbox, "closed")?.home().to_owned();
+    let _hub = HubProcess::start(&sandbox, "closed")?;
+    assert!(home.join("format-4").exists() && !home.join("format-3").exists());
     Ok(())
 }
 

@@ -230,3 +230,19 @@ fn a_home_that_has_lost_all_its_records_listens_before_it_sends() -> Result<()> 
     assert_eq!(ann.run("cat d notes")?, "New. The tide");
     assert_sound(&bob)
 }
+
+#[test]
+fn a_backup_that_was_taken_just_after_the_first_copy_is_known_for_one() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, mut bob) = (founder(&sandbox)?, Laptop::new(&sandbox, "Bob")?);
+    ann.run(&format!("grant d {} --role editor", bob.key))?;
+    bob.up()?;
+    bob.receive("d", &ann)?;
+    assert!(bob.json("status d")?["caveats"].is_null());
+    drop(bob.take_process());
+    let backup = sandbox.path().join("backup");
+    copy_folder(bob.home(), &backup)?;
+    copy_folder(&backup, bob.home())?;
+    assert!(bob.run("status d")?.contains("sends nothing until it has heard"));
+    Ok(())
+}

@@ -106,8 +106,10 @@ fn the_phrase_opens_its_own_home_and_replaces_nobody_elses_key() -> Result<()> {
 fn a_passphrase_that_could_be_guessed_is_never_set() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let ann = founder(&sandbox)?;
-    fs::write(sandbox.path().join("short"), "eleven long")?;
-    assert!(refusal(&ann, "seal --new-passphrase-file short")?.contains("could be guessed"));
+    for short in [&"e\u{301}".repeat(6), "eleven long"] {
+        fs::write(sandbox.path().join("short"), short)?;
+        assert!(refusal(&ann, "seal --new-passphrase-file short")?.contains("could be guessed"));
+    }
     assert_eq!(ann.run("cat d notes")?, "The tide");
 
     seal(&sandbox, &ann)?;
@@ -129,5 +131,22 @@ fn every_command_says_so_if_it_is_given_a_passphrase_that_protects_nothing() -> 
         let said = ann.command(&format!("{RIGHT} {line}"))?.output()?.stderr;
         assert!(String::from_utf8(said)?.contains("has no passphrase"), "{line}");
     }
+    Ok(())
+}
+
+#[test]
+fn a_sealed_key_that_is_lost_under_a_running_peer_is_written_again_still_sealed() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let seed = Home::open(ann.home())?.seed()?;
+    seal(&sandbox, &ann)?;
+    let passphrase = sandbox.path().join("right");
+    ann.up_with(|command| command.arg("--manual").arg("--passphrase-file").arg(passphrase))?;
+    fs::write(ann.home().join("key.sealed"), [0; 112])?;
+    fs::remove_file(ann.home().join("key.sealed.copy"))?;
+    ann.run("verify d")?;
+    drop(ann.take_process());
+    assert_eq!(ann.run(&format!("{RIGHT} cat d notes"))?, "The tide");
+    assert!(!any_file_holds(ann.home(), &seed)?);
     Ok(())
 }

@@ -278,9 +278,9 @@ fn what_is_set_aside_and_lost_comes_back_through_a_mailbox_once_it_counts_again(
 }
 
 #[test]
-#[should_panic(expected = "the mailbox did not bring it")] // Known bug.
-fn what_is_set_aside_and_lost_comes_back_through_a_mailbox_while_it_is_excluded() {
-    assert!(is_mended_through_a_mailbox(false).unwrap(), "the mailbox did not bring it");
+fn what_is_set_aside_and_lost_comes_back_through_a_mailbox_while_it_is_excluded() -> Result<()> {
+    assert!(is_mended_through_a_mailbox(false)?, "the mailbox did not bring it");
+    Ok(())
 }
 
 #[test]

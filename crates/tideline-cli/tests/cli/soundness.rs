@@ -286,3 +286,21 @@ fn a_copy_that_lacks_a_removal_leaves_its_new_work_at_a_hub_only_with_that_remov
     assert_eq!(texts()?, ["New. The tide", "The tide"]);
     Ok(())
 }
+
+#[test]
+fn half_a_copy_whose_peer_is_killed_at_once_stays_a_part_though_its_record_is_lost() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, mut bob) = (founder(&sandbox)?, Laptop::new(&sandbox, "Bob")?);
+    ann.run(&format!("grant d {} --role editor", bob.key))?;
+    bob.up()?;
+    read_half_copy(&sandbox, &ann, &bob)?;
+    let id = bob.field("status d", "dossier")?;
+    drop(bob.take_process());
+    std::fs::remove_file(bob.home().join(format!("records/{id}.incomplete.record")))?;
+    assert_eq!(bob.json("status d")?["complete"], false);
+
+    // With every record gone nothing can say so, but the copy is not taken for an up-to-date one.
+    std::fs::remove_dir_all(bob.home().join("records"))?;
+    assert!(bob.run("status d")?.contains("sends nothing until it has heard"));
+    Ok(())
+}

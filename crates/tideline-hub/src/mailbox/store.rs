@@ -16,7 +16,7 @@ use super::{Caller, alarms, listing, losses, posting::Post, shares, slots};
 use crate::limits;
 
 const SCHEMA: &str = "
-    PRAGMA auto_vacuum = FULL; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;
+    PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;
     PRAGMA fullfsync = ON; PRAGMA foreign_keys = ON; PRAGMA cell_size_check = ON;
     CREATE TABLE IF NOT EXISTS mailboxes (
         row INTEGER PRIMARY KEY, id BLOB NOT NULL UNIQUE,
@@ -199,9 +199,15 @@ impl Store {
 }
 
 fn connect(path: Option<&Path>) -> rusqlite::Result<Connection> {
-    let database = path.map_or_else(Connection::open_in_memory, Connection::open)?;
-    database.execute_batch(SCHEMA)?;
-    Ok(database)
+    let connect_with = |setting| {
+        let database = path.map_or_else(Connection::open_in_memory, Connection::open)?;
+        database.execute_batch(setting).and_then(|()| database.execute_batch(SCHEMA))?;
+        Ok(database)
+    };
+    // A full disk takes neither that setting, which the file keeps anyway, nor the shared-memory file
+    // that an exclusive connection does without.
+    connect_with("PRAGMA auto_vacuum = FULL")
+        .or_else(|_: rusqlite::Error| connect_with("PRAGMA locking_mode = EXCLUSIVE"))
 }
 
 fn begin_afresh(path: Option<&Path>) -> Result<Connection, StoreError> {

@@ -52,9 +52,6 @@ impl OpenDossier {
 impl Peer {
     /// Mends the files of the key, from memory if both are lost. Nothing can be read without them.
     pub(crate) fn check_key(&self) -> Result<(), StoreError> {
-        match self.home().seed() {
-            Err(StoreError::KeyDamaged(_)) => self.home().recover(self.0.seed, None),
-            outcome => outcome.map(drop),
-        }
+        self.home().mend_key(&self.0.seed)
     }
 }

@@ -6,9 +6,9 @@ use tideline_core::{
     codec::{Put, Reader},
 };
 use tideline_store::{Durability, Error, LockedHome, Log, Records};
-use tideline_sync::{Inventory, Loader, Millis, Replica};
+use tideline_sync::{Inventory, Loader, Millis, Position, Replica};
 
-use super::disk::LogDisk;
+use super::{addendum, disk::LogDisk};
 use crate::limits;
 
 /// The inventory is kept twice, since it is needed just when the disk has been unkind.
@@ -44,6 +44,7 @@ impl DamageRecords {
     /// copy of the inventory, this fails: the fault may pass, and only they know who is barred.
     pub fn read(
         records: Records,
+        log: &Log,
         damage: Option<tideline_store::Damage>,
         loader: &mut Loader,
     ) -> Result<Self, Error> {
@@ -51,10 +52,16 @@ impl DamageRecords {
             [Err(error), Err(_)] => return Err(error),
             copies => copies.map(|bytes| decode_inventory(&bytes.ok()??)),
         };
-        let is_kept_twice = first == second;
+        let are_alike = first == second;
         let newest = [second, first].into_iter().flatten().max_by_key(|&(_, serial)| serial);
-        let (saved, serial) = newest.unwrap_or_default();
-        loader.expect(saved.clone(), damage.as_ref().map_or(0, |damage| damage.intact_from));
+        let (mut saved, serial) = newest.unwrap_or_default();
+        let intact_from = match damage.as_ref().map_or(0, |damage| damage.intact_from) {
+            // A note of damage that has itself rotted does not say how far it went. The log's end does.
+            Position::MAX if log.known_end() > 0 => log.known_end(),
+            intact_from => intact_from,
+        };
+        let is_kept_twice = !addendum::apply(log, &mut saved, intact_from) && are_alike;
+        loader.expect(saved.clone(), intact_from);
         let symptom = damage.map(|damage| damage.symptom);
         Ok(Self {
             records,
@@ -71,6 +78,15 @@ impl DamageRecords {
     /// The inventory that was loaded or last saved.
     pub fn inventory(&self) -> &Inventory {
         &self.saved
+    }
+
+    /// Saves the inventory of a dossier that has just been loaded, unless both copies cover all of the
+    /// log. The next addendum will name only what is added from now on.
+    pub fn catch_up(&mut self, replica: &mut Replica<LogDisk>) {
+        let is_behind = !self.is_kept_twice || self.saved.end() != replica.disk().log().known_end();
+        if is_behind && let Err(error) = self.save_inventory_now(replica) {
+            tracing::debug!(%error, "the inventory could not be saved");
+        }
     }
 
     pub fn symptom(&self) -> Option<&str> {
@@ -97,7 +113,9 @@ impl DamageRecords {
             let symptom = self.symptom.take();
             tracing::warn!(symptom, "a dossier's file was damaged, and is now mended");
         }
-        if !self.is_listed(replica) {
+        if std::mem::take(&mut replica.disk_mut().is_inventory_urgent) {
+            self.due = Some(now);
+        } else if !self.is_listed(replica) {
             self.due.get_or_insert(now + limits::INVENTORY_DELAY.as_millis() as Millis);
         }
         if has_permissions && !replica.has_removals_of(&self.saved) {
@@ -187,11 +205,15 @@ impl DamageRecords {
             (self.serial, self.is_kept_twice) = (self.serial.saturating_add(1), false);
             let mut bytes = inventory.encode();
             bytes.put_number(self.serial);
-            INVENTORIES.iter().try_for_each(|name| write_inventory(&self.records, name, &bytes))?;
+            // One copy that cannot be written must not keep the other old.
+            let [first, second] =
+                INVENTORIES.map(|name| write_inventory(&self.records, name, &bytes));
+            first.and(second)?;
             self.is_kept_twice = true;
         }
         self.saved = inventory;
         self.listed = Some(graph_end);
+        replica.disk_mut().note_inventoried();
         Ok(())
     }
 }

@@ -4,10 +4,15 @@ use std::ops::{Range, RangeInclusive};
 
 use tideline_core::Block;
 use tideline_store::{Error, Log};
-use tideline_sync::{Disk, Position};
+use tideline_sync::{BranchEnds, Disk, Position};
+
+use super::addendum::Addendum;
 
 pub(crate) struct LogDisk {
     log: Log,
+    addendum: Addendum,
+    /// The inventory should be saved at once: there is none yet, or no addendum names some blocks.
+    pub is_inventory_urgent: bool,
     /// A write met damage, so the file may have lost blocks that are still in memory.
     pub met_damage: bool,
     /// The last write found no room.
@@ -16,7 +21,13 @@ pub(crate) struct LogDisk {
 
 impl LogDisk {
     pub fn new(log: Log) -> Self {
-        Self { log, met_damage: false, is_full: false }
+        let addendum = Addendum::new(log.known_end());
+        Self { log, addendum, is_inventory_urgent: false, met_damage: false, is_full: false }
+    }
+
+    /// Says that the saved inventory covers every block so far.
+    pub fn note_inventoried(&mut self) {
+        (self.addendum, self.is_inventory_urgent) = (Addendum::new(self.log.known_end()), false);
     }
 
     /// The position that the next block will have.
@@ -45,8 +56,14 @@ impl LogDisk {
 impl Disk for LogDisk {
     type Error = Error;
 
-    fn append(&mut self, blocks: &[Block]) -> Result<Range<Position>, Error> {
-        self.write(|log| log.append(&Vec::from_iter(blocks.iter().map(Block::as_bytes))))
+    fn append(&mut self, blocks: &[Block], ends: BranchEnds) -> Result<Range<Position>, Error> {
+        let addendum = self.addendum.with(ends);
+        let (blocks, caption) =
+            (Vec::from_iter(blocks.iter().map(Block::as_bytes)), addendum.encode());
+        let positions = self.write(|log| log.append_with_caption(&blocks, caption.as_deref()))?;
+        self.addendum = addendum;
+        self.is_inventory_urgent |= caption.is_none() || positions.start == 0;
+        Ok(positions)
     }
 
     fn replace(&mut self, blocks: RangeInclusive<Position>, by: &Block) -> Result<Position, Error> {
@@ -54,7 +71,8 @@ impl Disk for LogDisk {
     }
 
     fn replace_all(&mut self, by: &[Block]) -> Result<Range<Position>, Error> {
-        self.write(|log| log.replace_all(&Vec::from_iter(by.iter().map(Block::as_bytes))))
+        let blocks = Vec::from_iter(by.iter().map(Block::as_bytes));
+        self.write(|log| log.replace_all(&blocks)).inspect(|_| self.is_inventory_urgent = true)
     }
 
     fn remove(&mut self, block: Position) -> Result<(), Error> {

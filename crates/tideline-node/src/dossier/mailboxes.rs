@@ -32,6 +32,11 @@ impl Mailboxes {
     fn get(&mut self, hub: Key, records: &Records, replica: &Replica<LogDisk>) -> &mut Mailbox {
         self.0.entry(hub).or_insert_with(|| Mailbox::restore(&saved_mailbox(records, hub), replica))
     }
+
+    /// Has the next visit to each ask for what the disk has just been found to have lost.
+    pub(super) fn note_damage(&mut self) {
+        self.0.values_mut().for_each(Mailbox::note_damage);
+    }
 }
 
 /// The record of the mailbox at the hub with this key, or nothing.

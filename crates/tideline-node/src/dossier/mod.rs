@@ -1,5 +1,6 @@
 //! One dossier on this peer: its thread and its log while it is open, and its summary while not.
 
+mod addendum;
 mod checking;
 pub(crate) mod damage;
 pub(crate) mod delivery;

@@ -139,7 +139,11 @@ impl NoticeRecords {
             if !replica.notices().is_empty() {
                 Summary::forget(&self.records)?;
             }
-            self.records.overwrite(COPIES[0], &bytes)?;
+            if let Err(error) = self.records.overwrite(COPIES[0], &bytes) {
+                // If the other copy says it all, it must not be given up for a mark.
+                let is_kept = self.records.get(COPIES[1]).is_ok_and(|it| it == Some(bytes));
+                return if is_kept { Ok(()) } else { Err(error) };
+            }
             if let Some(mark) = &self.mark {
                 self.records.mark(COPIES[1], mark)?;
             }

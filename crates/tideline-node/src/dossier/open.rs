@@ -99,6 +99,8 @@ pub struct OpenDossier {
     /// Whether something has happened since the records were anchored that a backup must not undo
     /// unnoticed.
     is_anchor_due: bool,
+    /// Whether they have never been anchored, so that no backup of them would be known for one.
+    is_unanchored: bool,
     /// While the disk is full: when it is next to be tried.
     pub(super) room_review: Option<Millis>,
 }
@@ -121,7 +123,7 @@ impl OpenDossier {
             (loader, damage) = read(Loader::new(id))?;
         }
         let snapshot_covers = loader.restored();
-        let damage_records = DamageRecords::read(records.clone(), damage, &mut loader)?;
+        let damage_records = DamageRecords::read(records.clone(), &log, damage, &mut loader)?;
         let (mut set_aside, manifest) = SetAsideWork::open(peer.home().clone(), id);
         loader.set_manifest(manifest);
         // A record that has vanished must not make half a copy whole, so the inventory says it too.
@@ -141,7 +143,8 @@ impl OpenDossier {
         }
         let provenance = records.provenance();
         // A log whose records have all gone may have lost a notice with them.
-        let is_bare = provenance == Provenance::Unknown && peer.home().was_anchored(&id.0);
+        let was_anchored = peer.home().was_anchored(&id.0);
+        let is_bare = provenance == Provenance::Unknown && was_anchored;
         if provenance == Provenance::Copied || is_bare && replica.is_complete() {
             replica.note_restored(peer.now());
         }
@@ -169,6 +172,7 @@ impl OpenDossier {
             notice_records,
             room_review: None,
             is_anchor_due: provenance != Provenance::Original,
+            is_unanchored: !was_anchored,
             damage_records,
             set_aside,
             mailboxes: Mailboxes::default(),
@@ -176,6 +180,7 @@ impl OpenDossier {
             may_owe_endorsement: true,
         };
         open.damage_records.follow(&mut open.replica, true, open.peer.now());
+        open.damage_records.catch_up(&mut open.replica);
         if open.replica.sendable().is_some() {
             // What may be sent is settled before anything more is signed.
             open.damage_records.save_inventory(&mut open.replica);
@@ -243,6 +248,9 @@ impl OpenDossier {
 
     /// Stops waiting for the rest of a first copy, so that the user can sign with what is here.
     pub fn accept_half_copy(&mut self) -> Result<(), Error> {
+        // The disk must say that this copy listens first before it stops saying that it is a part.
+        self.replica.note_restored(self.peer.now());
+        self.damage_records.save_inventory_now(&mut self.replica)?;
         self.replica.accept_half_copy(self.peer.now());
         self.publish();
         self.peer.post_soon(self.dossier().id());
@@ -449,6 +457,10 @@ impl OpenDossier {
             // A loss among what is set aside changes the inventory, though the graph is the same.
             self.damage_records.outdate_inventory();
             self.damage_records.save_inventory(&mut self.replica);
+            if is_damaged {
+                self.mailboxes.note_damage();
+                has_news = true;
+            }
         }
         if is_outdated {
             self.review_bars();
@@ -522,9 +534,13 @@ impl OpenDossier {
         }
     }
 
-    /// Anchors the records at once if a removal has just been heard of, even as a notice.
-    pub(super) fn anchor_new_removals(&mut self) {
-        if self.damage_records.take_new_removals() {
+    /// Anchors the records at once if the log has just begun, or if a removal has just been heard of,
+    /// even as a notice.
+    pub(super) fn anchor_if_urgent(&mut self) {
+        if self.dossier().graph().end().0 > 0 && std::mem::take(&mut self.is_unanchored) {
+            self.is_anchor_due = true;
+            self.renew_anchor();
+        } else if self.damage_records.take_new_removals() {
             self.is_anchor_due = true;
             self.anchor_if_due();
         }

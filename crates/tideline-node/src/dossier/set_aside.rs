@@ -386,6 +386,7 @@ impl SetAsideWork {
         replica.replace_log(end, |disk, later| {
             let positions =
                 replacement.append(&Vec::from_iter(later.iter().map(Block::as_bytes)))?;
+            disk.is_inventory_urgent = true;
             disk.write(|log| log.install(replacement)).map(|()| positions)
         })?;
         damage.outdate_inventory();

@@ -209,7 +209,7 @@ impl Worker {
             waiting.retain_mut(|job| !job(Ok(&mut open)));
             open.send(|| self.queue().is_empty(), || self.is_user_waiting());
             open.keep_notices();
-            open.anchor_new_removals();
+            open.anchor_if_urgent();
             has_had_stream |= !open.send_queues.is_empty();
             self.make_room(|| has_had_stream && waiting.is_empty() && open.is_in_sync());
         }

@@ -199,12 +199,14 @@ impl Peer {
             let _turn = peer.0.revising_invitations.lock().unwrap_or_else(PoisonError::into_inner);
             let records = peer.home().records();
             let saved = records.get(RECORD)?.unwrap_or_default();
-            let decoded = Reader::new(&saved).list(usize::MAX, "invitations", Invitation::decode);
-            let before = decoded.unwrap_or_default();
+            let from = &mut Reader::new(&saved);
+            let before =
+                from.list(usize::MAX, "invitations", Invitation::decode).unwrap_or_default();
+            let (mut serial, anchored) = (from.number().unwrap_or(0), records.anchored_serial());
             let mut invitations = before.clone();
             invitations.retain(|invitation| unix_seconds() < invitation.expires_at_s);
             let provenance = records.provenance();
-            if provenance == Provenance::Copied {
+            if provenance == Provenance::Copied || serial < anchored {
                 // Any of them may have been used since the backup was taken, and a link works once.
                 invitations.iter_mut().for_each(|it| _ = it.approved.get_or_insert(peer.key()));
             }
@@ -212,10 +214,12 @@ impl Peer {
             if invitations != before {
                 let mut bytes = Vec::new();
                 bytes.put_list(&invitations, Invitation::encode);
+                serial = serial.max(anchored).saturating_add(1);
+                bytes.put_number(serial);
                 records.put(RECORD, &bytes, Durability::Durable)?;
             }
             if invitations != before || !before.is_empty() && provenance != Provenance::Original {
-                records.anchor()?;
+                records.anchor_at(serial)?;
             }
             Ok(outcome)
         };

@@ -4,8 +4,20 @@
 //! like one that a power cut tore. So after each commit, and before the answer, the log's end is
 //! written here as a [mark](tail). Whatever is missing below it is damage. The mark is never ahead
 //! of the log, but it may be behind or absent, so it is no reason to drop anything that is whole.
+//!
+//! The mark counts blocks and cannot say what they held. The log's owner can, in a *caption* that
+//! follows the mark and shares its sync. A caption that is torn or rotten reads as absent.
+//!
+//! ```text
+//! mark 20 | length 4 | encrypted: the log's end when the caption was written 8 | caption
+//! ```
 
-use std::{fs, io, os::unix::fs::FileExt, path::PathBuf};
+use std::{
+    fs::{self, File},
+    io,
+    os::unix::fs::FileExt,
+    path::PathBuf,
+};
 
 use super::{Position, tail};
 use crate::{cipher::Cipher, files};
@@ -30,6 +42,24 @@ impl Acknowledged {
         self.end
     }
 
+    /// The last caption that was written, and where the log then ended.
+    pub fn caption(&self) -> Option<(Position, Vec<u8>)> {
+        let bytes = fs::read(&self.path).ok()?;
+        let (&length, rest) = bytes.get(tail::BYTES..)?.split_first_chunk()?;
+        let plain = self.cipher.decrypt(rest.get(..u32::from_le_bytes(length) as usize)?.into())?;
+        let (&end, caption) = plain.split_first_chunk()?;
+        Some((Position::from_le_bytes(end), caption.into()))
+    }
+
+    /// Removes the caption durably.
+    pub fn forget_caption(&self) -> io::Result<()> {
+        if self.caption().is_none() {
+            return Ok(());
+        }
+        let file = files::private_file().open(&self.path)?;
+        file.set_len(tail::BYTES as u64).and_then(|()| file.sync_all())
+    }
+
     /// Whether there has ever been a log. Even a mark that is unreadable shows that.
     pub fn is_log_expected(&self) -> bool {
         self.end.is_some() || self.path.exists()
@@ -48,22 +78,37 @@ impl Acknowledged {
     /// Records that every block before `end` is durable. They are so even if this fails, and the
     /// mark is then emptied, which makes the next load take any broken write for damage.
     pub fn raise(&mut self, end: Position) {
+        self.raise_with_caption(end, None);
+    }
+
+    /// As [`Acknowledged::raise`]. Without a `caption`, the earlier one stays.
+    pub fn raise_with_caption(&mut self, end: Position, caption: Option<&[u8]>) {
         if self.is_saved && self.end >= Some(end) {
             return;
         }
         let end = *self.end.insert(self.end.unwrap_or(0).max(end));
-        self.is_saved = self.save(end).is_ok();
+        self.is_saved = self.save(end, caption).is_ok();
         if !self.is_saved {
             _ = files::private_file().truncate(true).open(&self.path);
         }
     }
 
     /// Writes in place, which takes one sync where a new file would take two.
-    fn save(&self, end: Position) -> io::Result<()> {
+    fn save(&self, end: Position, caption: Option<&[u8]>) -> io::Result<()> {
         let is_new = !self.is_saved || !self.path.exists();
         let file = files::private_file().open(&self.path)?;
+        if let Some(caption) = caption {
+            // A full disk may have no room for it, and that must not cost the mark.
+            _ = self.write_caption(&file, end, caption);
+        }
         file.write_all_at(&tail::encode(&self.cipher, end), 0)?;
         file.sync_data()?;
         if is_new { files::sync_parent(&self.path) } else { Ok(()) }
+    }
+
+    fn write_caption(&self, file: &File, end: Position, caption: &[u8]) -> io::Result<()> {
+        let encrypted = self.cipher.encrypt(&[&end.to_le_bytes(), caption].concat())?;
+        let length = (encrypted.len() as u32).to_le_bytes();
+        file.write_all_at(&[&length[..], &encrypted].concat(), tail::BYTES as u64)
     }
 }

@@ -158,9 +158,11 @@ impl Log {
         evidence::discard(&self.path)
     }
 
-    /// Takes damage off the record, though something is lost. The damaged files are kept for good.
+    /// Takes damage off the record, though something is lost, and with it the caption, which may name
+    /// what was lost. The damaged files are kept for good.
     pub fn accept_damage(&mut self) -> Result<(), Error> {
         self.write(|_| Ok(()))?;
+        self.acknowledged.forget_caption().at(&self.path)?;
         evidence::accept(&self.path)
     }
 
@@ -172,14 +174,35 @@ impl Log {
     /// Adds `blocks` at the end, all or none, and returns their positions. After a failure they never
     /// appear, unless it is [`Error::Undecided`].
     pub fn append(&mut self, blocks: &[Block]) -> Result<Range<Position>, Error> {
+        self.append_with_caption(blocks, None)
+    }
+
+    /// As [`Log::append`]. A `caption` takes the place of the last one, at no further sync. It is kept
+    /// apart from the log, so that it can say what the latest blocks held if they are lost.
+    pub fn append_with_caption(
+        &mut self,
+        blocks: &[Block],
+        caption: Option<&[u8]>,
+    ) -> Result<Range<Position>, Error> {
         let positions = self.write(|database| {
             database.append(blocks).map_err(|error| match database.wipe_failed_write() {
                 Err(_) if !matches!(error, Error::Damaged(_)) => Error::Undecided(error.into()),
                 _ => error,
             })
         })?;
-        self.acknowledged.raise(positions.end);
+        self.acknowledged.raise_with_caption(positions.end, caption);
         Ok(positions)
+    }
+
+    /// The last caption, if it is intact, and the position after the blocks that it came with.
+    pub fn caption(&self) -> Option<(Position, Vec<u8>)> {
+        self.acknowledged.caption()
+    }
+
+    /// The position after the last block that is known to have been stored. Unlike
+    /// [`Log::next_position`], this makes no file.
+    pub fn known_end(&self) -> Position {
+        self.acknowledged.end().unwrap_or(0)
     }
 
     /// Makes the file of a new log with `blocks` already in it, so that no crash leaves it empty.

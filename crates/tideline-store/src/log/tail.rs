@@ -9,6 +9,8 @@ use super::{Position, piece::PAGE_BYTES};
 use crate::cipher::Cipher;
 
 const MAGIC: [u8; 4] = *b"\x89END";
+/// The length of a mark.
+pub(super) const BYTES: usize = 20;
 /// The mark's table is made with the file, and has its fourth page.
 pub(super) const WITHIN_BYTES: usize = 4 * PAGE_BYTES;
 

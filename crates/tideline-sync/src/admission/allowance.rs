@@ -29,6 +29,12 @@ impl Totals<'_> {
         branches.into_iter().flatten().map(|branch| self.load(branch).total).sum()
     }
 
+    /// The size of those of an account's edits that do not count, or do not yet.
+    pub fn uncounted_bytes(&self, account: Account) -> u64 {
+        let loads = self.branches_of(account, Log::Edits).into_iter().map(|it| self.load(it));
+        loads.map(|load| load.total - load.counted).sum()
+    }
+
     /// Whether what an account has in a log that it may not write is within its allowance.
     pub fn fits_allowance(&self, account: Account, log: Log) -> bool {
         let branches = self.branches_of(account, log);

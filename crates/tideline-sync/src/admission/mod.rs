@@ -78,12 +78,18 @@ impl Offer<'_> {
                 return Err(Decline::Allowance(sponsor));
             }
             // Likewise it has had the share of a small disk that is due to someone who may not edit.
-            // More is taken only if members need it, and there is room to set that aside too.
+            // More is taken only if members need it, and there is room to set that aside too. Unless it
+            // is a trifle, what is set aside counts with it, or each load would give it a new share.
             let has_had_share = self.set_aside.has_work_of(sponsor, Log::Edits)
                 && !self.may_write(&roster, account, Log::Edits);
             let lacks_room = || match has_had_share {
                 true => {
-                    !is_wanted || limits::room_to_set_aside(totals.bytes(account)) > self.free_bytes
+                    let bytes = totals.bytes(account);
+                    !is_wanted
+                        || limits::room_to_set_aside(bytes) > self.free_bytes
+                        || totals.uncounted_bytes(account) > limits::TRIFLE_BYTES
+                            && bytes + self.set_aside.absent_bytes_of(sponsor, graph)
+                                > self.free_bytes
                 }
                 false => totals.bytes(account) > self.free_bytes,
             };

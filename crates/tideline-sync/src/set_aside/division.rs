@@ -1,11 +1,11 @@
 //! Dividing a copy of a dossier into what stays in its log and what is set aside. This takes a
 //! second or two for a large dossier, and any thread can do it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tideline_core::{
     Batch, Block, Dossier, Key, Op, Pack, Refusal, VerifiedPack,
-    graph::{Cut, Graph},
+    graph::{BranchId, Cut, Graph},
 };
 
 use super::{
@@ -84,11 +84,16 @@ impl Division {
 
     fn parts_beyond(&self, kept: &Cut) -> Vec<Part> {
         let (graph, mut parts) = (self.copy.graph(), Vec::new());
+        let mut sizes = BTreeMap::<BranchId, u64>::new();
+        for piece in graph.pieces_between(kept, &graph.whole()) {
+            *sizes.entry(piece.branch()).or_default() += piece.size();
+        }
         for (sponsor, burden) in burdens(&self.copy, kept) {
             parts.extend(burden.branches.into_iter().map(|id| {
                 let branch = graph.branch(id);
                 let operations = branch.seqs.end - kept.seqs(graph, id).end;
-                Part { tip: graph.name(branch.tip()), author: branch.author, sponsor, operations }
+                let (tip, bytes) = (graph.name(branch.tip()), sizes.get(&id).copied().unwrap_or(0));
+                Part { tip, author: branch.author, sponsor, operations, bytes }
             }));
         }
         parts

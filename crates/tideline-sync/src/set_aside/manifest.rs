@@ -29,6 +29,8 @@ pub(super) struct Part {
     /// Who answers for the author: see [`Account`](crate::admission::Account).
     pub sponsor: Key,
     pub operations: u32,
+    /// Their size, or 0 in the manifest of an older build.
+    pub bytes: u64,
 }
 
 impl Manifest {
@@ -71,6 +73,11 @@ impl Manifest {
         self.parts.iter().any(|part| (part.sponsor, part.tip.log) == (sponsor, log))
     }
 
+    /// The size of the work of `sponsor` and their puppets that `graph` does not hold.
+    pub(crate) fn absent_bytes_of(&self, sponsor: Key, graph: &Graph) -> u64 {
+        self.absent(graph).filter(|part| part.sponsor == sponsor).map(|part| part.bytes).sum()
+    }
+
     /// As many of those who answer for the work as a partner can be told to spare us.
     pub(crate) fn sponsors(&self) -> Vec<Key> {
         let sponsors = BTreeSet::from_iter(self.parts.iter().map(|part| part.sponsor));
@@ -101,6 +108,7 @@ impl Manifest {
             out.put(&revocation.0);
             out.put_option(*appointment, |grant, out| out.put(&grant.0));
         });
+        self.parts.iter().for_each(|part| out.put(&part.bytes.to_le_bytes()));
         out
     }
 
@@ -110,7 +118,7 @@ impl Manifest {
         let part = |from: &mut Reader| -> Result<_, Malformed> {
             let (tip, author) = (Name::decode(from)?, Key::decode(from)?);
             let sponsor = from.option(Key::decode)?.unwrap_or(author);
-            Ok(Part { tip, author, sponsor, operations: from.number()? })
+            Ok(Part { tip, author, sponsor, operations: from.number()?, bytes: 0 })
         };
         let grant =
             |from: &mut Reader| -> Result<_, Malformed> { Ok((OpId::decode(from)?, from.flag()?)) };
@@ -118,11 +126,15 @@ impl Manifest {
             Ok((OpId::decode(from)?, from.option(OpId::decode)?))
         };
         let from = &mut Reader::new(bytes);
-        Ok(Self {
+        let mut manifest = Self {
             parts: from.list(usize::MAX, WHAT, part)?,
             grants: from.list(usize::MAX, WHAT, grant)?,
             revocations: from.list(usize::MAX, WHAT, revocation)?,
-        })
+        };
+        for part in &mut manifest.parts {
+            part.bytes = from.array().map_or(0, u64::from_le_bytes);
+        }
+        Ok(manifest)
     }
 }
 

@@ -95,7 +95,7 @@ impl<D: Disk> Replica<D> {
 
     /// Takes a partner's word of the tips that its disk has lost. Nobody else can send what all have
     /// set aside, so a member who may have lost some of that is worth the cost of loading it.
-    pub(crate) fn handle_lost_tips(&mut self, peer: Key, lost: &[Name]) {
+    pub fn handle_lost_tips(&mut self, peer: Key, lost: &[Name]) {
         let is_set_aside = |lost: &Name| {
             let mut parts = self.manifest().absent(self.dossier.graph());
             parts.any(|part| (part.tip.author, part.tip.log) == (lost.author, lost.log))

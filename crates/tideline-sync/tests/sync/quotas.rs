@@ -261,6 +261,31 @@ fn setting_a_former_editors_junk_aside_gives_it_no_second_half_of_a_small_disk()
 }
 
 #[test]
+fn nor_can_a_member_fill_a_small_disk_with_it_a_quarter_at_a_time() -> Result<()> {
+    let mut office = Office::of_editors(&["mal", "old"])?;
+    let (backup, mut held) = (office.peer("old").home(), Vec::new());
+    office.remove("ann", "old")?;
+    // The later disks have room to set more aside, but less than the first flood has taken.
+    let rounds = [(prose(20), 128), (prose(1), 40), ("A line that someone keeps. ".into(), 40)];
+    for (text, capacity) in rounds {
+        office.peer("ann").replica.disk().set_capacity(capacity * MIB);
+        office.start("old", backup.clone());
+        let mut known = office.peer("old").dossier().graph().whole();
+        office.insert("old", None, &format!("{capacity} {text}"))?;
+        let (old, before) = (office.copy("old"), office.weight("ann"));
+        office.dial_by_hand("mal", "ann", Opening::Accepted)?;
+        for bytes in old.graph().packs(&mut known, &old.graph().whole())? {
+            office.say("mal", "ann", &Message::Pack { epoch: 0, spare: None, bytes })?;
+        }
+        held.push(office.weight("ann") > before);
+        office.fleet.laptop(key("ann"))?.set_junk_aside(STEPS)?;
+        office.start("ann", office.peer("ann").home());
+    }
+    assert_eq!(held, [true, false, true]);
+    Ok(())
+}
+
+#[test]
 fn more_forks_of_ones_own_than_a_quota_holds_go_over_two_days() -> Result<()> {
     let mut office = Office::of_editors(&["dee"])?;
     let (backup, signer) = (office.copy("dee"), office.peer("dee").signer.clone());

@@ -132,3 +132,20 @@ fn a_notice_that_came_to_a_full_disk_is_missed_if_both_its_records_are_then_spoi
     assert!(!reads_news_at(&eve, &bob)?);
     Ok(())
 }
+
+#[test]
+fn a_record_of_notices_that_a_full_disk_cannot_mend_does_not_cost_the_other() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [ann, mut bob, eve] = office(&sandbox)?;
+    bob.up()?;
+    Intruder::on(&sandbox, &ann)?.send_word([revocation_of(&eve)?], &bob)?;
+    bob.down()?;
+    records(&bob, ".notices.")?.iter().try_for_each(fs::remove_file)?;
+    let disk = Disk::new(bob.home(), &sandbox.path().join("control"))?;
+    disk.set_full(true)?;
+    assert!(disk.attach(&mut bob.command("cat d notes")?).output()?.status.success());
+
+    bob.up()?;
+    assert!(bob.json("status d")?["damage"].is_null() && !reads_news_at(&eve, &bob)?);
+    Ok(())
+}

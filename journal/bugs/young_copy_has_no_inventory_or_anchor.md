@@ -1,0 +1,13 @@
+# A young copy had no inventory and no anchor
+
+**How it showed.** In two ways. A peer was killed in the first ten seconds of a first copy, and lost `incomplete.record`: half a copy then passed `verify`. And a backup of
+a running peer that had joined a dossier, and had taken nothing since, was not known for one when it was restored, so it did not listen before it sent.
+
+**Cause.** The first inventory waited ten seconds like any other. The first anchor waited for the inventory after that, or for the dossier to close.
+
+**Fix.** Both are written as soon as the log has its first block, and a lost `.anchored` file is made again at the next load. `accept-loss --half-copy` also removed the record
+before it had saved that the copy must listen first, and now saves that first.
+
+**Cost.** About ten syncs, once for each dossier. Half a copy that loses every record is taken for a restored one, and no longer says that it is a part.
+
+**Test.** `soundness::half_a_copy_whose_peer_is_killed_at_once_stays_a_part_though_its_record_is_lost` and `restored::a_backup_that_was_taken_just_after_the_first_copy_is_known_for_one`.
