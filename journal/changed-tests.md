@@ -95,3 +95,12 @@ These checks were weaker than the promises when the fixing began.
 | "an editor whose work is beyond the quota…" | It ends by requiring exactly one alert, that the work is cut short, and not none | [It passed only by a race](bugs/flaky_removal_beyond_the_quota.md) |
 | "a page that was loaded from whoever had the port…" | It moved to `squatter.test.ts`. His page comes from a real server, and also tries a code, the storage, the cache and a window | It was expected to fail |
 | "a row that is added while a colleague adds one column…" | It requires the mark itself on both peers, none on a later row, and that it can be settled | It was expected to fail |
+
+## Changed with the cure of stranded removals, and not yet checked
+
+| The test | What changed | Why |
+|---|---|---|
+| `a_revocation_overtakes_a_long_import_and_is_passed_on` | Its three round trips are lengthened by the time that the bare operation takes on its line of 24 kbit/s, which must be under 300 ms | The notice and the operation are now one frame, so that neither arrives alone |
+| `a_backlog_is_left_out_only_where_no_verdict_can_depend_on_it`, now `…of_all_but_the_grant_of_an_admin` | A contestable removal must leave the backlog out | That is the fix |
+| `nobody_is_stranded_by_a_lost_removal_that_needs_work…` | The disk is lost as the word arrives, and the senior must be out. It no longer requires that Bob be unsettled first. | He now has the whole removal at once |
+| `a_bundle_brings_word_of_the_removals_that_its_text_was_written_on` | The removal keeps an edit of its subject's that Ben lacks | Otherwise the one parcel now brings it whole, and he has no mere notice |

@@ -5,28 +5,30 @@ the removal had got out. Dee was sent nothing, and her edits went on counting, u
 
 **Cause.** A revocation linked all of its author's own work, sent or not, and its notice always went ahead of the operation.
 
-**Fix.** There are two parts. A permission operation leaves out its author's backlog, if that is over 16 KiB in size and no connected member is known
-to hold it (`dossier/own_backlog.rs`). And a peer sends its user's own removals whole, with whatever they need, before their notices and ahead of any
-bulk (`session/member/own_removals.rs`). In 200 trials of typing, importing, removing or demoting, and losing the disk at a random moment, nobody is
-stranded.
+**Fix.** There are three parts.
 
-A second engineer added a third part. A removal that needs more than that goes **bare** behind its notice: the operation alone, which names the edits that it links.
-The hearer keeps it with the notices, and applies it once anyone has brought those edits (`bare.rs`). That is a new frame, and up to four more operations on each stream of a catch-up.
+1. A permission operation leaves out its author's backlog, if that is over 16 KiB in size and no connected member is known to hold it (`dossier/own_backlog.rs`).
+   The grant of an admin does not, since its past is what the new admin can never exclude. Nor does any `keep`.
+2. A peer sends its user's own removals whole, with whatever they need, before their notices and ahead of any bulk (`session/member/own_removals.rs`).
+3. Every frame of notices carries its author's operations **bare**, with the small backlog that they link, on any stream, to the person removed, and in a mailbox (`bare/`).
+   The author signs that pack. Hearers keep it, pass it on with the notice, and apply it once anyone has brought the rest.
 
-Thinner links lost before, because a contest keeps only what its author was sent, and so erases the unlinked text. So a revocation that can be contested
-is not thinned. Nor is the grant of an admin, whose past is what the new admin can never exclude, nor any `keep`.
+In two sets of 200 trials of typing, importing, removing or demoting, and losing the disk at a random moment, nobody is stranded.
 
-**Cost.** Word of a removal waits behind its own pack, of up to 120 KiB in size, which then goes twice to each partner. The person removed is not sent
-the backlog, and if her last work builds on it she must hand that over too. A peer that is offline cannot know what colleagues hold, so it may leave
-out work that they have. `revoke --since` such an operation keeps its author's backlog only as far as that had arrived before it; the preview shows the rest as
-excluded. If trustees later carry a junior's revocation of an admin who had removed him in this way, it keeps only as much of the backlog as he held.
+**Cost.** Word of a removal waits behind its own pack. Bare, that is 600 bytes and about 170 for each author, and at most 200 KiB: a quarter of a second more on a line of
+24 kbit/s, and among 300 authors 50 ms at the hotel. A mailbox's word that carries edits waits for the other hubs to be heard, as packs do. The person removed is not sent
+the backlog, and if her last work builds on it she must hand that over too. **If a senior contests such a removal, the junior's backlog is excluded**, since he keeps only what
+he was sent. It can be restored. That is why thinner links lost before. A peer that is offline cannot know what colleagues hold, so it may leave
+out work that they have. `revoke --since` such an operation keeps its author's backlog only as far as that had arrived before it; the preview shows the rest as excluded.
 
 **What remains.** No cure is complete: a lost revocation looks like a slow one, and word must not wait, or the removed would read on meanwhile. So a removal is still
-stranded if it links work that was only on the lost disk, such as the backlog behind a contestable removal or an unsent grant of an admin, or if the disk is lost between the notice
-and the frame behind it. A mailbox posts word ahead of its packs, and carries nothing bare: that was not tried. In those cases the alert and its one step remain the cure.
+stranded if it needs more than a frame of what was only on the lost disk. That is a backlog behind an unsent grant of an admin, some eighty unsent permission operations, or the long
+unsent work of an admin who removes herself. It also waits for whoever holds the rest of what it links. The alert and its one step remain the cure.
 
-**Test.** `lost_disk::` in the tests of the sync crate. `nobody_is_stranded_by_a_lost_removal_that_needs_work_which_was_lost_with_it` and `…just_behind_the_notice` show what remains, and are expected to fail.
+**Test.** `lost_disk::` in the tests of the sync crate and of the mailbox. `nobody_is_stranded_by_a_lost_removal_that_follows_an_unsent_appointment` shows what remains, and is expected to fail.
 Older tests that made a notice out of the admin's own import now have her appoint an admin first, which links it.
 
-**Attack.** A second engineer read which operations are thinned, against contests, demotions and `--since`, and found no verdict that changes beyond the cost above. The older tests
-still wait for a long import, with the same limits. Nobody but its author has tried the third part.
+**Attack.** A second engineer read which operations are thinned, against contests, demotions and `--since`, and found no verdict that changes beyond the cost above.
+A third attacked the first form of the third part, in which an unsigned operation followed its notice in a frame of its own, and replaced it. Each of these stranded a removal, and has a case in the tests:
+a disk lost between the two frames; one unsent word, one unsent grant, or five removals before it; and word that came by a mailbox, at second hand, or from the person removed.
+By reading, one admin could also take all sixteen places that a peer had for them. Nobody but its author has tried the present form.

@@ -105,4 +105,4 @@ pub const SKIM_SHORTEST_TEXT_BYTES: usize = 4;
 pub const SKIM_DOUBTS: usize = 16;
 /// The most size of its author's own unlinked edits that a permission operation takes into its past
 /// without need: about 340 keystrokes, which can travel in one small pack with it.
-pub(crate) const OWN_BACKLOG_SIZE: u64 = 16 << 10;
+pub const OWN_BACKLOG_SIZE: u64 = 16 << 10;

@@ -7,7 +7,7 @@ use tideline_core::{
     Digest, Key, Notice, Op, OpId, PackOptions, Permissions, Role,
     graph::{Cut, Graph, Piece},
 };
-use tideline_sync::{Access, Disk, Message, Replica};
+use tideline_sync::{Access, Bare, Disk, Message, Replica};
 
 use crate::{
     Mailbox, Shortfall,
@@ -130,7 +130,10 @@ impl<'a, D: Disk> Post<'a, D> {
 
     /// Whether it holds anything that a removed person must not read.
     pub fn holds_packs(&self) -> bool {
-        self.parcels.iter().any(|it| matches!(it.label, Label::Pack { .. }))
+        let has_bare_edits = |word: &Message| word.bare().iter().any(Bare::has_edits);
+        self.parcels.iter().any(|it| {
+            matches!(it.label, Label::Pack { .. }) || it.body.as_ref().is_some_and(has_bare_edits)
+        })
     }
 
     fn graph(&self) -> &'a Graph {
@@ -196,6 +199,7 @@ impl<'a, D: Disk> Post<'a, D> {
     /// lacks; and failing that, the usual member is told first.
     fn add_members_notices(&mut self, mailbox: &Mailbox) {
         let (latest, untold) = (self.announcements.latest(), self.untold(mailbox));
+        let replica = self.replica;
         let (cuts, nothing) = (|| untold.values(), Cut::default());
         let reported = untold.keys().map(|key| {
             mailbox.coverage.recipients.get(key).map_or(&nothing, |it| &it.reported.operations)
@@ -206,7 +210,8 @@ impl<'a, D: Disk> Post<'a, D> {
             let Some(notices) = self.announcements.notices(base) else { continue };
             let is_served = |key| untold.get(&key).is_some_and(|cut| cut.covers(base));
             let served = Served::new(&self.members, is_served);
-            return self.add_notices(self.members.clone(), served, latest, notices);
+            let word = |frame| replica.word_for_members(frame, base);
+            return self.add_notices(self.members.clone(), served, latest, notices, word);
         }
     }
 
@@ -290,7 +295,9 @@ impl<'a, D: Disk> Post<'a, D> {
         let mut want = have.clone();
         self.graph().add_provable_history(&mut want, [stage.last]);
         let (members, bytes) = (self.members.clone(), self.bytes);
-        self.add_notices(members, Served::default(), stage.removals.clone(), stage.notices);
+        let replica = self.replica;
+        let word = |frame| replica.word_for_members(frame, have);
+        self.add_notices(members, Served::default(), stage.removals.clone(), stage.notices, word);
         // Notices that filled every post would never let their packs follow.
         self.bytes = bytes;
         self.add_packs(have, &want, &stage.removals, true);
@@ -388,8 +395,10 @@ impl<'a, D: Disk> Post<'a, D> {
         latest.truncate(limits::REMOVALS);
         let served = Served::new(&audience, |it| it == key);
         if recipient.addressed.told != Digest::of_set(latest.iter().copied()).0 {
-            let notices = std::mem::take(&mut owed.notices);
-            self.add_notices(audience.clone(), served.clone(), latest.clone(), notices);
+            let (replica, notices) = (self.replica, owed.notices.clone());
+            let word =
+                |frame| replica.word_for_outsider(frame, &owed, &recipient.reported.operations);
+            self.add_notices(audience.clone(), served.clone(), latest.clone(), notices, word);
         }
         let mut have = recipient.addressed.operations.clone();
         have.intersect(owed.operations());
@@ -426,13 +435,15 @@ impl<'a, D: Disk> Post<'a, D> {
         }
     }
 
-    /// Adds `notices`, ancestors first. They are of use only together, so they may overfill the post.
+    /// Adds `notices`, ancestors first, in the frames that `word` makes. They are of use only together,
+    /// so they may overfill the post.
     fn add_notices(
         &mut self,
         audience: Audience,
         served: Served,
         removals: Vec<OpId>,
         notices: Vec<Notice>,
+        word: impl Fn(Vec<Notice>) -> Message,
     ) {
         let mut notices = notices.into_iter().peekable();
         let room = limits::NOTICES_PARCELS.min(limits::POST_PARCELS - self.parcels.len());
@@ -447,7 +458,7 @@ impl<'a, D: Disk> Post<'a, D> {
                 return;
             }
             let label = Label::Notices { served: served.clone(), removals: removals.clone() };
-            self.push(audience.clone(), label, Some(Message::Notices(frame)));
+            self.push(audience.clone(), label, Some(word(frame)));
         }
     }
 

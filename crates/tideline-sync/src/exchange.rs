@@ -125,6 +125,8 @@ impl<D: Disk> Replica<D> {
     pub(crate) fn local(&self, now: Millis) -> Local<'_> {
         Local {
             me: self.signer.key(),
+            signer: &self.signer,
+            bare: &self.bare,
             graph: self.dossier.graph(),
             essentials: &self.essentials,
             permissions: self.dossier.permissions(),
@@ -228,7 +230,10 @@ impl<D: Disk> Replica<D> {
         match message {
             Message::Hello(hello) => return self.handle_hello(peer, &hello, now),
             Message::Notices(notices) => self.handle_notices(peer, notices, now),
-            Message::Bare(id, pack) => self.handle_bare(peer, id, pack, now)?,
+            Message::NoticesWithBare(notices, bare) => {
+                self.handle_notices(peer, notices, now);
+                self.handle_bare(&bare, now);
+            }
             Message::Tips(tips) => {
                 let request = self.request_for(peer);
                 self.with_session(peer, now, |it, local| it.on_tips(local, &tips, request));
@@ -464,6 +469,7 @@ impl<D: Disk> Replica<D> {
             .chain(self.next_clearance(now))
             .chain(self.next_overdue(now))
             .chain(self.notice_pacer.retry_at)
+            .chain(self.next_bare_retry())
             .min()
     }
 
@@ -477,6 +483,7 @@ impl<D: Disk> Replica<D> {
         });
         earliest.into_iter().for_each(|due| self.load.on_timer(now - due));
         self.retry_notices(now);
+        self.retry_bare(now);
         self.review_shortage(now);
         self.pull_news(now);
     }

@@ -53,9 +53,14 @@ impl Incoming {
                 drop(bytes);
                 Content::Pack { epoch, spare, pack: pack.verify()? }
             }
-            Message::Notices(notices) | Message::Hello(Hello { credentials: notices, .. })
+            Message::Notices(notices)
+            | Message::NoticesWithBare(notices, _)
+            | Message::Hello(Hello { credentials: notices, .. })
                 if !cache.verify_all(dossier, &notices) =>
             {
+                return Err(Refusal::BadSignature);
+            }
+            other if !other.bare().iter().all(|bare| bare.is_genuine(dossier)) => {
                 return Err(Refusal::BadSignature);
             }
             other => Content::Other(other),

@@ -53,6 +53,7 @@ mod tree;
 
 pub use access::{Access, credentials, is_genuine_chain};
 pub use admission::QuotaUse;
+pub use bare::Bare;
 pub use blocks::{BranchEnds, Disk, Position};
 pub use damage::Damage;
 pub use exchange::{Handled, Violation};

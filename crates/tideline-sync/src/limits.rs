@@ -2,7 +2,10 @@
 //! they say when an operation is accepted, never whether it counts. Operations are measured
 //! by their [size](tideline_core::graph::Piece::size).
 
-use tideline_core::{OrphanLimits, limits::PACK_WORK};
+use tideline_core::{
+    OrphanLimits,
+    limits::{OWN_BACKLOG_SIZE, PACK_WORK},
+};
 
 use crate::{Millis, admission::Quota, bucket::Rate};
 
@@ -176,10 +179,21 @@ pub(crate) const LIVE_SIZE: u64 = 64 << 10;
 /// The most size of the user's own removals, with what they need, that goes ahead of everything. A
 /// revocation among 300 authors is 77 KiB by itself.
 pub(crate) const OWN_REMOVALS_SIZE: u64 = 120 << 10;
-/// How many of the user's latest permission operations go bare. Replacing a trustee's key takes four.
-pub(crate) const BARE_SENT: usize = 4;
-/// How many bare operations wait for their past. Any more are left as mere notices.
-pub(crate) const BARE_HELD: usize = 16;
+/// The longest pack of bare operations: that much size of permission operations, one more, and a backlog.
+pub(crate) const BARE_BYTES: usize = 160 << 10;
+/// The most permission operations that one such pack needs, and the most removals that it heeds.
+pub(crate) const BARE_LINKS: usize = 512;
+/// The edits in it are among so many that end with the last one linked. No backlog that is linked
+/// without need has more.
+pub(crate) const BARE_EDITS: u32 = (OWN_BACKLOG_SIZE / SERVED_OPERATION_BYTES as u64) as u32;
+/// Their most size, which leaves room for the run in which that backlog begins.
+pub(crate) const BARE_EDITS_SIZE: u64 = 2 * OWN_BACKLOG_SIZE + 1024;
+/// The most packs of bare operations in one frame.
+pub(crate) const BARE_A_FRAME: usize = 64;
+/// The most bytes of those, and the most of one author's that wait for their past.
+pub(crate) const BARE_FRAME_BYTES: usize = 200 << 10;
+/// The most of everyone's that wait. Any more are left as mere notices.
+pub(crate) const WAITING_BARE_BYTES: usize = 16 * BARE_FRAME_BYTES;
 /// An outsider's session ends after it has been silent for this long.
 pub(crate) const OUTSIDER_SILENCE: Millis = 120_000;
 /// The most links between a member and its root. When a root has gone, the others find that out by

@@ -6,7 +6,7 @@ use tideline_core::{
     graph::Name,
 };
 
-use crate::{Millis, Notice, compression, limits};
+use crate::{Bare, Millis, Notice, compression, limits};
 
 /// The first byte of a frame.
 pub(crate) mod tag {
@@ -30,7 +30,7 @@ pub(crate) mod tag {
     pub const COMPRESSED_NOTICES: u8 = 17;
     pub const HAVE_YOU_HEARD: u8 = 18;
     pub const HEARD: u8 = 19;
-    pub const BARE: u8 = 20;
+    pub const NOTICES_WITH_BARE: u8 = 20;
     pub const GOT_TIPS: u8 = 48;
     pub const PLACE: u8 = 64;
 }
@@ -204,13 +204,13 @@ pub enum Message {
     },
     /// Permission operations, ahead of their content.
     Notices(Vec<Notice>),
+    /// The same, and those of them that may be only on their author's disk, which wait at the receiver
+    /// for what they link.
+    NoticesWithBare(Vec<Notice>, Vec<Bare>),
     /// Asks which of these permission operations the receiver holds, if only as notices.
     HaveYouHeard(Vec<OpId>),
     /// Answers with those that the sender holds, each with its past.
     Heard(Vec<OpId>),
-    /// A pack of just the sender's own permission operation with this id, which has gone as a notice.
-    /// It waits at the receiver for what it links.
-    Bare(OpId, Vec<u8>),
     /// The sender has sent all that it will for the tips of this epoch.
     Flushed(End),
     /// Everything before the receiver's `Flushed` of this epoch is durable and decided.
@@ -284,22 +284,15 @@ impl Message {
                 out.put_option(*spare, |key, out| out.put(&key.0));
                 why.encode(out);
             }
-            Self::Notices(notices) => {
-                let mut list = Vec::new();
-                list.put_list(notices, Notice::encode);
-                match compression::compress_notices(&list) {
-                    Some(compressed) => tagged(tag::COMPRESSED_NOTICES, out).put_bytes(&compressed),
-                    None => tagged(tag::NOTICES, out).put(&list),
-                }
+            Self::Notices(notices) => put_notices(notices, out),
+            Self::NoticesWithBare(notices, bare) => {
+                tagged(tag::NOTICES_WITH_BARE, out).put_list(bare, Bare::encode);
+                put_notices(notices, out);
             }
             Self::HaveYouHeard(ids) => {
                 tagged(tag::HAVE_YOU_HEARD, out).put_list(ids, |id, out| out.put(&id.0));
             }
             Self::Heard(ids) => tagged(tag::HEARD, out).put_list(ids, |id, out| out.put(&id.0)),
-            Self::Bare(id, pack) => {
-                tagged(tag::BARE, out).put(&id.0);
-                out.put_bytes(pack);
-            }
             Self::Flushed(end) => end.encode(tagged(tag::FLUSHED, out)),
             Self::Stored(end) => end.encode(tagged(tag::STORED, out)),
             Self::Digest(digest) => tagged(tag::DIGEST, out).put(&digest.0),
@@ -342,10 +335,29 @@ impl Message {
                 | tag::COMPRESSED_NOTICES
                 | tag::HAVE_YOU_HEARD
                 | tag::HEARD
-                | tag::BARE),
+                | tag::NOTICES_WITH_BARE),
             ) => true,
             _ => false,
         }
+    }
+
+    /// The notices that it tells, if it is a frame of those.
+    pub fn notices(&self) -> &[Notice] {
+        match self {
+            Self::Notices(notices) | Self::NoticesWithBare(notices, _) => notices,
+            _ => &[],
+        }
+    }
+
+    /// The bare operations that go with those.
+    pub fn bare(&self) -> &[Bare] {
+        if let Self::NoticesWithBare(_, bare) = self { bare } else { &[] }
+    }
+
+    /// Every encoded pack in it, bare or not.
+    pub fn packs(&self) -> impl Iterator<Item = &[u8]> {
+        let whole = if let Self::Pack { bytes, .. } = self { Some(bytes) } else { None };
+        whole.into_iter().chain(self.bare().iter().map(|it| &it.pack)).map(Vec::as_slice)
     }
 
     /// Whether it is short, and means the same if it overtakes what was said before it.
@@ -392,24 +404,18 @@ impl Message {
                 spare: from.option(Key::decode)?,
                 why: Decline::decode(from)?,
             },
-            tag::NOTICES if frame.len() > limits::LANE_FRAME_BYTES => {
+            tag::NOTICES | tag::NOTICES_WITH_BARE if frame.len() > limits::LANE_FRAME_BYTES => {
                 return Err(Malformed::TooLarge("a list of notices"));
             }
-            tag::NOTICES => Self::Notices(notices(from)?),
-            tag::COMPRESSED_NOTICES => {
-                let compressed = from.bytes(limits::LANE_FRAME_BYTES, "a list of notices")?;
-                let bytes = compression::decompress_notices(compressed)?;
-                let mut list = Reader::new(&bytes);
-                let notices = notices(&mut list)?;
-                list.finish()?;
-                Self::Notices(notices)
+            tag @ (tag::NOTICES | tag::COMPRESSED_NOTICES) => {
+                Self::Notices(tagged_notices(tag, from)?)
+            }
+            tag::NOTICES_WITH_BARE => {
+                let bare = from.list(limits::BARE_A_FRAME, "bare operations", Bare::decode)?;
+                Self::NoticesWithBare(tagged_notices(from.byte()?, from)?, bare)
             }
             tag::HAVE_YOU_HEARD => Self::HaveYouHeard(asked_notices(from)?),
             tag::HEARD => Self::Heard(asked_notices(from)?),
-            tag::BARE => Self::Bare(
-                OpId::decode(from)?,
-                from.bytes(limits::OWN_REMOVALS_SIZE as usize, "a bare operation")?.into(),
-            ),
             tag::FLUSHED => Self::Flushed(End::decode(from)?),
             tag::STORED => Self::Stored(End::decode(from)?),
             tag::DIGEST => Self::Digest(Digest::decode(from)?),
@@ -561,6 +567,30 @@ impl Decline {
             3 => Key::decode(from).map(Self::Allowance),
             _ => Err(Malformed::Unknown("reason for declining")),
         }
+    }
+}
+
+fn put_notices(notices: &[Notice], out: &mut Vec<u8>) {
+    let mut list = Vec::new();
+    list.put_list(notices, Notice::encode);
+    match compression::compress_notices(&list) {
+        Some(compressed) => tagged(tag::COMPRESSED_NOTICES, out).put_bytes(&compressed),
+        None => tagged(tag::NOTICES, out).put(&list),
+    }
+}
+
+/// Reads what follows the tag that [`put_notices`] wrote.
+fn tagged_notices(tag: u8, from: &mut Reader) -> Result<Vec<Notice>, Malformed> {
+    match tag {
+        tag::NOTICES => notices(from),
+        tag::COMPRESSED_NOTICES => {
+            let compressed = from.bytes(limits::LANE_FRAME_BYTES, "a list of notices")?;
+            let bytes = compression::decompress_notices(compressed)?;
+            let mut list = Reader::new(&bytes);
+            let notices = notices(&mut list)?;
+            list.finish().map(|()| notices)
+        }
+        _ => Err(Malformed::Unknown("kind of list of notices")),
     }
 }
 

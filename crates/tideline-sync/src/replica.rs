@@ -12,7 +12,7 @@ use crate::{
     access::credentials,
     access::is_invited,
     admission::{Account, Offer, Quotas, own_charge, sponsor_of},
-    bare::BareOperation,
+    bare::WaitingBare,
     blocks::BlockIndex,
     damage::Loss,
     fair_share::Share,
@@ -134,8 +134,7 @@ pub struct Replica<D> {
     /// The peers with whom the user is forcing a sync, to whose packs no quota applies.
     pub(crate) forced: BTreeSet<Key>,
     imported: OrphanBuffer,
-    /// In order of arrival, which puts each after its author's earlier ones.
-    pub(crate) bare: Vec<BareOperation>,
+    pub(crate) bare: Vec<WaitingBare>,
     pub(crate) events: VecDeque<Event>,
 }
 

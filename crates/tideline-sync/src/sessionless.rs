@@ -11,6 +11,7 @@ use tideline_core::{
 
 use crate::{
     Access, Decline, Disk, Event, Incoming, Message, Millis, Replica,
+    bare::{self, Hearer},
     incoming::Content,
     notice::{NoticeInbox, NoticePacer},
     replica::{Delivery, NotTaken, Origin},
@@ -65,6 +66,18 @@ impl<D: Disk> Replica<D> {
             |entry| permissions.op_of(entry).is_some_and(|op| held.contains(permissions.graph, op));
         let entries = permissions.with_past(permissions.urgent(), is_held);
         entries.into_iter().filter_map(|entry| permissions.notice(entry)).collect()
+    }
+
+    /// The frame that tells some `notices` to members who hold `held`.
+    pub fn word_for_members(&self, notices: Vec<Notice>, held: &Cut) -> Message {
+        bare::word(self.local(0), notices, Hearer::Member, held)
+    }
+
+    /// The same for someone who is no member, and is `owed` them.
+    pub fn word_for_outsider(&self, notices: Vec<Notice>, owed: &Owed, held: &Cut) -> Message {
+        let ids = Vec::from_iter(owed.notices.iter().map(|it| it.permission.id(self.dossier.id())));
+        let hearer = Hearer::Outsider { operations: &owed.operations, notices: &ids };
+        bare::word(self.local(0), notices, hearer, held)
     }
 
     /// The latest of the permission operations that go ahead of their content. Whoever holds these
@@ -152,10 +165,12 @@ impl<D: Disk> Replica<D> {
     ) -> bool {
         let (mut inbox, mut is_news) = (NoticeInbox::default(), false);
         inbox.require(required);
+        let mut bare = Vec::new();
         for frame in frames {
-            let Content::Other(Message::Notices(notices)) = &frame.content else { continue };
+            let Content::Other(message) = &frame.content else { continue };
             let id = |notice: &Notice| notice.permission.id(self.dossier.id());
-            notices.iter().for_each(|notice| inbox.insert(id(notice), notice.clone()));
+            message.notices().iter().for_each(|notice| inbox.insert(id(notice), notice.clone()));
+            bare.extend(message.bare());
         }
         loop {
             // A first copy has no quota, and its founder would be charged for everyone's notices.
@@ -175,6 +190,7 @@ impl<D: Disk> Replica<D> {
             self.events.push_back(Event::NoticesChanged);
             self.review_access(now);
         }
+        self.handle_bare(bare, now);
         is_news
     }
 }

@@ -78,8 +78,6 @@ fn open_pack(key: &[u8; 32], body: &[u8]) -> Option<Vec<u8>> {
     let (salt, sealed) = body.split_at_checked(24)?;
     let (cipher, mut sealed) = (cipher(key, 1, salt)?, sealed.to_vec());
     let padded = cipher.open_in_place(nonce(), Aad::empty(), &mut sealed).ok()?;
-    match Message::decode(Reader::new(padded).bytes(usize::MAX, "a frame").ok()?).ok()? {
-        Message::Pack { bytes, .. } => Some(bytes),
-        _ => None,
-    }
+    let message = Message::decode(Reader::new(padded).bytes(usize::MAX, "a frame").ok()?).ok()?;
+    message.packs().next().map(Vec::from)
 }

@@ -362,6 +362,8 @@ fn a_bundle_brings_word_of_the_removals_that_its_text_was_written_on() -> Result
     visit(&[&ben, &cy])?;
     let mailboxes = rusqlite::Connection::open(sandbox.path().join("hub/mailboxes.db"))?;
     let last: u32 = mailboxes.query_row("SELECT max(row) FROM parcels", [], |row| row.get(0))?;
+    write(&cy, "Work that the removal keeps. ")?;
+    ann.receive("d", &cy)?;
     ann.run("revoke d Cy --yes")?;
     visit(&[&ann])?;
     // The hub shows Ben only the notice of the removal, and Dee nothing.

@@ -324,8 +324,8 @@ impl<'a> Author<'a> {
         let (graph, me) = (self.graph(), self.key());
         let mut linked = graph.cut_of(self.afters_behind(&self.links.basis, |_| true));
         linked.merge(&self.shared);
-        let is_spared = graph.is_heavy_backlog(me, &linked, &self.links.seen)
-            && !self.dossier().needs_own_work(me, deed);
+        let is_spared =
+            graph.is_heavy_backlog(me, &linked, &self.links.seen) && !deed.needs_own_work();
         is_spared.then(|| {
             let mut seen = self.links.seen.clone();
             seen.intersect_on(graph.branches_of(me, Log::Edits), &linked);

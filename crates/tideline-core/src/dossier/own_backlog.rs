@@ -3,36 +3,21 @@
 //!
 //! Word of a removal travels in a moment, but it cannot be applied without all that it links. If that
 //! includes a long import which is only on its author's disk, and the disk is lost, its subject is left
-//! neither in nor out. So a heavy backlog is left out wherever no verdict could come to depend on it.
+//! neither in nor out. So a heavy backlog is left out. The price is that a senior who contests such a
+//! removal has not been sent that backlog, and so excludes it until someone restores it.
 
-use super::{Deed, Dossier};
+use super::Deed;
 use crate::{
     Key, Log, Role,
     graph::{Cut, Graph},
     limits,
-    rule::Seat,
 };
 
-impl Dossier {
-    /// Whether a deed must have all of its author's work in its past, however much there is.
-    ///
-    /// The grant of an admin must, since its past is what the new admin can never exclude. So must a
-    /// revocation that its subject can contest: he is sent only its past, and his contest would keep
-    /// no more of its author's work than that.
-    pub(super) fn needs_own_work(&self, author: Key, deed: &Deed) -> bool {
-        let (ledger, roster) = (self.graph.ledger(), self.roster());
-        let best_rank = |who| {
-            let seats = ledger.seats_of(who).iter();
-            seats.filter(|seat| roster.can_revoke(ledger, seat)).map(|seat: &Seat| seat.rank).min()
-        };
-        match *deed {
-            Deed::Grant(_, role) | Deed::WaivingGrant(_, role, _) => role == Role::Admin,
-            Deed::Revoke(who, _) => {
-                let outranks = |theirs| best_rank(author).is_some_and(|own| own < theirs);
-                roster.trustees().contains(&who) || !best_rank(who).is_none_or(outranks)
-            }
-            Deed::Charter { .. } | Deed::Endorse(_) => false,
-        }
+impl Deed {
+    /// Whether it must have all of its author's work in its past, however much there is. The grant of
+    /// an admin must, since its past is what the new admin can never exclude.
+    pub(super) fn needs_own_work(&self) -> bool {
+        matches!(self, Self::Grant(_, Role::Admin) | Self::WaivingGrant(_, Role::Admin, _))
     }
 }
 

@@ -42,7 +42,7 @@ pub use witness::Signed;
 pub(crate) use witness::Witness;
 
 use crate::{
-    Digest, Key, Malformed, Op, Proof, Refusal, Signature, Unprovable,
+    Digest, Key, Log, Malformed, Op, Proof, Refusal, Signature, Unprovable,
     codec::{Put, Reader},
     graph::{Effect, Graph, Name, Piece, ShortName},
     limits, verify_all,
@@ -231,7 +231,17 @@ impl Pack {
         self.witnesses.iter().map(|it| Signed::Named(it.name())).chain(short)
     }
 
-    /// Those of them that `graph` holds.
+    /// The edits at which its lanes begin. The receiver must hold those, unless one is where the pack
+    /// itself forks.
+    pub fn linked_edits(&self) -> impl Iterator<Item = Signed> {
+        self.lanes.iter().filter_map(|lane| match *lane {
+            LaneStart::At(name) if name.log == Log::Edits => Some(Signed::Named(name)),
+            LaneStart::AtShort(name) => Some(Signed::Short(name)),
+            LaneStart::At(_) | LaneStart::Empty(_) => None,
+        })
+    }
+
+    /// The operations that it claims to be signed, and that `graph` holds.
     pub fn signed_in(&self, graph: &Graph) -> impl Iterator<Item = Op> {
         self.signed().filter_map(|signed| signed.locate(graph))
     }

@@ -9,7 +9,7 @@ use std::{
 };
 
 use tideline_net::FrameSender;
-use tideline_sync::{Message, Notice, Tips};
+use tideline_sync::{Bare, Message, Notice, Tips};
 use tokio::sync::{Notify, mpsc};
 
 use crate::limits;
@@ -23,10 +23,11 @@ impl Item {
     /// What it holds in memory, but no less than a share of the queue, so that few items wait.
     fn size_bytes(&self) -> usize {
         match self {
-            Self::Message(Message::Pack { bytes, .. } | Message::Bare(_, bytes))
-            | Self::Frame(bytes) => bytes.len(),
-            Self::Message(Message::Notices(notices)) => {
-                notices.iter().map(Notice::size_bytes).sum::<usize>().max(limits::QUEUED_BYTES / 8)
+            Self::Message(Message::Pack { bytes, .. }) | Self::Frame(bytes) => bytes.len(),
+            Self::Message(word @ (Message::Notices(_) | Message::NoticesWithBare(..))) => {
+                let notices = word.notices().iter().map(Notice::size_bytes);
+                let bytes: usize = notices.chain(word.bare().iter().map(Bare::size_bytes)).sum();
+                bytes.max(limits::QUEUED_BYTES / 8)
             }
             Self::Message(
                 Message::Tips(Tips { names: Some(query), .. }) | Message::Probe(query),

@@ -3,20 +3,23 @@
 use std::{cell::OnceCell, collections::BTreeSet};
 
 use tideline_core::{
-    Digest, Key, Permissions,
+    Digest, Key, Permissions, Signer,
     codec::Put,
     graph::{Cut, Graph, Name},
 };
 
-use crate::{CopyState, Millis, admission::accounts_of};
+use crate::{CopyState, Millis, admission::accounts_of, bare::WaitingBare};
 
 /// The local replica at one moment.
 #[derive(Clone, Copy)]
 pub(crate) struct Local<'a> {
     pub me: Key,
+    pub signer: &'a Signer,
     pub graph: &'a Graph,
     pub essentials: &'a Essentials,
     pub permissions: Permissions<'a>,
+    /// The operations that have come bare, and wait for what they link.
+    pub bare: &'a [WaitingBare],
     pub copy: CopyState,
     /// All that members may be sent, unless they may be sent everything.
     pub sendable: Option<&'a Cut>,

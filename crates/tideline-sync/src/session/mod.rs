@@ -34,7 +34,9 @@ use tideline_core::{
 };
 
 use crate::{
-    Access, CopyState, Decline, End, Hello, Message, Millis, Notice, Place, Preview, Tips, limits,
+    Access, CopyState, Decline, End, Hello, Message, Millis, Notice, Place, Preview, Tips,
+    bare::{self, Hearer},
+    limits,
     load::Load,
     notice::{NoticeInbox, NoticePacer, Question},
 };
@@ -541,11 +543,22 @@ impl Session {
         may_serve: bool,
         long_pasts: usize,
     ) -> Option<(Message, usize)> {
-        match &mut self.treatment {
-            Treatment::Member(member) => {
-                member.poll_lane(&mut self.conversation, local, may_serve, long_pasts)
+        let Treatment::Member(member) = &mut self.treatment else { return None };
+        let (message, cost) =
+            member.poll_lane(&mut self.conversation, local, may_serve, long_pasts)?;
+        Some((self.with_bare(local, message), cost))
+    }
+
+    /// Every frame of notices leaves through here, so none goes without what should go [bare](crate::bare).
+    fn with_bare(&mut self, local: Local, message: Message) -> Message {
+        match (message, &mut self.treatment) {
+            (Message::Notices(notices), Treatment::Member(member)) => {
+                bare::word(local, notices, Hearer::Member, &member.holdings().confirmed)
             }
-            Treatment::Outsider(_) => None,
+            (Message::Notices(notices), Treatment::Outsider(outsider)) => {
+                outsider.word(local, notices)
+            }
+            (other, _) => other,
         }
     }
 
@@ -566,7 +579,7 @@ impl Session {
             _ => return None,
         };
         self.statistics.rounds += u32::from(matches!(next.0, Message::Probe(_) | Message::Pull(_)));
-        Some(next)
+        Some((self.with_bare(local, next.0), next.1))
     }
 
     /// Asks a member for operations that they have offered.

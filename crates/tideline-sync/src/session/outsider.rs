@@ -25,6 +25,7 @@ use super::{
 use crate::{
     Message, Notice, Query, Tips,
     access::{ReadablePast, could_clear_someone, deciding, is_invited, motions_awaiting},
+    bare::{self, Hearer},
     fair_share::served_bytes,
     notice::{NoticeInbox, NoticeOutbox, NoticePacer},
 };
@@ -267,6 +268,13 @@ impl Outsider {
         self.holdings.note_sent(graph, &estimate);
         let cost = served_bytes(estimate.held.count(graph) - before, &bytes);
         Some((Message::Pack { epoch: conversation.epoch(), spare: None, bytes }, cost))
+    }
+
+    /// The frame that tells them `notices`. They pass those on to members, so they need the bare too.
+    pub fn word(&mut self, local: Local, notices: Vec<Notice>) -> Message {
+        let held = self.holdings.confirmed.clone();
+        let Entitlement { notices: owed, operations } = self.entitlement(local);
+        bare::word(local, notices, Hearer::Outsider { operations, notices: owed }, &held)
     }
 
     fn notices(&mut self, local: Local) -> Option<Message> {

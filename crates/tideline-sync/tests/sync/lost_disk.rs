@@ -1,11 +1,11 @@
 //! An admin who removes someone, and then loses her disk, leaves nobody half removed.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tideline_core::{Op, Role};
+use tideline_core::{Notice, Op, OpId, Role, codec::Put, graph::Cut};
 use tideline_sim::Link;
-use tideline_sync::{Millis, Opening};
+use tideline_sync::{Bare, Message, Millis, Opening};
 
 use crate::office::{Office, key};
 
@@ -59,6 +59,47 @@ fn nobody_is_stranded_when_the_disk_is_lost_at_a_random_moment() -> Result<()> {
     Ok(())
 }
 
+/// As [`trial`], but Cy may hold long work of others', sign several operations, remove a senior, and be
+/// heard by her subject alone. Afterwards everyone else meets Bob.
+fn harder_trial(seed: u64) -> Result<bool> {
+    let mut dice = ChaCha8Rng::seed_from_u64(seed);
+    let people = [("senior", Role::Admin), ("cy", Role::Admin), ("bob", Role::Editor)];
+    let mut office = Office::with(&[&people[..], &[("dee", Role::Editor)]].concat())?;
+    let others = ["ann", "senior", "dee"];
+    let (writer, subject) = (others[dice.random_range(0..3)], others[dice.random_range(1..3)]);
+    office.type_keys(writer, 'a', dice.random_range(1..20_000))?;
+    office.sync(writer, "cy")?;
+    for nth in 0..dice.random_range(0..8) {
+        match dice.random_range(0..6) {
+            0 => office.grant("cy", &nth.to_string(), Role::Editor)?,
+            1 => office.type_keys("cy", 'b', dice.random_range(1..2000))?,
+            _ => office.write("cy", "word ")?,
+        }
+    }
+    match dice.random_range(0..4) {
+        0 => office.grant("cy", subject, Role::Reader)?,
+        _ => office.remove("cy", subject)?,
+    }
+    let link = Link { bytes_per_ms: dice.random_range(3..30), ..Link::HOTEL };
+    for hearer in [&["bob"][..], &[subject], &["ann", subject]][dice.random_range(0..3)] {
+        office.fleet.connect(key(hearer), key("cy"), Opening::Chosen, link)?;
+    }
+    office.fleet.run(dice.random_range(0..16 * link.delay))?;
+    office.fleet.stop(key("cy"));
+    others.iter().try_for_each(|name| office.connect(name, "bob"))?;
+    office.fleet.run(10_000)?;
+    assert!(is_settled(&office), "seed {seed}: {subject} is neither in nor out");
+    Ok(office.peer("bob").dossier().roster().role(key(subject)) <= Some(Role::Reader))
+}
+
+#[test]
+fn nobody_is_stranded_whatever_the_removal_follows_and_whoever_hears_it() -> Result<()> {
+    let outcomes = (0..200).map(harder_trial).collect::<Result<Vec<bool>>>()?;
+    let heard = outcomes.iter().filter(|&&has_heard| has_heard).count();
+    assert!((40..=160).contains(&heard), "the moments test little: {heard} removals arrived");
+    Ok(())
+}
+
 /// Cy's disk is lost once she has had so long on a thin line to Bob.
 fn lose_disk_after(office: &mut Office, time: Millis) -> Result<()> {
     let link = Link { bytes_per_ms: 3, ..Link::OFFICE };
@@ -101,42 +142,176 @@ fn nobody_is_stranded_by_a_lost_removal_that_keeps_much_which_the_hearer_lacks()
     Ok(())
 }
 
-/// No cure is complete. A removal that can be contested must link its author's work, and that is gone.
+/// Cy's disk is lost in the very millisecond in which `hearer` has word that `subject` is out.
+fn lose_disk_at_word(office: &mut Office, hearer: &str, subject: &str) -> Result<()> {
+    let (hearer, subject) = (key(hearer), key(subject));
+    let link = Link { bytes_per_ms: 3, ..Link::OFFICE };
+    office.fleet.connect(hearer, key("cy"), Opening::Requested, link)?;
+    let deadline = office.fleet.now + 30_000;
+    while office.fleet.laptops()[&hearer].dossier().permissions().roster.role(subject).is_some() {
+        ensure!(office.fleet.now < deadline, "the word never came");
+        office.fleet.run(1)?;
+    }
+    office.fleet.stop(key("cy"));
+    Ok(())
+}
+
+fn assert_is_out(office: &Office, who: &str) {
+    assert!(is_settled(office), "{who} is neither in nor out");
+    assert_eq!(office.peer("bob").dossier().roster().role(key(who)), None);
+}
+
 #[test]
-#[should_panic(expected = "the senior is neither in nor out")] // Known bug.
-fn nobody_is_stranded_by_a_lost_removal_that_needs_work_which_was_lost_with_it() {
+fn nobody_is_stranded_by_a_lost_removal_that_needs_work_which_was_lost_with_it() -> Result<()> {
+    let mut office = with_a_backlog()?;
+    office.type_keys("cy", 'a', 300_000)?;
+    office.remove("cy", "senior")?;
+    lose_disk_at_word(&mut office, "bob", "senior")?;
+    office.sync("senior", "bob")?;
+    assert_is_out(&office, "senior");
+    Ok(())
+}
+
+/// The grant of an admin links all of its author's work, and so does whatever follows it.
+#[test]
+#[should_panic(expected = "dee is neither in nor out")] // Known bug.
+fn nobody_is_stranded_by_a_lost_removal_that_follows_an_unsent_appointment() {
     let story = || -> Result<Office> {
         let mut office = with_a_backlog()?;
         office.type_keys("cy", 'a', 300_000)?;
-        office.remove("cy", "senior")?;
-        lose_disk_after(&mut office, 2000)?;
-        office.sync("senior", "bob")?;
-        Ok(office)
-    };
-    assert!(is_settled(&story().expect("the story is played")), "the senior is neither in nor out");
-}
-
-/// Bob has the notice before the operation that follows it on the line.
-#[test]
-#[should_panic(expected = "Dee is neither in nor out")] // Known bug.
-fn nobody_is_stranded_when_the_disk_is_lost_just_behind_the_notice() {
-    let story = || -> Result<Office> {
-        let mut office =
-            Office::with(&[("cy", Role::Admin), ("bob", Role::Editor), ("dee", Role::Editor)])?;
-        office.type_keys("dee", 'a', 400_000)?;
-        office.sync("dee", "cy")?;
+        office.grant("cy", "eve", Role::Admin)?;
         office.remove("cy", "dee")?;
-        let link = Link { bytes_per_ms: 3, ..Link::OFFICE };
-        office.fleet.connect(key("bob"), key("cy"), Opening::Requested, link)?;
-        while is_settled(&office) {
-            ensure!(office.fleet.now < 600_000, "Bob never heard");
-            office.fleet.run(1)?;
-        }
-        office.fleet.stop(key("cy"));
+        lose_disk_at_word(&mut office, "bob", "dee")?;
         office.sync("dee", "bob")?;
         Ok(office)
     };
-    assert!(is_settled(&story().expect("the story is played")), "Dee is neither in nor out");
+    assert_is_out(&story().expect("the story is played"), "dee");
+}
+
+/// Cy holds a long report by `writer`, which is too much to go whole with any removal.
+fn with_a_report(writer: &str) -> Result<Office> {
+    let people = [("cy", Role::Admin), ("bob", Role::Editor), ("dee", Role::Editor)];
+    let mut office = Office::with(&[&people[..], &[("eve", Role::Editor)]].concat())?;
+    office.type_keys(writer, 'a', 400_000)?;
+    office.sync(writer, "cy")?;
+    Ok(office)
+}
+
+#[test]
+fn nobody_is_stranded_when_the_disk_is_lost_just_behind_the_notice() -> Result<()> {
+    type Step = fn(&mut Office) -> Result<()>;
+    let earlier_steps: [Step; 4] = [
+        |_| Ok(()),
+        |office| office.write("cy", "A line that nobody else has. "),
+        |office| office.grant("cy", "fay", Role::Editor),
+        |office| {
+            let guests = ["1", "2", "3", "4", "5"];
+            guests.iter().try_for_each(|it| office.grant("cy", it, Role::Reader))?;
+            guests.iter().try_for_each(|it| office.remove("cy", it))
+        },
+    ];
+    for step in earlier_steps {
+        let mut office = with_a_report("dee")?;
+        step(&mut office)?;
+        office.remove("cy", "dee")?;
+        lose_disk_at_word(&mut office, "bob", "dee")?;
+        ensure!(!is_settled(&office), "Bob has all that he needs");
+        office.sync("dee", "bob")?;
+        assert_is_out(&office, "dee");
+    }
+    Ok(())
+}
+
+/// The hearer passes the word on, and never meets Eve, who has the report.
+#[test]
+fn nobody_is_stranded_who_has_the_word_at_second_hand_even_from_its_subject() -> Result<()> {
+    for hearer in ["ann", "dee"] {
+        let mut office = with_a_report("eve")?;
+        office.write("cy", "A line that nobody else has. ")?;
+        office.remove("cy", "dee")?;
+        lose_disk_at_word(&mut office, hearer, "dee")?;
+        let home = office.peer(hearer).home();
+        office.fleet.stop(key(hearer));
+        office.start(hearer, home);
+        office.sync(hearer, "bob")?;
+        ensure!(!is_settled(&office), "Bob has not heard, or has all that he needs");
+        office.sync("eve", "bob")?;
+        assert_is_out(&office, "dee");
+    }
+    Ok(())
+}
+
+/// The frame in which an admin tells a member of every removal.
+fn word_of(office: &Office, admin: &str) -> Message {
+    let (replica, held) = (&office.peer(admin).replica, Cut::default());
+    replica.word_for_members(replica.notices_for_members(&held), &held)
+}
+
+#[test]
+fn nobody_else_can_spoil_or_crowd_out_what_goes_bare() -> Result<()> {
+    let mut office = with_a_report("dee")?;
+    office.remove("cy", "dee")?;
+    let Message::NoticesWithBare(notices, bare) = word_of(&office, "cy") else { bail!("no bare") };
+    office.dial_by_hand("ann", "bob", Opening::Accepted)?;
+    let spoiled = Bare { needs: vec![OpId([1; 32])], ..bare[0].clone() };
+    let forgery = Message::NoticesWithBare(notices, vec![spoiled.clone()]);
+    assert!(office.say("ann", "bob", &forgery).is_err());
+    let (ann, dossier) = (office.peer("ann").signer.clone(), office.peer("ann").dossier().id());
+    for id in (0..1000_u32).map(|nth| OpId(key(&nth.to_string()).0)).chain([spoiled.id]) {
+        let mut junk = Bare { author: ann.key(), id, ..spoiled.clone() };
+        junk.signature = ann.sign(&junk.message(dossier));
+        office.say("ann", "bob", &Message::NoticesWithBare(Vec::new(), vec![junk]))?;
+    }
+    office.fleet.disconnect(key("ann"), key("bob"));
+    lose_disk_at_word(&mut office, "bob", "dee")?;
+    let kept = office.peer("bob").replica.notices_to_keep().context("nothing is kept")?;
+    assert!(kept.len() < 256 << 10, "{} bytes are kept", kept.len());
+    office.sync("dee", "bob")?;
+    assert_is_out(&office, "dee");
+    Ok(())
+}
+
+#[test]
+fn a_bare_edit_waits_for_word_of_each_removal_that_its_writer_knew_of() -> Result<()> {
+    let mut office = Office::with(&[
+        ("cy", Role::Admin),
+        ("bob", Role::Editor),
+        ("dee", Role::Editor),
+        ("eve", Role::Editor),
+    ])?;
+    office.remove("ann", "eve")?;
+    let of_eve = word_of(&office, "ann").notices().to_vec();
+    office.fleet.laptop(key("cy"))?.replica.import_notices(of_eve.clone(), 0);
+    office.write("cy", "Not for Eve.")?;
+    office.remove("cy", "dee")?;
+    let Message::NoticesWithBare(mut notices, bare) = word_of(&office, "cy") else {
+        bail!("no bare")
+    };
+    notices.retain(|notice| !of_eve.contains(notice));
+    office.dial_by_hand("dee", "bob", Opening::Accepted)?;
+    office.say("dee", "bob", &Message::NoticesWithBare(notices, bare.clone()))?;
+    assert_eq!(office.text("bob"), "");
+    office.sync("ann", "bob")?;
+    assert_eq!(office.text("bob"), "Not for Eve.");
+    Ok(())
+}
+
+/// The version before this one kept a bare operation with no signature.
+#[test]
+fn a_bare_operation_that_an_earlier_version_kept_is_still_applied() -> Result<()> {
+    let mut office = with_a_report("dee")?;
+    office.remove("cy", "dee")?;
+    let (word, mut kept) = (word_of(&office, "cy"), Vec::new());
+    kept.put_list(word.notices(), Notice::encode);
+    kept.put_list(word.bare(), |bare, out| {
+        out.put(&bare.id.0);
+        out.put_bytes(&bare.pack);
+    });
+    office.fleet.stop(key("cy"));
+    office.fleet.laptop(key("bob"))?.replica.recall_notices(&kept, 0);
+    office.sync("dee", "bob")?;
+    assert_is_out(&office, "dee");
+    Ok(())
 }
 
 /// Cy has typed much that nobody holds.
@@ -153,12 +328,12 @@ fn latest(office: &Office, on: &str) -> Result<Op> {
 }
 
 #[test]
-fn a_backlog_is_left_out_only_where_no_verdict_can_depend_on_it() -> Result<()> {
+fn a_backlog_is_left_out_of_all_but_the_grant_of_an_admin() -> Result<()> {
     type Step = fn(&mut Office) -> Result<()>;
     let steps: [(Step, bool); 4] = [
         (|office| office.remove("cy", "dee"), false),
         (|office| office.grant("cy", "eve", Role::Editor), false),
-        (|office| office.remove("cy", "senior"), true),
+        (|office| office.remove("cy", "senior"), false),
         (|office| office.grant("cy", "eve", Role::Admin), true),
     ];
     for (index, (step, is_linked)) in steps.into_iter().enumerate() {

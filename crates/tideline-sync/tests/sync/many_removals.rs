@@ -77,7 +77,7 @@ fn a_long_past_that_is_on_its_way_over_a_thin_line_is_not_sent_by_a_second_partn
     }
     office.fleet.run(10_000)?;
     let count = |(_, message): &(_, Message)| match message {
-        Message::Notices(sent) => sent.len(),
+        Message::Notices(sent) | Message::NoticesWithBare(sent, _) => sent.len(),
         _ => 0,
     };
     assert!(!serves(&office, "dee", "mal"));

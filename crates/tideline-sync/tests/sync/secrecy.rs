@@ -77,7 +77,7 @@ fn hears_of_jane(office: &mut Office, outsider: &str, member: &str) -> Result<bo
     let record = office.record();
     office.sync(outsider, member)?;
     let names_jane = |(to, message): &(_, Message)| {
-        let Message::Notices(notices) = message else { return false };
+        let notices = message.notices();
         *to == key(outsider) && notices.iter().any(|it| it.permission.who() == Some(key("jane")))
     };
     Ok(record.borrow().iter().any(names_jane))

@@ -6,6 +6,7 @@ mod delivery;
 mod hostile;
 mod keeping;
 mod left;
+mod lost_disk;
 mod secrecy;
 mod shelter;
 mod stories;

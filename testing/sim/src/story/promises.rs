@@ -29,15 +29,17 @@ pub(crate) fn tells_outsiders_nothing_new(
         Message::Got(_) | Message::GotTips(..) | Message::Presence(_) => {
             bail!("the outsider {to:?} was sent {message:?}")
         }
-        Message::Pack { bytes, .. } => {
+        Message::Pack { .. } | Message::NoticesWithBare(..) => {
             let ledger = graph.ledger();
             let revocations = ledger.entries().filter(|&entry| ledger.is_revocation(entry));
             let old = graph.history(revocations.map(|entry| graph.op_of(entry)));
-            let edits = Pack::decode(bytes)?
-                .signed_in(graph)
-                .filter(|&op| graph.name(op).log == Log::Edits)
-                .all(|op| old.contains(graph, op));
-            ensure!(edits, "the outsider {to:?} was sent a new edit");
+            for bytes in message.packs() {
+                let edits = Pack::decode(bytes)?
+                    .signed_in(graph)
+                    .filter(|&op| graph.name(op).log == Log::Edits)
+                    .all(|op| old.contains(graph, op));
+                ensure!(edits, "the outsider {to:?} was sent a new edit");
+            }
             Ok(())
         }
         _ => Ok(()),

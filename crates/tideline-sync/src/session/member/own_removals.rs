@@ -4,7 +4,7 @@
 use tideline_core::{Op, graph::Cut};
 
 use crate::{
-    Message, limits,
+    limits,
     session::{bulk::first_beyond, local::Local},
 };
 
@@ -17,21 +17,6 @@ pub(super) fn with_own_removals(local: Local, held: &Cut) -> Option<Cut> {
     let mut want = held.clone();
     graph.add_provable_history(&mut want, own);
     first_beyond(limits::OWN_REMOVALS_SIZE, graph, held, &want).is_none().then_some(want)
-}
-
-/// The earliest of the user's latest few removals and votes that a peer lacks, and that is after `sent`,
-/// by itself. Only members who have a copy already are sent one.
-pub(super) fn next_bare(local: Local, held: &Cut, sent: Option<Op>) -> Option<(Op, Message)> {
-    let (graph, mut own) = (local.graph, own_removals(local, held));
-    held.branches().next()?;
-    own.drain(..own.len().saturating_sub(limits::BARE_SENT));
-    let op = own.into_iter().find(|&op| Some(op) > sent)?;
-    let mut linked = graph.cut_of(graph.piece(op).links());
-    let mut want = linked.clone();
-    want.insert(graph, op);
-    let pack = graph.next_pack(&mut linked, &want).ok()??;
-    (pack.len() as u64 <= limits::OWN_REMOVALS_SIZE)
-        .then(|| (op, Message::Bare(graph.id(op), pack)))
 }
 
 /// The user's removals and votes that are not in `held`, oldest first.

@@ -10,7 +10,6 @@ use tideline_core::{
     graph::{Cut, Graph},
 };
 
-use super::own_removals::next_bare;
 use crate::{Message, limits, notice::NoticeOutbox, session::local::Local};
 
 /// A pack that is ready for a member.
@@ -28,30 +27,18 @@ pub(super) struct Preface {
     pub outbox: NoticeOutbox,
     /// The pack that waits.
     pub pack: Option<Outgoing>,
-    /// Whether notices have gone since we last found no operation to send bare.
-    may_owe_bare: bool,
-    /// The latest operation that has gone, in a pack or bare. None before it is owed bare any more.
-    latest_sent: Option<Op>,
 }
 
 impl Preface {
     /// Whether there may be word to send.
     pub fn is_due(&self) -> bool {
-        self.outbox.is_due() || self.may_owe_bare
+        self.outbox.is_due()
     }
 
-    /// The next frame of notices for a peer that holds `held`. Right behind those, the user's own go
-    /// [bare](crate::bare).
+    /// The next frame of notices for a peer that holds `held`.
     pub fn next_word(&mut self, local: Local, held: &Cut) -> Option<Message> {
         let permissions = local.permissions;
-        if let Some(notices) = self.outbox.next(permissions, || permissions.urgent(), held) {
-            self.may_owe_bare = true;
-            return Some(Message::Notices(notices));
-        }
-        std::mem::take(&mut self.may_owe_bare).then_some(())?;
-        let (op, bare) = next_bare(local, held, self.latest_sent)?;
-        (self.may_owe_bare, self.latest_sent) = (true, Some(op));
-        Some(bare)
+        self.outbox.next(permissions, || permissions.urgent(), held).map(Message::Notices)
     }
 
     /// The next word for the waiting pack, or else that pack. A long past waits,
@@ -72,14 +59,12 @@ impl Preface {
         if self.is_due() {
             let mut held = graph.cut_of(ends.iter().copied());
             held.merge(confirmed);
-            let latest = pack.ends.iter().copied().max();
             self.outbox.fill(local.permissions, || local.permissions.urgent(), &held);
             if is_telling && self.outbox.is_long() {
                 return None;
             } else if let Some(word) = self.next_word(local, &held) {
                 return Some((word, 0));
             }
-            self.latest_sent = self.latest_sent.max(latest);
         }
         if brings_permissions {
             self.outbox.reconsider();

@@ -1,0 +1,135 @@
+//! Choosing what goes bare with a frame of notices.
+
+use std::collections::BTreeSet;
+
+use tideline_core::{
+    Log, Notice, Op, OpId,
+    graph::{Cut, Graph},
+    rule::Entry,
+};
+
+use super::Bare;
+use crate::{Message, limits, session::Local};
+
+/// Whom a frame of notices is for.
+#[derive(Clone, Copy)]
+pub(crate) enum Hearer<'a> {
+    Member,
+    /// Someone who may be sent only these operations and these notices.
+    Outsider {
+        operations: &'a Cut,
+        notices: &'a [OpId],
+    },
+}
+
+/// The frame that tells `notices` to someone who holds `held`. The user's own among them go bare, and a
+/// member is also passed those that have come bare and still wait here.
+pub(crate) fn word(local: Local, notices: Vec<Notice>, hearer: Hearer, held: &Cut) -> Message {
+    let ledger = local.permissions.ledger;
+    let ids = BTreeSet::from_iter(notices.iter().map(|it| it.permission.id(ledger.dossier())));
+    let waiting = local.bare.iter().filter_map(|it| it.to_pass_on(ledger));
+    let passed_on = waiting.filter(|it| matches!(hearer, Hearer::Member) && ids.contains(&it.id));
+    let mut bytes = 0;
+    let fits = |bare: &Bare| {
+        bytes += bare.size_bytes();
+        bytes <= limits::BARE_FRAME_BYTES
+    };
+    let all = own(local, &ids, hearer, held).into_iter().chain(passed_on.cloned());
+    let bare = Vec::from_iter(all.take_while(fits).take(limits::BARE_A_FRAME));
+    // A copy that is not sound may send only some of what it holds.
+    if bare.is_empty() || local.sendable.is_some() {
+        Message::Notices(notices)
+    } else {
+        Message::NoticesWithBare(notices, bare)
+    }
+}
+
+/// The latest of the user's own operations among `ids`, and the backlog that those link.
+fn own(local: Local, ids: &BTreeSet<OpId>, hearer: Hearer, held: &Cut) -> Option<Bare> {
+    let Local { graph, permissions, me, signer, .. } = local;
+    let ledger = permissions.ledger;
+    let told = ids.iter().filter_map(|&id| permissions.op_of(ledger.find(id)?));
+    let own = BTreeSet::from_iter(
+        told.filter(|&op| graph.author(op) == me && hearer.may_read(graph, op)),
+    );
+    let mut size = 0;
+    let ops = BTreeSet::from_iter(own.into_iter().rev().take_while(|&op| {
+        let has_room = size < limits::OWN_REMOVALS_SIZE;
+        size += graph.piece(op).size();
+        has_room
+    }));
+    let id = graph.id(*ops.last()?);
+    let links = BTreeSet::from_iter(ops.iter().flat_map(|&op| graph.piece(op).links()));
+    let needs = links.difference(&ops).filter(|&&link| graph.entry_of(link).is_some());
+    let needs = Vec::from_iter(needs.map(|&link| graph.id(link)));
+
+    let mut have =
+        graph.cut_of(ops.iter().filter_map(|&op| graph.prev(op)).filter(|it| !ops.contains(it)));
+    let (mut want, mut heeded) = (graph.cut_of(ops.iter().copied()), Vec::new());
+    if let Some(backlog) = linked_backlog(local, &ops, hearer, held) {
+        backlog.before.into_iter().for_each(|before| have.insert(graph, before));
+        want.insert(graph, backlog.last);
+        heeded = hearer.removals(local);
+        heeded.extend((!heeded.contains(&id)).then_some(id));
+    }
+    let pack = graph.next_pack(&mut have, &want).ok()??;
+    let is_whole = have.covers(&want)
+        && pack.len() <= limits::BARE_BYTES
+        && needs.len().max(heeded.len()) <= limits::BARE_LINKS;
+    let mut bare = Bare { author: me, id, needs, heeded, pack, signature: [0; 64] };
+    bare.signature = signer.sign(&bare.message(ledger.dossier()));
+    is_whole.then_some(bare)
+}
+
+/// The edits along one log that follow `before`, up to `last`.
+struct Backlog {
+    before: Option<Op>,
+    last: Op,
+}
+
+/// The user's latest edits that `ops` link and that are not `held`. An operation links little that no
+/// colleague is known to have, so those before are probably elsewhere too.
+fn linked_backlog(local: Local, ops: &BTreeSet<Op>, hearer: Hearer, held: &Cut) -> Option<Backlog> {
+    let graph = local.graph;
+    // Only a revocation pins signatures. Which others are still kept shows what has been written since.
+    let is_pinning =
+        |&op: &Op| graph.entry_of(op).is_some_and(|it| graph.ledger().is_revocation(it));
+    let linking = ops.iter().filter(|op| matches!(hearer, Hearer::Member) || is_pinning(op));
+    let is_own_edit = |&op: &Op| {
+        let branch = graph.branch(graph.position(op).0);
+        (branch.author, branch.log) == (local.me, Log::Edits)
+    };
+    let linked = linking.flat_map(|&op| graph.piece(op).after()).copied().filter(is_own_edit);
+    let last =
+        linked.filter(|&op| graph.proof(op).is_some() && hearer.may_read(graph, op)).max()?;
+    let (branch, seq) = graph.position(last);
+    let start = held.seqs(graph, branch).end.max(seq.saturating_sub(limits::BARE_EDITS));
+    let (pieces, mut size) = (Vec::from_iter(graph.pieces_on(branch, start..seq + 1)), 0);
+    let latest = pieces.into_iter().rev().take_while(|piece| {
+        size += piece.size();
+        size <= limits::BARE_EDITS_SIZE
+    });
+    Some(Backlog { before: graph.prev(latest.last()?.first()), last })
+}
+
+impl Hearer<'_> {
+    fn may_read(self, graph: &Graph, op: Op) -> bool {
+        match self {
+            Self::Member => true,
+            Self::Outsider { operations, .. } => operations.contains(graph, op),
+        }
+    }
+
+    /// The latest of the removals that go ahead of any text for them.
+    fn removals(self, local: Local) -> Vec<OpId> {
+        let (ledger, mut urgent) = (local.permissions.ledger, local.permissions.urgent());
+        if let Self::Outsider { notices, .. } = self {
+            let told = BTreeSet::from_iter(notices);
+            urgent.retain(|&entry: &Entry| told.contains(&ledger.id(entry)));
+        }
+        let mut ids =
+            Vec::from_iter(ledger.heads(urgent).into_iter().map(|entry| ledger.id(entry)));
+        ids.sort_unstable();
+        ids
+    }
+}

@@ -1,0 +1,92 @@
+//! Permission operations that travel **bare**: whole, but without other people's work that they link.
+//!
+//! A notice does not say which edits its operation links, so it can never be applied by itself, and is
+//! stranded if its author's disk is then lost. So every frame of notices carries whatever of them may be
+//! only on that disk. The two arrive together or not at all, by a stream or by a mailbox.
+
+mod making;
+mod waiting;
+
+pub(crate) use making::{Hearer, word};
+use tideline_core::{
+    Key, Malformed, OpId, Signature,
+    codec::{Put, Reader},
+    verify,
+};
+pub(crate) use waiting::WaitingBare;
+
+use crate::limits;
+
+const SIGNED_PREFIX: &[u8] = b"tideline 5: bare operations ";
+
+/// Some of one admin's permission operations, with the last of their own edits that those link.
+///
+/// A pack cannot be checked without what it links, so the admin signs this one. Anyone can then pass it
+/// on, even the person removed, and nobody can put another in its place.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Bare {
+    /// Whose operations they are.
+    pub author: Key,
+    /// The latest of them.
+    pub id: OpId,
+    /// The permission operations outside the pack that they link.
+    pub needs: Vec<OpId>,
+    /// The removals that the edits may have been written on, which a hearer must know of first.
+    /// With any edit, `id` is among them.
+    pub heeded: Vec<OpId>,
+    /// The encoded pack.
+    pub pack: Vec<u8>,
+    /// The author's signature of [`Bare::message`].
+    pub signature: Signature,
+}
+
+impl Bare {
+    /// What its author signs.
+    pub fn message(&self, dossier: OpId) -> Vec<u8> {
+        let mut message = [SIGNED_PREFIX, &dossier.0].concat();
+        self.encode_unsigned(&mut message);
+        message
+    }
+
+    pub(crate) fn is_genuine(&self, dossier: OpId) -> bool {
+        verify(self.author, &self.message(dossier), &self.signature)
+    }
+
+    /// Whether there is any edit in it.
+    pub fn has_edits(&self) -> bool {
+        !self.heeded.is_empty()
+    }
+
+    /// About the length of its encoding.
+    pub fn size_bytes(&self) -> usize {
+        size_of::<Self>()
+            + size_of::<OpId>() * (self.needs.len() + self.heeded.len())
+            + self.pack.len()
+    }
+
+    pub(crate) fn encode(&self, out: &mut Vec<u8>) {
+        self.encode_unsigned(out);
+        out.put(&self.signature);
+    }
+
+    fn encode_unsigned(&self, out: &mut Vec<u8>) {
+        out.put(&self.author.0);
+        out.put(&self.id.0);
+        for ids in [&self.needs, &self.heeded] {
+            out.put_list(ids, |id, out| out.put(&id.0));
+        }
+        out.put_bytes(&self.pack);
+    }
+
+    pub(crate) fn decode(from: &mut Reader) -> Result<Self, Malformed> {
+        const WHAT: &str = "bare operations";
+        Ok(Self {
+            author: Key::decode(from)?,
+            id: OpId::decode(from)?,
+            needs: from.list(limits::BARE_LINKS, WHAT, OpId::decode)?,
+            heeded: from.list(limits::BARE_LINKS, WHAT, OpId::decode)?,
+            pack: from.bytes(limits::BARE_BYTES, WHAT)?.into(),
+            signature: from.array()?,
+        })
+    }
+}

@@ -1,0 +1,161 @@
+//! Keeping bare operations with the notices, until anyone has brought what they link.
+
+use tideline_core::{
+    Dossier, Malformed, OpId, Pack, Signed, VerifiedPack,
+    codec::{Put, Reader},
+    rule::Ledger,
+};
+
+use super::Bare;
+use crate::{
+    Access, Decline, Disk, Event, Millis, Replica, limits,
+    replica::{NotTaken, Origin},
+};
+
+#[derive(Debug)]
+pub(crate) struct WaitingBare {
+    bare: Bare,
+    /// It is not, if an earlier version kept it. It is then of use only here.
+    is_signed: bool,
+    pack: VerifiedPack,
+    /// What the pack names and does not hold, but for some that have come.
+    awaited: Vec<Signed>,
+    /// It is not tried before then, because it has been declined.
+    retry_at: Millis,
+}
+
+impl WaitingBare {
+    /// Its edits are passed on only by someone who knows of the removals that they may follow.
+    pub(super) fn to_pass_on(&self, ledger: &Ledger) -> Option<&Bare> {
+        (self.is_signed && self.is_heeded(ledger)).then_some(&self.bare)
+    }
+
+    fn is_heeded(&self, ledger: &Ledger) -> bool {
+        self.bare.heeded.iter().all(|&id| ledger.find(id).is_some())
+    }
+
+    /// Whether all that it links is here, so that a pack which is then refused need never be read again.
+    fn is_ready(&mut self, dossier: &Dossier, now: Millis) -> bool {
+        let graph = dossier.graph();
+        while self.awaited.pop_if(|it| it.locate(graph).is_some()).is_some() {}
+        self.awaited.is_empty()
+            && self.retry_at <= now
+            && self.bare.needs.iter().all(|&id| graph.ledger().find(id).is_some())
+            && self.is_heeded(dossier.permissions().ledger)
+    }
+}
+
+impl<D: Disk> Replica<D> {
+    /// Takes bare operations whose signatures are good, once the notices that they came with have been
+    /// taken. Whoever brought them is told nothing, since they may be no member.
+    pub(crate) fn handle_bare<'a>(
+        &mut self,
+        bare: impl IntoIterator<Item = &'a Bare>,
+        now: Millis,
+    ) {
+        if bare.into_iter().filter(|bare| self.hold_bare(bare, true)).count() > 0 {
+            self.events.push_back(Event::NoticesChanged);
+            self.release_held(now);
+        }
+    }
+
+    /// Applies those that now have their past, and forgets those that are of no more use.
+    pub(crate) fn release_bare(&mut self, now: Millis) {
+        self.forget_useless_bare();
+        while let Some(index) = self.bare.iter_mut().position(|it| it.is_ready(&self.dossier, now))
+        {
+            let mut waiting = self.bare.remove(index);
+            let delivery = Origin::Peer { sender: waiting.bare.author, needed: true }.into();
+            let pause = match self.take(&waiting.pack, delivery, &|| false, now) {
+                Ok(_) | Err(NotTaken::Refused(_)) => None,
+                Err(NotTaken::Declined(why)) => Some(why.retry_after()),
+                Err(NotTaken::Disk(_)) => Some(Decline::Disk.retry_after()),
+            };
+            if let Some(pause) = pause {
+                waiting.retry_at = now + pause;
+                self.bare.push(waiting);
+            }
+            self.forget_useless_bare();
+        }
+    }
+
+    /// When some that were declined are to be tried again.
+    pub(crate) fn next_bare_retry(&self) -> Option<Millis> {
+        self.bare.iter().map(|it| it.retry_at).filter(|&at| at > 0).min()
+    }
+
+    /// Tries those again, if it is time.
+    pub(crate) fn retry_bare(&mut self, now: Millis) {
+        if self.next_bare_retry().is_some_and(|at| at <= now) {
+            self.bare.iter_mut().filter(|it| it.retry_at <= now).for_each(|it| it.retry_at = 0);
+            self.release_held(now);
+        }
+    }
+
+    /// Appends those that wait, for [`Replica::recall_bare`].
+    pub(crate) fn encode_bare(&self, out: &mut Vec<u8>) {
+        let (signed, unsigned): (Vec<_>, Vec<_>) = self.bare.iter().partition(|it| it.is_signed);
+        out.put_list(&unsigned, |waiting, out| {
+            out.put(&waiting.bare.id.0);
+            out.put_bytes(&waiting.bare.pack);
+        });
+        out.put_list(&signed, |waiting, out| waiting.bare.encode(out));
+    }
+
+    /// Holds again those that were kept, if they can be read and their signatures are good.
+    pub(crate) fn recall_bare(&mut self, from: &mut Reader, now: Millis) {
+        let unsigned = from.list(usize::MAX, "bare operations", |from| {
+            Ok::<_, Malformed>((OpId::decode(from)?, from.bytes(usize::MAX, "a pack")?.into()))
+        });
+        for (id, pack) in unsigned.unwrap_or_default() {
+            let ledger = self.dossier.permissions().ledger;
+            let Some(notice) = ledger.find(id).map(|entry| ledger.get(entry)) else { continue };
+            let (author, needs) = (notice.author, notice.links().copied().collect());
+            self.hold_bare(
+                &Bare { author, id, needs, heeded: Vec::new(), pack, signature: [0; 64] },
+                false,
+            );
+        }
+        for bare in from.list(usize::MAX, "bare operations", Bare::decode).unwrap_or_default() {
+            if bare.is_genuine(self.dossier.id()) {
+                self.hold_bare(&bare, true);
+            }
+        }
+        self.release_bare(now);
+    }
+
+    /// Says whether it is new and there was room. Each hearer is sent only the edits that they lack, so
+    /// of two with one id the longer is kept.
+    fn hold_bare(&mut self, bare: &Bare, is_signed: bool) -> bool {
+        self.forget_useless_bare();
+        let is_same = |it: &WaitingBare| (it.bare.author, it.bare.id) == (bare.author, bare.id);
+        let (mut authors_bytes, mut all_bytes) = (bare.size_bytes(), bare.size_bytes());
+        for other in self.bare.iter().filter(|it| !is_same(it)).map(|it| &it.bare) {
+            authors_bytes += if other.author == bare.author { other.size_bytes() } else { 0 };
+            all_bytes += other.size_bytes();
+        }
+        let is_wanted = self.is_bare_of_use(bare)
+            && authors_bytes <= limits::BARE_FRAME_BYTES
+            && all_bytes <= limits::WAITING_BARE_BYTES
+            && !self.bare.iter().any(|it| is_same(it) && it.bare.pack.len() >= bare.pack.len());
+        let read = || Pack::decode(&bare.pack).ok()?.verify().ok();
+        let Some(pack) = is_wanted.then(read).flatten() else { return false };
+        let awaited = pack.linked_edits().collect();
+        self.bare.retain(|it| !is_same(it));
+        self.bare.push(WaitingBare { bare: bare.clone(), is_signed, pack, awaited, retry_at: 0 });
+        true
+    }
+
+    fn forget_useless_bare(&mut self) {
+        let mut waiting = std::mem::take(&mut self.bare);
+        waiting.retain(|it| self.is_bare_of_use(&it.bare));
+        self.bare = waiting;
+    }
+
+    /// A pack of an outsider's may not be taken like this, or it would answer their guesses at the text.
+    fn is_bare_of_use(&self, bare: &Bare) -> bool {
+        self.dossier.graph().ledger().find(bare.id).is_none()
+            && self.dossier.permissions().is_live(bare.author)
+            && self.access(bare.author) == Access::Member
+    }
+}
