@@ -1,15 +1,18 @@
-# The removed learn later members' keys from votes (open)
+# The removed learned later members' keys from votes
 
-**How it showed.** It was admitted in the threat model. `the_vote_that_confirms_a_removal_does_not_tell_who_was_let_in_since` shows it, and is expected to fail.
+**How it showed.** It was admitted in the threat model. `the_vote_that_confirms_a_removal_does_not_tell_who_was_let_in_since` showed it.
 
-**Cause.** A removed person is shown the votes that decide their standing, and a notice can be checked only with the permission operations in its past.
+**Cause.** A removed person is shown the votes that decide their standing, and a notice can be checked only with the permission operations in its past. A vote linked all that its author had seen.
 
-**Fix.** None yet. A removed trustee is still shown the past of a motion that would restore her, or a founder could not be voted out, but her
-puppets [no longer are](puppet_reads_past_its_makers_removal.md). A vote could name only its motion and the charter, but its `prev` still leads to the voter's own
-grants, and to leave that out would fork the voter's log at each vote. That was not tried.
+**Fix.** The rule reads little of a vote's past: its motion, the charters, its author's seats, and the other votes on that motion. So a vote on a removal, or a charter that upholds one, links only
+those and no edits, whenever the usual links would name someone else (`dossier/discreet_votes.rs`). If its author's own last operation would, it forks their log.
 
-**Cost.** None.
+**Cost.** Such a fork takes 1 MiB of its author's daily quota. `revoke --since` a vote or a charter now goes by the order of arrival, as it does for an edit.
 
-**Test.** The one above.
+**What remains.** A second revocation of the same person names whoever was let in before it. It is not thinned, since the rule reads all of a revocation's past. Nor can a vote leave out the
+past of its author's own later seat, or of a later charter. A removed trustee is still shown the past of a motion that would restore her, or a founder could not be voted out, but her
+puppets [no longer are](puppet_reads_past_its_makers_removal.md). None of this shows any text but that motion's.
 
-**Attack.** A second engineer looked for a cure, and built none. Withholding the vote gains nothing: he need only contest, and must then be shown why that fails. A vote with no `prev` would hide the voter's later grants, but not those in the past of the charter or of her seat, and a vote is cast under the charter in its past.
+**Test.** The one above, and `nor_do_the_charter_and_the_votes_that_put_a_trustee_out`. `a_second_revocation_does_not_tell_who_was_let_in_since_the_first` shows what remains, and is expected to fail.
+
+**Attack.** Nobody but its author has tried this fix.

@@ -208,6 +208,13 @@ impl<'a> Author<'a> {
 
     /// Signs a grant, revocation, charter or endorsement.
     pub fn deed(&mut self, deed: &Deed) -> Result<Op, Refusal> {
+        let (me, last) = (self.key(), self.links.last_permission);
+        if let Some(links) = self.graph().discreet_links(me, deed, last, &self.links.basis) {
+            self.claim_lapsed(links.basis.clone());
+            let op = self.draft.deed(me, links.prev, &links.basis, &[], deed)?;
+            self.add_head(op, &links.basis);
+            return Ok(op);
+        }
         let mut linked = Vec::new();
         if let Deed::Revoke(who, keep) = deed {
             self.forget_unkept(*who, keep);
@@ -225,8 +232,7 @@ impl<'a> Author<'a> {
         };
         let after = self.graph().fair_share(after);
         self.claim_lapsed([basis.as_slice(), &after].concat());
-        let op =
-            self.draft.deed(self.signer.key(), self.links.last_permission, &basis, &after, deed)?;
+        let op = self.draft.deed(me, last, &basis, &after, deed)?;
 
         self.links.last_permission = Some(op);
         self.links.basis = vec![op];
@@ -250,8 +256,12 @@ impl<'a> Author<'a> {
         let basis = Vec::from_iter(basis.map(|entry| graph.op_of(entry)));
         self.claim_lapsed([basis.as_slice(), after].concat());
         let op = self.draft.permission(permission, after, kept_edits)?;
+        self.add_head(op, &basis);
+        Ok(())
+    }
 
-        // It takes the place of the heads that it reaches, and stands beside those that came since.
+    /// Has a permission operation take the place of the heads in its `basis`, and stand beside the rest.
+    fn add_head(&mut self, op: Op, basis: &[Op]) {
         for heads in [&mut self.links.basis, &mut self.links.after] {
             heads.retain(|head| !basis.contains(head));
             heads.push(op);
@@ -262,7 +272,6 @@ impl<'a> Author<'a> {
         if let Some(signed) = &mut self.signed {
             signed.permission = Some(op);
         }
-        Ok(())
     }
 
     /// Keeps a signature by someone else. The caller answers for its being good.

@@ -16,6 +16,7 @@ mod decide;
 mod difference;
 mod digest;
 mod directory;
+mod discreet_votes;
 mod draft;
 mod exhibits;
 mod formatting;

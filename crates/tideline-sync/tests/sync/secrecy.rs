@@ -162,14 +162,54 @@ fn a_member_who_was_promoted_or_added_since_does_not_tell_who_else_was() -> Resu
 
 /// He must be shown the vote that makes his removal final, and a notice comes with its past.
 #[test]
+fn the_vote_that_confirms_a_removal_does_not_tell_who_was_let_in_since() -> Result<()> {
+    for inviter in ["ann", "bob"] {
+        let mut office = Office::with(&[("out", Role::Admin), ("bob", Role::Admin)])?;
+        office.remove("bob", "out")?;
+        office.sync("bob", "ann")?;
+        office.grant(inviter, "jane", Role::Reader)?;
+        office.write(inviter, "Welcome, Jane.")?;
+        office.sync("bob", "ann")?;
+        office.act("ann", |view, by| view.plan_confirmation(by, key("out")))?;
+        assert!(!hears_of_jane(&mut office, "out", "ann")?, "he heard of Jane");
+        assert_eq!(office.standing("out", "out"), FINAL);
+        // The vote has cost its author nothing that she had signed, even if she is removed in turn.
+        office.sync("bob", "ann")?;
+        office.remove("bob", "ann")?;
+        assert_eq!(office.standing("bob", "jane"), Some(Standing::Member(Role::Reader)));
+        assert_eq!(office.text("bob"), "Welcome, Jane.");
+    }
+    Ok(())
+}
+
+#[test]
+fn nor_do_the_charter_and_the_votes_that_put_a_trustee_out() -> Result<()> {
+    let mut office = Office::with(&[("bob", Role::Admin), ("out", Role::Admin)])?;
+    let trustees = ["ann", "bob", "out"].map(key);
+    office.act("ann", |view, by| view.plan_charter(by, &trustees, None, &[]))?;
+    ["bob", "out"].iter().try_for_each(|name| office.sync(name, "ann").map(drop))?;
+    office.remove("ann", "out")?;
+    office.grant("ann", "jane", Role::Reader)?;
+    for voter in ["ann", "bob"] {
+        office.act(voter, |view, by| view.plan_confirmation(by, key("out")))?;
+        office.sync("bob", "ann")?;
+    }
+    office.fleet.laptop(key("ann"))?.endorse_adoption(0);
+    assert!(!hears_of_jane(&mut office, "out", "ann")?, "he heard of Jane");
+    assert_eq!([office.standing("ann", "out"), office.standing("out", "out")], [FINAL; 2]);
+    Ok(())
+}
+
+/// A revocation has all that its author had seen in its past, and he must be shown each that names him.
+#[test]
 #[should_panic(expected = "he heard of Jane")] // Known bug.
-fn the_vote_that_confirms_a_removal_does_not_tell_who_was_let_in_since() {
+fn a_second_revocation_does_not_tell_who_was_let_in_since_the_first() {
     let story = || -> Result<bool> {
         let mut office = Office::with(&[("out", Role::Admin), ("bob", Role::Admin)])?;
         office.remove("bob", "out")?;
         office.sync("bob", "ann")?;
         office.grant("ann", "jane", Role::Reader)?;
-        office.act("ann", |view, by| view.plan_confirmation(by, key("out")))?;
+        office.remove("ann", "out")?;
         hears_of_jane(&mut office, "out", "ann")
     };
     assert!(!story().expect("the story is played"), "he heard of Jane");
