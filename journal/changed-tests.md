@@ -104,3 +104,5 @@ These checks were weaker than the promises when the fixing began.
 | `a_backlog_is_left_out_only_where_no_verdict_can_depend_on_it`, now `…of_all_but_the_grant_of_an_admin` | A contestable removal must leave the backlog out | That is the fix |
 | `nobody_is_stranded_by_a_lost_removal_that_needs_work…` | The disk is lost as the word arrives, and the senior must be out. It no longer requires that Bob be unsettled first. | He now has the whole removal at once |
 | `a_bundle_brings_word_of_the_removals_that_its_text_was_written_on` | The removal keeps an edit of its subject's that Ben lacks | Otherwise the one parcel now brings it whole, and he has no mere notice |
+| `the_vote_that_confirms_a_removal_does_not_tell…` | It has a second case, and more assertions | It is fixed |
+| The tests in `discovery/call.rs` and `net/local_network.rs` | The listener now takes the caller for a colleague. A newcomer's case has moved to the tests of introductions, and `members_meet_on_each_new_network…` is unchanged. | A call by anyone else is no longer answered |

@@ -4,10 +4,12 @@
 
 **Cause.** The time of each caller's last request is kept only in memory.
 
-**Fix.** A peer answers no request that is dated before it went online.
+**Fix.** A peer answers no request that is dated before it went online. A request from a fast clock could still be dated after that, so before it answers one that is dated in the future it
+writes that date down, and a later run answers nothing earlier (`network/replays.rs`).
 
-**Cost.** A caller whose clock is slow loses half a round trip, until the listener has run for that long. A request from a clock that is fast can still be replayed once, if the listener restarts before its own clock reaches that date. Closing that would put a write to the disk inside the handshake, and was not tried.
+**Cost.** A caller whose clock is slow loses half a round trip, until the listener has run for that long. After hearing a fast clock and restarting, so does everyone, for up to an hour.
+A fast clock's request waits for one write, at most every ten seconds. A listener whose own clock is set back between two runs can still answer twice.
 
-**Test.** `a_preview_that_was_asked_for_before_a_restart_is_not_given`. It was not run without the fix.
+**Test.** `a_preview_that_was_asked_for_before_a_restart_is_not_given`, and `a_question_from_a_fast_clock_is_not_answered_again_after_a_restart`, which is of that one module.
 
 **Attack.** Nobody but its author has tried this fix.

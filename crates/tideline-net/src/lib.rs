@@ -66,11 +66,12 @@ pub use budget::{Account, Budget, Charge, Origin};
 pub use changes::Change;
 pub use congestion::FirstFlight;
 pub use connection::{Connection, Traffic};
-pub use discovery::{Circle, Discovery, Neighbour};
+pub use discovery::{Circle, Discovery, Found, Neighbour};
 pub use endpoint::{Config, Endpoint, Knows};
 pub use error::{BindError, Cause, DialError, Disconnected, StreamError};
 pub use frames::{FrameReceiver, FrameSender};
 pub use hubs::{BadHub, Hub, HubState, Password, RelayClient, RelayFrames, StandIn};
+pub use limits::{INTRODUCTION_BYTES, QUESTION_LIFETIME};
 pub use question::Question;
 
 /// An Ed25519 public key, which names a peer.

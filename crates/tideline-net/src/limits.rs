@@ -72,7 +72,7 @@ pub(crate) const ALIASES_SEARCHED: usize = 64;
 pub(crate) const ALIAS_KEPT: Duration = Duration::from_secs(30);
 
 /// How far the time in a dial's question may be from this peer's clock.
-pub(crate) const QUESTION_LIFETIME: Duration = Duration::from_secs(3600);
+pub const QUESTION_LIFETIME: Duration = Duration::from_secs(3600);
 /// How many such questions may wait for the host. Any more go unanswered.
 pub(crate) const WAITING_QUESTIONS: usize = WIDE_WINDOWS;
 /// The longest answer that a caller reads.
@@ -110,6 +110,10 @@ pub(crate) const GIVE_UP_REST: Duration = Duration::from_secs(10);
 
 /// How many colleagues one packet of a call seeks. That just fits IPv6's least MTU.
 pub(crate) const TAGS_PER_CALL: usize = 296;
+/// For how many colleagues one packet of an introduction is sealed.
+pub(crate) const WRAPS_PER_INTRODUCTION: usize = 32;
+/// The longest introduction, which fills the rest of such a packet. It holds two ordinary grants.
+pub const INTRODUCTION_BYTES: usize = 635;
 /// A call is repeated after this long, and each pause is twice the last.
 pub(crate) const CALL_PAUSE_SHORTEST: Duration = Duration::from_millis(250);
 /// The most that the pause between a call's repeats grows to.
@@ -118,8 +122,10 @@ pub(crate) const CALL_PAUSE_LONGEST: Duration = Duration::from_secs(15);
 pub(crate) const CALL_LIFETIME: Duration = Duration::from_secs(600);
 /// The least time between calls sent back to new callers, whose addresses may be forged.
 pub(crate) const CALL_BACK_PAUSE: Duration = Duration::from_millis(100);
-/// The rest after reading a call, which keeps a flood of them to a tenth of a core.
-pub(crate) const CALL_REST: Duration = Duration::from_millis(1);
+/// The rest after a packet that took so long to read, which keeps a flood of them to a tenth of a core.
+pub(crate) fn call_rest(reading: Duration) -> Duration {
+    (9 * reading).clamp(Duration::from_millis(1), Duration::from_millis(10))
+}
 /// How many packets of discovery may wait to be read.
 pub(crate) const WAITING_CALLS: usize = 256;
 /// How often a peer looks for a sleep, and discovery for a change of network or of colleagues.

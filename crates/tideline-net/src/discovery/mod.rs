@@ -1,10 +1,12 @@
 //! Finding colleagues on the local network, without telling the rest of it who is there.
 //!
 //! A laptop multicasts a call when it joins a network, and then ever more seldom. Those whom the
-//! call seeks answer it. Everyone who hears a new call also sends the caller their own, because
-//! the caller may have been away when they joined the dossier.
+//! call seeks answer it, if they seek the caller too. A newcomer also sends an introduction, for
+//! colleagues who were away when she joined. Everyone who hears a new call sends the caller their own.
 
 mod call;
+mod introduction;
+mod sealing;
 mod sockets;
 
 use std::{
@@ -13,13 +15,14 @@ use std::{
 };
 
 use tokio::{
+    net::UdpSocket,
     sync::{mpsc, watch},
     task::{JoinSet, spawn_blocking},
     time::{Instant, sleep, sleep_until},
 };
 
 use self::{
-    call::{Call, HeardCall},
+    call::{Call, CallId, HeardCall},
     sockets::{Packet, Sockets},
 };
 use crate::{Key, limits};
@@ -27,10 +30,22 @@ use crate::{Key, limits};
 /// Some people to look for, and the dossier that is shared with them.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Circle {
-    /// The dossier's id. Only callers who know it are answered.
+    /// The dossier's id.
     pub dossier: [u8; 32],
-    /// Whom to call.
+    /// Whom to call, and whose calls to answer.
     pub colleagues: Vec<Key>,
+    /// What to show those who may not have heard of us, if anything. At most
+    /// [`INTRODUCTION_BYTES`](crate::INTRODUCTION_BYTES) are sent.
+    pub introduction: Vec<u8>,
+}
+
+/// What a search hears.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Found {
+    /// An answer.
+    Neighbour(Neighbour),
+    /// Somebody's introduction to the circle of this dossier. Anyone who knows the dossier could have made it.
+    Introduction([u8; 32], Vec<u8>),
 }
 
 /// A colleague who has answered from the local network.
@@ -45,7 +60,7 @@ pub struct Neighbour {
 /// A search of the local network, which lasts until this is dropped.
 pub struct Discovery {
     circles: watch::Sender<Vec<Circle>>,
-    found: mpsc::Receiver<Neighbour>,
+    found: mpsc::Receiver<Found>,
     _task: JoinSet<()>,
 }
 
@@ -58,13 +73,13 @@ impl Discovery {
         Self { circles, found, _task: task }
     }
 
-    /// Says whom to look for from now on, and about which dossiers to answer.
+    /// Says whom to look for from now on, and so whom to answer.
     pub fn seek(&self, circles: Vec<Circle>) {
         self.circles.send_if_modified(|old| std::mem::replace(old, circles) != *old);
     }
 
-    /// Waits for a colleague to answer, as each does to every call. Cancel-safe.
-    pub async fn next(&mut self) -> Option<Neighbour> {
+    /// Waits for a colleague to answer, as each does to every call, or for an introduction. Cancel-safe.
+    pub async fn next(&mut self) -> Option<Found> {
         self.found.recv().await
     }
 }
@@ -73,7 +88,7 @@ struct Search {
     endpoint: iroh::Endpoint,
     seed: [u8; 32],
     sought: watch::Receiver<Vec<Circle>>,
-    report: mpsc::Sender<Neighbour>,
+    report: mpsc::Sender<Found>,
 }
 
 /// One call, on one network.
@@ -81,8 +96,10 @@ struct Round {
     addresses: Vec<SocketAddr>,
     circles: Vec<Circle>,
     call: Call,
-    /// The throwaway keys of the callers who have been sent this call, and of this call itself.
-    called_back: Vec<[u8; 32]>,
+    /// The introductions, and then the packets of the call.
+    packets: Vec<Vec<u8>>,
+    /// The calls whose makers have been sent those, and this call itself.
+    called_back: Vec<CallId>,
     next_call_back: Instant,
 }
 
@@ -92,11 +109,15 @@ impl Search {
             let circles = self.sought.borrow_and_update().clone();
             let (addresses, sought) = (self.addresses(), circles.clone());
             let sockets = Sockets::open(&addresses);
-            let Ok(call) = spawn_blocking(move || Call::new(&sought, hour())).await else { return };
-            let own = call.packets.first().and_then(|packet| HeardCall::decode(packet));
-            let called_back = Vec::from_iter(own.map(|own| own.caller));
-            let round =
-                Round { addresses, circles, call, called_back, next_call_back: Instant::now() };
+            let seed = self.seed;
+            let prepare = move || {
+                let call = Call::new(&seed, &sought, hour());
+                let introductions = sought.iter().flat_map(|it| introduction::packets(it, hour()));
+                (introductions.chain(call.packets.iter().cloned()).collect(), call)
+            };
+            let Ok((packets, call)) = spawn_blocking(prepare).await else { return };
+            let (called_back, next_call_back) = (vec![call.id], Instant::now());
+            let round = Round { addresses, circles, call, packets, called_back, next_call_back };
             self.hold(round, sockets).await;
         }
     }
@@ -122,7 +143,7 @@ impl Search {
                     (reviewed, next_review) = (SystemTime::now(), Instant::now() + limits::NETWORK_REVIEW);
                 }
                 () = sleep_until(next_call) => {
-                    sockets.multicast(&round.call.packets).await;
+                    sockets.multicast(&round.packets).await;
                     next_call = Instant::now() + pause;
                     pause = limits::CALL_PAUSE_LONGEST.min(pause * 2);
                 }
@@ -132,21 +153,36 @@ impl Search {
     }
 
     async fn hear(&self, round: &mut Round, Packet { bytes, from, reply_by }: Packet) {
+        let began = Instant::now();
         if let Some(neighbour) = round.call.read_answer(&bytes) {
-            _ = self.report.try_send(neighbour);
+            _ = self.report.try_send(Found::Neighbour(neighbour));
+            return;
+        } else if let Some(heard) = HeardCall::decode(&bytes) {
+            Self::answer(round, &heard, from, &reply_by).await;
+        } else if let Some((dossier, shown)) =
+            introduction::read(&bytes, &self.seed, &round.circles, hour())
+        {
+            _ = self.report.try_send(Found::Introduction(dossier, shown));
         }
-        let Some(heard) = HeardCall::decode(&bytes) else { return };
-        if let Some(answer) = heard.answer(&self.seed, &round.circles, hour(), &round.addresses) {
+        sleep(limits::call_rest(began.elapsed())).await;
+    }
+
+    async fn answer(
+        round: &mut Round,
+        heard: &HeardCall<'_>,
+        from: SocketAddr,
+        reply_by: &UdpSocket,
+    ) {
+        if let Some(answer) = round.call.answer(heard, hour(), &round.addresses) {
             _ = reply_by.send_to(&answer, from).await;
         }
-        if !round.called_back.contains(&heard.caller) && round.next_call_back <= Instant::now() {
-            round.called_back.push(heard.caller);
+        if !round.called_back.contains(&heard.id) && round.next_call_back <= Instant::now() {
+            round.called_back.push(heard.id);
             round.next_call_back = Instant::now() + limits::CALL_BACK_PAUSE;
-            for packet in &round.call.packets {
+            for packet in &round.packets {
                 _ = reply_by.send_to(packet, from).await;
             }
         }
-        sleep(limits::CALL_REST).await;
     }
 
     fn addresses(&self) -> Vec<SocketAddr> {

@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use tideline_net::{Circle, Config, Discovery, Endpoint, Key, Neighbour};
+use tideline_net::{Circle, Config, Discovery, Endpoint, Found, Key, Neighbour};
 use tokio::time::{sleep, timeout};
 
 use crate::{carries_a_frame, connect, loopback};
@@ -56,6 +56,10 @@ fn open_sockets() -> usize {
     tables.iter().flat_map(fs::read_to_string).map(|table| table.lines().count() - 1).sum()
 }
 
+fn key_of(name: u8) -> Key {
+    ed25519_dalek::SigningKey::from_bytes(&[name; 32]).verifying_key().to_bytes()
+}
+
 fn on_every_interface(name: u8) -> Config {
     Config { listen: ([0, 0, 0, 0], 0).into(), ..loopback(name) }
 }
@@ -64,7 +68,11 @@ fn on_every_interface(name: u8) -> Config {
 async fn searching(config: Config, colleagues: &[Key]) -> Result<(Endpoint, Discovery)> {
     let endpoint = Endpoint::bind(Config { discovery: true, ..config }).await?;
     let discovery = endpoint.discover().context("discovery is off")?;
-    discovery.seek(vec![Circle { dossier: [9; 32], colleagues: colleagues.into() }]);
+    discovery.seek(vec![Circle {
+        dossier: [9; 32],
+        colleagues: colleagues.into(),
+        introduction: Vec::new(),
+    }]);
     Ok((endpoint, discovery))
 }
 
@@ -72,7 +80,9 @@ async fn searching(config: Config, colleagues: &[Key]) -> Result<(Endpoint, Disc
 async fn found_at(discovery: &mut Discovery, ip: &str) -> Result<Neighbour> {
     loop {
         let found = timeout(Duration::from_secs(30), discovery.next()).await?.context("ended")?;
-        if found.addresses.iter().any(|address| address.ip().to_string() == ip) {
+        if let Found::Neighbour(found) = found
+            && found.addresses.iter().any(|address| address.ip().to_string() == ip)
+        {
             return Ok(found);
         }
     }
@@ -88,7 +98,7 @@ async fn a_colleague_is_found_and_dialled_and_a_listener_hears_neither_key() -> 
     if !enter_namespace()? {
         return Ok(());
     }
-    let (ana, _answering) = searching(on_every_interface(1), &[[0; 32]]).await?;
+    let (ana, _answering) = searching(on_every_interface(1), &[key_of(2)]).await?;
     let listener = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::DGRAM, None)?;
     listener.set_reuse_address(true)?;
     listener.bind(&std::net::SocketAddr::from(([0, 0, 0, 0], 7346)).into())?;
@@ -114,7 +124,7 @@ async fn discovery_works_if_started_before_the_network_and_after_a_change_of_it(
         return Ok(());
     }
     run("ip address flush dev lan")?;
-    let (ana, _answering) = searching(on_every_interface(1), &[]).await?;
+    let (ana, _answering) = searching(on_every_interface(1), &[key_of(2)]).await?;
     let (_ben, mut discovery) = searching(on_every_interface(2), &[ana.key()]).await?;
     for ip in ["192.0.2.1", "198.51.100.1"] {
         sleep(Duration::from_millis(500)).await;
@@ -132,7 +142,7 @@ async fn discovery_works_on_ipv6_alone() -> Result<()> {
     run("ip address flush dev lan && echo 0 > /proc/sys/net/ipv6/conf/lan/disable_ipv6 \
         && ip address add 2001:db8::1/64 dev lan nodad")?;
     let on_ipv6 = |name| Config { listen: ([0_u16; 8], 0).into(), ..loopback(name) };
-    let (ana, _answering) = searching(on_ipv6(1), &[]).await?;
+    let (ana, _answering) = searching(on_ipv6(1), &[key_of(2)]).await?;
     let (_ben, mut discovery) = searching(on_ipv6(2), &[ana.key()]).await?;
     assert_eq!(found_at(&mut discovery, "2001:db8::1").await?.key, ana.key());
     Ok(())

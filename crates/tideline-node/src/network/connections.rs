@@ -1,11 +1,6 @@
 //! Connections. One serves every dossier that two peers share.
 
-use std::{
-    collections::BTreeMap,
-    net::SocketAddr,
-    sync::Arc,
-    time::{Instant, SystemTime},
-};
+use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Instant};
 
 use tideline_core::{Key, OpId};
 use tideline_net::{Config, Connection, Endpoint, Traffic};
@@ -48,8 +43,6 @@ pub(crate) struct Contact {
     pub failures: Option<(u32, Instant)>,
     /// Whether a dial went unanswered, and there has been no connection since.
     pub is_unreached: bool,
-    /// The time in its latest request for a preview, by its own clock.
-    pub last_asked_at: Option<SystemTime>,
     /// Each stream about exhibits holds a clone.
     pub exhibit_streams: Arc<()>,
     /// When it last sent a flood of junk.

@@ -9,8 +9,9 @@ use tideline_core::{
 };
 use tideline_net::{Endpoint, Question};
 use tideline_sync::Preview;
+use tokio::task::spawn_blocking;
 
-use super::connections::Link;
+use super::{connections::Link, replays::Replays};
 use crate::{Peer, dossier::worker::Worker};
 
 /// What a caller asks.
@@ -44,29 +45,29 @@ impl PreviewRequest {
 
 /// Answers members' requests until the endpoint closes.
 pub(super) async fn answer_requests(peer: Peer, endpoint: Endpoint) {
-    // Nothing remembers which questions an earlier run has answered, so any from before may be a replay.
-    let started_at = SystemTime::now();
+    let mut replays = Replays::recall(peer.home().records(), SystemTime::now());
     while let Some(question) = endpoint.next_question().await {
-        if question.asked_at >= started_at
-            && let Some(dossier) = dossier_to_preview(&peer, &question)
-        {
-            tokio::spawn(answer(peer.clone(), dossier, question));
+        let Some(request) = members_request(&peer, &question) else { continue };
+        let (caller, asked_at) = (Key(question.caller), question.asked_at);
+        let check = move || (replays.is_new(caller, asked_at, SystemTime::now()), replays);
+        let Ok((is_new, checked)) = spawn_blocking(check).await else { return };
+        replays = checked;
+        if is_new && may_have_news(&peer, &request) {
+            tokio::spawn(answer(peer.clone(), request.dossier, question));
         }
     }
 }
 
-/// The dossier asked about, if the question is a member's and no replay, and there may be news.
-fn dossier_to_preview(peer: &Peer, question: &Question) -> Option<OpId> {
-    let PreviewRequest { dossier, digest } = PreviewRequest::decode(&question.bytes).ok()?;
-    let (caller, mut state) = (Key(question.caller), peer.state());
-    state.summary(dossier).filter(|summary| summary.is_member(caller))?;
-    let last_asked_at = &mut state.contacts.entry(caller).or_default().last_asked_at;
-    if *last_asked_at >= Some(question.asked_at) {
-        return None;
-    }
-    *last_asked_at = Some(question.asked_at);
-    let dormant = state.dossiers.get(&dossier)?.dormant();
-    dormant.is_none_or(|summary| summary.hello.digest != Some(digest)).then_some(dossier)
+/// What is asked, if the question is a member's.
+fn members_request(peer: &Peer, question: &Question) -> Option<PreviewRequest> {
+    let request = PreviewRequest::decode(&question.bytes).ok()?;
+    peer.state().summary(request.dossier)?.is_member(Key(question.caller)).then_some(request)
+}
+
+fn may_have_news(peer: &Peer, request: &PreviewRequest) -> bool {
+    peer.state().dossiers.get(&request.dossier).is_some_and(|slot| {
+        slot.dormant().is_none_or(|summary| summary.hello.digest != Some(request.digest))
+    })
 }
 
 async fn answer(peer: Peer, dossier: OpId, question: Question) {
