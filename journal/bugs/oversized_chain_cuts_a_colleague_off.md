@@ -9,3 +9,6 @@
 **Cost.** Someone whose every chain is over 4 MiB is heard only by peers that hold a grant to them.
 
 **Test.** The one that showed it.
+
+**Attack.** A second engineer aimed the seat at a newcomer's inviter instead. Her chain ran through the inviter's senior seat even after its maker was removed and it had fallen, so he
+could still make it too long. A chain now runs through seats that passed, at no cost. `a_newcomers_chain_does_not_run_through_a_seat_that_a_removed_admin_gave_her_inviter` failed before that. While he sits, he can still do it.

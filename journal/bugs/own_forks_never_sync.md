@@ -9,3 +9,6 @@
 **Cost.** More packs for someone with many forks.
 
 **Test.** `sync quotas::more_forks_of_ones_own_than_a_quota_holds_go_over_two_days`. Only the story was seen to fail without the fix.
+
+**Attack.** A second engineer put the 130 forks behind an appointment and a removal, since a removal's own pack is not cut in this way. The removal was heard at once, and the work went over two days
+(`so_they_do_behind_a_removal_that_links_them_all`). A mailbox was only read, not tried.

@@ -9,3 +9,6 @@
 **Cost.** None.
 
 **Test.** The one that showed it.
+
+**Attack.** A second engineer used an admin whose removal is contestable, so that his grants pass and their holders look removed. He named the newcomer, her new inviter, and both. She was heard at the first try each time
+(`nor_can_one_whose_removal_is_contestable_by_naming_her_or_her_inviter`). A neighbouring attack [did work](oversized_chain_cuts_a_colleague_off.md).

@@ -24,7 +24,10 @@ export class Notices {
   private excluded = new Set<string>();
   private restored = new Set<string>();
 
+  /** An update takes back what it reverses of those before it, as a later notice does. */
   tally(update: Extract<News, { event: "updated" }>) {
+    for (const key in update.excluded) this.restored.delete(key);
+    for (const key in update.restored) this.excluded.delete(key);
     for (const key in update.excluded) this.excluded.add(key);
     for (const key in update.restored) this.restored.add(key);
   }

@@ -28,14 +28,15 @@ pub fn credentials(dossier: &Dossier, who: Key) -> Vec<Notice> {
     within(limits::HELLO_BYTES).or_else(|| within(limits::LONG_HELLO_BYTES)).unwrap_or_default()
 }
 
-/// The chain that ends in a seat, unless it would make a hello longer than `hello_bytes`.
+/// The chain that ends in a seat, unless it would make a hello longer than `hello_bytes`. It runs
+/// through seats that passed, since a removed admin may have given a grantor any other.
 fn chain_to(dossier: &Dossier, seat: &Seat, hello_bytes: usize) -> Option<Vec<Notice>> {
     let (graph, ledger) = (dossier.graph(), dossier.graph().ledger());
     let grantors_seat = |seat: &&Seat| {
         let seats = ledger.seats_of(ledger.get(seat.grant).author).iter();
         seats
             .filter(|held| held.role == Role::Admin && ledger.in_past(held.grant, seat.grant))
-            .min_by_key(|held| held.rank)
+            .min_by_key(|held| (!dossier.roster().passed(held.grant), held.rank))
     };
     let (mut chain, mut room) = (Vec::new(), hello_bytes - HELLO_HEADER_BYTES);
     for seat in std::iter::successors(Some(seat), grantors_seat) {

@@ -285,9 +285,8 @@ fn nor_can_a_member_fill_a_small_disk_with_it_a_quarter_at_a_time() -> Result<()
     Ok(())
 }
 
-#[test]
-fn more_forks_of_ones_own_than_a_quota_holds_go_over_two_days() -> Result<()> {
-    let mut office = Office::of_editors(&["dee"])?;
+/// Has Dee write a note on the same backup 130 times.
+fn fork_often(office: &mut Office) -> Result<()> {
     let (backup, signer) = (office.copy("dee"), office.peer("dee").signer.clone());
     for nth in 0..130 {
         let (mut restored, now) = (backup.clone(), office.fleet.now);
@@ -300,8 +299,30 @@ fn more_forks_of_ones_own_than_a_quota_holds_go_over_two_days() -> Result<()> {
             office.fleet.laptop(key("dee"))?.replica.import(&pack, now)?;
         }
     }
+    Ok(())
+}
+
+#[test]
+fn more_forks_of_ones_own_than_a_quota_holds_go_over_two_days() -> Result<()> {
+    let mut office = Office::of_editors(&["dee"])?;
+    fork_often(&mut office)?;
     office.sync("dee", "ann")?;
     assert!((100..=128).contains(&forks(&office, "ann", "dee")));
+    office.fleet.run(DAY)?;
+    office.sync("dee", "ann")?;
+    assert!(office.agree(&["ann", "dee"]) && forks(&office, "ann", "dee") == 130);
+    Ok(())
+}
+
+/// A removal goes whole by the lane, with all that it needs.
+#[test]
+fn so_they_do_behind_a_removal_that_links_them_all() -> Result<()> {
+    let mut office = Office::with(&[("dee", Role::Admin), ("mal", Role::Editor)])?;
+    fork_often(&mut office)?;
+    office.link_backlog("dee")?;
+    office.remove("dee", "mal")?;
+    office.sync("dee", "ann")?;
+    assert_eq!(office.peer("ann").dossier().permissions().roster.role(key("mal")), None);
     office.fleet.run(DAY)?;
     office.sync("dee", "ann")?;
     assert!(office.agree(&["ann", "dee"]) && forks(&office, "ann", "dee") == 130);
