@@ -9,3 +9,6 @@
 **Cost.** About ten bytes in each request and in the mailbox's record. The request's format changed.
 
 **Test.** `damaged::a_laptop_that_is_reading_again_notices_that_the_hub_has_gone_back_to_an_old_disk`, which failed before.
+
+The same attack found nothing in 60 random stories on real programs, with two hubs, wipes, restores, expiry and damage. Nor does a copy that cannot apply all its blocks
+post without end: eight running peers in that state each made at most one request in 50 s, and `a_laptop_that_cannot_apply_all_its_blocks_comes_to_rest` tries 96 cases.
