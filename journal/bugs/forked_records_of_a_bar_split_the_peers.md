@@ -4,10 +4,10 @@
 
 **Cause.** A witness's latest record was the one that had arrived last.
 
-**Fix.** Records are read in the order of their names, and none now replaces another.
+**Fix.** No record now replaces another, and they are read as a set, in which each waits for its past.
 
 **Cost.** None.
 
-**Test.** `moving_bars::forked_records_bar_the_same_people_in_whichever_order_they_arrive`, which failed before the fix.
+**Test.** `moving_bars::forked_records_bar_the_same_people_in_whichever_order_they_arrive`, which failed before the fix. So did `moving_transcripts::a_record_is_read_though_its_past_was_recorded_further_along_another_fork`, while they were read in the order of their names.
 
 **Attack.** Nobody but its author has tried to break this fix.

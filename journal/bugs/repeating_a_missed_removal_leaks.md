@@ -4,9 +4,9 @@
 
 **Cause.** Someone who is removed may read the past of their removal, and the repetition had the withheld text in its past.
 
-**Fix.** While a move bars anyone, permission operations link no edits but those that a revocation keeps, as after a lost notice (`review_soundness`).
+**Fix.** While a move bars a member, permission operations link no edits but those that a revocation keeps, as after a lost notice (`review_soundness`). That left the work of a colleague who was demoted meanwhile. So whoever was barred is also sent no text once they are removed (`View::barred_until_removed`).
 
-**Cost.** An admin who is appointed meanwhile can reach further back with `--since`. The work of someone else who is removed or demoted meanwhile is kept by that revocation, and so is still in the past of the repetition.
+**Cost.** An admin who is appointed meanwhile can reach further back with `--since`. If the repetition links anything that its subject lacks, their own laptop shows it only as announced.
 
 **Test.** `moving_transcripts::repeating_a_missed_removal_hands_its_subject_nothing_that_was_withheld`, which failed before the fix.
 

@@ -20,13 +20,13 @@ impl<D: Disk> Replica<D> {
         if is_member && !self.is_barred(peer) { Access::Member } else { Access::Outsider }
     }
 
-    /// Treats these members as outsiders, and no others, because of what the host knows of another
-    /// dossier. Like any outsider they are still heard, and told their standing. Says whether that
-    /// is a change.
-    pub fn bar(&mut self, members: BTreeSet<Key>, now: Millis) -> bool {
-        let is_change = self.barred_by_host != members;
+    /// Treats these people as outsiders, and no other members, because of what the host knows of another
+    /// dossier. They are still heard, and told their standing, but are sent no text even once they have
+    /// been removed. Says whether that is a change.
+    pub fn bar(&mut self, people: BTreeSet<Key>, now: Millis) -> bool {
+        let is_change = self.barred_by_host != people;
         if is_change {
-            self.barred_by_host = members;
+            self.barred_by_host = people;
             self.review_access(now);
         }
         is_change

@@ -113,7 +113,7 @@ pub struct Replica<D> {
     pub(crate) rollback: Rollback,
     /// See [`Replica::sendable`].
     pub(crate) sendable: Option<Cut>,
-    /// The members whom the host bars, for a removal in another dossier.
+    /// The people whom the host bars, for a removal in another dossier.
     pub(crate) barred_by_host: BTreeSet<Key>,
     pub(crate) set_aside: SetAside,
     pub(crate) is_complete: bool,

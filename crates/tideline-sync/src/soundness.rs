@@ -70,7 +70,9 @@ impl<D: Disk> Replica<D> {
         }
         let survivors = self.survivors();
         // Nobody knows what was written before a removal that missed a move, so its repetition links nothing.
-        let nothing = (!self.barred_by_host.is_empty()).then(Cut::default);
+        let roster = self.dossier.permissions().roster;
+        let bars_member = self.barred_by_host.iter().any(|&who| roster.role(who).is_some());
+        let nothing = bars_member.then(Cut::default);
         self.dossier.set_horizon(nothing.or(survivors.clone()));
         let sendable = if self.must_listen() {
             Some(Cut::default())

@@ -8,7 +8,7 @@ use tideline_core::{
     Deed, Dossier, Edit, Exhibit, Founding, Inheritance, Key, Op, Role, Setting, Signer,
     graph::Effect, limits,
 };
-use tideline_harness::{Laptop, Sandbox};
+use tideline_harness::{HubProcess, Laptop, Sandbox};
 use tideline_store::Home;
 
 use crate::{
@@ -66,23 +66,60 @@ fn a_removal_that_only_undoes_a_grant_holds_at_a_newcomer_though_only_an_editor_
 
 #[test]
 fn repeating_a_missed_removal_hands_its_subject_nothing_that_was_withheld() -> Result<()> {
+    for is_colleague_demoted in [false, true] {
+        let sandbox = Sandbox::new()?;
+        let mut ann = founder(&sandbox)?;
+        let mal = colleague(&sandbox, &ann, "Mal", "editor")?;
+        let ben = colleague(&sandbox, &ann, "Ben", "admin")?;
+        ben.run("revoke d Mal --yes")?;
+        let (old, new) = (id_of(&ann)?, ann.field("move d --yes", "dossier")?);
+        ann.up()?;
+        assert!(gets_news(&mal, &ann, &new)?);
+        let text = mal.run(&format!("cat {new} notes"))?;
+        ann.receive(&old, &ben)?;
+        ann.run("edit d notes --at 0 --insert Secret")?;
+        // A grant that is signed meanwhile is in the past of the repetition too.
+        let cat = colleague(&sandbox, &ann, "Cat", "editor")?;
+        if is_colleague_demoted {
+            // So is a demotion, which must link the work that it keeps.
+            cat.run("edit d notes --at 0 --insert Private")?;
+            ann.receive(&new, &cat)?;
+            ann.run(&format!("grant d {} --role reader --yes", cat.key))?;
+        }
+        ann.run("revoke d Mal --yes")?;
+        assert!(!gets_news(&mal, &ann, &new)?);
+        let standing = if is_colleague_demoted { "announced" } else { "final" };
+        assert_eq!(mal.run(&format!("cat {new} notes"))?, text);
+        assert_eq!(mal.json(&format!("members {new}"))?["removed"][&mal.key], standing);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_record_is_read_though_its_past_was_recorded_further_along_another_fork() -> Result<()> {
     let sandbox = Sandbox::new()?;
-    let mut ann = founder(&sandbox)?;
+    let ann = founder(&sandbox)?;
+    let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
+    let eve = colleague(&sandbox, &ann, "Eve", "editor")?;
     let mal = colleague(&sandbox, &ann, "Mal", "editor")?;
     let ben = colleague(&sandbox, &ann, "Ben", "admin")?;
+    ben.run("revoke d Eve --yes")?;
     ben.run("revoke d Mal --yes")?;
-    let (old, new) = (id_of(&ann)?, ann.field("move d --yes", "dossier")?);
-    ann.up()?;
-    assert!(gets_news(&mal, &ann, &new)?);
-    let text = mal.run(&format!("cat {new} notes"))?;
-    ann.receive(&old, &ben)?;
-    ann.run("edit d notes --at 0 --insert Secret")?;
-    // A grant that is signed meanwhile is in the past of the repetition too.
-    colleague(&sandbox, &ann, "Cat", "editor")?;
-    ann.run("revoke d Mal --yes")?;
-    assert!(!gets_news(&mal, &ann, &new)?);
-    assert_eq!(mal.json(&format!("members {new}"))?["removed"][&mal.key], "final");
-    assert_eq!(mal.run(&format!("cat {new} notes"))?, text);
+    let records = [record_of(&sandbox, &ben, &mal)?, record_of(&sandbox, &ben, &eve)?];
+    let new = ann.field("move d --yes", "dossier")?;
+    let cat = colleague(&sandbox, &ann, "Cat", "reader")?;
+    let signer = Signer::from_seed(Home::open(dee.home())?.seed()?);
+    for (earlier_edits, record) in records.into_iter().enumerate() {
+        let mut fork = copy(&sandbox, &ann, &new)?;
+        let mut author = fork.author(&signer, 0);
+        (0..earlier_edits).try_for_each(|_| author.new_document("draft").map(drop))?;
+        author
+            .edit(&Edit::Set { setting: Setting::Transcribed(Box::new(record)), replaces: None })?;
+        author.seal()?.commit();
+        write_bundle(&sandbox, "fork", &fork)?;
+        cat.run("bundle read fork")?;
+    }
+    assert_eq!(concerns(&cat, &new)?, ["barred"; 2]);
     Ok(())
 }
 
@@ -274,6 +311,36 @@ fn a_removed_mover_is_copied_no_later_work_and_told_no_later_removal_unless_he_i
     assert!(gets_news(&mal, &ben, &new)? && !gets_news(&dee, &ben, &new)?);
     assert!(concerns(&mal, &new)?.contains(&"barred".into()));
     ben.run(&format!("move {new} --copy-missed"))?;
+    Ok(())
+}
+
+#[test]
+fn a_laptop_that_withholds_its_work_hears_through_a_hub_that_it_need_not() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (hub, mal) = (HubProcess::start(&sandbox, "hub")?, founder(&sandbox)?);
+    mal.run(&format!("hubs d --add {}", hub.address()))?;
+    let ben = colleague(&sandbox, &mal, "Ben", "editor")?;
+    let dee = colleague(&sandbox, &mal, "Dee", "editor")?;
+    let cat = colleague(&sandbox, &mal, "Cat", "admin")?;
+    let ann = colleague(&sandbox, &mal, "Anna", "admin")?;
+    let (old, new) = (id_of(&ann)?, ann.field("move d --without Ann", "dossier")?);
+    let (sync, read) = (format!("sync {new}"), format!("cat {new} notes"));
+    [&ben, &dee].iter().try_for_each(|it| it.receive(&new, &ann))?;
+    [&ann, &ben, &dee].iter().try_for_each(|it| it.run(&sync).map(drop))?;
+    mal.run("revoke d Anna --yes")?;
+    cat.receive(&old, &mal)?;
+    cat.run("revoke d Dee --yes")?;
+    ben.receive(&old, &cat)?;
+    ben.run(&format!("edit {new} notes --at 0 --insert Secret"))?;
+    for laptop in [&ben, &ann, &dee] {
+        _ = laptop.run(&sync);
+        assert_eq!(laptop.run(&read)?.contains("Secret"), laptop.key == ben.key);
+    }
+    ann.run(&format!("revoke {new} Dee --yes"))?;
+    for laptop in [&ann, &ben, &ann, &dee] {
+        _ = laptop.run(&sync);
+    }
+    assert!(ann.run(&read)?.contains("Secret") && !dee.run(&read)?.contains("Secret"));
     Ok(())
 }
 

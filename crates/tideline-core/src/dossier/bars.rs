@@ -25,6 +25,18 @@ impl View<'_> {
         }
     }
 
+    /// The people who were barred until their removal was repeated here, or who were let in by one of those.
+    pub fn barred_until_removed(&self, origin: &Origin, missed: &[MissedRemoval]) -> BTreeSet<Key> {
+        let has_left = |who| self.permissions().roster.role(who).is_none();
+        let has_barred = |it: &&MissedRemoval| {
+            let by_admin = origin.carried.get(&it.author) == Some(&Role::Admin);
+            (self.is_binding(it) || by_admin && it.role_left.is_none() && !it.was_seen)
+                && self.waived_by(it.who, it.revocation).is_none_or(has_left)
+        };
+        let subjects = missed.iter().filter(has_barred).map(|it| it.who).collect();
+        self.with_appointees(origin, subjects).into_iter().filter(|&it| has_left(it)).collect()
+    }
+
     /// Whether a removal that missed the move bars its subject. Its author must be an admin here, or
     /// those from whom the move was an escape could shut everyone out of the new dossier too. For the
     /// same reason it must not be one that had fallen at the move, and that their votes have revived.

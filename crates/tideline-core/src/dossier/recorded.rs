@@ -34,8 +34,7 @@ impl Recorded {
         let count = Some(later.len()).filter(|&it| self.count != Some(it))?;
         let first = view.records_of_move();
         later.retain(|(op, _)| first.binary_search_by_key(op, |&(op, _)| op).is_err());
-        // In the order of their names, the records of someone who forks read the same everywhere.
-        later.sort_by_cached_key(|&(op, _)| graph.name(op));
+        // To read only some of one member's records would depend on the order in which forks came.
         let mut spent = BTreeMap::<Key, usize>::new();
         for &(op, record) in &later {
             *spent.entry(graph.author(op)).or_default() += record.size_bytes();

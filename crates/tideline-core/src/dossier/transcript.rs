@@ -1,5 +1,7 @@
 //! What is known of the permission operations of an earlier dossier, and what the rule makes of them.
 
+use std::collections::{BTreeMap, VecDeque};
+
 use super::Dossier;
 use crate::{
     Key, OpId, Signature, Transcription, limits,
@@ -42,14 +44,20 @@ impl Transcript {
         self.ledger.find(id).is_some()
     }
 
-    /// This, with those of `records` that are of its dossier and well formed. Ancestors must come
-    /// first, and the caller answers for the signatures.
+    /// This, with those of `records` that are of its dossier, are well formed and have their past. They
+    /// may come in any order. The caller answers for the signatures.
     pub fn with<'a>(mut self, records: impl IntoIterator<Item = &'a Transcription>) -> Self {
-        let dossier = self.dossier();
-        for record in records.into_iter().filter(|it| it.dossier == dossier) {
-            let inserted = self.ledger.insert(record.permission.clone());
-            if inserted.is_ok() && self.ledger.len() > self.signatures.len() {
+        let mut ready =
+            VecDeque::from_iter(records.into_iter().filter(|it| it.dossier == self.dossier()));
+        let mut waiting = BTreeMap::<OpId, Vec<_>>::new();
+        while let Some(record) = ready.pop_front() {
+            if let Some(&missing) = record.permission.links().find(|&&it| !self.holds(it)) {
+                waiting.entry(missing).or_default().push(record);
+            } else if let Ok(entry) = self.ledger.insert(record.permission.clone())
+                && self.ledger.len() > self.signatures.len()
+            {
                 self.signatures.push(record.signature);
+                ready.extend(waiting.remove(&self.ledger.id(entry)).unwrap_or_default());
             }
         }
         self.roster.catch_up(&self.ledger);

@@ -78,7 +78,8 @@ impl OpenDossier {
         if let Some(inheritance) = &mut self.inheritance {
             let view = self.replica.dossier().now();
             inheritance.review(&view);
-            let mut barred = inheritance.barred.clone();
+            let mut barred = view.barred_until_removed(&inheritance.origin, &inheritance.missed);
+            barred.extend(&inheritance.barred);
             if inheritance.is_withholding {
                 barred.extend(view.permissions().roster.members().map(|(who, _)| who));
             }

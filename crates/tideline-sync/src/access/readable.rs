@@ -57,8 +57,9 @@ impl ReadablePast {
     }
 
     /// Works out what `reader` may read on the laptop of `me`. They hold the seats of `who`, or are
-    /// the guest of `who`, in which case no grant to them stands and they are sent nothing.
-    pub fn update(&mut self, permissions: Permissions, me: Key, who: Key, reader: Key) {
+    /// the guest of `who`, in which case no grant to them stands and they are sent nothing. With no
+    /// reader nothing is sent either.
+    pub fn update(&mut self, permissions: Permissions, me: Key, who: Key, reader: Option<Key>) {
         let Permissions { graph, roster, applied_roster, .. } = permissions;
         let ledger = graph.ledger();
         let mut known = std::mem::take(self).parts;
@@ -68,8 +69,9 @@ impl ReadablePast {
         // closes all the others.
         let (mut added, mut sent) = (None, None);
         for seat in ledger.seats_of(who).iter().rev() {
-            let is_owed =
-                reader == who && roster.stands(seat.grant) && applied_roster.stands(seat.grant);
+            let is_owed = reader == Some(who)
+                && roster.stands(seat.grant)
+                && applied_roster.stands(seat.grant);
             let covering = if is_owed { sent } else { added };
             if covering.is_some_and(|revocation| ledger.closes(revocation, seat)) {
                 continue;
@@ -88,7 +90,8 @@ impl ReadablePast {
                 }
             }
         }
-        for motion in motions_that_would_restore(permissions, me, reader) {
+        for motion in reader.iter().flat_map(|&it| motions_that_would_restore(permissions, me, it))
+        {
             self.send(permissions, vec![motion], &mut known);
         }
     }

@@ -23,6 +23,8 @@ pub(crate) struct Local<'a> {
     pub copy: CopyState,
     /// All that members may be sent, unless they may be sent everything.
     pub sendable: Option<&'a Cut>,
+    /// The people whom the host bars, for a removal in another dossier.
+    pub barred_by_host: &'a BTreeSet<Key>,
     /// The sponsors whose allowance is used up here.
     pub no_room_for: &'a [Key],
     /// The tips that the disk has lost.

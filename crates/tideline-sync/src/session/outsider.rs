@@ -114,7 +114,9 @@ impl Outsider {
                 !graph.ledger().names(self.peer) && permissions.roster.role(*sponsor).is_none()
             };
             let subject = self.introducer.filter(is_guest).unwrap_or(self.peer);
-            self.readable.update(permissions, local.me, subject, self.peer);
+            // A removal that only repeats one in another dossier may have in its past what that one withheld.
+            let reader = Some(self.peer).filter(|it| !local.barred_by_host.contains(it));
+            self.readable.update(permissions, local.me, subject, reader);
             let mut entries = match knows_us {
                 true => Vec::new(),
                 false => standing_of_both(local, self.peer, self.introducer),
