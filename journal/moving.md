@@ -70,7 +70,7 @@ They must keep the bars too, or text reaches the removed through them.
 | Believe whoever records a bar | Any editor could cut any two colleagues off from each other. |
 | Believe admins, and editors who show the revocation | This was built. A revocation alone proves neither that it stands nor whom else it takes out, and a barred admin was believed. |
 | Record the revocation's whole past with each bar | Three hundred editors would each copy three hundred grants, and one could still replay what was undone before the move. |
-| **The move records the permission operations, and members add what came later** | Everyone judges by the rule, with one function. Witnesses, the mover's waivers and the rules for believing went. |
+| **The move records the permission operations, and members add what came later** | Everyone judges by the rule, with one function. Witnesses and the rules for believing them went. |
 
 ## What remains
 

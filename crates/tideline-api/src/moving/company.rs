@@ -104,7 +104,8 @@ impl Company {
             author.deed(&Deed::Grant(*key, *role))?;
         }
         author.edit(&Edit::Set { setting: Setting::MovedFrom(old.id()), replaces: None })?;
-        for record in Inheritance::bequest(old, self.inheritance.as_ref()) {
+        let carried = self.members.iter().map(|it| (it.key, it.role)).collect();
+        for record in Inheritance::bequest(old, self.inheritance.as_ref(), &carried) {
             author.edit(&record)?;
         }
         for Member { key, name, .. } in &self.members {

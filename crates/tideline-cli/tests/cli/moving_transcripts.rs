@@ -256,7 +256,9 @@ fn a_barred_admin_gets_neither_files_nor_text_by_moving_again() -> Result<()> {
     let mut author = third.author(&signer, 0);
     author.edit(&Edit::Set { setting: Setting::MovedFrom(old.id()), replaces: None })?;
     for earlier in [&old, &copy(&sandbox, &ann, &first)?] {
-        Inheritance::bequest(earlier, None).iter().try_for_each(|it| author.edit(it).map(drop))?;
+        Inheritance::bequest(earlier, None, &Default::default())
+            .iter()
+            .try_for_each(|it| author.edit(it).map(drop))?;
     }
     for setting in old.now().exhibits().into_iter().map(Exhibit::into_setting) {
         author.edit(&Edit::Set { setting, replaces: None })?;
@@ -344,6 +346,19 @@ fn a_laptop_that_withholds_its_work_hears_through_a_hub_that_it_need_not() -> Re
     Ok(())
 }
 
+/// Has an admin sign more grants than a move records.
+fn flood(sandbox: &Sandbox, admin: &Laptop) -> Result<()> {
+    let puppet: Key = Signer::from_seed([9; 32]).key();
+    write_unchecked(sandbox, admin, |dossier, signer| {
+        let mut author = dossier.author(signer, 0);
+        for _ in 0..limits::TRANSCRIBED_BYTES / 200 {
+            author.deed(&Deed::Grant(puppet, Role::Reader))?;
+        }
+        author.seal()?.commit();
+        Ok(())
+    })
+}
+
 #[test]
 fn a_flood_of_grants_neither_follows_a_move_nor_lets_a_bar_be_passed_by() -> Result<()> {
     let sandbox = Sandbox::new()?;
@@ -351,15 +366,7 @@ fn a_flood_of_grants_neither_follows_a_move_nor_lets_a_bar_be_passed_by() -> Res
     let mut dee = colleague(&sandbox, &mal, "Dee", "editor")?;
     let eve = colleague(&sandbox, &mal, "Eve", "editor")?;
     let ann = colleague(&sandbox, &mal, "Anna", "admin")?;
-    let puppet: Key = Signer::from_seed([9; 32]).key();
-    write_unchecked(&sandbox, &mal, |dossier, signer| {
-        let mut author = dossier.author(signer, 0);
-        for _ in 0..limits::TRANSCRIBED_BYTES / 200 {
-            author.deed(&Deed::Grant(puppet, Role::Reader))?;
-        }
-        author.seal()?.commit();
-        Ok(())
-    })?;
+    flood(&sandbox, &mal)?;
     ann.receive("d", &mal)?;
     let (old, new) = (id_of(&ann)?, ann.field("move d --only Dee --only Eve", "dossier")?);
     assert_eq!(transcribed(&sandbox, &ann, &new)?, 0);
@@ -374,5 +381,33 @@ fn a_flood_of_grants_neither_follows_a_move_nor_lets_a_bar_be_passed_by() -> Res
     ann.run(&format!("revoke {new} Eve --yes"))?;
     _ = ann.sync(&new, &dee);
     assert!(gets_news(&cat, &dee, &new)? && !gets_news(&eve, &dee, &new)?);
+    Ok(())
+}
+
+#[test]
+fn nor_does_it_let_its_author_bar_someone_by_reviving_a_revocation() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mal = founder(&sandbox)?;
+    let mut ben = colleague(&sandbox, &mal, "Ben", "editor")?;
+    let dee = colleague(&sandbox, &mal, "Dee", "editor")?;
+    let ann = colleague(&sandbox, &mal, "Anna", "admin")?;
+    ann.run(&format!("grant d {} --role reader --yes", dee.key))?;
+    mal.receive("d", &ann)?;
+    flood(&sandbox, &mal)?;
+    ann.receive("d", &mal)?;
+    let (old, new) = (id_of(&ann)?, ann.field("move d --only Ben --only Dee", "dossier")?);
+    // Mal removes Anna, and keeps the first half of her demotion of Dee.
+    write_unchecked(&sandbox, &mal, |dossier, signer| {
+        let half = dossier.graph().ledger().revocations_of(dee.key.parse()?)[0];
+        let removal = Deed::Revoke(ann.key.parse()?, vec![dossier.graph().op_of(half)]);
+        let mut author = dossier.author(signer, 0);
+        author.deed(&removal)?;
+        author.seal()?.commit();
+        Ok(())
+    })?;
+    ben.receive(&old, &mal)?;
+    ben.receive(&new, &ann)?;
+    ben.up()?;
+    assert!(gets_news(&dee, &ben, &new)?);
     Ok(())
 }

@@ -5,7 +5,10 @@
 //! a member who lacks the old dossier judges the same operations by the same rule. A hostile member can
 //! only leave some out, as in any dossier, and whoever holds those then records them.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use super::{
     Dossier, MissedRemoval, Origin, View,
@@ -133,7 +136,7 @@ impl Inheritance {
 
     /// What the user should sign, so that whoever gets their next edit knows whom they bar.
     pub fn due(&self) -> Vec<Edit> {
-        self.due.iter().cloned().map(record).collect()
+        self.due.iter().cloned().map(Setting::from).map(set).collect()
     }
 
     /// The removals that seem to have missed the move, to a member who has only the records.
@@ -141,22 +144,29 @@ impl Inheritance {
         self.missed_in(&self.recorded.by_anyone)
     }
 
-    /// The records with which a move from the `old` dossier begins, given what that inherits. A history
-    /// that is too long is left out, since no flood may hinder a move or follow it to the new dossier.
-    pub fn bequest(old: &Dossier, its: Option<&Self>) -> Vec<Edit> {
+    /// The records with which a move from the `old` dossier begins, given what that inherits and who is
+    /// `carried`. A history that is too long is left out, since no flood may hinder a move or follow it.
+    /// Its revocations are waived instead, so that none which the mover has seen can bar anyone.
+    pub fn bequest(old: &Dossier, its: Option<&Self>, carried: &BTreeMap<Key, Role>) -> Vec<Edit> {
         let earlier = its.map_or(&[][..], |it| match it.may_tell_all() {
             true => &it.known,
             false => &it.recorded.by_anyone,
         });
-        let (mut records, mut room_bytes) = (Vec::new(), limits::TRANSCRIBED_BYTES);
+        let (mut records, mut waivers, mut room_bytes) =
+            (Vec::new(), Vec::new(), limits::TRANSCRIBED_BYTES);
         for transcript in [&Transcript::of(old)].into_iter().chain(earlier) {
             let choices = [transcript.ledger.entries().collect(), transcript.deciding(|_| true)];
             let fit = |entries: Vec<Entry>| fitting(transcript.records(entries), room_bytes);
-            let Some(chosen) = choices.into_iter().find_map(fit) else { break };
-            room_bytes -= chosen.iter().map(Transcription::size_bytes).sum::<usize>();
-            records.extend(chosen.into_iter().map(record));
+            if let Some(chosen) = choices.into_iter().find_map(fit) {
+                room_bytes -= chosen.iter().map(Transcription::size_bytes).sum::<usize>();
+                records.extend(chosen.into_iter().map(Setting::from));
+            } else {
+                // The order of the transcripts is that of the moves, so none may follow a gap.
+                room_bytes = 0;
+                waivers.extend(transcript.waivers(carried));
+            }
         }
-        records
+        records.into_iter().chain(waivers).map(set).collect()
     }
 
     fn may_tell_all(&self) -> bool {
@@ -218,6 +228,6 @@ impl Inheritance {
     }
 }
 
-fn record(transcription: Transcription) -> Edit {
-    Edit::Set { setting: Setting::Transcribed(Box::new(transcription)), replaces: None }
+fn set(setting: Setting) -> Edit {
+    Edit::Set { setting, replaces: None }
 }

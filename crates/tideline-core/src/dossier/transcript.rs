@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use super::Dossier;
 use crate::{
-    Key, OpId, Signature, Transcription, limits,
+    Key, OpId, Role, Setting, Signature, Transcription, limits,
     rule::{Entry, Ledger, Roster},
 };
 
@@ -73,6 +73,16 @@ impl Transcript {
         self.ledger.entries().filter(move |it| history.contains(it.0)).map(|entry| {
             let (permission, signature) = (self.ledger.get(entry), self.signatures[entry.index()]);
             Transcription::new(self.dossier(), permission.clone(), signature)
+        })
+    }
+
+    /// A waiver of each revocation that one of the `carried` admins has signed of someone who is carried.
+    pub fn waivers(&self, carried: &BTreeMap<Key, Role>) -> impl Iterator<Item = Setting> {
+        self.ledger.entries().filter(|&it| self.ledger.is_revocation(it)).filter_map(|entry| {
+            let revocation = self.ledger.get(entry);
+            let who = revocation.who().filter(|who| carried.contains_key(who))?;
+            let is_by_admin = carried.get(&revocation.author) == Some(&Role::Admin);
+            is_by_admin.then(|| Setting::Waived(who, self.ledger.id(entry)))
         })
     }
 

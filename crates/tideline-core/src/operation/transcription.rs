@@ -1,6 +1,6 @@
 //! A permission operation of an earlier dossier, as it is recorded in one that was made by a move.
 
-use super::{Key, OpId, Permission, Proof, Signature, verify_all};
+use super::{Key, OpId, Permission, Proof, Setting, Signature, verify_all};
 use crate::{
     Malformed,
     codec::{Put, Reader},
@@ -17,6 +17,12 @@ pub struct Transcription {
     pub permission: Permission,
     /// Its author's signature.
     pub signature: Signature,
+}
+
+impl From<Transcription> for Setting {
+    fn from(record: Transcription) -> Self {
+        Self::Transcribed(Box::new(record))
+    }
 }
 
 impl Transcription {
