@@ -9,3 +9,5 @@
 **Cost.** Under attack the lobby takes about 190 connections a second, so a command waits its turn in the kernel's queue.
 
 **Test.** `cli api::silent_connections_push_out_each_other_but_none_that_has_shown_the_token`. Only the story was seen to fail without the fix.
+
+**Attack.** Another engineer flooded a peer as another user, with unfinished bodies and with answers that were never read. It held 73 files at most and saved as usual, except when asked for [its description](description_is_built_for_every_stranger.md).

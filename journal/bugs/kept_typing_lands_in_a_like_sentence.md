@@ -9,3 +9,5 @@
 **Cost.** A little more is stranded needlessly. While anything is unsaved, the text is searched ten times a second.
 
 **Test.** Three more cases in "typing is placed only", in `web/tests/stranded.test.ts`. The first was seen to fail before the fix.
+
+**Attack.** Another engineer [broke it with a clause that had been copied](kept_typing_lands_in_the_clause_it_was_copied_from.md). Three random runs of like keystrokes in two windows, among kills, freezes and reloads, lost and doubled nothing.

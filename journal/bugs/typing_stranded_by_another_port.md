@@ -9,3 +9,5 @@
 **Cost.** A peer does not start while another program has its port, unless it is given `--api`.
 
 **Test.** `editor_address::a_home_keeps_its_editors_port_or_refuses_to_start`. Only the story was seen to fail without the fix. No test crashes a browser during a removal.
+
+**Attack.** Another engineer read the code, and found that `localhost` was [a second address](editor_under_the_name_localhost.md) at the same port. If the record of the address is lost, or a full disk refused it, `up` still falls back without a word.

@@ -146,3 +146,14 @@ for (const [how, answer] of Object.entries({
     expect([stamp!, ann.token].filter((it) => learnt.includes(it))).toEqual([]);
   });
 }
+
+test("the editor is never served under the name localhost, at whose other address he can listen", async ({
+  office,
+}) => {
+  const [ann] = await office.found("Text.");
+  const page = await office.open(ann);
+  const address = page.url();
+  await page.goto(address.replace("127.0.0.1", "localhost"));
+  expect(page.url()).toBe(address);
+  await expect(sheet(page)).toHaveText("Text.");
+});

@@ -27,6 +27,13 @@ test("typing is placed only where its whole sentence is, and only if that is the
   expect(place("", 0, 0, "5", "7")).toBeUndefined();
   // The clause that was typed in has gone, and another has the same words.
   expect(place("Pay 400.\nPay 400.", 13, 16, "950", "Pay 400.")).toBeUndefined();
+  // It was copied from a clause that has been changed since, and only that clause is in the backup.
+  expect(
+    place("Ann pays 500 now.\nAnn pays 400 now.", 27, 30, "950", "Ann pays 400 now."),
+  ).toBeUndefined();
+  expect(
+    place("Ben pays 400 now.\nAnn pays 400 now.", 27, 30, "950", "Ann pays 400 now."),
+  ).toBeUndefined();
   // The paste was saved, though the page never heard so.
   expect(place("Sold.", 5, 5, " Pay 400. Soon", "Sold. Pay 400.")).toBeUndefined();
   expect(place("Sold.", 0, 0, "Pay 400. ", "Pay 400. Sold.")).toBeUndefined();

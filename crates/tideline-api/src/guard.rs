@@ -6,7 +6,7 @@ use axum::{
     extract::{ConnectInfo, Request, State},
     http::{HeaderValue, header},
     middleware::Next,
-    response::Response,
+    response::{IntoResponse, Redirect, Response},
 };
 use subtle::ConstantTimeEq;
 
@@ -37,6 +37,13 @@ pub(crate) async fn refuse_foreigners(
         host.is_some_and(|host| is_own_host(address, host))
     };
     let headers = request.headers();
+    // `localhost` is two addresses, and anyone can listen at the other. A browser would also keep typing
+    // under that name, where the editor that `up` opens would never find it.
+    let is_by_name =
+        headers.get(header::HOST).is_some_and(|it| it.as_bytes().starts_with(b"localhost:"));
+    if is_by_name && request.uri().path() == "/" {
+        return Ok(Redirect::temporary(&format!("http://{address}/")).into_response());
+    }
     if headers.get(header::HOST).is_some_and(|host| is_own(host, ""))
         && headers.get(header::ORIGIN).is_none_or(|origin| is_own(origin, "http://"))
     {

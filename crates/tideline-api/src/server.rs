@@ -1,12 +1,19 @@
 //! The routes, and the socket on loopback that serves them.
 
-use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    io,
+    net::SocketAddr,
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
 
 use axum::{
-    Extension, Json, Router,
+    Extension, Router,
     body::to_bytes,
     extract::{DefaultBodyLimit, MatchedPath, Request},
+    http::header,
     middleware::{from_fn_with_state, map_request, map_response},
+    response::IntoResponse,
     routing::get,
 };
 use tideline_store::Home;
@@ -160,6 +167,12 @@ pub fn description() -> openapi::OpenApi {
     description
 }
 
+/// Anyone on this machine can ask for this without end, so it is worked out only the first time.
+async fn description_as_json() -> impl IntoResponse {
+    static JSON: LazyLock<String> = LazyLock::new(|| description().to_json().unwrap_or_default());
+    ([(header::CONTENT_TYPE, "application/json")], JSON.as_str())
+}
+
 /// What is true of every request: it needs the token, and fails with a [`Problem`].
 struct Conventions;
 
@@ -257,7 +270,7 @@ impl Server {
         let api = router(service)
             .layer(map_request(read_body))
             .layer(from_fn_with_state(access.clone(), guard::require_token))
-            .route("/openapi.json", get(async || Json(description())));
+            .route("/openapi.json", get(description_as_json));
         // In this order, it is the API that answers for an unknown path.
         let guarded = open
             .merge(api)
@@ -291,4 +304,19 @@ async fn read_body(request: Request) -> Result<Request, Problem> {
         Kind::Invalid.because(cause, "send the whole of it, and less than 2 GiB")
     })?;
     Ok(Request::from_parts(head, bytes.into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn the_description_is_worked_out_once_however_often_it_is_asked_for() {
+        let ask = async || {
+            let body = description_as_json().await.into_response().into_body();
+            to_bytes(body, usize::MAX).await.unwrap()
+        };
+        let (first, second) = (ask().await, ask().await);
+        assert!(!first.is_empty() && first.as_ptr() == second.as_ptr());
+    }
 }

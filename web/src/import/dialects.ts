@@ -45,7 +45,9 @@ export function isWordBullet(label: string): boolean {
 
 /** Word puts the text of its comments after the body, and their authors' initials in it. */
 export function isWordComment({ class: name = "", style = "" }: Attributes): boolean {
-  return name === "msocomanchor" || declared("mso-element", style) === "comment-list";
+  return (
+    name === "msocomanchor" || /mso-(element:comment-list|special-character:comment)/.test(style)
+  );
 }
 
 /** Excel hides the end of a cell's text wherever the column is too narrow for it. */

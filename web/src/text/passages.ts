@@ -16,7 +16,7 @@ export interface Passage {
   was: string;
   /** Where they began. */
   at: number;
-  /** Whether the text had them elsewhere too, so that their words do not say which were meant. */
+  /** Whether the text had their like elsewhere too, so that their words do not say which were meant. */
   isRepeated?: boolean;
   /** What was done to them, in ascending order. Positions count UTF-16 units of `was`. */
   changes: { from: number; to: number; insert: string }[];
@@ -42,7 +42,7 @@ export function passagesOf(text: Text, changes: ChangeSet, formatting: Formattin
     for (const span of shiftSpans(spans, -newStart)) passage.spans.push(span);
   });
   const whole = passages.length ? text.toString() : "";
-  return passages.map((it) => ({ ...it, isRepeated: placesOf(it.was, whole).length > 1 }));
+  return passages.map((it) => ({ ...it, isRepeated: hasLike(it.was, whole) }));
 }
 
 /** The passage at its place in another text, if its sentences are there whole, and only once. */
@@ -54,16 +54,39 @@ export function relocate(passage: Passage, text: string): Passage | undefined {
   return places.length === 1 && !mayBeSaved(found, text) ? found : undefined;
 }
 
-/** The first two places where a text has some sentences whole. */
-function placesOf(was: string, text: string): number[] {
-  if (!was) return [];
-  const isEnd = (at: number) =>
-    !at || at === text.length || /^.\n|^[.!?。]\s/s.test(text.slice(at - 1, at + 1));
-  const isStart = (at: number) => isEnd(at) || (/\s/.test(text[at - 1]) && isEnd(at - 1));
+/**
+ * Whether another sentence of a text begins or ends as these do. A clause is often a copy of another that
+ * was changed afterwards, and in an older text it is the other that has these words.
+ */
+function hasLike(was: string, text: string): boolean {
+  const words = was.trim().split(/(?<=\S)(?=\s)/);
+  const half = Math.max(1, Math.floor(words.length / 2));
+  const [start, end] = [words.slice(0, half), words.slice(-half)].map((it) => it.join("").trim());
+  return [
+    placesOf(was, text),
+    placesOf(start, text, (from) => isStart(text, from)),
+    placesOf(end, text, (_, to) => isEnd(text, to)),
+  ].some(({ length }) => length > 1);
+}
+
+/** The first two places where a text has some words, which by default must be whole sentences there. */
+function placesOf(
+  words: string,
+  text: string,
+  fits = (from: number, to: number) => isStart(text, from) && isEnd(text, to),
+): number[] {
   const places: number[] = [];
-  for (let at = -1; places.length < 2 && (at = text.indexOf(was, at + 1)) >= 0;)
-    if (isStart(at) && isEnd(at + was.length)) places.push(at);
+  for (let at = -1; words && places.length < 2 && (at = text.indexOf(words, at + 1)) >= 0;)
+    if (fits(at, at + words.length)) places.push(at);
   return places;
+}
+
+function isEnd(text: string, at: number): boolean {
+  return !at || at === text.length || /^.\n|^[.!?。]\s/s.test(text.slice(at - 1, at + 1));
+}
+
+function isStart(text: string, at: number): boolean {
+  return isEnd(text, at) || (/\s/.test(text[at - 1]) && isEnd(text, at - 1));
 }
 
 /** Sentences that were added before or after a passage leave it whole, even once they are saved. */
