@@ -8,4 +8,4 @@
 
 **Cost.** Typing that an earlier release left unsaved under that name is not found.
 
-**Test.** "the editor is never served under the name localhost", in `web/tests/squatter.test.ts`.
+**Test.** "the editor is never served under the name localhost", in `web/tests/squatter.test.ts`, which failed before the fix.

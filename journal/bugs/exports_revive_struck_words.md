@@ -8,4 +8,4 @@
 
 **Cost.** `export` reads the formatting of each formatted document. `cat` still says nothing.
 
-**Test.** The first two in `web/tests/shown.test.ts`, and the last two in `web/tests/foreign-conversion.test.ts`. LibreOffice 7.4 read the same words and numbers in 60 random exports.
+**Test.** The first two in `web/tests/shown.test.ts`, and the last two in `web/tests/foreign-conversion.test.ts`, which failed before the fix. LibreOffice 7.4 read the same words and numbers in 60 random exports.

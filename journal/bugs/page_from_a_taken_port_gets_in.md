@@ -12,4 +12,4 @@ A new address for each run was the other way. It would lose bookmarks, and the t
 
 **Cost.** Three more requests on loopback at each load, and a small library for hashing. A page that asks for a code or a passphrase must be reloaded after a restart. Another user's browser cannot be let in, unless that is root's or is given the token. Typing that an earlier release kept is shown, and not saved.
 
-**Test.** `web/tests/squatter.test.ts`, whose first test was expected to fail.
+**Test.** `web/tests/squatter.test.ts`, whose tests all failed before the fix. A program that ran as another user was given no stamp, and its good code was refused.

@@ -8,4 +8,4 @@
 
 **Cost.** A PDF with a blank page is said not to be searched whole. Renaming something offers its name with the dots.
 
-**Test.** The last three in `web/tests/shown.test.ts`, and `a_search_passes_over_the_sign_of_a_footnote`. None covers a PDF's forms, or the restyled paragraphs.
+**Test.** The last three in `web/tests/shown.test.ts`, which failed before the fix, and `a_search_passes_over_the_sign_of_a_footnote`. None covers a PDF's forms, or the restyled paragraphs.

@@ -158,12 +158,13 @@ test("so is a row that was made for columns which an exclusion has taken back", 
   const [ann, dee] = await office.found(DEBTS, { Dee: "editor" });
   await replaceColumn(office, dee);
   await office.sync(ann, dee);
-  await office.insert(ann, 25, "\nPilot\t900\t60");
+  await office.insert(ann, 25, "\nTug\t\t5\nPilot\t900\t60\nQuay\t\t7");
   expect((await office.ask(ann, "collisions")).total).toBe(0);
   const { op: since } = (await office.ask(ann, `stints/${dee.key}`)).at(-1);
   await office.ask(ann, "revoke", { who: dee.key, since });
   const { listed } = await office.ask(ann, "collisions");
   const shifted = listed.find((it: Collision) => it.text.startsWith("Pilot"));
+  expect(shifted?.misplacement).toBe("shifted_row");
   await office.ask(ann, "choose", { collision: shifted.id });
-  expect(JSON.stringify(await office.ask(ann, "collisions"))).not.toContain("shifted_row");
+  expect((await office.ask(ann, "collisions")).total).toBe(listed.length - 1);
 });
