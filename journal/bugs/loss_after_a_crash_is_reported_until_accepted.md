@@ -9,10 +9,12 @@ seconds. So the peer knew that it had lost some blocks, and had nothing to compa
 **Fix.** Each save writes, beside the mark and under the same sync, the last operation of every branch that has grown since the inventory was saved
 (`dossier/addendum.rs`). A load adds those to the inventory. So the report ends just when all is back, and if the user's own last edit is not, it says so.
 The inventory is saved at once wherever no addendum can cover the log: after a crash, after a rewrite, and when over 1,024 branches have grown. One copy of
-it that could not be written also kept the other from being written, and no longer does.
+it that could not be written also kept the other from being written, and no longer does. The check of the promises harms two more files along with the log, and then still met this bug in one run of seven. That run was not kept, but harm to the mark would explain it. So the addendum
+has a second copy, which is not synced. That also tells of a last edit which is lost together with the mark, as nothing did before.
 
-**Cost.** About 85 more bytes in each save's write of the mark, and 28 for each further author of the last ten seconds. No further sync, but four at the first load after
-a crash. The mark's file is longer, and the earlier build of format 4 ignores the rest. If the addendum is ruined along with the log, the report is as it was.
+**Cost.** Two more small writes in each save, of about 85 bytes each, and 28 for each further author of the last ten seconds. No further sync, but four at the first load after
+a crash. The mark's file is longer, and the earlier build of format 4 ignores the rest. If both copies of the addendum, or of the inventory, are ruined along with the log, the report is as it was.
 
-**Test.** In `lost_files::`, `a_log_that_is_lost_just_after_a_crash_is_called_sound_once_all_of_it_is_back`, `a_log_that_is_lost_after_crashes_in_a_row…` and
-`own_work_that_is_lost_with_such_a_log_is_named_until_the_loss_is_accepted`. All three fail on the earlier program.
+**Test.** In `lost_files::`, `a_log_that_is_lost_just_after_a_crash_is_called_sound_once_all_of_it_is_back`, `a_log_that_is_lost_after_crashes_in_a_row…`,
+`an_edit_that_is_lost_in_a_crash_together_with_the_mark…` and
+`own_work_that_is_lost_with_such_a_log_is_named_until_the_loss_is_accepted`. All fail on the earlier program.

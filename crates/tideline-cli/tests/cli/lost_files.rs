@@ -96,6 +96,22 @@ fn a_log_that_is_lost_after_crashes_in_a_row_is_called_sound_once_all_of_it_is_b
 }
 
 #[test]
+fn an_edit_that_is_lost_in_a_crash_together_with_the_mark_is_named_and_mended() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let (bob, log) = (colleague(&sandbox, &ann, "Bob", "editor")?, log_of(&ann, "d")?);
+    let mark = ann.home().join(format!("records/{}.mark", ann.field("status d", "dossier")?));
+    ann.up()?;
+    ann.run("edit d notes --at 0 --insert Lost")?;
+    bob.receive("d", &ann)?;
+    drop(ann.take_process());
+    fs::remove_file(log.with_extension("db-wal")).and_then(|()| fs::remove_file(mark))?;
+    assert!(refusal(&ann, "verify d")?.contains("your own work"));
+    ann.receive("d", &bob)?;
+    crate::damage::assert_sound(&ann)
+}
+
+#[test]
 fn verify_finds_a_file_that_was_ruined_under_a_running_peer_and_writes_it_again() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let mut ann = founder(&sandbox)?;

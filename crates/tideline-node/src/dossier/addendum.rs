@@ -43,14 +43,19 @@ impl Addendum {
     }
 }
 
-/// Adds to `inventory` the addendum that `log` has kept, if that is the newer of the two, and says
-/// whether it was. The log has lost no block from `intact_from` on.
+/// Adds to `inventory` each newer addendum that `log` has kept, and says whether there was any. The log
+/// has lost no block from `intact_from` on.
 pub(super) fn apply(log: &Log, inventory: &mut Inventory, intact_from: Position) -> bool {
-    let newer = log.caption().filter(|&(end, _)| end > inventory.end());
-    let decoded = newer.and_then(|(end, bytes)| {
+    let decode = |(end, bytes): (Position, Vec<u8>)| {
         let from = &mut Reader::new(&bytes);
         let start = Position::from_le_bytes(from.array().ok()?);
         Some((start..end, from.list(usize::MAX, "an addendum", Name::decode).ok()?))
-    });
-    decoded.map(|(positions, ends)| inventory.extend(positions, ends, intact_from)).is_some()
+    };
+    let newer = log.captions().into_iter().filter(|&(end, _)| end > inventory.end());
+    let addenda = Vec::from_iter(newer.filter_map(decode));
+    let is_any = !addenda.is_empty();
+    for (positions, ends) in addenda {
+        inventory.extend(positions, ends, intact_from);
+    }
+    is_any
 }

@@ -6,17 +6,17 @@
 //! of the log, but it may be behind or absent, so it is no reason to drop anything that is whole.
 //!
 //! The mark counts blocks and cannot say what they held. The log's owner can, in a *caption* that
-//! follows the mark and shares its sync. A caption that is torn or rotten reads as absent.
+//! follows the mark and shares its sync. A caption that is torn or rotten reads as absent. A second
+//! file, with a blank for the mark, has a copy of it. That is not synced, so it may be old after a power cut.
 //!
 //! ```text
 //! mark 20 | length 4 | encrypted: the log's end when the caption was written 8 | caption
 //! ```
 
 use std::{
-    fs::{self, File},
-    io,
+    fs, io,
     os::unix::fs::FileExt,
-    path::PathBuf,
+    path::{Path, PathBuf},
 };
 
 use super::{Position, tail};
@@ -42,22 +42,18 @@ impl Acknowledged {
         self.end
     }
 
-    /// The last caption that was written, and where the log then ended.
-    pub fn caption(&self) -> Option<(Position, Vec<u8>)> {
-        let bytes = fs::read(&self.path).ok()?;
-        let (&length, rest) = bytes.get(tail::BYTES..)?.split_first_chunk()?;
-        let plain = self.cipher.decrypt(rest.get(..u32::from_le_bytes(length) as usize)?.into())?;
-        let (&end, caption) = plain.split_first_chunk()?;
-        Some((Position::from_le_bytes(end), caption.into()))
+    /// The last caption in each of its files, with where the log ended when it was written.
+    pub fn captions(&self) -> Vec<(Position, Vec<u8>)> {
+        self.caption_paths().iter().filter_map(|path| self.read_caption(path)).collect()
     }
 
     /// Removes the caption durably.
     pub fn forget_caption(&self) -> io::Result<()> {
-        if self.caption().is_none() {
-            return Ok(());
+        for path in self.caption_paths().iter().filter(|it| self.read_caption(it).is_some()) {
+            let file = files::private_file().open(path)?;
+            file.set_len(tail::BYTES as u64).and_then(|()| file.sync_all())?;
         }
-        let file = files::private_file().open(&self.path)?;
-        file.set_len(tail::BYTES as u64).and_then(|()| file.sync_all())
+        Ok(())
     }
 
     /// Whether there has ever been a log. Even a mark that is unreadable shows that.
@@ -99,16 +95,28 @@ impl Acknowledged {
         let file = files::private_file().open(&self.path)?;
         if let Some(caption) = caption {
             // A full disk may have no room for it, and that must not cost the mark.
-            _ = self.write_caption(&file, end, caption);
+            self.caption_paths().iter().for_each(|it| _ = self.write_caption(it, end, caption));
         }
         file.write_all_at(&tail::encode(&self.cipher, end), 0)?;
         file.sync_data()?;
         if is_new { files::sync_parent(&self.path) } else { Ok(()) }
     }
 
-    fn write_caption(&self, file: &File, end: Position, caption: &[u8]) -> io::Result<()> {
+    fn caption_paths(&self) -> [PathBuf; 2] {
+        [self.path.clone(), self.path.with_extension("caption")]
+    }
+
+    fn read_caption(&self, path: &Path) -> Option<(Position, Vec<u8>)> {
+        let bytes = fs::read(path).ok()?;
+        let (&length, rest) = bytes.get(tail::BYTES..)?.split_first_chunk()?;
+        let plain = self.cipher.decrypt(rest.get(..u32::from_le_bytes(length) as usize)?.into())?;
+        let (&end, caption) = plain.split_first_chunk()?;
+        Some((Position::from_le_bytes(end), caption.into()))
+    }
+
+    fn write_caption(&self, path: &Path, end: Position, caption: &[u8]) -> io::Result<()> {
         let encrypted = self.cipher.encrypt(&[&end.to_le_bytes(), caption].concat())?;
-        let length = (encrypted.len() as u32).to_le_bytes();
-        file.write_all_at(&[&length[..], &encrypted].concat(), tail::BYTES as u64)
+        let bytes = [&(encrypted.len() as u32).to_le_bytes()[..], &encrypted].concat();
+        files::private_file().open(path)?.write_all_at(&bytes, tail::BYTES as u64)
     }
 }

@@ -194,9 +194,10 @@ impl Log {
         Ok(positions)
     }
 
-    /// The last caption, if it is intact, and the position after the blocks that it came with.
-    pub fn caption(&self) -> Option<(Position, Vec<u8>)> {
-        self.acknowledged.caption()
+    /// Each intact copy of the last caption, and the position after the blocks that it came with. One
+    /// may be of an earlier caption.
+    pub fn captions(&self) -> Vec<(Position, Vec<u8>)> {
+        self.acknowledged.captions()
     }
 
     /// The position after the last block that is known to have been stored. Unlike
