@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use tideline_hub::Server;
-use tideline_net::{Config, Connection, Endpoint, Knows};
+use tideline_net::{Config, Connection, Endpoint, HubState};
 use tokio::{
     task::{JoinSet, block_in_place},
     time::{sleep, timeout},
@@ -80,33 +80,41 @@ async fn none_of_many_connections_falls_silent_while_its_hub_path_is_muted() {
     assert!(errors.is_empty(), "{errors:?}");
 }
 
-/// Has a caller reach a listener through a hub. The listener judges the caller's key by `knows`.
-async fn introduce_to(knows: Knows) -> Result<([Connection; 2], (Server, [Endpoint; 2]))> {
+/// Has a caller reach, through a hub, a listener who is slow to take up the call, and who may seek her there.
+async fn call_slow_listener(is_sought: bool) -> Result<([Connection; 2], (Server, [Endpoint; 2]))> {
+    let knows = Arc::new(|_| {
+        block_in_place(|| std::thread::sleep(Duration::from_millis(200)));
+        true
+    });
     let hub = Server::start(tideline_hub::Config::new([1; 32], ([127, 0, 0, 1], 0).into())).await?;
     let config = Config { knows, ..Config::new([3; 32], ([127, 0, 0, 1], 0).into()) };
     let (ana, ben) = (bind(2).await?, Endpoint::bind(config).await?);
-    Ok((introduce(&hub, &ana, &ben).await?, (hub, [ana, ben])))
+    let sought = is_sought.then(|| ana.key()).into_iter().collect();
+    ben.set_hubs([(hub.address().clone(), sought)].into());
+    while ben.hubs().iter().any(|(_, state)| *state != HubState::Connected) {
+        sleep(Duration::from_millis(20)).await;
+    }
+    ana.set_hubs([(hub.address().clone(), [ben.key()].into())].into());
+    let outgoing = ana.dial(ben.key(), &[]).await?;
+    let incoming = ben.accept().await.context("the listener has closed")?;
+    Ok(([outgoing, incoming], (hub, [ana, ben])))
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_listener_who_is_slow_to_take_up_a_call_takes_the_direct_path_too() -> Result<()> {
-    let dawdle = |_| {
-        block_in_place(|| std::thread::sleep(Duration::from_millis(200)));
-        true
-    };
-    let (ends, _running) = introduce_to(Arc::new(dawdle)).await?;
+    let ([_outgoing, incoming], _running) = call_slow_listener(true).await?;
     let direct = async {
-        while ends.iter().any(|end| end.remote_address().is_none()) {
+        while incoming.remote_address().is_none() {
             sleep(Duration::from_millis(20)).await;
         }
     };
-    timeout(PATIENCE / 2, direct).await.context("one end still sends through the hub")
+    timeout(PATIENCE / 2, direct).await.context("he still sends through the hub")
 }
 
-/// A stranger is answered only on the path by which they called.
+/// Nothing is held back for a caller who is not sought.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_connection_outlives_a_direct_path_that_the_listener_never_took() -> Result<()> {
-    let (ends, _running) = introduce_to(Arc::new(|_| false)).await?;
+    let (ends, _running) = call_slow_listener(false).await?;
     ensure!(timeout(2 * QUIET, ends[0].closed()).await.is_err(), "it has ended");
     echo(&ends).await
 }
