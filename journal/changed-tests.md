@@ -65,7 +65,7 @@ These checks were weaker than the promises when the fixing began.
 | CI's storm could leave nine promises untested, and had no hub | **Yes.** A drill with two hubs tests all nineteen on purpose. Storms still go on until one tests the other ten, as eight of fourteen did, and one more has a hub. |
 | The oracle for needless marks; the bound of 1,024 on compression | **No, on purpose.** The bound is part of the format, and a needless mark hides nothing. |
 | The audit excused a member who was cut off by a lost notice | **Yes** |
-| The simulator excuses that member until one step is taken, and a day with no admin | **No** |
+| The simulator excuses that member until one step is taken, and a day with no admin | **No.** Of 4,000 fresh days, 9 still needed that step, 6 had work withheld after a disk had lost a removal, and 1 had no admin. |
 | The lab handed out addresses again, and retried in silence | **Yes.** Each retry is reported. A home gets one address book, in place of the days that the lab skips, and none after a restart, a restore, damage or a wipe. The same goes for the fleet's laptops. |
 | Scripts allowed 120 s, or 25, where ten are promised | **Yes.** The 25 s are for 2.2 MB on 1 Mbit/s, which cannot cross in ten. That check stays, and the same absence must now also take under ten on 2.5 Mbit/s: it took 8.3 s. Only a full-size copy that was damaged or wiped has no deadline. `make test` extends the small scripts' deadlines, and CI also runs them as written. |
 | Long checks were outside CI | **In part.** The attacks, but for a year of imports, the damage tests and the audit's storms are in it. The full-size scripts, the networks, `check-rule`, the mutants and the fuzzers are too long for it. |
@@ -75,6 +75,8 @@ These checks were weaker than the promises when the fixing began.
 
 ## Not yet checked
 
+- The story `many_removals_clog_a_dozen_hotel_lines` became `scripts/small/many-removals.jsonl`, with the same steps and ten seconds. Its simulated test now also bounds what the first holder sends.
+- `none_of_many_connections_falls_silent_…` excuses no failure any more. `reappointments_of_a_puppet_who_forks…` lost its mark. The meddlers take their kinds of frame from the decoder, since their list had missed one.
 - The audit's *synced* excuses a sync if its answer had a caveat *and* one of the two has word that either is removed. [Seed 11203](promise-checks.md#5d596bdb-before-the-last-round-of-fixes) failed without that,
   though the promise allows for a caveat. A doctored record shows that neither excuses it alone.
 - `exhibits::an_exhibit_follows_an_escape_whose_pointer_has_been_excluded` demanded that a ticket alone bring the file, which [is the leak](bugs/false_move_draws_out_exhibits_and_removals.md). It now demands

@@ -9,3 +9,5 @@
 **Cost.** A frame is added to the protocol. A dossier has one more stream for each member who is connected for another's sake, on which offers go every few seconds while it is busy.
 
 **Test.** `peers::members_who_are_connected_for_one_dossier_agree_in_another_that_has_partners_enough`. Only the story was seen to fail without the fix.
+
+**Attack.** Another engineer, by reading only, found no fault in crossing streams, half copies or refusals. Two limits remain. A connection that is kept only for an exhibit carries no such streams. And a connection has 256 streams each way, so two people who share over 128 dossiers can run short of lanes.

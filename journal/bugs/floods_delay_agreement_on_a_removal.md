@@ -1,11 +1,17 @@
 # An editor's floods delay agreement on his removal to ten seconds
 
-**How it showed.** Measured in [slowest](../slowest.md), at 5.5 to 10.0 s. He is cut off at once, by the notice.
+**How it showed.** Measured in [slowest](../slowest.md), at 5.5 to 10.0 s. He is cut off at once, by the notice. In the simulator, eight colleagues on hotel lines took 11.8 s.
 
-**Cause.** Peers that have not yet applied the removal go on relaying floods which it will exclude, ahead of those which it keeps.
+**Cause.** A removal cannot be applied without the floods that it keeps. On thin lines, the admin sent those to all seven others at once. On wide ones the processors are the limit, and peers also go on taking floods that it will exclude.
 
-**Fix.** **Open.** No change was tried. A notice names the edits that it keeps only by an operation that has not yet come, so a relay cannot tell them from the rest.
+**Fix.** **In part.** [Only two copies leave at a time](many_removals_clog_a_dozen_hotel_lines.md), which brings the hotel to 4.7 s. That does nothing for wide lines. Two more changes were built, measured and taken out:
 
-**Cost.** None.
+| Change | Outcome |
+|---|---|
+| Relay no flood for five seconds while its author's removal is only a notice | Worse: 7.7 s for 4.7 in the simulator, and 11.6 s for 5.6 in one run on real peers. A relay cannot tell what is kept from the rest, so it held back that too. |
+| Clear at once a sender who has the operation of a notice, beside those who have not | No gain in six settings of the simulator |
 
-**Test.** The story of this name, which needs eight quiet cores and is played only by name. It was written from that benchmark, and has not been seen to fail. The same is true of `overloaded_peers_miss_ten_seconds`, for the overload in [scale](../../docs/SCALE.md#four-cores).
+**Cost.** Where senders' lines are wide and receivers are slow, waiting for the two copies adds 0.5 to 2.4 s in the simulator.
+
+**Test.** `sync floods::`, for thin lines. The story of this name needs eight quiet cores, is played only by name, and has yet to be. Its benchmark was run only on a machine with three to eight times as much work as cores, where it
+took 7 to 35 s without the limit of two and 7 to 29 s with it, which shows nothing. `overloaded_peers_miss_ten_seconds`, for the overload in [scale](../../docs/SCALE.md#four-cores), is played only by name too.
