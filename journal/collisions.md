@@ -145,15 +145,14 @@ begins one in a large dossier. Beyond 64 sides, or 64 deletions of one character
 
 ## What it misses
 
-- A move is not noticed if the sentence is typed out again with changes or with no stop, changed at both ends, shorter than 8 characters, pasted into another document before its cut, pasted more than 1,024 edits after it, or
+- A move is not noticed if the sentence is [written again in other words](bugs/rewritten_sentence_undoes_a_deletion.md), shorter than 8 characters, pasted into another document before its cut, typed more than 1,024 edits after it or pasted more than 16,384, or
   part of more than 256 K characters that were cut at once. Its copy then reads as the mover saw it, and a colleague's change is [marked at the old place](bugs/unnoticed_move_undoes_a_change.md).
   A deletion of the whole sentence is not.
-- Hand-wrapped lines, initials and abbreviations are guessed at, and only for English. A line that could be an item of a list, before one that begins
-  with a capital, still [ends a sentence](bugs/sentence_cut_short_is_unmarked.md).
+- Initials and abbreviations are guessed at, and only for English. A line of under five words ends a sentence before a capital, and
+  [a longer one with no stop never does](bugs/sentence_cut_short_is_unmarked.md).
 - Deleting the whole of a marked sentence moves the mark to its neighbour, which offers to bring it back.
 - A collision covers the halves of a sentence only up to 32 sentences away, or two if a side has less than a third of its letters. Beyond that a wording, which is shown whole, is only the nearer part.
 - On text that several people have shredded, a choice [very rarely](bugs/choice_repeats_words_or_settles_nothing.md) leaves the list no shorter.
-- Two formats of the same words are [decided by rank](bugs/rival_formats_are_unmarked.md), with no mark.
 - A row of a table is one sentence, so changes to different cells of it are marked.
 - An edit at the very end of a sentence counts as seeing the next. If its author never recorded a sentence that lay between, and that one is deleted or excluded, it can hide a mark.
 - If a page's waiting edit deleted what a colleague has deleted meanwhile, the sentence is marked, but its own wording keeps that text.

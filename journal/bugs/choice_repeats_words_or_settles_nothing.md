@@ -25,5 +25,5 @@ are marked, and it also demands that nothing is marked which was not waiting bef
 showed before it was fixed. `a_choice_leaves_alone_what_a_side_went_on_to_type` had accepted a result with both rents in it, and now forbids that.
 3,200 more random sessions found two more causes of a mark after a choice. The chosen text was cut into sentences without the words before it, and so
 otherwise than in its place; and text that was typed straight after the sentence before took over that one's hidden marks. Both are fixed, and
-those sessions are now part of the test. In 4,000 sessions after that, one choice (seed 3826) still brought up a lost wording in the next sentence.
-That asks once more and hides nothing, and its cause was not found. The changed assertion is weaker in one way and stricter in another, and still rules out choosing for ever.
+those sessions are now part of the test. The one that failed in 4,000 after that had [another cause](choice_marks_a_neighbour.md).
+The changed assertion is weaker in one way and stricter in another, and still rules out choosing for ever.

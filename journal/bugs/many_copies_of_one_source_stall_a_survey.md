@@ -14,4 +14,6 @@ bounds in `limits.rs` on what is compared. Nor has excluded work, which must nev
 **Test.** `a_survey_is_not_quadratic_in_the_moves_from_one_place_or_to_one` in the core's `hostile_notes.rs`. Each of its two histories
 failed without its part of the fix.
 
-**Attack.** Only the cost fuzzer's corpus has been run against it.
+**Attack.** A second engineer read every loop over one sentence, and found three products with no bound: clashes by moves, changes by forks, and doubts by forks. A clash now asks the nearest 16 moves,
+a change is compared only with excluded work, and more than 1,024 doubts mark their sentence unread. `a_survey_is_not_quadratic_in_what_one_sentence_holds` has those shapes, and many notes of one run.
+It counts reads of the engine's tables, which most of that work was not, and it was not run without those bounds. So a sentence has a bound for each kind of work, and no single count of steps.

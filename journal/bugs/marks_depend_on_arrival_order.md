@@ -13,3 +13,5 @@ the code showed a second such place: the bound on notes of moves was applied to 
 of `marks.rs`. Only the story was seen to fail without the fix.
 
 **Attack.** A second engineer ran thousands more of the random sessions that compare orders of arrival. They caught one fault in a new fix before it landed, and none in this one.
+
+A third ran 2,500 more, and some thousands that also rewrite sentences and restore long passages. No order of arrival mattered, but [a kept survey differed from a fresh one](kept_survey_misses_a_long_source.md).

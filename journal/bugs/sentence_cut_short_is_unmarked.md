@@ -6,21 +6,17 @@ the short form "subs.", and there was no mark.
 **Cause.** Where it had to guess whether a sentence ends, it guessed that it does. Each half was then as its author saw it.
 
 **Fix.** It now guesses that the sentence goes on: after a word and a stop, if a small letter, a figure or a bracket follows on that line;
-and after a line of five words or more that has one of a few English verbs and no stop. Headings and most items of lists have no such verb.
-Whoever types in a line with no stop records the next as well, since a word can now join them.
+and after any line with no stop, colon, semicolon or tab that has five words, 40 characters or an earlier sentence, unless the next begins with a bullet.
+Whoever types in a line with no stop records the next as well, since a word can now join them. At first such a line also needed one of a few English verbs,
+which left "The tenant owes the deposit and pays" cut before "Harbour". Only someone who knows the language can tell that from an item of a list, so it is marked in doubt.
 
-A line of five words also goes on if it ends in a comma, or in what may begin a name, as in "to Harbour". Before a small letter the word
-must have five letters at most, since a longer one is seldom a short form. That limit also kept the random sessions from meeting
+Before a small letter the word must have five letters at most, since a longer one is seldom a short form. That limit also kept the random sessions from meeting
 [an older fault](cut_sentence_loses_half_its_mark.md), which has since been fixed.
 
-**Cost.** Changes to neighbouring sentences are marked where those are written in lower case, begin with a figure, or are lines with verbs
-and no stops. Old histories can show such marks when first opened.
+**Cost.** Changes to neighbouring sentences are marked where those are written in lower case or begin with a figure. **A list of long items with no stops is one sentence,** and a long heading is one with
+the sentence after it. Two people who change different items while apart are asked to choose, and only *Keep it as it reads* keeps both changes. Old histories can show such marks when first opened.
 
-**Still open.** A wrapped line with none of those signs in its last 40 characters is cut before a capital, as the core's `unmarked.rs` shows.
-"The tenant owes the deposit and pays" cannot be told from an item of a list without knowing the language. To join all such lines would make
-one sentence of every list, and choosing a wording would then undo a colleague's work on all of it.
-
-**Test.** Four more cases of `two_changes_to_one_sentence_collide_and_each_choice_gives_its_authors_text`, and
+**Test.** `a_wrapped_sentence_is_one_though_its_first_line_could_be_an_item_of_a_list`, which was expected to fail, five more cases of `two_changes_to_one_sentence_collide_and_each_choice_gives_its_authors_text`, and
 `the_items_of_a_list_stay_apart_and_a_line_that_comes_to_run_on_is_not_marked`. Only the story was seen to fail without the fix.
 
 **Attack.** A second engineer added the comma and the name, and saw the case of the name fail first. The fix had also caused a bug: since any word could

@@ -14,6 +14,7 @@ use crate::{
     Alert, Answer, Damage, HubStatus, Isolation, Moved, Person, Service, Standing, Unfinished,
     caveats,
     content::misplaced::Layout,
+    content::rival_formats::FormatDispute,
     content::{cut_short, dismissed::Dismissed, excluded, surveys::Surveys},
     exhibits,
     permissions::{alerts::Alerts, quotas, waivers},
@@ -198,7 +199,8 @@ fn survey(
         held: report.held,
         review: (reviewing.review == Some(true)).then(|| Review {
             collisions: surveys.places_at_hand(dossier).map(|places| {
-                places.len() + Layout::all(dossier, None).map(|it| it.marks().len()).sum::<usize>()
+                let misplaced: usize = Layout::all(dossier, None).map(|it| it.marks().len()).sum();
+                places.len() + misplaced + FormatDispute::all(dossier, None).len()
             }),
             excluded_passages: excluded::waiting(dossier, &Dismissed::load(&records)),
         }),

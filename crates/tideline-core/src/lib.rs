@@ -91,7 +91,7 @@ pub use dossier::{
     Document, Dossier, Doubt, Draft, Exhibit, Inheritance, Load, MissedRemoval, NameChange,
     NextLinks, Notice, Obstacle, Origin, Overtaken, Passage, Permissions, Pointer, Preview,
     Proposal, Reason, Recorder, Reformatting, Rehearsal, Remark, Restoration, Restore, Reversal,
-    Ruling, Source, Splice, Survey, Thread, Update, View, Voter, Wording,
+    RivalFormats, Ruling, Source, Splice, Survey, Thread, Update, View, Voter, Wording,
 };
 pub use dossier::{Formatting, Replaced, Span, Spans};
 pub use dossier::{Revision, UnfinishedChange};

@@ -18,6 +18,8 @@ pub const CUT_SENTENCES: usize = 32;
 pub const CHAINED_SENTENCES: usize = 64;
 /// If more doubts than this in one sentence need its wordings compared, it is marked without that.
 pub const DOUBTS_COMPARED: usize = 8;
+/// The same if it has more doubts than this in all.
+pub const DOUBTS_READ: usize = 1024;
 /// The most comparisons of one note with another in one sentence. Beyond that it stays marked.
 pub const NOTES_COMPARED: usize = 4096;
 /// If more pairs of edits than this deleted the same text in one sentence, unseen by each other, it
@@ -33,10 +35,14 @@ pub const COPY_CHARS: usize = 16 << 10;
 pub const SOURCE_CHARS: usize = 4096;
 /// The fewest characters that are taken for a move when they are cut and pasted.
 pub const MOVED_CHARS: usize = 8;
-/// The most edits that an author may sign between the cut and the paste of one move.
+/// The most edits that an author may sign between cutting a sentence and writing it again.
 pub const MOVE_EDITS: u32 = 1024;
+/// The same if they paste it afterwards, since it can wait on a clipboard for long.
+pub const CLIPBOARD_EDITS: u32 = 16 << 10;
 /// The most cut text that one save searches for moves, and the most pasted text.
 pub const MOVE_SEARCH_CHARS: usize = 256 << 10;
+/// So many of each author's formats of one character are compared with those of others.
+pub const FORMATS_COMPARED: usize = 4;
 /// The longest name of a dossier, document or person.
 pub const NAME_BYTES: usize = 1024;
 /// The largest attached file.
@@ -85,9 +91,8 @@ pub(crate) const SHORT_WITNESSES_A_BATCH: usize = 128;
 pub(crate) const TYPING_STRIDE: usize = 16;
 /// The same within a run of erasing, whose ids each need the id of what they erase.
 pub(crate) const ERASING_STRIDE: usize = 8;
-/// A restoration ties about so many of its sentences to their originals, and at least the first of
-/// each passage. A note for every sentence would weigh more than the text, and use up a quota.
-pub(crate) const RESTORED_SENTENCES_NOTED: usize = 256;
+/// A restoration signs one note for a run of more sentences than this, and otherwise one for each.
+pub(crate) const SENTENCES_NOTED_SINGLY: usize = 8;
 /// The most notices that are held although they have no effect.
 pub(crate) const IDLE_NOTICES: usize = 256;
 /// A contest revokes at most this many of one admin's appointees. Beyond that it revokes the admin.

@@ -2561,10 +2561,10 @@ export interface components {
             };
         };
         /**
-         * @description How words have come to be in the wrong place.
+         * @description What is wrong with words that read as someone wrote them.
          * @enum {string}
          */
-        Misplacement: "ragged_row" | "shifted_row" | "stray_text";
+        Misplacement: "ragged_row" | "shifted_row" | "stray_text" | "rival_formats";
         /** @description The first so many operations to reach this peer. */
         Moment: {
             /** @description The id of the last, which would differ if the home were put back from a backup. */

@@ -88,10 +88,10 @@ function Card({ dossier, surface, collision }: Props & { collision: Collision })
         <div
           class="wording"
           role="group"
-          aria-label={misplacement ? "It could read" : `As ${names(authors)} had it`}
+          aria-label={authors.length ? `As ${names(authors)} had it` : "It could read"}
         >
           <small>
-            {misplacement ? (
+            {!authors.length ? (
               "It could read"
             ) : (
               <>
@@ -140,6 +140,8 @@ function causeOf({ follows_exclusion, follows_move, misplacement }: Collision): 
     return "This row has more or fewer cells than its table, so a figure may be under the wrong heading.";
   if (misplacement === "shifted_row")
     return "This row was made while its table had other columns, so a figure may be under the wrong heading.";
+  if (misplacement === "rival_formats")
+    return "It was formatted differently on several computers at once. The first below is what shows.";
   if (misplacement)
     return "Words that were typed elsewhere have landed at the end of a new footnote or row.";
   if (follows_exclusion) return "An edit to it was excluded.";

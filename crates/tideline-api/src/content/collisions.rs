@@ -6,12 +6,13 @@ use axum::{
     response::Response,
 };
 use serde::{Deserialize, Serialize};
-use tideline_core::{self as core, Choice, Dossier, Reversal, Ruling};
+use tideline_core::{self as core, Char, Choice, Dossier, Reversal, Ruling, Spans};
 use utoipa::{IntoParams, ToSchema};
 
 use super::{
     diff,
     misplaced::{Layout, Mending, Misplacement},
+    rival_formats::FormatDispute,
     surveys::Place,
 };
 use crate::{Answer, Kind, Person, Problem, Service, Signed, lookup, service::Desk};
@@ -49,7 +50,7 @@ pub struct Collision {
     pub follows_exclusion: bool,
     /// Whether someone moved it here while another changed it where it was.
     pub follows_move: bool,
-    /// How its words came to be in the wrong place, if that is what is wrong. Its wordings then have no authors.
+    /// What is wrong, if it is the place or the formatting of its words. Only formats then have authors.
     pub misplacement: Option<Misplacement>,
     /// What can be chosen in place of `text`.
     pub wordings: Vec<Wording>,
@@ -97,6 +98,8 @@ pub struct Unchoose {
 enum Settling {
     Choice(Box<Choice>),
     Mending(Mending),
+    /// A format, in the document with this root.
+    Format((Char, Spans)),
 }
 
 /// The collisions in the documents that are not deleted.
@@ -112,6 +115,8 @@ pub(crate) async fn collisions(
         let places = within(surveys.places(dossier), scope.document.as_deref());
         let mut collisions = Collisions::at(dossier, &places);
         Layout::all(dossier, scope.document.as_deref()).for_each(|it| collisions.add(it.marks()));
+        let disputes = FormatDispute::all(dossier, scope.document.as_deref());
+        collisions.add(disputes.iter().map(FormatDispute::describe));
         Ok(Json(collisions))
     };
     service.view(&dossier, list).await
@@ -129,6 +134,10 @@ pub(crate) async fn choose(
     let plan = move |dossier: &Dossier| {
         let mut layouts = Layout::all(dossier, request.document.as_deref());
         let is_named = request.collision.len() >= PLACE_DIGITS;
+        let disputes = FormatDispute::all(dossier, request.document.as_deref());
+        if let Some(format) = FormatDispute::plan(&disputes, &request).filter(|_| is_named) {
+            return format.map(Settling::Format);
+        }
         match is_named.then(|| layouts.find_map(|it| it.plan(&request))).flatten() {
             Some(mending) => mending.map(Settling::Mending),
             None => {
@@ -140,6 +149,7 @@ pub(crate) async fn choose(
         let first = desk.dossier().graph().end();
         let op = desk.sign(|author| match settling {
             Settling::Choice(choice) => author.choose(&choice),
+            Settling::Format((root, spans)) => author.format(root, &[], &spans).map(|()| first),
             Settling::Mending(Mending { root, revision, replaced, formats }) => {
                 author.revise(&[revision])?;
                 author.format(root, &replaced, &formats).map(|()| first)

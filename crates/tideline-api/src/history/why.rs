@@ -142,6 +142,7 @@ fn summary(dossier: &Dossier, op: Op) -> String {
             format!("commented {}", excerpt(text.chars()))
         }
         Effect::Edit(Edit::Seen { .. }) => "noted which colleagues' edits they had seen".into(),
+        Effect::Edit(Edit::Restored(run)) => format!("restored {}", quote(run.copy.clone())),
         Effect::Edit(Edit::Moved(moved)) => format!("moved {}", quote(moved.copy.clone())),
         Effect::Edit(&Edit::Mark { at, .. }) => format!("marked a collision in {}", document(at)),
         Effect::Edit(&Edit::Choose { at, .. }) => {

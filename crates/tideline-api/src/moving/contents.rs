@@ -14,7 +14,10 @@ use tideline_core::{
     Thread, View, limits,
 };
 
-use crate::{Person, content::misplaced::Layout, content::surveys::Place};
+use crate::{
+    Person, content::misplaced::Layout, content::rival_formats::FormatDispute,
+    content::surveys::Place,
+};
 
 /// What follows the name of a document that is copied for the second time.
 const MISSED: &str = " (missed the move)";
@@ -58,7 +61,8 @@ impl Contents {
         let sentences = collisions.iter().map(|it| (it.document.op, dossier.position_of(it.first)));
         let misplaced =
             Layout::all(dossier, None).flat_map(|it| Vec::from_iter(it.faults_of_history()));
-        for (document, at) in sentences.chain(misplaced) {
+        let formats = FormatDispute::all(dossier, None).into_iter().map(|it| it.place());
+        for (document, at) in sentences.chain(misplaced).chain(formats) {
             if let Some(document) = documents.get_mut(&document) {
                 document.collisions.push(at);
             }

@@ -19,7 +19,8 @@ use super::{
     plan::Plan,
 };
 use crate::{
-    Collisions, Person, Problem, Standing, content::misplaced::Layout, content::surveys, excerpt,
+    Collisions, Person, Problem, Standing, content::misplaced::Layout,
+    content::rival_formats::FormatDispute, content::surveys, excerpt,
 };
 
 /// What an act would change, as far as this peer knows.
@@ -126,6 +127,8 @@ impl Consequences {
         if !flipped.is_empty() {
             Layout::all(&plan.after, None)
                 .for_each(|it| collisions.add(it.marks_since(plan.before)));
+            let disputes = FormatDispute::since(&plan.after, plan.before);
+            collisions.add(disputes.iter().map(FormatDispute::describe));
         }
         Ok(Self { collisions, ..consequences })
     }

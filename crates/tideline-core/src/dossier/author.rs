@@ -1,12 +1,15 @@
 //! Signing operations with the links that an honest author supplies.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use super::{
     Act, Batch, Deed, Dossier, Draft, NextLinks, Recorder, Splice, next_links::LastSigned,
 };
 use crate::{
-    After, Anchor, Char, Edit, Key, Links, Log, Op, Permission, Proof, Refusal, Signer,
+    After, Anchor, Attribute, Char, Edit, Key, Links, Log, Op, Permission, Proof, Refusal, Signer,
     error::require,
     graph::{Cut, Graph},
     limits,
@@ -31,6 +34,8 @@ pub struct Author<'a> {
     recorder: Recorder,
     /// The characters that [`Author::insert`] has signed, in order.
     inserted: Vec<Range<Char>>,
+    /// The last format of each attribute that has been signed, by the root of its document.
+    pub(super) formats: BTreeMap<(Char, Attribute), Op>,
 }
 
 impl Dossier {
@@ -82,6 +87,7 @@ impl Dossier {
             shared: Cut::default(),
             recorder,
             inserted: Vec::new(),
+            formats: BTreeMap::new(),
         };
         author.claim_lapsed(linked);
         author

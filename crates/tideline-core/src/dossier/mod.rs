@@ -54,7 +54,7 @@ pub use decide::Load;
 pub use difference::{Deleters, Difference};
 pub use draft::{Deed, Draft};
 pub use exhibits::Exhibit;
-pub use formatting::{Formatting, Reformatting, Replaced, Span, Spans};
+pub use formatting::{Formatting, Reformatting, Replaced, RivalFormats, Span, Spans};
 pub use inheritance::{Inheritance, Source};
 pub use missed_removals::MissedRemoval;
 pub use moving::{Doubt, Origin, Pointer};

@@ -7,7 +7,7 @@ use std::{
 
 use super::{
     Author, Dossier, Reformatting, Spans, View,
-    collision::{RestorationNotes, RestoredSentence},
+    collision::{RestorationNotes, RestoredPart},
     formatting::CopyFormatting,
 };
 use crate::{
@@ -215,8 +215,6 @@ impl Dossier {
     /// ```
     pub fn plan_restoration(&self, passages: &[Passage]) -> Restoration {
         let mut formatting = CopyFormatting::new(self);
-        let texts: usize = passages.iter().map(|it| it.parts.len()).sum();
-        let noted = (limits::RESTORED_SENTENCES_NOTED / texts.max(1)).max(1);
         let plan = |Passage { author, inserted, deleted, parts, .. }: &Passage| {
             let insertions = parts.iter().map(|(left, indexes)| {
                 let chars = &inserted[indexes.clone()];
@@ -224,7 +222,7 @@ impl Dossier {
                     left: *left,
                     anchor: self.anchor_between(*left, Some(chars[0])),
                     text: self.spell(chars),
-                    sentences: self.restored_sentences(chars, noted),
+                    parts: self.restored_parts(chars),
                     spans: formatting.of(Some(*author), *left, chars),
                 }
             });
@@ -304,7 +302,7 @@ struct RestoredText {
     left: Char,
     anchor: Anchor,
     text: String,
-    sentences: Vec<RestoredSentence>,
+    parts: Vec<RestoredPart>,
     spans: Spans,
 }
 
@@ -316,16 +314,16 @@ impl Author<'_> {
         for RestoredPassage { deleted, insertions } in &restoration.passages {
             // The deletion comes last, so that whoever reads the text as of it sees the copy.
             let (mut copies, mut cut) = (Vec::new(), None);
-            for RestoredText { left, anchor, text, sentences, spans } in insertions {
-                copies.push((sentences, self.graph().char_count()));
+            for RestoredText { left, anchor, text, parts, spans } in insertions {
+                copies.push((parts, self.graph().char_count()));
                 self.insert(*anchor, text)?;
                 self.format_copy(*left, text.chars().count() as u32, spans)?;
             }
             for ranges in deleted.chunks(limits::DELETE_RANGES) {
                 cut = Some(self.edit(&Edit::Delete { ranges: ranges.into() })?);
             }
-            for (sentences, start) in copies {
-                cut.map_or(Ok(()), |cut| self.note_restored(sentences, start, cut))?;
+            for (parts, start) in copies {
+                cut.map_or(Ok(()), |cut| self.note_restored(parts, start, cut))?;
             }
         }
         Ok(())

@@ -160,7 +160,9 @@ impl<'a> Piece<'a> {
     /// mark, the note of a move, or a choice that settles no mark.
     pub fn is_note(&self) -> bool {
         match self.effect() {
-            Effect::Edit(Edit::Seen { .. } | Edit::Mark { .. } | Edit::Moved(_)) => true,
+            Effect::Edit(
+                Edit::Seen { .. } | Edit::Mark { .. } | Edit::Moved(_) | Edit::Restored(_),
+            ) => true,
             Effect::Edit(Edit::Choose { marks, .. }) => marks.is_empty(),
             _ => false,
         }

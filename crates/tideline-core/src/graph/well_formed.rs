@@ -162,6 +162,14 @@ impl Graph {
                 require(is_placed, "a move must be from text, and to text of one insertion")?;
                 self.check_edits(&[moved.cut])
             }
+            Edit::Restored(run) => {
+                let source = run.first..run.last.saturating_add(1);
+                let is_placed = source.len() == run.copy.len()
+                    && self.is_within_one_insertion(&source)
+                    && self.is_within_one_insertion(&run.copy);
+                require(is_placed, "a restored run must be from one insertion, and to one")?;
+                self.check_edits(&[run.cut])
+            }
             Edit::Seen { tips, .. } => self.check_edits(tips),
             Edit::Mark { at, sides: edits } | Edit::Choose { at, marks: edits, .. } => {
                 require(self.is_text(*at), "a mark or a choice must be anchored in text")?;

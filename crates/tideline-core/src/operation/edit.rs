@@ -171,6 +171,9 @@ pub enum Edit {
     Format(Format),
     /// Says that some text which its author pasted is text which they cut. It changes no text.
     Moved(Move),
+    /// Says the same of a run of sentences that its author restored, letter for letter. Its source
+    /// lies within one insertion too. It matters only if a colleague restores them as well.
+    Restored(Move),
 }
 
 /// Where a sentence, or part of one, was moved from and to.
@@ -245,12 +248,12 @@ impl Edit {
                 let text = if let Self::Choose { text, .. } = self { Some(text) } else { None };
                 out.put_option(text, |text, out| out.put(text));
             }
-            Self::Moved(Move { first, last, cut, copy }) => {
-                out.put_byte(8);
-                links.char(*first, out);
-                links.char(*last, out);
-                links.op(*cut, out);
-                encode_range(copy, links, out);
+            Self::Moved(moved) | Self::Restored(moved) => {
+                out.put_byte(if matches!(self, Self::Moved(_)) { 8 } else { 10 });
+                links.char(moved.first, out);
+                links.char(moved.last, out);
+                links.op(moved.cut, out);
+                encode_range(&moved.copy, links, out);
             }
             Self::Format(format) => {
                 out.put_byte(9);
@@ -292,12 +295,11 @@ impl Edit {
                     None => Self::Mark { at, sides: ops },
                 }
             }
-            8 => Self::Moved(Move {
-                first: links.char(from)?,
-                last: links.char(from)?,
-                cut: links.op(from)?,
-                copy: range(links, from)?,
-            }),
+            kind @ (8 | 10) => {
+                let (first, last) = (links.char(from)?, links.char(from)?);
+                let moved = Move { first, last, cut: links.op(from)?, copy: range(links, from)? };
+                if kind == 8 { Self::Moved(moved) } else { Self::Restored(moved) }
+            }
             9 => Self::Format(Format::decode(links, from)?),
             _ => return Err(Malformed::Unknown("kind of edit").into()),
         })
@@ -321,6 +323,7 @@ impl Edit {
             | Self::Set { .. }
             | Self::Seen { .. }
             | Self::Moved(_)
+            | Self::Restored(_)
             | Self::Mark { .. }
             | Self::Choose { .. } => None,
         }
@@ -341,7 +344,9 @@ impl Edit {
                 (text_bytes, limits::NAME_BYTES, "a name")
             }
             Self::Format(_) => (text_bytes, limits::FORMAT_BYTES, "a format"),
-            Self::Moved(moved) => (moved.copy.len(), limits::COPY_CHARS, "a move"),
+            Self::Moved(moved) | Self::Restored(moved) => {
+                (moved.copy.len(), limits::COPY_CHARS, "a move")
+            }
             Self::Seen { tips, forgotten } => {
                 (tips.len() + forgotten.len(), limits::SEEN_LINKS, "a record")
             }

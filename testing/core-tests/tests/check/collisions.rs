@@ -107,6 +107,10 @@ fn two_changes_to_one_sentence_collide_and_each_choice_gives_its_authors_text() 
             "Der Mieter zahlt die Kaution an uns,\nHale und Sohn.",
             [("zahlt", "gab"), ("Sohn", "Co")],
         ),
+        (
+            "NO PARTY ACCEPTS LIABILITY ABOVE 400\nPOUNDS (OR ITS WORTH IN GOODS)\nAFTER MAY.",
+            [("NO", "EACH"), ("AFTER", "BEFORE")],
+        ),
         ("The tenant shall\nrepair the roof.", [("shall", "may"), ("repair", "sell")]),
     ];
     for (seed, (text, edits)) in seeds(4).flat_map(|seed| cases.map(|case| (seed, case))) {
@@ -202,14 +206,29 @@ fn cutting_a_marked_sentence_between_its_disputed_words_leaves_both_marked() -> 
 
 #[test]
 fn the_items_of_a_list_stay_apart_and_a_line_that_comes_to_run_on_is_not_marked() -> Result<()> {
-    let [mut ann, mut bob, mut cy] =
-        team(0, "Repair of the roof and the gutter\nRent of the flat")?;
+    let [mut ann, mut bob, mut cy] = team(
+        0,
+        "Repair of the roof\nRent of the flat and the garden;\nUse of the yard and the shed\n- Keys",
+    )?;
     ann.type_over("Repair", "Sale")?;
     bob.type_over("flat", "shop")?;
+    ann.type_over("yard", "lane")?;
+    bob.type_over("Keys", "Locks")?;
     meet([&mut ann, &mut bob, &mut cy])?;
     assert_eq!(cy.wordings(), NONE);
     cy.splice(5, 0, "is ")?;
     assert_eq!(cy.wordings(), NONE);
+    Ok(())
+}
+
+#[test]
+fn a_wrapped_sentence_is_one_though_its_first_line_could_be_an_item_of_a_list() -> Result<()> {
+    let [mut ann, mut bob, _] =
+        team(0, "The tenant owes the deposit and pays\nHarbour if the roof leaks.")?;
+    ann.type_over("owes", "never owes")?;
+    bob.type_over("leaks", "never leaks")?;
+    meet([&mut ann, &mut bob])?;
+    assert!(!ann.wordings().is_empty(), "the double negative is unmarked");
     Ok(())
 }
 
@@ -464,6 +483,31 @@ fn a_settled_sentence_stays_so_until_it_collides_again() -> Result<()> {
 }
 
 #[test]
+fn a_choice_in_one_sentence_does_not_reopen_the_next_which_was_settled_meanwhile() -> Result<()> {
+    let text =
+        "The berth costs 500 a month. The shed costs 500 a month. The quay costs 500 a month.";
+    let [mut ann, mut bob, mut cy] = team(0, text)?;
+    for _ in 0..3 {
+        ann.type_over("500", "900")?;
+        bob.type_over("month", "year")?;
+    }
+    meet([&mut ann, &mut bob, &mut cy])?;
+    for (anns, cys, wording) in [(1, 0, 0), (1, 0, 1), (1, 2, 0), (1, 2, 1), (2, 1, 0), (2, 1, 1)] {
+        let (mut ann, mut cy) = (ann.clone(), cy.clone());
+        for (chooser, index) in [(&mut ann, anns), (&mut cy, cys)] {
+            let collision = chooser.dossier.collisions().remove(index);
+            chooser.rule(&collision, Ruling::Wording(&collision.wordings[wording]))?;
+        }
+        meet([&mut ann, &mut cy])?;
+        assert_eq!(ann.wordings().len(), 1, "{anns} and {cys}: {:?}", ann.wordings());
+        ann.choose(None)?;
+        ann.type_over("shed", "hut")?;
+        assert_eq!(ann.wordings(), NONE);
+    }
+    Ok(())
+}
+
+#[test]
 fn a_third_side_is_offered_whether_it_arrives_before_a_choice_or_after() -> Result<()> {
     for seed in seeds(8) {
         let [mut ann, mut bob, mut cy] = team(seed, PRICE)?;
@@ -646,8 +690,8 @@ fn replicas_with_the_same_operations_find_the_same_collisions() -> Result<()> {
 #[test]
 fn random_choices_do_as_shown_and_agree_in_any_order_of_arrival() -> Result<()> {
     let mut choices = 0;
-    // The last four sessions each once failed.
-    for seed in seeds(100).chain([929, 1385, 1882, 2877]) {
+    // The last sessions each once failed.
+    for seed in seeds(100).chain([929, 1385, 1882, 2877, 3826, 10406, 10620, 10944]) {
         let dice = &mut ChaCha8Rng::seed_from_u64(seed);
         let mut writers = Vec::from(team(seed, LEASE)?);
         writers.push(writers[0].clone());

@@ -145,3 +145,83 @@ fn a_clause_that_stood_twice_is_offered_if_two_people_each_delete_one_copy() -> 
     }
     Ok(())
 }
+
+#[test]
+fn a_loss_is_marked_however_many_sentences_are_written_into_it() -> Result<()> {
+    for sentences in [0, 5, 2 * limits::CUT_SENTENCES] {
+        let [mut ann, mut ben, _] = team(0, &lease())?;
+        ann.type_over("tenant ", "")?;
+        ann.type_over("sublet ", "")?;
+        ben.type_over("sublet ", "")?;
+        meet([&mut ann, &mut ben])?;
+        assert_eq!(ann.wordings().len(), 1);
+        let mut survey = Survey::of(&ann.dossier);
+        let at = ann.text().find("not").context("no such text")? as u32;
+        ann.splice(at, 0, &"Go on. ".repeat(sentences))?;
+        survey.update(&ann.dossier);
+        assert_eq!(survey.places().count(), 1, "{sentences} sentences");
+        ann.choose(None)?;
+        assert_eq!(ann.wordings(), NONE);
+    }
+    Ok(())
+}
+
+/// Ann and Ben, once each has restored Dee's passage while apart, and they have met.
+fn restored_twice(write: impl Fn(&mut Writer) -> Result<()>) -> Result<[Writer; 2]> {
+    let [mut ann, mut ben, mut dee] = team(0, "Terms.\n")?;
+    write(&mut dee)?;
+    ann.remove(&dee)?;
+    meet([&mut ann, &mut ben, &mut dee])?;
+    ann.restore_all(&dee)?;
+    ben.restore_all(&dee)?;
+    let mut survey = Survey::of(&ann.dossier);
+    assert_eq!(survey.places().count(), 0);
+    meet([&mut ann, &mut ben])?;
+    survey.update(&ann.dossier);
+    assert!(survey.places().eq(Survey::of(&ann.dossier).places()));
+    Ok([ann, ben])
+}
+
+#[test]
+fn all_of_a_long_passage_that_two_people_restore_is_marked() -> Result<()> {
+    // The last is longer than one note can stand for, and the typed one is in no one insertion.
+    for (sentences, is_typed) in [(300, false), (20, true), (500, false)] {
+        let passage = CLAUSE.repeat(sentences);
+        let [ann, _] = restored_twice(|dee| match is_typed {
+            true => dee.type_word(7, &passage, false),
+            false => dee.splice(7, 0, &passage),
+        })?;
+        let marked = Survey::of(&ann.dossier).places().count();
+        assert_eq!(marked, 2 * sentences, "the end of the passage stands twice, unmarked");
+    }
+    Ok(())
+}
+
+#[test]
+fn each_sentence_of_a_long_passage_that_stands_twice_is_settled_by_itself() -> Result<()> {
+    const SENTENCES: usize = 30;
+    let passage = String::from_iter((0..SENTENCES).map(|it| format!("Clause {it} holds. ")));
+    let [mut ann, mut ben] = restored_twice(|dee| dee.splice(7, 0, &passage))?;
+    let mut survey = Survey::of(&ann.dossier);
+    let mut marked = |writer: &Writer| {
+        survey.update(&writer.dossier);
+        assert!(survey.places().eq(Survey::of(&writer.dossier).places()));
+        survey.places().count()
+    };
+    for (index, chooser) in [(20, &mut ann), (SENTENCES + 20, &mut ben)] {
+        let collision = chooser.dossier.collisions().remove(index);
+        chooser.rule(&collision, Ruling::Wording(&collision.wordings[0]))?;
+        assert_eq!(chooser.text().matches("Clause 20 ").count(), 1);
+    }
+    assert_eq!(marked(&ann), 2 * SENTENCES - 2);
+    ann.choose(None)?;
+    assert_eq!(marked(&ann), 2 * SENTENCES - 3);
+
+    // Each has deleted the copy that the other meant to keep.
+    meet([&mut ann, &mut ben])?;
+    marked(&ann);
+    ann.choose_with("Clause 20 holds.")?;
+    marked(&ann);
+    assert_eq!(ann.text().matches("Clause 20 ").count(), 1);
+    Ok(())
+}

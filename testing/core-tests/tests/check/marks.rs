@@ -17,10 +17,43 @@ use crate::{
 
 const STEPS: usize = 40;
 
+/// Something that a writer does, given a colleague and the one who is removed.
+type Action = fn(&mut Writer, &Writer, &Writer, &mut ChaCha8Rng) -> Result<()>;
+
 #[test]
 fn marks_are_the_same_in_any_order_of_arrival_and_without_the_excluded_work() -> Result<()> {
+    play_sessions(seeds(100), act_at_random)
+}
+
+#[test]
+fn so_are_the_marks_of_rewritten_sentences_and_of_long_passages_that_are_restored() -> Result<()> {
+    // The last two sessions once failed.
+    play_sessions(seeds(25).chain([10137, 11193]), |writer, other, removed, dice| {
+        let is_removed = writer.signer.key() == removed.signer.key();
+        let has_passages = !writer.dossier.excluded_passages(removed.signer.key()).is_empty();
+        match dice.random_range(0..4) {
+            _ if !writer.may_edit() => writer.hear(other),
+            0 | 1 if is_removed && writer.text().len() < 300 => {
+                let passage = String::from_iter((0..12).map(|it| format!("Go on {it}. ")));
+                writer.splice(dice.random_range(0..=writer.text().len() as u32), 0, &passage)
+            }
+            0 if has_passages => writer.restore_all(removed),
+            1 => rewrite_at_random(writer, dice),
+            2 => writer.hear(other),
+            _ => act_at_random(writer, other, removed, dice),
+        }
+    })
+}
+
+impl Writer {
+    fn may_edit(&self) -> bool {
+        self.dossier.permissions().roster.role(self.signer.key()).is_some()
+    }
+}
+
+fn play_sessions(seeds: impl Iterator<Item = u64>, act: Action) -> Result<()> {
     let mut marks = 0;
-    for seed in seeds(100) {
+    for seed in seeds {
         let dice = &mut ChaCha8Rng::seed_from_u64(seed);
         let [ann, bob, cy] = team(seed, LEASE)?;
         let (blank, mut writers) = (ann.clone(), [ann, bob.clone(), cy, bob]);
@@ -30,7 +63,7 @@ fn marks_are_the_same_in_any_order_of_arrival_and_without_the_excluded_work() ->
             if step == removal {
                 writers[0].remove(&cy)?;
             }
-            act_at_random(&mut writers[dice.random_range(0..4)], &other, &cy, dice)?;
+            act(&mut writers[dice.random_range(0..4)], &other, &cy, dice)?;
             survey.update(&writers[0].dossier);
             assert!(survey.places().eq(Survey::of(&writers[0].dossier).places()), "seed {seed}");
         }
@@ -51,7 +84,11 @@ fn marks_are_the_same_in_any_order_of_arrival_and_without_the_excluded_work() ->
             assert_eq!(portable(&copy), portable(whole), "seed {seed}, {name}");
         }
         marks += whole.collisions().len();
-        (0..STEPS).try_for_each(|_| choose_at_random(&mut writers[0], dice))?;
+        for _ in 0..STEPS.max(whole.collisions().len()) {
+            choose_at_random(&mut writers[0], dice)?;
+            survey.update(&writers[0].dossier);
+            assert!(survey.places().eq(Survey::of(&writers[0].dossier).places()), "seed {seed}");
+        }
         assert_eq!(writers[0].dossier.collisions(), [], "seed {seed}");
     }
     assert!(marks > 0, "the sessions must make some collisions");
@@ -62,12 +99,11 @@ fn act_at_random(
     writer: &mut Writer,
     other: &Writer,
     removed: &Writer,
-    dice: &mut impl Rng,
+    dice: &mut ChaCha8Rng,
 ) -> Result<()> {
-    let may_edit = writer.dossier.permissions().roster.role(writer.signer.key()).is_some();
     match dice.random_range(0..10) {
         0..3 => writer.hear(other),
-        _ if !may_edit => Ok(()),
+        _ if !writer.may_edit() => Ok(()),
         3 | 4 => choose_at_random(writer, dice),
         5 if !writer.dossier.excluded_passages(removed.signer.key()).is_empty() => {
             writer.restore_all(removed)
@@ -82,6 +118,20 @@ fn choose_at_random(writer: &mut Writer, dice: &mut impl Rng) -> Result<()> {
     let Some(collision) = collisions.choose(dice) else { return Ok(()) };
     let ruling = collision.wordings.choose(dice).map_or(Ruling::MERGED, Ruling::Wording);
     writer.rule(collision, ruling).map(drop)
+}
+
+/// Cuts a sentence, and types or pastes it elsewhere with a word changed.
+fn rewrite_at_random(writer: &mut Writer, dice: &mut impl Rng) -> Result<()> {
+    let text = writer.text();
+    let sentences = Vec::from_iter(text.split_inclusive(". "));
+    let Some(&sentence) = sentences.choose(dice) else { return Ok(()) };
+    writer.type_over(sentence, "")?;
+    let (at, rewritten) =
+        (dice.random_range(0..=writer.text().len() as u32), sentence.replacen(' ', " now ", 1));
+    match dice.random_bool(0.5) {
+        true => writer.type_word(at, &rewritten, false),
+        false => writer.splice(at, 0, &rewritten),
+    }
 }
 
 /// Replaces a stretch in each half of the text, in one change.

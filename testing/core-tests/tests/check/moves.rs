@@ -1,7 +1,7 @@
 //! What a colleague does to a sentence follows it when it is moved.
 
 use anyhow::{Context, Result};
-use tideline_core::{Revision, Ruling, Survey};
+use tideline_core::{Revision, Ruling, Survey, limits};
 
 use crate::{
     collisions::{LEASE, NONE, meet, outcomes, team},
@@ -99,6 +99,71 @@ fn a_clause_that_one_deletes_while_another_types_it_out_elsewhere_is_marked() ->
             assert_eq!(ann.wordings(), NONE);
         }
     }
+    Ok(())
+}
+
+#[test]
+fn a_clause_that_one_deletes_while_another_rewrites_it_elsewhere_is_marked() -> Result<()> {
+    let clause = "The tenant shall not sublet the flat. ";
+    let rewrites = [
+        "The tenant shall not sublet the shop. ",
+        "A tenant shall not sublet the flat again. ",
+        "The flat may not be sublet by the tenant. ",
+        "The tenant shall not sublet the flat \n\n",
+    ];
+    let ways: [fn(&mut Writer, &str) -> Result<()>; 3] = [
+        |ann, text| ann.type_word(0, text, false),
+        |ann, text| ann.splice(0, 0, text),
+        // Other typing comes first, and the page then sends a few keystrokes at a time.
+        |ann, text| {
+            ann.type_over("Rent", "Some of the money that everyone thinks of as rent")?;
+            let mut parts =
+                (0..text.len()).step_by(3).map(|at| (at, &text[at..text.len().min(at + 3)]));
+            parts.try_for_each(|(at, part)| ann.splice(at as u32, 0, part))
+        },
+    ];
+    for (rewrite, way) in rewrites.into_iter().flat_map(|it| ways.map(|way| (it, way))) {
+        for is_cut_first in [true, false] {
+            let [mut ann, mut bob, _] =
+                team(0, &format!("Rent is due. {clause}Pets are allowed."))?;
+            if is_cut_first {
+                ann.type_over(clause, "")?;
+            }
+            way(&mut ann, rewrite)?;
+            if !is_cut_first {
+                ann.type_over(clause, "")?;
+            }
+            assert_eq!(ann.wordings(), NONE);
+            bob.type_over(clause, "")?;
+            meet([&mut ann, &mut bob])?;
+            assert_eq!(ann.wordings(), [[""]], "the deleted clause is back, unmarked: {rewrite}");
+            ann.choose(Some(""))?;
+            assert!(ann.wordings().is_empty() && !ann.text().contains("sublet"), "{}", ann.text());
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn two_who_delete_a_clause_get_no_mark_though_one_writes_another_that_begins_alike() -> Result<()> {
+    let [mut ann, mut bob, _] = team(0, LEASE)?;
+    ann.type_over(ROOF, "")?;
+    ann.type_word(0, "The tenant shall keep no dogs, cats or other animals.", false)?;
+    bob.type_over(ROOF, "")?;
+    meet([&mut ann, &mut bob])?;
+    assert_eq!(ann.wordings(), NONE);
+    Ok(())
+}
+
+#[test]
+fn a_clause_that_waited_long_on_the_clipboard_has_still_moved() -> Result<()> {
+    let [mut ann, mut bob, _] = team(0, LEASE)?;
+    ann.type_over(ROOF, "")?;
+    ann.type_word(0, &"Go on. ".repeat(limits::MOVE_EDITS as usize / 6), false)?;
+    ann.splice(ann.text().len() as u32, 0, &format!(" {ROOF}"))?;
+    bob.type_over(ROOF, "")?;
+    meet([&mut ann, &mut bob])?;
+    assert_eq!(ann.wordings(), [[""]]);
     Ok(())
 }
 

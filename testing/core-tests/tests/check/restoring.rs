@@ -1,9 +1,11 @@
 //! Excluded work is restored whole, and once.
 
 use anyhow::Result;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use tideline_core::{Attribute, Span, Spans};
 
-use crate::writer::Writer;
+use crate::{seeds, writer::Writer};
 
 /// Ann, and Dee, whom she has removed, and who knows nothing of it.
 fn after_a_removal() -> Result<[Writer; 2]> {
@@ -123,5 +125,38 @@ fn an_excluded_format_on_text_that_counts_is_a_passage_and_is_restored_once() ->
     assert_eq!(Vec::from_iter(ends.map(|it| ann.dossier.position_of(it))), [8, 10]);
     restore(&mut ann, &dee)?;
     assert_eq!(ann.dossier.now().spans(root), struck);
+    Ok(())
+}
+
+#[test]
+fn restored_words_are_struck_through_just_where_their_author_had_them_so() -> Result<()> {
+    let struck = |it: &Writer| it.dossier.now().spans(it.dossier.now().documents()[0].root);
+    for seed in seeds(200) {
+        let dice = &mut ChaCha8Rng::seed_from_u64(seed);
+        let [mut ann, mut dee] = after_a_removal()?;
+        for _ in 0..dice.random_range(2..8) {
+            let at = dice.random_range(0..dee.text().len() as u32);
+            let slots = at + 1..dice.random_range(at + 1..=dee.text().len() as u32) + 1;
+            let spans = vec![Span { attribute: Attribute::STRIKE, slots, value: 0 }];
+            match dice.random_range(0..3) {
+                0 => dee.splice(at, dice.random_range(0..2), "900")?,
+                kind => dee.format(&Spans { values: vec!["1".repeat(kind - 1)], spans })?,
+            }
+        }
+        ann.hear(&dee)?;
+        // Passages are restored all at once, or one at a time in any order.
+        for _ in 0..if seed % 2 == 0 { 1 } else { 20 } {
+            let mut passages = ann.dossier.excluded_passages(dee.signer.key());
+            if seed % 2 == 1 && !passages.is_empty() {
+                passages = vec![passages.remove(dice.random_range(0..passages.len()))];
+            }
+            let plan = ann.dossier.plan_restoration(&passages);
+            let mut author = ann.dossier.author(&ann.signer, 0);
+            author.restore(&plan)?;
+            author.seal()?.commit();
+        }
+        assert_eq!((ann.text(), struck(&ann)), (dee.text(), struck(&dee)), "seed {seed}");
+        assert_eq!(ann.dossier.excluded_passages(dee.signer.key()), [], "seed {seed}");
+    }
     Ok(())
 }

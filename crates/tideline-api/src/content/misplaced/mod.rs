@@ -23,7 +23,7 @@ use crate::{Kind, Problem};
 /// The editor shows a row with more cells than this as a plain paragraph.
 const MOST_CELLS: usize = 63;
 
-/// How words have come to be in the wrong place.
+/// What is wrong with words that read as someone wrote them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Misplacement {
@@ -33,6 +33,8 @@ pub enum Misplacement {
     ShiftedRow,
     /// They were typed where someone else was beginning a footnote or a row, and are now inside it.
     StrayText,
+    /// Two people formatted them differently at once. Each wording ends with its format, in brackets.
+    RivalFormats,
 }
 
 /// A paragraph that is a row or the text of a footnote.

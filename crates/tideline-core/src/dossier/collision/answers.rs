@@ -63,9 +63,9 @@ impl Inquiry<'_> {
     /// signs them again.
     fn settled_marks(&self) -> Vec<(usize, Op)> {
         let (dossier, graph) = (self.stretch.dossier, &self.stretch.dossier.graph);
-        let (mut settled, open): (Vec<_>, Vec<_>) =
-            self.firm_marks().partition(|it| dossier.is_settled(it.1));
-        let reopened = BTreeSet::from_iter(open.into_iter().map(|it| dossier.sides_of(it.1)));
+        let mut settled = Vec::from_iter(self.firm_marks().filter(|it| dossier.is_settled(it.1)));
+        let open = self.unsettled_marks().into_iter();
+        let reopened = BTreeSet::from_iter(open.map(|it| dossier.sides_of(it.1)));
         settled.retain(|it| !reopened.contains(&dossier.sides_of(it.1)));
         settled.sort_by_cached_key(|it| (Reverse(graph.position(it.1).1), graph.id(it.1)));
         settled

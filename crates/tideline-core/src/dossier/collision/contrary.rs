@@ -18,6 +18,15 @@ use crate::{
     limits,
 };
 
+/// A copy that begins at a cell, with the note that says so.
+struct NotedCopy {
+    cell: usize,
+    note: Op,
+    moved: Move,
+    /// The other copies of the same text that are gone, each after the id of its note.
+    twins: Vec<(OpId, Move)>,
+}
+
 impl Inquiry<'_> {
     /// The choices here that changed the text: the cell of each, its last change, and what it chose.
     pub fn choices(&self) -> impl Iterator<Item = (usize, Op, &Fingerprint)> {
@@ -61,15 +70,21 @@ impl Inquiry<'_> {
         reader: &mut Reader,
     ) {
         let Stretch { dossier, chars, .. } = self.stretch;
-        for (cell, note, moved) in
-            self.copies().filter(|it| dossier.first_letter(&it.2.copy).is_none())
-        {
-            // Of each pair, only the one that comes first is marked.
-            let is_first =
-                |id, twin: &Move| (moved.first, dossier.graph.id(note)) < (twin.first, id);
-            let twins = dossier.vanished_twins(moved).filter(|&(id, twin)| is_first(id, twin));
-            let others = Vec::from_iter(twins.map(|it| dossier.deletions_of(it.1, reader)));
-            if others.is_empty() || !dossier.has_vanished(moved) {
+        for NotedCopy { cell, note, moved, twins } in self.copies(reader) {
+            if !dossier.has_vanished(&moved) {
+                continue;
+            }
+            // Of each pair, only the one that comes first is marked. A single sentence does not know of
+            // its twin in a run, so there it is the run's that is marked.
+            let is_run = dossier.move_of(note).is_none();
+            let is_first = |(id, twin): &&(OpId, Move)| {
+                (moved.first, dossier.graph.id(note)) < (twin.first, *id)
+                    || is_run
+                        && dossier.moves_out_of(twin.first..twin.first + 1).any(|it| it.0 == *id)
+            };
+            let twins = twins.iter().filter(is_first);
+            let others = Vec::from_iter(twins.map(|it| dossier.deletions_of(&it.1, reader)));
+            if others.is_empty() {
                 continue;
             }
             let knew_of = |some: &[Op], others: &[Op]| {
@@ -77,16 +92,15 @@ impl Inquiry<'_> {
                     .first()
                     .is_none_or(|&other| some.iter().any(|&it| dossier.had_seen(it, other)))
             };
-            let is_lost = match dossier
-                .deletions_of(moved, reader)
-                .zip(Option::<Vec<_>>::from_iter(others))
-            {
-                Some((own, others)) => {
-                    others.iter().any(|other| !knew_of(&own, other) && !knew_of(other, &own))
-                        && own.iter().any(|&it| !answers.cover([it; 2], cell))
-                }
-                None => !answers.cover([note; 2], cell),
-            };
+            let is_lost =
+                match dossier.deletions_of(&moved, reader).zip(Option::<Vec<_>>::from_iter(others))
+                {
+                    Some((own, others)) => {
+                        others.iter().any(|other| !knew_of(&own, other) && !knew_of(other, &own))
+                            && own.iter().any(|&it| !answers.cover([it; 2], cell))
+                    }
+                    None => !answers.cover([note; 2], cell),
+                };
             if is_lost {
                 let end = dossier.text.address(moved.copy.end - 1);
                 let length = chars[cell..].partition_point(|&it| dossier.text.address(it) <= end);
@@ -98,21 +112,30 @@ impl Inquiry<'_> {
     /// The deletions of the twins of the copies here, for a choice to record that it knew of them.
     pub fn deletions_of_twins(&self, reader: &mut Reader) -> Vec<(BranchId, Contribution)> {
         let dossier = self.stretch.dossier;
-        let twins = self.copies().flat_map(|it| dossier.vanished_twins(it.2));
-        let deletions = twins.filter_map(|it| dossier.deletions_of(it.1, reader)?.first().copied());
-        let contribution = |op| {
-            let (branch, seq) = dossier.graph.position(op);
-            (branch, Contribution { last_counted: Some((seq, op)), first_excluded: None })
-        };
-        deletions.map(contribution).collect()
+        let twins = self.copies(reader).into_iter().flat_map(|it| it.twins);
+        let deletions =
+            twins.filter_map(|it| dossier.deletions_of(&it.1, reader)?.first().copied());
+        deletions.map(|op| Contribution::of(dossier, op)).collect()
     }
 
-    /// The moves whose copies begin here, each after its cell and its note.
-    fn copies(&self) -> impl Iterator<Item = (usize, Op, &Move)> {
+    /// The copies that begin here.
+    fn copies(&self, reader: &mut Reader) -> Vec<NotedCopy> {
         let Stretch { dossier, chars, notes, .. } = self.stretch;
-        notes.iter().filter(|it| self.own.contains(&it.0)).filter_map(|&(cell, note)| {
-            Some((cell, note, dossier.move_of(note).filter(|it| it.copy.start == chars[cell])?))
-        })
+        let single =
+            notes.iter().filter(|it| self.own.contains(&it.0)).filter_map(|&(cell, note)| {
+                let moved = dossier.move_of(note).filter(|it| it.copy.start == chars[cell])?;
+                let twins =
+                    dossier.vanished_twins(moved).map(|(id, it)| (id, it.clone())).collect();
+                Some(NotedCopy { cell, note, moved: moved.clone(), twins })
+            });
+        let parts = self.restored_in(&self.own, reader).into_iter().filter_map(|(note, moved)| {
+            let cell = self.stretch.cell_from(moved.copy.start);
+            let mut twins = dossier.restored_twins(&moved);
+            twins.retain(|it| dossier.has_vanished(&it.1));
+            let is_here = self.own.contains(&cell) && chars[cell] == moved.copy.start;
+            is_here.then_some(NotedCopy { cell, note, moved, twins })
+        });
+        single.chain(parts).collect()
     }
 }
 
@@ -143,7 +166,7 @@ impl Dossier {
     }
 
     /// Whether the copy of a move has been deleted, and not just moved on.
-    fn has_vanished(&self, Move { copy, .. }: &Move) -> bool {
+    pub(super) fn has_vanished(&self, Move { copy, .. }: &Move) -> bool {
         self.first_letter(copy).is_none() && self.moves_out_of(copy.clone()).next().is_none()
     }
 

@@ -43,9 +43,13 @@ impl Inquiry<'_> {
         let mut rows = Vec::from_iter(stretch.rows_in(&self.cells).filter(|it| it.counts));
         rows.sort_by_cached_key(|it| (it.seq, graph.id(it.op), it.cells.start));
         let (mut authors, contributions) = (BTreeSet::new(), stretch.contributions(&self.cells));
+        let excluded = stretch.branches.iter().zip(contributions);
+        let excluded =
+            excluded.filter_map(|(&id, it)| Some(graph.branch(id).op_at(it.first_excluded?)));
+        let excluded = Vec::from_iter(excluded);
         rows.retain(|it| {
             !authors.contains(&graph.author(it.op))
-                && stretch.sight(it.op).sees_excluded(&contributions)
+                && excluded.iter().any(|&first| stretch.dossier.had_seen(it.op, first))
                 && authors.insert(graph.author(it.op))
         });
         let firsts = rows.iter().filter_map(|it| it.during(it.seq..it.seq + 1));
@@ -61,6 +65,9 @@ impl Inquiry<'_> {
     /// The sides of the collisions that doubters typed in, if any did. This needs a wide stretch.
     pub fn doubted_sides(&self) -> Option<Vec<Op>> {
         self.doubts().next()?;
+        if self.doubts().nth(limits::DOUBTS_READ).is_some() {
+            return Some(Vec::new());
+        }
         let timeline = Timeline::of(self.stretch, &self.surroundings);
         let unclear = self.doubts().filter_map(|(cell, doubt)| {
             let sight = self.stretch.sight(doubt);
@@ -70,7 +77,10 @@ impl Inquiry<'_> {
         if unclear.len() > limits::DOUBTS_COMPARED {
             return Some(Vec::new());
         }
-        let sides = unclear.iter().flat_map(|(cell, sight)| self.collisions_for(sight, *cell));
+        let sides = unclear.iter().flat_map(|(cell, sight)| {
+            let all = self.collisions_for(sight, *cell).into_iter();
+            all.filter(|sides| !self.is_forestalled(sight.edit, sides))
+        });
         sides.reduce(|all, more| [all, more].concat())
     }
 

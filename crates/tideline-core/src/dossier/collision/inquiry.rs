@@ -1,6 +1,6 @@
 //! Whether anyone who changed a sentence saw it as it reads now.
 
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range};
 
 use super::{
     change::{Cells, overlap},
@@ -57,8 +57,8 @@ impl Excerpt {
 /// What a survey needs to know of one sentence.
 pub(super) struct Finding {
     pub is_collision: bool,
-    /// See [`Losses::follow_moves`](super::loss::Losses::follow_moves).
-    pub follows_moves: bool,
+    /// Whether a change that is far from it, and from any note, can alter that.
+    pub looks_further: bool,
 }
 
 /// Whether a sentence is marked, given its [narrow](Excerpt::narrow) stretch.
@@ -73,11 +73,12 @@ pub(super) fn examine(
     let wide = wide.then(|| excerpt.wide(narrow.dossier, sentence..sentence + 1, reader)).flatten();
     let losses =
         wide.map(|it| Inquiry::new(&it, excerpt, sentence).losses(reader)).unwrap_or_default();
+    let origins = inquiry.origins(reader);
     let is_collision = !losses.places.is_empty()
         || !inquiry.open_marks().is_empty()
-        || inquiry.origins(reader).are_disputed()
+        || origins.are_disputed()
         || is_unwritten(&inquiry, excerpt, sentence, reader);
-    Finding { is_collision, follows_moves: losses.follow_moves }
+    Finding { is_collision, looks_further: losses.look_further || origins.have_shown_text }
 }
 
 /// Whether a sentence reads as nobody left it, or did when someone signed a doubt there.
@@ -150,7 +151,7 @@ impl<'a> Inquiry<'a> {
     /// sentence that was moved. If there are too many of both to compare, none has left.
     pub fn open_marks(&self) -> Vec<Op> {
         let dossier = self.stretch.dossier;
-        let mut marks = Vec::from_iter(self.unsettled_marks());
+        let mut marks = self.unsettled_marks();
         if !marks.is_empty() && marks.len() * self.moves_away().count() <= limits::NOTES_COMPARED {
             // A narrow stretch and a wide one must agree, so sources that begin further off are left out.
             let near = self.departures().filter(|it| self.surroundings.contains(&it.0.start));
@@ -171,14 +172,44 @@ impl<'a> Inquiry<'a> {
 
     /// The same, unless that takes more steps to tell than the reader has left.
     pub fn open_marks_within(&self, reader: &mut Reader) -> Option<Vec<Op>> {
-        let moves = self.unsettled_marks().next().map_or(0, |_| self.moves_away().count());
+        let moves = self.unsettled_marks().first().map_or(0, |_| self.moves_away().count());
         reader.spend(moves * MOVE_STEPS)?;
         Some(self.open_marks())
     }
 
-    fn unsettled_marks(&self) -> impl Iterator<Item = (usize, Op)> {
+    /// The marks here that no choice names, and that no choice has [forestalled](Inquiry::is_forestalled).
+    pub fn unsettled_marks(&self) -> Vec<(usize, Op)> {
         let dossier = self.stretch.dossier;
-        self.firm_marks().filter(|&(_, op)| !dossier.is_settled(op))
+        let (settled, mut open): (Vec<_>, Vec<_>) =
+            self.firm_marks().partition(|it| dossier.is_settled(it.1));
+        if !settled.is_empty()
+            && open.len() * (open.len() + settled.len()) <= limits::NOTES_COMPARED
+        {
+            open.retain(|&(_, op)| {
+                !self.is_forestalled(op, dossier.sides_of(op).unwrap_or_default())
+            });
+        }
+        open
+    }
+
+    /// The marks here that are open but for having been forestalled. The next choice names them, or they would
+    /// open again if it cut the sentence.
+    pub fn forestalled_marks(&self) -> impl Iterator<Item = Op> {
+        let open = BTreeSet::from_iter(self.unsettled_marks());
+        let marks = self.firm_marks().filter(move |it| !open.contains(it)).map(|it| it.1);
+        marks.filter(|&op| !self.stretch.dossier.is_settled(op))
+    }
+
+    /// Whether someone has chosen between all these sides here, unknown to the author of a mark or a
+    /// doubt. Whoever edits beside a collision signs one, which must not undo a choice made meanwhile.
+    pub fn is_forestalled(&self, note: Op, sides: &[Op]) -> bool {
+        let dossier = self.stretch.dossier;
+        let answers = |mark| {
+            dossier.sides_of(mark).is_some_and(|named| sides.iter().all(|it| named.contains(it)))
+                && dossier.is_settled(mark)
+                && dossier.are_concurrent([note, mark])
+        };
+        !sides.is_empty() && self.firm_marks().any(|(_, mark)| answers(mark))
     }
 
     /// The marks here that have sides, each after its cell.

@@ -12,10 +12,12 @@ use super::{
     answers::Answers,
     change::{Cells, Change, overlap},
     deletions::Manner,
+    excerpt::Excerpt,
     inquiry::Inquiry,
     reader::Reader,
-    sentence::is_space,
-    stretch::{Reading, Sight},
+    relocation::Elsewhere,
+    sentence::{ends_before_anything, is_space},
+    stretch::{Reading, Sight, Stretch},
 };
 use crate::{Op, limits, ranges::union};
 
@@ -32,8 +34,12 @@ pub(super) struct Losses {
     /// The cells at which a choice must sign a mark to answer them. There are some, though no
     /// wordings, if there was too much to compare.
     pub places: BTreeSet<usize>,
-    /// Whether this depends on what has become of text that was moved elsewhere.
-    pub follow_moves: bool,
+    /// Whether this depends on text that is further off than its neighbours, as one that was moved is.
+    pub look_further: bool,
+    /// Whether a sentence with a clash may have gone on beyond the stretch.
+    may_be_cut_short: bool,
+    /// The first clash in such a sentence that does not begin and end as a whole one would.
+    in_fragment: Option<usize>,
 }
 
 /// Two deletions of the same cells, neither of which had seen the other.
@@ -62,17 +68,57 @@ impl Inquiry<'_> {
 
     /// This needs a wide stretch, since what was one sentence may be several by now.
     pub fn losses(&self, reader: &mut Reader) -> Losses {
-        let (mut losses, answers) = (Losses::default(), &mut Answers::to(self));
         // A crowded stretch lacks many of its deletions, and is marked for being crowded.
-        if !self.stretch.is_crowded {
-            let clashes = self.clashes(|it| !answers.cover(it.deletions, it.cells.start));
-            if self.add_swallowed(&clashes, &mut losses, reader).is_none() {
-                losses.places.extend(clashes.iter().map(|it| it.cells.start).min());
-            }
-            self.add_contrary_choices(answers, &mut losses);
-            self.add_vanished_twins(answers, &mut losses, reader);
+        if self.stretch.is_crowded {
+            return Losses::default();
+        }
+        let answers = &mut Answers::to(self);
+        let mut losses = self.swallowed(answers, reader);
+        if losses.may_be_cut_short {
+            losses = self.swallowed_further_off(reader).unwrap_or(losses);
+            losses.places.extend(losses.in_fragment);
+            losses.look_further = true;
+        }
+        self.add_contrary_choices(answers, &mut losses);
+        self.add_vanished_twins(answers, &mut losses, reader);
+        losses
+    }
+
+    /// The wordings that have vanished inside a colleague's deletion.
+    fn swallowed(&self, answers: &mut Answers, reader: &mut Reader) -> Losses {
+        let mut losses = Losses::default();
+        let clashes = self.clashes(|it| !answers.cover(it.deletions, it.cells.start));
+        if self.add_swallowed(&clashes, &mut losses, reader).is_none() {
+            losses.places.extend(clashes.iter().map(|it| it.cells.start).min());
         }
         losses
+    }
+
+    /// The same, from a much wider stretch. People may have written any number of sentences into the one
+    /// that the sides had, and a mark must not come and go with that number.
+    fn swallowed_further_off(&self, reader: &mut Reader) -> Option<Losses> {
+        let (dossier, first) = (self.stretch.dossier, self.first());
+        let (root, start) = (dossier.root_of(first), dossier.position_of(first));
+        let (positions, reach) = (start..start + 1, limits::CUT_SENTENCES);
+        let excerpt = Excerpt::around(dossier, root, &positions, reach + 1, reader)?;
+        let sentence = excerpt.at(&positions).find(|&it| excerpt.positions(it).start == start)?;
+        let ends = excerpt.surroundings(&(sentence.saturating_sub(reach)..sentence + 1 + reach));
+        let stretch = Stretch::read(dossier, root, ends, reader).filter(|it| !it.is_crowded)?;
+        let wider = Inquiry::new(&stretch, &excerpt, sentence);
+        let found = wider.swallowed(&mut Answers::to(&wider), reader);
+
+        let here = |cell: usize| self.stretch.cell_from(stretch.chars[cell]);
+        let all = self.stretch.chars.len();
+        let clip = |Loss { edit, cells }| Loss {
+            edit,
+            cells: here(cells.start)..all.min(here(cells.end - 1) + 1),
+        };
+        Some(Losses {
+            wordings: found.wordings.into_iter().map(clip).collect(),
+            places: found.places.into_iter().map(here).collect(),
+            in_fragment: found.in_fragment.map(here),
+            ..found
+        })
     }
 
     /// The first cell of each run of clashes here, answered or not. A choice signs a mark at each, since
@@ -118,7 +164,7 @@ impl Inquiry<'_> {
         reader: &mut Reader,
     ) -> Option<()> {
         let stretch = self.stretch;
-        let mut heard = BTreeMap::new();
+        let mut elsewhere = Elsewhere::of(self);
         for (sides, clashes) in self.by_sides(clashes)? {
             let sights = sides.map(|side| stretch.sight(side));
             let before =
@@ -128,6 +174,14 @@ impl Inquiry<'_> {
             for (index, clashes) in before.sentences_with(&clashes) {
                 let sentence = &before.sentences[index];
                 let cells = &before.cells[sentence.clone()];
+                let [may_begin_earlier, may_go_on] = before.open_ends(index, stretch);
+                losses.may_be_cut_short |= may_begin_earlier || may_go_on;
+                if may_go_on
+                    || may_begin_earlier && !before.letters[sentence.start].is_ascii_uppercase()
+                {
+                    let places = clashes.iter().map(|it| it.cells.start);
+                    losses.in_fragment = places.chain(losses.in_fragment).min();
+                }
                 for (loser, taker) in [(0, 1), (1, 0)] {
                     let is_taken = |cell: &usize| {
                         !is_space(stretch.letter(*cell))
@@ -138,7 +192,7 @@ impl Inquiry<'_> {
                         continue;
                     }
                     let unheard = clashes.iter().filter(|Clash { deletions, cells }| {
-                        let mut rivals = self.rivals_elsewhere(cells, &mut heard, reader);
+                        let mut rivals = elsewhere.rivals(cells, reader);
                         !rivals.any(|rival| stretch.dossier.had_seen(rival, deletions[loser]))
                     });
                     if let Some(place) = unheard.map(|it| it.cells.start).min() {
@@ -147,7 +201,7 @@ impl Inquiry<'_> {
                 }
             }
         }
-        losses.follow_moves = !heard.is_empty();
+        losses.look_further = elsewhere.was_asked();
         Some(())
     }
 
@@ -216,6 +270,14 @@ impl Sight<'_> {
 }
 
 impl Reading {
+    /// Whether one of its sentences may begin before the stretch that it is of, and whether end after that.
+    fn open_ends(&self, index: usize, stretch: &Stretch) -> [bool; 2] {
+        let [has_earlier, has_later] = stretch.has_more();
+        let (text, rest) = self.letters.split_at(self.sentences[index].end);
+        let has_ended = || ends_before_anything(text, &[rest, &[' ']].concat());
+        [has_earlier && index == 0, has_later && index + 1 == self.sentences.len() && !has_ended()]
+    }
+
     /// The indexes of its sentences that have clashes, each with the parts of them that it has.
     fn sentences_with(&self, clashes: &[Clash]) -> BTreeMap<usize, Vec<Clash>> {
         let mut found = BTreeMap::<_, Vec<_>>::new();

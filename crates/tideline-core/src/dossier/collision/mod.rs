@@ -15,8 +15,8 @@
 //! 4. Whoever types in a collision has then seen it, so they first sign a [mark](marks) at each
 //!    [`disputed`] word, which keeps it open until someone signs a [`choice`]. The exception is a
 //!    [`crossing`] of keystrokes. An author who cannot tell in time signs a [`doubt`].
-//! 5. An author who [`moves`] a sentence signs a note of that. Whatever a colleague did to it
-//!    meanwhile then follows it to its new place: see [`relocation`].
+//! 5. An author who [`moves`] or [`rewrites`] a sentence, or restores [`runs`] of them, signs a note of
+//!    that. Whatever a colleague did to it meanwhile then follows it to its new place: see [`relocation`].
 //! 6. A change can also vanish inside a colleague's deletion, or two [`contrary`] choices can delete
 //!    each other's wording. Such a [`loss`] marks the nearest sentence, or else the blank document.
 //! 7. A [`Survey`] remembers the answers, and asks again only where the text has changed.
@@ -39,6 +39,8 @@ mod reader;
 mod recorder;
 mod relocation;
 mod restoration;
+mod rewrites;
+mod runs;
 mod sentence;
 mod sides;
 mod sightings;
@@ -49,7 +51,7 @@ mod wording;
 pub use choice::{Choice, Reversal, Ruling};
 pub use description::Collision;
 pub use recorder::Recorder;
-pub(super) use restoration::{RestorationNotes, RestoredSentence};
+pub(super) use restoration::{RestorationNotes, RestoredPart};
 pub use survey::Survey;
 pub use wording::Wording;
 
@@ -64,9 +66,10 @@ pub(super) struct Index {
     deletions: deletions::Deletions,
     sightings: sightings::Sightings,
     marks: marks::Marks,
+    runs: runs::Runs,
 }
 
-store_fields!(Index { deletions, sightings, marks });
+store_fields!(Index { deletions, sightings, marks, runs });
 
 impl Index {
     /// Indexes the next piece to have arrived.
@@ -74,5 +77,6 @@ impl Index {
         self.deletions.take_in(piece.first(), effect);
         self.sightings.take_in(graph, piece, effect);
         self.marks.take_in(graph, piece.first(), effect);
+        self.runs.take_in(graph, piece.first(), effect);
     }
 }

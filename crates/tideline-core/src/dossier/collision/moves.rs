@@ -3,23 +3,31 @@
 //! Nothing has to tell the engine of a move, so a cut and a paste, two `edit` commands and an
 //! `import` are all noticed alike. See [`relocation`](super::relocation) for what the note is for.
 //!
-//! A sentence that is typed out again, letter for letter, has moved too. A copy must lie within one
-//! insertion, so its note names only the first keystroke, which stands for the rest of its sentence.
+//! A sentence that is typed out again has moved too, and so has one that is [rewritten](super::rewrites).
+//! A copy must lie within one insertion, so the note of a typed one names only its first keystroke.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
-use super::sentence::sentences;
+use super::{
+    rewrites::Concordance,
+    sentence::{is_space, sentences},
+};
 use crate::{
     Author, Char, Edit, Move, Op, Refusal,
     graph::{Effect, Graph, Piece},
     limits,
+    ranges::union,
 };
 
-/// A sentence of the text that one operation inserted or deleted, or as much of it as that did.
-struct Clipping {
+/// A sentence of the text that was inserted or deleted, or as much of it as was.
+pub(super) struct Clipping {
+    /// The operation that did so, or the last keystroke.
     op: Op,
-    chars: Vec<Char>,
-    letters: Vec<char>,
+    pub chars: Vec<Char>,
+    pub letters: Vec<char>,
 }
 
 /// Clippings by their letters as read from one end, so that those which agree longest are neighbours.
@@ -31,100 +39,181 @@ struct Shelf {
 impl Author<'_> {
     /// Signs a note of each move that the edits from `first` on have completed.
     pub(in crate::dossier) fn note_moves(&mut self, first: Op) -> Result<(), Refusal> {
-        let is_kept = |char| !self.is_placed(char) || self.dossier().text.shown().contains(char);
-        let mut moves = moves_completed(self.graph(), first, is_kept);
+        let mut moves = self.moves_completed(first);
         // Text that was there before the cut is no copy if it has itself been cut since, nor if it
         // is in another document: two leases may well have the same clause.
         let dossier = self.dossier();
-        moves.retain(|Move { first, copy, .. }| {
+        moves.retain(|Move { first, copy, cut, .. }| {
+            let is_beside =
+                || self.is_placed(*first) && dossier.root_of(*first) == dossier.root_of(copy.start);
             !self.is_placed(copy.start)
                 || dossier.first_shown(copy).is_some()
-                    && self.is_placed(*first)
-                    && dossier.root_of(*first) == dossier.root_of(copy.start)
+                    && (dossier.graph.origin(copy.start).0 > *cut || is_beside())
         });
         moves.into_iter().try_for_each(|it| self.edit(&Edit::Moved(it)).map(drop))
     }
+
+    fn moves_completed(&self, first: Op) -> Vec<Move> {
+        let graph = self.graph();
+        let ends_word = |piece: &Piece| {
+            let mut letters = piece.chars().flat_map(|chars| graph.chars(chars));
+            is_insertion(piece) && letters.any(|it| is_space(it) || is_stop(it))
+        };
+        let added = Vec::from_iter(graph.pieces(first..graph.end()));
+        let Some(last) = added.iter().rfind(|it| clipped_chars(it) > 0 || ends_word(it)) else {
+            return Vec::new();
+        };
+        let back = |edits| {
+            let start = graph.position(first).1.saturating_sub(edits);
+            start.max(graph.branch(last.branch()).seqs.start)
+        };
+        let recent = graph.pieces_on(last.branch(), back(limits::MOVE_EDITS)..last.seqs().end);
+        let recent = Vec::from_iter(recent);
+        let is_cut = |piece: &&Piece| clipped_chars(piece) > 0 && !is_insertion(piece);
+        let is_paste = |piece: &&Piece| clipped_chars(piece) > 0 && is_insertion(piece);
+
+        // Whoever is only typing must not wait while a great deal of cut text is searched.
+        let is_typing = added.iter().all(|it| clipped_chars(it) == 0);
+        let room = if is_typing { limits::COPY_CHARS } else { limits::MOVE_SEARCH_CHARS };
+        let mut cuts = clippings(graph, recent.iter().filter(is_cut), room);
+        if added.iter().any(|it| is_paste(&it)) {
+            let seqs = back(limits::CLIPBOARD_EDITS)..back(limits::MOVE_EDITS);
+            let older = Vec::from_iter(graph.pieces_on(last.branch(), seqs));
+            cuts.extend(clippings(graph, older.iter().filter(is_cut), limits::COPY_CHARS));
+        }
+        if cuts.is_empty() {
+            return Vec::new();
+        }
+        let pastes = clippings(graph, recent.iter().filter(is_paste).filter(|_| !is_typing), room);
+        let (mut moves, cuts, pastes) = pasted_moves(&cuts, &pastes, first);
+        moves.extend(self.rewrites(&recent, cuts, pastes, first));
+        moves
+    }
+
+    /// The moves of those cuts that have been typed out again, or pasted in other words.
+    fn rewrites(
+        &self,
+        recent: &[Piece],
+        cuts: Vec<&Clipping>,
+        pastes: Vec<&Clipping>,
+        first: Op,
+    ) -> Vec<Move> {
+        let noted = recent.iter().filter_map(|it| self.dossier().move_of(it.first()));
+        let noted = BTreeMap::from_iter(noted.map(|it| ((it.first, it.copy.start), it.copy.len())));
+        let pasted = BTreeSet::from_iter(noted.iter().filter(|it| *it.1 > 1).map(|it| it.0.0));
+        let unmoved =
+            cuts.into_iter().filter(|cut| !cut.chars.iter().any(|it| pasted.contains(it)));
+        let concordance = Concordance::of(unmoved);
+        if concordance.is_empty() {
+            return Vec::new();
+        }
+        let rewrite = |sentence: &Clipping, is_finished, length: usize| {
+            let (cut, start) = (concordance.original_of(sentence, is_finished)?, sentence.chars[0]);
+            let (source, last) = (cut.chars[0], *cut.chars.last()?);
+            let is_new = sentence.op > self.graph().origin(last).0
+                && !noted.contains_key(&(source, start))
+                && sentence.op.max(cut.op) >= first;
+            let copy = start..start + length.min(limits::COPY_CHARS) as u32;
+            is_new.then_some(Move { first: source, last, cut: cut.op, copy })
+        };
+        let typed = self.typed_sentences(recent);
+        let typed = typed.iter().filter_map(|(it, is_finished)| rewrite(it, *is_finished, 1));
+        typed.chain(pastes.iter().filter_map(|it| rewrite(it, true, it.chars.len()))).collect()
+    }
+
+    /// The sentences that some pieces have typed and that still show, and whether each is finished. A
+    /// page that lags sends a few keystrokes as one insertion, so those are taken in too.
+    fn typed_sentences(&self, pieces: &[Piece]) -> Vec<(Clipping, bool)> {
+        let (graph, text) = (self.graph(), &self.dossier().text);
+        let typed = pieces.iter().filter(|it| is_insertion(it) && clipped_chars(it) == 0);
+        let (placed, drafted): (Vec<_>, Vec<_>) =
+            typed.flat_map(Piece::chars).flatten().partition(|&it| self.is_placed(it));
+        let shown = placed.iter().filter(|&&it| text.shown().contains(it));
+        let sorted = text.sort(union(shown.map(|&it| it..it + 1)));
+        let places = sorted.chunk_by(|one, next| text.touches(one.end - 1, next.start));
+        let mut places =
+            Vec::from_iter(places.map(|it| Vec::from_iter(it.iter().cloned().flatten())));
+        // What this draft types has no place yet. It is taken to follow the latest keystroke that shows.
+        let latest = placed.iter().rfind(|&&it| text.shown().contains(it));
+        let follows = |(index, place): (usize, &Vec<Char>)| {
+            Some((index, place.iter().position(|it| Some(it) == latest)? + 1))
+        };
+        match places.iter().enumerate().find_map(follows) {
+            Some((index, at)) => _ = places[index].splice(at..at, drafted),
+            None => places.push(drafted),
+        }
+
+        let mut found = Vec::new();
+        for chars in places {
+            let letters = Vec::from_iter(chars.iter().flat_map(|&it| graph.chars(it..it + 1)));
+            for Range { start, end } in sentences(&letters) {
+                // The keystroke after it may be the one that finishes it.
+                let Some(&last) = chars[start..chars.len().min(end + 1)].iter().max() else {
+                    continue;
+                };
+                let (chars, own) = (chars[start..end].into(), letters[start..end].into());
+                let clipping = Clipping { op: graph.origin(last).0, chars, letters: own };
+                let is_finished = clipping.is_finished() || letters.get(end) == Some(&'\n');
+                found.push((clipping, is_finished));
+            }
+        }
+        found
+    }
 }
 
-/// `is_kept` tells whether a keystroke is still there, or was rubbed out.
-fn moves_completed(graph: &Graph, first: Op, is_kept: impl Fn(Char) -> bool) -> Vec<Move> {
-    let types_stop = |piece: &Piece| matches!(piece.effect(), Effect::Typed { chars, .. } if graph.chars(chars.clone()).any(is_stop));
-    let added = graph.pieces(first..graph.end());
-    let last = added.filter(|it| clipped_chars(it) > 0 || types_stop(it)).last();
-    let Some(last) = last else { return Vec::new() };
-    let start = graph.position(first).1.saturating_sub(limits::MOVE_EDITS);
-    let seqs = start.max(graph.branch(last.branch()).seqs.start)..last.seqs().end;
-    let recent = Vec::from_iter(graph.pieces_on(last.branch(), seqs));
-    let (pastes, cuts): (Vec<_>, Vec<_>) = (recent.iter().filter(|it| clipped_chars(it) > 0))
-        .partition(|it| matches!(it.effect(), Effect::Pasted { .. }));
-    if cuts.is_empty() {
-        return Vec::new();
-    }
-    let (pastes, typed) = (clippings(graph, &pastes), typed_sentences(graph, &recent, is_kept));
-    if pastes.is_empty() && typed.is_empty() {
-        return Vec::new();
-    }
-
-    let cuts = clippings(graph, &cuts);
-    let mut shelves = [false, true].map(|is_backward| Shelf::of(&cuts, is_backward));
-    let mut moves = Vec::new();
-    for paste in &pastes {
+/// The moves of cuts that were pasted with most of their letters as they were, from either end, if the
+/// edits from `first` on have completed them; and then the cuts and the pastes that are no such thing.
+fn pasted_moves<'a>(
+    cuts: &'a [Clipping],
+    pastes: &'a [Clipping],
+    first: Op,
+) -> (Vec<Move>, Vec<&'a Clipping>, Vec<&'a Clipping>) {
+    let shelved = if pastes.is_empty() { &[] } else { cuts };
+    let mut shelves = [false, true].map(|is_backward| Shelf::of(shelved, is_backward));
+    let (mut moves, mut moved) = (Vec::new(), BTreeSet::new());
+    let mut is_move = |paste: &Clipping| {
         let matches = shelves.iter().filter_map(|it| Some((it.closest(paste)?, it.is_backward)));
-        let Some(((shared, index), is_backward)) = matches.max() else { continue };
+        let Some(((shared, index), is_backward)) = matches.max() else { return false };
         let cut = &cuts[index];
         let is_most = 2 * shared > cut.chars.len().max(paste.chars.len());
-        let shared = shared.min(limits::COPY_CHARS);
-        let [source, copy] = [cut, paste].map(|it| match is_backward {
-            true => &it.chars[it.chars.len() - shared..],
-            false => &it.chars[..shared],
+        // Of a mere part of a sentence, only what was kept has moved. A diff often leaves a first "The" behind.
+        let begins = |it: &&Clipping| !is_backward || it.letters[0].is_uppercase();
+        let are_whole = [cut, paste].iter().all(|it| it.is_finished() && begins(it));
+        let [source, copy] = [cut, paste].map(|it| {
+            let length = if are_whole { it.chars.len() } else { shared }.min(limits::COPY_CHARS);
+            if is_backward { &it.chars[it.chars.len() - length..] } else { &it.chars[..length] }
         });
-        if shared >= limits::MOVED_CHARS && is_most && source[0] != copy[0] {
-            shelves.iter_mut().for_each(|it| it.remove(cut));
-            moves.extend((cut.op.max(paste.op) >= first).then(|| Move {
-                first: source[0],
-                last: source[shared - 1],
-                cut: cut.op,
-                copy: copy[0]..copy[shared - 1] + 1,
-            }));
+        if shared < limits::MOVED_CHARS || !is_most || source[0] == copy[0] {
+            return false;
         }
-    }
-    let [_, by_ends] = &mut shelves;
-    for typed in &typed {
-        let Some((shared, index)) = by_ends.closest(typed) else { continue };
-        let (cut, start) = (&cuts[index], typed.chars[typed.chars.len() - shared.max(1)]);
-        if shared >= limits::MOVED_CHARS && shared == cut.chars.len() && cut.chars[0] != start {
-            by_ends.remove(cut);
-            moves.extend((cut.op.max(typed.op) >= first).then(|| Move {
-                first: cut.chars[0],
-                last: cut.chars[shared - 1],
-                cut: cut.op,
-                copy: start..start + 1,
-            }));
-        }
-    }
-    moves
+        shelves.iter_mut().for_each(|it| it.remove(cut));
+        moved.insert(index);
+        moves.extend((cut.op.max(paste.op) >= first).then(|| Move {
+            first: source[0],
+            last: source[source.len() - 1],
+            cut: cut.op,
+            copy: copy[0]..copy[copy.len() - 1] + 1,
+        }));
+        true
+    };
+    let pastes = pastes.iter().filter(|it| !is_move(it)).collect();
+    let cuts = cuts.iter().enumerate().filter(|it| !moved.contains(&it.0)).map(|it| it.1);
+    (moves, cuts.collect(), pastes)
 }
 
-/// The finished sentences that some pieces have typed, the latest first, each with its last keystroke.
-fn typed_sentences(
-    graph: &Graph,
-    pieces: &[Piece],
-    is_kept: impl Fn(Char) -> bool,
-) -> Vec<Clipping> {
-    let typed = pieces.iter().filter(|it| matches!(it.effect(), Effect::Typed { .. }));
-    let chars = Vec::from_iter(typed.flat_map(Piece::chars).flatten().filter(|&it| is_kept(it)));
-    let letters = Vec::from_iter(chars.iter().flat_map(|&it| graph.chars(it..it + 1)));
-    let finished = sentences(&letters).into_iter().rev().filter(|it| is_stop(letters[it.end - 1]));
-    let clipping = |it: Range<usize>| Clipping {
-        op: graph.origin(chars[it.end - 1]).0,
-        chars: chars[it.clone()].into(),
-        letters: letters[it].into(),
-    };
-    finished.map(clipping).collect()
+impl Clipping {
+    /// Whether it ends as a sentence or a clause does.
+    pub fn is_finished(&self) -> bool {
+        self.letters.last().is_some_and(|&it| is_stop(it))
+    }
 }
 
 fn is_stop(letter: char) -> bool {
-    matches!(letter, '.' | '!' | '?' | '。')
+    matches!(letter, '.' | '!' | '?' | ';' | '。')
+}
+
+fn is_insertion(piece: &Piece) -> bool {
+    matches!(piece.effect(), Effect::Typed { .. } | Effect::Pasted { .. })
 }
 
 /// How many characters a piece pastes, cuts or rubs out, or none if they are too few to be a move.
@@ -137,10 +226,14 @@ fn clipped_chars(piece: &Piece) -> usize {
     if is_clipping && count >= limits::MOVED_CHARS { count } else { 0 }
 }
 
-/// The clippings of as many of the latest pieces as are not too long together, the latest first.
-fn clippings(graph: &Graph, pieces: &[&Piece]) -> Vec<Clipping> {
-    let (mut clippings, mut room) = (Vec::new(), limits::MOVE_SEARCH_CHARS);
-    for piece in pieces.iter().rev() {
+/// The clippings of as many of the latest pieces as there is room for, the latest first.
+fn clippings<'a>(
+    graph: &Graph,
+    pieces: impl DoubleEndedIterator<Item = &'a Piece<'a>>,
+    mut room: usize,
+) -> Vec<Clipping> {
+    let mut clippings = Vec::new();
+    for piece in pieces.rev() {
         let Some(left) = room.checked_sub(clipped_chars(piece)) else { continue };
         room = left;
         let chars = Vec::from_iter(piece.chars().flatten());

@@ -6,7 +6,7 @@ use super::{
     deletions::{Chain, Deletion},
     relocation::Rival,
 };
-use crate::{Char, Dossier, limits};
+use crate::{Char, Dossier, Move, Op, limits};
 
 /// The steps that it takes to look up an insertion, a deletion or a mark, and to list it.
 pub(super) const LOOKUP_STEPS: usize = 24;
@@ -23,6 +23,8 @@ pub(super) struct Reader {
     pub rivals: BTreeMap<Place, (u32, Rc<[Rival]>)>,
     /// Whether each sentence that has been asked about is marked.
     pub marked: BTreeMap<Place, bool>,
+    /// For each note of a [run](super::runs) that has been met, its sentences if it has a twin.
+    pub runs: BTreeMap<Op, Rc<[Move]>>,
     condensed: BTreeMap<Chain, Rc<[Deletion]>>,
 }
 
@@ -32,6 +34,7 @@ impl Reader {
             steps_left: None,
             marked: BTreeMap::new(),
             rivals: BTreeMap::new(),
+            runs: BTreeMap::new(),
             condensed: BTreeMap::new(),
         }
     }

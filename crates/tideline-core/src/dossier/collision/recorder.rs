@@ -326,6 +326,18 @@ impl Recorder {
         records.into_iter().map(|(tips, forgotten)| Edit::Seen { tips, forgotten }).collect()
     }
 
+    /// The records that make the author's log see these edits, besides all that it sees already.
+    pub(in crate::dossier) fn records_of(
+        &mut self,
+        dossier: &Dossier,
+        edits: impl Iterator<Item = Op>,
+    ) -> Vec<Edit> {
+        let mut edits = Vec::from_iter(edits);
+        let colleagues = BTreeSet::from_iter(edits.iter().map(|&it| dossier.graph.author(it)));
+        edits.extend(colleagues.into_iter().flat_map(|it| self.tips(dossier, it)));
+        self.records(dossier, edits.into_iter().map(|it| Contribution::of(dossier, it)).collect())
+    }
+
     /// Whether the author has been shown the edit at a seq of a branch.
     fn has_shown(&self, dossier: &Dossier, branch: BranchId, seq: u32) -> bool {
         seq < self.version.end(branch)

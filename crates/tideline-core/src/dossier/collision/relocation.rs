@@ -30,6 +30,8 @@ pub(super) struct Origins {
     pub rivals: Vec<Rival>,
     /// The marks that it had when it was cut, and that no choice has settled.
     pub open_marks: Vec<Op>,
+    /// Whether text shows within a source, so that it can be changed far from the note of its move.
+    pub have_shown_text: bool,
 }
 
 /// The source of a move, as someone left it.
@@ -45,6 +47,49 @@ pub(super) struct Rival {
     chars: Vec<Char>,
 }
 
+/// The moves away from one stretch, and what has been found out about where they led.
+pub(super) struct Elsewhere<'a> {
+    dossier: &'a Dossier,
+    /// Each after the cells of its source, in order of those.
+    moves: Vec<(Cells, &'a Move)>,
+    /// By index into those.
+    rivals: BTreeMap<usize, Vec<Op>>,
+}
+
+impl<'a> Elsewhere<'a> {
+    pub fn of(inquiry: &'a Inquiry) -> Self {
+        let (dossier, mut moves) = (inquiry.stretch.dossier, Vec::from_iter(inquiry.moves_away()));
+        let address = |char| dossier.text.address(char);
+        moves.sort_by_key(|(cells, it)| {
+            (cells.start, cells.end, address(it.copy.start), it.copy.len())
+        });
+        Self { dossier, moves, rivals: BTreeMap::new() }
+    }
+
+    /// The edits whose wordings of some cells are offered where those were moved to, or have been.
+    /// The sentence there is asked, so a move that these bounds or its own do not reach hides nothing.
+    pub fn rivals(
+        &mut self,
+        cells: &Cells,
+        reader: &mut Reader,
+    ) -> impl Iterator<Item = Op> + use<> {
+        let earlier = self.moves.partition_point(|it| it.0.start <= cells.start);
+        let mut found = Vec::new();
+        for index in earlier.saturating_sub(limits::MOVES_FOLLOWED)..earlier {
+            let (source, moved) = &self.moves[index];
+            if cells.end <= source.end {
+                let ask = || self.dossier.rivals_at_destination(moved, reader);
+                found.extend_from_slice(self.rivals.entry(index).or_insert_with(ask));
+            }
+        }
+        found.into_iter()
+    }
+
+    pub fn was_asked(&self) -> bool {
+        !self.rivals.is_empty()
+    }
+}
+
 impl Origins {
     pub fn are_disputed(&self) -> bool {
         !self.open_marks.is_empty() || self.rivals.iter().any(|it| it.is_unheard)
@@ -55,8 +100,13 @@ impl Inquiry<'_> {
     /// Follows the moves that brought text here back to their sources, and theirs in turn.
     pub fn origins(&self, reader: &mut Reader) -> Origins {
         let (dossier, mut origins) = (self.stretch.dossier, Origins::default());
-        let arrivals =
-            self.stretch.arrivals(self.stretch.rows_in(&self.cells).filter(|it| !it.deletes));
+        // A paste goes on into its neighbours, whose moves must not crowd out this sentence's own.
+        let within = |it: Change| {
+            let cells = it.cells.start.max(self.cells.start)..it.cells.end.min(self.cells.end);
+            Change { cells, ..it }
+        };
+        let insertions = self.stretch.rows_in(&self.cells).filter(|it| !it.deletes);
+        let arrivals = self.stretch.arrivals(insertions.map(within));
         // A copy that has been cut in two since is offered back in place of its first part.
         let here = arrivals.into_iter().filter(|it| {
             let first = dossier.first_letter(&it.copy);
@@ -69,6 +119,7 @@ impl Inquiry<'_> {
             let Some(source) = Stretch::source_of(dossier, moved, self.text.len(), reader) else {
                 continue;
             };
+            origins.have_shown_text |= (0..source.chars.len()).any(|cell| source.is_shown(cell));
             offered.extend(dossier.offered_at(moved.copy.start));
             let carried = Vec::from_iter(source.marks_before(moved.cut));
             origins.open_marks.extend(carried.iter().filter(|&&it| !dossier.is_settled(it)));
@@ -90,17 +141,42 @@ impl Inquiry<'_> {
             let earlier = source.arrivals(source.rows_in(&all).filter(|it| it.op == moved.cut));
             moves.extend(earlier.into_iter().map(|it| (it, copy.clone(), offered.clone())));
         }
+        origins.rivals.extend(self.rival_restorers(reader));
         origins
+    }
+
+    /// Those who also restored a sentence of a [run](super::runs) that begins here.
+    fn rival_restorers(&self, reader: &mut Reader) -> Vec<Rival> {
+        let (dossier, mut rivals) = (self.stretch.dossier, Vec::new());
+        for (_, part) in self.restored_in(&self.cells, reader) {
+            let first = dossier.first_letter(&part.copy);
+            if first.is_none_or(|it| !self.cells.contains(&self.stretch.cell_from(it))) {
+                continue;
+            }
+            rivals.extend(dossier.restored_twins(&part).into_iter().map(|(_, twin)| Rival {
+                edit: twin.cut,
+                is_unheard: !dossier.has_vanished(&twin)
+                    && dossier.offered_at(part.copy.start).all(|it| it != twin.cut),
+                copy: part.copy.clone(),
+                source: part.first,
+                chars: Vec::new(),
+            }));
+        }
+        rivals
     }
 
     /// The sentence with a rival's text in place of the copy.
     pub fn wording_of(&self, rival: &Rival) -> Option<Wording> {
         let mut replaced = self.offsets_of(&rival.copy)?;
-        // A copy that was typed is named by its first keystroke.
-        if self.stretch.dossier.graph.origin(rival.copy.start).1.len() == 1 {
-            replaced.end = self.text.len();
-        }
         let mut chars = Vec::from_iter(self.shown_cells().map(|cell| self.stretch.chars[cell]));
+        // A copy that was typed is named by its first keystroke, and goes on as far as later text does.
+        let dossier = self.stretch.dossier;
+        if rival.copy.len() == 1 {
+            let keystroke = dossier.graph.origin(rival.copy.start).0;
+            let is_later = |&it: &Char| dossier.had_seen(dossier.graph.origin(it).0, keystroke);
+            replaced.end =
+                chars.iter().rposition(is_later).map_or(0, |it| it + 1).max(replaced.end);
+        }
         chars.splice(replaced, rival.chars.iter().copied());
         let text = self.stretch.dossier.spell(&chars);
         let offsets = common_ends(&String::from_iter(self.text), &text);
@@ -130,26 +206,6 @@ impl Inquiry<'_> {
         self.moves_away().filter_map(move |(source, moved)| {
             (!shown.contains(&dossier.destination(moved)?)).then_some((source, moved))
         })
-    }
-
-    /// The edits whose wordings of some cells here are offered where those were moved to, or have been.
-    /// The sentence there is asked, so a move that its bounds do not reach hides nothing.
-    pub fn rivals_elsewhere(
-        &self,
-        cells: &Cells,
-        known: &mut BTreeMap<[Char; 3], Vec<Op>>,
-        reader: &mut Reader,
-    ) -> impl Iterator<Item = Op> + use<> {
-        let holds = |source: &Cells| source.start <= cells.start && cells.end <= source.end;
-        let moves = Vec::from_iter(self.moves_away().filter(|it| holds(&it.0)).map(|it| it.1));
-        let mut rivals = Vec::new();
-        for moved in moves.iter().filter(|_| moves.len() <= limits::MOVES_FOLLOWED) {
-            let ask = || self.stretch.dossier.rivals_at_destination(moved, reader);
-            rivals.extend_from_slice(
-                known.entry([moved.first, moved.copy.start, moved.copy.end]).or_insert_with(ask),
-            );
-        }
-        rivals.into_iter()
     }
 
     /// Whether the sentence holds some of what was typed in a source after it was cut.

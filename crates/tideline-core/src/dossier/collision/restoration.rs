@@ -28,34 +28,48 @@ pub(in crate::dossier) struct RestorationNotes {
     contributions: Vec<(BranchId, Contribution)>,
 }
 
-/// A sentence of an excluded text, whose copy is to be tied to it.
+/// A sentence of an excluded text, or a [run](super::runs) of them, whose copy is to be tied to it.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(in crate::dossier) struct RestoredSentence {
+pub(in crate::dossier) struct RestoredPart {
     first: Char,
     last: Char,
     /// Where it is in that text.
     offsets: Range<u32>,
+    is_run: bool,
 }
 
 impl Dossier {
-    /// The first so many sentences of some excluded text. There are none if two copies of it would
-    /// stand in one sentence, since that sentence is then a collision without any note.
-    pub(in crate::dossier) fn restored_sentences(
-        &self,
-        chars: &[Char],
-        count: usize,
-    ) -> Vec<RestoredSentence> {
-        let start = &chars[..chars.len().min(limits::COPY_CHARS)];
-        let letters = Vec::from_iter(self.spell(start).chars());
-        if sentences(&letters.repeat(2)).len() < 2 {
+    /// The parts of some excluded text. There are none if two copies of it would stand in one
+    /// sentence, since that sentence is then a collision without any note.
+    pub(in crate::dossier) fn restored_parts(&self, chars: &[Char]) -> Vec<RestoredPart> {
+        let letters = Vec::from_iter(self.spell(chars).chars());
+        let all = sentences(&letters);
+        if all.len() < 2 && sentences(&letters.repeat(2)).len() < 2 {
             return Vec::new();
         }
-        let describe = |Range { start, end }: Range<usize>| RestoredSentence {
+        let part = |Range { start, end }: Range<usize>, is_run| RestoredPart {
             first: chars[start],
             last: chars[end - 1],
             offsets: start as u32..end as u32,
+            is_run,
         };
-        sentences(&letters).into_iter().take(count).map(describe).collect()
+        let (mut parts, mut rest) = (Vec::new(), &all[..]);
+        while let Some(first) = rest.first() {
+            let source = chars[first.start]..self.graph.origin(chars[first.start]).1.end;
+            let pairs = chars[first.start..].iter().zip(source).take(limits::COPY_CHARS);
+            let end = first.start + pairs.take_while(|it| *it.0 == it.1).count();
+            let count = rest.partition_point(|it| it.end <= end);
+            let (taken, later) = rest.split_at(count.max(1));
+            if count > limits::SENTENCES_NOTED_SINGLY {
+                parts.push(part(first.start..taken[count - 1].end, true));
+            } else {
+                let start_of =
+                    |it: &Range<usize>| it.start..it.end.min(it.start + limits::COPY_CHARS);
+                parts.extend(taken.iter().map(|it| part(start_of(it), false)));
+            }
+            rest = later;
+        }
+        parts
     }
 
     /// The notes for restoring some passages together. Each sentence is read once.
@@ -106,19 +120,27 @@ impl Author<'_> {
         notes.marks.iter().chain(&records).try_for_each(|edit| self.edit(edit).map(drop))
     }
 
-    /// Notes sentences of a restored text as moved from their originals, which `cut` has deleted. If a
+    /// Notes the parts of a restored text as moved from their originals, which `cut` has deleted. If a
     /// colleague restores it too, both copies are then marked, as when two people move them.
     pub(in crate::dossier) fn note_restored(
         &mut self,
-        sentences: &[RestoredSentence],
+        parts: &[RestoredPart],
         start: Char,
         cut: Op,
     ) -> Result<(), Refusal> {
-        let insertion = self.graph().origin(start).1;
-        for RestoredSentence { first, last, offsets } in sentences {
-            let copy = start + offsets.start..start + offsets.end;
-            if copy.end <= insertion.end {
-                self.edit(&Edit::Moved(Move { first: *first, last: *last, cut, copy }))?;
+        for &RestoredPart { mut first, last, ref offsets, is_run } in parts {
+            // A long text takes several insertions, and a copy must lie within one.
+            let mut rest = start + offsets.start..start + offsets.end;
+            while !rest.is_empty() {
+                let copy = rest.start..rest.end.min(self.graph().origin(rest.start).1.end);
+                if !is_run {
+                    self.edit(&Edit::Moved(Move { first, last, cut, copy }))?;
+                    break;
+                }
+                let end = first + copy.len() as u32;
+                rest.start = copy.end;
+                self.edit(&Edit::Restored(Move { first, last: end - 1, cut, copy }))?;
+                first = end;
             }
         }
         Ok(())

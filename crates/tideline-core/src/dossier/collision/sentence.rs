@@ -3,7 +3,7 @@
 //!
 //! A sentence ends at a full stop, question mark or exclamation mark that has a space after it and
 //! after any closing quotes, unless that is the stop of an abbreviation or an initial. It also ends
-//! at the end of a line, unless the line looks like prose that was wrapped by hand. Where that is a
+//! at the end of a line, unless the line may be prose that was wrapped by hand. Where that is a
 //! guess, the sentence goes on: a wrong join costs a needless mark, but a wrong cut hides one.
 
 use std::ops::Range;
@@ -34,11 +34,6 @@ const LEADING_WORDS: [&str; 22] = [
     "that", "than", "any", "such", "is", "be", "shall", "not",
 ];
 
-/// Verbs that show a line to be part of a sentence, and not a heading or an item of a list.
-const VERBS: [&str; 14] = [
-    "shall", "will", "must", "may", "should", "can", "is", "are", "was", "were", "be", "has",
-    "have", "had",
-];
 /// Before a small letter, a longer word than this, stop included, is not taken for a short form.
 const SHORT_FORM_CHARS: usize = 6;
 /// A line with fewer words than this was not wrapped for being too long.
@@ -114,35 +109,32 @@ fn may_be_short_form(text: &[char], next: char) -> bool {
             || next.is_ascii_lowercase() && last_word(text).len() <= SHORT_FORM_CHARS)
 }
 
-/// Whether a text ends in a letter or a comma.
+/// Whether a text ends in none of the signs that close a sentence or an item of a list.
 pub(super) fn is_open_ended(text: &[char]) -> bool {
-    text.last().is_some_and(|&it| it.is_ascii_alphabetic() || it == ',')
+    !ends_in_stop(text, 'A') && text.last().is_some_and(|it| !matches!(it, ';' | ':' | '|'))
 }
 
-/// Whether a line breaks off in mid-sentence, whatever the next begins with: it has a verb, or ends in
-/// a comma, or in what may be the first word of a name, as in "to Harbour".
+/// Whether a line is long enough to have been wrapped, and breaks off in what may be mid-sentence. Only
+/// someone who knew the language could tell such a line from a long heading or item of a list.
 fn breaks_off(line: &[char]) -> bool {
-    let words = || line.split(|&it| it == ' ').filter(|word| !word.is_empty());
-    let is_in =
-        |list: &[&str], word: &[char]| list.iter().any(|it| word.iter().copied().eq(it.chars()));
-    let ends_in_name = || {
-        let mut backward = words().rev().enumerate();
-        let before = backward.find(|(_, word)| !word[0].is_ascii_uppercase());
-        before.is_some_and(|(length, word)| length > 0 && is_in(&LEADING_WORDS, word))
-    };
+    let words = line.split(|&it| it == ' ').filter(|word| !word.is_empty());
     is_open_ended(line)
         && !line.contains(&'\t')
-        && words().count() >= WRAPPED_WORDS
-        && (words().any(|word| is_in(&VERBS, word)) || line.ends_with(&[',']) || ends_in_name())
+        && (is_prose(line) || words.count() >= WRAPPED_WORDS)
+}
+
+/// Whether a line is long, or has an earlier sentence on it than a number such as "12.". Any such
+/// sentence will do, so that editing one cannot recut the next.
+fn is_prose(line: &[char]) -> bool {
+    let number = line.iter().take_while(|it| it.is_ascii_digit() || **it == '.').count();
+    line.len() == CONTEXT_CHARS
+        || line[number..].windows(2).any(|pair| may_end_sentence(pair[0]) && is_space(pair[1]))
 }
 
 /// Whether a line that ends with this text, and with no stop, goes on in the next.
 fn is_wrapped(text: &[char], next: char) -> bool {
     let line = text.rsplit(|&it| it == '\n').next().unwrap_or_default();
-    // Any earlier sentence on the line makes it prose, so that editing one cannot recut the next.
-    let is_prose = line.len() == CONTEXT_CHARS
-        || line.iter().any(char::is_ascii_uppercase)
-        || line.windows(2).any(|pair| may_end_sentence(pair[0]) && is_space(pair[1]));
+    let is_prose = is_prose(line) || line.iter().any(char::is_ascii_uppercase);
     let is_word = |listed: &&str| last_word(line).iter().copied().eq(listed.chars());
     let begins_item = matches!(next, '-' | '*' | '#' | '>' | '|' | '•');
     !begins_item
@@ -224,6 +216,14 @@ mod tests {
             assert_eq!(last("Pay Now! "), last("pay now! "));
         }
         assert_eq!(cut("Terms\nJ. Hale paid."), ["Terms", "J. Hale paid."]);
+    }
+
+    #[test]
+    fn a_line_runs_on_however_many_words_the_sentence_before_it_has() {
+        for before in ["Pay! ", "Pay it all now! "] {
+            assert_eq!(cut(&format!("{before}Ask\nHale.")).pop().as_deref(), Some("Ask\nHale."));
+        }
+        assert_eq!(cut("1. Rent\n2. Keys"), ["1.", "Rent", "2.", "Keys"]);
     }
 
     #[test]

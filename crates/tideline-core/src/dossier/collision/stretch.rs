@@ -265,6 +265,20 @@ impl<'a> Stretch<'a> {
         Reading { sentences: sentences(&letters), cells, letters, end: chars.len() }
     }
 
+    /// Whether its document has characters before it, and whether after it.
+    pub fn has_more(&self) -> [bool; 2] {
+        let (text, ends) = (&self.dossier.text, self.chars.first().zip(self.chars.last()));
+        ends.map_or([false; 2], |(&first, &last)| {
+            [text.previous(first) != text.root_of(first), text.following(last).next().is_some()]
+        })
+    }
+
+    /// The index of the first of its characters that does not come before this one.
+    pub fn cell_from(&self, char: Char) -> usize {
+        let address = |char| self.dossier.text.address(char);
+        self.chars.partition_point(|&it| address(it) < address(char))
+    }
+
     pub fn is_shown(&self, cell: usize) -> bool {
         self.dossier.text.shown().contains(self.chars[cell])
     }
@@ -272,6 +286,14 @@ impl<'a> Stretch<'a> {
     pub fn letter(&self, cell: usize) -> char {
         let read = |&char| self.dossier.graph.chars(char..char + 1).next().unwrap_or_default();
         self.letters.get_or_init(|| self.chars.iter().map(read).collect())[cell]
+    }
+}
+
+impl Contribution {
+    /// One edit that counts, with its branch.
+    pub fn of(dossier: &Dossier, edit: Op) -> (BranchId, Self) {
+        let (branch, seq) = dossier.graph.position(edit);
+        (branch, Self { last_counted: Some((seq, edit)), first_excluded: None })
     }
 }
 

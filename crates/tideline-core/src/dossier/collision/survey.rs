@@ -24,8 +24,8 @@ pub struct Survey {
     last: Option<(Op, OpId)>,
     /// The first character of each, or the root of a blank document.
     found: BTreeSet<Char>,
-    /// A character of each sentence that is marked or not according to what becomes of text that was
-    /// moved away from it. They are few, so every update examines them again.
+    /// A character of each sentence that is marked or not according to what becomes of text that is
+    /// far off, or was moved away from it. They are few, so every update examines them again.
     dependent: BTreeSet<Char>,
 }
 
@@ -82,8 +82,13 @@ impl Survey {
     /// Examines the sentences near some characters, and those that they have been moved to; unless
     /// the moves go on so far that it is simpler to survey everything.
     fn examine_near(&mut self, dossier: &Dossier, mut changed: Vec<Range<Char>>) -> Option<()> {
-        let mut followed = BTreeSet::new();
+        let (mut followed, mut runs) = (BTreeSet::new(), BTreeSet::new());
         for _ in 0..REVISED_MOVES {
+            let doubled = changed.iter().map(|it| dossier.doubled_with(it, &mut runs));
+            let doubled = Option::<Vec<_>>::from_iter(doubled)?.concat();
+            if !doubled.is_empty() {
+                changed = few([changed, doubled].concat())?;
+            }
             let sorted = dossier.text.sort(changed);
             let moves = self.examine_at(dossier, &sorted);
             let is_changed = |first, last| {
@@ -159,6 +164,7 @@ impl Survey {
         for piece in graph.pieces(Op(last.0 + 1)..graph.end()) {
             match piece.effect() {
                 Effect::Permission { .. } => return None,
+                Effect::Edit(Edit::Restored(run)) => changed.push(run.first..run.last + 1),
                 Effect::Edit(Edit::Choose { marks, .. }) => {
                     changed.extend(marks.iter().copied().flat_map(place));
                 }
@@ -190,7 +196,7 @@ impl Survey {
             let first = chars.first().copied();
             self.found.extend(finding.is_collision.then(|| first.unwrap_or(excerpt.root)));
             let hidden = narrow.chars.first().copied();
-            self.dependent.extend(first.or(hidden).filter(|_| finding.follows_moves));
+            self.dependent.extend(first.or(hidden).filter(|_| finding.looks_further));
         }
         notes
     }

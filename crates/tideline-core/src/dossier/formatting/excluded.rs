@@ -6,7 +6,10 @@ use std::{
 };
 
 use super::{Formatting, Span, Spans};
-use crate::{Attribute, Author, Char, Dossier, Key, Op, Refusal, graph::Piece};
+use crate::{
+    Attribute, Author, Char, Dossier, Key, Op, Refusal,
+    graph::{Effect, Piece},
+};
 
 /// A value that some shown characters would have, and do not.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -15,12 +18,15 @@ pub struct Reformatting {
     pub attribute: Attribute,
     /// Its value, which is empty if the author took it off.
     pub value: String,
-    /// The first character, the last, and the one after that if there is any.
+    /// The first character, the last, and the one after that, shown or not, if there is any.
     pub(in crate::dossier) chars: (Char, Char, Option<Char>),
 }
 
 /// An author's excluded formats in one document, by attribute and value, and then in reading order.
 type Candidates<'a> = BTreeMap<(Attribute, &'a str), BTreeMap<u64, Op>>;
+
+/// For each slot that excluded text lies before, the first slot of its copy; or with none, the same slot.
+type Gaps = BTreeMap<u32, u32>;
 
 impl Dossier {
     /// What these excluded edits would reformat, each with the edit that is responsible.
@@ -36,6 +42,7 @@ impl Dossier {
         }
 
         let (view, mut found) = (self.now(), Vec::new());
+        let mut gaps = if by_root.is_empty() { BTreeMap::new() } else { self.gaps(edits) };
         for (root, candidates) in by_root {
             let wanted = Formatting::from_formats(self, root, formats.of(root));
             let wanted = wanted.spans(&view, std::slice::from_ref(&(0..u32::MAX)));
@@ -45,12 +52,45 @@ impl Dossier {
                 let (first, last) = (char_in(slots.start)?, char_in(slots.end - 1)?);
                 let alike = candidates.get(&(attribute, value))?;
                 let (_, &op) = alike.range(..=self.text.address(first)).next_back()?;
-                let chars = (first, last, char_in(slots.end));
+                // It must not grow over hidden text, which has formats of its own if it is restored.
+                let chars = (first, last, self.text.following(last).next().map(|it| it.start));
                 Some((op, Reformatting { attribute, value: value.into(), chars }))
             };
-            found.extend(differences(&view.spans(root), &wanted).into_iter().filter_map(describe));
+            let present = view.spans(root);
+            let gaps = gaps.remove(&root).unwrap_or_default();
+            let all =
+                differences(&present, &wanted).into_iter().flat_map(|(attribute, slots, value)| {
+                    around(slots, &gaps).into_iter().map(move |slots| (attribute, slots, value))
+                });
+            found.extend(all.filter_map(describe));
         }
         found
+    }
+
+    /// Where the text of some excluded edits is, by root. It has formats of its own, so a format of the
+    /// words around it must be restored without covering it, or the copy that has taken its place.
+    fn gaps(&self, edits: &[Piece]) -> BTreeMap<Char, Gaps> {
+        let insertions = edits
+            .iter()
+            .filter(|it| matches!(it.effect(), Effect::Typed { .. } | Effect::Pasted { .. }));
+        let mut gaps = BTreeMap::<Char, Gaps>::new();
+        for Range { start, .. } in self.text.sort(insertions.flat_map(Piece::chars)) {
+            let (root, end) = (self.root_of(start), self.position_of(start));
+            let before = end.checked_sub(1).and_then(|at| self.char_at(root, at));
+            let copy =
+                before.map(|last| (last, self.graph.origin(last).1)).filter(|(last, copy)| {
+                    let is_deleted =
+                        self.text.visibility.word_with(start / 64, u64::MAX) >> (start % 64) & 1
+                            == 0;
+                    is_deleted
+                        && copy.end == last + 1
+                        && self.spell(&[copy.start]) == self.spell(&[start])
+                });
+            let from = copy.map_or(end, |(_, copy)| self.position_of(copy.start)) + 1;
+            let known = gaps.entry(root).or_default().entry(end + 1).or_insert(from);
+            *known = from.min(*known);
+        }
+        gaps
     }
 
     /// About how much must be read to find what an author's excluded edits would reformat.
@@ -84,6 +124,18 @@ fn differences<'a>(present: &'a Spans, wanted: &'a Spans) -> Vec<(Attribute, Ran
         found.push((attribute, earlier.map_or(start, |it| it.1.start)..end, value));
     }
     found
+}
+
+/// The parts of some slots that lie between gaps.
+fn around(slots: Range<u32>, gaps: &Gaps) -> Vec<Range<u32>> {
+    let (mut parts, mut start) = (Vec::new(), slots.start);
+    for (&end, &from) in gaps.range(slots.start..).take_while(|it| *it.1 < slots.end) {
+        parts.push(start..from);
+        start = end;
+    }
+    parts.push(start..slots.end);
+    parts.retain(|it| !it.is_empty());
+    parts
 }
 
 impl Author<'_> {

@@ -5,6 +5,7 @@ use imbl::{OrdMap, OrdSet};
 use crate::{
     Attribute, Char, Dossier, Op,
     dossier::catalogue::{EARLIEST, LATEST, Succession},
+    graph::BranchId,
 };
 
 /// The formats of every document, by its root.
@@ -13,7 +14,10 @@ pub(in crate::dossier) struct Formats(OrdMap<Char, Ranked>);
 
 /// The formats of one document.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Ranked(OrdSet<(Attribute, Succession)>);
+pub(super) struct Ranked {
+    by_rank: OrdSet<(Attribute, Succession)>,
+    by_branch: OrdSet<(Attribute, BranchId, Op)>,
+}
 
 impl Formats {
     /// Records whether an operation counts, if it is a format. Its characters must have been placed.
@@ -21,10 +25,15 @@ impl Formats {
         let Some(format) = dossier.format_of(op) else { return };
         let key = (format.attribute, dossier.catalogue.succession(&dossier.graph, op));
         let root = dossier.root_of(format.first);
+        let place = (format.attribute, dossier.graph.position(op).0, op);
         if counts {
-            self.0.entry(root).or_default().0.insert(key);
-        } else if self.0.get(&root).is_some_and(|ranked| ranked.0.contains(&key)) {
-            self.0.entry(root).or_default().0.remove(&key);
+            let ranked = self.0.entry(root).or_default();
+            ranked.by_rank.insert(key);
+            ranked.by_branch.insert(place);
+        } else if self.0.get(&root).is_some_and(|ranked| ranked.by_rank.contains(&key)) {
+            let ranked = self.0.entry(root).or_default();
+            ranked.by_rank.remove(&key);
+            ranked.by_branch.remove(&place);
         }
     }
 
@@ -35,16 +44,26 @@ impl Formats {
 
 impl Ranked {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.by_rank.is_empty()
     }
 
     /// Whether neither has been changed since one was cloned from the other.
     pub fn is_copy_of(&self, other: &Self) -> bool {
-        self.0.ptr_eq(&other.0) || (self.is_empty() && other.is_empty())
+        self.by_rank.ptr_eq(&other.by_rank) || (self.is_empty() && other.is_empty())
     }
 
     /// The formats of an attribute, each of which prevails over those before it.
     pub fn ascending(&self, attribute: Attribute) -> impl DoubleEndedIterator<Item = Op> {
-        self.0.range((attribute, EARLIEST)..=(attribute, LATEST)).map(|&(_, (.., op))| op)
+        self.by_rank.range((attribute, EARLIEST)..=(attribute, LATEST)).map(|&(_, (.., op))| op)
+    }
+
+    /// The last format of an attribute on each branch that has any.
+    pub fn last_on_branches(&self, attribute: Attribute) -> impl Iterator<Item = Op> {
+        let last_before = move |branch| {
+            let end = (attribute, branch, Op(0));
+            self.by_branch.range(..end).next_back().filter(|it| it.0 == attribute)
+        };
+        let last = last_before(BranchId(u32::MAX));
+        std::iter::successors(last, move |it| last_before(it.1)).map(|it| it.2)
     }
 }

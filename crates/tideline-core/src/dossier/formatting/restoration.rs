@@ -45,7 +45,9 @@ impl<'a> CopyFormatting<'a> {
             if attribute == Attribute::PARAGRAPH && value(wanted, left) != value(present, left) {
                 spans.push_value(attribute, 0..1, value(wanted, left));
             }
-            let inherits = [left, chars[0]].iter().any(|&char| !value(present, char).is_empty());
+            // The author's formats of what is beside the copy may be restored along with it.
+            let inherits = [left, chars[0]].iter().any(|&char| !value(present, char).is_empty())
+                || !value(wanted, left).is_empty();
             for (slot, &char) in (1..).zip(chars) {
                 let value = value(wanted, char);
                 if inherits || !value.is_empty() {

@@ -1,6 +1,6 @@
 //! From slots to formats, for a document whose latest text may be only in the draft.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use super::Spans;
 use crate::{Author, Char, Edit, Format, Growth, Malformed, Refusal};
@@ -85,13 +85,19 @@ impl Author<'_> {
     }
 
     /// Signs a format for each span. Each prevails over those before it, and over all that count.
+    /// A record of the formats that the author has seen comes first, or those would be [rivals](super::rivals).
     pub(super) fn sign_spans(
         &mut self,
         root: Char,
         spans: &Spans,
         char_in: impl Fn(&Self, u32) -> Option<Char>,
     ) -> Result<(), Refusal> {
-        let (counted, mut signed) = (self.dossier().formats.of(root), BTreeMap::new());
+        let counted = self.dossier().formats.of(root);
+        let attributes = BTreeSet::from_iter(spans.spans.iter().map(|it| it.attribute));
+        let seen = attributes.into_iter().flat_map(|it| counted.last_on_branches(it));
+        let (recorder, dossier) = self.recorder_and_dossier();
+        let records = recorder.records_of(dossier, seen);
+        records.iter().try_for_each(|record| self.edit(record).map(drop))?;
         for (attribute, slots, value) in spans.iter().filter(|(_, slots, _)| !slots.is_empty()) {
             let foremost = || counted.ascending(attribute).next_back();
             let format = Format {
@@ -103,9 +109,10 @@ impl Author<'_> {
                 },
                 attribute,
                 value: value.into(),
-                replaces: signed.get(&attribute).copied().or_else(foremost),
+                replaces: self.formats.get(&(root, attribute)).copied().or_else(foremost),
             };
-            signed.insert(attribute, self.edit(&Edit::Format(format))?);
+            let op = self.edit(&Edit::Format(format))?;
+            self.formats.insert((root, attribute), op);
         }
         Ok(())
     }

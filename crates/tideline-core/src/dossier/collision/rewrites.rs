@@ -1,0 +1,75 @@
+//! Sentences that were written again, in much the same words, by someone who cut the old one.
+//!
+//! Only a note can tell that from a plain deletion, so without one a colleague who deleted the old
+//! sentence would find it back, unmarked. A note that is mistaken costs at most a needless mark.
+
+use std::collections::BTreeMap;
+
+use super::moves::Clipping;
+use crate::limits;
+
+/// A cut of fewer words is a mere correction, unless it ends as a sentence does.
+const FEWEST_WORDS: usize = 4;
+/// A sentence is compared with so many cuts: those that have its rarest words.
+const COMPARED: usize = 16;
+/// From here on, as in Chinese, a letter may be a word with no space beside it.
+const FIRST_IDEOGRAPH: char = '\u{2e80}';
+
+/// Cut sentences, by the words in them.
+pub(super) struct Concordance<'a> {
+    cuts: Vec<(&'a Clipping, Words)>,
+    by_word: BTreeMap<String, Vec<usize>>,
+}
+
+/// How many letters a sentence spends on each word, whatever their order or case.
+struct Words(BTreeMap<String, usize>);
+
+impl<'a> Concordance<'a> {
+    pub fn of(cuts: impl Iterator<Item = &'a Clipping>) -> Self {
+        let cuts = cuts.filter(|it| it.chars.len() >= limits::MOVED_CHARS);
+        let cuts = cuts.map(|it| (it, Words::of(&it.letters)));
+        let cuts = Vec::from_iter(
+            cuts.filter(|(cut, words)| cut.is_finished() || words.0.len() >= FEWEST_WORDS),
+        );
+        let mut by_word = BTreeMap::<_, Vec<_>>::new();
+        for (index, (_, words)) in cuts.iter().enumerate() {
+            words.0.keys().for_each(|it| by_word.entry(it.clone()).or_default().push(index));
+        }
+        Self { cuts, by_word }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.cuts.is_empty()
+    }
+
+    /// The cut that a sentence is most like, if the words that they share are over half of each. Many
+    /// clauses begin alike, so of one that is still being typed they must be three quarters.
+    pub fn original_of(&self, sentence: &Clipping, is_finished: bool) -> Option<&'a Clipping> {
+        let words = Words::of(&sentence.letters);
+        let mut lists = Vec::from_iter(words.0.keys().filter_map(|it| self.by_word.get(it)));
+        lists.sort_by_key(|it| it.len());
+        let compared = lists.into_iter().flatten().take(COMPARED).map(|&index| &self.cuts[index]);
+        let (percent, cut) =
+            compared.map(|(cut, old)| (old.percent_shared(&words), *cut)).max_by_key(|it| it.0)?;
+        (percent > if is_finished { 50 } else { 75 }).then_some(cut)
+    }
+}
+
+impl Words {
+    fn of(letters: &[char]) -> Self {
+        let is_joining = |it: &char| it.is_alphanumeric() && *it < FIRST_IDEOGRAPH;
+        let words = letters.chunk_by(|one, next| is_joining(one) && is_joining(next));
+        let mut counts = BTreeMap::new();
+        for word in words.filter(|it| it[0].is_alphanumeric()) {
+            *counts.entry(String::from_iter(word).to_lowercase()).or_default() += word.len();
+        }
+        Self(counts)
+    }
+
+    /// How much of the longer of two sentences is in words that both have.
+    fn percent_shared(&self, other: &Self) -> usize {
+        let shared = other.0.iter().filter_map(|(word, count)| Some(self.0.get(word)?.min(count)));
+        let [one, other] = [self, other].map(|it| it.0.values().sum::<usize>());
+        100 * shared.sum::<usize>() / one.max(other).max(1)
+    }
+}

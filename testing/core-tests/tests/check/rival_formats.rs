@@ -1,0 +1,137 @@
+//! Words that two people format differently at once are marked until someone chooses.
+
+use std::ops::Range;
+
+use anyhow::{Context, Result};
+use rand::{Rng, SeedableRng, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
+use tideline_core::{Attribute, Dossier, Edit, Format, Growth, RivalFormats, Span, Spans};
+
+use crate::{
+    collisions::{LEASE, copy_in_random_order, meet, replace_at_random, team},
+    seeds,
+    writer::Writer,
+};
+
+const TENANT: Range<u32> = 5..11;
+
+impl Writer {
+    pub fn format(&mut self, spans: &Spans) -> Result<()> {
+        let root = self.dossier.now().documents()[0].root;
+        let mut author = self.dossier.author(&self.signer, 0);
+        author.format(root, &[], spans)?;
+        author.seal()?.commit();
+        Ok(())
+    }
+
+    fn link(&mut self, slots: Range<u32>, address: &str) -> Result<()> {
+        let span = Span { attribute: Attribute::LINK, slots, value: 0 };
+        self.format(&Spans { values: vec![address.into()], spans: vec![span] })
+    }
+
+    /// The slots of each dispute, with its values in sorted order.
+    fn rivals(&self) -> Vec<(Range<u32>, Vec<&str>)> {
+        let all = disputes(&self.dossier).into_iter().map(|it| {
+            let mut values = Vec::from_iter(it.values.iter().map(|it| it.0));
+            values.sort_unstable();
+            (it.slots, values)
+        });
+        all.collect()
+    }
+}
+
+fn disputes(dossier: &Dossier) -> Vec<RivalFormats<'_>> {
+    dossier.rival_formats(dossier.now().documents()[0].root)
+}
+
+#[test]
+fn two_links_that_are_put_on_one_word_at_once_collide() -> Result<()> {
+    let [mut ann, mut bob, mut cy] = team(0, LEASE)?;
+    ann.link(TENANT, "one")?;
+    // Bob's link outranks Ann's by far, and he makes it more than once.
+    (20..30).try_for_each(|at| bob.link(at..at + 1, "elsewhere"))?;
+    (0..9).try_for_each(|_| bob.link(1..11, "other"))?;
+    meet([&mut ann, &mut bob, &mut cy])?;
+    cy.type_over("roof", "door")?;
+    assert_eq!(cy.rivals(), [(TENANT, vec!["one", "other"])], "one link has replaced the other");
+
+    for value in 0..2 {
+        let (mut cy, mut ann) = (cy.clone(), ann.clone());
+        let choice = disputes(&cy.dossier)[0].choice(value).context("not offered")?;
+        cy.format(&choice)?;
+        assert_eq!(cy.rivals(), []);
+        let spans = cy.dossier.now().spans(cy.dossier.now().documents()[0].root);
+        assert!(spans.iter().any(|it| it.1.contains(&TENANT.start) && it.2 == choice.values[0]));
+        ann.remove(&cy)?;
+        ann.hear(&cy)?;
+        assert_eq!(ann.rivals().len(), 1, "an excluded choice settles nothing");
+    }
+    Ok(())
+}
+
+#[test]
+fn formats_that_agree_or_do_not_meet_are_not_marked_but_ones_own_fork_is() -> Result<()> {
+    let [mut ann, mut bob, _] = team(0, LEASE)?;
+    let mut backup = ann.clone();
+    ann.link(TENANT, "old")?;
+    ann.link(TENANT, "one")?;
+    bob.link(TENANT, "one")?;
+    bob.link(12..17, "other")?;
+    meet([&mut ann, &mut bob])?;
+    assert_eq!(ann.rivals(), []);
+    backup.link(TENANT, "")?;
+    ann.hear(&backup)?;
+    assert_eq!(ann.rivals(), [(TENANT, vec!["", "one"])]);
+    Ok(())
+}
+
+#[test]
+fn formats_of_an_earlier_version_that_followed_each_other_are_not_marked() -> Result<()> {
+    let [mut ann, mut bob, _] = team(0, LEASE)?;
+    let (first, mut replaces) = (ann.dossier.now().documents()[0].root + 1, None);
+    for value in ["one", "other", "third"] {
+        let (attribute, value, growth) = (Attribute::LINK, value.into(), Growth::None);
+        ann.sign(&Edit::Format(Format { first, last: first, growth, attribute, value, replaces }))?;
+        replaces = Some(tideline_core::Op(ann.dossier.graph().end().0 - 1));
+        bob.hear(&ann)?;
+        assert_eq!(bob.rivals(), []);
+        std::mem::swap(&mut ann, &mut bob);
+    }
+    Ok(())
+}
+
+#[test]
+fn random_formats_are_marked_alike_in_any_order_and_a_format_marks_nothing_for_its_author()
+-> Result<()> {
+    let mut marks = 0;
+    for seed in seeds(40) {
+        let dice = &mut ChaCha8Rng::seed_from_u64(seed);
+        let [ann, bob, cy] = team(seed, LEASE)?;
+        let mut writers = [ann, bob.clone(), cy, bob];
+        for _ in 0..30 {
+            let other = writers[dice.random_range(0..4)].clone();
+            let writer = &mut writers[dice.random_range(0..4)];
+            let end = dice.random_range(1..=writer.text().len() as u32 + 1);
+            let slots = dice.random_range(0..end)..end;
+            match dice.random_range(0..4) {
+                0 => writer.hear(&other)?,
+                1 => replace_at_random(writer, dice)?,
+                _ => {
+                    writer.link(slots.clone(), ["", "one", "other"].choose(dice).unwrap_or(&""))?;
+                    let is_apart = |it: &Range<u32>| it.end <= slots.start || slots.end <= it.start;
+                    assert!(writer.rivals().iter().all(|it| is_apart(&it.0)), "seed {seed}");
+                }
+            }
+        }
+        let cy = writers[2].clone();
+        writers[0].remove(&cy)?;
+        meet(writers.each_mut())?;
+        let shuffled = copy_in_random_order(&writers[0].dossier, dice)?;
+        for dossier in writers.iter().map(|it| &it.dossier).chain([&shuffled]) {
+            assert_eq!(disputes(dossier), disputes(&writers[0].dossier), "seed {seed}");
+        }
+        marks += writers[0].rivals().len();
+    }
+    assert!(marks > 0, "the sessions must make some disputes");
+    Ok(())
+}

@@ -1,0 +1,38 @@
+// Words that two people format differently at once: marking them, and settling that.
+
+import { execFileSync } from "node:child_process";
+import { expect } from "@playwright/test";
+import { saved } from "./support/formatted";
+import { TIDELINE } from "./support/laptop";
+import { sheet, test } from "./support/office";
+
+test("words that one strikes through while another unstrikes them are marked until someone chooses", async ({
+  office,
+}) => {
+  const [ann, ben] = await office.found("Never", { Ben: "editor" });
+  const pages = [await office.open(ann), await office.open(ben)];
+  await Promise.all([ann.disconnect(), ben.disconnect()]);
+  for (const [index, laptop] of [ann, ben].entries()) {
+    await expect(sheet(pages[index])).toHaveText("Never");
+    await sheet(pages[index]).focus();
+    await pages[index].keyboard.press("Control+a");
+    for (let toggle = 0; toggle <= index; toggle++) {
+      const before = await saved(office, laptop);
+      await pages[index].keyboard.press("Control+Shift+x");
+      await expect.poll(() => saved(office, laptop)).not.toEqual(before);
+    }
+  }
+  const struck = await saved(office, ann);
+  await office.sync(ben, ann);
+
+  const card = pages[1].locator(".collision");
+  await expect(card).toContainText("formatted differently");
+  expect((await office.ask(ann, "status?review=true")).review.collisions).toBe(1);
+  const listed = execFileSync(TIDELINE, ["--home", ann.home, "collisions", office.dossier]);
+  expect(listed.toString()).toMatch(/formatted differently[^]*Never \[struck through\]/);
+  await card.getByRole("group", { name: "As Ann had it" }).getByRole("button").click();
+  await expect(card).toHaveCount(0);
+  await office.sync(ben, ann);
+  expect(await saved(office, ben)).toEqual(struck);
+  expect((await office.ask(ann, "collisions")).total).toBe(0);
+});
