@@ -86,6 +86,28 @@ fn serving_someone_who_was_revoked_thousands_of_times_follows_the_bytes() -> Res
     Ok(())
 }
 
+/// What is too steep about one stage, when an editor makes many forks and then sends many small packs.
+fn complaint_about_packs_among_forks(stage: &str) -> Option<String> {
+    let program = r#"{"attacker":"editor","steps":[
+        {"repeat":["many",[{"fork":"first"},{"type":["random","one"]}]]}, "send",
+        {"repeat":["many",[{"type":["last","one"]},"send"]]}]}"#;
+    let program = serde_json::from_str(program).expect("the program is well formed");
+    let trial = Trial::run(&program, SCALE / 2, Reach::Local).expect("the trial runs");
+    let finding = trial.and_then(|it| it.findings().find(|it| it.stage == stage));
+    complaint_about_growth(&finding.expect("there is such a stage"))
+}
+
+#[test]
+fn packs_are_decided_in_proportion_to_their_size_however_many_forks_there_are() {
+    assert_eq!(complaint_about_packs_among_forks("decide"), None);
+}
+
+#[test]
+#[should_panic(expected = "store grows with the power")] // Known bug.
+fn packs_are_stored_in_proportion_to_their_size_however_many_forks_there_are() {
+    assert_eq!(complaint_about_packs_among_forks("store"), None);
+}
+
 fn served(name: &str, scale: usize) -> Result<Trial> {
     let entry = corpus::entries()?.into_iter().find(|entry| entry.name == name);
     Trial::run(&entry.context("no entry")?.program, scale, Reach::Network)?.context("too large")

@@ -218,8 +218,10 @@ impl Dossier {
 
 /// The branches of edits from so many branches on, as needing their windows worked out anew.
 fn upheavals(graph: &Graph, skipped: usize) -> BTreeMap<BranchId, News> {
-    let branches = graph.branches().skip(skipped).filter(|(_, it)| it.log == Log::Edits);
-    branches.map(|(branch, _)| (branch, News { is_upheaval: true, ..News::default() })).collect()
+    // To skip the earlier branches would visit each of them, for every pack.
+    let branches = (skipped as u32..graph.branches().len() as u32).map(BranchId);
+    let branches = branches.filter(|&it| graph.branch(it).log == Log::Edits);
+    branches.map(|branch| (branch, News { is_upheaval: true, ..News::default() })).collect()
 }
 
 fn is_notable(piece: &Piece) -> bool {

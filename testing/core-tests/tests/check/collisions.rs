@@ -233,6 +233,23 @@ fn a_wrapped_sentence_is_one_though_its_first_line_could_be_an_item_of_a_list() 
 }
 
 #[test]
+fn half_a_sentence_is_not_taken_for_what_its_author_saw_however_far_off_the_rest_is() -> Result<()>
+{
+    for (count, (at, marks)) in [1, 2, 6].into_iter().flat_map(|it| [(it, (13, 0)), (it, (24, 1))])
+    {
+        let [mut ann, mut bob, _] = team(0, "Rent is due. Nobody but Hale may sublet.")?;
+        let (stop, more) = (if marks > 0 { "me. " } else { "" }, "Go on. ".repeat(count));
+        ann.splice(at, 0, &format!("{stop}{more}"))?;
+        bob.type_over("sublet", "sell")?;
+        meet([&mut ann, &mut bob])?;
+        assert_eq!(ann.wordings().len(), marks, "{}", ann.text());
+        ann.type_over("may", "can")?;
+        assert_eq!(ann.wordings().len(), marks, "{}", ann.text());
+    }
+    Ok(())
+}
+
+#[test]
 fn the_same_word_added_twice_collides() -> Result<()> {
     let [mut ann, mut bob, _] = team(0, "They shall enter.")?;
     ann.splice(11, 0, "not ")?;

@@ -259,6 +259,9 @@ impl<'a> Inquiry<'a> {
             overlap(&reading.extent(sentence), &self.cells)
                 && reading.letters[sentence.clone()] == *self.text
         })?;
+        if index == 0 && sight.begins_in_mid_sentence(&reading) {
+            return None;
+        }
         let Cells { start, end } = reading.surroundings(index);
         Some(start..end + 1)
     }

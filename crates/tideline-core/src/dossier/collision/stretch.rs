@@ -7,9 +7,14 @@ use super::{
     deletions::{Deletion, Manner},
     excerpt::Excerpt,
     reader::{LOOKUP_STEPS, Reader},
-    sentence::sentences,
+    sentence::{CONTEXT_CHARS, runs_into, sentences},
 };
-use crate::{Char, Dossier, Op, bits::masks, graph::BranchId, limits};
+use crate::{
+    Char, Dossier, Op, Side,
+    bits::masks,
+    graph::{BranchId, Effect},
+    limits,
+};
 
 /// About the steps that it will take to tell who had seen the changes in one log.
 const LOG_STEPS: usize = 48;
@@ -326,6 +331,31 @@ impl Sight<'_> {
 
     pub fn reading(&self) -> Reading {
         self.stretch.reading(|slot| self.horizon(slot))
+    }
+
+    /// Whether the first sentence of its reading began before the stretch, as when a colleague has
+    /// written sentences into the middle of it. To read on through those could take any time, so this
+    /// goes by the letters that the first character was written after.
+    pub fn begins_in_mid_sentence(&self, reading: &Reading) -> bool {
+        let Stretch { dossier, chars, changes, .. } = self.stretch;
+        let insertions = changes.iter().filter(|it| !it.deletes && self.sees(it.slot, it.seq));
+        let first = insertions.map(|it| chars[it.cells.start]).next();
+        let written_after = |&char: &Char| {
+            let (op, made) = dossier.graph.origin(char);
+            match dossier.graph.piece(op).effect() {
+                _ if char > made.start => Some(char - 1),
+                Effect::Typed { anchor, .. } | Effect::Pasted { anchor, .. } => {
+                    (anchor.side == Side::After).then_some(anchor.char)
+                }
+                _ => None,
+            }
+        };
+        let earlier = std::iter::successors(first, written_after).skip(1).take(CONTEXT_CHARS);
+        let mut earlier = Vec::from_iter(earlier.filter(|&it| dossier.root_of(it) != it));
+        earlier.reverse();
+        let (space, text) = reading.letters.split_at(reading.sentences[0].start);
+        self.stretch.has_more()[0]
+            && runs_into(&Vec::from_iter(dossier.spell(&earlier).chars()), space, text[0])
     }
 }
 
