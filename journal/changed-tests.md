@@ -77,6 +77,7 @@ These checks were weaker than the promises when the fixing began.
 
 - The story `many_removals_clog_a_dozen_hotel_lines` became `scripts/small/many-removals.jsonl`, with the same steps and ten seconds. Its simulated test now also bounds what the first holder sends.
 - `none_of_many_connections_falls_silent_…` excuses no failure any more. `reappointments_of_a_puppet_who_forks…` lost its mark. The meddlers take their kinds of frame from the decoder, since their list had missed one.
+- `moving_killed` meant to rot two copies in different segments, and for some seeds chose the same one, which nothing could mend. It now counts in segments.
 - The audit's *synced* excuses a sync if its answer had a caveat *and* one of the two has word that either is removed. [Seed 11203](promise-checks.md#5d596bdb-before-the-last-round-of-fixes) failed without that,
   though the promise allows for a caveat. A doctored record shows that neither excuses it alone.
 - `exhibits::an_exhibit_follows_an_escape_whose_pointer_has_been_excluded` demanded that a ticket alone bring the file, which [is the leak](bugs/false_move_draws_out_exhibits_and_removals.md). It now demands

@@ -10,4 +10,4 @@
 
 **Test.** `moving::a_killed_move_is_finished_by_a_running_peer_whatever_was_typed_in_the_new_dossier`. The tests of the command line that are named here fail with the program of 27b17ac.
 
-**Attack.** The test puts the home into the state that a kill would leave, since that moment is now too short to hit. A second engineer added one that really kills a move as its dossier appears, and it passed (`moving::a_move_that_is_killed_as_its_dossier_appears_is_whole_in_the_end`).
+**Attack.** The test puts the home into the state that a kill would leave, since that moment is now too short to hit. A second engineer added one that really kills a move as its dossier appears, and it passed (`moving::a_move_that_is_killed_as_its_dossier_appears_is_whole_in_the_end`). Another engineer killed `attach`, `move`, `follow`, `--destroy-for-ever` and `bundle read` at their syncs, renames and links, and failed their syncs and writes, 163 times in all. Running the command again finished it each time, with no third dossier and nothing lost. `moving_killed` now does the like at random.

@@ -6,8 +6,8 @@
 
 **Fix.** A dossier consults the latest earlier one that is here, of those that its [transcripts](bar_is_unknown_to_a_colleague_without_the_old_dossier.md) name. Someone who had no seat where the removal was signed shares the fate of whoever let them in since. A barred admin's `move` is refused unless his remover stays behind; his pointer is followed only by `--despite-doubt`, and draws no files.
 
-**Cost.** Someone whom a removed admin let in between the moves must be waived singly. A mover with a hostile program can still pass off his own removal from two moves back as settled, to those who did not know him to be barred; an alert names it.
+**Cost.** Someone whom a removed admin let in between the moves must be waived singly. A mover with a hostile program can still pass off his own removal from two moves back as settled, to those who lack the dossier between. Only that dossier could show that he was not waived there, so an alert names it.
 
-**Test.** In `moving_transcripts`: `a_removal_and_a_file_follow_two_moves_though_their_holder_skips_the_dossier_between`, `a_puppet_who_was_let_in_between_two_moves_is_barred_with_his_maker`, `a_second_move_keeps_a_waiver_and_is_refused_to_whoever_is_barred` and `a_barred_admin_gets_neither_files_nor_text_by_moving_again`. Each failed before the fix.
+**Test.** In `moving_transcripts`: `a_removal_and_a_file_follow_two_moves_though_their_holder_skips_the_dossier_between`, `a_puppet_who_was_let_in_between_two_moves_is_barred_with_his_maker`, `a_second_move_keeps_a_waiver_and_is_refused_to_whoever_is_barred` and `a_barred_admin_gets_neither_files_nor_text_by_moving_again`. The first three failed before the fix. The last needs transcripts, so the earlier program cannot play it.
 
 **Attack.** Nobody but its author has tried to break this fix.

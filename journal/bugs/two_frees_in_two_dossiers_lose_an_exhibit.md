@@ -10,4 +10,4 @@
 
 **Test.** `exhibits::two_holders_who_free_a_file_at_once_in_dossiers_that_share_it_leave_a_copy`.
 
-**Attack.** Nobody but its author has tried to break this fix.
+**Attack.** Another engineer had four running holders free one file at once, in both dossiers, for 80 rounds. Before each round up to three copies were cut short, overwritten in a segment or in the hash tree, or deleted. The file could be fetched whole in the new dossier every time. Those who fetch it there do not offer it in the old one, so after a free it may be had only through the new.

@@ -10,6 +10,7 @@ use tideline_harness::{Laptop, Sandbox};
 
 use crate::{colleague, founder, moving::id_of, moving_origin::gets_news};
 
+const SEGMENT_BYTES: usize = 256 << 10;
 /// Three segments.
 const FILE_BYTES: usize = 600 << 10;
 
@@ -25,11 +26,11 @@ fn kill_during(laptop: &Laptop, line: &str, dice: &mut ChaCha8Rng) -> Result<()>
     Ok(command.wait().map(drop)?)
 }
 
-/// Flips a bit in that third of each file which `laptop` holds whole.
-fn rot(laptop: &Laptop, dossier: &str, third: usize) -> Result<()> {
+/// Flips a bit in one segment of each file which `laptop` holds whole.
+fn rot(laptop: &Laptop, dossier: &str, segment: usize) -> Result<()> {
     for path in fs::read_dir(laptop.home().join("blobs").join(dossier))?.flatten() {
         let mut bytes = fs::read(path.path())?;
-        bytes[FILE_BYTES * third / 3 + (100 << 10)] ^= 1;
+        bytes[SEGMENT_BYTES * segment + 1000] ^= 1;
         fs::write(path.path(), bytes)?;
     }
     Ok(())
@@ -82,9 +83,9 @@ fn play(seed: u64) -> Result<()> {
     dee.up()?;
     dee.sync(&new, &cat)?;
     fetch(&cat, "first")?;
-    let third = dice.random_range(0..3);
-    rot(&dee, &new, third)?;
-    rot(&cat, &new, (third + 2) % 3)?;
+    let segment = dice.random_range(0..3);
+    rot(&dee, &new, segment)?;
+    rot(&cat, &new, (segment + 2) % 3)?;
     let free = format!("exhibits {new} --free film");
     assert!(dee.run(&free).is_err() && cat.run(&free).is_err());
     fetch(&cat, "mended")?;
