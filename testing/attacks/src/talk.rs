@@ -181,8 +181,11 @@ impl Talk {
                 if matches!(armoury.plan.attack, Attack::Demand) && tally.delivered_bytes == 0 {
                     self.receipts.confirm_oldest(tally);
                 }
+                tally.received_operations += operations_in(&bytes);
+            }
+            Ok(Message::NoticesWithBare(_, bare)) => {
                 tally.received_operations +=
-                    Pack::decode(&bytes).map_or(0, |pack| pack.operations() as u64);
+                    bare.iter().map(|it| operations_in(&it.pack)).sum::<u64>();
             }
             _ => {}
         }
@@ -330,4 +333,8 @@ impl Talk {
     fn say(&mut self, message: Message) {
         self.outbox.push_back(message.encode());
     }
+}
+
+fn operations_in(pack: &[u8]) -> u64 {
+    Pack::decode(pack).map_or(0, |pack| pack.operations() as u64)
 }

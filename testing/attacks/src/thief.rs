@@ -79,5 +79,5 @@ fn open_pack(key: &[u8; 32], body: &[u8]) -> Option<Vec<u8>> {
     let (cipher, mut sealed) = (cipher(key, 1, salt)?, sealed.to_vec());
     let padded = cipher.open_in_place(nonce(), Aad::empty(), &mut sealed).ok()?;
     let message = Message::decode(Reader::new(padded).bytes(usize::MAX, "a frame").ok()?).ok()?;
-    message.packs().next().map(Vec::from)
+    Some(Vec::from_iter(message.packs()).concat())
 }
