@@ -6,7 +6,7 @@ The audit's and the lab's other changes were [checked earlier](promise-checks.md
 
 ## Weaker, and since put back
 
-Each remedy has been applied and passes. Another engineer has since read those that were applied, found each to be as described here, and put back the audit's storms.
+Each remedy has been applied and passes. Another engineer has since read those that were applied, found each to be as described here, seen the mutant caught, and put back the audit's storms.
 
 | The test | What changed | Why | As strict? | The remedy |
 |---|---|---|---|---|
@@ -73,48 +73,31 @@ These checks were weaker than the promises when the fixing began.
 | Tests of cost on real peers assert no time. The fleet of 40,000 ran an older protocol. | **No.** Cost is asserted in steps, by the cost fuzzer, which now asks `/sign` too and [found a stall](bugs/a_yes_holds_up_saves.md) there. That fleet needs many machines. |
 | Three flaky tests: random choices, the demo, and a waiver in a storm | **Yes**, each at its cause |
 
+## Changed from `5d596bdb` to `a0d95c5f`
+
+An engineer who wrote none of these read every change to an existing test, listed by its author or not. Four are weaker, each as the cost of a fix.
+
+| The test | What changed | Why | As strict? |
+|---|---|---|---|
+| `a_revocation_overtakes_a_long_import_and_is_passed_on` | Its three round trips are lengthened by the time that the bare operation takes on a line of 24 kbit/s | The notice and the operation are now one frame, so that neither arrives alone | **No.** The word may take up to 300 ms more there. The system's own frame sets that, under a fixed cap. |
+| `an_exhibit_follows_an_escape_whose_pointer_has_been_excluded` | The file must stay until `--trust-mover`, and `status` must say why | A ticket alone bringing it [was the leak](bugs/false_move_draws_out_exhibits_and_removals.md) | **No.** It now takes a person's step. |
+| `the_items_of_a_list_stay_apart…` | Its items are short, or end in a semicolon, or come before a bullet | Its first item could not be told from [a wrapped line](bugs/sentence_cut_short_is_unmarked.md) | **No.** Long bare items may now get a needless mark. |
+| The tests in `discovery/call.rs` and `net/local_network.rs` | The listener takes the caller for a colleague | Nobody else is answered | **No.** A newcomer now needs an introduction, which has tests of its own. |
+| The thief of a hub's disk, and the attackers' tally | The thief read only the first pack of a frame, and the tally none that came bare | Packs now go with notices | **They were weaker, and are put back.** Both now read every pack. |
+| `after_a_flood_of_strangers_from_one_host…` | 600 strangers must be answered, where they had to be refused after 512 | [Nothing is kept of them](bugs/endpoint_remembers_every_key.md) | Yes. The refusal was only there to bound memory, and two tests hold that to its old limits. |
+| `leaks_to_a_false_successor` | Ben's first sync may fail | He sends nothing while he cannot record a bar | Yes. It then has him send, and looks for the leaks again. |
+| `a_forged_or_replayed_revocation_bars_nobody…` | Not even an admin's forgery is believed | It asserted the bug | Stricter |
+| `nobody_is_stranded_by_a_lost_removal_that_needs_work…`, `a_backlog_is_left_out…` | The disk is lost as the word arrives, and a contestable removal leaves the backlog out | That is the fix | Yes. The senior must be out, and a new test tries 200 other moments. |
+| `a_bundle_brings_word_of_the_removals…` | The removal keeps an edit that Ben lacks | Otherwise he would have no mere notice | Yes. That keeps the hard case. |
+| The story `many_removals_clog_a_dozen_hotel_lines` | It is now `scripts/small/many-removals.jsonl` | It is fixed | Yes: the same steps, seed and ten seconds |
+| `moving_killed` | It rots two copies in different segments | Some seeds chose the same one, which nothing could mend | Yes |
+| The sessions of `marks.rs` | There are more last choices if there are over 40 collisions | The new sessions leave more | Yes. The old sessions needed no more, and the kept survey is now checked too. |
+| "an editor whose work is beyond the quota…" | It requires exactly the alert that the work is cut short | [It passed only by a race](bugs/flaky_removal_beyond_the_quota.md) | Yes |
+| "the browser is started with only the path of a private page" | It takes the token from the peer's answer | The token is no longer stored | Yes |
+| `every_file::`, the meddlers' kinds of frame, `none_of_many_connections_falls_silent…`, `a_passphrase_that_could_be_guessed…`, `a_mover_whose_new_dossier_names_no_origin…` | More cases, or fewer excuses | | Stricter |
+| The other tests that were expected to fail, and are now ordinary | Some moved, and most gained cases or assertions | They are fixed | Yes. Each keeps its first case. That of two links asks for rival formats, where it asked for wordings. |
+
 ## Not yet checked
 
-- The story `many_removals_clog_a_dozen_hotel_lines` became `scripts/small/many-removals.jsonl`, with the same steps and ten seconds. Its simulated test now also bounds what the first holder sends.
-- `none_of_many_connections_falls_silent_…` excuses no failure any more. `reappointments_of_a_puppet_who_forks…` lost its mark. The meddlers take their kinds of frame from the decoder, since their list had missed one.
-- `moving_killed` meant to rot two copies in different segments, and for some seeds chose the same one, which nothing could mend. It now counts in segments.
 - The audit's *synced* excuses a sync if its answer had a caveat *and* one of the two has word that either is removed. [Seed 11203](promise-checks.md#5d596bdb-before-the-last-round-of-fixes) failed without that,
   though the promise allows for a caveat. A doctored record shows that neither excuses it alone.
-- `exhibits::an_exhibit_follows_an_escape_whose_pointer_has_been_excluded` demanded that a ticket alone bring the file, which [is the leak](bugs/false_move_draws_out_exhibits_and_removals.md). It now demands
-  that the file stay, that `status` say why, and that it follow after `--trust-mover`. `leaks_to_a_false_successor` lets Ben's sync fail, and then also looks for the leaks once he sends again.
-- `a_false_record_of_a_bar_counts_only_while_its_signer_is_an_admin` demanded that an admin's forgery be believed. As `a_forged_or_replayed_revocation_bars_nobody_whoever_records_it`, it demands that none is.
-  The three expected failures about moves lost their marks and gained assertions, and `a_mover_whose_new_dossier_names_no_origin…` now damages a record.
-- `net streams::after_a_flood_of_strangers_from_one_host_only_known_keys_are_answered` demanded that strangers be refused after the first 512, to bound what iroh keeps. [Nothing is kept now](bugs/endpoint_remembers_every_key.md), so
-  it demands that 600 are answered, and then the known key. `hub_abuse.rs` and `departed_keys.rs` hold the memory to their old limits.
-- `nor_does_one_that_dawdles_during_an_approval` lost its mark, and now also demands that the other command succeeds.
-- `every_file::` has two more kinds of home: one with an exhibit, an invitation and a mailbox, and one that is already damaged. The earlier scenes and their assertions are the same.
-- `a_passphrase_that_could_be_guessed_is_never_set` tries one more passphrase. `a_log_that_is_lost_just_after_a_crash…` lost its mark, and now requires the sync and `verify` to pass too.
-
-## The editor's, not yet checked
-
-| The test | What changed | Why |
-|---|---|---|
-| "the browser is started with only the path of a private page" | It takes the token from the peer's answer, and not from the browser's storage | The token is no longer stored |
-| "an editor whose work is beyond the quota…" | It ends by requiring exactly one alert, that the work is cut short, and not none | [It passed only by a race](bugs/flaky_removal_beyond_the_quota.md) |
-| "a page that was loaded from whoever had the port…" | It moved to `squatter.test.ts`. His page comes from a real server, and also tries a code, the storage, the cache and a window | It was expected to fail |
-| "a row that is added while a colleague adds one column…" | It requires the mark itself on both peers, none on a later row, and that it can be settled | It was expected to fail |
-
-## Changed with the cure of stranded removals, and not yet checked
-
-| The test | What changed | Why |
-|---|---|---|
-| `a_revocation_overtakes_a_long_import_and_is_passed_on` | Its three round trips are lengthened by the time that the bare operation takes on its line of 24 kbit/s, which must be under 300 ms | The notice and the operation are now one frame, so that neither arrives alone |
-| `a_backlog_is_left_out_only_where_no_verdict_can_depend_on_it`, now `…of_all_but_the_grant_of_an_admin` | A contestable removal must leave the backlog out | That is the fix |
-| `nobody_is_stranded_by_a_lost_removal_that_needs_work…` | The disk is lost as the word arrives, and the senior must be out. It no longer requires that Bob be unsettled first. | He now has the whole removal at once |
-| `a_bundle_brings_word_of_the_removals_that_its_text_was_written_on` | The removal keeps an edit of its subject's that Ben lacks | Otherwise the one parcel now brings it whole, and he has no mere notice |
-| `the_vote_that_confirms_a_removal_does_not_tell…` | It has a second case, and more assertions | It is fixed |
-| The tests in `discovery/call.rs` and `net/local_network.rs` | The listener now takes the caller for a colleague. A newcomer's case has moved to the tests of introductions, and `members_meet_on_each_new_network…` is unchanged. | A call by anyone else is no longer answered |
-
-## The collisions', not yet checked
-
-| The test | What changed | Why |
-|---|---|---|
-| `the_items_of_a_list_stay_apart…` | **It is weaker.** Its items are short, or end in a semicolon, or come before a bullet | Its first item could not be told from [a wrapped line](bugs/sentence_cut_short_is_unmarked.md) |
-| `two_links_that_are_put_on_one_word_at_once_collide` | It asks for rival formats, and not for wordings, and then settles them | They are listed beside the collisions, as the editor's test shows |
-| The other three of `unmarked.rs` | They moved, and have more cases | They were expected to fail |
-| The sessions of `marks.rs` | The last choices are as many as the collisions if those are over 40, and the kept survey is checked after each | Long passages leave more |

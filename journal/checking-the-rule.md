@@ -103,7 +103,7 @@ if it is left out. They broke nothing else.
 | Deletion | 11, 5; **12, 6**; 13, 5 | 345; 1,039; 3,392 |
 | Unruly | 16, 6; **20, 7**, under version 4 | 208; 3,340 |
 
-None has a breach, and every lemma was proved. The sizes in bold are the first three lines of `make check-rule`. Its last two ask lasting and deletion at 15 and 6, where version 2's claim was
+None has a breach, and every lemma was proved. Under version 4, lasting at 13 and 5 and deletion at 12 and 6 still have none. The sizes in bold are the first three lines of `make check-rule`. Its last two ask lasting and deletion at 15 and 6, where version 2's claim was
 checked. **Neither has been run to the end**: by the growth above, they would take four hours and nine. Two larger searches were stopped with
 no answer: lasting at 14 and 6 after an hour, and unruly at 18 and 7 after 2,000 s. Under version 4, lasting at 15 and 6 had none after 75 minutes.
 

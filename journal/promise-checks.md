@@ -214,7 +214,10 @@ Twelve further profiles added the requests and faults behind the earlier fixes, 
 | A removal is announced, and lost with work that it needs | **Three, *converge*:** [known](bugs/removal_lost_with_its_authors_disk.md) |
 | The same, and an admin repeats it | **One, *final*:** the same bug. The new removal keeps edits that were signed after the lost one had been called final. |
 
-Ten of these profiles had first been tried with seed 11101, which broke *bar*, *damage* and *converge* in the same ways. In that run the choosers also settled collisions in the typists' documents, which the judge cannot follow, so the profile was corrected.
+Three more profiles kept every promise with seeds 11105 to 11108: a storm in which crashed laptops are harmed, harmed laptops that meet only by mail, and work that misses a move and is copied across.
+The judge first counted that copy as doubled words. It stands beside the document on purpose, so the judge was corrected, and the same records were judged again.
+
+Ten of the first twelve had first been tried with seed 11101, which broke *bar*, *damage* and *converge* in the same ways. In that run the choosers also settled collisions in the typists' documents, which the judge cannot follow, so the profile was corrected.
 
 ### The audit
 
@@ -222,3 +225,13 @@ Seeds 11201 to 11203 had no hub, and 11204 to 11206 had one or two. Together the
 **Seed 11203 broke *synced*, by the audit's own fault.** Two people who were both removed synced with each other. Each held only word of the removals, so they were still members by what they had
 applied, and were rightly sent nothing. The audit did not record caveats. On their homes, the same sync answers "You have been removed from this dossier, so you are sent nothing new".
 [The check was changed](changed-tests.md).
+
+## While the fixes landed
+
+These ran on debug programs, at a load of 90 to 150, to catch early what a fix had broken.
+
+| Commit | Runs | Seeds | Breaches |
+|---|---|---|---|
+| `002e1f9d` | 23, about moves and hubs | 11301, 11302, 11311 to 11316, 11321 to 11325 | *bar*, in two: [the leak](bugs/repeating_a_missed_removal_leaks.md) remained if anyone else was removed during the bar. *intact*, in five: **a new bug.** With two hubs, `follow` waited 30 s for someone who was barred meanwhile. The four seeds that were aimed at that are clean at `5d596bdb`. *final*, in one, after a lost removal, as above. |
+| `875ad9e7` | 24: the thirteen profiles, and eleven more | 11411, 11401 | None |
+| `ef85e341` | 17: nine of the thirteen, and eight more | 11511, 11501 | *converge*, in one: a removal that is lost with an appointment that it follows, which is a known issue |
