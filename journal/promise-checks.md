@@ -234,4 +234,5 @@ These ran on debug programs, at a load of 90 to 150, to catch early what a fix h
 |---|---|---|---|
 | `002e1f9d` | 23, about moves and hubs | 11301, 11302, 11311 to 11316, 11321 to 11325 | *bar*, in two: [the leak](bugs/repeating_a_missed_removal_leaks.md) remained if anyone else was removed during the bar. *intact*, in five: **a new bug.** With two hubs, `follow` waited 30 s for someone who was barred meanwhile. The four seeds that were aimed at that are clean at `5d596bdb`. *final*, in one, after a lost removal, as above. |
 | `875ad9e7` | 24: the thirteen profiles, and eleven more | 11411, 11401 | None |
-| `ef85e341` | 17: nine of the thirteen, and eight more | 11511, 11501 | *converge*, in one: a removal that is lost with an appointment that it follows, which is a known issue |
+| `ef85e341` | 21: nine of the thirteen, and eight more | 11511, 11501, 11601 to 11604 | *converge*, in one: a removal that is lost with an appointment that it follows, which is a known issue |
+| `a0d95c5f` | 4, of choices | 11611 to 11614 | None |

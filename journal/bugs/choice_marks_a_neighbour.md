@@ -17,3 +17,5 @@ once 32 sentences have been written in its place. A forestalled mark opens again
 
 **Test.** Seeds 3826, 10406, 10620 and 10944 of `random_choices_do_as_shown_and_agree_in_any_order_of_arrival`, each of which failed. Then 6,000 new sessions passed.
 `a_choice_in_one_sentence_does_not_reopen_the_next_which_was_settled_meanwhile` and `a_loss_is_marked_however_many_sentences_are_written_into_it`.
+
+**Attack.** The engineer who found the third way ran it again by the command line, with each wording of the sentence before and after, and then four runs of real peers who choose while apart. Nothing was marked again in the first, and no clause was wrong and unmarked in the rest.
