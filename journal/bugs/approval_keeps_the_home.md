@@ -9,3 +9,6 @@
 **Cost.** A field in the API. A request to join that is only at a slow second hub is not listed until that hub answers in time.
 
 **Test.** In `hub_abuse.rs`: `nor_does_one_that_dawdles_during_an_approval`, `an_approval_that_has_given_way_after_signing_still_tells_the_newcomer` and `a_hub_that_dawdles_does_not_hang_requests_at_another`. All three failed before.
+
+**Attack.** A second engineer read each point at which an approval can give way, and ran its tests, but no new case. A repeat cannot sign twice, or report an old grant for a new request, since a member is never waiting.
+If the command that was let in removes the newcomer, the repeat is refused.

@@ -8,6 +8,9 @@
 
 **Cost.** A signature for each connection to a hub. The bearer token is longer, so a hub of an earlier build refuses to relay for an upgraded laptop. At a plain relay: a round trip more on connecting, and an addition of points for each batch of packets. Colleagues meet there only under one origin and one build, and the relay cannot admit them by a list of their own keys.
 
-**Test.** `a_laptop_gives_a_hub_nothing_that_admits_it_to_a_plain_relay`, `a_laptop_gives_a_relay_nothing_that_admits_it_to_another`, and the unit tests of `mask.rs`. Nobody has attacked the masks yet.
+**Test.** `a_laptop_gives_a_hub_nothing_that_admits_it_to_a_plain_relay`, `a_laptop_gives_a_relay_nothing_that_admits_it_to_another`, and the unit tests of `mask.rs`.
 
 **Attack.** A unit test replays a stand-in under another key and at another hub. A third engineer read the token's checks and ran nothing: the word names the hub and the throwaway key, which must sign that very TLS session, and a token with no word admits only the key that signed.
+
+A fourth reviewed the masks on paper, and found no flaw. A relay can take a mask off, so it learns the same keys as before. It cannot shift a signature to another mask, or to none, since the masked key is hashed into it. What is signed is
+a hash under iroh's own context, and no operation. The nonce depends on the secret, the mask and the message, and a unit test now holds it to that. The signing was written by hand, and is now `ed25519-dalek`'s.

@@ -9,3 +9,5 @@
 **Cost.** Two more queries for each page, and a pass over a mailbox's keys for each eviction. An audience that has no key yet starts from the whole mailbox's mark, so junk can still cause one repost for each change of members. Its loss still prompts reports.
 
 **Test.** `junk_that_is_pushed_out_of_a_mailbox_does_not_pause_its_members`, which failed before, and the two that follow it.
+
+**Attack.** A second engineer read the marks for a loss that goes untold: of a former member's parcels, of those that a colleague built on, and of the key that holds the mark. Each is covered. No new case was run.

@@ -12,3 +12,5 @@
 
 The same attack found nothing in 60 random stories on real programs, with two hubs, wipes, restores, expiry and damage. Nor does a copy that cannot apply all its blocks
 post without end: eight running peers in that state each made at most one request in 50 s, and `a_laptop_that_cannot_apply_all_its_blocks_comes_to_rest` tries 96 cases.
+
+**Attack.** A second engineer read how the furthest cursor is kept across a restart of the hub and an older record, and found nothing. A thousand seeds of `tideline-lab sim --mail` pass.

@@ -9,3 +9,6 @@
 **Cost.** With two hubs, one more visit before the first post that follows a grant, which a slow hub can draw out to 30 s.
 
 **Test.** `hub_abuse::nor_is_text_sealed_on_a_word_that_is_older_than_news_of_the_remover`, which failed before.
+
+**Attack.** A grant in mid-`sync`, and one beside a hub that dawdles, showed [a hang](two_visits_wait_for_each_other.md) and [a repeated wait](slow_hub_is_awaited_before_every_post.md). With those fixed, the 30 s are the one
+wait that any round of visits gives a hub which may hold a removal.

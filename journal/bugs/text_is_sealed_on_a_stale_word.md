@@ -9,3 +9,5 @@
 **Cost.** With two hubs, a dial for each post that follows an edit, or half a second if the other is silent. A round trip after a long fetch or wait. What is typed during the wait itself goes on the same word.
 
 **Test.** `hub_abuse::nor_is_an_edit_sealed_by_a_visit_that_was_under_way_when_it_was_made`, and `alarms::a_removal_that_is_left_during_a_long_wait_is_heard_before_anything_is_sealed`. Both fail without the fix.
+
+**Attack.** The fix brought two bugs, both since fixed: [two visits did wait for each other](two_visits_wait_for_each_other.md) on a running peer, and [a slow hub was awaited before every post](slow_hub_is_awaited_before_every_post.md).

@@ -191,16 +191,23 @@ impl WeakQuic {
     }
 }
 
-/// Waits until a caller has proved its key. Only the future that has iroh track the caller is woken
-/// by that, so it is polled for as long as there is no key, and no longer.
+/// Waits until a caller has finished its handshake. Only the future that has iroh track the caller is
+/// woken by that, so it is polled until then, and no longer.
 async fn proven_key(untracked: &IncomingZeroRttConnection) -> Result<Key, ConnectingError> {
     let mut completion = Box::pin(untracked.handshake_completed());
-    poll_fn(|context| match (untracked.close_reason(), untracked.remote_id()) {
+    poll_fn(|context| match (untracked.close_reason(), key_if_finished(untracked)) {
         (Some(reason), _) => Poll::Ready(Err(reason.into())),
-        (None, Ok(key)) => Poll::Ready(Ok(*key.as_bytes())),
-        (None, Err(_)) => completion.poll_unpin(context).map_ok(|it| *it.remote_id().as_bytes()),
+        (None, Some(key)) => Poll::Ready(Ok(key)),
+        (None, None) => completion.poll_unpin(context).map_ok(|it| *it.remote_id().as_bytes()),
     })
     .await
+}
+
+/// A resumed session has a key from its first packet, whose source may be forged. TLS exports no
+/// secret until the caller has answered, so that is the sign of a finished handshake.
+fn key_if_finished(untracked: &IncomingZeroRttConnection) -> Option<Key> {
+    untracked.export_keying_material(&mut [0], b"tideline: finished", b"").ok()?;
+    Some(*untracked.remote_id().ok()?.as_bytes())
 }
 
 /// Notes the end of a stranger's connection, and has it tracked if its key comes to be known, as a

@@ -83,3 +83,21 @@ fn once_a_sync_has_found_the_hub_gone_status_no_longer_says_that_work_is_left_th
     assert_ne!(ann.json("status d")?["hubs"][0]["unposted"], 0);
     Ok(())
 }
+
+#[test]
+fn nor_if_that_sync_has_settled_with_another_hub() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (hub, second) = (HubProcess::start(&sandbox, "hub")?, HubProcess::start(&sandbox, "two")?);
+    let [ann, _, _] = office(&sandbox, &hub, ["editor", "editor"])?;
+    ann.run(&format!("hubs d --add {}", second.address()))?;
+    ann.run("sync d")?;
+    let hubs_with_all = || -> Result<usize> {
+        let status = ann.json("status d")?;
+        Ok((0..2).filter(|&nth| status["hubs"][nth]["unposted"] == 0).count())
+    };
+    assert_eq!(hubs_with_all()?, 2);
+    second.pause()?;
+    ann.run("sync d")?;
+    assert_eq!(hubs_with_all()?, 1);
+    Ok(())
+}

@@ -148,6 +148,20 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the newcomer is still waiting")] // Known bug.
+    fn a_newcomer_behind_a_thousand_made_up_keys_is_heard_within_ten_seconds() {
+        let mut screen = Screen::default();
+        while screen.turn() == 0 {
+            flood(&mut screen, 400);
+        }
+        let is_heard_in_a_second = |_| {
+            flood(&mut screen, 64);
+            screen.admits_stranger([1; 32])
+        };
+        assert!((0..10).any(is_heard_in_a_second), "the newcomer is still waiting");
+    }
+
+    #[test]
     fn nobody_waits_behind_a_flood_that_is_over() {
         let mut screen = Screen::default();
         flood(&mut screen, 5000);

@@ -1,13 +1,15 @@
 //! Frames, windows and the lobby.
 
-use std::{sync::Arc, time::Duration};
+use std::{cell::Cell, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
+use iroh::{EndpointAddr, PublicKey, endpoint::presets::Minimal};
 use tideline_net::{Budget, Config, Connection, Disconnected, Endpoint, FrameSender, StreamError};
-use tokio::time::timeout;
+use tokio::{net::UdpSocket, time::timeout};
 
 use crate::{carries_a_frame, connect, loopback};
 
+const PROTOCOL: &[u8] = b"tideline/5";
 const MIB: usize = 1 << 20;
 const MOMENT: Duration = Duration::from_millis(500);
 
@@ -236,4 +238,44 @@ async fn after_a_flood_of_strangers_from_one_host_known_and_new_keys_are_answere
     }
     let (to_ben, to_ana) = connect(&ana, &ben).await?;
     carries_a_frame(&to_ben, &to_ana).await
+}
+
+/// A caller who resumes a session names its key in its first packet, whose source may be forged.
+#[tokio::test]
+async fn a_stranger_who_resumes_a_session_is_not_taken_until_he_has_answered() -> Result<()> {
+    // Ben tells of only a dead port, so that Mal finds no way to him but the wire.
+    let advertise = Some(([127, 0, 0, 1], 9).into());
+    let ben = Endpoint::bind(Config { advertise, ..loopback(2) }).await?;
+    let builder = iroh::Endpoint::builder(Minimal).clear_ip_transports();
+    let mal = builder.bind_addr("127.0.0.1:0")?.bind().await?;
+    let (wire, is_one_way) = (UdpSocket::bind("127.0.0.1:0").await?, Cell::new(false));
+    let by_wire =
+        EndpointAddr::new(PublicKey::from_bytes(&ben.key())?).with_ip_addr(wire.local_addr()?);
+    let forward = async {
+        let mut packet = vec![0; 1 << 16];
+        loop {
+            let (length, from) = wire.recv_from(&mut packet).await?;
+            if from != ben.listen_address() {
+                wire.send_to(&packet[..length], ben.listen_address()).await?;
+            } else if !is_one_way.get() {
+                wire.send_to(&packet[..length], mal.bound_sockets()[0]).await?;
+            }
+        }
+    };
+    let call_twice = async {
+        let to_ben = mal.connect(by_wire.clone(), PROTOCOL).await?;
+        let to_mal = ben.accept().await.context("closed")?;
+        // Ben's ticket for the next session is sent ahead of his frame.
+        to_mal.open_stream().await?.0.send(&b"hello"[..]).await?;
+        to_ben.accept_bi().await?;
+        is_one_way.set(true);
+        tokio::select! {
+            _ = timeout(2 * MOMENT, mal.connect(by_wire, PROTOCOL)) => Ok(()),
+            _ = ben.accept() => anyhow::bail!("a call was taken on its first packet"),
+        }
+    };
+    tokio::select! {
+        failure = forward => failure,
+        outcome = call_twice => outcome,
+    }
 }

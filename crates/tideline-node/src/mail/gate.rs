@@ -11,7 +11,7 @@ use std::{
 };
 
 use tideline_core::OpId;
-use tideline_net::{Endpoint, HubState};
+use tideline_net::{Endpoint, Hub, HubState};
 use tokio::time::timeout;
 
 use super::route::Route;
@@ -42,13 +42,14 @@ impl Peer {
     }
 
     /// Waits until no removal that was left before `since` can be waiting at any of these hubs that
-    /// answers. The caller has heard one of the dossier's hubs already.
+    /// answers. The caller has heard one of the dossier's hubs already. It returns the hubs that have
+    /// answered, and have outlasted its patience.
     pub(super) async fn await_round(
         &self,
         endpoint: &Endpoint,
         routes: &[Arc<Route>],
         since: Instant,
-    ) {
+    ) -> Vec<Hub> {
         let began = Instant::now();
         for route in routes.iter().filter(|route| self.word(route, since) == Word::Silent) {
             let (endpoint, route) = (endpoint.clone(), route.clone());
@@ -63,9 +64,10 @@ impl Peer {
             let words = Vec::from_iter(words.chain([Word::Heard]));
             let pending =
                 unvisited.extract_if(.., |route| self.word(route, since) == Word::Pending);
-            pending.for_each(|route| self.visit_at_once(route));
+            pending.for_each(|route| self.visit_at_once(route, since));
             if began.elapsed() >= patience(&words) {
-                return;
+                let slow = routes.iter().zip(words).filter(|(_, word)| *word == Word::Pending);
+                return slow.map(|(route, _)| route.hub.clone()).collect();
             }
             _ = timeout(limits::MAIL_REVIEW, news).await;
         }

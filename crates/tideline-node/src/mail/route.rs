@@ -77,6 +77,8 @@ pub(super) struct Progress {
     /// When all that the dossier's hubs had said became too old to seal anything on. That is when the
     /// user adds to it, or a new member comes to be known, whose parcels may have been passed over.
     pub outdated: Option<Instant>,
+    /// A visit to another hub is waiting for one to this hub that began no earlier than this.
+    pub awaited: Option<Instant>,
 }
 
 impl Route {

@@ -8,7 +8,7 @@ use std::{
 
 use tideline_core::{Key, OpId};
 use tideline_mailbox::{Bookmark, Opened, Outcome, Sealer, Step, Visit, wire::Alarm};
-use tideline_net::Endpoint;
+use tideline_net::{Endpoint, Hub};
 use tokio::{
     sync::{OwnedMutexGuard, oneshot},
     task::{JoinSet, spawn_blocking},
@@ -65,6 +65,8 @@ impl Peer {
             let last = LastVisit { began, failure: Some(MailError::Slow) };
             route.progress.send_modify(|progress| progress.last = Some(last));
             route.hasten(Duration::ZERO);
+            let hub = route.hub_key;
+            _ = self.with(route.dossier, move |open| open.end_visit(hub, false)).await;
         }
     }
 
@@ -113,8 +115,10 @@ impl Peer {
         visits
     }
 
-    /// Has a mailbox visited at once, or as soon as the visit that is under way has ended.
-    pub(super) fn visit_at_once(&self, route: &Arc<Route>) {
+    /// Has a mailbox visited at once, or as soon as the visit that is under way has ended. If that
+    /// one began before `since`, it waits for no other hub.
+    pub(super) fn visit_at_once(&self, route: &Arc<Route>, since: Instant) {
+        route.progress.send_modify(|it| it.awaited = it.awaited.max(Some(since)));
         if route.sealer.try_lock().is_err() {
             route.summon();
             // Only a peer that roams has a task which answers that.
@@ -174,6 +178,20 @@ impl Trip<'_> {
         self.route.progress.borrow().outdated.map_or(round, |at| at.max(round))
     }
 
+    /// [Awaits](Peer::await_round) the other hubs, but for those that have been `too_slow` for this visit
+    /// once. It gives `None` as soon as another visit needs a newer word from this hub, since two visits
+    /// must not wait for each other.
+    async fn await_other_hubs(&self, since: Instant, too_slow: &[Hub]) -> Option<Vec<Hub>> {
+        let mut others = self.peer.routes(self.route.dossier);
+        others.retain(|other| other.hub != self.route.hub && !too_slow.contains(&other.hub));
+        let mut progress = self.route.progress.subscribe();
+        tokio::select! {
+            biased;
+            slow = self.peer.await_round(self.endpoint, &others, since) => Some(slow),
+            _ = progress.wait_for(|it| it.awaited > Some(self.began)) => None,
+        }
+    }
+
     /// Reads what the last visit saved, and tells the gate which alarm rules out a removal.
     fn read_bookmark(&self) -> Option<Bookmark> {
         let Route { dossier, hub_key, progress, .. } = self.route;
@@ -214,7 +232,7 @@ impl Trip<'_> {
         mut sealer: OwnedMutexGuard<Sealer>,
     ) -> Result<Outcome, MailError> {
         let (mut visit, mut reply, mut wrapping) = (Visit::new(self.is_volunteer), None, None);
-        let mut awaited = None;
+        let (mut awaited, mut too_slow) = (None, Vec::new());
         loop {
             let step;
             (visit, step) = advance(worker, self.route.hub_key, visit, reply.take()).await?;
@@ -230,18 +248,13 @@ impl Trip<'_> {
                     continue;
                 }
                 Step::AwaitOtherHubs => {
-                    let since = Some(self.word_needed_since());
-                    if let Some(since) = since.filter(|_| awaited != since) {
-                        let mut others = self.peer.routes(self.route.dossier);
-                        others.retain(|other| other.hub != self.route.hub);
-                        tokio::select! {
-                            biased;
-                            () = self.peer.await_round(self.endpoint, &others, since) => {}
-                            // Another hub's visit needs a newer word from this one, and must not wait in a circle.
-                            () = self.route.summons.notified() => return Ok(Outcome::Unfinished),
-                        }
+                    let since = self.word_needed_since();
+                    if awaited.replace(since) != Some(since) {
+                        let Some(slow) = self.await_other_hubs(since, &too_slow).await else {
+                            return Ok(Outcome::Unfinished);
+                        };
+                        too_slow.extend(slow);
                     }
-                    awaited = since;
                     continue;
                 }
                 Step::Send(draft) => draft,

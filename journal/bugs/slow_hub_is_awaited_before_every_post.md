@@ -1,0 +1,12 @@
+# A slow hub held up each post to the other by 30 s, while the user typed
+
+**How it showed.** In an attack on [text_is_sealed_on_a_stale_word](text_is_sealed_on_a_stale_word.md), which brought it. With one hub dawdling after a grant, each post of one visit to the other came 30 s after the last.
+A backlog of many packs would have waited so for each.
+
+**Cause.** The patience began afresh for each post that followed an edit, and not once for each round of visits.
+
+**Fix.** A hub that has outlasted the patience is not awaited again in that visit.
+
+**Cost.** The rest of that visit's posts go without its word, as the first did. The next round waits for it anew.
+
+**Test.** `hub_abuse::a_visit_waits_only_once_for_a_hub_that_dawdles`, which failed before.
