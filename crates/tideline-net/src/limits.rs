@@ -73,6 +73,8 @@ pub(crate) const ALIAS_KEPT: Duration = Duration::from_secs(30);
 
 /// How far the time in a dial's question may be from this peer's clock.
 pub const QUESTION_LIFETIME: Duration = Duration::from_secs(3600);
+/// How long after the handshake an answer may still be sent.
+pub(crate) const LATE_ANSWER_PATIENCE: Duration = Duration::from_secs(2);
 /// How many such questions may wait for the host. Any more go unanswered.
 pub(crate) const WAITING_QUESTIONS: usize = WIDE_WINDOWS;
 /// The longest answer that a caller reads.

@@ -19,7 +19,7 @@ use iroh::{
 use tokio::{
     sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot},
     task::JoinSet,
-    time::{MissedTickBehavior, interval, sleep},
+    time::{MissedTickBehavior, interval, sleep, timeout},
 };
 
 use crate::{
@@ -130,11 +130,13 @@ async fn shake_hands(
 ) -> Result<Quic, ConnectingError> {
     let unproven = handshake.into_0rtt();
     let mut finished = pin!(Quic::answered(unproven.clone(), route, knows));
-    let Some(answer) = answer else { return finished.await };
-    tokio::select! {
-        outcome = &mut finished => outcome,
-        _ = answer.send(&unproven) => finished.await,
-    }
+    let Some(mut answer) = answer else { return finished.await };
+    let quic = tokio::select! {
+        outcome = &mut finished => outcome?,
+        _ = answer.send(&unproven) => return finished.await,
+    };
+    tokio::spawn(timeout(limits::LATE_ANSWER_PATIENCE, answer.send_late(quic.weak_handle())));
+    Ok(quic)
 }
 
 /// Holds one caller's place, which is given up by dropping `eviction`.

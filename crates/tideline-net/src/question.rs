@@ -17,11 +17,11 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use curve25519_dalek::MontgomeryPoint;
 use ed25519_dalek::{SigningKey, VerifyingKey};
-use iroh::endpoint::{Incoming, IncomingZeroRttConnection};
+use iroh::endpoint::{Incoming, IncomingZeroRttConnection, SendStream};
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, MAX_TAG_LEN, NONCE_LEN, Nonce, UnboundKey};
 use tokio::sync::oneshot;
 
-use crate::{Key, limits};
+use crate::{Key, limits, quic::WeakQuic};
 
 /// A question is offered as a further protocol, whose name begins with this.
 const PREFIX: &[u8] = b"tideline/ask/";
@@ -37,13 +37,29 @@ pub struct Question {
     /// What they asked.
     pub bytes: Vec<u8>,
     secret: Secret,
-    reply: oneshot::Sender<Vec<u8>>,
+    reply: oneshot::Sender<Answer>,
+}
+
+#[derive(Debug)]
+struct Answer {
+    sealed: Vec<u8>,
+    /// Whether it is still of use once the handshake is over.
+    may_be_late: bool,
 }
 
 impl Question {
     /// Sends an answer that only the caller can read, unless the handshake is over already.
     pub fn answer(self, bytes: &[u8]) {
-        _ = self.reply.send(self.secret.seal(Part::Answer, bytes));
+        self.reply(bytes, false);
+    }
+
+    /// As [`Question::answer`], but it is sent after the handshake too.
+    pub fn answer_even_if_late(self, bytes: &[u8]) {
+        self.reply(bytes, true);
+    }
+
+    fn reply(self, bytes: &[u8], may_be_late: bool) {
+        _ = self.reply.send(Answer { sealed: self.secret.seal(Part::Answer, bytes), may_be_late });
     }
 
     /// The question in a call to the holder of `seed`, if it has one that is genuine and recent.
@@ -70,14 +86,27 @@ impl Question {
 }
 
 /// The lobby's end of a [`Question`].
-pub(crate) struct PendingAnswer(oneshot::Receiver<Vec<u8>>);
+pub(crate) struct PendingAnswer(oneshot::Receiver<Answer>);
 
 impl PendingAnswer {
     /// Waits for the host's answer, and sends it on a one-way stream of its own.
-    pub async fn send(self, connection: &IncomingZeroRttConnection) -> Option<()> {
-        let sealed = self.0.await.ok()?;
-        let mut stream = connection.open_uni().await.ok()?;
-        stream.write_all(&sealed).await.ok()?;
+    pub async fn send(&mut self, connection: &IncomingZeroRttConnection) -> Option<()> {
+        let answer = (&mut self.0).await.ok()?;
+        answer.write(connection.open_uni().await.ok()?).await
+    }
+
+    /// Does so after the handshake, if the answer has yet to be taken and may be late.
+    pub async fn send_late(self, connection: WeakQuic) -> Option<()> {
+        let pending = Some(self.0).filter(|it| !it.is_terminated())?;
+        let answer = pending.await.ok().filter(|it| it.may_be_late)?;
+        let stream = connection.upgrade()?.open_uni().await.ok()?;
+        answer.write(stream).await
+    }
+}
+
+impl Answer {
+    async fn write(self, mut stream: SendStream) -> Option<()> {
+        stream.write_all(&self.sealed).await.ok()?;
         stream.finish().ok()
     }
 }
@@ -224,7 +253,7 @@ mod tests {
         let asked = ask_ben(&ANA);
         let (question, mut pending) = hear(&asked.protocol, &BEN).unwrap();
         question.answer(b"lengths");
-        let sealed = pending.0.try_recv().unwrap();
+        let sealed = pending.0.try_recv().unwrap().sealed;
         assert_eq!(asked.secret.open(Part::Answer, &sealed).unwrap(), b"lengths");
         assert_eq!(ask_ben(&ANA).secret.open(Part::Answer, &sealed), None);
     }

@@ -16,7 +16,7 @@ use iroh::{
     TransportAddr,
     endpoint::{
         AcceptBi, ConnectingError, Connection, ConnectionError, ConnectionStats,
-        IncomingZeroRttConnection, OpenBi, PathId, WeakConnectionHandle,
+        IncomingZeroRttConnection, OpenBi, OpenUni, PathId, WeakConnectionHandle,
     },
 };
 use tokio::{sync::watch, time::sleep};
@@ -143,6 +143,10 @@ impl Quic {
 
     pub fn open_bi(&self) -> OpenBi<'_> {
         either!(self, it => it.open_bi())
+    }
+
+    pub fn open_uni(&self) -> OpenUni<'_> {
+        either!(self, it => it.open_uni())
     }
 
     pub fn accept_bi(&self) -> AcceptBi<'_> {

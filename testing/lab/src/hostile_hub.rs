@@ -72,7 +72,7 @@ impl HubServer {
 async fn tell_alarms(endpoint: Endpoint, conduct: Arc<Mutex<Conduct>>) {
     while let Some(question) = endpoint.next_question().await {
         if let Some(alarms) = conduct.lock().hub.store.alarms(Key(question.caller)) {
-            question.answer(alarms.encode());
+            question.answer_even_if_late(alarms.encode());
         }
     }
 }

@@ -87,7 +87,7 @@ impl Service {
                 && let Some(Some(alarms)) =
                     self.clone().with_store(move |it| it.alarms(caller)).await
             {
-                question.answer(alarms.encode());
+                question.answer_even_if_late(alarms.encode());
             }
         }
     }

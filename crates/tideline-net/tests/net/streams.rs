@@ -279,3 +279,13 @@ async fn a_stranger_who_resumes_a_session_is_not_taken_until_he_has_answered() -
         outcome = call_twice => outcome,
     }
 }
+
+#[tokio::test]
+async fn an_answer_that_may_be_late_is_sent_though_the_handshake_is_over() -> Result<()> {
+    let (ana, ben) = (Endpoint::bind(loopback(1)).await?, Endpoint::bind(loopback(2)).await?);
+    let to_ben = ana.dial_asking(ben.key(), &ben.addresses(), b"?").await?;
+    let _to_ana = ben.accept().await.context("closed")?;
+    ben.next_question().await.context("closed")?.answer_even_if_late(b"!");
+    assert_eq!(timeout(20 * MOMENT, to_ben.answer()).await?.as_deref(), Some(&b"!"[..]));
+    Ok(())
+}
