@@ -9,3 +9,6 @@
 **Cost.** A stranger's connection stays on its first path until its key is known. So a visit that reached a hub's mailboxes through the relay stays there, and counts as from the relay's network. A laptop that is connected to mailboxes wakes ten times a second to look for a better path.
 
 **Test.** `testing/cost-fuzzer/tests/departed_keys.rs` and `hub_abuse::nor_do_made_up_keys_that_have_its_password`, which both failed before.
+
+**Attack.** The fix let [a stranger who resumed a session](resumed_session_is_taken_on_its_first_packet.md) in before his handshake had ended. A caller who came to be known half a second into a call through a hub
+was answered throughout, and had a direct path after 60 s. Every kind of network and absence of `make test-networks` passed, in a shortened run, and so did the tests of memory in `hub_abuse.rs`.
