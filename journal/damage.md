@@ -58,7 +58,7 @@ and [what `accept-loss` forgets](bugs/accept_loss_readmits_removed.md).
 ## Limits
 
 - A barred person's new edits count until the revocation is back or is signed again, here as on every other laptop.
-- If the inventory is lost too, nobody is barred. The report says to check the members, and does not end by itself.
+- If the inventory is lost too, nothing says whom to bar, so [nobody is sent anything](bugs/lost_inventories_let_the_removed_read.md) until the loss is accepted.
 - Edits that follow a lost edit of one's own cannot be applied, because their ids depend on it. They stay in the log and are
   applied if it ever comes back, and [their text can be read and restored](bugs/one_bad_block_strands_later_work.md).
 - Restoring a whole home from a backup restores its inventory too, so that is [noticed in another way](bugs/restored_home_serves_the_removed.md).

@@ -18,3 +18,10 @@ a crash. The mark's file is longer, and the earlier build of format 4 ignores th
 **Test.** In `lost_files::`, `a_log_that_is_lost_just_after_a_crash_is_called_sound_once_all_of_it_is_back`, `a_log_that_is_lost_after_crashes_in_a_row…`,
 `an_edit_that_is_lost_in_a_crash_together_with_the_mark…` and
 `own_work_that_is_lost_with_such_a_log_is_named_until_the_loss_is_accepted`. All fail on the earlier program.
+
+**Attack.** A second engineer killed a peer, harmed its log in three ways, and kept, deleted or put back each of the mark, the addendum's copy and the two inventories. In all 243 cases the copy was checked with nothing, part and
+all of the work back. It was called sound while it lacked an edit only where the mark and the addendum's copy were both gone or old, so that no record of that edit was left. The README lists that limit. Three fresh runs of the
+check that had shown the bug were clean. But a copy that lost both inventories [served the removed](lost_inventories_let_the_removed_read.md).
+
+Homes and a hub that `27b17ac` and `5d596bdb` had written were also opened: stopped, killed and sealed, with exhibits, work set aside, mail waiting, an open link, a move and bars. Nothing was lost, no bar was lifted and
+none was newly called damaged. But [a move by `27b17ac` has no bars](move_by_the_earlier_version_bars_nobody.md).

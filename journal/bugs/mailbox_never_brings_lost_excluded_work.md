@@ -13,3 +13,6 @@ work nor repairs, it stops once the poster has used a quarter of their quota at 
 more than that needs a session or a bundle.
 
 **Test.** `set_aside::what_is_set_aside_and_lost_comes_back_through_a_mailbox_while_it_is_excluded`, which was expected to fail.
+
+**Attack.** A second engineer had a member throw away 7 MB of excluded work 18 times in a row. It came back each time, the hub never held over 20 MiB, the colleague's own work was still left, and a third
+member took none of it. Once removed, the member did the same and got no new text. No report was forged, so the bound of 64 MiB was read but not reached.

@@ -10,3 +10,5 @@ With one bit of it flipped, a copy that had got everything back was called damag
 **Cost.** One more bit in the inventory.
 
 **Test.** `damage::such_a_loss_is_still_reported_when_the_note_of_it_has_vanished` and `a_known_loss_is_still_mended_when_the_note_of_it_has_rotted`.
+
+**Attack.** A second engineer deleted, emptied and ruined the note with none, part and all of the work back. The copy was called sound just when all was back.

@@ -9,3 +9,5 @@
 **Cost.** Four bytes in each.
 
 **Test.** `invitations::an_older_record_of_invitations_that_is_put_back_alone_voids_its_links`.
+
+**Attack.** A second engineer upgraded homes of both earlier versions, whose records have no serial number. A request by an open link still arrived. A record that was deleted, and then put back from before an approval, let nobody in twice, and fresh links worked after each step.

@@ -4,7 +4,7 @@
 
 **Cause.** A backup restores the inventory too, so nothing seemed to be missing.
 
-**Fix.** Each dossier's records hold the change time of a witness file, which no copy shares. The witness is replaced after each change of permissions, so a tool that restores only what differs is noticed too. Such a copy, and one that has lost blocks which no inventory covers, sends nothing until one member has sent all that they have or one hub has been read.
+**Fix.** Each dossier's records hold the change time of a witness file, which no copy shares. The witness is replaced after each change of permissions, so a tool that restores only what differs is noticed too. Such a copy, and one that has lost blocks which no inventory covers, sends nothing until one member has sent all that they have or one hub has been read. One that has lost its inventory too [waits longer](lost_inventories_let_the_removed_read.md).
 
 **Cost.** One more round trip at the first sync, and five syncs of the disk when the user changes permissions. A home that is moved to another disk, or whose files' owner or mode is changed, is taken for restored. A rollback of a whole disk, a backup from before format 4, and hearing the removed person out first are not caught.
 

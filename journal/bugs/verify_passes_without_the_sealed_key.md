@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `sealing::a_sealed_key_that_is_lost_under_a_running_peer_is_written_again_still_sealed`.
+
+**Attack.** A second engineer sealed a home under its running peer, and later changed the passphrase, deleting the key's files after each. They came back sealed, and only the latest passphrase opened them.

@@ -67,10 +67,10 @@ impl Damage {
                 "Of those, {stranded} cannot be applied but can still be read: see `tideline excluded`."
             ));
         }
-        if damage.has_lost_notices {
-            sentences.push("It has lost word of a removal, so check who is a member.".into());
-        } else if damage.has_unlisted_blocks {
+        if damage.has_unlisted_blocks {
             sentences.push("Not all that it lost is known, so check who is a member.".into());
+        } else if damage.has_lost_notices {
+            sentences.push("It has lost word of a removal, so check who is a member.".into());
         } else if damage.has_permissions && barred.is_empty() {
             sentences.push("A change of permissions is missing.".into());
         }

@@ -324,7 +324,10 @@ fn way_round(obstacle: Obstacle) -> &'static str {
         }
         Obstacle::Unwelcome => "sync with a third member, and see what `tideline status` says",
         Obstacle::TheirDamage => "they should sync with other members, who may hold what they lost",
-        Obstacle::OurDamage => "sync with other members, who may hold what was lost here",
+        Obstacle::OurDamage => {
+            "sync with other members, who may hold what was lost here, and failing that run \
+             `tideline accept-loss`"
+        }
         Obstacle::DigestsDiffer => {
             "run `tideline verify` on each side, and sync with a third member"
         }

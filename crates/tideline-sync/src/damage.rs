@@ -31,7 +31,7 @@ pub struct Damage {
     pub has_permissions: bool,
     /// Whether blocks were lost that no inventory covers. Nothing can show that those are back.
     pub has_unlisted_blocks: bool,
-    /// Whether notices were lost, and nothing says whom they removed.
+    /// Whether word of removals may be lost, and nothing says whom they removed.
     pub has_lost_notices: bool,
     /// Whether a removal is known to be missing, so that nobody is sent anything new.
     pub lacks_removal: bool,
@@ -198,13 +198,13 @@ impl<D: Disk> Replica<D> {
     /// unless it is lost too.
     pub fn note_unreadable_notices(&mut self, now: Millis) {
         if !self.loss.lacking.covers_notices {
-            self.note_unsaved_notices(None, now);
+            self.note_lost_removals(None, now);
         }
     }
 
-    /// Notes that the host held notices which it could not save. They removed `subjects`, if that
-    /// much is known.
-    pub fn note_unsaved_notices(&mut self, subjects: Option<&[Key]>, now: Millis) {
+    /// Notes that the host may have known of removals which it has not kept. They removed `subjects`,
+    /// if that much is known.
+    pub fn note_lost_removals(&mut self, subjects: Option<&[Key]>, now: Millis) {
         let (permissions, lacking) = (self.dossier.permissions(), &mut self.loss.lacking);
         lacking.has_lost_notices |= subjects.is_none();
         for &who in subjects.unwrap_or_default() {

@@ -118,18 +118,24 @@ impl<D: Disk> Replica<D> {
 
     /// Has every session act on the access roster, which may have changed.
     pub(crate) fn review_access(&mut self, now: Millis) {
+        self.review_sessions(false, now);
+    }
+
+    /// As [`Replica::review_access`]. The sessions with members begin afresh if more may be sent than
+    /// before, or if they `must_restart` anyway.
+    pub(crate) fn review_sessions(&mut self, must_restart: bool, now: Millis) {
         self.notice_pacer.review(self.dossier.permissions());
         self.sessions.values_mut().for_each(Session::permissions_changed);
         let peers = Vec::from_iter(self.peers());
         while peers.iter().any(|&peer| self.hold_notices_from(peer, now)) {}
-        let may_send_more = self.review_soundness();
+        let is_restart_due = self.review_soundness() || must_restart;
         for peer in peers {
             let (access, request) = (self.access(peer), self.request_for(peer));
             let is_reversed = self.with_session(peer, now, |session, local| {
                 let is_reversed = session.access() != access;
                 if is_reversed {
                     session.reverse_access(local, request);
-                } else if may_send_more && access == Access::Member {
+                } else if is_restart_due && access == Access::Member {
                     session.restart(local, request);
                 }
                 is_reversed

@@ -28,7 +28,7 @@ pub struct Inventory {
     pub(crate) given_up: Vec<Digest>,
     /// Whether `bars` covers the removals that are only notices, as that of format 3 did not.
     pub(crate) covers_notices: bool,
-    /// Whether notices were lost, and nothing says whom they removed.
+    /// Whether word of removals may be lost, and nothing says whom they removed.
     pub(crate) has_lost_notices: bool,
     /// While a removal may be missing: the tips of what cannot have been written after it.
     pub(crate) survivors: Option<Vec<Name>>,

@@ -67,7 +67,7 @@ pub enum Obstacle {
     #[error("the other side has work that it cannot send, because its copy is damaged")]
     TheirDamage,
     /// Some of ours do, and the peer could not mend it.
-    #[error("this side has work that it cannot send, because its copy is damaged")]
+    #[error("this side has work that it cannot send, because its copy is still damaged")]
     OurDamage,
     /// The user is a member here, and the peer has seen all that shows it and still disagrees.
     #[error("the other side does not take you for a member, and has sent you nothing new")]

@@ -55,7 +55,8 @@ impl<D: Disk> Replica<D> {
         if std::mem::take(&mut self.rollback.must_listen) {
             self.end_wait_for_trustees();
             self.events.push_back(Event::InventoryChanged);
-            self.review_access(now);
+            // A copy that lacks a removal may still have nothing to send, and must now say why.
+            self.review_sessions(true, now);
         }
     }
 

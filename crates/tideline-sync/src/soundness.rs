@@ -48,7 +48,7 @@ impl<D: Disk> Replica<D> {
         self.lacks_removal().then(|| self.survivors().unwrap_or_default())
     }
 
-    /// Whether a removal is known to be missing.
+    /// Whether a removal is missing, or every record that would show that is.
     pub fn lacks_removal(&self) -> bool {
         let lacking = &self.loss.lacking;
         lacking.has_lost_notices

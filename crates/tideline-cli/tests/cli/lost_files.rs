@@ -212,3 +212,45 @@ fn a_bar_is_not_forgotten_while_neither_copy_of_the_inventory_can_be_read() -> R
     assert!(refusal(&ann, "verify d")?.contains("cannot use"));
     Ok(())
 }
+
+#[test]
+fn a_damaged_copy_that_has_lost_both_inventories_sends_nothing_until_the_loss_is_accepted()
+-> Result<()> {
+    for is_whole_log_lost in [false, true] {
+        let sandbox = Sandbox::new()?;
+        let mut ann = founder(&sandbox)?;
+        let mut eve = colleague(&sandbox, &ann, "Eve", "editor")?;
+        let bob = colleague(&sandbox, &ann, "Bob", "editor")?;
+        let (id, log) = (ann.field("status d", "dossier")?, log_of(&ann, "d")?);
+        eve.receive("d", &ann)?;
+        ann.run("revoke d Eve --yes")?;
+        bob.receive("d", &ann)?;
+        if is_whole_log_lost {
+            fs::remove_file(log)?;
+        } else {
+            crate::damage::ruin(&ann, 0)?;
+        }
+        for name in ["inventory", "inventory-copy"] {
+            fs::remove_file(ann.home().join(format!("records/{id}.{name}.record")))?;
+        }
+
+        // Eve is the first whom Ann meets, and the second meeting follows a restart.
+        eve.up()?;
+        for _ in 0..2 {
+            _ = ann.sync("d", &eve);
+            ann.run("edit d notes --at 0 --insert Secret")?;
+            _ = ann.sync("d", &eve);
+            assert_eq!(eve.run("cat d notes")?, "The tide");
+        }
+        assert!(refusal(&ann, "verify d")?.contains("Nobody is sent anything new"));
+
+        _ = ann.receive("d", &bob);
+        ann.run("accept-loss d --yes")?;
+        ann.up()?;
+        bob.sync("d", &ann)?;
+        _ = eve.sync("d", &ann);
+        assert_eq!(bob.run("cat d notes")?, "SecretSecretThe tide");
+        assert_eq!(eve.run("cat d notes")?, "The tide");
+    }
+    Ok(())
+}

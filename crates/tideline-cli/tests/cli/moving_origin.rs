@@ -329,6 +329,24 @@ fn a_mover_whose_new_dossier_names_no_origin_is_barred_by_those_who_followed() -
 }
 
 #[test]
+#[should_panic(expected = "the removal does not hold")] // Known bug.
+fn a_removal_holds_though_it_missed_a_move_that_the_earlier_version_made() {
+    let is_served = || {
+        let sandbox = Sandbox::new()?;
+        let mut ann = founder(&sandbox)?;
+        let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
+        // That version left a pointer in the old dossier, and named no origin in the new.
+        let new = ann.field("new other", "dossier")?;
+        ann.run(&format!("grant other {} --role editor --yes", dee.key))?;
+        set_unchecked(&sandbox, &ann, Setting::MovedTo(Some(new.parse()?)))?;
+        ann.run("revoke d Dee --yes")?;
+        ann.up()?;
+        gets_news(&dee, &ann, &new)
+    };
+    assert!(!is_served().expect("it is played"), "the removal does not hold");
+}
+
+#[test]
 fn a_forged_or_replayed_revocation_bars_nobody_whoever_records_it() -> Result<()> {
     for (role, is_forged) in [("editor", true), ("editor", false), ("admin", true)] {
         let sandbox = Sandbox::new()?;

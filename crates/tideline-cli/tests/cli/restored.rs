@@ -246,3 +246,21 @@ fn a_backup_that_was_taken_just_after_the_first_copy_is_known_for_one() -> Resul
     assert!(bob.run("status d")?.contains("sends nothing until it has heard"));
     Ok(())
 }
+
+#[test]
+fn a_sync_ends_though_the_copy_that_has_listened_may_still_send_nothing() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let mut bob = colleague(&sandbox, &ann, "Bob", "editor")?;
+    let id = ann.field("status d", "dossier")?;
+    for name in ["notices", "notices-copy", "inventory", "inventory-copy"] {
+        fs::write(ann.home().join(format!("records/{id}.{name}.record")), "rot")?;
+    }
+    let backup = sandbox.path().join("backup");
+    copy_folder(ann.home(), &backup)?;
+    copy_folder(&backup, ann.home())?;
+    bob.up()?;
+    let complaint = refusal(&ann, &format!("sync d --with {}", bob.address()?))?;
+    assert!(complaint.contains("damaged"), "{complaint}");
+    Ok(())
+}

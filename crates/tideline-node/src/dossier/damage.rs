@@ -37,6 +37,8 @@ pub(crate) struct DamageRecords {
     is_kept_twice: bool,
     /// Whether the removals that it lists have changed since that was last asked.
     has_new_removals: bool,
+    /// Whether blocks were found lost together with both copies, which alone said who was removed.
+    may_have_lost_removals: bool,
 }
 
 impl DamageRecords {
@@ -54,6 +56,7 @@ impl DamageRecords {
         };
         let are_alike = first == second;
         let newest = [second, first].into_iter().flatten().max_by_key(|&(_, serial)| serial);
+        let is_lost = newest.is_none();
         let (mut saved, serial) = newest.unwrap_or_default();
         let intact_from = match damage.as_ref().map_or(0, |damage| damage.intact_from) {
             // A note of damage that has itself rotted does not say how far it went. The log's end does.
@@ -68,6 +71,7 @@ impl DamageRecords {
             symptom,
             listed: None,
             due: None,
+            may_have_lost_removals: is_lost && intact_from > saved.end(),
             saved,
             serial,
             is_kept_twice,
@@ -78,6 +82,11 @@ impl DamageRecords {
     /// The inventory that was loaded or last saved.
     pub fn inventory(&self) -> &Inventory {
         &self.saved
+    }
+
+    /// Whether the load found that blocks are lost, and that nothing says whom they may have removed.
+    pub fn may_have_lost_removals(&self) -> bool {
+        self.may_have_lost_removals
     }
 
     /// Saves the inventory of a dossier that has just been loaded, unless both copies cover all of the

@@ -58,7 +58,7 @@ impl NoticeRecords {
             kept.mark = kept.records.names()?.into_iter().find(|name| name.starts_with(MARK));
         }
         if let Some(mark) = &kept.mark {
-            replica.note_unsaved_notices(kept.subjects_of(mark, replica).as_deref(), now);
+            replica.note_lost_removals(kept.subjects_of(mark, replica).as_deref(), now);
             kept.shows_loss = true;
         } else if first.or(second).is_none()
             && COPIES.iter().any(|name| kept.records.contains(name).unwrap_or(true))

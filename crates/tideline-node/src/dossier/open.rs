@@ -131,6 +131,9 @@ impl OpenDossier {
             !records.contains(INCOMPLETE)? && !damage_records.inventory().is_incomplete();
         let mut replica =
             Replica::new(peer.signer().clone(), loader, LogDisk::new(log), is_complete, peer.now());
+        if damage_records.may_have_lost_removals() {
+            replica.note_lost_removals(None, peer.now());
+        }
         let notice_records =
             NoticeRecords::read(records.clone(), &peer.0.seed, &mut replica, peer.now())?;
         // What looks like damage may be blocks that build on work which is set aside.
