@@ -9,3 +9,5 @@
 **Cost.** The table of symbols is now loaded with the page.
 
 **Test.** The tests of pastes and of a copy in `web/tests/foreign-conversion.test.ts`, which failed before the fix, and "a footnote that is pasted" in `web/tests/shown.test.ts`. The markup is written by hand after these programs' habits, since none of them was at hand.
+
+**Attack.** Another engineer tried 18 more pastes, and [nine changed words in silence](style_sheet_of_a_paste_is_half_read.md). Spaced and important declarations, nested tables, hidden rows and comments inside a figure held.

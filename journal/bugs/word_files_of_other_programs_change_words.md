@@ -9,3 +9,5 @@
 **Cost.** More notices. A bound value is quoted in the notice, and not put in the text.
 
 **Test.** The "Word" tests in `web/tests/foreign-conversion.test.ts`. All but that of the new start were seen to fail before the fix, and that one was found by comparing 60 random files from python-docx with LibreOffice 7.4. Word itself was not at hand.
+
+**Attack.** Another engineer bound a drop-down list and a combo box, which came in stale and unreported. They are now reported too, as "so does a control that offers a list" tests. Bound dates and check boxes were not tried.

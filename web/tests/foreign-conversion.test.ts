@@ -45,6 +45,36 @@ test("Word: a content control shows the value that it is bound to", async () => 
   expect(await read(2)).toContain("“950”, which Word shows in place of “400” (after “Pay”)");
 });
 
+test("Word: so does a control that offers a list", async () => {
+  const control = (shown: string) =>
+    `<w:sdt><w:sdtPr><w:dataBinding w:xpath="/deal"/><w:dropDownList>` +
+    `<w:listItem w:value="0" w:displayText="will not"/></w:dropDownList></w:sdtPr>` +
+    `<w:sdtContent>${run(shown)}</w:sdtContent></w:sdt>`;
+  const read = (shown: string) =>
+    told(paragraph(control(shown)), {}, { "customXml/item1.xml": "<deal>0</deal>" });
+  expect(await read("will not")).toBe("");
+  expect(await read("will")).toContain("“will not”, which Word shows in place of “will”");
+});
+
+test("a pasted style sheet is followed or reported, wherever its rules are", () => {
+  const words = "<p>12<span class=a>34</span>m";
+  const styled = (css: string) => `<style>${css}</style>${words}`;
+  expect(spelt(styled('@charset "utf-8"; .a{display:none}'))).toBe("12m");
+  expect(spelt(styled(".a{margin-left:2em}"))).toBe("12 34m");
+  expect(spelt(styled("p{font:10pt Symbol}"))).toBe("1234μ");
+  const unread = [
+    "@media screen{.a{text-decoration:line-through}}",
+    "p .a{visibility:hidden}",
+    "body p{font-family:Symbol}",
+    '.a::before{content:"not "}',
+  ];
+  for (const html of [...unread.map(styled), `${words}<style>.a{display:none}</style>`])
+    expect(lost(html), html).toContain("a rule of its style sheet");
+  const harmless =
+    '@font-face{font-family:Symbol} @media print{.a{display:none}} p:after{content:""}';
+  expect(lost(styled(harmless))).toBe("");
+});
+
 test("Word: a dropped capital stays part of its word or figure", async () => {
   const dropped = paragraph(run("1", '<w:position w:val="-10"/>'), '<w:framePr w:dropCap="drop"/>');
   expect((await readWord(dropped + paragraph(run("2,000 is due")))).text).toBe("12,000 is due");

@@ -12,19 +12,24 @@ export class Bindings {
 
   constructor(private readonly main: Part) {}
 
-  /** What Word shows in a control for plain text, and what the file has there, if the two differ. */
+  /** What Word shows in a control for plain text or a list, and what the file has there, if the two differ. */
   mismatchIn(control: Element): [shown: string, stored: string] | undefined {
     const properties = control.child("w:sdtPr") ?? NOTHING;
     const path = properties.child("w:dataBinding")?.attributes["w:xpath"];
-    if (!path || !properties.child("w:text")) return;
+    const list = properties.child("w:dropDownList") ?? properties.child("w:comboBox");
+    if (!path || !(list ?? properties.child("w:text"))) return;
+    const labelOf = (value: string) =>
+      list?.find("w:listItem").find((it) => it.attributes["w:value"] === value)?.attributes[
+        "w:displayText"
+      ] ?? value;
     const bare = (text: string) => text.replace(/\s/g, "");
     const stored = control
       .find("w:t")
       .map(({ text }) => text)
       .join("");
-    const values = (this.stores ??= this.main.stores()).flatMap(
-      (root) => valueAt(root, path) || [],
-    );
+    const values = (this.stores ??= this.main.stores())
+      .flatMap((root) => valueAt(root, path) || [])
+      .map(labelOf);
     if (values.length && !values.some((it) => bare(it) === bare(stored)))
       return [values[0], stored];
   }

@@ -4,11 +4,12 @@ import type { Attributes } from "./dialects";
 
 /** Only what can change the meaning of the text is heeded. */
 const TELLING =
-  /^(display|visibility|mso-hide|text-decoration|vertical-align|list-style|font-family)/;
+  /^(display|visibility|mso-hide|text-decoration|vertical-align|list-style|font(-family|$)|margin|padding|float|position)/;
 /** A tag, a class or an id, or a tag with one of those. No other selector is ever looked up. */
 const SIMPLE = /^[\w-]*([.#][\w-]+)?$/;
-/** What must not be passed over in silence if it has any other selector. */
-const GRAVE = /line-through|display\s*:\s*none|vertical-align\s*:\s*su|counters?\(/;
+/** What must not be passed over in silence if it has any other selector, or a condition, or comes too late. */
+const GRAVE =
+  /line-through|display\s*:\s*none|visibility\s*:\s*hidden|vertical-align\s*:\s*su|counters?\(|content\s*:\s*["'][^"';\\]*\w|font(-family)?\s*:[^;,]*\b(symbol|wingdings)\b/;
 const ID_WEIGHT = 100;
 const CLASS_WEIGHT = 10;
 
@@ -27,12 +28,17 @@ export class Sheet {
   private readonly rules = new Map<string, Declaration[]>();
   private count = 0;
 
-  add(source: string) {
+  /** A sheet is late if it comes after words that it may apply to. */
+  add(source: string, isLate: boolean) {
     const css = source.toLowerCase().replace(/\/\*.*?(\*\/|$)|<!--|-->/gs, "");
+    this.hasUnreadRule ||= isLate && GRAVE.test(css);
     let [depth, selectors] = [0, ""];
     for (const [, text, brace] of css.matchAll(/([^{}]*)([{}]|$)/g)) {
-      // A rule inside another, such as one for print, is passed over.
-      if (brace === "{" && depth++ === 0) selectors = text;
+      // A statement such as `@import` may come before the selectors.
+      if (brace === "{" && depth++ === 0) selectors = text.slice(text.lastIndexOf(";") + 1);
+      // A rule inside another is not followed, and one for print says nothing of what was copied.
+      if (depth > 1 && brace === "}" && !/@media\s+print\s*$/.test(selectors))
+        this.hasUnreadRule ||= GRAVE.test(text);
       if (brace === "}" && depth && --depth === 0) this.addRule(selectors, text);
     }
   }

@@ -113,6 +113,7 @@ class Reader {
   private wordDepth = 0;
   private isInRow = false;
   private isFromExcel = false;
+  private hasWords = false;
   private addsCharacters = false;
 
   private get context(): Context {
@@ -151,9 +152,10 @@ class Reader {
   ontext(source: string) {
     const { isUnseen, isHidden, isBlank, isSheet, label, keepsSpaces, script, font, values } =
       this.context;
-    if (isSheet) this.sheet.add(source);
+    if (isSheet) this.sheet.add(source, this.hasWords);
     if (isHidden && source.trim()) this.builder.omit("hidden text");
     if (isUnseen || isBlank) return;
+    this.hasWords ||= !!source.trim();
     const drawn = isSymbolic(font) ? inFont(source, font) : source;
     if (label) return void (label.text += drawn);
     if (drawn !== source && drawn.includes(UNKNOWN_SYMBOL)) this.builder.omit("a symbol");
