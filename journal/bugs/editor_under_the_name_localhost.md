@@ -9,3 +9,5 @@
 **Cost.** Typing that an earlier release left unsaved under that name is not found.
 
 **Test.** "the editor is never served under the name localhost", in `web/tests/squatter.test.ts`, which failed before the fix.
+
+**Attack.** Another engineer forwarded the editor to another port. `localhost` at that port was led to the peer's own, where on that computer anyone may listen, and a browser takes a code or a token along. It is refused again, as `only_a_local_caller_with_the_token_is_served` requires.

@@ -40,7 +40,7 @@ pub(crate) async fn refuse_foreigners(
     // `localhost` is two addresses, and anyone can listen at the other. A browser would also keep typing
     // under that name, where the editor that `up` opens would never find it.
     let is_by_name =
-        headers.get(header::HOST).is_some_and(|it| it.as_bytes().starts_with(b"localhost:"));
+        headers.get(header::HOST).is_some_and(|it| *it == format!("localhost:{}", address.port()));
     if is_by_name && request.uri().path() == "/" {
         return Ok(Redirect::temporary(&format!("http://{address}/")).into_response());
     }

@@ -46,9 +46,16 @@ pub(crate) async fn require_stamp(
     next: Next,
 ) -> Result<Response, Problem> {
     let is_from_page = request.headers().contains_key(header::ORIGIN);
-    if stamp.is_shown_in(request.headers()) || !is_from_page && place.is_own_users().await {
-        return Ok(next.run(request).await);
+    if !stamp.is_shown_in(request.headers()) {
+        if !place.is_own_users().await {
+            let cause = "Tideline was started by another user of this computer";
+            let hint = "run the browser as that user, or forward the port by logging in as them";
+            return Err(Kind::Forbidden.because(cause, hint));
+        }
+        if is_from_page {
+            let cause = "this page was not loaded from the Tideline that you are running now";
+            return Err(Kind::Forbidden.because(cause, "reload it, and try again"));
+        }
     }
-    let cause = "this page was not loaded from the Tideline that you are running now";
-    Err(Kind::Forbidden.because(cause, "reload it, and try again"))
+    Ok(next.run(request).await)
 }

@@ -48,6 +48,8 @@ fn only_a_local_caller_with_the_token_is_served() -> Result<()> {
             assert_eq!(get(api, path, headers)?.0, expected, "{path} with {headers:?}");
         }
     }
+    // A page at a forwarded port must not be led, with its secrets, to whoever has this port there.
+    assert_eq!(get(api, "/", &["Host: localhost:1"])?.0, 403);
     assert_eq!(get(api, &format!("/api/dossiers?token={}", api.token()), &[&host])?.0, 401);
     assert!(tungstenite::connect(format!("ws://{}/api/dossiers/d/changes", api.host())).is_err());
     Ok(())

@@ -1,0 +1,11 @@
+# A browser on the host of a virtual machine could not be let in
+
+**How it showed.** In an attack on [the stamp](page_from_a_taken_port_gets_in.md). A request that reached loopback from another network namespace, as a host's does where it shares its virtual machine's addresses, got no stamp. The owner's good code was then refused with the advice to reload. So was that of a browser which another user ran.
+
+**Cause.** A far end that the table of sockets did not list was taken for another user's.
+
+**Fix.** One that sixteen readings do not list is outside the system, which says nothing of its owner (`socket_owner.rs`). Another user's browser is told the real reason.
+
+**Cost.** Such a page takes those readings to load, 0.4 s on a busy machine. The host's other users are not told from the owner, as on a system without the table.
+
+**Test.** `a_far_end_is_outside_this_system_only_if_no_reading_lists_it`. Only the experiment with two namespaces was seen to fail before the fix.
