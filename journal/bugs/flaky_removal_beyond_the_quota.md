@@ -9,3 +9,5 @@
 **Cost.** None. The one count still takes time in proportion to the flood.
 
 **Test.** "an editor whose work is beyond the quota", in `web/tests/permissions.test.ts`. No test measures the count.
+
+**Attack.** Another engineer read the change to the test, which is as strict, and ran it in the whole suite on an overloaded machine.

@@ -6,6 +6,8 @@
 
 **Fix.** Typing is also stranded if another sentence began or ended with the same half of its words (`text/passages.ts`).
 
-**Cost.** More is stranded needlessly, where a home is restored or a page closes in the middle of a large change. A first clause that was changed in both halves still passes for the second, since words are all that a backup and the browser have in common.
+**Cost.** More is stranded needlessly, where a home is restored or a page closes in the middle of a large change.
 
 **Test.** Two more cases in "typing is placed only", in `web/tests/stranded.test.ts`. The first was seen to fail before the fix.
+
+**Attack.** Another engineer [rewrote the whole of the first clause](kept_typing_lands_in_a_rewritten_clause.md), which then still passed for the second.

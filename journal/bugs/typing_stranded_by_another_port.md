@@ -10,4 +10,4 @@
 
 **Test.** `editor_address::a_home_keeps_its_editors_port_or_refuses_to_start`. Only the story was seen to fail without the fix. No test crashes a browser during a removal.
 
-**Attack.** Another engineer read the code, and found that `localhost` was [a second address](editor_under_the_name_localhost.md) at the same port. If the record of the address is lost, or a full disk refused it, `up` still falls back without a word.
+**Attack.** Another engineer read the code, and found that `localhost` was [a second address](editor_under_the_name_localhost.md) at the same port. If the record of the address was lost, or a full disk refused it, `up` [fell back without a word](editor_moves_when_its_record_is_lost.md).

@@ -5,6 +5,7 @@ import type { RichText } from "../src/format/formatting";
 import { fromMarkdown } from "../src/import/markdown";
 import type { Collision } from "../src/peer/types";
 import { saved } from "./support/formatted";
+import { knownBug } from "./support/known-bug";
 import type { Laptop } from "./support/laptop";
 import { DOCUMENT, type Office, press, sheet, test, visit } from "./support/office";
 
@@ -168,3 +169,71 @@ test("so is a row that was made for columns which an exclusion has taken back", 
   await office.ask(ann, "choose", { collision: shifted.id });
   expect((await office.ask(ann, "collisions")).total).toBe(listed.length - 1);
 });
+
+test("so is a row that is added while a heading is retyped, but none that its typist had seen", async ({
+  office,
+}) => {
+  const [ann, ben] = await office.found(DEBTS, { Ben: "editor" });
+  await office.insert(ben, 27, "\nTug\t\t70");
+  await office.sync(ben, ann);
+  await Promise.all([ann.disconnect(), ben.disconnect()]);
+  await office.ask(ann, "edit", { document: DOCUMENT, at: 6, delete: 4, insert: "Late" });
+  await office.insert(ben, 35, "\nPilot\t900\t60");
+  await office.sync(ben, ann);
+  await office.insert(ann, 15, " up");
+  await office.sync(ben, ann);
+  const { listed } = await office.ask(ann, "collisions");
+  expect(listed).toMatchObject([{ misplacement: "shifted_row", text: "Pilot\t900\t60" }]);
+  expect((await office.ask(ben, "collisions")).listed).toEqual(listed);
+  await office.ask(ben, "choose", { collision: listed[0].id });
+  expect((await office.ask(ben, "collisions")).total).toBe(0);
+});
+
+test("so is a row that was made for a heading which an exclusion has taken back", async ({
+  office,
+}) => {
+  const [ann, dee] = await office.found(DEBTS, { Dee: "editor" });
+  await office.ask(dee, "edit", { document: DOCUMENT, at: 6, delete: 4, insert: "Late" });
+  await office.sync(ann, dee);
+  await office.insert(ann, 27, "\nPilot\t900\t60");
+  const { op: since } = (await office.ask(ann, `stints/${dee.key}`)).at(-1);
+  await office.ask(ann, "revoke", { who: dee.key, since });
+  const { listed } = await office.ask(ann, "collisions");
+  expect(listed).toMatchObject([{ misplacement: "shifted_row", text: "Pilot\t900\t60" }]);
+});
+
+knownBug(
+  "a row that is added while words are only deleted from a heading is marked",
+  /the row is unmarked/,
+  async ({ office }) => {
+    const [ann, ben] = await office.found(table("Party\tNot paid", "Port\t1"), { Ben: "editor" });
+    await Promise.all([ann.disconnect(), ben.disconnect()]);
+    await office.ask(ann, "edit", { document: DOCUMENT, at: 6, delete: 4 });
+    await office.insert(ben, 21, "\nPilot\t900");
+    await office.sync(ben, ann);
+    expect((await office.ask(ann, "collisions")).total, "the row is unmarked").toBe(1);
+  },
+);
+
+knownBug(
+  "a row that waits to be saved while its own author replaces a column is marked",
+  /the row is unmarked/,
+  async ({ office }) => {
+    const [ann] = await office.found(DEBTS);
+    const page = await office.open(ann);
+    let [passing, pass] = [Promise.resolve(), () => {}];
+    await page.routeWebSocket(/\/live\//, (socket) => {
+      const peer = socket.connectToServer();
+      socket.onMessage((message) => void passing.then(() => peer.send(message)));
+    });
+    await page.reload();
+    await sheet(page).focus();
+    passing = new Promise((resolve) => (pass = resolve));
+    for (const key of ["Control+End", ..."Tab P Tab 9 Tab 6".split(" ")])
+      await page.keyboard.press(key);
+    await replaceColumn(office, ann);
+    pass();
+    await expect.poll(() => office.text(ann)).toContain("P\t9\t6");
+    expect((await office.ask(ann, "collisions")).total, "the row is unmarked").toBe(1);
+  },
+);

@@ -5,7 +5,7 @@ import { expect } from "@playwright/test";
 import { fromHtml } from "../src/import/html";
 import { saved } from "./support/formatted";
 import { TIDELINE } from "./support/laptop";
-import { downloaded, press, test, transfer, visit } from "./support/office";
+import { DOCUMENT, downloaded, press, test, transfer, visit } from "./support/office";
 
 test("an export as plain text says that struck words and numbers are lost", async ({ office }) => {
   const [ann] = await office.found(fromHtml("<ol start=7><li>We will <s>not</s> pay</ol>"));
@@ -17,7 +17,7 @@ test("an export as plain text says that struck words and numbers are lost", asyn
   );
 });
 
-test("so does an export on the command line", async ({ office }) => {
+test("so do `export` and `cat` on the command line", async ({ office }) => {
   const [ann] = await office.found(
     fromHtml("<p>Terms<p>We will <s>not</s><p>pay<ol><li>Rent</ol>"),
   );
@@ -29,6 +29,9 @@ test("so does an export on the command line", async ({ office }) => {
     `${office.folder}/out`,
   ]);
   expect(String(stderr)).toContain("in 2 lines, from line 2");
+  const printed = spawnSync(TIDELINE, ["--home", ann.home, "cat", office.dossier, DOCUMENT]);
+  expect(String(printed.stdout)).toBe("Terms\nWe will not\npay\nRent");
+  expect(String(printed.stderr)).toContain("in 2 lines, from line 2");
 });
 
 test("a footnote that is pasted inside a sentence does not join it", async ({ office }) => {

@@ -71,6 +71,30 @@ for (const isClosed of [false, true]) {
   });
 }
 
+for (const isSeen of [false, true]) {
+  test(`typing in a copy that was made ${isSeen ? "after" : "before"} the page opened is not saved in the original`, async ({
+    office,
+  }) => {
+    const [ann] = await office.found("Ann pays 400");
+    const early = await office.open(ann);
+    await ann.kill();
+    cpSync(ann.home, `${ann.home}-backup`, { recursive: true });
+    await ann.up();
+    await office.insert(ann, 12, "\nAnn pays 400");
+    await office.ask(ann, "edit", { document: DOCUMENT, at: 0, delete: 12, insert: "Ben owes 7" });
+    const page = isSeen ? early : await office.open(ann);
+    await expect.poll(() => shown(page)).toBe("Ben owes 7\nAnn pays 400");
+
+    await ann.kill();
+    for (const key of ["Control+End", "5"]) await page.keyboard.press(key);
+    rmSync(ann.home, { recursive: true });
+    cpSync(`${ann.home}-backup`, ann.home, { recursive: true });
+    await ann.up();
+    await expect(banner(page).getByRole("blockquote")).toHaveText("Ann pays 4005");
+    expect(await office.text(ann)).toBe("Ann pays 400");
+  });
+}
+
 test("the rest of a figure whose start was excluded while the window was closed is shown", async ({
   office,
 }) => {

@@ -71,6 +71,7 @@ fn routes() -> OpenApiRouter<Service> {
         .routes(routes!(documents::documents))
         .routes(routes!(documents::text))
         .routes(routes!(documents::texts))
+        .routes(routes!(documents::document_text))
         .routes(routes!(documents::edit))
         .routes(routes!(documents::import))
         .routes(routes!(unfinished::unfinished, unfinished::accept_unfinished))

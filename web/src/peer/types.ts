@@ -351,7 +351,7 @@ export interface paths {
             path?: never;
             cookie?: never;
         };
-        /** The text of one document. */
+        /** The bare text of one document. */
         get: operations["text"];
         put?: never;
         post?: never;
@@ -1128,6 +1128,23 @@ export interface paths {
         };
         /** Every document with its text, all as at one instant, whatever their names are. */
         get: operations["texts"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/api/dossiers/{dossier}/texts/{name}": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** One document with its text. */
+        get: operations["document_text"];
         put?: never;
         post?: never;
         delete?: never;
@@ -2991,6 +3008,8 @@ export interface components {
             /** @description Whether any edit that counted at the editor's version no longer does, or the reverse. */
             changes_verdicts: boolean;
             formats: components["schemas"]["Formats"];
+            /** @description Whether the editor's `first` version is known here. */
+            knows_first: boolean;
             saved?: number | null;
             steps: components["schemas"]["Step"][];
             text: string;
@@ -3025,9 +3044,10 @@ export interface components {
             type: "marks";
         });
         Request: {
+            first?: components["schemas"]["Moment"] | null;
             /** @enum {string} */
             type: "open";
-            /** @description The edits on top of it that may have been saved, each as in [`Request::Edit`]. */
+            /** @description The edits on top of `version` that may have been saved, each as in [`Request::Edit`]. */
             unconfirmed: components["schemas"]["Step"][][];
             version?: components["schemas"]["Moment"] | null;
             /** @description Names the queue of edits. A later connection with the same name silences this one. */
@@ -6024,6 +6044,37 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["DocumentText"][];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    document_text: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                dossier: string;
+                name: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["DocumentText"];
                 };
             };
             /** @description Why it failed, and what to try */

@@ -16,6 +16,8 @@ const releases = signal(0);
 export interface Unconfirmed {
   /** Absent if the text was between two of the peer's versions. */
   version?: Moment;
+  /** The version since which the page knew all that had changed. */
+  first?: Moment;
   edits: Step[][];
   /** What each of the edits formats, if anything. */
   formats?: (Formats | undefined | null)[];

@@ -18,6 +18,8 @@ export interface Passage {
   at: number;
   /** Whether the text had their like elsewhere too, so that their words do not say which were meant. */
   isRepeated?: boolean;
+  /** Whether they are newer than the page's first version. An older text has at most their like. */
+  isNew?: boolean;
   /** What was done to them, in ascending order. Positions count UTF-16 units of `was`. */
   changes: { from: number; to: number; insert: string }[];
   /** The formatting of what was inserted, by slot of the text that results. */
@@ -49,7 +51,7 @@ export function passagesOf(text: Text, changes: ChangeSet, formatting: Formattin
 export function relocate(passage: Passage, text: string): Passage | undefined {
   const { was } = passage;
   if (!was) return text ? undefined : { ...passage, at: 0 };
-  const places = passage.isRepeated ? [] : placesOf(was, text);
+  const places = passage.isRepeated || passage.isNew ? [] : placesOf(was, text);
   const found = { ...passage, at: places[0] };
   return places.length === 1 && !mayBeSaved(found, text) ? found : undefined;
 }

@@ -1,6 +1,6 @@
 // The peer's document, and the edits made on top of it that the peer has not confirmed.
 
-import { ChangeSet, Text } from "@codemirror/state";
+import { type ChangeDesc, ChangeSet, Text } from "@codemirror/state";
 import { Formatting, mapSpans, type Span } from "../format/formatting";
 import { toFormats, toSlot, toSpans } from "../format/wire";
 import type { Formats, Step } from "../peer/types";
@@ -23,12 +23,15 @@ export class Queue {
   shown: Text;
   shownFormatting: Formatting;
   private edits: Edit[] = [];
+  /** Where the peer's text has changed since the queue was made. */
+  private sinceFirst: ChangeDesc;
 
   constructor(
     public confirmed: Text,
     public confirmedFormatting = Formatting.plain(confirmed.length),
   ) {
     [this.shown, this.shownFormatting] = [confirmed, confirmedFormatting];
+    this.sinceFirst = ChangeSet.empty(confirmed.length).desc;
   }
 
   get length(): number {
@@ -54,7 +57,14 @@ export class Queue {
   }
 
   get passages(): Passage[] {
-    return passagesOf(this.confirmed, this.changes, this.shownFormatting);
+    return passagesOf(this.confirmed, this.changes, this.shownFormatting).map((passage) => {
+      const { at, was } = passage;
+      let isNew = false;
+      this.sinceFirst.iterChangedRanges((_from, _to, from, to) => {
+        isNew ||= from < at + was.length && to > at;
+      });
+      return { ...passage, isNew };
+    });
   }
 
   /**
@@ -85,6 +95,7 @@ export class Queue {
   confirm(count: number) {
     for (const edit of this.edits.splice(0, count)) {
       this.confirmed = edit.changes.apply(this.confirmed);
+      this.sinceFirst = this.sinceFirst.composeDesc(edit.changes.desc);
       this.confirmedFormatting = applied(this.confirmedFormatting, edit);
     }
   }
@@ -96,6 +107,7 @@ export class Queue {
   rebase(theirs: ChangeSet): ChangeSet {
     const edits = this.edits.splice(0);
     this.shown = this.confirmed = theirs.apply(this.confirmed);
+    this.sinceFirst = this.sinceFirst.composeDesc(theirs.desc);
     this.shownFormatting = this.confirmedFormatting = this.confirmedFormatting.map(theirs);
     for (const { changes, spans, typedOn } of edits) {
       const ours = changes.map(theirs, true);

@@ -55,6 +55,8 @@ export class Writer {
   private queue?: Queue;
   /** Absent while the text is between two of the peer's versions. */
   private version?: Moment;
+  /** The queue knows all that has changed since this version, which the peer had when last asked. */
+  private first?: Moment;
   /** The operations in the last version that reached the screen whole. */
   private seen = 0;
   private isLive = false;
@@ -121,11 +123,13 @@ export class Writer {
 
   private greet() {
     // An edit that was never sent could be mistaken for one just like it from another window.
-    const kept = this.queue
-      ? { version: this.version, edits: this.queue.steps.slice(0, Number(this.isInFlight)) }
+    const sent = this.queue?.steps.slice(0, Number(this.isInFlight));
+    const kept = sent
+      ? { version: this.version, first: this.first, edits: sent }
       : this.outbox.read();
     const [version, unconfirmed] = [kept ? kept.version : this.lastShown, kept?.edits ?? []];
-    this.line.send({ type: "open", writer: this.outbox.name, version, unconfirmed });
+    const writer = this.outbox.name;
+    this.line.send({ type: "open", writer, version, first: kept?.first, unconfirmed });
   }
 
   private lose() {
@@ -151,6 +155,7 @@ export class Writer {
         [this.version, this.isInFlight] = [undefined, false];
         // A first text with no steps to come is shown with its formatting.
         const isFormatted = !this.queue && !reply.steps.length;
+        if (!this.queue || !reply.knows_first) this.first = reply.version;
         if (this.queue) this.reopen(this.queue, reply);
         else this.open(reply);
         return this.catchUp(reply, isFormatted ? undefined : reply.formats);
@@ -178,7 +183,8 @@ export class Writer {
     }
   }
 
-  private open({ text, saved, steps, formats, version: present }: Opening) {
+  private open(opening: Opening) {
+    const { text, saved, steps, formats, version: present } = opening;
     const first = textOf(text);
     const queue = new Queue(first, steps.length ? undefined : toFormatting(first, formats));
     this.queue = queue;
@@ -191,7 +197,7 @@ export class Writer {
     } else if (passages && kept?.isUnsigned) {
       for (const passage of passages) strand(this.place.document, passage);
     } else if (passages) {
-      queue.retype(this.findPlaces(passages, text), present.operations);
+      queue.retype(this.findPlaces(passages, opening), present.operations);
     } else {
       // An earlier release kept the edits alone, so nothing says where they belong.
       for (const insert of wordsOf(edits))
@@ -200,20 +206,28 @@ export class Writer {
     this.screen?.open(queue.confirmed, queue.changes, queue.shownFormatting);
   }
 
-  private reopen(queue: Queue, { text, saved, version }: Opening) {
+  private reopen(queue: Queue, opening: Opening) {
+    const { text, saved, version } = opening;
     queue.confirm(saved ?? 0);
     const theirs = textOf(text);
     // They differ only if the peer's home has been put back from a backup.
     if (theirs.eq(queue.confirmed)) return;
-    const changes = queue.retype(this.findPlaces(queue.passages, text), version.operations, theirs);
+    const changes = queue.retype(
+      this.findPlaces(queue.passages, opening),
+      version.operations,
+      theirs,
+    );
     this.screen?.change(changes, queue.shownFormatting);
   }
 
-  /** Those of some passages that have a place in a text. The others are stranded. */
-  private findPlaces(passages: Passage[], text: string): Passage[] {
+  /**
+   * Those of some passages that have a place in the peer's text. The others are stranded. A home that is
+   * older than all that the page has seen may have the same words in another clause, so none is placed.
+   */
+  private findPlaces(passages: Passage[], { text, knows_first }: Opening): Passage[] {
     const placed: Passage[] = [];
     for (const passage of passages) {
-      const [found, last] = [relocate(passage, text), placed.at(-1)];
+      const [found, last] = [knows_first && relocate(passage, text), placed.at(-1)];
       if (found && (!last || found.at >= last.at + last.was.length)) placed.push(found);
       else strand(this.place.document, passage);
     }
@@ -293,10 +307,10 @@ export class Writer {
   private readonly keep = (): boolean => {
     clearTimeout(this.keeping);
     this.keeping = undefined;
-    const { queue, version } = this;
+    const { queue, version, first } = this;
     if (!queue) return true;
     const { steps: edits, formats, passages } = queue;
-    const isKept = this.outbox.write({ version, edits, formats, passages });
+    const isKept = this.outbox.write({ version, first, edits, formats, passages });
     this.lacksRoom.value = !isKept;
     return isKept;
   };

@@ -71,13 +71,16 @@ impl Document {
     /// Describes some documents that are listed together.
     pub(crate) fn list(dossier: &Dossier, documents: &[tideline_core::Document]) -> Vec<Self> {
         let alike = lookalikes(documents.iter().map(|it| it.name.as_str()));
-        let describe = |(it, has_lookalike): (&tideline_core::Document, bool)| Self {
-            id: it.id.to_string(),
-            name: it.name.clone(),
-            length: dossier.length(it.root),
+        documents.iter().zip(alike).map(|(it, is_alike)| Self::of(dossier, it, is_alike)).collect()
+    }
+
+    fn of(dossier: &Dossier, document: &tideline_core::Document, has_lookalike: bool) -> Self {
+        Self {
+            id: document.id.to_string(),
+            name: document.name.clone(),
+            length: dossier.length(document.root),
             has_lookalike,
-        };
-        documents.iter().zip(alike).map(describe).collect()
+        }
     }
 }
 
@@ -161,7 +164,22 @@ pub(crate) async fn texts(
     service.view(&dossier, read).await
 }
 
-/// The text of one document.
+/// One document with its text.
+#[utoipa::path(get, path = "/api/dossiers/{dossier}/texts/{name}",
+    responses((status = OK, body = DocumentText)))]
+pub(crate) async fn document_text(
+    State(service): State<Service>,
+    Path((dossier, name)): Path<(String, String)>,
+) -> Result<Response, Problem> {
+    let read = move |dossier: &Dossier| {
+        let view = dossier.now();
+        let found = lookup::document(&view, &name)?;
+        Ok(Json(DocumentText::of(&view, found.root, Document::of(dossier, &found, false))))
+    };
+    service.view(&dossier, read).await
+}
+
+/// The bare text of one document.
 #[utoipa::path(get, path = "/api/dossiers/{dossier}/documents/{name}",
     responses((status = OK, body = String)))]
 pub(crate) async fn text(

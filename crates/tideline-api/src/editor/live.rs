@@ -114,8 +114,8 @@ impl Connection {
                     session = self.reply_aside(session, move |it| it.tell_news(&copy)).await?;
                     request = again;
                 }
-                Handled::Opening(copy, version, edits) => {
-                    let open = move |it: &mut Session| Some(it.open(&copy, version, &edits));
+                Handled::Opening(copy, versions, edits) => {
+                    let open = move |it: &mut Session| Some(it.open(&copy, versions, &edits));
                     return self.reply_aside(session, open).await;
                 }
             }

@@ -10,7 +10,8 @@
 //! 5. Formatting travels with the edit that it belongs to, and both are saved or neither. The peer
 //!    [corrects](super::formats) the editor's formatting before it says anything more about the text.
 //! 6. Typing that is not saved yet is never moved past an exclusion in its own sentence, nor onto a
-//!    version that it was not typed on unless its sentence is there. The editor shows it as unsaved.
+//!    version that it was not typed on, unless its sentence is there and is unchanged since a version
+//!    that both know. The editor shows it as unsaved.
 
 use serde::{Deserialize, Serialize};
 use tideline_core::{Char, Op, View, graph::Graph};
@@ -44,7 +45,9 @@ pub(super) enum Request {
         writer: String,
         /// The version that the editor last had, if any.
         version: Option<Moment>,
-        /// The edits on top of it that may have been saved, each as in [`Request::Edit`].
+        /// An earlier version, since which the editor knows all that has changed.
+        first: Option<Moment>,
+        /// The edits on top of `version` that may have been saved, each as in [`Request::Edit`].
         unconfirmed: Vec<Vec<Step>>,
     },
     /// One keystroke or command. Its steps are in reading order and do not touch, and the position
@@ -71,6 +74,8 @@ pub(super) enum Reply {
     Opened {
         text: String,
         saved: Option<usize>,
+        /// Whether the editor's `first` version is known here.
+        knows_first: bool,
         version: Moment,
         steps: Vec<Step>,
         formats: Formats,

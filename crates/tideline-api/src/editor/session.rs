@@ -61,7 +61,7 @@ pub(super) enum Handled {
     /// There is too much news. It is for [`Session::tell_news`], and the request must come again.
     Behind(Box<Dossier>, Option<Request>),
     /// The rest is for [`Session::open`].
-    Opening(Box<Dossier>, Option<Moment>, Vec<Vec<Step>>),
+    Opening(Box<Dossier>, [Option<Moment>; 2], Vec<Vec<Step>>),
 }
 
 pub(super) struct Session {
@@ -130,10 +130,10 @@ impl Session {
             return Handled::Behind(desk.dossier().clone().into(), request);
         }
         match request {
-            Some(Request::Open { writer, version, unconfirmed }) => {
+            Some(Request::Open { writer, version, first, unconfirmed }) => {
                 self.turn = self.writers.take_turn(writer.clone());
                 self.queue = writer;
-                Handled::Opening(desk.dossier().clone().into(), version, unconfirmed)
+                Handled::Opening(desk.dossier().clone().into(), [first, version], unconfirmed)
             }
             Some(Request::Edit { base, steps, formats, typed_on }) => {
                 let news = self.tell_news(desk.dossier());
@@ -191,7 +191,7 @@ impl Session {
     pub fn open(
         &mut self,
         dossier: &Dossier,
-        from: Option<Moment>,
+        [first, from]: [Option<Moment>; 2],
         unconfirmed: &[Vec<Step>],
     ) -> Reply {
         let (graph, root) = (dossier.graph(), self.document.root);
@@ -212,6 +212,7 @@ impl Session {
         Reply::Opened {
             text: then.unwrap_or_else(|| dossier.now()).text(root),
             saved,
+            knows_first: first.is_some_and(|it| it.locate(graph, self.set_aside).is_some()),
             version: self.start_afresh(dossier),
             steps: steps.unwrap_or_default(),
             formats,

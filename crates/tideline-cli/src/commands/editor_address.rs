@@ -10,17 +10,25 @@ use tideline_store::{Durability, Home};
 
 use crate::console::Console;
 
-/// It is public, because the editor of a sealed home is served before that is unlocked.
-const RECORD: &str = "editor";
+/// They are public, because the editor of a sealed home is served before that is unlocked. There are
+/// two, since nothing else says where the browser's typing waits.
+const RECORDS: [&str; 2] = ["editor", "editor-copy"];
 
-/// Where this home's editor was last served, if it ever was.
-pub fn last(home: &Home) -> Option<SocketAddr> {
-    String::from_utf8(home.public_records().get(RECORD).ok()??).ok()?.parse().ok()
-}
-
-/// Binds the address that the editor had last time, and refuses to take another in its place.
-pub async fn bind_again(address: SocketAddr) -> Result<Server, Problem> {
-    Server::bind(address).await.map_err(|problem| match problem.kind {
+/// Binds the address that the editor had last time, if it had one, and refuses to take another in
+/// its place.
+pub async fn bind_again(home: &Home) -> Result<Option<Server>, Problem> {
+    let Some(address) = last(home) else {
+        let is_there = |record| home.public_records().contains(record).unwrap_or(true);
+        if !RECORDS.into_iter().any(is_there) {
+            return Ok(None);
+        }
+        return Err(Kind::Conflict.because(
+            "the record of this home's editor's address cannot be read",
+            "give it with --api, as the browser's history has it; any typing that the browser has \
+             not saved is found only at that address",
+        ));
+    };
+    Server::bind(address).await.map(Some).map_err(|problem| match problem.kind {
         Kind::Conflict => Kind::Conflict.because(
             format!("another program has this home's editor's address, http://{address}"),
             "stop that program, and do not open that address meanwhile; --api moves the editor, \
@@ -32,14 +40,30 @@ pub async fn bind_again(address: SocketAddr) -> Result<Server, Problem> {
 
 /// Makes an address the editor's from now on, and warns if it had another.
 pub fn remember(home: &Home, address: SocketAddr) {
-    match last(home) {
-        Some(old) if old == address => return,
-        // A peer that a program starts must say this too, for whoever reads its log.
-        Some(old) => Console { json: false }.warn(&format!(
+    // A peer that a program starts must say these things too, for whoever reads its log.
+    let console = Console { json: false };
+    if let Some(old) = last(home).filter(|&old| old != address) {
+        console.warn(&format!(
             "the editor has moved; any typing that the browser had not saved waits for `--api {old}`"
-        )),
-        None => {}
+        ));
     }
-    // A full disk must not keep the peer from starting.
-    _ = home.public_records().put(RECORD, address.to_string().as_bytes(), Durability::Durable);
+    for record in RECORDS.into_iter().filter(|record| read(home, record) != Some(address)) {
+        // A full disk must not keep the peer from starting.
+        _ = home.public_records().put(record, address.to_string().as_bytes(), Durability::Durable);
+    }
+    if last(home) != Some(address) {
+        console.warn(&format!(
+            "the editor's address could not be recorded; give `--api {address}` next time, or any \
+             typing that the browser has not saved may not be found"
+        ));
+    }
+}
+
+/// Where this home's editor was last served, if that is known.
+fn last(home: &Home) -> Option<SocketAddr> {
+    RECORDS.into_iter().find_map(|record| read(home, record))
+}
+
+fn read(home: &Home, record: &str) -> Option<SocketAddr> {
+    String::from_utf8(home.public_records().get(record).ok()??).ok()?.parse().ok()
 }

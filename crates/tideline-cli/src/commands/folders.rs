@@ -70,29 +70,22 @@ impl Context {
         let documents: Vec<DocumentText> = self.client.get(&within(dossier, "texts")).await?;
         let paths = files_for(documents.iter().map(|it| &it.document));
         let mut files = Vec::new();
-        for (DocumentText { document, text, misleading_lines }, path) in
-            documents.into_iter().zip(paths)
-        {
+        for (read, path) in documents.into_iter().zip(paths) {
             refuse_links(folder, &path)?;
             let file = folder.join(path);
-            if !force && fs::read(&file).is_ok_and(|present| present != text.as_bytes()) {
+            if !force && fs::read(&file).is_ok_and(|present| present != read.text.as_bytes()) {
                 let cause = format!("{} holds something else", file.display());
                 return Err(Kind::Conflict.because(cause, "choose another folder, or add --force"));
             }
-            files.push((file, text, document.has_lookalike, misleading_lines));
+            files.push((file, read));
         }
-        for (file, text, has_lookalike, misleading_lines) in &files {
+        for (file, read) in &files {
             let written = fs::create_dir_all(file.parent().unwrap_or(folder));
-            written.and_then(|()| fs::write(file, text)).map_err(|it| file_problem(file, &it))?;
-            self.warn_of_direction_marks(&file.display().to_string(), text);
-            if let Some(first) = misleading_lines.first() {
-                let (file, lines) = (file.display(), count(misleading_lines.len(), "line"));
-                self.console.warn(&format!(
-                    "{file}: plain text leaves out the striking of words or the number of an item \
-                     in {lines}, from line {first}; the editor's export to Word keeps them"
-                ));
-            }
-            if *has_lookalike {
+            written
+                .and_then(|()| fs::write(file, &read.text))
+                .map_err(|it| file_problem(file, &it))?;
+            self.warn_of_misreadings(&file.display().to_string(), read);
+            if read.document.has_lookalike {
                 self.console.warn(&format!("{}: {LOOKALIKE}", file.display()));
             }
         }

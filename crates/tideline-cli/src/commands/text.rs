@@ -1,8 +1,8 @@
 //! Commands that read and change text, excluded text included.
 
 use tideline_api::{
-    self as api, AcceptUnfinished, Document, Excluded, Passage, PassageCount, PassageFilter,
-    Restored, StrandedKind, StrandedPassage, Unfinished, count,
+    self as api, AcceptUnfinished, Document, DocumentText, Excluded, Passage, PassageCount,
+    PassageFilter, Restored, StrandedKind, StrandedPassage, Unfinished, count,
 };
 
 use super::{Context, Outcome};
@@ -16,10 +16,6 @@ use crate::{
 pub const LOOKALIKE: &str = "beware: its name looks like another's";
 /// So many lines with marks of direction are quoted for each document. The rest are counted.
 const QUOTED_LINES: usize = 5;
-
-fn document_path(dossier: &str, name: &str) -> String {
-    within(dossier, &format!("documents/{}", segment(name)))
-}
 
 impl Context {
     pub async fn list_documents(&self, dossier: &str) -> Outcome {
@@ -42,14 +38,27 @@ impl Context {
 
     pub async fn cat(&self, dossier: &str, document: &str) -> Outcome {
         self.warn_of_unfinished(dossier).await?;
-        let text = self.client.get_bytes(&document_path(dossier, document)).await?;
-        self.warn_of_direction_marks(document, &String::from_utf8_lossy(&text));
-        self.console.write_text(&text)
+        let path = within(dossier, &format!("texts/{}", segment(document)));
+        let read: DocumentText = self.client.get(&path).await?;
+        self.warn_of_misreadings(document, &read);
+        self.console.write_text(read.text.as_bytes())
+    }
+
+    /// Says where a document's plain text may not read as the document does.
+    pub fn warn_of_misreadings(&self, name: &str, document: &DocumentText) {
+        self.warn_of_direction_marks(name, &document.text);
+        if let Some(first) = document.misleading_lines.first() {
+            let lines = count(document.misleading_lines.len(), "line");
+            self.console.warn(&format!(
+                "{name}: plain text leaves out the striking of words or the number of an item \
+                 in {lines}, from line {first}; the editor's export to Word keeps them"
+            ));
+        }
     }
 
     /// Quotes the lines that another program may show in another order. The text itself goes out
     /// unchanged, since honest Hebrew and Arabic need those marks, and an import must find it the same.
-    pub fn warn_of_direction_marks(&self, name: &str, text: &str) {
+    fn warn_of_direction_marks(&self, name: &str, text: &str) {
         let mut lines = (1..).zip(text.lines()).filter(|(_, line)| line.contains(steers_direction));
         for (number, line) in lines.by_ref().take(QUOTED_LINES) {
             let hint = "invisible marks of direction can reorder its words and figures";

@@ -42,9 +42,10 @@ pub async fn run(home: &Home, passphrase: Option<&str>, up: Up, console: Console
     }
     // A second peer is told of the first, before any address that they share can fail it.
     let turn = take_turn(home).await?;
-    let server = match (up.api, editor_address::last(home)) {
-        (None, Some(last)) => editor_address::bind_again(last).await?,
-        (asked, _) => bind(asked, USUAL_API, Server::bind).await?,
+    let again = if up.api.is_none() { editor_address::bind_again(home).await? } else { None };
+    let server = match again {
+        Some(server) => server,
+        None => bind(up.api, USUAL_API, Server::bind).await?,
     };
     // Whoever asks for any free port does not expect to find it again.
     if up.api.is_none_or(|asked| asked.port() != 0) {

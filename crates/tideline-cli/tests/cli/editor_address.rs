@@ -30,9 +30,23 @@ fn a_home_keeps_its_editors_port_or_refuses_to_start() -> Result<()> {
     };
     let address = quiet_address()?;
     up(&["--api", &address])?.shut_down()?;
-    let again = up(&[])?;
-    assert_eq!(again.api().host(), address);
-    again.shut_down()?;
+    let keeps_its_address = || {
+        let again = up(&[])?;
+        assert_eq!(again.api().host(), address);
+        again.shut_down()
+    };
+    keeps_its_address()?;
+
+    let records = ["editor", "editor-copy"].map(|it| format!("records/public.{it}.record"));
+    let records = records.map(|it| ann.home().join(it));
+    for record in &records {
+        fs::remove_file(record)?;
+        keeps_its_address()?;
+    }
+    records.iter().try_for_each(|record| fs::write(record, "spoilt"))?;
+    ensure!(up(&[]).is_err(), "it guessed its port");
+    ensure!(fs::read_to_string(&log)?.contains("editor's address cannot be read"));
+    up(&["--api", &address])?.shut_down()?;
 
     let _squatter = TcpListener::bind(&address)?;
     ensure!(up(&[]).is_err(), "it started on another port");

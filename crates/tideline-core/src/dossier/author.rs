@@ -7,6 +7,7 @@ use std::{
 
 use super::{
     Act, Batch, Deed, Dossier, Draft, NextLinks, Recorder, Splice, next_links::LastSigned,
+    tables::may_shape_a_table,
 };
 use crate::{
     After, Anchor, Attribute, Char, Edit, Key, Links, Log, Op, Permission, Proof, Refusal, Signer,
@@ -127,9 +128,8 @@ impl<'a> Author<'a> {
         // Text that was signed in this draft is not placed yet, and nobody else has changed it.
         let is_placed = |&char: &Char| !drafted.contains(&dossier.graph.origin(char).0);
         let mut edits = self.recorder.before_changing(dossier, touched.filter(is_placed));
-        // A tab may part two cells of a row, whose meaning hangs on headings in another sentence.
-        let place = Some(splice.anchor.char).filter(|it| text.contains('\t') && is_placed(it));
-        if place.is_some_and(|it| dossier.now().has_formats(dossier.root_of(it))) {
+        let place = Some(splice.anchor.char).filter(is_placed);
+        if place.is_some_and(|it| may_shape_a_table(dossier, it, text)) {
             edits.extend(self.recorder.record_all(dossier));
         }
         edits.iter().try_for_each(|edit| self.edit(edit).map(drop))

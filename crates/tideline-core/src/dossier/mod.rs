@@ -36,6 +36,7 @@ mod reindex;
 mod revision;
 mod settings;
 mod snapshot;
+mod tables;
 mod transcript;
 mod typing;
 mod view;
