@@ -9,3 +9,5 @@
 **Cost.** A peer that has been asked for it keeps the text.
 
 **Test.** `the_description_is_worked_out_once_however_often_it_is_asked_for`. Only the flood was seen to fail before the fix.
+
+**Attack.** Another engineer flooded this and three other routes that need no token, from 40 connections. No save on an open connection took over 0.05 s.

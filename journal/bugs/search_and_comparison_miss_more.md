@@ -9,3 +9,5 @@
 **Cost.** A PDF with a blank page is said not to be searched whole. Renaming something offers its name with the dots.
 
 **Test.** The last three in `web/tests/shown.test.ts`, which failed before the fix, and `a_search_passes_over_the_sign_of_a_footnote`. None covers a PDF's forms, or the restyled paragraphs.
+
+**Attack.** Another engineer searched for five phrases around a footnote's sign, and only read the changes to PDFs and comparisons. A phrase that is typed with a † is matched sign for sign, and the others were found.
