@@ -14,5 +14,5 @@ more than that needs a session or a bundle.
 
 **Test.** `set_aside::what_is_set_aside_and_lost_comes_back_through_a_mailbox_while_it_is_excluded`, which was expected to fail.
 
-**Attack.** A second engineer had a member throw away 7 MB of excluded work 18 times in a row. It came back each time, the hub never held over 20 MiB, the colleague's own work was still left, and a third
-member took none of it. Once removed, the member did the same and got no new text. No report was forged, so the bound of 64 MiB was read but not reached.
+**Attack.** A second engineer altered a member's program to report, at every visit, a lost tip in everybody's log. A colleague left 7 MB of excluded work again each time, in under a second, and stopped
+after nine reports, with 66 MiB at the hub. Her own work was still left, and a third member took none of the flood. Once removed, the liar went on reporting, and was left no flood and no new text.
