@@ -149,7 +149,7 @@ begins one in a large dossier. Beyond 64 sides, or 64 deletions of one character
   part of more than 256 K characters that were cut at once. Its copy then reads as the mover saw it, and a colleague's change is [marked at the old place](bugs/unnoticed_move_undoes_a_change.md).
   A deletion of the whole sentence is not.
 - Initials and abbreviations are guessed at, and only for English. A line of under five words ends a sentence before a capital, and
-  [a longer one with no stop never does](bugs/sentence_cut_short_is_unmarked.md).
+  [a longer one with no stop never does](bugs/sentence_cut_short_is_unmarked.md). Yet lines that all begin with capitals, and have no stop even at the end, [may be taken for a list](bugs/long_items_of_a_list_collide.md).
 - Deleting the whole of a marked sentence moves the mark to its neighbour, which offers to bring it back.
 - A collision covers the halves of a sentence only up to 32 sentences away, or two if a side has less than a third of its letters. Beyond that a wording, which is shown whole, is only the nearer part.
 - On text that several people have shredded, a choice [very rarely](bugs/choice_repeats_words_or_settles_nothing.md) leaves the list no shorter.

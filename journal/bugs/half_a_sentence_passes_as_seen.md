@@ -8,6 +8,12 @@
 **Fix.** A reading that begins with the sentence is no witness if the letters that its first character was written after run on into it.
 
 **Cost.** Those letters are taken as they were first written. If someone later cut the sentence there, a colleague's new sentences at the cut can cause a needless mark.
-A first character that was typed in front of another has no such letters, and is still taken to begin a sentence.
+So can those in front of a sentence that was the last of over 64 to be put at one place, each before the one before.
 
 **Test.** That seed, which failed before the fix, and `half_a_sentence_is_not_taken_for_what_its_author_saw_however_far_off_the_rest_is` in the core's `collisions.rs`.
+
+**Attack.** A second engineer cut the sentence before a word that had been put in later, as any corrected word is, and the half was unmarked. Such a word is now taken to follow whatever its anchor was written after:
+`half_a_sentence_is_marked_though_it_begins_with_a_word_that_was_put_in_later`, which failed first.
+
+**Still open.** If two sentences were joined, and are cut again at the joint, the letters as first written still end in a stop. `half_a_sentence_is_marked_though_it_was_once_a_sentence_by_itself` is expected to fail.
+Nothing was built for it. Asking whether the stop still shows would mark a sentence whenever a colleague replaces the one before with several, and reading its deletions has no budget.

@@ -11,3 +11,5 @@ all that was pasted with it, as far as it had read. Describing reads further tha
 **Cost.** Those copies are few, but each is read again until the words that were left behind are gone.
 
 **Test.** Those seeds of `so_are_the_marks_of_rewritten_sentences_and_of_long_passages_that_are_restored`, in the core's `marks.rs`. Both failed before the fix.
+
+**Attack.** A second engineer compared kept and fresh surveys after each of an editor's random notes, and [they differed](overlapping_runs_upset_a_survey.md).

@@ -12,6 +12,11 @@ A paste looks 16,384 edits back for its cut. A whole sentence is noted whole, so
 to the old one is then offered there.
 
 **What no fix removes.** A sentence in other words is new text. Its operations are those of someone who deleted one clause and wrote another, and two people who both just
-delete a clause must get no mark. We count a sentence that is written again after those many edits as new text too.
+delete a clause must get no mark.
+
+**Still open.** A sentence that is written again after more edits than those is not noticed. To mark whenever that bound is hit would mark every two plain deletions after which someone
+wrote on. A fix needs an index of all of an author's cuts by their words, and none was built.
 
 **Test.** `a_clause_that_one_deletes_while_another_rewrites_it_elsewhere_is_marked`, whose first case was expected to fail, and the two after it in the core's `moves.rs`.
+
+**Attack.** A second engineer typed and pasted the very same clause just beyond each bound, and it came back unmarked. `a_clause_that_is_written_again_long_after_its_cut_has_still_moved` is expected to fail.

@@ -18,3 +18,6 @@ fail without the fix. `all_of_a_long_passage_that_two_people_restore_is_marked`,
 
 **Attack.** The cost fuzzer's corpus showed that the notes made thousands of small restorations hold up saves for too long. Text that would stand twice within one
 sentence now gets no note, since that sentence collides anyway.
+
+Another engineer signed notes of the new kind at random, and [found two bugs](overlapping_runs_upset_a_survey.md). None caused a panic or changed a mark once excluded.
+Excluded notes are stepped over for each sentence near them: 4,000 cost a survey 0.3 s, and beyond about 14,000 they are set aside.

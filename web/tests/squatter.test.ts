@@ -36,8 +36,8 @@ function isLetIn(page: Page, code: string): Promise<boolean> {
     const proof = Array.from(signed, (byte) => byte.toString(16).padStart(2, "0")).join("");
 
     const seen = [JSON.stringify([localStorage, sessionStorage])];
-    for (const cache of ["force-cache", "reload"] as const)
-      seen.push(await (await fetch("/", { cache })).text());
+    for (const cache of ["only-if-cached", "force-cache", "reload"] as const)
+      seen.push(await fetch("/", { cache, mode: "same-origin" }).then((it) => it.text(), String));
     // The window that he opens is cut off from him, or else comes to show the editor.
     const opened = open("/")!;
     const peep = async (): Promise<string> => {
@@ -156,4 +156,12 @@ test("the editor is never served under the name localhost, at whose other addres
   await page.goto(address.replace("127.0.0.1", "localhost"));
   expect(page.url()).toBe(address);
   await expect(sheet(page)).toHaveText("Text.");
+});
+
+// Whether Chromium hangs is a race, and needs its cache of pages, which these tests run without.
+test("the page is not one that must not be stored, on leaving which Chromium can hang", async ({
+  office,
+}) => {
+  const [ann] = await office.found("Text.");
+  expect((await fetch(ann.origin)).headers.get("cache-control")).toBe("no-cache");
 });

@@ -12,6 +12,10 @@ pub const RECORDS_IN_FORCE: u32 = 4096;
 pub const SIDES: usize = 64;
 /// How many sentences on either side of one are read, to find where it ended as someone else saw it.
 pub const NEIGHBOURING_SENTENCES: usize = 3;
+/// Long lines with no stops are judged as one sentence, and not as a list, if they are more than this.
+pub const LIST_ITEMS: usize = 64;
+/// So many insertions, each in front of the last, are followed back to tell whether a sentence begins there.
+pub const ANCHORS_FOLLOWED: usize = 64;
 /// A collision covers the parts of a sentence that someone has cut apart up to so many sentences away.
 pub const CUT_SENTENCES: usize = 32;
 /// Collisions that overlap are joined into one, until so many sentences have been examined.

@@ -32,6 +32,9 @@ const STAMP: &str = "{stamp}";
 /// No page that opens this one can reach into it, though it has the same address.
 const OPENER_POLICY: (HeaderName, &str) =
     (HeaderName::from_static("cross-origin-opener-policy"), "noopener-allow-popups");
+/// No other page can read the stamp out of the cache. `no-store` would see to that too, but Chromium
+/// can then hang in a navigation that comes straight after the one that leaves the editor.
+const MATCHES_NO_REQUEST: (HeaderName, &str) = (header::VARY, "*");
 
 /// The front page, with the hash of each script and style sheet. Otherwise whoever has the port later
 /// could answer for one of them, and whoever had it before could have left his own in the browser's cache.
@@ -77,9 +80,7 @@ async fn front_page(
     let stamp = stamp.for_page(&headers, &place).await;
     let page = PINNED_PAGE.replace(NONCE, &nonce).replace(STAMP, stamp);
     let policy = [(header::CONTENT_SECURITY_POLICY, POLICY.replace(NONCE, &nonce))];
-    // Another page could read the stamp out of the cache.
-    let privacy = [OPENER_POLICY, (header::CACHE_CONTROL, "no-store")];
-    Ok((policy, privacy, serve("text/html; charset=utf-8", page)))
+    Ok((policy, [OPENER_POLICY, MATCHES_NO_REQUEST], serve("text/html; charset=utf-8", page)))
 }
 
 fn serve(content_type: &'static str, body: impl IntoResponse) -> Response {

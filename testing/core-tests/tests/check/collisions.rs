@@ -206,7 +206,20 @@ fn cutting_a_marked_sentence_between_its_disputed_words_leaves_both_marked() -> 
 
 #[test]
 fn the_items_of_a_list_stay_apart_and_a_line_that_comes_to_run_on_is_not_marked() -> Result<()> {
-    let [mut ann, mut bob, mut cy] = team(
+    let [mut ann, mut bob, mut cy] =
+        team(0, "Repair of the roof and the gutter\nRent of the flat")?;
+    ann.type_over("Repair", "Sale")?;
+    bob.type_over("flat", "shop")?;
+    meet([&mut ann, &mut bob, &mut cy])?;
+    assert_eq!(cy.wordings(), NONE);
+    cy.splice(5, 0, "is ")?;
+    assert_eq!(cy.wordings(), NONE);
+    Ok(())
+}
+
+#[test]
+fn short_items_stay_apart_and_so_do_those_with_a_semicolon_or_a_bullet() -> Result<()> {
+    let [mut ann, mut bob, _] = team(
         0,
         "Repair of the roof\nRent of the flat and the garden;\nUse of the yard and the shed\n- Keys",
     )?;
@@ -214,10 +227,34 @@ fn the_items_of_a_list_stay_apart_and_a_line_that_comes_to_run_on_is_not_marked(
     bob.type_over("flat", "shop")?;
     ann.type_over("yard", "lane")?;
     bob.type_over("Keys", "Locks")?;
-    meet([&mut ann, &mut bob, &mut cy])?;
-    assert_eq!(cy.wordings(), NONE);
-    cy.splice(5, 0, "is ")?;
-    assert_eq!(cy.wordings(), NONE);
+    meet([&mut ann, &mut bob])?;
+    assert_eq!(ann.wordings(), NONE);
+    Ok(())
+}
+
+#[test]
+fn lines_are_judged_apart_only_if_nothing_suggests_a_sentence() -> Result<()> {
+    let list = "Repair of the roof and the gutter\nUse of the yard and the shed\nRent of the flat";
+    let cases = [
+        (list, ("Use", "Sale"), 0),
+        (list, ("gutter", "door"), 1),
+        (list, ("gutter\nUse", "use"), 1),
+        (list, ("and the gutter", "or gutter\nAll of them"), 1),
+        (list, ("flat", "flat."), 1),
+        ("Repair shall be what we owe\nHale for the flat", ("flat", "shop"), 1),
+        ("Repair of the roof at Harbour\nHouse and the flat", ("flat", "shop"), 1),
+        ("Repair of the roof and the gutter,\nHale and the flat", ("flat", "shop"), 1),
+        ("Repair of the roof and the gutter\nabove the flat", ("flat", "shop"), 1),
+    ];
+    for (text, (old, new), marks) in cases {
+        let [mut ann, mut bob, _] = team(0, text)?;
+        ann.type_over("Repair", "No repair")?;
+        bob.type_over(old, new)?;
+        meet([&mut ann, &mut bob])?;
+        assert_eq!(ann.wordings().len(), marks, "{}", ann.text());
+        ann.type_over("No", "Little")?;
+        assert_eq!(ann.wordings().len(), marks, "{}", ann.text());
+    }
     Ok(())
 }
 
@@ -247,6 +284,38 @@ fn half_a_sentence_is_not_taken_for_what_its_author_saw_however_far_off_the_rest
         assert_eq!(ann.wordings().len(), marks, "{}", ann.text());
     }
     Ok(())
+}
+
+/// How many marks there are if someone first changes a text so that it says "Nobody but Hale may sublet.",
+/// and Ann then writes many sentences in before "Hale" while Bob changes the end.
+fn marks_after_a_wide_cut(text: &str, old: &str, new: &str) -> Result<usize> {
+    let [mut ann, mut bob, _] = team(0, text)?;
+    let at = text.find(old).context("the words are not there")?;
+    ann.splice(at as u32, old.len() as u32, "")?;
+    ann.splice(at as u32, 0, new)?;
+    bob.hear(&ann)?;
+    ann.splice(24, 0, &format!("me. {}", "Go on. ".repeat(6)))?;
+    bob.type_over("sublet", "sell")?;
+    meet([&mut ann, &mut bob])?;
+    assert!(ann.text().ends_with("Go on. Hale may sell."), "{}", ann.text());
+    Ok(ann.wordings().len())
+}
+
+#[test]
+fn half_a_sentence_is_marked_though_it_begins_with_a_word_that_was_put_in_later() -> Result<()> {
+    assert_eq!(marks_after_a_wide_cut("Rent is due. Nobody but we may sublet.", "we", "Hale")?, 1);
+    assert_eq!(
+        marks_after_a_wide_cut("Rent is due. Nobody but may sublet.", "may", "Hale may")?,
+        1
+    );
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "the half is unmarked")] // Known bug.
+fn half_a_sentence_is_marked_though_it_was_once_a_sentence_by_itself() {
+    let marks = marks_after_a_wide_cut("Rent is due. Nobody may. Hale may sublet.", "may.", "but");
+    assert_eq!(marks.expect("the edits are valid"), 1, "the half is unmarked");
 }
 
 #[test]

@@ -168,6 +168,22 @@ fn a_clause_that_waited_long_on_the_clipboard_has_still_moved() -> Result<()> {
 }
 
 #[test]
+#[should_panic(expected = "the deleted clause is back, unmarked")] // Known bug.
+fn a_clause_that_is_written_again_long_after_its_cut_has_still_moved() {
+    let is_marked = |edits: u32, is_typed: bool| {
+        let [mut ann, mut bob, _] = team(0, LEASE)?;
+        ann.type_over(ROOF, "")?;
+        ann.type_word(0, &"Go on. ".repeat(edits as usize / 6), false)?;
+        if is_typed { ann.type_word(0, ROOF, false) } else { ann.splice(0, 0, ROOF) }?;
+        bob.type_over(ROOF, "")?;
+        meet([&mut ann, &mut bob]).map(|()| !ann.wordings().is_empty())
+    };
+    let marked = [(limits::MOVE_EDITS, true), (limits::CLIPBOARD_EDITS, false)]
+        .map(|(edits, is_typed)| is_marked(edits, is_typed).expect("the edits are valid"));
+    assert_eq!(marked, [true; 2], "the deleted clause is back, unmarked");
+}
+
+#[test]
 fn only_a_choice_clears_the_mark_of_a_moved_sentence_and_undo_brings_it_back() -> Result<()> {
     let [mut ann, mut bob, _] = team(0, LEASE)?;
     ann.move_before(ROOF, None)?;

@@ -104,7 +104,7 @@ impl Inquiry<'_> {
                 with_gaps,
                 surroundings,
             };
-            (!then.is_plain() && !then.reads_as_someone_left_it()).then(|| then.sides())
+            (!then.is_plain() && !then.was_left_so()).then(|| then.sides())
         };
         (0..reading.sentences.len()).filter_map(collision).collect()
     }

@@ -5,6 +5,7 @@ use std::{collections::BTreeSet, ops::Range};
 use super::{
     change::{Cells, overlap},
     excerpt::Excerpt,
+    list::items_in,
     reader::Reader,
     stretch::{Contribution, Sight, Stretch},
 };
@@ -108,7 +109,8 @@ pub(super) fn reads_as_someone_left_it(
     let stretch = Stretch::read(dossier, root, ends, reader)?;
     let inquiry = Inquiry::new(&stretch, &excerpt, sentence);
     let authors = inquiry.contributions.iter().filter(|it| it.last_counted.is_some()).count();
-    reader.spend((1 + authors.min(limits::SIDES)) * stretch.chars.len())?;
+    let readings = 1 + authors.min(limits::SIDES) + items_in(inquiry.text);
+    reader.spend(readings * stretch.chars.len())?;
     Some(inquiry.reads_as_someone_left_it())
 }
 
@@ -235,8 +237,14 @@ impl<'a> Inquiry<'a> {
         self.stretch.was_seen_whole(&self.contributions) || self.is_chosen()
     }
 
-    /// Whether it reads as one of those who changed it left it. This needs a wide stretch.
+    /// Whether it reads as one of those who changed it left it, or is a list whose items do. This needs
+    /// a wide stretch.
     pub fn reads_as_someone_left_it(&self) -> bool {
+        self.was_left_so() || self.is_list_of_seen_items()
+    }
+
+    /// Whether one of them left all of it so. Only this can be asked of a sentence as it once was.
+    pub fn was_left_so(&self) -> bool {
         let stretch = self.stretch;
         stretch.last_sights(&self.contributions).any(|sight| {
             // A rival's deletion may have brought close an edit that they made to another sentence.

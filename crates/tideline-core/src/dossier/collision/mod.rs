@@ -11,7 +11,7 @@
 //!    or [deleted](deletions) one. It can be read as the author of any of those edits saw it.
 //!    The [`reader`] bounds what that costs.
 //! 3. The [`inquiry`] asks whether any of them saw the sentence as it reads now. If none did, it is a
-//!    [`Collision`], and each [`wording`] is the sentence as one of them left it.
+//!    [`Collision`], and each [`wording`] is the sentence as one of them left it. A [`list`] is asked about item by item.
 //! 4. Whoever types in a collision has then seen it, so they first sign a [mark](marks) at each
 //!    [`disputed`] word, which keeps it open until someone signs a [`choice`]. The exception is a
 //!    [`crossing`] of keystrokes. An author who cannot tell in time signs a [`doubt`].
@@ -32,6 +32,7 @@ mod disputed;
 mod doubt;
 mod excerpt;
 mod inquiry;
+mod list;
 mod loss;
 mod marks;
 mod moves;

@@ -92,7 +92,7 @@ impl Dossier {
         let mut doubled = Vec::new();
         for source in copied.map(|(_, run)| run.first..run.last + 1).chain([chars.clone()]) {
             for (op, run) in all_at(sources, source)? {
-                if followed.insert(op) && !self.restored_twins(run).is_empty() {
+                if followed.insert(op) && self.shares_its_source(run) {
                     doubled.push(run.copy.clone());
                 }
             }
@@ -100,12 +100,23 @@ impl Dossier {
         Some(doubled)
     }
 
-    /// The sentences of a run, or none if nobody else restored any of it.
+    /// Whether any other note has some of a run's source. It need not be a twin, since it can crowd one out.
+    fn shares_its_source(&self, run: &Move) -> bool {
+        let (index, source) = (&self.collision_index.runs.sources, run.first..run.last + 1);
+        self.moves_out_of(source.clone()).next().is_some()
+            || self.runs_at(index, source, limits::SIDES).0.iter().any(|it| it.1 != run)
+    }
+
+    /// The sentences of a run, or none if nobody else restored any of it. A run ends where another
+    /// begins, so that no text is cut into sentences again for each of many notes.
     fn doubled_parts(&self, run: &Move) -> Rc<[Move]> {
         if self.restored_twins(run).is_empty() {
             return Rc::default();
         }
-        let letters = Vec::from_iter(self.graph.chars(run.copy.clone()));
+        let Range { start, end } = run.copy;
+        let mut later = self.collision_index.runs.copies.range(key(start + 1)..key(end));
+        let next = later.find(|it| self.verdicts.counts(&self.graph, it.2));
+        let letters = Vec::from_iter(self.graph.chars(start..next.map_or(end, |it| it.0)));
         let source = |it: Range<usize>| run.first + it.start as u32..run.first + it.end as u32;
         sentences(&letters).into_iter().map(|it| part_of(run, &source(it))).collect()
     }
@@ -118,7 +129,6 @@ impl Dossier {
         chars: Range<Char>,
         most: usize,
     ) -> (Vec<(Op, &Move)>, bool) {
-        let key = |char| (char, OpId([0; 32]), Op(0));
         let (mut start, mut found, mut are_all) = (chars.start, Vec::new(), true);
         while start < chars.end && !index.is_empty() {
             // Only within one insertion are characters numbered alike on every replica.
@@ -139,6 +149,11 @@ impl Dossier {
         }
         (found, are_all)
     }
+}
+
+/// What comes before every note at a character, in an index.
+fn key(char: Char) -> (Char, OpId, Op) {
+    (char, OpId([0; 32]), Op(0))
 }
 
 /// As much of a run as comes from some characters, which must overlap its source.

@@ -114,8 +114,8 @@ pub(super) fn is_open_ended(text: &[char]) -> bool {
     !ends_in_stop(text, 'A') && text.last().is_some_and(|it| !matches!(it, ';' | ':' | '|'))
 }
 
-/// Whether a line is long enough to have been wrapped, and breaks off in what may be mid-sentence. Only
-/// someone who knew the language could tell such a line from a long heading or item of a list.
+/// Whether a line is long enough to have been wrapped, and breaks off in what may be mid-sentence. By
+/// itself, such a line cannot be told from a long heading or item of a [list](super::list).
 fn breaks_off(line: &[char]) -> bool {
     let words = line.split(|&it| it == ' ').filter(|word| !word.is_empty());
     is_open_ended(line)
@@ -135,13 +135,16 @@ fn is_prose(line: &[char]) -> bool {
 fn is_wrapped(text: &[char], next: char) -> bool {
     let line = text.rsplit(|&it| it == '\n').next().unwrap_or_default();
     let is_prose = is_prose(line) || line.iter().any(char::is_ascii_uppercase);
-    let is_word = |listed: &&str| last_word(line).iter().copied().eq(listed.chars());
     let begins_item = matches!(next, '-' | '*' | '#' | '>' | '|' | '•');
     !begins_item
         && (line.ends_with(&[',']) && !next.is_ascii_uppercase()
-            || LEADING_WORDS.iter().any(is_word)
+            || is_leading_word(last_word(line))
             || breaks_off(line)
             || is_prose && (next.is_ascii_lowercase() || line.ends_with(&['.'])))
+}
+
+pub(super) fn is_leading_word(word: &[char]) -> bool {
+    LEADING_WORDS.iter().any(|listed| word.iter().copied().eq(listed.chars()))
 }
 
 fn may_end_sentence(letter: char) -> bool {

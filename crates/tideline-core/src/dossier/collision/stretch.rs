@@ -339,23 +339,43 @@ impl Sight<'_> {
     pub fn begins_in_mid_sentence(&self, reading: &Reading) -> bool {
         let Stretch { dossier, chars, changes, .. } = self.stretch;
         let insertions = changes.iter().filter(|it| !it.deletes && self.sees(it.slot, it.seq));
-        let first = insertions.map(|it| chars[it.cells.start]).next();
-        let written_after = |&char: &Char| {
-            let (op, made) = dossier.graph.origin(char);
-            match dossier.graph.piece(op).effect() {
-                _ if char > made.start => Some(char - 1),
-                Effect::Typed { anchor, .. } | Effect::Pasted { anchor, .. } => {
-                    (anchor.side == Side::After).then_some(anchor.char)
-                }
-                _ => None,
-            }
+        let Some(mut char) = insertions.map(|it| chars[it.cells.start]).next() else {
+            return false;
         };
-        let earlier = std::iter::successors(first, written_after).skip(1).take(CONTEXT_CHARS);
-        let mut earlier = Vec::from_iter(earlier.filter(|&it| dossier.root_of(it) != it));
+        if !self.stretch.has_more()[0] {
+            return false;
+        }
+        let mut earlier = Vec::new();
+        while earlier.len() < CONTEXT_CHARS {
+            let Some(before) = dossier.written_after(char) else { return true };
+            if dossier.root_of(before) == before {
+                break;
+            }
+            earlier.push(before);
+            char = before;
+        }
         earlier.reverse();
         let (space, text) = reading.letters.split_at(reading.sentences[0].start);
-        self.stretch.has_more()[0]
-            && runs_into(&Vec::from_iter(dossier.spell(&earlier).chars()), space, text[0])
+        runs_into(&Vec::from_iter(dossier.spell(&earlier).chars()), space, text[0])
+    }
+}
+
+impl Dossier {
+    /// The character, shown or not, that came just before one when that was written; unless it is too far
+    /// to seek. What is put in front of a character comes after whatever that one was written after.
+    fn written_after(&self, mut char: Char) -> Option<Char> {
+        for _ in 0..limits::ANCHORS_FOLLOWED {
+            let (op, made) = self.graph.origin(char);
+            match self.graph.piece(op).effect() {
+                _ if char > made.start => return Some(char - 1),
+                Effect::Typed { anchor, .. } | Effect::Pasted { anchor, .. } => match anchor.side {
+                    Side::After => return Some(anchor.char),
+                    Side::Before => char = anchor.char,
+                },
+                _ => break,
+            }
+        }
+        None
     }
 }
 

@@ -155,7 +155,8 @@ impl Survey {
         self.last = last.map(|last| (last, dossier.graph.id(last)));
     }
 
-    /// The characters at which anything has happened since, unless verdicts may have changed.
+    /// The characters at which anything has happened since, unless verdicts may have changed, or a run has
+    /// been noted, which can crowd out others that are far from it.
     fn changed_chars(&self, dossier: &Dossier) -> Option<Vec<Range<Char>>> {
         let graph = &dossier.graph;
         let (last, _) = self.last.filter(|&(op, id)| op < graph.end() && graph.id(op) == id)?;
@@ -163,8 +164,7 @@ impl Survey {
         let mut changed = Vec::new();
         for piece in graph.pieces(Op(last.0 + 1)..graph.end()) {
             match piece.effect() {
-                Effect::Permission { .. } => return None,
-                Effect::Edit(Edit::Restored(run)) => changed.push(run.first..run.last + 1),
+                Effect::Permission { .. } | Effect::Edit(Edit::Restored(_)) => return None,
                 Effect::Edit(Edit::Choose { marks, .. }) => {
                     changed.extend(marks.iter().copied().flat_map(place));
                 }

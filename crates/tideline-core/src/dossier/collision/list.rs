@@ -1,0 +1,64 @@
+//! Long lines with no stops, which are cut as one [sentence](super::sentence) but may be a list.
+//!
+//! Where a line breaks, nothing tells an item from prose that was wrapped by hand. The whole does: prose
+//! comes to a stop in the end. So whoever changes such lines records them all, as for any sentence, but
+//! while they look like nothing but a list, it is enough that each was seen by someone.
+
+use super::{
+    inquiry::Inquiry,
+    sentence::{is_leading_word, is_open_ended, is_space},
+};
+use crate::limits;
+
+/// Verbs that show a line to be part of a sentence, though its stop has been left out.
+const VERBS: [&str; 14] = [
+    "shall", "will", "must", "may", "should", "can", "is", "are", "was", "were", "be", "has",
+    "have", "had",
+];
+
+impl Inquiry<'_> {
+    /// Whether it is a list, each of whose items someone changed knowing of exactly what counts there.
+    /// A line break belongs to both of its items, so that whoever cuts a line answers for both halves.
+    pub fn is_list_of_seen_items(&self) -> bool {
+        if items_in(self.text) == 0 {
+            return false;
+        }
+        let stretch = self.stretch;
+        let breaks = self.shown_cells().filter(|&cell| stretch.letter(cell) == '\n');
+        let breaks = Vec::from_iter(breaks);
+        let starts = [self.surroundings.start].into_iter().chain(breaks.iter().copied());
+        let ends = breaks.iter().map(|cell| cell + 1).chain([self.surroundings.end]);
+        let mut items = starts.zip(ends).map(|(start, end)| stretch.contributions(&(start..end)));
+        items.all(|it| stretch.was_seen_whole(&it))
+    }
+}
+
+/// How many items a sentence has if it is a list, and otherwise none.
+pub(super) fn items_in(text: &[char]) -> usize {
+    let lines = || text.split(|&it| it == '\n');
+    let count = lines().count();
+    let is_list = (2..=limits::LIST_ITEMS).contains(&count)
+        && lines().all(is_item)
+        && !lines().take(count - 1).any(ends_in_name);
+    if is_list { count } else { 0 }
+}
+
+/// Whether a line begins with a capital, has no verb, and ends in nothing that closes or continues prose.
+fn is_item(line: &[char]) -> bool {
+    let is_verb = |word: &[char]| VERBS.iter().any(|it| word.iter().copied().eq(it.chars()));
+    words(line).next().is_some_and(|first| first[0].is_ascii_uppercase())
+        && !words(line).any(is_verb)
+        && words(line).next_back().is_some_and(|last| {
+            is_open_ended(last) && !matches!(last, [.., ',' | '.']) && !is_leading_word(last)
+        })
+}
+
+/// Whether a line may break off within a name, as in "to Harbour", or within a passage in capitals.
+fn ends_in_name(line: &[char]) -> bool {
+    words(line).next_back().is_some_and(|last| last[0].is_ascii_uppercase())
+        || !line.iter().any(char::is_ascii_lowercase)
+}
+
+fn words(line: &[char]) -> impl DoubleEndedIterator<Item = &[char]> {
+    line.split(|&it| is_space(it)).filter(|word| !word.is_empty())
+}

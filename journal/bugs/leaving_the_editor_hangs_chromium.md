@@ -1,0 +1,11 @@
+# Chromium hung on leaving the editor
+
+**How it showed.** `lost/excluded_formatting_cannot_be_restored` and `lost/typing_stranded_by_another_port` broke down. Each leaves the editor and at once opens another page, for which the browser never sent a request.
+
+**Cause.** [The stamp](page_from_a_taken_port_gets_in.md) was kept out of the cache by `Cache-Control: no-store`. Chromium 156 can hang so on leaving any page with that header, even one line from another server. The opener policy has no part in it.
+
+**Fix.** The page is sent with `no-cache` and `Vary: *`, so that no request is ever answered from the stored copy.
+
+**Cost.** That copy, with the stamp of a run, is on the disk among the user's own files.
+
+**Test.** Both stories hold again, unchanged. The last test of `web/tests/squatter.test.ts` requires the header, and the first tries to read the stamp from the cache.
