@@ -9,3 +9,5 @@
 **Still open.** Storing grows with the power 1.2, and takes 8 ms for those 1,024 packs. Serving was last measured at 1.8, and 0.1 s. Only the quota on forks bounds them. Nothing was built for those: it would need a sparse `Cut`.
 
 **Test.** `packs_are_decided_in_proportion_to_their_size_however_many_forks_there_are` in the cost fuzzer's `corpus.rs`. The one after it, of storing, is expected to fail.
+
+**Attack.** A second engineer only ran the whole corpus again. It passes, and storing still fails as expected.

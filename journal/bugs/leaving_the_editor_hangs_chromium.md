@@ -8,4 +8,4 @@
 
 **Cost.** That copy, with the stamp of a run, is on the disk among the user's own files.
 
-**Test.** Both stories hold again, unchanged. The last test of `web/tests/squatter.test.ts` requires the header, and the first tries to read the stamp from the cache.
+**Test.** Both stories hold again, unchanged. In a trial, four ways of reading the cache gave a stamp away without `Vary`, and none with it. The last test of `web/tests/squatter.test.ts` requires the header, and the first tries to read the stamp from the cache.

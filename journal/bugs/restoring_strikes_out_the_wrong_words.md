@@ -12,3 +12,5 @@ the words before it will have one. Each format of a batch replaces the one befor
 **Cost.** More passages for one format. A copy is known by standing just before its original, so if someone types at its end, the format is offered for it again.
 
 **Test.** `restored_words_are_struck_through_just_where_their_author_had_them_so` in the core's `restoring.rs`, which failed before the fix. It passes 6,000 sessions.
+
+**Attack.** A second engineer only played `lost/excluded_formatting_cannot_be_restored` again in a browser. It holds, now that [another bug](leaving_the_editor_hangs_chromium.md) is fixed.

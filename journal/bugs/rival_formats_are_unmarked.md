@@ -14,3 +14,6 @@ Undo does not take the choice back. Old formats have no records, so one that fol
 character are compared, which matters only between their own forks. A format that a page sends just as a colleague's reaches its peer counts as having seen that.
 
 **Test.** `two_links_that_are_put_on_one_word_at_once_collide` and its neighbours in the core's `rival_formats.rs`, and `web/tests/rival-formats.test.ts`.
+
+**Attack.** A second engineer found nothing. The record before a format cleared no collision of text, whoever signed it. Rivals came back when the format that settled them was excluded, though a colleague
+had formatted since. Nested links on 800 forks cost 4.3 times as many reads as on 200. An editor can clear such a mark with a format, as anyone may.
