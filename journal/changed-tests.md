@@ -79,10 +79,10 @@ An engineer who wrote none of these read every change to an existing test, liste
 
 | The test | What changed | Why | As strict? |
 |---|---|---|---|
-| `a_revocation_overtakes_a_long_import_and_is_passed_on` | Its three round trips are lengthened by the time that the bare operation takes on a line of 24 kbit/s | The notice and the operation are now one frame, so that neither arrives alone | **No.** The word may take up to 300 ms more there. The system's own frame sets that, under a fixed cap. |
+| `a_revocation_overtakes_a_long_import_and_is_passed_on` | Its three round trips are lengthened by the time that the bare operation takes on a line of 24 kbit/s | The notice and the operation are now one frame, so that neither arrives alone | **No, and the old test was not wrong. It has been put back**, and [the system changed](bugs/removal_lost_with_its_authors_disk.md) to pass it. |
 | `an_exhibit_follows_an_escape_whose_pointer_has_been_excluded` | The file must stay until `--trust-mover`, and `status` must say why | A ticket alone bringing it [was the leak](bugs/false_move_draws_out_exhibits_and_removals.md) | **No.** It now takes a person's step. |
 | `the_items_of_a_list_stay_apart…` | Its items are short, or end in a semicolon, or come before a bullet | Its first item could not be told from [a wrapped line](bugs/sentence_cut_short_is_unmarked.md) | **It was weaker, and is put back** as it stood, by [a further fix](bugs/long_items_of_a_list_collide.md). The changed one stays beside it. |
-| The tests in `discovery/call.rs` and `net/local_network.rs` | The listener takes the caller for a colleague | Nobody else is answered | **No.** A newcomer now needs an introduction, which has tests of its own. |
+| The tests in `discovery/call.rs` and `net/local_network.rs` | The listener takes the caller for a colleague | Nobody else is answered | **No.** A newcomer now needs an introduction, and [some members were no longer met](bugs/removed_member_is_answered_on_a_wifi.md). |
 | The thief of a hub's disk, and the attackers' tally | The thief read only the first pack of a frame, and the tally none that came bare | Packs now go with notices | **They were weaker, and are put back.** Both now read every pack. |
 | `after_a_flood_of_strangers_from_one_host…` | 600 strangers must be answered, where they had to be refused after 512 | [Nothing is kept of them](bugs/endpoint_remembers_every_key.md) | Yes. The refusal was only there to bound memory, and two tests hold that to its old limits. |
 | `leaks_to_a_false_successor` | Ben's first sync may fail | He sends nothing while he cannot record a bar | Yes. It then has him send, and looks for the leaks again. |

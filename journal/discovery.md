@@ -16,7 +16,7 @@ the last column, which is the ordinary case of people who have been apart for da
 while refusing one who was removed, needs a chain of grants in every call. And it would gain little, because the transport shows its
 key to anyone who dials it. [The threat model](../docs/THREAT_MODEL.md#someone-on-the-same-wi-fi) says so.
 
-That choice was later [reversed](bugs/removed_member_is_answered_on_a_wifi.md): tags now come from both permanent keys, and only a newcomer sends a chain.
+That choice was later [reversed](bugs/removed_member_is_answered_on_a_wifi.md): tags now come from both permanent keys, and a chain goes in a packet of its own.
 
 **Costs.** A call takes one key agreement for each colleague, on another thread, and one packet for every 296. Hearing one takes a
 single agreement however many colleagues there are. Someone with 22 full dossiers sends 23 packets every 15 s.

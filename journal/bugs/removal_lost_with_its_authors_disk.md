@@ -12,10 +12,11 @@ the removal had got out. Dee was sent nothing, and her edits went on counting, u
 2. A peer sends its user's own removals whole, with whatever they need, before their notices and ahead of any bulk (`session/member/own_removals.rs`).
 3. Every frame of notices carries its author's operations **bare**, with the small backlog that they link, on any stream, to the person removed, and in a mailbox (`bare/`).
    The author signs that pack. Hearers keep it, pass it on with the notice, and apply it once anyone has brought the rest.
+   A member who is connected as it is signed gets the notice first, and that pack in the next frame.
 
 In two sets of 200 trials of typing, importing, removing or demoting, and losing the disk at a random moment, nobody is stranded.
 
-**Cost.** Word of a removal waits behind its own pack. Bare, that is 600 bytes and about 170 for each author, and at most 200 KiB: a quarter of a second more on a line of
+**Cost.** Except on such a connection, word of a removal waits behind its own pack. Bare, that is 600 bytes and about 170 for each author, and at most 200 KiB: a quarter of a second more on a line of
 24 kbit/s, and among 300 authors 50 ms at the hotel. A mailbox's word that carries edits waits for the other hubs to be heard, as packs do. The person removed is not sent
 the backlog, and if her last work builds on it she must hand that over too. **If a senior contests such a removal, the junior's backlog is excluded**, since he keeps only what
 he was sent. It can be restored. That is why thinner links lost before. A peer that is offline cannot know what colleagues hold, so it may leave
@@ -23,12 +24,16 @@ out work that they have. `revoke --since` such an operation keeps its author's b
 
 **What remains.** No cure is complete: a lost revocation looks like a slow one, and word must not wait, or the removed would read on meanwhile. So a removal is still
 stranded if it needs more than a frame of what was only on the lost disk. That is a backlog behind an unsent grant of an admin, some eighty unsent permission operations, or the long
-unsent work of an admin who removes herself. It also waits for whoever holds the rest of what it links. The alert and its one step remain the cure.
+unsent work of an admin who removes herself. So is one that needs much which a connected hearer lacks, if the disk is lost between those two frames, which are a quarter of a second apart at 24 kbit/s.
+It also waits for whoever holds the rest of what it links, or, if the hearer passed the notice on between them, for that hearer. The alert and [its one step](repeated_removal_keeps_later_edits.md) remain the cure.
 
-**Test.** `lost_disk::` in the tests of the sync crate and of the mailbox. `nobody_is_stranded_by_a_lost_removal_that_follows_an_unsent_appointment` shows what remains, and is expected to fail.
+**Test.** `lost_disk::` in the tests of the sync crate and of the mailbox. `nobody_is_stranded_by_a_lost_removal_that_follows_an_unsent_appointment` and `nobody_is_stranded_in_the_instant_in_which…` show what remains, and are expected to fail.
 Older tests that made a notice out of the admin's own import now have her appoint an admin first, which links it.
 
 **Attack.** A second engineer read which operations are thinned, against contests, demotions and `--since`, and found no verdict that changes beyond the cost above.
 A third attacked the first form of the third part, in which an unsigned operation followed its notice in a frame of its own, and replaced it. Each of these stranded a removal, and has a case in the tests:
 a disk lost between the two frames; one unsent word, one unsent grant, or five removals before it; and word that came by a mailbox, at second hand, or from the person removed.
-By reading, one admin could also take all sixteen places that a peer had for them. Nobody but its author has tried the present form.
+By reading, one admin could also take all sixteen places that a peer had for them.
+A fourth found that the one frame made word late on a thin line, and that the limit of `a_revocation_overtakes_a_long_import_and_is_passed_on` had been lengthened to allow it. The limit is back, and the notice again goes first
+to a connected member, which reopens that instant. That limit leaves room for about 416 bytes, of which the notice takes 232, and two linked edits with their signatures would take the rest before any framing.
+By reading, leaving the backlog out changes no verdict until there is a contest, whose preview cannot show work that its author lacks. The work is then excluded, not lost.

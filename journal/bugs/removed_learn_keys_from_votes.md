@@ -15,4 +15,5 @@ puppets [no longer are](puppet_reads_past_its_makers_removal.md). None of this s
 
 **Test.** The one above, and `nor_do_the_charter_and_the_votes_that_put_a_trustee_out`. `a_second_revocation_does_not_tell_who_was_let_in_since_the_first` shows what remains, and is expected to fail.
 
-**Attack.** Nobody but its author has tried this fix.
+**Attack.** A second engineer went through each clause of the rule that reads a vote's past, and each use of the branches of a log of permissions. This was by reading only. No verdict changes, nothing takes a fork for a second vote or a restored home,
+a later revocation keeps both branches, and the past that is shown only shrinks. A vote now links no edits, so it can arrive before edits that were written earlier, and `revoke --since` that vote then excludes those, as its preview shows.

@@ -176,8 +176,6 @@ pub const HUBS: usize = 8;
 pub const ADDRESSES: usize = 8;
 /// The record of questions from fast clocks is written this far ahead, so that few need a write.
 pub const QUESTIONS_AHEAD: Duration = Duration::from_secs(10);
-/// For how long after their grant someone introduces themselves on a local network.
-pub const NEWCOMER_FOR: Duration = Duration::from_secs(90 * 24 * 3600);
 /// How many newcomers to one dossier are remembered, until their grants arrive. The oldest makes way.
 pub const NEWCOMERS: usize = 32;
 /// How often the colleagues who are sought on the local network are brought up to date.

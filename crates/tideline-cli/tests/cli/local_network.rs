@@ -40,6 +40,42 @@ fn members_meet_on_each_new_network_though_one_has_never_heard_of_the_other() ->
     Ok(())
 }
 
+/// Ben, who has been away, and `other` find each other and agree.
+fn meet(sandbox: &Sandbox, ben: &Laptop, other: &Laptop) -> Result<()> {
+    other.run("edit d notes --at 0 --insert News")?;
+    let digest = other.field("status d", "digest")?;
+    let (mut bens, mut others, office) = (Host::new()?, Host::new()?, Router::isolated()?);
+    bens.join(&office)?;
+    others.join(&office)?;
+    let _peers = [up(sandbox, ben, &bens)?, up(sandbox, other, &others)?];
+    bens.enter(|| await_digest(ben, &digest))
+}
+
+#[test]
+fn a_colleague_who_was_away_meets_the_guest_of_someone_promoted_since() -> Result<()> {
+    let Some(_internet) = Internet::start_or_skip(0)? else { return Ok(()) };
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let cy = colleague(&sandbox, &ann, "Cy", "editor")?;
+    let ben = colleague(&sandbox, &ann, "Ben", "editor")?;
+    ann.run(&format!("grant d {} --role admin --yes", cy.key))?;
+    cy.receive("d", &ann)?;
+    meet(&sandbox, &ben, &colleague(&sandbox, &cy, "Dee", "editor")?)
+}
+
+#[test]
+fn a_colleague_who_was_away_meets_someone_let_back_in_since() -> Result<()> {
+    let Some(_internet) = Internet::start_or_skip(0)? else { return Ok(()) };
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let cy = colleague(&sandbox, &ann, "Cy", "editor")?;
+    ann.run("revoke d Cy --yes")?;
+    let ben = colleague(&sandbox, &ann, "Ben", "editor")?;
+    ann.run(&format!("grant d {} --role editor --yes", cy.key))?;
+    cy.receive("d", &ann)?;
+    meet(&sandbox, &ben, &cy)
+}
+
 #[test]
 fn a_ticket_that_was_made_before_its_peer_had_any_address_works_on_one_network() -> Result<()> {
     let Some(_internet) = Internet::start_or_skip(0)? else { return Ok(()) };

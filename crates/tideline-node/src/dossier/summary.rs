@@ -4,7 +4,7 @@
 use std::time::UNIX_EPOCH;
 
 use tideline_core::{
-    Key, Malformed, OpId, Role,
+    Key, Malformed, Notice, OpId, Role,
     codec::{Put, Reader},
 };
 use tideline_net::Hub;
@@ -49,6 +49,10 @@ pub struct Summary {
     pub(crate) named: Vec<Key>,
     /// Those of them who are worth dialling.
     pub(crate) dialled: Vec<Key>,
+    /// The grants that are known here to anyone who is not.
+    pub(crate) spent_grants: Vec<OpId>,
+    /// The chain of grants to the latest seat that this peer holds open.
+    pub(crate) own_grants: Vec<Notice>,
     pub(crate) hello: Hello,
 }
 
@@ -69,6 +73,10 @@ impl Summary {
         let roster = dossier.permissions().roster;
         let members = roster.members().map(|(key, _)| key);
         let admins = roster.members().filter(|&(_, role)| role == Role::Admin);
+        let ledger = dossier.permissions().ledger;
+        let (dialled, others): (Vec<_>, Vec<_>) =
+            replica.named().partition(|&key| replica.is_worth_dialling(key));
+        let spent = others.into_iter().flat_map(|key| ledger.seats_of(key));
         Self {
             id: dossier.id(),
             title: dossier.now().title().map(String::from),
@@ -87,7 +95,9 @@ impl Summary {
                 .collect(),
             admins: admins.map(|(key, _)| key).collect(),
             named: replica.named().collect(),
-            dialled: replica.named().filter(|&key| replica.is_worth_dialling(key)).collect(),
+            dialled,
+            spent_grants: spent.map(|seat| ledger.id(seat.grant)).collect(),
+            own_grants: tideline_sync::latest_grants(dossier, me),
             hello: Hello { dormant: true, ..replica.hello() },
         }
     }
@@ -127,6 +137,8 @@ impl Summary {
         }
         out.put_list(&self.hubs, encode_hub);
         out.put_option(self.moved_from, |id, out| out.put(&id.0));
+        out.put_list(&self.spent_grants, |id, out| out.put(&id.0));
+        out.put_list(&self.own_grants, Notice::encode);
         home.dossier_records(&self.id.0).put(RECORD, &out, Durability::Cache)
     }
 
@@ -173,6 +185,8 @@ impl Summary {
             dialled: from.list(usize::MAX, WHAT, Key::decode)?,
             hubs: from.list(usize::MAX, WHAT, decode_hub)?,
             moved_from: from.option(OpId::decode)?,
+            spent_grants: from.list(usize::MAX, WHAT, OpId::decode)?,
+            own_grants: from.list(usize::MAX, WHAT, Notice::decode)?,
         })
     }
 }

@@ -7,7 +7,7 @@ use tokio::time::interval;
 use super::introductions::{Newcomers, introduction};
 use crate::{
     Peer, limits,
-    peer::{Slot, State, unix_seconds},
+    peer::{Slot, State},
 };
 
 /// Runs until the peer shuts down.
@@ -47,7 +47,7 @@ fn circles(state: &State, newcomers: &Newcomers, me: Key) -> Vec<Circle> {
             None => state.contacts.keys().copied().collect(),
         };
         let colleagues = keys.into_iter().filter(|&key| key != me).map(|key| key.0).collect();
-        let introduction = summary.map(|it| introduction(it, unix_seconds())).unwrap_or_default();
+        let introduction = summary.map(|it| introduction(&it.own_grants)).unwrap_or_default();
         Circle { dossier: id.0, colleagues, introduction }
     };
     // A ticket may have been made before its peers had any address.

@@ -413,6 +413,8 @@ mod tests {
             named: members.clone(),
             dialled: members.clone(),
             members,
+            spent_grants: Vec::new(),
+            own_grants: Vec::new(),
             hello: Hello { dossier: id, digest: None, dormant: true, credentials: Vec::new() },
         }
     }

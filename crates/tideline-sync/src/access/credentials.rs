@@ -28,6 +28,14 @@ pub fn credentials(dossier: &Dossier, who: Key) -> Vec<Notice> {
     within(limits::HELLO_BYTES).or_else(|| within(limits::LONG_HELLO_BYTES)).unwrap_or_default()
 }
 
+/// The grants that lead to the latest open seat of `who`, which a colleague who was away may not know.
+pub fn latest_grants(dossier: &Dossier, who: Key) -> Vec<Notice> {
+    let ledger = dossier.graph().ledger();
+    let seat = ledger.seats_of(who).iter().rfind(|it| dossier.roster().is_open(ledger, it));
+    let chain = seat.and_then(|seat| chain_to(dossier, seat, limits::LONG_HELLO_BYTES));
+    chain.into_iter().flatten().filter(|link| link.permission.who().is_some()).collect()
+}
+
 /// The chain that ends in a seat, unless it would make a hello longer than `hello_bytes`. It runs
 /// through seats that passed, since a removed admin may have given a grantor any other.
 fn chain_to(dossier: &Dossier, seat: &Seat, hello_bytes: usize) -> Option<Vec<Notice>> {

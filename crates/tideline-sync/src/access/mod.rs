@@ -10,7 +10,7 @@ mod readable;
 
 pub(crate) use awaited_votes::motions_awaiting;
 pub(crate) use credentials::{chain_leads_to, introducer, is_invited};
-pub use credentials::{credentials, is_genuine_chain};
+pub use credentials::{credentials, is_genuine_chain, latest_grants};
 pub(crate) use deciding::{could_clear_someone, deciding};
 pub(crate) use readable::ReadablePast;
 

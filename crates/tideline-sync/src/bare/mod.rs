@@ -2,7 +2,8 @@
 //!
 //! A notice does not say which edits its operation links, so it can never be applied by itself, and is
 //! stranded if its author's disk is then lost. So every frame of notices carries whatever of them may be
-//! only on that disk. The two arrive together or not at all, by a stream or by a mailbox.
+//! only on that disk. The two arrive together or not at all, by a stream or by a mailbox. Only a member who is
+//! connected as a removal is signed has its notice first, and the rest in the next frame.
 
 mod making;
 mod waiting;

@@ -546,7 +546,9 @@ impl Session {
         let Treatment::Member(member) = &mut self.treatment else { return None };
         let (message, cost) =
             member.poll_lane(&mut self.conversation, local, may_serve, long_pasts)?;
-        Some((self.with_bare(local, message), cost))
+        let message = self.with_bare(local, message);
+        let Treatment::Member(member) = &mut self.treatment else { return None };
+        Some((member.hasten(local.me, message), cost))
     }
 
     /// Every frame of notices leaves through here, so none goes without what should go [bare](crate::bare).

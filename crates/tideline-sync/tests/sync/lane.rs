@@ -5,8 +5,7 @@ use tideline_core::{Deed, Dossier, OpId, Role};
 use tideline_core_tests::signer_named;
 use tideline_sim::{Link, disk::Health, fleet::Fleet, laptop::Home};
 use tideline_sync::{
-    Access, Bare, Incoming, Message, Notice, Opening, SignatureCache,
-    limits::ALL_WAITING_NOTICES_BYTES,
+    Access, Incoming, Message, Notice, Opening, SignatureCache, limits::ALL_WAITING_NOTICES_BYTES,
 };
 
 use crate::office::{Office, ROUND_TRIP, key};
@@ -106,13 +105,8 @@ fn a_revocation_overtakes_a_long_import_and_is_passed_on() -> Result<()> {
         office.fleet.laptop(key("ann"))?.replica.import(&pack, now)?;
     }
     office.fleet.run(10)?;
-    let record = office.record();
     office.remove("ann", "mal")?;
-    office.fleet.run(1)?;
-    // The operation goes bare in the frame of its notice, which is that much longer on the line.
-    let bare_bytes = record.take().iter().flat_map(|(_, it)| it.bare()).map(Bare::size_bytes).max();
-    let bare_bytes = bare_bytes.filter(|&it| it < 900).context("no short bare operation went")?;
-    office.fleet.run(3 * ROUND_TRIP - 1 + bare_bytes as u64 / 3)?;
+    office.fleet.run(3 * ROUND_TRIP)?;
     assert!(!serves(&office, "bob", "mal") && !serves(&office, "cy", "mal"));
     assert!(
         office.peer("cy").dossier().roster().role(key("mal")).is_some(),

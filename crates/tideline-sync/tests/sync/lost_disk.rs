@@ -222,6 +222,66 @@ fn nobody_is_stranded_when_the_disk_is_lost_just_behind_the_notice() -> Result<(
     Ok(())
 }
 
+/// Cy is connected to Bob as she signs, and her disk is lost so long after he has word.
+fn lose_disk_while_connected(delay: Millis) -> Result<Office> {
+    let mut office =
+        Office::with(&[("cy", Role::Admin), ("bob", Role::Editor), ("dee", Role::Editor)])?;
+    office.type_keys("dee", 'a', 400_000)?;
+    let link = Link { bytes_per_ms: 3, ..Link::OFFICE };
+    office.fleet.connect(key("cy"), key("bob"), Opening::Chosen, link)?;
+    office.fleet.run(2000)?;
+    let (dees, now) = (office.copy("dee"), office.fleet.now);
+    for pack in dees.graph().packs(&mut Cut::default(), &dees.graph().whole())? {
+        office.fleet.laptop(key("cy"))?.replica.import(&pack, now)?;
+    }
+    office.remove("cy", "dee")?;
+    while is_settled(&office) {
+        ensure!(office.fleet.now < now + 30_000, "the word never came");
+        office.fleet.run(1)?;
+    }
+    office.fleet.run(delay)?;
+    office.fleet.stop(key("cy"));
+    office.sync("dee", "bob")?;
+    Ok(office)
+}
+
+#[test]
+fn nobody_is_stranded_half_a_second_after_a_connected_colleague_has_word() -> Result<()> {
+    assert_is_out(&lose_disk_while_connected(500)?, "dee");
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "dee is neither in nor out")] // Known bug.
+fn nobody_is_stranded_in_the_instant_in_which_a_connected_colleague_has_word() {
+    assert_is_out(&lose_disk_while_connected(0).expect("the story is played"), "dee");
+}
+
+#[test]
+fn to_repeat_a_stranded_removal_keeps_no_edit_that_it_did_not() -> Result<()> {
+    for kept in ["", "Kept."] {
+        let people = [("cy", Role::Admin), ("bob", Role::Editor), ("dee", Role::Editor)];
+        let mut office = Office::with(&people)?;
+        if !kept.is_empty() {
+            office.write("dee", kept)?;
+            office.sync("dee", "cy")?;
+        }
+        office.type_keys("cy", 'a', 300_000)?;
+        office.grant("cy", "eve", Role::Admin)?;
+        office.remove("cy", "dee")?;
+        lose_disk_at_word(&mut office, "bob", "dee")?;
+        office.write("dee", "Late.")?;
+        office.sync("dee", "ann")?;
+        office.sync("bob", "ann")?;
+        ensure!(office.text("ann").contains("Late."), "there is nothing to exclude");
+        office.remove("ann", "dee")?;
+        office.sync("bob", "ann")?;
+        assert_eq!(office.peer("bob").dossier().roster().role(key("dee")), None);
+        assert_eq!(office.text("bob"), kept);
+    }
+    Ok(())
+}
+
 /// The hearer passes the word on, and never meets Eve, who has the report.
 #[test]
 fn nobody_is_stranded_who_has_the_word_at_second_hand_even_from_its_subject() -> Result<()> {

@@ -29,7 +29,7 @@ impl View<'_> {
         let waived = BTreeSet::from_iter(waived.map(|&revocation| ledger.id(revocation)));
         let mut deeds = Vec::new();
         if demotes || by != who && !waived.is_empty() {
-            deeds.push(self.removal(who, None));
+            deeds.push(self.revocation(who, &self.kept_by_removal(who, None)));
         }
         deeds.push(match waived.is_empty() {
             true => Deed::Grant(who, role),
@@ -40,13 +40,16 @@ impl View<'_> {
 
     /// Removes `who`, keeping all that is here of theirs; or if they are already removed, what still
     /// counts or stands. With `since`, only what came before that operation stays: what arrived here
-    /// before an edit, or what is in the past of a permission operation.
+    /// before an edit, or what is in the past of a permission operation. If it repeats a removal that
+    /// is only a notice, it keeps no more edits than that would.
     pub fn plan_removal(&self, by: Key, who: Key, since: Option<Op>) -> Result<Act, ActError> {
         self.require(by, Role::Admin)?;
         if !self.permissions().ledger.names(who) {
             return Err(ActError::Stranger);
         }
-        Ok(vec![self.removal(who, since)].into())
+        let mut keep = self.kept_by_removal(who, since);
+        self.keep_no_more_than_notices(who, &mut keep);
+        Ok(vec![self.revocation(who, &keep)].into())
     }
 
     /// A revocation of `who` that stands, closes all their seats, and keeps no more than one with
@@ -106,7 +109,7 @@ impl View<'_> {
         past
     }
 
-    fn removal(&self, who: Key, since: Option<Op>) -> Deed {
+    fn kept_by_removal(&self, who: Key, since: Option<Op>) -> Cut {
         let mut keep = match self.roster().standing(who) {
             Some(Standing::Member(_)) => self.work_of(who),
             _ => self.standing_work_of(who),
@@ -114,7 +117,7 @@ impl View<'_> {
         if let Some(since) = since {
             keep.intersect(&self.version_before(since));
         }
-        self.revocation(who, &keep)
+        keep
     }
 
     /// See [`Roster::behind_closure`](crate::rule::Roster::behind_closure).

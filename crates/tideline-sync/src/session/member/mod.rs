@@ -77,6 +77,10 @@ pub(super) struct Member {
     epoch: Epoch,
     unwanted: Unwanted,
     lane: Lane,
+    /// Whether the lane has ever had nothing left to tell, so that whatever it tells now is news.
+    has_told_all: bool,
+    /// The frame that must be the next on the lane.
+    sequel: Option<Message>,
     agreement: Agreement,
     /// Where they last said that they are in the tree.
     their_place: Option<Place>,
@@ -131,6 +135,8 @@ impl Member {
             epoch: Epoch::default(),
             unwanted: Unwanted::default(),
             lane: Lane::default(),
+            has_told_all: false,
+            sequel: None,
             agreement: Agreement::new(round_trip, now),
             their_place: None,
             pushes: Pace::default(),
@@ -423,6 +429,9 @@ impl Member {
         may_serve: bool,
         long_pasts: usize,
     ) -> Option<(Message, usize)> {
+        if let Some(sequel) = self.sequel.take() {
+            return Some((sequel, 0));
+        }
         let Epoch { holdings, backlog, upload, their_request, standing_outbox, .. } =
             &mut self.epoch;
         let is_welcome = their_request.is_some() && standing_outbox.is_none();
@@ -437,7 +446,9 @@ impl Member {
             || may_send.then(|| backlog.own_removals_pack(local, holdings, conversation))?;
         if let Some(next) = self.lane.poll(local, &holdings.confirmed, long_pasts, own_removals) {
             return Some(next);
-        } else if !(is_open && upload.fills_stream()) {
+        }
+        self.has_told_all |= self.lane.is_idle();
+        if !(is_open && upload.fills_stream()) {
             return None;
         }
         self.spread(conversation, local);
@@ -447,6 +458,22 @@ impl Member {
             return Some(pack);
         }
         Some((conversation.next_overtaking()?, 0))
+    }
+
+    /// What goes now of a frame for the lane. News of a removal by `me` stops a leak that may be going
+    /// on, so it does not wait behind its bare operation, which is several times as long.
+    pub fn hasten(&mut self, me: Key, message: Message) -> Message {
+        match message {
+            Message::NoticesWithBare(notices, bare)
+                if self.has_told_all
+                    && !notices.is_empty()
+                    && bare.iter().all(|it| it.author == me) =>
+            {
+                self.sequel = Some(Message::NoticesWithBare(Vec::new(), bare));
+                Message::Notices(notices)
+            }
+            other => other,
+        }
     }
 
     /// The next message for the main stream, with what it takes of their budget.
