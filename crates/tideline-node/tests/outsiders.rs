@@ -530,8 +530,12 @@ async fn a_preview_that_was_asked_for_before_a_restart_is_not_given() -> Result<
     let peer = start_with(home.path(), seed(0), &dossier).await?;
     let address = peer.addresses()[0];
     tokio::spawn(async move {
-        let mut packet = [0; 2048];
+        let (mut packet, mut has_paused) = ([0; 2048], false);
         while let Ok((length, from)) = recorder.recv_from(&mut packet).await {
+            // No answer is given once the handshake is over, which on loopback would be at once.
+            if from != caller && !std::mem::replace(&mut has_paused, true) {
+                tokio::time::sleep(Duration::from_millis(500)).await;
+            }
             let to = if from == caller { address } else { caller };
             _ = recorder.send_to(&packet[..length], to).await;
         }
