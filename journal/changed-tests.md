@@ -102,3 +102,4 @@ An engineer who wrote none of these read every change to an existing test, liste
 - The audit's *synced* excuses a sync if its answer had a caveat *and* one of the two has word that either is removed. [Seed 11203](promise-checks.md#5d596bdb-before-the-last-round-of-fixes) failed without that,
   though the promise allows for a caveat. A doctored record shows that neither excuses it alone.
 - `an_endpoint_keeps_nothing_of_keys_that_have_long_gone` first has a single key make 2,700 calls, since [a bounded cache grew at a random point](bugs/flaky_departed_keys.md). Its crowds and its limit are unchanged.
+- `a_preview_that_was_asked_for_before_a_restart_is_not_given` passed without its fix, so it now holds the handshake up. Its assertion is the same.

@@ -12,4 +12,5 @@ A fast clock's request waits for one write, at most every ten seconds. A listene
 
 **Test.** `a_preview_that_was_asked_for_before_a_restart_is_not_given`, and `a_question_from_a_fast_clock_is_not_answered_again_after_a_restart`, which is of that one module.
 
-**Attack.** Nobody but its author has tried this fix.
+**Attack.** A second engineer took the fix out, and the first of those tests still passed, since on loopback the handshake ended before any answer was ready. It now holds the handshake up for half a second,
+and fails without the fix. By reading, no way was found to have a request answered twice, beyond the clock that is set back.

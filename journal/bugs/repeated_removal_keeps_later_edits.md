@@ -11,4 +11,4 @@ That kept 57 edits which the editor had signed after the first removal.
 
 **What remains.** If that edit is not found, all is kept as before. That is right if it has yet to arrive, and wrong if the person has forked or has made over 100,000 edits since. A demotion is still repeated as before.
 
-**Test.** `lost_disk::to_repeat_a_stranded_removal_keeps_no_edit_that_it_did_not`.
+**Test.** `lost_disk::to_repeat_a_stranded_removal_keeps_no_edit_that_it_did_not`. The run that showed it now keeps every promise.
