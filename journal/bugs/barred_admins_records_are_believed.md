@@ -10,4 +10,4 @@
 
 **Test.** `moving_transcripts::a_barred_admin_cannot_have_a_newcomer_bar_someone_else` and `moving_origin::a_forged_or_replayed_revocation_bars_nobody_whoever_records_it`.
 
-**Attack.** Nobody but its author has tried to break this fix.
+**Attack.** Another engineer read how forged and foreign records are refused, and found no way past. A record without its past was tried, and bars nobody, [but in a dossier of the earlier program](earlier_record_of_a_bar_lapses.md).

@@ -112,3 +112,22 @@ test("the new dossier tells an editor what missed the move, and copies it across
   await press(page, "Dismiss");
   await expect(banner).toBeHidden();
 });
+
+test("an editor who joins the dossier of a removed mover is asked whether to trust him", async ({
+  office,
+}) => {
+  const [ann, ben, , dee] = await threeTrustees(office, { Dee: "editor" });
+  const { dossier: to } = await office.ask(ben, "move", { without: [ann.key] });
+  await office.ask(ann, "revoke", { who: ben.key });
+  await office.sync(dee, ann);
+  office.dossier = to;
+  const { ticket } = await office.ask(ben, "ticket");
+  await dee.ask("join", { ticket });
+
+  const page = await office.browse(dee);
+  await page.locator(`.cards a[href*="${to}"]`).click();
+  const banner = page.getByRole("region", { name: "About the move" });
+  await expect(banner).toContainText("are not passed on");
+  await press(page, "Trust them with my exhibits");
+  await expect(banner).not.toContainText("are not passed on");
+});

@@ -44,11 +44,13 @@ impl Damage {
         Some(Self::describe(open.dossier(), &open.damage()?))
     }
 
-    /// The bars that have outlasted an accepted loss, if any keeps out a seeming member.
+    /// The bars that have outlasted an accepted loss, if there are any. One whose subject is no member here
+    /// may still keep them out of a dossier that was moved from this one.
     fn of_bars(open: &OpenDossier) -> Option<Self> {
         let barred = open.report().barred;
         let damage = tideline_node::Damage { barred, ..Default::default() };
-        (!damage.barred.is_empty()).then(|| Self::describe(open.dossier(), &damage))
+        (!damage.barred.is_empty() || open.has_lost_removals())
+            .then(|| Self::describe(open.dossier(), &damage))
     }
 
     pub(crate) fn describe(dossier: &Dossier, damage: &tideline_node::Damage) -> Self {

@@ -86,6 +86,10 @@ pub(crate) struct Slot {
     pub ancestors: Vec<OpId>,
     /// The one of those for whose answer it waited then.
     pub consulted: Option<OpId>,
+    /// Whether that one could not be read, and so must tell this one as soon as it can be.
+    pub is_unanswered: bool,
+    /// What each of them has said that is still waiting for this one's thread.
+    pub unheeded: BTreeMap<OpId, crate::dossier::origin::Unheeded>,
 }
 
 impl Slot {

@@ -8,7 +8,9 @@
 //! a colleague would hand its new text to the person removed. It therefore sends only what cannot have
 //! been written after the removal, which is enough for two damaged copies to mend each other.
 
-use tideline_core::graph::Cut;
+use std::collections::BTreeSet;
+
+use tideline_core::{Key, graph::Cut};
 
 use crate::{CopyState, Disk, Replica};
 
@@ -53,6 +55,13 @@ impl<D: Disk> Replica<D> {
         let lacking = &self.loss.lacking;
         lacking.has_lost_notices
             || lacking.bars.missing(self.dossier.permissions(), self.owner()).next().is_some()
+    }
+
+    /// The people who are barred because the disk has lost their removal, members or not.
+    pub fn lost_removals(&self) -> BTreeSet<Key> {
+        let bars = &self.loss.lacking.bars;
+        let missing = bars.missing(self.dossier.permissions(), self.owner());
+        missing.chain(bars.given_up.keys().copied()).collect()
     }
 
     /// Brings the bars up to date, and with them what may be sent and what a removal may let its

@@ -18,6 +18,7 @@ export const MOVE_CONCERNS: Alert["concern"][] = [
   "doubtful_move",
   "untrusted_mover",
   "barred",
+  "damaged_origin",
   "missed_removal",
   "withdrawn_work",
   "work_left_behind",

@@ -201,7 +201,8 @@ export function MoveAlerts({ dossier }: Within) {
           button("Copy the missed work here", "copy_missed")}
         {alerts.some(({ concern }) => concern === "untrusted_mover") &&
           button("Trust them with my exhibits", "trust_mover")}
-        {barred.length < alerts.length && button("Dismiss", "dismiss")}
+        {alerts.some(({ concern }) => concern !== "barred" && concern !== "damaged_origin") &&
+          button("Dismiss", "dismiss")}
       </div>
       <Failure message={failure} />
     </section>

@@ -125,8 +125,9 @@ impl Service {
     /// since whoever reads it could pass that on to the person removed.
     async fn shareable(&self, dossier: &str, copy: Dossier) -> Result<(Dossier, Cut), Problem> {
         let part = |desk: &mut Desk| {
-            if desk.open.inheritance().is_some_and(|it| it.is_withholding) {
-                let cause = "a removal missed the move, and a bundle could not tell its reader so";
+            if desk.open.inheritance().is_some_and(|it| it.sends_nothing()) {
+                let cause =
+                    "a removal may have missed the move, and a bundle could not tell its reader so";
                 let hint =
                     "`tideline status` says how to settle it; `tideline export` gives the text";
                 return Err(Kind::Conflict.because(cause, hint));

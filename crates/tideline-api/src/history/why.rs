@@ -167,6 +167,9 @@ fn setting_summary(view: &View, setting: &Setting) -> String {
         Setting::Transcribed(record) => {
             format!("recorded a step in the old dossier that concerns {:.8}", record.about)
         }
+        Setting::Waived(who, _) if !who.is_sound() => {
+            "waived what the move left out of its records".into()
+        }
         Setting::Waived(who, _) => format!("waived a removal of {who:.8} in the old dossier"),
         Setting::MovedTo(None) => "called off the move to another dossier".into(),
         Setting::DocumentName(_, name) => format!("renamed a document {}", excerpt(name.chars())),

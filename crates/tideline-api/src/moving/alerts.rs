@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use tideline_core::{Dossier, Doubt, Inheritance, Key, MissedRemoval, OpId, Origin, Pointer, View};
+use tideline_core::{
+    Dossier, Doubt, Inheritance, Key, LostRemovals, MissedRemoval, OpId, Origin, Pointer, View,
+};
 use tideline_store::{Durability, Records};
 
 use super::pointer::{Divergence, copied};
@@ -69,6 +71,9 @@ impl MoveAlerts {
         if let Some(inheritance) = &self.own.inheritance {
             let old = self.own.old.as_ref().unwrap_or(dossier);
             alerts.extend(of_missed_removals(dossier, old, inheritance));
+            alerts.extend(
+                inheritance.losses.values().filter_map(|it| of_loss(dossier, inheritance, it)),
+            );
         }
         alerts.extend(self.own.differences(dossier));
         // What an earlier move missed, or should not have copied, is just as wrong here.
@@ -96,7 +101,9 @@ impl Arrival {
         if !alerts.is_empty() {
             let dismissed = self.records.get(DISMISSED).ok().flatten().unwrap_or_default();
             let dismissed = BTreeSet::from_iter(dismissed.as_chunks().0);
-            alerts.retain(|it| it.concern == Concern::Barred || !dismissed.contains(&digest(it)));
+            let is_lasting =
+                |it: &Alert| matches!(it.concern, Concern::Barred | Concern::DamagedOrigin);
+            alerts.retain(|it| is_lasting(it) || !dismissed.contains(&digest(it)));
         }
         alerts
     }
@@ -175,6 +182,26 @@ fn of_untrusted(new: &Dossier, mover: Key, from: OpId) -> Alert {
          If you trust them with those, run `tideline move {here:.12} --trust-mover`."
     );
     alert(Concern::UntrustedMover, mover, message, hint)
+}
+
+fn of_loss(new: &Dossier, inheritance: &Inheritance, loss: &LostRemovals) -> Option<Alert> {
+    let (view, old) = (new.now(), loss.dossier);
+    let barred = inheritance.barred_by(&view, loss);
+    let (whom, hint) = if loss.is_awaited {
+        ("anyone".into(), format!("`tideline status {old:.12}` says how to mend it."))
+    } else {
+        barred.first()?;
+        let hint = format!(
+            "An admin must remove them here. If they should stay, run `tideline accept-loss \
+             {old:.12} --readmit`."
+        );
+        (people(&view, barred.into_iter()), hint)
+    };
+    let message = format!(
+        "What this laptop cannot read of the old dossier, {old:.12}, may hold a removal that missed \
+         the move. Nothing new is sent to {whom}."
+    );
+    Some(alert(Concern::DamagedOrigin, Person::of(&view, inheritance.origin.mover), message, hint))
 }
 
 fn of_missed_removals(new: &Dossier, old: &Dossier, inheritance: &Inheritance) -> Vec<Alert> {

@@ -92,6 +92,8 @@ pub enum Concern {
     UntrustedMover,
     /// A member is sent nothing new, because their removal from the old dossier missed the move.
     Barred,
+    /// Something is withheld, because this laptop's copy of the old dossier may have lost a removal.
+    DamagedOrigin,
     /// A removal or demotion missed the move, and has no effect here.
     MissedRemoval,
     /// Work that counts in the old dossier was not copied here.

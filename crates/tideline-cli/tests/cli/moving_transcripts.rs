@@ -347,7 +347,7 @@ fn a_laptop_that_withholds_its_work_hears_through_a_hub_that_it_need_not() -> Re
 }
 
 /// Has an admin sign more grants than a move records.
-fn flood(sandbox: &Sandbox, admin: &Laptop) -> Result<()> {
+pub fn flood(sandbox: &Sandbox, admin: &Laptop) -> Result<()> {
     let puppet: Key = Signer::from_seed([9; 32]).key();
     write_unchecked(sandbox, admin, |dossier, signer| {
         let mut author = dossier.author(signer, 0);

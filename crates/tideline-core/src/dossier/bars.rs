@@ -3,10 +3,13 @@
 //! A removal in the old dossier changes no verdict in the new, whose peers need not hold it. But it
 //! [bars](View::bars) its subject until an admin repeats or waives it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{View, catalogue::Subject, missed_removals::MissedRemoval, moving::Origin};
-use crate::{Action, Key, OpId, Permissions, Role, Setting};
+use crate::{Action, Edit, Key, Op, OpId, Permissions, Role, Setting, graph::Effect};
+
+/// Stands, in a move's waiver of a revocation, for all whom that could remove. No seat can be held by this key.
+pub(super) const EVERYONE: Key = Key([0; 32]);
 
 impl View<'_> {
     /// The people who are to be sent nothing new because of removals that missed the move. Some may
@@ -58,13 +61,28 @@ impl View<'_> {
     }
 
     /// The admin who has said that a revocation in the old dossier is not to bar `who`, if one has.
-    fn waived_by(&self, who: Key, revocation: OpId) -> Option<Key> {
-        let waiver = self.in_force(Subject::of(&Setting::Waived(who, revocation)));
-        waiver.map(|(op, _)| self.graph().author(op))
+    pub(super) fn waived_by(&self, who: Key, revocation: OpId) -> Option<Key> {
+        let waiver = |who| self.in_force(Subject::of(&Setting::Waived(who, revocation)));
+        waiver(who).or_else(|| waiver(EVERYONE)).map(|(op, _)| self.graph().author(op))
+    }
+
+    /// What the `carried` admins have waived for everyone here. The next mover may know it no other way.
+    pub(super) fn waived_for_everyone(&self, carried: &BTreeMap<Key, Role>) -> BTreeSet<OpId> {
+        let waived = |&op: &Op| match self.graph().piece(op).effect() {
+            Effect::Edit(&Edit::Set { setting: Setting::Waived(EVERYONE, id), .. }) => Some(id),
+            _ => None,
+        };
+        let is_carried_admin = |who| carried.get(&who) == Some(&Role::Admin);
+        let all = self.dossier.catalogue.settings.iter().filter_map(waived);
+        all.filter(|&id| self.waived_by(EVERYONE, id).is_some_and(is_carried_admin)).collect()
     }
 
     /// Some people, and everyone whom only they have let in since the move.
-    fn with_appointees(&self, origin: &Origin, suspects: BTreeSet<Key>) -> BTreeSet<Key> {
+    pub(super) fn with_appointees(
+        &self,
+        origin: &Origin,
+        suspects: BTreeSet<Key>,
+    ) -> BTreeSet<Key> {
         if suspects.is_empty() {
             return suspects;
         }

@@ -12,6 +12,7 @@ use std::{
 
 use super::{
     Dossier, MissedRemoval, Origin, View,
+    bars::EVERYONE,
     missed_removals::Hindsight,
     recorded::{Recorded, lineage},
     transcript::{Transcript, fitting},
@@ -29,6 +30,8 @@ pub struct Inheritance {
     pub barred: BTreeSet<Key>,
     /// Whether some bar cannot be recorded. Then nobody may be sent anything new, as they could pass it on.
     pub is_withholding: bool,
+    /// What the user's disk has lost of the earlier dossiers, by the one that told of it.
+    pub losses: BTreeMap<OpId, LostRemovals>,
     me: Key,
     held: Arc<Held>,
     recorded: Arc<Recorded>,
@@ -36,6 +39,17 @@ pub struct Inheritance {
     known: Arc<[Transcript]>,
     /// What the user should record next.
     due: Arc<[Transcription]>,
+}
+
+/// What is missing from the user's copy of an earlier dossier.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LostRemovals {
+    /// Which dossier that is.
+    pub dossier: OpId,
+    /// Whether it cannot be read, or waits for a removal to come back. That could bar anyone.
+    pub is_awaited: bool,
+    /// The people whose removal it is known to have lost.
+    pub subjects: BTreeSet<Key>,
 }
 
 /// What was learned from the user's own copy of the latest earlier dossier that they hold.
@@ -61,8 +75,19 @@ pub struct Source {
 impl Inheritance {
     /// That of the user `me`, before it has been [reviewed](Inheritance::review).
     pub fn new(origin: Origin, me: Key) -> Self {
-        let (missed, barred, held, recorded, known, due) = Default::default();
-        Self { origin, missed, barred, is_withholding: false, me, held, recorded, known, due }
+        let (missed, barred, losses, held, recorded, known, due) = Default::default();
+        Self {
+            origin,
+            missed,
+            barred,
+            is_withholding: false,
+            losses,
+            me,
+            held,
+            recorded,
+            known,
+            due,
+        }
     }
 
     /// The dossiers from which the move says that this one comes, the latest first.
@@ -134,6 +159,19 @@ impl Inheritance {
         (self.is_withholding, self.due) = (!barred_by(&told).is_superset(&self.barred), due.into());
     }
 
+    /// Whether nobody may be sent anything new, by any route.
+    pub fn sends_nothing(&self) -> bool {
+        self.is_withholding || self.losses.values().any(|it| it.is_awaited)
+    }
+
+    /// The members who came along though their removal has been lost here, and those whom only they let in.
+    pub fn barred_by(&self, new: &View, loss: &LostRemovals) -> BTreeSet<Key> {
+        let came = loss.subjects.iter().copied().filter(|it| self.origin.carried.contains_key(it));
+        let mut barred = new.with_appointees(&self.origin, came.collect());
+        barred.retain(|&who| who != self.me && new.permissions().roster.role(who).is_some());
+        barred
+    }
+
     /// What the user should sign, so that whoever gets their next edit knows whom they bar.
     pub fn due(&self) -> Vec<Edit> {
         self.due.iter().cloned().map(Setting::from).map(set).collect()
@@ -146,26 +184,30 @@ impl Inheritance {
 
     /// The records with which a move from the `old` dossier begins, given what that inherits and who is
     /// `carried`. A history that is too long is left out, since no flood may hinder a move or follow it.
-    /// Its revocations are waived instead, so that none which the mover has seen can bar anyone.
+    /// The revocations that are left out are waived, so that none which the mover has seen can bar anyone.
     pub fn bequest(old: &Dossier, its: Option<&Self>, carried: &BTreeMap<Key, Role>) -> Vec<Edit> {
         let earlier = its.map_or(&[][..], |it| match it.may_tell_all() {
             true => &it.known,
             false => &it.recorded.by_anyone,
         });
-        let (mut records, mut waivers, mut room_bytes) =
-            (Vec::new(), Vec::new(), limits::TRANSCRIBED_BYTES);
+        let (mut records, mut waived, mut room_bytes) =
+            (Vec::new(), old.now().waived_for_everyone(carried), limits::TRANSCRIBED_BYTES);
         for transcript in [&Transcript::of(old)].into_iter().chain(earlier) {
             let choices = [transcript.ledger.entries().collect(), transcript.deciding(|_| true)];
             let fit = |entries: Vec<Entry>| fitting(transcript.records(entries), room_bytes);
-            if let Some(chosen) = choices.into_iter().find_map(fit) {
-                room_bytes -= chosen.iter().map(Transcription::size_bytes).sum::<usize>();
-                records.extend(chosen.into_iter().map(Setting::from));
-            } else {
-                // The order of the transcripts is that of the moves, so none may follow a gap.
+            let chosen = choices.into_iter().find_map(fit).unwrap_or_default();
+            room_bytes -= chosen.iter().map(Transcription::size_bytes).sum::<usize>();
+            if chosen.is_empty() && !transcript.ledger.is_empty() {
+                // The order of the transcripts is that of the moves, so none may follow a gap. A waiver
+                // that names the dossier itself says that the gap is meant.
                 room_bytes = 0;
-                waivers.extend(transcript.waivers(carried));
+                waived.insert(transcript.dossier());
             }
+            waived.extend(transcript.omitted(carried, &chosen));
+            records.extend(chosen.into_iter().map(Setting::from));
         }
+        // Each waiver is for everyone, since a revocation also removes those whose grants it undoes.
+        let waivers = waived.into_iter().map(|it| Setting::Waived(EVERYONE, it));
         records.into_iter().chain(waivers).map(set).collect()
     }
 
@@ -185,12 +227,22 @@ impl Inheritance {
         };
         let dossiers = lineage(recorded.iter().chain(held).map(Transcript::dossier));
         self.known = dossiers.into_iter().filter_map(combine).collect();
-        let by_move = &self.recorded.by_move;
-        self.missed = self.origin.missed_removals(&self.known, by_move, hindsight);
+        self.missed = self.missed_with(&self.known, hindsight);
     }
 
     fn missed_in(&self, transcripts: &[Transcript]) -> Vec<MissedRemoval> {
-        self.origin.missed_removals(transcripts, &self.recorded.by_move, &Hindsight::default())
+        self.missed_with(transcripts, &Hindsight::default())
+    }
+
+    /// A revocation that was recorded alone counts only until its past has come, and the rule can judge it.
+    fn missed_with(&self, transcripts: &[Transcript], hindsight: &Hindsight) -> Vec<MissedRemoval> {
+        let Recorded { by_move, lone, .. } = &*self.recorded;
+        let is_unjudged = |it: &&MissedRemoval| {
+            self.origin.carried.contains_key(&it.who)
+                && !transcripts.iter().any(|known| known.holds(it.revocation))
+        };
+        let judged = self.origin.missed_removals(transcripts, by_move, hindsight);
+        judged.into_iter().chain(lone.iter().filter(is_unjudged).cloned()).collect()
     }
 
     /// The records that the user lacks of all that decides the bars, or failing that, of just the

@@ -56,7 +56,7 @@ pub use difference::{Deleters, Difference};
 pub use draft::{Deed, Draft};
 pub use exhibits::Exhibit;
 pub use formatting::{Formatting, Reformatting, Replaced, RivalFormats, Span, Spans};
-pub use inheritance::{Inheritance, Source};
+pub use inheritance::{Inheritance, LostRemovals, Source};
 pub use missed_removals::MissedRemoval;
 pub use moving::{Doubt, Origin, Pointer};
 pub use names::NameChange;

@@ -5,8 +5,10 @@
 
 use std::collections::BTreeMap;
 
-use super::{View, transcript::Transcript};
-use crate::{Edit, Key, Op, OpId, Setting, Signature, Transcription, graph::Effect, limits};
+use super::{MissedRemoval, View, bars::EVERYONE, transcript::Transcript};
+use crate::{
+    Action, Edit, Key, Op, OpId, Role, Setting, Signature, Transcription, graph::Effect, limits,
+};
 
 /// What a member who lacks the earlier dossiers knows of them. Each list has the latest dossier first.
 #[derive(Clone, Debug, Default)]
@@ -17,6 +19,9 @@ pub(super) struct Recorded {
     pub by_user: Vec<Transcript>,
     /// That, and everyone's records.
     pub by_anyone: Vec<Transcript>,
+    /// In a dossier that was moved before there were transcripts: the revocations that are recorded with
+    /// no past. An editor's must name its subject, and an admin's is taken on their word.
+    pub lone: Vec<MissedRemoval>,
     /// How much more the user may record.
     pub room_bytes: usize,
     /// How many records there were.
@@ -54,9 +59,13 @@ impl Recorded {
             let records = later.iter().filter(|&&(op, _)| is_read(graph.author(op)));
             by_move.iter().map(|it| it.clone().with(records.clone().map(|&(_, it)| it))).collect()
         };
+        let lone = match first.is_empty() && view.predates_transcripts(old) {
+            true => later.iter().filter_map(|&(op, it)| view.lone_removal(op, it, old)).collect(),
+            false => Vec::new(),
+        };
         let (by_user, by_anyone) = (with_those_of(&|it| it == me), with_those_of(&|_| true));
         let room_bytes = limits::TRANSCRIBED_BYTES.saturating_sub(*spent.get(&me).unwrap_or(&0));
-        Some(Self { by_move, by_user, by_anyone, room_bytes, count: Some(count), checked })
+        Some(Self { by_move, by_user, by_anyone, lone, room_bytes, count: Some(count), checked })
     }
 }
 
@@ -83,6 +92,24 @@ impl View<'_> {
             spent_bytes <= limits::TRANSCRIBED_BYTES
         };
         records.take_while(fits).collect()
+    }
+
+    /// Whether a move that recorded nothing of `old` was made by a program that could not.
+    fn predates_transcripts(&self, old: OpId) -> bool {
+        self.moved_from() == Some(old) && self.waived_by(EVERYONE, old).is_none()
+    }
+
+    fn lone_removal(&self, op: Op, record: &Transcription, old: OpId) -> Option<MissedRemoval> {
+        let Action::Revoke { who, .. } = record.permission.action else { return None };
+        let is_admins =
+            self.permissions().roster.role(self.graph().author(op)) == Some(Role::Admin);
+        (is_admins || who == record.about && record.dossier == old).then(|| MissedRemoval {
+            who: record.about,
+            role_left: None,
+            revocation: record.id(),
+            author: record.permission.author,
+            was_seen: false,
+        })
     }
 
     fn record_in(&self, op: Op) -> Option<(Op, &Transcription)> {

@@ -1,10 +1,10 @@
 //! What is known of the permission operations of an earlier dossier, and what the rule makes of them.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::Dossier;
 use crate::{
-    Key, OpId, Role, Setting, Signature, Transcription, limits,
+    Key, OpId, Role, Signature, Transcription, limits,
     rule::{Entry, Ledger, Roster},
 };
 
@@ -76,14 +76,16 @@ impl Transcript {
         })
     }
 
-    /// A waiver of each revocation that one of the `carried` admins has signed of someone who is carried.
-    pub fn waivers(&self, carried: &BTreeMap<Key, Role>) -> impl Iterator<Item = Setting> {
-        self.ledger.entries().filter(|&it| self.ledger.is_revocation(it)).filter_map(|entry| {
-            let revocation = self.ledger.get(entry);
-            let who = revocation.who().filter(|who| carried.contains_key(who))?;
-            let is_by_admin = carried.get(&revocation.author) == Some(&Role::Admin);
-            is_by_admin.then(|| Setting::Waived(who, self.ledger.id(entry)))
-        })
+    /// The revocations that one of the `carried` admins has signed, and that are not `recorded`.
+    pub fn omitted(&self, carried: &BTreeMap<Key, Role>, recorded: &[Transcription]) -> Vec<OpId> {
+        let ledger = &self.ledger;
+        let recorded = BTreeSet::from_iter(recorded.iter().map(Transcription::id));
+        let could_bar = |&entry: &Entry| {
+            ledger.is_revocation(entry)
+                && carried.get(&ledger.get(entry).author) == Some(&Role::Admin)
+        };
+        let revocations = ledger.entries().filter(could_bar).map(|it| ledger.id(it));
+        revocations.filter(|it| !recorded.contains(it)).collect()
     }
 
     /// The entries that, with their past, decide where the people who `matter` stand.

@@ -189,6 +189,7 @@ impl OpenDossier {
             open.damage_records.save_inventory(&mut open.replica);
         }
         open.review_bars();
+        open.answer_successors();
         open.peer.take_stock_of_blobs(id);
         tracing::debug!(%id, snapshot_covers, took = ?start.elapsed(), "a dossier was loaded");
         Ok(open)
@@ -276,6 +277,11 @@ impl OpenDossier {
         self.replica.damage()
     }
 
+    /// Whether the disk has lost anyone's removal, even if that loss has been accepted.
+    pub fn has_lost_removals(&self) -> bool {
+        !self.replica.lost_removals().is_empty()
+    }
+
     /// How many operations are still on the disk but were given up with an accepted loss.
     pub fn given_up(&self) -> usize {
         self.replica.given_up()
@@ -299,6 +305,7 @@ impl OpenDossier {
         self.peer.post_soon(self.dossier().id());
         self.set_aside.handle_update(true, self.peer.now());
         self.peer.set_summary(self.summary());
+        self.tell_successors();
         _ = self.events.send(Event::Sync);
         Ok(accepted?)
     }

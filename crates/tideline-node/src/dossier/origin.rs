@@ -4,12 +4,15 @@
 //! change of permissions. It passes on what it knows of its own origin, too. [`Inheritance`] says
 //! whom that bars, and what the user must record for the members who lack the old dossier.
 
-use std::{collections::BTreeSet, sync::mpsc};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, Mutex, PoisonError, Weak, mpsc},
+};
 
-use tideline_core::{Author, Dossier, Inheritance, Key, OpId, Role};
+use tideline_core::{Author, Dossier, Inheritance, Key, LostRemovals, OpId, Role};
 use tideline_store::Durability;
 
-use crate::{Error, OpenDossier, Peer, unix_seconds};
+use crate::{Error, OpenDossier, Peer, peer::Slot, unix_seconds};
 
 /// The record of the dossier from which the user chose to follow the move that made this one. It is kept
 /// twice, since nothing else may tie the two together.
@@ -22,14 +25,34 @@ struct Predecessor {
     inheritance: Option<Inheritance>,
     /// Its admins who are not barred.
     admins: BTreeSet<Key>,
+    loss: Option<LostRemovals>,
 }
+
+/// The latest [`Predecessor`] that a queued job has yet to take.
+pub(crate) struct Unheeded(Weak<Mutex<Option<Predecessor>>>);
 
 impl Predecessor {
     fn of(open: &OpenDossier) -> Self {
         let members = open.dossier().permissions().roster.members();
         let admins = members.filter(|&(who, role)| role == Role::Admin && !open.bars(who));
         let admins = admins.map(|(who, _)| who).collect();
-        Self { dossier: open.dossier().clone(), inheritance: open.inheritance.clone(), admins }
+        let (dossier, inheritance) = (open.dossier().clone(), open.inheritance.clone());
+        let (is_awaited, subjects) = (open.replica.lacks_removal(), open.replica.lost_removals());
+        let loss = (is_awaited || !subjects.is_empty()).then(|| LostRemovals {
+            dossier: dossier.id(),
+            is_awaited,
+            subjects,
+        });
+        Self { dossier, inheritance, admins, loss }
+    }
+
+    /// What it has lost and what those before it have, as one loss. The first that is awaited names it.
+    fn whole_loss(&self) -> Option<LostRemovals> {
+        let earlier = self.inheritance.iter().flat_map(|it| it.losses.values());
+        self.loss.iter().chain(earlier).cloned().reduce(|one, other| {
+            let subjects = &one.subjects | &other.subjects;
+            LostRemovals { subjects, ..if one.is_awaited { one } else { other } }
+        })
     }
 }
 
@@ -80,7 +103,10 @@ impl OpenDossier {
             inheritance.review(&view);
             let mut barred = view.barred_until_removed(&inheritance.origin, &inheritance.missed);
             barred.extend(&inheritance.barred);
-            if inheritance.is_withholding {
+            barred.extend(
+                inheritance.losses.values().flat_map(|it| inheritance.barred_by(&view, it)),
+            );
+            if inheritance.sends_nothing() {
                 barred.extend(view.permissions().roster.members().map(|(who, _)| who));
             }
             barred.remove(&self.peer.key());
@@ -101,8 +127,12 @@ impl OpenDossier {
         let mut inheritance = Inheritance::new(origin, self.peer.key());
         inheritance.review(&view);
         let old = self.peer.consult_origin(self.dossier().id(), inheritance.ancestors());
+        if let Some(Err(dossier)) = old {
+            let loss = LostRemovals { dossier, is_awaited: true, subjects: BTreeSet::new() };
+            inheritance.losses.insert(dossier, loss);
+        }
         self.inheritance = Some(inheritance);
-        if let Some(old) = old {
+        if let Some(Ok(old)) = old {
             self.inherit(&old);
         }
     }
@@ -124,13 +154,19 @@ impl OpenDossier {
 
     /// Has the dossiers that were moved from this one heed its permissions, ahead of the user's next edit.
     pub(super) fn tell_successors(&self) {
+        self.tell_those(|slot| slot.comes_from(self.dossier().id()));
+    }
+
+    /// Tells those that asked this one when it could not be read.
+    pub(super) fn answer_successors(&self) {
+        let id = Some(self.dossier().id());
+        self.tell_those(|slot| slot.consulted == id && std::mem::take(&mut slot.is_unanswered));
+    }
+
+    fn tell_those(&self, is_told: impl Fn(&mut Slot) -> bool) {
         let id = self.dossier().id();
-        let successors = {
-            let state = self.peer.state();
-            let slots =
-                state.dossiers.iter().filter(|&(&new, slot)| new != id && slot.comes_from(id));
-            Vec::from_iter(slots.map(|(&new, _)| new))
-        };
+        let choose = |(&new, slot): (&OpId, &mut Slot)| (new != id && is_told(slot)).then_some(new);
+        let successors = Vec::from_iter(self.peer.state().dossiers.iter_mut().filter_map(choose));
         successors.into_iter().for_each(|new| self.peer.tell_successor(new, Predecessor::of(self)));
     }
 
@@ -142,6 +178,10 @@ impl OpenDossier {
         // So the mover must be an admin there now, unless the user has chosen to follow.
         let mover = inheritance.origin.mover;
         let is_trusted = is_followed || old.admins.contains(&mover) || mover == self.peer.key();
+        match old.whole_loss() {
+            Some(loss) => inheritance.losses.insert(old.dossier.id(), loss),
+            None => inheritance.losses.remove(&old.dossier.id()),
+        };
         let view = self.replica.dossier().now();
         inheritance.heed(&view, &old.dossier, old.inheritance.as_ref(), is_trusted)
     }
@@ -149,7 +189,9 @@ impl OpenDossier {
     fn heed_origin(&mut self, mut old: Predecessor) {
         let is_circular = self.peer.is_own_ancestor(self.dossier().id());
         old.inheritance.take_if(|_| is_circular);
-        let barred = |open: &Self| open.inheritance.as_ref().map(|it| it.barred.clone());
+        let barred = |open: &Self| {
+            open.inheritance.as_ref().map(|it| (it.barred.clone(), it.losses.clone()))
+        };
         let (barred_before, is_news) = (barred(self), self.inherit(&old));
         self.review_bars();
         if is_news || !is_circular && barred_before != barred(self) {
@@ -161,9 +203,10 @@ impl OpenDossier {
 }
 
 impl Peer {
-    /// A copy of the first of the `ancestors` that is here. Dossiers that claim to come from each other
-    /// in a circle must not wait for each other, so then the answer comes later, as a job for `new`.
-    fn consult_origin(&self, new: OpId, ancestors: Vec<OpId>) -> Option<Predecessor> {
+    /// A copy of the first of the `ancestors` that is here, or its id if it cannot be read. Dossiers that
+    /// claim to come from each other in a circle must not wait for each other, so then the answer comes
+    /// later, as a job for `new`.
+    fn consult_origin(&self, new: OpId, ancestors: Vec<OpId>) -> Option<Result<Predecessor, OpId>> {
         // These are noted first, so that one which arrives meanwhile tells `new` by itself.
         self.state().dossiers.get_mut(&new)?.ancestors = ancestors.clone();
         let old = ancestors.into_iter().find(|&it| it != new && self.home().has_dossier(&it.0))?;
@@ -174,7 +217,13 @@ impl Peer {
             true => _ = answer.send(Predecessor::of(open)),
             false => open.peer.tell_successor(new, Predecessor::of(open)),
         });
-        may_wait.then(|| answered.recv().ok())?
+        let answer = may_wait.then(|| answered.recv().or(Err(old)))?;
+        if answer.is_err() {
+            self.state().dossiers.get_mut(&new)?.is_unanswered = true;
+            // It may have been loaded just before that was noted.
+            self.post_job(old, |open| open.answer_successors());
+        }
+        Some(answer)
     }
 
     /// Whether the origins that have been consulted lead from a dossier back to itself.
@@ -184,7 +233,24 @@ impl Peer {
         line.skip(1).take(state.dossiers.len()).any(|it| it == id)
     }
 
+    /// Later word replaces any that is still waiting. Each takes time in proportion to the old dossier's
+    /// permissions, so a hostile admin there could otherwise queue work ahead of every save.
     fn tell_successor(&self, new: OpId, old: Predecessor) {
-        self.post_job(new, move |open| open.heed_origin(old));
+        let id = old.dossier.id();
+        let queued =
+            self.state().dossiers.get(&new).and_then(|it| it.unheeded.get(&id)?.0.upgrade());
+        if let Some(queued) = queued
+            && let Some(waiting) = &mut *queued.lock().unwrap_or_else(PoisonError::into_inner)
+        {
+            return *waiting = old;
+        }
+        let word = Arc::new(Mutex::new(Some(old)));
+        if let Some(slot) = self.state().dossiers.get_mut(&new) {
+            slot.unheeded.insert(id, Unheeded(Arc::downgrade(&word)));
+        }
+        self.post_job(new, move |open| {
+            let latest = word.lock().unwrap_or_else(PoisonError::into_inner).take();
+            latest.into_iter().for_each(|old| open.heed_origin(old));
+        });
     }
 }

@@ -1,0 +1,13 @@
+# A bar that the earlier program had recorded lapsed on upgrading
+
+**How it showed.** In homes of `5d596bdb`, Cat had only the new dossier, and barred Mal by Ann's record. The new program served him.
+
+**Cause.** That record holds the revocation alone, and the rule judges nothing without its past.
+
+**Fix.** In a dossier that was moved before there were transcripts, such a record bars as it did, until its past has come. A move that leaves out a transcript on purpose says so, and takes no such record.
+
+**Cost.** In those dossiers alone, an admin's record is still believed by whoever lacks the revocation's past, until it is waived.
+
+**Test.** `moving_hindered::a_revocation_without_its_past_bars_only_where_the_move_knew_no_transcripts`. The case was also played with real homes of that program, before the fix and after.
+
+**Attack.** Nobody but its author has tried to break this fix.
