@@ -14,21 +14,27 @@ pub(crate) enum Question {
     /// The peer has asked about these notices, newest first.
     Open { ids: Vec<OpId>, due: Millis },
     /// We have said that we lack this, so the peer is sending it with its past.
-    Awaiting(OpId),
+    Awaiting { newest: OpId, due: Millis },
+    /// The peer has withdrawn its offer until its line has room. Our wait goes on from where it was.
+    Withdrawn { due: Millis },
 }
 
 impl Question {
     /// A peer asks again once it has sent all that we lacked. That answer has nothing to wait for.
     /// A question about nothing withdraws the offer, and gets no answer.
     pub fn on_asked(&mut self, ids: Vec<OpId>, now: Millis) {
-        let is_again = self.awaited().is_some_and(|id| ids.first() == Some(&id));
-        let due = if is_again { now } else { now + limits::BACKSTOP };
-        *self = if ids.is_empty() { Self::None } else { Self::Open { ids, due } };
+        let due = match *self {
+            Self::Awaiting { newest, .. } if ids.first() == Some(&newest) => now,
+            Self::Awaiting { due, .. } if ids.is_empty() => due,
+            Self::Withdrawn { due } => due,
+            _ => now + limits::BACKSTOP,
+        };
+        *self = if ids.is_empty() { Self::Withdrawn { due } } else { Self::Open { ids, due } };
     }
 
     /// The newest of the notices that the peer is sending.
     pub fn awaited(&self) -> Option<OpId> {
-        if let Self::Awaiting(id) = self { Some(*id) } else { None }
+        if let Self::Awaiting { newest, .. } = self { Some(*newest) } else { None }
     }
 
     /// When the answer can wait no longer.
@@ -50,7 +56,7 @@ impl Question {
             return None;
         }
         let held = ids.iter().copied().filter(is_held).collect();
-        *self = lacking.map_or(Self::None, Self::Awaiting);
+        *self = lacking.map_or(Self::None, |newest| Self::Awaiting { newest, due: *due });
         Some(held)
     }
 }

@@ -1,8 +1,11 @@
 //! A long history of permissions, and colleagues who would all tell it to each other.
 
 use anyhow::Result;
-use tideline_core::{Deed, Role, codec::Put};
-use tideline_sim::Link;
+use tideline_core::{Deed, Op, Role, codec::Put};
+use tideline_sim::{
+    Link,
+    meddling::{Meddling, Trick},
+};
 use tideline_sync::{Message, Notice, Opening};
 
 use crate::{
@@ -118,6 +121,39 @@ fn members_who_take_their_copies_at_a_crawl_keep_a_colleague_waiting_for_a_few_s
     office.fleet.run(3000 + 8 * ROUND_TRIP)?;
     assert!(!serves(&office, "bob", "mal") && serves(&office, "eve", "mal"));
     office.fleet.run(3000 + 8 * ROUND_TRIP)?;
+    assert!(office.agree(&["ann", "bob"]));
+    Ok(())
+}
+
+/// Ann's line seems busy with two copies of the notices and two of the operations, while Eve claims
+/// every turn at Bob's end.
+#[test]
+fn the_waits_for_a_senders_line_and_for_a_receivers_turn_do_not_add_up() -> Result<()> {
+    let mut office = Office::of_editors(&["bob", "eve", "mal", "sid", "sue", "dan", "dot"])?;
+    churn(&mut office, 600)?;
+    office.remove("ann", "mal")?;
+    let deaf = Meddling { kind: None, victim: None, trick: Trick::Chatty(1), is_deaf: true };
+    for (slow, heedless) in [("sid", "dan"), ("sue", "dot")] {
+        office.fleet.share_line(key(slow), 1);
+        office.fleet.meddlers.insert(key(heedless), deaf);
+    }
+    for pair in [["sid", "sue"], ["dan", "dot"]] {
+        pair.iter().try_for_each(|name| office.connect(name, "ann"))?;
+        office.fleet.run(8000)?;
+    }
+    let graph = office.peer("ann").dossier().graph();
+    let removal = Op(graph.end().0 - 1);
+    let claims = [
+        Message::HaveYouHeard(vec![graph.id(removal)]),
+        Message::RequestToSend(Some(graph.name(removal))),
+    ];
+    office.dial_by_hand("eve", "bob", Opening::Accepted)?;
+    office.connect("bob", "ann")?;
+    for _ in 0..3000 / ROUND_TRIP + 12 {
+        claims.iter().try_for_each(|claim| office.say("eve", "bob", claim).map(drop))?;
+        office.fleet.run(ROUND_TRIP)?;
+    }
+    assert!(!serves(&office, "bob", "mal"), "word of the removal was held back");
     assert!(office.agree(&["ann", "bob"]));
     Ok(())
 }

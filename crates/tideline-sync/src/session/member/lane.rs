@@ -25,7 +25,7 @@ pub(super) enum Lane {
         /// The notices to tell, and the pack of the user's own removals while it waits for others'.
         preface: Box<Preface>,
         long_past: LongPast,
-        /// When a long past that has had to wait for other copies goes whatever becomes of those.
+        /// When a long past goes whatever becomes of other copies. The wait begins with the first question.
         due: Option<Millis>,
     },
 }
@@ -116,12 +116,11 @@ impl Lane {
     ) -> Option<(Message, usize)> {
         let is_idle = self.is_idle();
         let Self::Open { held, preface, long_past, due } = self else { return None };
-        let must_wait = copies >= limits::COPIES_UNDERWAY && due.is_none_or(|due| local.now < due);
+        let must_wait = copies >= limits::COPIES_UNDERWAY && due.is_some_and(|due| local.now < due);
         match long_past {
             _ if is_idle => return None,
             LongPast::Asked(_) => return None,
             LongPast::Wanted(_) if must_wait => {
-                due.get_or_insert(local.now + limits::BACKSTOP);
                 *long_past = LongPast::Queued;
                 return Some((Message::HaveYouHeard(Vec::new()), 0));
             }
@@ -140,6 +139,7 @@ impl Lane {
         outbox.fill(permissions, || permissions.urgent(), held);
         if outbox.is_long() && matches!(long_past, LongPast::None) {
             *long_past = LongPast::Asked(outbox.sample());
+            due.get_or_insert(local.now + limits::BACKSTOP);
             return Some((Message::HaveYouHeard(outbox.sample()), 0));
         } else if let Some(word) = preface.next_word(local, held) {
             return Some((word, 0));

@@ -548,7 +548,7 @@ impl Member {
         let Epoch { holdings, backlog, upload, .. } = &mut self.epoch;
         // The pack would wait in its preface anyway, while the clocks of its turn and its hold ran out.
         if self.lane.has_long_past() {
-            upload.finish(conversation, false);
+            upload.stand_by(conversation, local.now);
             return Next::Later;
         }
         // Choosing is not cheap, so it is done again for a bulk that waits only if it may have changed.

@@ -30,7 +30,7 @@ pub(super) struct Upload {
     /// Since when it has waited with no part of it arriving from elsewhere.
     waiting_since: Millis,
     hold: Option<Hold>,
-    /// Until when the bulk waits for our line, if that is busy with other copies of it.
+    /// Until when the bulk may be kept waiting for our line. Nothing that others do sets this back.
     queued_until: Option<Millis>,
     flight: Flight,
     /// Until when a flood waits for the permission operations that the receiver's tips named.
@@ -141,9 +141,8 @@ impl Upload {
             self.hold = None;
         }
         let is_crowded = underway.copies(local.graph, op) >= Some(limits::COPIES_UNDERWAY);
-        let turn = self.waiting_since + limits::BACKSTOP;
-        self.queued_until = (is_crowded && !self.is_recent() && local.now < turn).then_some(turn);
-        if self.queued_until.is_some() {
+        let turn = *self.queued_until.get_or_insert(local.now + limits::BACKSTOP);
+        if is_crowded && !self.is_recent() && local.now < turn {
             self.give_up_clearance(conversation);
             return false;
         }
@@ -166,6 +165,13 @@ impl Upload {
     pub fn on_sent(&mut self, last: Op, now: Millis) {
         let since = if let Flight::Underway { since, .. } = self.flight { since } else { now };
         (self.waiting, self.flight) = (None, Flight::Underway { last, since });
+    }
+
+    /// The lane has a long past, which goes first. That wait counts towards the wait for our line.
+    pub fn stand_by(&mut self, conversation: &mut Conversation, now: Millis) {
+        let turn = self.queued_until.unwrap_or(now + limits::BACKSTOP);
+        self.finish(conversation, false);
+        self.queued_until = Some(turn);
     }
 
     /// There is no more to send. `is_flushing` if the receiver is about to be told so anyway.
