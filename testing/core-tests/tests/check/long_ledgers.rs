@@ -13,6 +13,8 @@ enum Forks {
     Puppet,
     /// Each term then begins from the create, and knows of no other.
     Both,
+    /// The same, but each term begins from the removal that closed as many earlier seats.
+    BothAfterManySeats,
 }
 
 fn sign(ledger: &mut Ledger, author: Key, prev: Option<OpId>, action: Action) -> OpId {
@@ -29,11 +31,17 @@ fn cost_of(terms: usize, forks: Forks) -> u64 {
     let (ledger, mut work) = (&mut Ledger::new(create.dossier_id()), None);
     ledger.insert(create).expect("it is the create");
     let grant = |who, role| Action::Grant { who, role, waives: Vec::new() };
+    let mut start = ledger.dossier();
+    if forks == Forks::BothAfterManySeats {
+        (0..terms).for_each(|_| _ = sign(ledger, admin, None, grant(puppet, Role::Admin)));
+        let removal = Action::Revoke { who: puppet, keep: Vec::new(), keep_edits: None };
+        start = sign(ledger, admin, None, removal);
+    }
     for term in 0..terms {
-        if forks == Forks::Both {
+        if matches!(forks, Forks::Both | Forks::BothAfterManySeats) {
             // Any difference makes each appointment a new one.
             let (basis, after) =
-                (vec![ledger.dossier()], Some(Digest::of_set([ledger.id(Entry(term as u32))])));
+                (vec![start], Some(Digest::of_set([ledger.id(Entry(term as u32))])));
             let action = grant(puppet, Role::Admin);
             let appointment = Permission { author: admin, prev: None, basis, after, action };
             ledger.insert(appointment).expect("it is well formed");
@@ -70,4 +78,11 @@ fn reappointments_of_a_puppet_who_forks_are_decided_in_proportion_to_their_numbe
 #[should_panic(expected = "eight times the ledger costs")] // Known bug.
 fn concurrent_appointments_of_one_puppet_are_decided_in_proportion_to_their_number() {
     assert_in_proportion(Forks::Both);
+}
+
+/// An index of the seats in each operation's past would pass the test above, and not this one.
+#[test]
+#[should_panic(expected = "eight times the ledger costs")] // Known bug.
+fn concurrent_appointments_after_many_closed_seats_are_decided_in_proportion_to_their_number() {
+    assert_in_proportion(Forks::BothAfterManySeats);
 }
