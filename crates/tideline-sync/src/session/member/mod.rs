@@ -511,7 +511,8 @@ impl Member {
             Next::Later => false,
             Next::Nothing => !self.epoch.holdings.is_waiting(),
         };
-        let is_flushing = is_finished && conversation.owes_flushed();
+        let is_flushing =
+            is_finished && conversation.owes_flushed() && !self.leaves_past_to_lane(local);
         if is_flushing {
             let Epoch { preface, holdings, standing_outbox, .. } = &mut self.epoch;
             if standing_outbox.is_none()
@@ -532,9 +533,21 @@ impl Member {
         Some((flushed.or_else(|| conversation.next_message())?, 0))
     }
 
+    fn is_lane_telling(&self) -> bool {
+        self.epoch.standing_outbox.is_none() && !self.lane.is_idle()
+    }
+
+    /// Whether the end of a catch-up would have to repeat a long past that the lane is telling.
+    fn leaves_past_to_lane(&mut self, local: Local) -> bool {
+        self.is_lane_telling() && {
+            let Epoch { preface, holdings, .. } = &mut self.epoch;
+            preface.is_long_before_flushed(local.permissions, &holdings.certain().held)
+        }
+    }
+
     fn prefaced_pack(&mut self, local: Local) -> Option<(Message, usize)> {
-        let Epoch { preface, holdings, standing_outbox, .. } = &mut self.epoch;
-        let is_telling = standing_outbox.is_none() && !self.lane.is_idle();
+        let is_telling = self.is_lane_telling();
+        let Epoch { preface, holdings, .. } = &mut self.epoch;
         preface.poll(local, &holdings.confirmed, is_telling)
     }
 

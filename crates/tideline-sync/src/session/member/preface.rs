@@ -72,6 +72,12 @@ impl Preface {
         self.pack.take().map(|pack| (pack.message, pack.cost))
     }
 
+    /// Whether it is a long past that [`Preface::poll_before_flushed`] would send.
+    pub fn is_long_before_flushed(&mut self, permissions: Permissions, sent: &Cut) -> bool {
+        self.outbox.fill(permissions, || permissions.urgent(), sent);
+        self.outbox.is_long()
+    }
+
     /// The next frame of notices for a peer that is about to be told that it has everything. It has
     /// not, while it lacks word of a removal that no pack can bring.
     pub fn poll_before_flushed(&mut self, permissions: Permissions, sent: &Cut) -> Option<Message> {
