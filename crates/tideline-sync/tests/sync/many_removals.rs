@@ -10,7 +10,7 @@ use tideline_sync::{Message, Notice, Opening};
 
 use crate::{
     lane::{revocation, serves, sign_notices},
-    office::{Office, ROUND_TRIP, key},
+    office::{Office, ROUND_TRIP, Record, key},
 };
 
 /// Has Ann let someone in and remove them, so many times.
@@ -25,6 +25,14 @@ fn churn(office: &mut Office, times: usize) -> Result<()> {
 fn long_past(office: &Office) -> Result<Vec<Notice>> {
     let padding = vec![Deed::Grant(key("zed"), Role::Reader); 2000];
     sign_notices("ann", office.copy("ann"), &[padding, revocation("mal").into()].concat())
+}
+
+fn count_notices(record: &Record) -> usize {
+    let count = |(_, message): &(_, Message)| match message {
+        Message::Notices(sent) | Message::NoticesWithBare(sent, _) => sent.len(),
+        _ => 0,
+    };
+    record.borrow().iter().map(count).sum()
 }
 
 #[test]
@@ -79,12 +87,22 @@ fn a_long_past_that_is_on_its_way_over_a_thin_line_is_not_sent_by_a_second_partn
         office.fleet.laptop(key(name))?.replica.import_notices(notices.clone(), now);
     }
     office.fleet.run(10_000)?;
-    let count = |(_, message): &(_, Message)| match message {
-        Message::Notices(sent) | Message::NoticesWithBare(sent, _) => sent.len(),
-        _ => 0,
-    };
     assert!(!serves(&office, "dee", "mal"));
-    assert_eq!(record.borrow().iter().map(count).sum::<usize>(), notices.len());
+    assert_eq!(count_notices(&record), notices.len());
+    Ok(())
+}
+
+/// Bob asks only Cy for everything, so Ann's catch-up with him ends at once.
+#[test]
+fn the_end_of_a_catch_up_does_not_repeat_a_long_past() -> Result<()> {
+    let mut office = Office::of_editors(&["bob", "cy"])?;
+    churn(&mut office, 600)?;
+    let record = office.record();
+    office.fleet.connect(key("bob"), key("cy"), Opening::Chosen, Link::HOTEL)?;
+    office.fleet.connect(key("bob"), key("ann"), Opening::Chosen, Link::OFFICE)?;
+    office.fleet.run(10_000)?;
+    assert!(office.agree(&["ann", "bob", "cy"]));
+    assert_eq!(count_notices(&record), 2 * 1200);
     Ok(())
 }
 
