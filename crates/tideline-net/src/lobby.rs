@@ -88,8 +88,7 @@ pub(crate) async fn run(
         if let Ok(handshake) = handshake {
             let answer =
                 question.and_then(|(it, answer)| questions.try_send(it).ok().map(|()| answer));
-            let hold =
-                if let Source::Colleague(key) = source { Some(hubs.hold(key)) } else { None };
+            let hold = if let Source::Colleague(_) = source { hubs.hold(&route) } else { None };
             let handshake = shake_hands(handshake, route, answer, knows.clone());
             let handshake = handshake.inspect(|_| drop(hold));
             let visit = attend(handshake, lobby.enter(source), budget.clone(), arrivals.clone());

@@ -3,6 +3,8 @@
 //! A caller asks for a direct path as soon as its own half of the handshake is done, and QUIC obliges at
 //! once. But iroh never learns of a path that was opened before it took up the call, and would go on
 //! sending through the hub. Nothing can be read before then either, so the wait costs no time.
+//!
+//! A hub can forge the beginning of a call, so only what comes through the same hub is held back.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -24,6 +26,9 @@ pub(super) struct Packet {
     pub bytes: Bytes,
 }
 
+/// A peer, and the hub through which it has called.
+type Caller = (HubId, Key);
+
 /// The packets that are held back. Clones are the same.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Holding(Arc<Mutex<State>>);
@@ -31,7 +36,7 @@ pub(super) struct Holding(Arc<Mutex<State>>);
 #[derive(Debug, Default)]
 struct State {
     /// By caller, each with the time at which it came.
-    held: BTreeMap<Key, Vec<(Instant, Packet)>>,
+    held: BTreeMap<Caller, Vec<(Instant, Packet)>>,
     released: VecDeque<Packet>,
     reader: Option<Waker>,
 }
@@ -40,11 +45,11 @@ struct State {
 #[derive(Debug)]
 pub(crate) struct Hold {
     holding: Holding,
-    caller: Key,
+    caller: Caller,
 }
 
 impl Holding {
-    pub fn hold(&self, caller: Key) -> Hold {
+    pub fn hold(&self, caller: Caller) -> Hold {
         self.state().held.entry(caller).or_default();
         Hold { holding: self.clone(), caller }
     }
@@ -59,8 +64,9 @@ impl Holding {
         while state.released.is_empty() {
             let packet = arrived()?;
             let count: usize = state.held.values().map(Vec::len).sum();
-            let held = state.held.get_mut(&packet.from).filter(|_| !is_handshake(&packet.bytes));
-            let (Some(held), caller) = (held, packet.from) else { return Some(packet) };
+            let caller = (packet.hub, packet.from);
+            let held = state.held.get_mut(&caller).filter(|_| !is_handshake(&packet.bytes));
+            let Some(held) = held else { return Some(packet) };
             // A call that stalls must not end a connection that its caller has already.
             let is_stalled =
                 held.first().is_some_and(|(at, _)| at.elapsed() > limits::LONGEST_HOLD);
@@ -79,7 +85,7 @@ impl Holding {
 }
 
 impl State {
-    fn release(&mut self, caller: Key) {
+    fn release(&mut self, caller: Caller) {
         let held = self.held.remove(&caller).unwrap_or_default();
         self.released.extend(held.into_iter().map(|(_, packet)| packet));
     }
@@ -90,5 +96,23 @@ impl Drop for Hold {
         let mut state = self.holding.state();
         state.release(self.caller);
         state.reader.iter().for_each(Waker::wake_by_ref);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_call_through_one_hub_holds_back_nothing_that_comes_through_another() {
+        let [one, other] = [1, 2].map(|byte| HubId([byte; 32]));
+        let (holding, from) = (Holding::default(), [7; 32]);
+        let packet = |hub| Packet { hub, from, bytes: Bytes::from_static(&[0x40]) };
+        let mut arrived = [one, other].map(packet).into_iter();
+        let mut next = || holding.next(Waker::noop(), || arrived.next()).map(|it| it.hub);
+        let hold = holding.hold((one, from));
+        assert_eq!([next(), next()], [Some(other), None]);
+        drop(hold);
+        assert_eq!(next(), Some(one));
     }
 }

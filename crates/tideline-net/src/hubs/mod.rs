@@ -114,9 +114,9 @@ impl Hubs {
         self.runtime.spawn(self.leaving.clone().follow(peer, connection.weak_handle()));
     }
 
-    /// Holds back what a caller sends through any hub, but for handshakes.
-    pub fn hold(&self, caller: Key) -> Hold {
-        self.holding.hold(caller)
+    /// Holds back what a caller sends by this route through a hub, but for handshakes.
+    pub fn hold(&self, route: &TransportAddr) -> Option<Hold> {
+        hub_and_peer(route).map(|caller| self.holding.hold(caller))
     }
 
     /// Connects to these hubs and no others, and seeks the given keys at each.

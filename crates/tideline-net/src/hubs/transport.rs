@@ -33,7 +33,7 @@ use crate::{
 
 /// A digest of a hub's address.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct HubId([u8; 32]);
+pub(crate) struct HubId(pub(super) [u8; 32]);
 
 impl HubId {
     pub fn of(hub: &Hub) -> Self {
