@@ -9,3 +9,5 @@
 **Cost.** During such an attack, a newcomer who is known only by a chain of over 16 grants waits behind up to a dozen of his.
 
 **Test.** `protocol::a_removed_admins_finished_hellos_do_not_fill_a_peers_memory`.
+
+**Attack.** A second engineer read each path of a first frame, and reran the test. A member whom the dossier names does not wait for the turn, unless their own hello is over 80 KiB. Nothing was found, and no new attack was played.

@@ -15,3 +15,5 @@
 
 **Test.** `sync floods::`, for thin lines. The story of this name needs eight quiet cores, is played only by name, and has yet to be. Its benchmark was run only on a machine with three to eight times as much work as cores, where it
 took 7 to 35 s without the limit of two and 7 to 29 s with it, which shows nothing. `overloaded_peers_miss_ten_seconds`, for the overload in [scale](../../docs/SCALE.md#four-cores), is played only by name too.
+
+**Attack.** A second engineer attacked [the two copies](many_removals_clog_a_dozen_hotel_lines.md). A partner now waits for them for three seconds in all, however many floods follow one another. The hotel takes 4.2 s in the simulator. Wide lines were not measured again.

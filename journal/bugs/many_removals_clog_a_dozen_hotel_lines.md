@@ -13,9 +13,12 @@ the same (`notice/question.rs`). A long list is compressed. And only two copies 
 | The simulator | 8.5 s, of which the first holder sent 7.8 MB | 4.0 s and 2.7 MB |
 | The story, on a machine with three times as much work as cores | 13.8 s | 7.3 and 7.8 s |
 
-**Cost.** Three kinds of frame. A removal behind a long past takes one more round trip for each hop, and a member who knows its id can delay it by three seconds. Two members who take their copies slowly can delay it by
-three more, and a bulk likewise. On a wide line, a third partner waits a few round trips for either.
+**Cost.** Three kinds of frame. A removal behind a long past takes one more round trip for each hop, and a member who knows its id can delay it by three seconds. So can two who take their copies slowly,
+and a bulk likewise. On a wide line, a third partner waits a few round trips for either.
 
 **Test.** `sync many_removals::`, and `scripts/small/many-removals.jsonl`, which is the story.
 
-**Attack.** Of the question, but not of the two copies: its author tried a peer that holds a part of the past, one who offers it and never sends it, and a compressed list that repeats one notice. A third engineer had a member ignore the question, and answer it falsely. Neither held the removal back from a colleague, or let text go ahead of it (`a_member_who_ignores_the_question_or_lies_…`).
+**Attack.** Its author tried a peer that holds a part of the past, one who offers it and never sends it, and a compressed list that repeats one notice. A third engineer had a member ignore the question, and answer it falsely. Neither held the removal back from a colleague, or let text go ahead of it (`a_member_who_ignores_the_question_or_lies_…`).
+
+A fourth attacked the two copies, with slow and deaf takers, and traced the story on real peers. [The waits added up](waits_for_a_long_past_add_up.md) to over ten seconds, and
+[the end of a catch-up ignored the limit](end_of_a_catch_up_repeats_a_long_past.md). Both are fixed. After the first of those fixes, 3,000 fresh seeds of the simulator passed, and 3,000 with charters.

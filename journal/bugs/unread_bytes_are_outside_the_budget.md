@@ -11,4 +11,7 @@ what comes early is charged for (`reassembly.rs`). A long frame stays charged un
 **Cost.** A laptop that is sent bulks for many dossiers faster than it can take them may drop an honest connection, which is dialled again. The count is taken ten times a second and a closed connection takes a few round trips to go, so the budget can be
 overshot by what the line brings in that time: 170 MB when those sixty all began at once on loopback.
 
-**Test.** `protocol::what_many_readers_have_sent_and_is_not_yet_read_does_not_fill_a_peers_memory`, and two tests of bytes in `net streams::`. None leaves a gap on purpose, which would take a QUIC of our own.
+**Test.** `protocol::what_many_readers_have_sent_and_is_not_yet_read_does_not_fill_a_peers_memory`, and two tests of bytes in `net streams::`. Those in `testing/netem/tests/gaps.rs` leave gaps, by losing packets.
+
+**Attack.** A second engineer had a laptop return on loopback to 24 dossiers of 5 MB from one colleague, and to 32 from eight. It was charged at most 8 and 15 MiB of its 48, and dropped nobody.
+What comes behind a gap is read in order, and is charged for. A gap that is never filled was not tried.

@@ -1,0 +1,11 @@
+# A hub could hold up what came through another
+
+**How it showed.** In reading [the fix for direct paths](new_direct_path_never_works.md). It was not played on real hubs.
+
+**Cause.** A colleague's packets were held back, through every hub, from the first packet of a call. A hub can forge that packet again and again, and so add two seconds to each trip through an honest hub.
+
+**Fix.** Only what comes through the hub of the call is held back (`tideline-net/src/hubs/holding.rs`).
+
+**Cost.** A caller with two hubs may, rarely, lose the race for the direct path by way of the other, and then stays on a hub for up to a minute.
+
+**Test.** `a_call_through_one_hub_holds_back_nothing_that_comes_through_another`, in that file.
