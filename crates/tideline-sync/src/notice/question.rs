@@ -26,7 +26,8 @@ impl Question {
         let due = match *self {
             Self::Awaiting { newest, .. } if ids.first() == Some(&newest) => now,
             Self::Awaiting { due, .. } if ids.is_empty() => due,
-            Self::Withdrawn { due } => due,
+            // A copy that another partner began meanwhile is given a moment to arrive.
+            Self::Withdrawn { due } => due.max(now + limits::CATCH_UP_PATIENCE),
             _ => now + limits::BACKSTOP,
         };
         *self = if ids.is_empty() { Self::Withdrawn { due } } else { Self::Open { ids, due } };

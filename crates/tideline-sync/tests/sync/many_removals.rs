@@ -167,7 +167,7 @@ fn the_waits_for_a_senders_line_and_for_a_receivers_turn_do_not_add_up() -> Resu
     ];
     office.dial_by_hand("eve", "bob", Opening::Accepted)?;
     office.connect("bob", "ann")?;
-    for _ in 0..3000 / ROUND_TRIP + 12 {
+    for _ in 0..4000 / ROUND_TRIP + 12 {
         claims.iter().try_for_each(|claim| office.say("eve", "bob", claim).map(drop))?;
         office.fleet.run(ROUND_TRIP)?;
     }
