@@ -6,7 +6,9 @@ sending ten copies of the notices within a second.
 **Cause.** A returning peer asks only one partner for everything. Each other partner has no pack to send, and ends the catch-up at once, with all the notices ahead of its Flushed. That path neither asked nor waited.
 The simulated test missed it, because everyone there called the first holder first.
 
-**Fix.** Flushed waits while the lane is telling a long past, as a pack does (`session/member/mod.rs`). On the same machine, with four times as much work as cores and at a raised priority, 27 runs then took 6.3 to 9.9 s, with a median of 7.3, but for one of 11.6 s. At the usual priority, six took 6.7 to 19 s, so the script needs quiet cores.
+**Fix.** Flushed waits while the lane is telling a long past, as a pack does (`session/member/mod.rs`).
+On the same busy machine and at a raised priority, 27 runs then took 6.3 to 11.6 s. With [a second's grace for a copy that has just begun](waits_for_a_long_past_add_up.md), twenty took 5.6 to 6.7 s.
+Starved of processors it has taken 19 s, so the script needs quiet cores.
 
 **Cost.** Such a catch-up ends a round trip later, or after the wait for the sender's line. A new epoch can still repeat the notices once to a peer who lacks the operations.
 

@@ -21,4 +21,4 @@ and a bulk likewise. On a wide line, a third partner waits a few round trips for
 **Attack.** Its author tried a peer that holds a part of the past, one who offers it and never sends it, and a compressed list that repeats one notice. A third engineer had a member ignore the question, and answer it falsely. Neither held the removal back from a colleague, or let text go ahead of it (`a_member_who_ignores_the_question_or_lies_…`).
 
 A fourth attacked the two copies, with slow and deaf takers, and traced the story on real peers. [The waits added up](waits_for_a_long_past_add_up.md) to over ten seconds, and
-[the end of a catch-up ignored the limit](end_of_a_catch_up_repeats_a_long_past.md). Both are fixed. After the first of those fixes, 3,000 fresh seeds of the simulator passed, and 3,000 with charters.
+[the end of a catch-up ignored the limit](end_of_a_catch_up_repeats_a_long_past.md). Both are fixed. After the first of those fixes, 3,000 fresh seeds of the simulator passed, and 3,000 with charters. After both, 1,000 and 600 did.
