@@ -7,7 +7,7 @@ sending ten copies of the notices within a second.
 The simulated test missed it, because everyone there called the first holder first.
 
 **Fix.** Flushed waits while the lane is telling a long past, as a pack does (`session/member/mod.rs`).
-On the same busy machine and at a raised priority, 27 runs then took 6.3 to 11.6 s. With [a second's grace for a copy that has just begun](waits_for_a_long_past_add_up.md), twenty took 5.6 to 6.7 s.
+On the same busy machine and at a raised priority, 27 runs then took 6.3 to 11.6 s. With [a second's grace for a copy that has just begun](waits_for_a_long_past_add_up.md), twenty took 5.6 to 6.7 s, though the load also fell meanwhile.
 Starved of processors it has taken 19 s, so the script needs quiet cores.
 
 **Cost.** Such a catch-up ends a round trip later, or after the wait for the sender's line. A new epoch can still repeat the notices once to a peer who lacks the operations.
