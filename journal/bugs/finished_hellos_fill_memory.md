@@ -10,4 +10,4 @@
 
 **Test.** `protocol::a_removed_admins_finished_hellos_do_not_fill_a_peers_memory`.
 
-**Attack.** A second engineer read each path of a first frame, and reran the test. A member whom the dossier names does not wait for the turn, unless their own hello is over 80 KiB. Nothing was found, and no new attack was played.
+**Attack.** A second engineer read each path of a first frame. A member whom the dossier names does not wait for the turn, unless their own hello is over 80 KiB. Nothing was found, and no new attack was played.

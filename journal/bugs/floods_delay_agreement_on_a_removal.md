@@ -13,7 +13,8 @@
 
 **Cost.** Where senders' lines are wide and receivers are slow, waiting for the two copies adds 0.5 to 2.4 s in the simulator.
 
-**Test.** `sync floods::`, for thin lines. The story of this name needs eight quiet cores, is played only by name, and has yet to be. Its benchmark was run only on a machine with three to eight times as much work as cores, where it
-took 7 to 35 s without the limit of two and 7 to 29 s with it, which shows nothing. `overloaded_peers_miss_ten_seconds`, for the overload in [scale](../../docs/SCALE.md#four-cores), is played only by name too.
+**Test.** `sync floods::`, for thin lines. The story of this name needs eight quiet cores, and is played only by name. Its flood of pastes was timed on eight cores, beside the crowd's story on the
+other 24: 9.9 to 16.1 s without the limit of two, and 8.6 to 13.6 s with it, in five runs of each. A sixth of each, and every flood of keystrokes, had not ended when it was stopped after 55 s, set-up included.
+So the bug stands, and the limit made it no worse. `overloaded_peers_miss_ten_seconds`, for the overload in [scale](../../docs/SCALE.md#four-cores), is played only by name too.
 
 **Attack.** A second engineer attacked [the two copies](many_removals_clog_a_dozen_hotel_lines.md). A partner now waits for them for three seconds in all, however many floods follow one another. The hotel takes 4.2 s in the simulator. Wide lines were not measured again.
