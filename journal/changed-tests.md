@@ -97,9 +97,21 @@ An engineer who wrote none of these read every change to an existing test, liste
 | `every_file::`, the meddlers' kinds of frame, `none_of_many_connections_falls_silent…`, `a_passphrase_that_could_be_guessed…`, `a_mover_whose_new_dossier_names_no_origin…` | More cases, or fewer excuses | | Stricter |
 | The other tests that were expected to fail, and are now ordinary | Some moved, and most gained cases or assertions | They are fixed | Yes. Each keeps its first case. That of two links asks for rival formats, where it asked for wordings. |
 
-## Not yet checked
+## Changed from `a0d95c5f` to `c08352a6`
 
-- The audit's *synced* excuses a sync if its answer had a caveat *and* one of the two has word that either is removed. [Seed 11203](promise-checks.md#5d596bdb-before-the-last-round-of-fixes) failed without that,
-  though the promise allows for a caveat. A doctored record shows that neither excuses it alone.
-- `an_endpoint_keeps_nothing_of_keys_that_have_long_gone` first has a single key make 2,700 calls, since [a bounded cache grew at a random point](bugs/flaky_departed_keys.md). Its crowds and its limit are unchanged.
-- `a_preview_that_was_asked_for_before_a_restart_is_not_given` passed without its fix, so it now holds the handshake up. Its assertion is the same.
+Another engineer, who wrote none of these, read every change to an existing test, and ran none of them. The first row is older, and had not been checked.
+
+| The test | What changed | As strict? |
+|---|---|---|
+| The audit's *synced* | A sync is excused if its answer had a caveat *and* one of the two has word that either is removed | Yes. [The old check was wrong](promise-checks.md#5d596bdb-before-the-last-round-of-fixes), and the promise allows any caveat, so this still asks more. A doctored record shows that neither excuses it alone. |
+| `an_endpoint_keeps_nothing_of_keys_that_have_long_gone` | One key first makes 2,700 calls, since [a bounded cache grew at a random point](bugs/flaky_departed_keys.md) | Yes, for what is kept of each key: the crowds and the limit are the same. A list that grew with each *call* could now have room for the second crowd, and go unseen. |
+| `a_preview_that_was_asked_for_before_a_restart_is_not_given` | It holds the handshake up, since it passed without its fix | Stricter |
+| `isLetIn`, in `squatter.test.ts` | It also reads the page with `only-if-cached`. A fetch that fails now yields nothing, where it failed the test. | Stricter. Whatever he can read is still tried. |
+| `editor_address.rs`, `api.rs`, `shown.test.ts` | Lost and spoilt records, a forwarded port, and `cat` | Stricter. Every old assertion stays. |
+| The tests in `socket_owner.rs` | They call the function that reads the table again | Yes. The new one beside them holds [a looser rule](bugs/owner_outside_the_system_is_locked_out.md), that an unlisted far end is let in. No old one denied that. |
+| `only_a_sitting_admins_invitation_makes_a_newcomer` | Its grants are encoded and decoded, and it says which are spent, where it said who is named | Yes, with the same cases. It does not test how a summary finds the spent grants. |
+| `a_revocation_overtakes_a_long_import…`, `the_items_of_a_list_stay_apart…` | They are put back | Yes. Each is as at `5d596bdb`, letter for letter. |
+| The thief and the attackers' tally | They read every pack | Stricter |
+| The hostile hub; the tests in `mask.rs`, `question.rs`, `many_removals.rs` and `long_ledgers.rs` | They follow a changed function, or share a helper | Yes |
+
+The same engineer read the restored storms of the audit, the lab's address books, the scripts' deadlines and the cost fuzzer's `/sign`, and found them as described above.

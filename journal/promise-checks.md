@@ -236,3 +236,21 @@ These ran on debug programs, at a load of 90 to 150, to catch early what a fix h
 | `875ad9e7` | 24: the thirteen profiles, and eleven more | 11411, 11401 | None |
 | `ef85e341` | 21: nine of the thirteen, and eight more | 11511, 11501, 11601 to 11604 | *converge*, in one: a removal that is lost with an appointment that it follows, which is a known issue |
 | `a0d95c5f` | 4, of choices | 11611 to 11614 | None |
+
+## c08352a6, after the last round of fixes
+
+These ran side by side on release programs, at a load of 16 to 113 on 32 cores. No seed was run twice.
+
+| Check | Seeds | Result |
+|---|---|---|
+| The thirteen profiles | 12001 to 12004 | **52 of 52 runs kept every promise.** The members agreed within 1.9 s of each heal. |
+| Twenty further profiles | 12101, 12102 | **38 of 40 did.** Both runs in which a removal is lost with an appointment that it follows broke *converge*, which is [a known issue](bugs/removal_lost_with_its_authors_disk.md). Seed 12101 breaks it at `5d596bdb` too. |
+| The first cases | | **All 108 that were played hold.** The crowd was not played. |
+| The audit's storms | 12201 to 12203, and 12204 to 12206 with hubs | **All six broke *authentic*, five broke *rule*, and one broke *convergence*.** Together they tested all nineteen promises. |
+
+***authentic* and *rule* broke by the audit's own fault.** Rival formats are now listed among the collisions, and a choice of one signs a link to the address in force, which may be a colleague's.
+The audit tried only the addresses that a link's signer had asked for, and took no link for the answer to a choice. The six records were judged again with every address allowed to those who chose.
+*rule* then held in all, and all that remained of *authentic* was nine choices, which the audit still took no link for.
+
+**Seed 12201 broke *convergence*, by a limit that the README lists.** An admin signed a removal, and lost her log 0.4 s later. Nobody else ever listed the removal, so she
+[kept her work to herself](bugs/barred_person_reads_through_colleague.md), 25 operations in all, and said so. The audit never runs `accept-loss`, so any storm may end this way. `5d596bdb` has the same rule, but was not run on this seed.
