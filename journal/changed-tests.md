@@ -115,3 +115,9 @@ Another engineer, who wrote none of these, read every change to an existing test
 | The hostile hub; the tests in `mask.rs`, `question.rs`, `many_removals.rs` and `long_ledgers.rs` | They follow a changed function, or share a helper | Yes |
 
 The same engineer read the restored storms of the audit, the lab's address books, the scripts' deadlines and the cost fuzzer's `/sign`, and found them as described above.
+
+## Changed after `c08352a6`
+
+| The test | What changed | As strict? |
+|---|---|---|
+| The audit's *authentic*, and its working out of links | Someone who has asked for a choice may sign a link to any address that was asked for before that, and a link may answer a choice. [Rival formats](bugs/rival_formats_are_unmarked.md) are settled so, and every storm failed without it. | Not yet checked |

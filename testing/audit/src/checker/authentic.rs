@@ -71,7 +71,7 @@ pub fn check(evidence: &Evidence, graph: &Graph) -> Verdict {
             Some(Content::Delete(_, count)) => {
                 take_one(deletions.entry((by, *count as usize)).or_default())
             }
-            // A link is worked out only from an address that its author asked for.
+            // A link is worked out only from an address that its author asked for, or may have chosen.
             Some(Content::Link(_)) => true,
             Some(Content::Note) => writers.contains(by),
             Some(Content::Document) => false,
@@ -106,7 +106,7 @@ fn fulfils(evidence: &Evidence, graph: &Graph, operation: &Operation, request: &
         (Request::Vote(charter), Act::Endorse { motion }, _) => charter == motion,
         (Request::Delete(_), _, Some(Content::Delete(_, 1)))
         | (Request::Attach(_), Act::Edit, None)
-        | (Request::Choose(_), Act::Edit, None | Some(Content::Note))
+        | (Request::Choose(_), Act::Edit, None | Some(Content::Note | Content::Link(_)))
         | (Request::Contest, Act::Revoke { .. }, _) => true,
         (_, Act::Charter(_) | Act::Endorse { .. }, _) => {
             charters::fulfils(evidence, graph, operation, request)

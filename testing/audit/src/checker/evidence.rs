@@ -42,13 +42,18 @@ impl<'a> Evidence<'a> {
         let mut readings = Vec::new();
         let mut honest = BTreeSet::new();
         let (mut operations, mut quoted) = (HashMap::new(), HashMap::new());
-        let mut addresses = Vec::new();
+        let mut addresses = BTreeSet::new();
         for entry in entries {
             match &entry.event {
                 Event::Started => honest.extend([entry.peer.as_str()]),
                 Event::Read(reading) => readings.push((entry, reading)),
                 Event::Asked(Request::Link(.., address)) => {
-                    addresses.push((entry.peer.as_str(), address.as_str()));
+                    addresses.insert((entry.peer.as_str(), address.as_str()));
+                }
+                // A choice between rival links signs one of them again, which may be a colleague's.
+                Event::Asked(Request::Choose(_)) => {
+                    let so_far = Vec::from_iter(addresses.iter().map(|&(_, address)| address));
+                    addresses.extend(so_far.into_iter().map(|it| (entry.peer.as_str(), it)));
                 }
                 Event::Quoted(id, quote) => quoted.extend([(id.as_str(), quote)]),
                 Event::Listed(operation) if !operations.contains_key(short(&operation.id)) => {
@@ -60,7 +65,7 @@ impl<'a> Evidence<'a> {
         }
         let mut ids = readings.iter().flat_map(|(_, reading)| &reading.log);
         ensure!(ids.all(|id| operations.contains_key(id.as_str())), "the record is not whole");
-        let contents = decipher(&listed, &quoted, &addresses);
+        let contents = decipher(&listed, &quoted, &Vec::from_iter(addresses));
         Ok(Self { entries, listed, operations, quoted, contents, honest, readings })
     }
 
