@@ -5,7 +5,7 @@
 use std::collections::{HashMap, HashSet};
 
 use super::{Verdict, evidence::Evidence, saved::could_undo};
-use crate::record::{Entry, Event, Fault, Request, short};
+use crate::record::{Entry, Event, Fault, Reading, Request, short};
 
 pub fn check(calm: &Evidence) -> Verdict {
     let mut verdict = Verdict::default();
@@ -85,7 +85,8 @@ fn check_lists(
     }
 }
 
-/// Someone who is removed may be served by another such person who cannot know of it.
+/// Someone who is removed may be served by another such person who cannot know of it. A notice means
+/// what its operation means, so whoever every member says is served on notice is owed what a member is.
 fn check_fetches(
     calm: &Evidence,
     inventory: &[Entry],
@@ -96,6 +97,13 @@ fn check_fetches(
     let serves = |holder: &str, asker: &str| {
         let reading = last_words.get(holder).and_then(|&(_, reading)| reading);
         !members.contains(holder) && reading.is_some_and(|it| it.access.members.contains_key(asker))
+    };
+    let is_served_on_notice = |asker: &str| {
+        let readings = Vec::from_iter(members.iter().filter_map(|&it| last_words.get(it)?.1));
+        let says_so = |it: &&Reading| {
+            it.access.members.contains_key(asker) && it.alerts("served_on_notice", asker)
+        };
+        !readings.is_empty() && readings.iter().all(says_so)
     };
     let (mut was_passed_on, mut was_withheld) = (false, false);
     for entry in inventory {
@@ -111,12 +119,13 @@ fn check_fetches(
             continue;
         }
         let has_a_member = holders.iter().any(|holder| members.contains(holder));
-        if members.contains(asker) && has_a_member {
+        let is_owed = members.contains(asker) || is_served_on_notice(asker);
+        if is_owed && has_a_member {
             was_passed_on = true;
             verdict.require(outcome.is_ok(), || {
                 format!("{} could not fetch {name}: {outcome:?}", calm.who(entry))
             });
-        } else if !members.contains(asker) && !holders.iter().any(|it| serves(it, asker)) {
+        } else if !is_owed && !holders.iter().any(|it| serves(it, asker)) {
             was_withheld |= has_a_member;
             verdict.require(outcome.is_err(), || {
                 format!("{} is removed, and was given {name}", calm.who(entry))
