@@ -254,3 +254,10 @@ The audit tried only the addresses that a link's signer had asked for, and took 
 
 **Seed 12201 broke *convergence*, by a limit that the README lists.** An admin signed a removal, and lost her log 0.4 s later. Nobody else ever listed the removal, so she
 [kept her work to herself](bugs/barred_person_reads_through_colleague.md), 25 operations in all, and said so. The audit never runs `accept-loss`, so any storm may end this way. `5d596bdb` has the same rule, but was not run on this seed.
+
+### The corrected audit
+
+Another engineer ran three fresh storms of full size, once each: 12301, 12302, and 12303 with hubs. **None broke a promise**, and the members agreed within 2.1 s. Seed 12303 tested all nineteen.
+Reading found no honest choice that the audit would still refuse: a collision's id covers its addresses, so each was asked for before the choice was. A storm can still break *convergence* as 12201 did.
+The correction is [not quite as strict](changed-tests.md#changed-after-c08352a6), which was also found by reading. Record 12202 still passes with the request and answer of a choice between links taken out,
+but that link was not shown to have a colleague's address.
