@@ -120,5 +120,5 @@ The same engineer read the restored storms of the audit, the lab's address books
 
 | The test | What changed | As strict? |
 |---|---|---|
-| The audit's *authentic*, and its working out of links | Someone who has asked for a choice may sign a link to any address that was asked for before that, and a link may answer a choice. [Rival formats](bugs/rival_formats_are_unmarked.md) are settled so, and every storm failed without it. | **Not quite**, says another engineer, who agrees that the old test was wrong. One request for a choice, even a refused one, now excuses any number of links in that person's name, earlier or later, to any address asked for before it. The old test caught every link to a colleague's address. The remedy, not yet applied: set each such link against one choice that was answered with it or with the record before it, or never answered. |
-| The audit's *exhibits* | Someone whom every member lists in the access roster, and reports as `served_on_notice`, must be able to fetch, where they must not. In one of CI's storms an admin lost her log just after two of her notices had left, and those void her later removal. Serving [goes by the access roster](../docs/PROTOCOL.md#permissions-never-wait). That her notices were stranded is [a known issue](bugs/removal_lost_with_its_authors_disk.md). | Not yet checked |
+| The audit's *authentic*, and its working out of links | A link may answer a choice, and may then lead to a colleague's address. [Rival formats](bugs/rival_formats_are_unmarked.md) are settled so, and every storm failed without it. | Another engineer agreed that the old test was wrong, but found that the first change let one choice excuse any number of links. As they asked, each is now set against one choice, and a doctored record shows it. |
+| The audit's *exhibits* | Someone whose [readmission is stranded](bugs/readmission_lost_with_its_authors_disk.md) must be able to fetch, where they must not, since serving [goes by the access roster](../docs/PROTOCOL.md#permissions-never-wait). | Another engineer agreed that the old test was wrong and that nothing had leaked, but found that the first change took the peers' word for it. As they asked, the record must now have the lost grant or contest, and a doctored record shows it. |

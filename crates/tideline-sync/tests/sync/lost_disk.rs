@@ -172,6 +172,27 @@ fn nobody_is_stranded_by_a_lost_removal_that_needs_work_which_was_lost_with_it()
     Ok(())
 }
 
+/// A grant to someone who was removed goes ahead as a notice too, but nothing is sent with it.
+#[test]
+#[should_panic(expected = "dee is neither out nor back")] // Known bug.
+fn nobody_is_stranded_by_a_lost_readmission() {
+    let play = || -> Result<bool> {
+        let mut office =
+            Office::with(&[("cy", Role::Admin), ("bob", Role::Editor), ("dee", Role::Editor)])?;
+        office.remove("cy", "dee")?;
+        office.sync("cy", "bob")?;
+        office.type_keys("cy", 'a', 300_000)?;
+        office.grant("cy", "dee", Role::Admin)?;
+        let link = Link { bytes_per_ms: 3, ..Link::OFFICE };
+        office.fleet.connect(key("bob"), key("cy"), Opening::Requested, link)?;
+        office.fleet.run(1500)?;
+        office.fleet.stop(key("cy"));
+        office.fleet.run(10_000)?;
+        Ok(is_settled(&office))
+    };
+    assert!(play().expect("the story could not be played"), "dee is neither out nor back");
+}
+
 /// The grant of an admin links all of its author's work, and so does whatever follows it.
 #[test]
 #[should_panic(expected = "dee is neither in nor out")] // Known bug.

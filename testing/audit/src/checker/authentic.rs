@@ -18,7 +18,7 @@ pub fn check(evidence: &Evidence, graph: &Graph) -> Verdict {
     // How often each person asked to insert each text, and to delete each number of characters.
     let mut insertions = HashMap::<(&str, String), i64>::new();
     let mut deletions = HashMap::<(&str, usize), i64>::new();
-    let mut writers = HashSet::new();
+    let (mut writers, mut addresses) = (HashSet::new(), HashSet::new());
     // The content of an edit that lists a file or settles a collision cannot be worked out. It is
     // known by its acknowledgement, or else set against a request that was never answered.
     let is_opaque = |request: &Request| matches!(request, Request::Attach(_) | Request::Choose(_));
@@ -36,6 +36,10 @@ pub fn check(evidence: &Evidence, graph: &Graph) -> Verdict {
                     }
                     Request::Delete(_) => *deletions.entry((peer, 1)).or_default() += 1,
                     Request::Cut(_, count) => *deletions.entry((peer, *count)).or_default() += 1,
+                    Request::Link(.., address) => {
+                        addresses.insert((peer, address));
+                        continue;
+                    }
                     Request::Choose(_) => {}
                     _ => continue,
                 }
@@ -71,8 +75,12 @@ pub fn check(evidence: &Evidence, graph: &Graph) -> Verdict {
             Some(Content::Delete(_, count)) => {
                 take_one(deletions.entry((by, *count as usize)).or_default())
             }
-            // A link is worked out only from an address that its author asked for, or may have chosen.
-            Some(Content::Link(_)) => true,
+            Some(Content::Link(link)) if addresses.contains(&(by, &link.address)) => true,
+            // Only a choice between rival links signs a colleague's address, and it does so once.
+            Some(Content::Link(_)) => {
+                with_its_records(evidence, edit).any(|it| opaque.contains(&it.id))
+                    || take_one(unanswered.entry(by).or_default())
+            }
             Some(Content::Note) => writers.contains(by),
             Some(Content::Document) => false,
             None if opaque.contains(&edit.id) || is_early_part(edit) => true,
@@ -81,6 +89,17 @@ pub fn check(evidence: &Evidence, graph: &Graph) -> Verdict {
         verdict.require(was_asked, || format!("its author never asked for {edit:?}"));
     }
     verdict
+}
+
+/// An edit, and the notes that its author signed just before it.
+fn with_its_records<'a>(
+    evidence: &'a Evidence,
+    edit: &'a Operation,
+) -> impl Iterator<Item = &'a Operation> {
+    std::iter::successors(Some(edit), |later| {
+        let earlier = *evidence.operations.get(short(later.prev.as_ref()?))?;
+        (evidence.content(earlier) == Some(&Content::Note)).then_some(earlier)
+    })
 }
 
 fn take_one(left: &mut i64) -> bool {

@@ -86,7 +86,7 @@ fn check_lists(
 }
 
 /// Someone who is removed may be served by another such person who cannot know of it. A notice means
-/// what its operation means, so whoever every member says is served on notice is owed what a member is.
+/// what its operation means, so someone whose readmission survives only as a notice is owed what a member is.
 fn check_fetches(
     calm: &Evidence,
     inventory: &[Entry],
@@ -103,7 +103,7 @@ fn check_fetches(
         let says_so = |it: &&Reading| {
             it.access.members.contains_key(asker) && it.alerts("served_on_notice", asker)
         };
-        !readings.is_empty() && readings.iter().all(says_so)
+        !readings.is_empty() && readings.iter().all(says_so) && has_lost_readmission(calm, asker)
     };
     let (mut was_passed_on, mut was_withheld) = (false, false);
     for entry in inventory {
@@ -134,4 +134,15 @@ fn check_fetches(
     }
     verdict.needs("a member who asked for a file that only others had", was_passed_on);
     verdict.needs("someone removed who asked for a file that a member had", was_withheld);
+}
+
+/// Whether a grant to this person, or a contest of theirs, was acknowledged and is in nobody's log in the end.
+fn has_lost_readmission(calm: &Evidence, person: &str) -> bool {
+    let held = calm.final_history().operations;
+    let mut readmissions = calm.entries.iter().filter_map(|entry| match &entry.event {
+        Event::Signed(Request::Grant(who, _), id) if who == person => Some(id),
+        Event::Signed(Request::Contest, id) if entry.peer == person => Some(id),
+        _ => None,
+    });
+    readmissions.any(|id| held.iter().all(|it| short(&it.id) != short(id)))
 }

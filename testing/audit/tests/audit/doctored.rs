@@ -672,6 +672,58 @@ fn a_file_that_is_denied_to_a_member_or_given_to_the_removed_is_caught() {
 }
 
 #[test]
+fn a_file_that_is_given_on_a_notice_which_nobody_signed_is_caught() {
+    let fetch = |was_signed: bool| {
+        breaches(Promise::Exhibits, |stage| {
+            let (holder, members) = (attach(stage), stage.last().1.roster.members.clone());
+            let mut peers = stage.readings().map(|it| it.0.to_owned());
+            let asker = peers.find(|it| !members.contains_key(it)).unwrap();
+            drop(peers);
+            for (_, reading) in stage.readings() {
+                reading.access.members.insert(asker.clone(), Role::Editor);
+                reading.status.alerts.push(alert("served_on_notice", &asker));
+            }
+            if was_signed {
+                let grant = Request::Grant(asker.clone(), Role::Editor);
+                stage.add(&holder, Event::Signed(grant, "f".repeat(64)));
+            }
+            // Only this fetch is judged, and not those that were refused before the lie.
+            stage.0.retain(|it| !matches!(it.event, Event::Fetched(..)));
+            stage.add(&holder, opened(Ok("true")));
+            stage.add(&asker, Event::Fetched("deed".into(), Ok(())));
+        })
+    };
+    assert_eq!([fetch(true), fetch(false)], [0, 1]);
+}
+
+#[test]
+fn a_link_to_a_colleagues_address_that_answers_no_choice_is_caught() {
+    let borrow = |is_answer: bool| {
+        breaches(Promise::Authentic, |stage| {
+            stage.0.retain(|it| !matches!(it.event, Event::Unanswered(_)));
+            let mut signed = stage.0.iter().filter_map(|entry| match &entry.event {
+                Event::Signed(Request::Link(..), id) => Some((entry.peer.clone(), id.clone())),
+                _ => None,
+            });
+            let (author, id) = signed.next().unwrap();
+            let colleague = stage.readings().map(|it| it.0).find(|it| *it != author);
+            let colleague = colleague.unwrap().to_owned();
+            for entry in stage.0.iter_mut().filter(|it| it.peer == author) {
+                if matches!(entry.event, Event::Asked(Request::Link(..))) {
+                    entry.peer.clone_from(&colleague);
+                }
+            }
+            let choice = Request::Choose("rivals".into());
+            stage.add(&author, Event::Asked(choice.clone()));
+            if is_answer {
+                stage.add(&author, Event::Signed(choice, id));
+            }
+        })
+    };
+    assert_eq!(borrow(false), borrow(true) + 1);
+}
+
+#[test]
 fn an_unexplained_edit_that_answers_no_attaching_is_caught() {
     let unexplained = |stage: &mut Stage| {
         stage.0.retain(|it| !matches!(it.event, Event::Unanswered(_)));
