@@ -261,3 +261,6 @@ Another engineer ran three fresh storms of full size, once each: 12301, 12302, a
 Reading found no honest choice that the audit would still refuse: a collision's id covers its addresses, so each was asked for before the choice was. A storm can still break *convergence* as 12201 did.
 The correction is [not quite as strict](changed-tests.md#changed-after-c08352a6), which was also found by reading. Record 12202 still passes with the request and answer of a choice between links taken out,
 but that link was not shown to have a colleague's address.
+
+Twenty storms of CI's size were then run to see how often they fail by chance, and none did. One of CI's own had broken *exhibits*, by [a stranded readmission](bugs/readmission_lost_with_its_authors_disk.md).
+After [both changes to the audit](changed-tests.md#changed-after-c08352a6), the records that had been kept were judged again, and only the breach of seed 12201 remains.
