@@ -1,7 +1,7 @@
 """When 200 busy peers share four cores, a laptop that returns can take minutes to catch up.
 
-Cause: the peak uses over nine cores of twelve, and four do not recover from it (docs/SCALE.md, "Since the fixes").
-Fix: less work for each delivery. It has not been shown that nothing structural remains.
+Cause: the peak uses over nine cores of twelve, and four fall behind (docs/SCALE.md, "Since the fixes").
+Fix: less work for each delivery. A profile shows no one cause.
 Needs: a quiet machine, 16 GB of memory, a quarter of an hour
 
 Fails with: to catch up
