@@ -26,6 +26,13 @@ struct Run {
     output: String,
 }
 
+impl Run {
+    /// A run that hung vouched for nobody, so it is no reason to keep everyone waiting afterwards.
+    fn likely_wait(&self) -> Duration {
+        if self.took < LONGEST_RUN { 2 * self.took } else { Duration::ZERO }
+    }
+}
+
 /// What `lsof` says of the connections at a port, as of some time after `asked`. It leaves out those of
 /// other users, unless root asks.
 pub(crate) fn list(port: u16, asked: Instant) -> String {
@@ -43,7 +50,7 @@ pub(crate) fn list(port: u16, asked: Instant) -> String {
 
 /// How long an asking is likely to take: the rest of a run that has begun, and then its own.
 pub(crate) fn likely_wait() -> Duration {
-    last_run().map(|it| 2 * it.took).unwrap_or_default()
+    last_run().map(|it| it.likely_wait()).unwrap_or_default()
 }
 
 fn last_run() -> Option<Run> {
@@ -73,5 +80,12 @@ mod tests {
         let hanging = ["-c", "echo u0; exec sleep 600"];
         assert_eq!(output_of("sh", &hanging, Duration::from_millis(50)).unwrap(), "");
         assert!(output_of("/no/such/program", &[], LONGEST_RUN).is_err());
+    }
+
+    #[test]
+    fn nobody_is_kept_waiting_for_a_run_like_one_that_hung() {
+        let run = |took| Run { port: 1, began: Instant::now(), took, output: String::new() };
+        assert_eq!(run(Duration::from_secs(1)).likely_wait(), Duration::from_secs(2));
+        assert_eq!(run(LONGEST_RUN).likely_wait(), Duration::ZERO);
     }
 }
