@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `a_home_whose_editor_was_only_ever_at_any_free_port_starts_without_one`. The same steps failed by hand before the fix.
+
+**Attack.** Homes of this build and of three earlier ones were started in turn at port 0, at a fixed port and with none, with a browser let in each time. All start, but for one that `5d596bdb` or `f388a7ea` served only at port 0. It cannot be told from one whose record is lost, so it asks for `--api`, and opens with that.

@@ -9,3 +9,5 @@
 **Cost.** The marks still do not leave, so such text must be checked in the other program. A document that has marks is compared twice by an import.
 
 **Test.** "says where it leaves out" and "words that are dragged", in `web/tests/shown.test.ts`, which failed before the fix, and `an_exported_file_that_is_edited_beside_a_mark_of_direction_does_not_delete_it`, whose case failed by hand.
+
+**Attack.** A text with marks at both ends, on a line of their own, around -500 and after an emoji was exported. It was imported seven times, with words added and changed, with other line endings, and emptied. The words were always those of the file, and only the mark of a changed word went. Nothing was found.

@@ -9,3 +9,5 @@
 **Cost.** A little more typing is stranded after a restore.
 
 **Test.** "its clause's twin", in `web/tests/stranded.test.ts`, which failed before the fix.
+
+**Attack.** A home was restored under typing in a unique sentence, in one of two that begin alike, in a repeated row, and under a deletion. Each was saved in its place or shown as unsaved. An edit that only formats [was lost](unsaved_striking_is_lost_in_a_restore.md).

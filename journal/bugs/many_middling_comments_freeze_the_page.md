@@ -9,3 +9,5 @@
 **Cost.** The scroll bar moves a little as remarks come into sight.
 
 **Test.** "comments that are out of sight", in `web/tests/shown.test.ts`, which failed before the fix.
+
+**Attack.** The replies were made threads, and searched for. [Both still froze the page](search_draws_every_comment.md). A remark that was copied into the text was also said to be hidden by its new style, which is mended.

@@ -9,3 +9,5 @@
 **Cost.** Comments and names that are written in the editor have no marks. Undo in the box may not go back past such a paste.
 
 **Test.** "pasted into a box", in `web/tests/shown.test.ts`, which failed before the fix.
+
+**Attack.** An overridden 009 and a Persian word were put in the middle of a comment. The marks went, the non-joiner stayed, typing went on at the right place, and the kept draft matched the box. Nothing was found.

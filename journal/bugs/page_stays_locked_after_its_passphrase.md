@@ -9,3 +9,5 @@
 **Cost.** One more request, and at times 0.4 s.
 
 **Test.** "the page does not stay locked if the peer is slow to open the home", in `web/tests/sealing.test.ts`, which was seen to fail.
+
+**Attack.** A sealed peer was killed under typing and started again. It was unlocked from a second window, and in another run from the same one after a reload. The typing was saved once each time. Nothing was found.

@@ -9,3 +9,5 @@
 **Cost.** More notices, as for text over a picture. Chromium's copies of nine ordinary pages and LibreOffice's HTML gave none. No page is laid out, so words that a neighbour merely overlaps, as by a small negative margin, come in like any others. They are the words that the browser's own copy gives, unchanged.
 
 **Test.** "a pasted style that is not known to leave words legible", in `web/tests/foreign-conversion.test.ts`, which failed before the fix.
+
+**Attack.** Some sixty pastes were made by hand, and eight copied by Chromium. Styles that pass as harmless [changed figures and columns](pasted_layout_changes_figures.md). A comment that was copied from this editor drew a needless notice, as did any colour in `hsl`, and both are mended. So does a whole dark page, whose background the browser does not copy.

@@ -223,3 +223,18 @@ test("a mark of direction that is pasted into a box is not obeyed there", async 
   await page.keyboard.insertText(" now");
   await expect(box).toHaveValue("Pay 009 now.");
 });
+
+test("a search draws only so many of the comments that it finds, and says so", async ({
+  office,
+}) => {
+  const [ann] = await office.found("Text.");
+  const [{ id: document }] = await office.ask(ann, "documents");
+  const comment = { document, operations: 1e9, from: 0, to: 4, text: "Rent" };
+  for (let round = 0; round < 10; round++)
+    await Promise.all(Array.from({ length: 21 }, () => office.ask(ann, "comments", { comment })));
+  const page = await office.open(ann);
+  await visit(page, "Search");
+  await page.getByLabel("Search the dossier").fill("rent");
+  await expect(page.getByText("The first 200 results")).toBeVisible();
+  await expect(page.locator(".hits li")).toHaveCount(200);
+});

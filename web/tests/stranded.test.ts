@@ -6,6 +6,7 @@ import { ChangeSet } from "@codemirror/state";
 import { Formatting } from "../src/format/formatting";
 import { editOf, passagesOf, relocate } from "../src/text/passages";
 import { textOf } from "../src/text/units";
+import { saved } from "./support/formatted";
 import { DOCUMENT, press, sheet, shown, test, truth } from "./support/office";
 
 const banner = (page: Page) => page.getByRole("region", { name: "Typing that is not saved" });
@@ -226,4 +227,26 @@ test("typing is not saved in its clause's twin, though each home has deleted ano
   await page.goto(address);
   await expect(banner(page).getByRole("blockquote")).toHaveText("Pays 4005");
   expect(await office.text(ann)).toBe("Ann:\nPays 400\nBen:");
+});
+
+test("the striking of a word that waits to be saved outlives a restore, or is shown", async ({
+  office,
+}) => {
+  const [ann] = await office.found("We will not");
+  const page = await office.open(ann);
+  await ann.kill();
+  cpSync(ann.home, `${ann.home}-backup`, { recursive: true });
+  await ann.up();
+  await office.insert(ann, 0, "Rent is never due\n");
+  await expect.poll(() => shown(page)).toContain("Rent");
+
+  await ann.kill();
+  for (const end of [["Control+End"], ["Control+Home", "End"]])
+    for (const key of [...end, "Control+Shift+ArrowLeft", "Control+Shift+x"])
+      await page.keyboard.press(key);
+  rmSync(ann.home, { recursive: true });
+  cpSync(`${ann.home}-backup`, ann.home, { recursive: true });
+  await ann.up();
+  await expect.poll(() => saved(office, ann)).toEqual(["We will <strike>not</>"]);
+  await expect(banner(page).getByRole("blockquote")).toContainText("Rent is never due");
 });

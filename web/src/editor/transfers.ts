@@ -1,7 +1,7 @@
 // Copying, pasting and dropping. Plain text goes in exactly as it is, and HTML brings its formatting.
 // Whatever a document cannot hold must leave it as it was.
 
-import type { EditorState, Extension, TransactionSpec } from "@codemirror/state";
+import type { Extension } from "@codemirror/state";
 import { EditorView } from "@codemirror/view";
 import { addExhibits } from "../exhibits/Attaching";
 import { typeOf } from "../exhibits/files";
@@ -9,14 +9,15 @@ import { attachPicture, isPicture } from "../exhibits/pictures";
 import { toHtml } from "../export/html";
 import { describeMarksLeftOut } from "../export/marks";
 import { paragraphsOf } from "../export/paragraphs";
-import { ATTRIBUTES, type RichText, shiftSpans, type Span } from "../format/formatting";
+import { type RichText, shiftSpans, type Span } from "../format/formatting";
 import { readDocuments } from "../import/files";
 import { fromHtml } from "../import/html";
 import { describeLosses } from "../import/losses";
 import type { Dossier } from "../peer/dossier";
 import { withoutMarks } from "../text/direction";
+import { insertion, wouldSplitRow } from "./insertion";
 import { insertPicture } from "./pictures";
-import { formattingOf, styleOf, styleSpan, wantFormats } from "./state";
+import { formattingOf, wantFormats } from "./state";
 
 /** Puts a selection that has formatting on the clipboard as HTML too. CodeMirror sees to any other. */
 export function copying(dossier: Dossier): Extension {
@@ -47,31 +48,49 @@ function copy({ clipboardData: data, type }: ClipboardEvent, view: EditorView): 
 
 export function transfers(dossier: Dossier): Extension {
   return [
-    EditorView.clipboardInputFilter.of((text) => text.replace(/\r\n?/g, "\n")),
+    EditorView.clipboardInputFilter.of(withLineFeeds),
     EditorView.domEventHandlers({
       paste({ clipboardData: data }, view) {
         if (!data || view.state.readOnly) return false;
         const rich = fromHtml(data.getData("text/html"));
-        if (rich.text && rich.losses.length)
-          tell(dossier, `The text was pasted. ${describeLosses(rich.losses)}`);
-        const hasText = !!(data.getData("text/plain") || data.getData("text/uri-list"));
-        if (rich.spans.length || rich.addsCharacters || (rich.text && !hasText)) {
-          const { from, to } = view.state.selection.main;
-          view.dispatch({ ...insertion(view.state, from, to, rich), userEvent: "input.paste" });
-          return true;
-        }
+        const [plain, { from, to }] = [plainTextOf(data), view.state.selection.main];
+        const hasText = !!plain.text;
+        const isRich = rich.spans.length || rich.addsCharacters || (rich.text && !hasText);
+        const isOurs = isRich || wouldSplitRow(view.state, from, to, plain.text);
+        const cautions = [
+          ...(isOurs ? insert(view, from, to, isRich ? rich : plain, "input.paste") : []),
+          ...(rich.text ? describeLosses(rich.losses) : []),
+        ];
+        if (cautions.length) tell(dossier, `The text was pasted. ${cautions.join(" ")}`);
+        if (isOurs) return true;
         // Left to itself, CodeMirror would replace the selection with the empty text of a file.
         if (!hasText && data.types.length) addPictures(view, dossier, [...data.files]);
         return !hasText;
       },
       drop(event, view) {
         const [files, { x, y }] = [[...(event.dataTransfer?.files ?? [])], event];
-        if (!files.length) return moveSelection(view, event);
+        if (!files.length) return dropText(view, dossier, event);
         insertFiles(view, dossier, files, { x, y }).catch(({ message }) => tell(dossier, message));
         return true;
       },
     }),
   ];
+}
+
+function withLineFeeds(text: string): string {
+  return text.replace(/\r\n?/g, "\n");
+}
+
+function plainTextOf(data: DataTransfer | null): RichText {
+  const text = data?.getData("text/plain") || data?.getData("text/uri-list") || "";
+  return { text: withLineFeeds(text), spans: [] };
+}
+
+/** Returns what the user should be told of how the text went in. */
+function insert(view: EditorView, from: number, to: number, rich: RichText, userEvent: string) {
+  const { spec, cautions } = insertion(view.state, from, to, rich);
+  view.dispatch({ ...spec, userEvent });
+  return cautions;
 }
 
 function tell(dossier: Dossier, message: string) {
@@ -97,52 +116,19 @@ export async function addPictures(view: EditorView, dossier: Dossier, files: Fil
   }
 }
 
-/** Puts formatted text in place of a range. */
-function insertion(state: EditorState, from: number, to: number, rich: RichText): TransactionSpec {
-  const [line, last] = [state.doc.lineAt(from), state.doc.lineAt(to)];
-  const { text, spans } = setApart(rich, from > line.from, to < last.to);
-  const end = from + text.length;
-  const cleared = ATTRIBUTES.map((attribute): Span => ({
-    attribute,
-    from: from + 1,
-    to: end + 1,
-    value: "",
-  }));
-  // The first paragraph brings its style only to the start of a line.
-  const own = shiftSpans(spans, from).filter((span) => span.from > from || from === line.from);
-  const wanted = [...cleared, ...own];
-  // Whatever followed on the line keeps its style.
-  const lastStart = from + text.lastIndexOf("\n") + 1;
-  if (text && to < last.to && (lastStart > from || from === line.from))
-    wanted.push(styleSpan(lastStart, styleOf(state, last)));
-  return {
-    changes: { from, to, insert: text },
-    selection: { anchor: end },
-    effects: wantFormats.of(wanted),
-    scrollIntoView: true,
-  };
-}
-
-/** An item, a row, a footnote or a picture that ran into the words beside it would cease to be one. */
-function setApart({ text, spans }: RichText, hasBefore: boolean, hasAfter: boolean): RichText {
-  const needsOwnLine = (start: number) =>
-    spans.some(
-      ({ attribute, from, value }) =>
-        attribute === "paragraph" && from === start && /^(number|row|note|picture)/.test(value),
-    );
-  const before = hasBefore && needsOwnLine(0) ? "\n" : "";
-  const after = hasAfter && needsOwnLine(text.lastIndexOf("\n") + 1) ? "\n" : "";
-  return { text: before + text + after, spans: shiftSpans(spans, before.length) };
-}
-
-/** Text that is dragged within the document keeps its formatting. */
-function moveSelection(view: EditorView, event: DragEvent): boolean {
+/** Text that is dragged within the document keeps its formatting. CodeMirror sees to any other. */
+function dropText(view: EditorView, dossier: Dossier, event: DragEvent): boolean {
   const { state } = view;
   const [{ from, to }, at] = [state.selection.main, view.posAtCoords(event, false)];
   const text = state.sliceDoc(from, to);
   const isSelection = event.dataTransfer?.getData("text/plain") === withoutMarks(text);
-  if (state.readOnly || !text || !isSelection) return false;
-  if (at >= from && at <= to) return true;
+  if (state.readOnly) return false;
+  if (text && isSelection && at >= from && at <= to) return true;
+  if (wouldSplitRow(state, at, at, plainTextOf(event.dataTransfer).text)) {
+    tell(dossier, "Nothing was dropped, since it would have split a row. Paste it instead.");
+    return true;
+  }
+  if (!text || !isSelection) return false;
   const isCopy = event.ctrlKey || event.altKey;
   const changes = state.changes([{ from: at, insert: text }, isCopy ? [] : { from, to }]);
   const anchor = changes.mapPos(at, -1);
@@ -180,8 +166,8 @@ async function insertFiles(
     [start, spans] = [start + file.text.length + 1, spans.concat(shiftSpans(file.spans, start))];
   // Colleagues may have typed meanwhile, so only now is the point turned into a position.
   const [at, text] = [view.posAtCoords(point, false), read.map(({ text }) => text).join("\n")];
-  view.dispatch({ ...insertion(view.state, at, at, { text, spans }), userEvent: "input.drop" });
+  const placed = insert(view, at, at, { text, spans }, "input.drop");
   view.focus();
-  const cautions = read.flatMap(({ cautions }) => cautions);
+  const cautions = [...read.flatMap(({ cautions }) => cautions), ...placed];
   if (cautions.length) tell(dossier, cautions.join(" "));
 }

@@ -45,6 +45,8 @@ export class Builder {
   private hasLineEnded = false;
   /** Whether something that is not text has come since the last text. */
   private isParted = false;
+  /** Whether something may have set the last text off from the next. */
+  private mayBeParted = false;
   private changes = 0;
 
   /** Grows whenever text is added or a paragraph is begun. */
@@ -62,9 +64,9 @@ export class Builder {
     return this.latestText.trim().toWellFormed();
   }
 
-  /** Records that something is not carried over at this place. */
-  omit(what: string) {
-    this.losses.push({ what, after: this.place });
+  /** Records that something is not carried over at this place, or an earlier one. */
+  omit(what: string, after = this.place) {
+    this.losses.push({ what, after });
   }
 
   /** Has the next text begin a paragraph. A cell holds one line, so there this is only a space. */
@@ -76,6 +78,11 @@ export class Builder {
   /** Keeps a digit before this place from running into one after it. */
   partFigures() {
     this.isParted = true;
+  }
+
+  /** Has it reported if a digit before this place runs into one after it. */
+  doubtFigures() {
+    this.mayBeParted = true;
   }
 
   /** Ends the line, even if it is empty. */
@@ -163,10 +170,13 @@ export class Builder {
     this.beginParagraph();
     if (this.hasLineEnded && !this.isAtStart && /\d$/.test(this.place) && /^\s*\d/.test(text))
       this.omit("a line's end between two figures");
-    if (this.isParted && !this.space && /\d$/.test(this.latestText) && /^\d/.test(text))
-      [this.space, this.hasPartedFigures] = [{}, true];
+    const joinsDigits = !this.space && /^\d/.test(text) && /\d$/.test(this.latestText);
+    if (joinsDigits && this.isParted) [this.space, this.hasPartedFigures] = [{}, true];
+    else if (joinsDigits && this.mayBeParted)
+      this.omit("a style that may have raised the next digits, or set them apart");
     if (this.space && !this.isAtStart) this.append(" ", this.space);
-    [this.space, this.isAtStart, this.isParted] = [undefined, false, false];
+    this.space = undefined;
+    this.isAtStart = this.isParted = this.mayBeParted = false;
     this.hasLineEnded &&= !text.trim();
     this.append(text, values);
   }

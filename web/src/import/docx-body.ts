@@ -60,7 +60,9 @@ interface Context {
   paragraph: Element;
   /** The innermost table. */
   table?: Element;
-  /** How many columns the first row of that table covers. */
+  /** The cell of that table. */
+  cell?: Element;
+  /** How many columns the widest row of that table covers. */
   width?: number;
   /** How far the paragraph as a whole is moved up from its line, in half-points. */
   baseline?: number;
@@ -82,6 +84,8 @@ export class BodyReader {
   private readonly notes = new Map<string, string>();
   /** What joins the next paragraph: a dropped capital, or one whose end a tracked change has deleted. */
   private carried: Element[] = [];
+  /** The last of the paragraphs whose words are carried. */
+  private carrier = NOTHING;
   /** Text boxes, which are read after the paragraph that they are tied to. */
   private boxes: Element[] = [];
   /** Whether a space here only parts a note's text from its number. */
@@ -117,8 +121,10 @@ export class BodyReader {
     this.endJoining(context);
   }
 
-  /** Words that were waiting to join the next paragraph stand alone if there is none. */
+  /** Words that were waiting to join the next paragraph keep their own, and its number, if there is none. */
   private endJoining(context: Context) {
+    const hasWords = this.carried.some((it) => !SILENT.has(it.name) && it.find("w:t").length);
+    if (hasWords) this.writeParagraph(this.carrier, this.carried.splice(0), context);
     this.builder.breakParagraph(context.style);
     for (const element of this.carried.splice(0)) this.read(element, context);
   }
@@ -206,14 +212,17 @@ export class BodyReader {
 
   private readParagraph(paragraph: Element, outer: Context) {
     const mark = paragraph.child("w:pPr")?.child("w:rPr");
-    if (mark?.child("w:del") || mark?.child("w:moveFrom"))
-      return void this.carried.push(...paragraph.children);
-    if (
-      /drop|margin/.test(
-        paragraph.child("w:pPr")?.child("w:framePr")?.attributes["w:dropCap"] ?? "",
-      )
-    )
-      return void this.carried.push(...paragraph.children.map(onTheLine));
+    const frame = paragraph.child("w:pPr")?.child("w:framePr");
+    const { children } = paragraph;
+    this.carrier = paragraph;
+    if (mark?.child("w:del") || mark?.child("w:moveFrom")) this.carried.push(...children);
+    else if (/drop|margin/.test(frame?.attributes["w:dropCap"] ?? ""))
+      this.carried.push(...children.map(onTheLine));
+    else this.writeParagraph(paragraph, [...this.carried.splice(0), ...children], outer);
+  }
+
+  private writeParagraph(paragraph: Element, content: Element[], outer: Context) {
+    const mark = paragraph.child("w:pPr")?.child("w:rPr");
     const style = outer.style.kind === "note" ? outer.style : this.styles.kindOf(paragraph);
     const setting = { paragraph, table: outer.table };
     const looks = paragraph.find("w:r").map((run) => this.styles.look(run.child("w:rPr"), setting));
@@ -226,8 +235,7 @@ export class BodyReader {
     const label = !isSectionBreak && this.labeller.next(paragraph, builder);
     if (label && isShown) builder.beginItem(label);
     const openedAt = builder.progress;
-    for (const element of [...this.carried.splice(0), ...paragraph.children])
-      this.read(element, context);
+    for (const element of content) this.read(element, context);
     if (isShown && openedAt === builder.progress) builder.beginParagraph();
     for (const box of this.boxes.splice(0)) this.readBlocks(box, outer);
   }
@@ -251,7 +259,8 @@ export class BodyReader {
       this.builder.beginCell(row.column);
       row.column += spanOf(cell);
     }
-    if (properties.value("w:gridSpan") || properties.value("w:vMerge") === "restart")
+    const merges = properties.child("w:gridSpan") ?? properties.child("w:hMerge");
+    if (merges || properties.value("w:vMerge") === "restart")
       this.builder.omit("the merging of cells");
     // A cell that the one above covers holds an empty paragraph, which may be a copy of a numbered one.
     const isCovered = properties.child("w:vMerge") && properties.value("w:vMerge") !== "restart";
@@ -260,7 +269,7 @@ export class BodyReader {
     } else if (!properties.child("w:cellDel")) {
       if (isCovered && cell.find("w:t").length)
         this.builder.omit("the hiding of a cell by the one above it");
-      this.readBlocks(cell, context);
+      this.readBlocks(cell, { ...context, cell });
     }
   }
 
@@ -308,6 +317,8 @@ export class BodyReader {
       " ",
     );
     this.isAtNoteStart = false;
+    if (look?.isIllegible && text.trim())
+      this.builder.omit("a colour or a size that may have hidden the next words");
     if (look?.isInCapitals && text !== text.toUpperCase())
       this.builder.omit("the showing of some text in capitals");
     const values = { ...look?.values, link: link ?? this.fields.link };
@@ -330,7 +341,9 @@ function onTheLine(run: Element): Element {
 }
 
 function widthOf(table: Element): number {
-  return (table.child("w:tr")?.all("w:tc") ?? []).reduce((sum, cell) => sum + spanOf(cell), 0);
+  const rows = table.find("w:tr").filter((row) => !row.child("w:trPr")?.child("w:del"));
+  const width = (row: Element) => row.find("w:tc").reduce((sum, cell) => sum + spanOf(cell), 0);
+  return rows.reduce((most, row) => Math.max(most, width(row)), 0);
 }
 
 function spanOf(cell: Element): number {

@@ -18,6 +18,8 @@ interface Level {
   isLegal: boolean;
   /** Whether its paragraphs are counted and show nothing for it. */
   isHidden: boolean;
+  /** Whether it shows (a) as (A). */
+  isInCapitals: boolean;
   /** It starts again after a paragraph whose depth is less than this. */
   restartsAbove: number;
   /** The id of the style whose paragraphs are at this level. */
@@ -86,7 +88,8 @@ export class Labeller {
       if (spelt === undefined) builder.omit(`the “${format}” numerals of a list`);
       return spelt ?? String(number);
     });
-    return text.trim() ? { depth, text: text.replace(/\s+/g, " ").trim() } : undefined;
+    const shown = (level.isInCapitals ? text.toUpperCase() : text).replace(/\s+/g, " ").trim();
+    return shown ? { depth, text: shown } : undefined;
   }
 }
 
@@ -119,6 +122,7 @@ function levelsOf(definition: Element, list: Element): Omit<List, "counts"> {
       format: format.attributes["w:format"] ?? format.value() ?? "decimal",
       pattern: inFont(pattern, font).replace(/\s+/g, " "),
       isHidden: !!look?.flag("w:vanish"),
+      isInCapitals: !!look?.flag("w:caps"),
       isLegal: !!level.flag("w:isLgl"),
       restartsAbove: Number(level.value("w:lvlRestart") ?? depth),
       style: level.value("w:pStyle"),

@@ -4,6 +4,7 @@ import { ON } from "../format/formatting";
 import { PLAIN, type Style } from "../format/styles";
 import type { Values } from "./builder";
 import { type Element, NOTHING } from "./docx-xml";
+import { isLegible, lookOf } from "./html-legibility";
 import type { Script } from "./scripts";
 
 /** Styles can be based on each other in a ring. */
@@ -15,6 +16,8 @@ const QUOTES = ["quote", "intense quote", "quotations", "block text"];
 export interface Look {
   values: Values;
   isHidden: boolean;
+  /** Whether its colour or its size may keep it from being read. */
+  isIllegible: boolean;
   isInCapitals: boolean;
   script?: Script;
   /** How far it is moved up from the line, in half-points. */
@@ -26,6 +29,7 @@ export interface Look {
 interface Setting {
   paragraph: Element;
   table?: Element;
+  cell?: Element;
 }
 
 export class Styles {
@@ -77,7 +81,7 @@ export class Styles {
   }
 
   /** The look of a run, or of the mark that ends a paragraph, given its own properties. */
-  look(own: Element = NOTHING, { paragraph, table }: Setting): Look {
+  look(own: Element = NOTHING, { paragraph, table, cell }: Setting): Look {
     const propertiesOf = (chain: Element[]) => chain.flatMap((it) => it.child("w:rPr") ?? []);
     const inner = propertiesOf(this.chain(own.value("w:rStyle")));
     const outer = [
@@ -100,7 +104,18 @@ export class Styles {
     const fonts = [own, ...inner, ...outer].map(
       (it) => (it.child("w:rFonts") ?? NOTHING).attributes,
     );
+    const [ink, marker, size] = ["w:color", "w:highlight", "w:sz"].map((it) =>
+      nearest(it).value(it),
+    );
+    const shaded = [
+      nearest("w:shd"),
+      ...[paragraph, ...this.ofParagraph(paragraph)].map((it) => it.child("w:pPr")),
+      cell?.child("w:tcPr"),
+      table?.child("w:tblPr"),
+    ];
+    const fill = shaded.map((it) => it?.child("w:shd")?.attributes["w:fill"]).find(isColour);
     return {
+      isIllegible: isIllegible(ink, marker, fill, size),
       values: Object.fromEntries(
         Object.entries(emphases).map(([name, is]) => [name, is ? ON : ""]),
       ),
@@ -111,6 +126,18 @@ export class Styles {
       font: fonts.find((it) => it["w:ascii"] ?? it["w:asciiTheme"])?.["w:ascii"],
     };
   }
+}
+
+function isColour(written = ""): boolean {
+  return /^[\da-f]{6}$/i.test(written);
+}
+
+/** A run is judged as a paste is. Ink of no colour stands out from any fill, but not from a black marker. */
+function isIllegible(ink?: string, marker?: string, fill = "ffffff", halfPoints = "22"): boolean {
+  const paper = marker === "black" ? "000000" : isColour(ink) ? fill : "ffffff";
+  const points = parseFloat(halfPoints) / (halfPoints.endsWith("pt") ? 1 : 2);
+  const css = `color:#${isColour(ink) ? ink : "000000"};background:#${paper};font-size:${points}pt`;
+  return !isLegible(lookOf(css.toLowerCase()));
 }
 
 /** Whether a run reads as raised or lowered, in a paragraph that is itself moved up so far. */

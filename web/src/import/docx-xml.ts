@@ -97,10 +97,17 @@ function usualName(name: string, prefixes: Map<string, string>): string {
   return usual ? `${usual}:${name.slice(colon + 1)}` : name;
 }
 
-/** Word writes some things twice. The version for older readers has the same words, but not the same numerals. */
+/** Word writes some things twice. The version for older readers is plainer, but may lack its numerals or words. */
 function withoutAlternatives(element: Element): Element[] {
   if (element.name !== "mc:AlternateContent") return [element];
   const [newer, older] = [element.child("mc:Choice"), element.child("mc:Fallback")];
-  const isOlderAsGood = older?.children.length && !newer?.child("w:numFmt");
+  const [shown, spare] = [newer, older].map((it) =>
+    it
+      ?.find("w:t")
+      .map(({ text }) => text)
+      .join(""),
+  );
+  const isOlderAsGood =
+    older?.children.length && !newer?.child("w:numFmt") && (!shown || shown === spare);
   return (isOlderAsGood ? older : newer)?.children ?? [];
 }

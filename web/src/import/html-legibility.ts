@@ -11,6 +11,7 @@ const HARMLESS = new RegExp(
     "border|outline|padding|list-style|(page-)?break-|page$|layout-grid|table-layout|caption-side",
     "overflow|text-overflow|((min|max)-)?(width|height)$|box-sizing|float|clear|position|z-index",
     "flex|grid|align-|justify-|(row-|column-)?gap|cursor|caret|user-|pointer|tap-|touch|scroll|transition",
+    "contain-intrinsic|color-scheme|appearance|isolation",
   ].join("|")})`,
 );
 /** What `html.ts` follows, unless its value is one of those after it. */
@@ -96,6 +97,7 @@ export function mayHide(property: string, value: string): boolean {
   if (NEUTRAL.test(value)) return false;
   if (FOLLOWED.test(property)) return !property.endsWith("color") && UNFOLLOWED.test(value);
   if (property === "opacity") return !(fraction(value) >= LEAST_OPACITY);
+  if (/^flex-(direction|flow)$/.test(property)) return value.includes("reverse");
   if (property === "box-shadow") return value.includes("inset");
   if (property === "letter-spacing") return pixelsIn(value)[0] < LEAST_SPACING_PIXELS;
   if (/^font(-size)?$/.test(property)) return pixelsIn(value)[0] < LEAST_FONT_PIXELS;
@@ -114,7 +116,7 @@ function isClipped(css: string): boolean {
 }
 
 /** The lengths in a value. A share is taken to be of one line's height. */
-function pixelsIn(value: string): number[] {
+export function pixelsIn(value: string): number[] {
   return Array.from(
     value.matchAll(/(?<![\w.-])(-?[\d.]+)([a-z]+|%|(?<=\b0)\b)/g),
     ([, amount, unit]) => Number(amount) * (unit === "%" ? 0.16 : (PIXELS[unit] ?? 1)),
@@ -132,6 +134,7 @@ function lightnessOf(colour: string): number {
   const parts = digits?.map((it) => String(Number(it))) ?? inner.trim().split(/[\s,/]+/);
   if (fraction(parts[3] ?? "1") < LEAST_OPACITY) return NaN;
   if (space.startsWith("okl")) return fraction(parts[0]);
+  if (space === "hsl") return fraction(parts[2] ?? "", 100);
   if (!hex && space !== "rgb") return NaN;
   const [red, green, blue] = parts.map((it) => fraction(it, 255));
   return 0.3 * red + 0.59 * green + 0.11 * blue;

@@ -14,7 +14,8 @@ const TYPES: Record<string, string> = {
 };
 /** The classes of the lists that this editor copies, which count on from (z) as it does. */
 const OWN_CLASS = /^(letters|roman)$/;
-const KEYWORD = /\b(none|disc|circle|square|decimal[\w-]*|(?:lower|upper)-\w+)/;
+/** The words of a `list-style` that do not name its marker. */
+const PLACING = /\b(inside|outside|inherit|initial|unset)\b|url\([^)]*\)/g;
 
 export class List {
   private readonly depth: number;
@@ -29,6 +30,8 @@ export class List {
     this.isOwn =
       OWN_CLASS.test(attributes.class ?? "") && attributes.type === "1ai"[this.depth % 3];
     this.next = count(attributes.start) ?? 1;
+    if (/^\s*-/.test(attributes.start ?? ""))
+      builder.omit("the numbers of a list that starts below 0");
     if ("reversed" in attributes) builder.omit("the backward numbering of a list");
     if (!this.marker && this.depth % 3)
       builder.omit("the digits of an inner list, which is numbered (a) or (i) here");
@@ -42,6 +45,10 @@ export class List {
     if (marker === "none") return;
     if (/^(disc|circle|square)$/.test(marker ?? "")) return { depth };
     const own = itemLabel(depth, number);
+    const display = declared("display", attributes.style ?? "") ?? "list-item";
+    // A browser draws no number for such an item, though a rule that was not copied may have drawn any.
+    if (!display.includes("list-item") && !attributes["data-leveltext"])
+      builder.omit("a style that may have hidden or altered an item's number");
     if (this.isOwn) return { depth, text: own };
     const numeral = marker && spell(number, marker);
     if (marker && !numeral) builder.omit(`the “${marker}” numerals of a list`);
@@ -56,7 +63,9 @@ export class List {
 function markerOf(attributes: Attributes): string | undefined {
   const css = attributes.style ?? "";
   const named = declared("list-style-type", css)?.trim();
-  const shorthand = KEYWORD.exec(declared("list-style", css) ?? "")?.[1];
+  const words = declared("list-style", css)?.replace(PLACING, "").match(/\S+/g);
+  // Beside a marker, "none" says only that there is no picture.
+  const shorthand = words?.find((it) => it !== "none") ?? words?.[0];
   const type = attributes.type ?? "";
   return named ?? shorthand ?? (Object.hasOwn(TYPES, type) ? TYPES[type] : undefined);
 }

@@ -8,6 +8,12 @@ export class Grid {
   private freeFrom: number[] = [];
   private row = 0;
   private column = 0;
+  private firstRowWidth = 0;
+
+  /** A browser copies a table from the cell where the selection began, and does not say which that was. */
+  get mayLackItsStart(): boolean {
+    return this.row === 2 && this.column > this.firstRowWidth && this.firstRowWidth > 0;
+  }
 
   /** No cell reaches beyond the head, body or foot that it is in. */
   beginGroup() {
@@ -15,6 +21,7 @@ export class Grid {
   }
 
   beginRow() {
+    if (this.row === 1) this.firstRowWidth = this.column;
     [this.row, this.column] = [this.row + 1, 0];
   }
 

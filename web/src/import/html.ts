@@ -28,6 +28,7 @@ import {
   noteReferred,
   wordDepth,
 } from "./dialects";
+import { isLaidOutAsTable, isSetApart, maySetApart } from "./html-layout";
 import { BLACK_ON_WHITE, isLegible, type Look, lookOf, mayCover } from "./html-legibility";
 import { List } from "./html-lists";
 import { Sheet } from "./html-sheet";
@@ -38,9 +39,6 @@ import { inFont, isSymbolic, UNKNOWN_SYMBOL } from "./symbols";
 const words = (list: string) => new Set(list.split(" "));
 const UNSEEN = words("head title script style template noscript xml datalist rp");
 const HIDING_CSS = /(^|;)(display:none|mso-hide:all)/;
-/** These set an element off from the words beside it. */
-const PARTING_CSS =
-  /(^|;)(float:(left|right)|position:(absolute|fixed)|(margin|padding)(-left|-right)?:[^;]*[1-9])/;
 /** Word moves text up or down by its offset from the top. Less than this does not read as raised. */
 const SHIFT_POINTS = 2;
 /** What a reader of the page sees and a document cannot hold. */
@@ -75,6 +73,8 @@ interface Context {
   isUnseen?: boolean;
   /** Whether it is unseen only for its style, so that its words are missed. */
   isHidden?: boolean;
+  /** Whether it is a link to or from a footnote, of which only a sign is kept. */
+  isNoteLink?: boolean;
   /** Whether it takes its place, as a cell or an item, and shows no words there. */
   isBlank?: boolean;
   /** Whether the elements just inside it are laid out as boxes, each apart from the next. */
@@ -146,10 +146,12 @@ class Reader {
     if (outer.partsChildren) this.builder.writeCollapsed(" ", {});
     this.wordDepth = wordDepth(css) ?? this.wordDepth;
     this.open(tag, attributes, css, context);
-    if (!context.close && (tag === "button" || PARTING_CSS.test(css))) {
-      context.close = () => this.builder.partFigures();
-      context.close();
-    }
+    if (isLaidOutAsTable(tag, written.role, css))
+      this.builder.omit("the columns in which a style laid out the next words");
+    if (context.close) return;
+    if (tag === "button" || isSetApart(css)) context.close = () => this.builder.partFigures();
+    else if (maySetApart(css)) context.close = () => this.builder.doubtFigures();
+    context.close?.();
   }
 
   onclosetag() {
@@ -162,6 +164,8 @@ class Reader {
       this.context;
     if (sheetMedia !== undefined) this.sheet.add(source, this.hasWords, sheetMedia);
     if (isHidden && source.trim()) this.builder.omit("hidden text");
+    if (this.context.isNoteLink && /\S\s+\S/.test(source.replace(/note\s/i, "")))
+      this.builder.omit("the words of a link to or from a footnote");
     if (isUnseen || isBlank) return;
     this.hasWords ||= !!source.trim();
     if (source.trim() && !isLegible(this.context.look))
@@ -203,9 +207,11 @@ class Reader {
     if (isComment) this.builder.omit("comments");
     // The plain text of a paste has Word's comments too.
     this.addsCharacters ||= isComment;
-    const isMarkup = isComment || UNSEEN.has(tag) || (tag === "a" && isBacklink(attributes));
+    context.isNoteLink = tag === "a" && isBacklink(attributes);
+    const isMarkup = isComment || UNSEEN.has(tag) || context.isNoteLink;
+    const isShut = "hidden" in attributes || (tag === "dialog" && !("open" in attributes));
     const isClipped = this.isFromExcel && tag === "span";
-    context.isHidden = !isMarkup && !isClipped && ("hidden" in attributes || HIDING_CSS.test(css));
+    context.isHidden = !isMarkup && !isClipped && (isShut || HIDING_CSS.test(css));
     context.isUnseen = isMarkup || context.isHidden;
   }
 
@@ -214,7 +220,7 @@ class Reader {
     if (note) {
       if (!attributes["data-note"]) this.linked.set(note, builder.place);
       builder.write(NOTE_SIGN, { note: this.labelOf(note) });
-      context.isUnseen = true;
+      context.isUnseen = context.isNoteLink = true;
     } else if (FOREIGN.has(tag)) {
       builder.omit(FOREIGN.get(tag)!);
       builder.writeCollapsed(" ", {});
@@ -261,7 +267,12 @@ class Reader {
 
   private openRow(context: Context, grid: Grid) {
     this.beginRow(grid);
-    context.close = () => this.endRow();
+    const { place } = this.builder;
+    context.close = () => {
+      if (grid.mayLackItsStart)
+        this.builder.omit("the columns of a first row that has fewer cells than the next", place);
+      this.endRow();
+    };
   }
 
   /** A cell that is in no row begins one, which lasts until the next row or the end of the table. */

@@ -3,6 +3,7 @@
 import MarkdownIt from "markdown-it";
 // @ts-expect-error The plugin has no types.
 import footnotes from "markdown-it-footnote";
+import { exhibitAt, safeAddress } from "../format/styles";
 import type { Imported } from "./builder";
 import { fromHtml } from "./html";
 import { type Loss, PLACE_CHARS } from "./losses";
@@ -41,6 +42,7 @@ export function fromMarkdown(source: string): Imported {
     ...repeatedNotes(source),
     ...unusedLabels(tokens, definitions),
     ...lostAsterisks(tokens),
+    ...asides(tokens),
   ];
   return { text, spans, losses: [...losses, ...dropped] };
 }
@@ -88,6 +90,25 @@ function unusedLabels(tokens: Token[], { references = {} }: Definitions): Loss[]
   const used = new Set(inline.map((it) => it.attrGet("href") ?? it.attrGet("src")));
   const unused = Object.entries(references).filter(([, { href }]) => !used.has(href));
   return unused.map(([label]) => ({ what: `the line “[${label}]: …”, to which no link refers` }));
+}
+
+/** The parser takes the (a) of "[4](a)" for an address, and shows neither a link's title nor a fence's words. */
+function asides(tokens: Token[]): Loss[] {
+  const lost = (what: string, words: string) => ({
+    what: `“${words.slice(0, PLACE_CHARS).toWellFormed()}”, which Markdown takes for ${what}`,
+  });
+  return tokens.flatMap(({ type, info, children }) => {
+    if (type === "fence") return /\S\s+\S/.test(info) ? [lost("the name of a language", info)] : [];
+    const links = (children ?? []).filter((it) => it.type === "link_open");
+    return links.flatMap((link) => {
+      const [address, title] = ["href", "title"].map((it) => String(link.attrGet(it) ?? ""));
+      const isKept = !address || safeAddress(address) || exhibitAt(address);
+      return [
+        isKept ? [] : lost("an address", markdown.normalizeLinkText(address)),
+        title ? lost("the title of a link", title) : [],
+      ].flat();
+    });
+  });
 }
 
 /** The parser reads 12*34*56 as 123456, with the middle in italics. */

@@ -7,7 +7,7 @@ export type Script = "sup" | "sub";
 const LEVEL = "0123456789+-−–=()";
 const SHIFTED: Record<Script, string> = { sup: "⁰¹²³⁴⁵⁶⁷⁸⁹⁺⁻⁻⁻⁼⁽⁾", sub: "₀₁₂₃₄₅₆₇₈₉₊₋₋₋₌₍₎" };
 /** The endings of "1st" and "2e" mean the same on the line as above it. */
-const ORDINAL_ENDING = /^\s*(st|nd|rd|th|e|er|re|ème|o|a)\s*$/i;
+const ORDINAL_ENDING = /^\s*(st|nd|rd|th|e|er|re|ème)\s*$/i;
 
 /** The characters for some raised or lowered text. The builder is told if some have none. */
 export function inScript(text: string, script: Script | undefined, builder: Builder): string {

@@ -20,18 +20,20 @@ export function Search({ dossier }: Within) {
     failure,
     isStale,
   } = useAnswer(async () => (words ? dossier.get("search", { words }) : []), [words]);
-  const remarks = dossier.threads.value.flatMap((thread) =>
-    thread.remarks
-      .filter(({ text }) => words && contains(text, words))
-      .map((remark) => ({ ...thread, ...remark })),
-  );
+  const remarks = dossier.threads.value
+    .flatMap((thread) =>
+      thread.remarks
+        .filter(({ text }) => words && contains(text, words))
+        .map((remark) => ({ ...thread, ...remark })),
+    )
+    .slice(0, MOST_HITS);
   const titles = (dossier.documents.value ?? [])
     .filter(({ name }) => words && contains(name, words))
     .slice(0, MOST_HITS);
   const exhibits = useExhibitSearch(dossier, words, MOST_HITS);
   const nameOf = (document: string) => <bdi>{dossier.document(document)?.name}</bdi>;
   const total =
-    Math.max(hits.length, titles.length, exhibits.hits.length) < MOST_HITS
+    Math.max(hits.length, titles.length, remarks.length, exhibits.hits.length) < MOST_HITS
       ? count(titles.length + hits.length + remarks.length + exhibits.hits.length, "result")
       : `The first ${MOST_HITS} results`;
   return (

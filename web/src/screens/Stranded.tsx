@@ -17,6 +17,7 @@ export function Stranded({ document }: { document: string }) {
           <blockquote class="excerpt" dir="auto">
             <Marked {...typing} />
           </blockquote>
+          {!typing.changes.length && <p class="soft">You changed the formatting of this.</p>}
           <button class="quiet" onClick={() => discardStranded(name)}>
             Discard
           </button>

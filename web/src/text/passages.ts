@@ -22,27 +22,55 @@ export interface Passage {
   isNew?: boolean;
   /** What was done to them, in ascending order. Positions count UTF-16 units of `was`. */
   changes: { from: number; to: number; insert: string }[];
-  /** The formatting of what was inserted, by slot of the text that results. */
+  /** The formatting of what was inserted or restyled, by slot of the text that results. */
   spans: Span[];
 }
 
-/** The passages of some changes to a text. The formatting is that of the text which they lead to. */
-export function passagesOf(text: Text, changes: ChangeSet, formatting: Formatting): Passage[] {
+/** One thing that was done to a range of a text. It has no `insert` if it only formats. */
+interface Touch {
+  from: number;
+  to: number;
+  insert?: string;
+  spans: Span[];
+}
+
+/**
+ * The passages of some changes to a text, and of the `restyled` slots, since striking a word out changes
+ * what its sentence says. Those and the formatting are of the text which the changes lead to.
+ */
+export function passagesOf(
+  text: Text,
+  changes: ChangeSet,
+  formatting: Formatting,
+  restyled: Span[] = [],
+): Passage[] {
+  const [touched, back] = [[] as Touch[], changes.invertedDesc];
+  changes.iterChanges((from, to, newFrom, newTo, inserted) => {
+    const spans = formatting.spans(newFrom + 1, newTo + 1).filter(({ value }) => value);
+    touched.push({ from, to, insert: inserted.toString(), spans });
+  });
+  for (const { attribute, from, to } of restyled) {
+    // The slot of a paragraph's style is that of the line feed before it.
+    const start = Math.max(0, attribute === "paragraph" ? Math.min(from, to - 1) : from - 1);
+    // The formatting of what was inserted has been taken already.
+    if (back.touchesRange(start, to - 1) === "cover") continue;
+    const spans = formatting.spans(from, to, [attribute]);
+    touched.push({ from: back.mapPos(start, -1), to: back.mapPos(to - 1, 1), spans });
+  }
   const passages: Passage[] = [];
   let newStart = 0;
-  changes.iterChanges((from, to, newFrom, newTo, inserted) => {
+  for (const { from, to, insert, spans } of touched.sort((one, other) => one.from - other.from)) {
     const [start, end] = sentencesAround(text, from, to);
     let passage = passages.at(-1);
     if (!passage || start > passage.at + passage.was.length) {
       passages.push((passage = { was: "", at: start, changes: [], spans: [] }));
-      newStart = newFrom - (from - start);
+      newStart = changes.mapPos(start, -1);
     }
-    const { at } = passage;
-    passage.was = text.sliceString(at, end);
-    passage.changes.push({ from: from - at, to: to - at, insert: inserted.toString() });
-    const spans = formatting.spans(newFrom + 1, newTo + 1).filter(({ value }) => value);
+    const { at, was } = passage;
+    if (end > at + was.length) passage.was = text.sliceString(at, end);
+    if (insert !== undefined) passage.changes.push({ from: from - at, to: to - at, insert });
     for (const span of shiftSpans(spans, -newStart)) passage.spans.push(span);
-  });
+  }
   const whole = passages.length ? text.toString() : "";
   return passages.map((it) => ({ ...it, isRepeated: hasLike(it.was, whole) }));
 }

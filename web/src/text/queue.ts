@@ -58,7 +58,11 @@ export class Queue {
   }
 
   get passages(): Passage[] {
-    const passages = passagesOf(this.confirmed, this.changes, this.shownFormatting);
+    const restyled = this.edits.reduce<Span[]>(
+      (all, { changes, spans }) => [...mapSpans(all, changes), ...spans],
+      [],
+    );
+    const passages = passagesOf(this.confirmed, this.changes, this.shownFormatting, restyled);
     const first = passages.length ? this.firstText.toString() : "";
     return passages.map((passage) => {
       const [{ at, was }, back] = [passage, this.sinceFirst.invertedDesc];

@@ -1,0 +1,134 @@
+// Where pasted or dropped text goes, so that the text around it keeps its columns and its numbers.
+
+import type { EditorState, Line, TransactionSpec } from "@codemirror/state";
+import { ATTRIBUTES, type RichText, shiftSpans, type Span } from "../format/formatting";
+import { isItem } from "../format/styles";
+import { numbering, styleOf, styleSpan, wantFormats } from "./state";
+import { cellsOf } from "./tables";
+
+export interface Insertion {
+  spec: TransactionSpec;
+  /** What the user should be told of how it went in. */
+  cautions: string[];
+}
+
+/** Puts formatted text in place of a range, or beside the row that it would have split. */
+export function insertion(state: EditorState, from: number, to: number, rich: RichText): Insertion {
+  if (isInCell(state, from, to)) return intoCell(state, from, to, rich);
+  const plain = replacement(state, from, to, rich);
+  if (!renumbers(state, to, plain)) return { spec: plain, cautions: [] };
+  const spec = withListContinued(state, to, plain);
+  const caution = "The numbers of the items after it have changed.";
+  return { spec, cautions: renumbers(state, to, spec) ? [caution] : [] };
+}
+
+/** Whether some characters would split the row that a range is in, if they went in as they are. */
+export function wouldSplitRow(state: EditorState, from: number, to: number, text: string): boolean {
+  return /[\t\n]/.test(text) && isInCell(state, from, to);
+}
+
+/** Whether a range is inside one cell of a row that has others. */
+function isInCell(state: EditorState, from: number, to: number): boolean {
+  const cells = cellsOf(state, state.doc.lineAt(from)) ?? [];
+  return cells.length > 1 && cells.some((cell) => cell.from <= from && to <= cell.to);
+}
+
+/** A tab or a line's end in a cell would move the figures after it under other headings. */
+function intoCell(state: EditorState, from: number, to: number, rich: RichText): Insertion {
+  const line = state.doc.lineAt(from);
+  const isStyle = ({ attribute }: Span) => attribute === "paragraph";
+  const text = rich.text.replace(/\n+$/, "");
+  const spans = rich.spans
+    .filter((span) => span.from <= text.length)
+    .map((span) => ({ ...span, to: Math.min(span.to, text.length + 1) }));
+  if (
+    text.includes("\t") ||
+    spans.some((it) => isStyle(it) && /^(number|note|picture)/.test(it.value))
+  ) {
+    const caution = "It has lines of its own beside the row, since a cell could not hold it.";
+    return { spec: beside(state, line, to === line.from, { text, spans }), cautions: [caution] };
+  }
+  const joined = { text: text.replaceAll("\n", " "), spans: spans.filter((it) => !isStyle(it)) };
+  const caution = "Its lines were run together, since a cell holds one paragraph.";
+  return {
+    spec: replacement(state, from, to, joined),
+    cautions: text.includes("\n") ? [caution] : [],
+  };
+}
+
+/** Puts text above or below a row. Each of its lines that has no style is a row too. */
+function beside(state: EditorState, row: Line, isAbove: boolean, { text, spans }: RichText) {
+  const starts = [0, ...Array.from(text.matchAll(/\n/g), ({ index }) => index + 1)];
+  const styled = [...starts.map((start) => styleSpan(start, { kind: "row" })), ...spans];
+  const at = isAbove ? row.from : row.to;
+  return replacement(state, at, at, { text, spans: styled });
+}
+
+/** The number of each item that has words after a place, by its line. */
+function itemsAfter(state: EditorState, at: number): [line: number, number: number][] {
+  return [...numbering(state).items].filter(([line]) => state.doc.line(line).to > at);
+}
+
+/** Whether an item after a place has another number once a change is made there. */
+function renumbers(state: EditorState, at: number, spec: TransactionSpec): boolean {
+  const later = itemsAfter(state, at);
+  if (!later.length) return false;
+  const after = state.update(spec).state;
+  const [{ items }, added] = [numbering(after), after.doc.lines - state.doc.lines];
+  return later.some(([line, number]) => items.get(line + added) !== number);
+}
+
+/** A list starts again after any other paragraph, so the rest of one that is interrupted is told to go on. */
+function withListContinued(state: EditorState, at: number, spec: Replacement): Replacement {
+  const [[line]] = itemsAfter(state, at);
+  const [above, style] = [Math.max(1, line - 1), line].map((it) =>
+    styleOf(state, state.doc.line(it)),
+  );
+  if (line === 1 || !isItem(above) || style.kind !== "number" || style.start !== undefined)
+    return spec;
+  const { doc } = state.update(spec).state;
+  const continued = styleSpan(doc.line(line + doc.lines - state.doc.lines).from, {
+    ...style,
+    start: "+",
+  });
+  return { ...spec, effects: [...spec.effects, wantFormats.of([continued])] };
+}
+
+type Replacement = ReturnType<typeof replacement>;
+
+function replacement(state: EditorState, from: number, to: number, rich: RichText) {
+  const [line, last] = [state.doc.lineAt(from), state.doc.lineAt(to)];
+  const { text, spans } = setApart(rich, from > line.from, to < last.to);
+  const end = from + text.length;
+  const cleared = ATTRIBUTES.map((attribute): Span => ({
+    attribute,
+    from: from + 1,
+    to: end + 1,
+    value: "",
+  }));
+  // The first paragraph brings its style only to the start of a line.
+  const own = shiftSpans(spans, from).filter((span) => span.from > from || from === line.from);
+  const wanted = [...cleared, ...own];
+  // Whatever followed on the line keeps its style.
+  const lastStart = from + text.lastIndexOf("\n") + 1;
+  if (text && to < last.to && (lastStart > from || from === line.from))
+    wanted.push(styleSpan(lastStart, styleOf(state, last)));
+  return {
+    changes: { from, to, insert: text },
+    selection: { anchor: end },
+    effects: [wantFormats.of(wanted)],
+    scrollIntoView: true,
+  };
+}
+
+/** An item, a row, a footnote or a picture that ran into the words beside it would cease to be one. */
+function setApart({ text, spans }: RichText, hasBefore: boolean, hasAfter: boolean): RichText {
+  const needsOwnLine = (start: number) =>
+    spans.some(
+      ({ attribute, from, value }) =>
+        attribute === "paragraph" && from === start && /^(number|row|note|picture)/.test(value),
+    );
+  const before = hasBefore && needsOwnLine(0) ? "\n" : "";
+  const after = hasAfter && needsOwnLine(text.lastIndexOf("\n") + 1) ? "\n" : "";
+  return { text: before + text + after, spans: shiftSpans(spans, before.length) };
+}
