@@ -152,3 +152,28 @@ test("a search finds the page of a PDF, and says which PDFs it could not read", 
   await visit(page, "Page 2 of Deed.pdf");
   await expect(page.locator(".page-words")).toHaveText("Signed at the pier");
 });
+
+test("the button that tries a fetch again does not move from under the pointer", async ({
+  office,
+}) => {
+  const [ann, ben] = await office.found("Text.", { Ben: "editor" });
+  await add(await office.open(ann), { "deed.bin": Buffer.alloc(500) });
+  await office.sync(ben, ann);
+  const page = await office.open(ben);
+  // The list is read only now and then, so it may still tell of a fetch that has failed.
+  let fetched_bytes: number | undefined = 0;
+  await page.route(/\/exhibits(\?|$)/, async (route) => {
+    const json = await office.ask(ben, "exhibits");
+    Object.assign(json.exhibits[0], { fetched_bytes, name: `${fetched_bytes}.bin` });
+    await route.fulfill({ json });
+  });
+  await page.route("**/fetch", (route) => route.abort());
+  await visit(page, "Exhibits");
+  await visit(page, "0.bin");
+  const place = () => page.getByRole("button", { name: "Try again" }).boundingBox();
+  const first = await place();
+  fetched_bytes = undefined;
+  await expect(page.getByRole("heading", { name: "undefined.bin" })).toBeVisible();
+  expect(await place()).toEqual(first);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+});

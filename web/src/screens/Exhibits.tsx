@@ -134,6 +134,7 @@ function OneExhibit({ dossier, exhibit }: OfExhibit) {
   const shown = useAnswer(async () => (isShown ? contentOf(dossier, id) : undefined), [attempt]);
   const { isBusy, failure, run } = useAction();
   const fetch = () => dossier.post("exhibits/{exhibit}/fetch", undefined, { exhibit: id });
+  const hasFailed = !!shown.failure && !shown.isStale;
   const save = async () => download(name, shown.value ?? (await contentOf(dossier, id)));
   return (
     <div class="page exhibit">
@@ -146,16 +147,15 @@ function OneExhibit({ dossier, exhibit }: OfExhibit) {
       </header>
       <div>
         {deleted && <p>This exhibit has been deleted.</p>}
-        <Particulars exhibit={exhibit} />
+        {/* The list is slow to drop the bar of a fetch that has failed, which would then move the buttons. */}
+        <Particulars exhibit={hasFailed ? { ...exhibit, fetched_bytes: undefined } : exhibit} />
       </div>
       <Failure message={failure || (shown.isStale ? "" : shown.failure)} />
       <div class="buttons start">
         <button disabled={isBusy} onClick={() => run(save)}>
           Save a copy
         </button>
-        {shown.failure && !shown.isStale && (
-          <button onClick={() => setAttempt(attempt + 1)}>Try again</button>
-        )}
+        {hasFailed && <button onClick={() => setAttempt(attempt + 1)}>Try again</button>}
         {!isShown && !here && (
           <button disabled={isBusy} onClick={() => run(fetch)}>
             Fetch it to this laptop
