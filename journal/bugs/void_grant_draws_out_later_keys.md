@@ -10,3 +10,6 @@ From then on he was shown every later revocation of him, with the keys in its pa
 **Cost.** None.
 
 **Test.** `secrecy::nor_can_he_bring_that_about_by_appointing_himself_again`, which was seen to fail.
+
+**Attack.** Another engineer had him also sign something void before his removal. A later admin's repetition showed him nothing, but [one that the trustees carried did](void_past_draws_out_later_keys.md).
+He is still told when a repetition is all that keeps him out (`but_he_is_shown_the_later_revocation_without_which_he_would_be_back`).

@@ -5,18 +5,17 @@ use std::collections::BTreeSet;
 
 use tideline_core::{
     Key, Permissions, Role,
-    rule::{Entry, Ledger, Rank, Removal, Seat, Standing},
+    rule::{Entry, Ledger, Rank, Removal, Roster, Seat, Standing},
 };
 
 /// A revocation that closes and outranks every seat that has passed, of someone who is finally removed.
 pub(super) struct Conclusive<'a> {
     permissions: Permissions<'a>,
-    who: Key,
     revocation: Entry,
     /// Whether its author's own seat is enough for that, so that no vote need be shown.
     needs_no_vote: bool,
-    /// The last of their permission operations that it keeps, if they have another seat that has not
-    /// passed. A later revocation that drops one of those may be the reason for that.
+    /// The last of their permission operations that it keeps, if they have another seat that would
+    /// pass but for later revocations of them. One that drops any of those may be the reason.
     relied_on: Vec<Entry>,
 }
 
@@ -27,7 +26,7 @@ impl<'a> Conclusive<'a> {
         if roster.standing(who) != Some(Standing::Removed(Removal::Final)) {
             return None;
         }
-        let (passed, void): (Vec<&Seat>, Vec<&Seat>) =
+        let (passed, mut void): (Vec<&Seat>, Vec<&Seat>) =
             ledger.seats_of(who).iter().partition(|seat| roster.passed(seat.grant));
         let ends = |revocation, seats: &[&Seat]| {
             seats.iter().rev().all(|seat| {
@@ -45,19 +44,21 @@ impl<'a> Conclusive<'a> {
                 && ledger.in_past(seat.grant, revocation)
                 && roster.is_open(ledger, seat)
         });
+        if !ends(revocation, &void) {
+            let unrepeated = roster_without_repetitions(ledger, revocation);
+            void.retain(|seat| unrepeated.as_ref().is_some_and(|it| it.passed(seat.grant)));
+        }
         let relied_on = match ends(revocation, &void) {
             true => Vec::new(),
             false => last_kept(permissions, revocation, who),
         };
-        Some(Self { permissions, who, revocation, needs_no_vote, relied_on })
+        Some(Self { permissions, revocation, needs_no_vote, relied_on })
     }
 
     /// Whether `entry` is a later revocation of the same person, which changes nothing for them.
     pub fn is_repeated_by(&self, entry: Entry) -> bool {
         let Permissions { ledger, roster, .. } = self.permissions;
-        ledger.is_revocation(entry)
-            && ledger.get(entry).who() == Some(self.who)
-            && ledger.in_past(self.revocation, entry)
+        repeats(ledger, entry, self.revocation)
             && self.relied_on.iter().all(|&it| roster.keeps(ledger, entry, it))
     }
 
@@ -65,6 +66,22 @@ impl<'a> Conclusive<'a> {
     pub fn needs_no_vote(&self, motion: Entry) -> bool {
         self.needs_no_vote && motion == self.revocation
     }
+}
+
+/// Whether `entry` follows `revocation`, and revokes the same person.
+fn repeats(ledger: &Ledger, entry: Entry, revocation: Entry) -> bool {
+    ledger.is_revocation(entry)
+        && ledger.get(entry).who() == ledger.get(revocation).who()
+        && ledger.in_past(revocation, entry)
+}
+
+/// The roster as it would be if nobody had repeated a revocation or backed a repetition, if anyone has.
+fn roster_without_repetitions(ledger: &Ledger, revocation: Entry) -> Option<Roster> {
+    let backs_one = |entry| {
+        let backed = ledger.upholds(entry).iter().copied().chain(ledger.motion(entry));
+        backed.chain([entry]).any(|it| repeats(ledger, it, revocation))
+    };
+    ledger.entries().any(backs_one).then(|| Roster::decide_among(ledger, &|it| !backs_one(it)))
 }
 
 fn admin_seats(ledger: &Ledger, who: Key) -> impl Iterator<Item = &Seat> {

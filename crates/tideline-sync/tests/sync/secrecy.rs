@@ -275,6 +275,58 @@ fn nor_can_he_bring_that_about_by_appointing_himself_again() -> Result<()> {
     Ok(())
 }
 
+/// His removal keeps a grant of his that never stood, which a repetition that is carried does not keep.
+#[test]
+fn nor_by_having_signed_something_void_before_his_removal() -> Result<()> {
+    let mut office = Office::with(&[("out", Role::Admin)])?;
+    let sign_for_ann = |office: &mut Office, deed: Deed| -> Result<()> {
+        office.sync("out", "ann")?;
+        office.fleet.laptop(key("out"))?.sign(0, |by| by.deed(&deed).map(drop))?;
+        let outs = office.copy("out");
+        for pack in outs.graph().packs(&mut Default::default(), &outs.graph().whole())? {
+            office.fleet.laptop(key("ann"))?.replica.import(&pack, 0)?;
+        }
+        Ok(())
+    };
+    office.grant("ann", "out", Role::Editor)?;
+    sign_for_ann(&mut office, Deed::Grant(key("fay"), Role::Reader))?;
+    office.remove("ann", "out")?;
+    sign_for_ann(&mut office, Deed::Grant(key("out"), Role::Admin))?;
+    office.grant("ann", "jane", Role::Reader)?;
+    office.grant("ann", "cy", Role::Admin)?;
+    office.start("cy", office.peer("ann").home());
+    let repetition = office.copy("ann").graph().end();
+    office.remove("cy", "out")?;
+    office.sync("cy", "ann")?;
+    office.act("ann", |view, by| view.voter(by).vote(repetition))?;
+    assert!(!hears_of_jane(&mut office, "out", "ann")?, "he heard of Jane");
+    assert_eq!(office.standing("out", "out"), FINAL);
+    Ok(())
+}
+
+/// His puppet has let him back in, and only the later revocation, which drops the puppet, undoes that.
+#[test]
+fn but_he_is_shown_the_later_revocation_without_which_he_would_be_back() -> Result<()> {
+    let mut office = Office::with(&[("out", Role::Admin)])?;
+    office.grant("out", "puppet", Role::Admin)?;
+    office.sync("out", "ann")?;
+    office.start("puppet", office.peer("out").home());
+    office.remove("ann", "out")?;
+    office.sync("puppet", "ann")?;
+    office.grant("puppet", "out", Role::Admin)?;
+    office.sync("out", "puppet")?;
+    assert_eq!(office.standing("out", "out"), Some(Standing::Member(Role::Admin)));
+    let revocation = Deed::Revoke(key("out"), Vec::new());
+    office.fleet.laptop(key("ann"))?.sign(0, |by| by.deed(&revocation).map(drop))?;
+    let outs = office.copy("out");
+    for pack in outs.graph().packs(&mut Default::default(), &outs.graph().whole())? {
+        office.fleet.laptop(key("ann"))?.replica.import(&pack, 0)?;
+    }
+    office.sync("out", "ann")?;
+    assert_eq!(office.standing("out", "out"), FINAL);
+    Ok(())
+}
+
 #[test]
 fn a_spent_allowance_does_not_show_when_permissions_change() -> Result<()> {
     let tips_to_out = |is_busy: bool| -> Result<Vec<Message>> {
