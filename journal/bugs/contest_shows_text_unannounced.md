@@ -16,8 +16,18 @@ That would have voided Cat's too, so his laptop sent her all that had been writt
 **What remains.** The motion keeps her remover's work, with all that this builds on. Where everyone writes in the same text that is nearly all of it: the first story, played again, showed her 256 words without these changes and 258 with them.
 Where hers is the one vote missing, she could have had that text by casting it. But she gets it without casting it.
 
-To keep less would exclude honest work for good if the motion were carried. She could instead vote on the notice alone. That was not built: her laptop would have to sign on top of an operation that it cannot apply,
-and could not show her what her vote excludes.
+To keep less would exclude honest work for good if the motion were carried. So she would have to vote on the notice alone.
+
+**That was built, in the engine and the protocol, and not kept.** She was sent no text for a motion. Her laptop signed a vote that linked no edits, and held it as a notice. Any peer applied it once the motion was there.
+The story above then held, the motion was carried, and a founder who had removed four trustees was still voted out. Two experiments defeated it, and both lose text for everyone, where this bug shows it to one trustee at the wish of another.
+
+1. A notice has only a digest of the edits that it keeps, and she lacks those of an honest motion. So she cannot tell that from one which keeps next to nothing. Ben's motion kept only Ann's first word. Cat's laptop could show nothing of that,
+   and her vote excluded a chapter that she held, with the authority of the trustees.
+2. If she also moves to remove Ann, as `vote-out` has her do, her motion keeps only what she holds. It stands once Ben's has restored her, and so excluded all that Ann had written since Cat's removal.
+
+This is no proof that no fix exists. A motion could also name in its `keep` the last edits that she holds, and come with the ids behind its digest, and her own motion could be refused while his is open. That needs a new frame,
+and a preview and an alert for a vote on a notice, and was not built.
 
 **Test.** In `removed_trustees::`, `a_contest_shows_another_removed_trustee_no_text_that_it_does_not_keep` and `nor_what_it_keeps_until_her_vote_could_carry_it`, which were seen to fail, and the two that follow them;
 and `consent::a_contest_says_which_removed_trustee_it_will_show_the_text`. `a_removed_trustee_whose_vote_is_needed_reads_nothing_new_before_she_votes` shows what remains, and is expected to fail.
+The two tests after it hold what the experiments lost.

@@ -10,3 +10,5 @@ They tell of every admin who has been revoked, and of the permissions before tha
 **Cost.** None.
 
 **Test.** `a_removed_admins_made_up_guest_is_not_shown_who_has_lost_a_seat`, which failed before.
+
+**Attack.** Another engineer made the guest an admin, had him appoint a second and appoint Cat afresh, and had all those grants arrive both in introductions and as notices. Only the member was shown the removals. Nothing was found.

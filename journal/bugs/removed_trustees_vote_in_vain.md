@@ -11,3 +11,6 @@ the repetition of a lost charter names whomever the earlier trustees have appoin
 **Cost.** The trustees from before a lost charter can so take the dossier back with `repair`, once all their successors and all admins are out. The rule always let them. A trustee who lacks the text behind the motion still [needs a bundle](dossier_left_with_no_admin.md), as on day 40,804.
 
 **Test.** `trustees_who_are_all_removed_appoint_an_admin` in the simulator's `stories.rs`, which was expected to fail. Its trustees now do all that the alerts offer, for up to four rounds. The command line has no test of these two cases.
+
+**Attack.** Another engineer played 1,500 fresh days of charters, from seed 300,000, and none failed. He then had a hostile trustee write the charter that backs an appointment, and found that
+[one which left him sole trustee was offered](appointment_offer_unseats_trustees.md).

@@ -133,6 +133,39 @@ fn a_removed_trustee_is_told_that_the_last_admin_has_gone_and_appoints_one() -> 
     Ok(())
 }
 
+/// The three trustees are editors now. Ann moves to appoint Dee, and Ben backs that by a charter.
+#[test]
+fn a_charter_that_unseats_other_trustees_is_not_offered_as_the_vote_for_an_appointment()
+-> Result<()> {
+    for trustees in [&TRUSTEES[..], &["ben"]] {
+        let mut office = board()?;
+        office.grant("ann", "eve", Role::Admin)?;
+        let mut dossier = office.copy("ann");
+        // Eve is junior, so all three can contest this, but none does.
+        for who in TRUSTEES {
+            let demotion = dossier.now().plan_grant(key("eve"), key(who), Role::Editor)?;
+            sign(&mut dossier, "eve", demotion)?;
+        }
+        let departure = dossier.now().plan_removal(key("eve"), key("eve"), None)?;
+        sign(&mut dossier, "eve", departure)?;
+        let appointment = dossier.now().plan_grant(key("ann"), key("dee"), Role::Admin)?;
+        let grant = sign(&mut dossier, "ann", appointment)?;
+        sign(&mut dossier, "ann", vec![Deed::Endorse(grant)].into())?;
+        let charter = Deed::Charter {
+            follows: Op(0),
+            trustees: trustees.iter().map(|it| key(it)).collect(),
+            quorum: trustees.len() as u32 / 2 + 1,
+            upholds: vec![grant],
+            drops: Vec::new(),
+        };
+        let charter = sign(&mut dossier, "ben", Act { deeds: vec![charter], endorses: true })?;
+        let leading = dossier.permissions().leading_appointment().context("there is an admin")?;
+        let offered = dossier.graph().op_of(dossier.now().motion_to_offer(key("cat"), leading));
+        assert_eq!(offered, if trustees == TRUSTEES { charter } else { grant });
+    }
+    Ok(())
+}
+
 /// Ann removes Ben, whom Cat lets back in as an editor, and then removes Cat. The `writer` writes on,
 /// and Ben contests his removal, which would restore Cat too. Returns that motion.
 fn contest_after_a_secret(office: &mut Office, writer: &str) -> Result<OpId> {
@@ -231,6 +264,42 @@ fn a_removed_trustee_whose_vote_is_needed_reads_nothing_new_before_she_votes() {
     let mut office = board().expect("the dossier is founded");
     contest_after_a_secret(&mut office, "ann").expect("the story is played");
     assert!(office.text("cat") == "Before. ", "Cat has read on");
+}
+
+/// Ben's motion keeps only Ann's first word, which its notice does not show.
+#[test]
+fn she_can_see_what_her_vote_would_exclude_of_the_text_that_she_holds() -> Result<()> {
+    let mut office = board()?;
+    let early = office.copy("ann");
+    office.write("ann", "A chapter. ")?;
+    office.remove("ann", "cat")?;
+    office.sync("cat", "ann")?;
+    office.write("ann", "A secret.")?;
+    office.remove("ann", "ben")?;
+    office.sync("ben", "ann")?;
+    let revocation = Deed::Revoke(key("ann"), early.graph().whole().tips(early.graph()));
+    let motion = office.copy("ben").graph().end();
+    office.act("ben", |_, _| Ok(Act { deeds: vec![revocation], endorses: true }))?;
+    office.sync("cat", "ben")?;
+
+    let motion = applied(&office, "cat", office.copy("ben").graph().id(motion))?;
+    let (mut cats, cat) = (office.copy("cat"), signer_named("cat"));
+    let mut author = cats.author(&cat, 0);
+    author.deed(&Deed::Endorse(motion))?;
+    assert!(!author.seal()?.preview().excluded.is_empty());
+    Ok(())
+}
+
+/// Cat moves to remove Ann herself, as well as voting for Ben's motion, and both then stand.
+#[test]
+fn her_own_motion_excludes_nothing_that_the_one_before_it_keeps() -> Result<()> {
+    let mut office = board()?;
+    let motion = contest_after_a_secret(&mut office, "ann")?;
+    office.act("cat", |view, by| view.plan_overrule(by, key("ann")))?;
+    vote(&mut office, "cat", motion)?;
+    office.sync("cat", "ben")?;
+    assert_eq!(office.text("ben"), "Before. A secret.");
+    Ok(())
 }
 
 #[test]

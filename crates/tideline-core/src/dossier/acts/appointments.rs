@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::terms::Terms;
 use crate::{Key, Permissions, Role, View, rule::Entry};
 
 impl Permissions<'_> {
@@ -63,7 +64,8 @@ impl Permissions<'_> {
 
 impl View<'_> {
     /// The vote to offer `by` for an appointment. Any trustee can write a charter that upholds it, so that
-    /// is offered only if it does nothing else, and makes nobody a trustee but the person appointed.
+    /// is offered only if it does nothing else. It must make nobody a trustee but the person appointed,
+    /// leave out none who is a member, and need no fewer votes than that leaves.
     pub fn motion_to_offer(&self, by: Key, grant: Entry) -> Entry {
         let (permissions, ledger) = (self.permissions(), self.ledger());
         let motion = permissions.motion_to_carry(grant);
@@ -77,7 +79,13 @@ impl View<'_> {
         let may_be_trustee = |&who: &Key| {
             self.roster().trustees().contains(&who) || ledger.get(grant).who() == Some(who)
         };
-        let is_plain = ledger.trustees_of(motion).iter().all(may_be_trustee)
+        let in_force = self.roster().charter().unwrap_or(motion);
+        let [mut present, proposed] =
+            [in_force, motion].map(|it| Terms::like(ledger, it, in_force));
+        present.keep_members(permissions.roster);
+        let is_plain = proposed.trustees.iter().all(may_be_trustee)
+            && proposed.trustees.is_superset(&present.trustees)
+            && proposed.quorum >= present.quorum
             && self.does_no_more(motion, &[grant].into(), &BTreeSet::new());
         if is_plain { motion } else { grant }
     }
