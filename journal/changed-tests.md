@@ -201,3 +201,16 @@ An engineer who wrote none of them searched the changes up to `09701855` for any
 | `a_removed_admins_made_up_guest_is_not_shown_who_has_lost_a_seat` | It has the notices found, as [only a peer that is online does](bugs/every_request_reads_the_whole_ledger.md), and makes its assertion again after a grant | The reviewer asked for the first change. The second only adds. |
 | The *bad-wraps* part of `scripts/small/mailbox.jsonl` | The saboteur no longer visits the hub before he turns. His first visit [now posts a report](bugs/left_at_a_hub_that_a_member_does_not_know.md), with a sound key, which left him no new key to spoil: the fault never happened, and the script said so. Both checks and their limits stay. | Yes, by another engineer's reading. The first check proves that the fault occurs. |
 | `two_homes_reach_each_other_only_once_both_have_sent` | The server sees the second home at another port. Binding one port twice failed once with "address in use", probably while another test's child still held it. Every assertion stays. | Not yet checked |
+
+## When appointments came to link a backlog again
+
+These follow [that fix](bugs/new_admin_reaches_back_to_a_backlog.md).
+
+| The test | What changed | As strict? |
+|---|---|---|
+| `a_backlog_is_left_out_of_every_permission_operation` | It is `…of_all_but_the_grant_of_an_admin` again, with its earlier expectation | Not yet checked |
+| `link_backlog` in the tests of the sync crate and of the command line, and the simulator's `worlds.rs` | The grant that ties the backlog in is to a reader. A removal would now be signed beside an appointment, and those tests would pass untested. | Not yet checked |
+| `nobody_is_stranded_by_a_lost_readmission` | An editor's readmission must arrive without the backlog, as an admin's had to. An admin's must now be lost whole, and still strand nobody. | Not yet checked |
+| `a_vote_is_not_stranded_with_the_readmission_that_follows_it` | It readmits an editor, since an admin's grant no longer goes ahead | Not yet checked |
+| `whoever_left_a_backlog_out_of_an_appointment_can_undo_its_exclusion` | It chooses the appointment's links by hand, as an earlier version signed them | Not yet checked |
+| `a_new_admin_cannot_reach_back_to_long_work…` | It required a caution when offline. It now requires the text to stay then too. | Not yet checked |

@@ -10,3 +10,6 @@ Any removal of her then excluded all her work, and put out everyone whom she had
 **Cost.** If someone has left and only word of that has come, to remove them keeps what they signed since, as the preview shows.
 
 **Test.** `lost_disk::word_that_someone_has_revoked_herself_takes_nothing_from_her_removal`, which was seen to fail.
+
+**Attack.** Another engineer had a puppet admin send such word for her, beside her own. The puppet's word binds, as his revocation would if it came whole, and as any sitting admin's can.
+But it falls once he is removed, and her removal then kept her work and her guest (`nor_does_her_puppets_word_once_he_is_removed`). Nothing was found.

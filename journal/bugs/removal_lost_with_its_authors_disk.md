@@ -8,7 +8,7 @@ the removal had got out. Dee was sent nothing, and her edits went on counting, u
 **Fix.** There are three parts.
 
 1. A permission operation leaves out its author's backlog, if that is over 16 KiB in size and no connected member is known to hold it (`dossier/own_backlog.rs`).
-   No `keep` does. Nor does a founder who is still alone, since nobody will have a complete copy without that work.
+   No `keep` does, and [no appointment](new_admin_reaches_back_to_a_backlog.md), beside which the removal is then signed. Nor does a founder who is still alone, since nobody will have a complete copy without that work.
 2. A peer sends its user's own removals whole, with whatever they need, before their notices and ahead of any bulk (`session/member/own_removals.rs`).
 3. Every frame of notices carries its author's operations **bare**, with the small backlog that each links, on any stream, to the person removed, and in a mailbox (`bare/`).
    The author signs that pack. Hearers keep it, pass it on with the notice, and apply it once anyone has brought the rest.
@@ -19,11 +19,11 @@ In two sets of 200 trials of typing, importing, removing or demoting, and losing
 **Cost.** Word of a removal waits behind its own pack. In haste, that is about 40 bytes and 80 for each author, in the new frame 21. Otherwise it is 600 bytes and about 170 for each author, and at most 200 KiB: a quarter of a second more on a line of
 24 kbit/s, and among 300 authors 50 ms at the hotel. A mailbox's word that carries edits waits for the other hubs to be heard, as packs do. The person removed is not sent
 the backlog, and if her last work builds on it she must hand that over too. **If a senior contests such a removal, the junior's backlog is excluded**, since he keeps only what
-he was sent. It can be restored. That is why thinner links lost before. Likewise **a new admin can exclude the backlog that their grant left out**, until its author, who is senior, contests that. A peer that is offline cannot know what colleagues hold, so it may leave
+he was sent. It can be restored. That is why thinner links lost before. A peer that is offline cannot know what colleagues hold, so it may leave
 out work that they have. `revoke --since` such an operation keeps its author's backlog only as far as that had arrived before it; the preview shows the rest as excluded.
 
 **What remains.** A removal is still stranded if it needs more than a frame that nobody else will supply. That is long work which it keeps, if the person removed withholds it or is the one who lost the disk; a colleague's
-long work, if that is lost too; or some 450 unsent permission operations. It also waits for whoever holds the rest, and for a hearer who was told in haste and passed the notice on before the signed pack came.
+long work, if that is lost too; a backlog behind an appointment that its author has voted for or written into a charter; or some 450 unsent permission operations. It also waits for whoever holds the rest, and for a hearer who was told in haste and passed the notice on before the signed pack came.
 
 No cure for that exists. `keep` must name all that stays, and an operation cannot be applied without all that it names, so a removal may need any number of bytes from one disk. Its word must not wait for them, or the removed would read on
 meanwhile. So there is a moment at which a colleague has the word and not the rest, and if the disk dies then, nothing tells him that the rest is not merely slow. He can neither apply the removal nor forget it. Only a new operation

@@ -67,7 +67,7 @@ impl Worlds {
         // This grant links all those saves, which the removal alone would leave out.
         laptop.sign(0, |author| {
             author.note_shared(&author.graph().whole());
-            author.deed(&Deed::Grant(key([6; 32]), Role::Admin))
+            author.deed(&Deed::Grant(key([6; 32]), Role::Reader))
         })?;
         let removal = laptop.dossier().graph().end();
         laptop.act(0, |view, by| view.plan_removal(by, out, None))?;

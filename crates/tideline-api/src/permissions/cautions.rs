@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tideline_core::{Action, Key, Role, rule::Roster};
+use tideline_core::{Key, rule::Roster};
 
 use super::{charters::motions_in_words, finality, plan::Plan};
 use crate::{Person, list};
@@ -13,7 +13,6 @@ pub(crate) fn cautions(plan: &Plan, outcome: &Roster) -> Vec<String> {
         lost_quorum(plan),
         lapsing_motions(plan, outcome),
         shown_to_removed_trustees(plan, outcome),
-        backlog_left_to_an_admin(plan),
         outsiders_charter(plan),
         unfinished_repair(plan),
         super::waivers::caution(plan),
@@ -71,25 +70,6 @@ fn shown_to_removed_trustees(plan: &Plan, outcome: &Roster) -> Option<String> {
             "So that they can vote too, your computer will show {} the text that this motion keeps \
              or follows, even if it was written after their removal.",
             list(&names, "and")
-        )
-    })
-}
-
-/// No admin can exclude the past of their own grant, but that leaves out its author's backlog.
-fn backlog_left_to_an_admin(plan: &Plan) -> Option<String> {
-    let (graph, view) = (plan.after.graph(), plan.before.now());
-    let (grant, admin) =
-        plan.entries().find_map(|entry| match graph.ledger().get(entry).action {
-            Action::Grant { who, role: Role::Admin, .. } if who != plan.me() => Some((entry, who)),
-            _ => None,
-        })?;
-    let (counted, past) = (view.counted_edits(), graph.past(graph.op_of(grant)));
-    let mut left_out = counted.branches_beyond(&past);
-    left_out.any(|branch| graph.branch(branch).author == plan.me()).then(|| {
-        format!(
-            "No connected colleague holds your latest work, so {} could exclude that as if you had \
-             written it after this. To prevent it, sign while you are in sync with someone.",
-            Person::of(&view, admin).plain()
         )
     })
 }

@@ -3,10 +3,11 @@
 //! A damaged copy may sign a grant if it has every permission operation, and a revocation if it has
 //! all of its subject's work too. It casts no vote. A restored copy signs anything but a vote, which
 //! waits until it has synced with the other trustees. So that neither is a trap, each has an override.
+//! No copy appoints an admin while it bars a member.
 //! The editor has neither, and hides any hint with a backquote, so the hints that name them have none.
 
 use serde::{Deserialize, Serialize};
-use tideline_core::rule::Entry;
+use tideline_core::{Action, Role, rule::Entry};
 use tideline_node::Report;
 use utoipa::IntoParams;
 
@@ -34,6 +35,7 @@ impl Risks {
         if let Some(damage) = &report.damage {
             self.check_damage(plan, damage, votes)?;
         }
+        check_appointments(plan)?;
         let is_trustee = |charter| ledger.trustees_of(charter).contains(&plan.me());
         let was_trustee = plan.before.roster().trustees().contains(&plan.me())
             || plan.before.roster().line().iter().copied().any(is_trustee);
@@ -86,5 +88,22 @@ impl Risks {
                  in a terminal, where --despite-damage runs that risk",
             )),
         }
+    }
+}
+
+/// An admin can exclude whatever their grant does not follow, and while someone is barred no grant follows
+/// recent work. Where there is no admin, nobody could lift the bar first.
+fn check_appointments(plan: &Plan) -> Result<(), Problem> {
+    let ledger = plan.after.graph().ledger();
+    let is_appointment =
+        |entry| matches!(ledger.get(entry).action, Action::Grant { role: Role::Admin, .. });
+    let leaves_work_out = plan.before.has_horizon() && !plan.before.permissions().has_no_admin();
+    match leaves_work_out && plan.entries().any(is_appointment) {
+        false => Ok(()),
+        true => Err(Kind::Conflict.because(
+            "nothing was signed, since an admin who is appointed while someone is barred could \
+             exclude earlier work",
+            "first remove the barred person again, as the alert about them offers",
+        )),
     }
 }

@@ -268,27 +268,27 @@ fn since_is_refused_where_it_would_leave_the_work_in_place() -> Result<()> {
 }
 
 #[test]
-fn a_new_admin_cannot_reach_back_to_long_work_that_a_connected_colleague_held() -> Result<()> {
-    let sandbox = Sandbox::new()?;
-    let mut ann = founder(&sandbox)?;
-    let mut dee = colleague(&sandbox, &ann, "Dee", "editor")?;
-    ann.run(&format!("edit d notes --at 0 --insert {}", "a".repeat(9000)))?;
-    let (ben, cat) = (Laptop::new(&sandbox, "Ben")?, Laptop::new(&sandbox, "Cat")?);
-    let shown = ann.run(&format!("grant d {} --role admin", cat.key))?;
-    assert!(shown.contains("could exclude that"), "{shown}");
-
-    connect(&mut ann, &mut dee)?;
-    let shown = ann.run(&format!("grant d {} --role admin", ben.key))?;
-    assert!(!shown.contains("could exclude that"), "{shown}");
-    ben.receive("d", &ann)?;
-    write_unchecked(&sandbox, &ben, |dossier, signer| {
-        let mut author = dossier.author(signer, 0);
-        author.deed(&Deed::Revoke(ann.key.parse()?, Vec::new()))?;
-        author.seal()?.commit();
-        Ok(())
-    })?;
-    assert_eq!(standing(&ben, &ann)?, "contestable");
-    assert!(text(&ben)?.len() >= 9000, "Ben has reached back");
+fn a_new_admin_cannot_reach_back_to_long_work_whether_or_not_a_colleague_held_it() -> Result<()> {
+    for is_connected in [false, true] {
+        let sandbox = Sandbox::new()?;
+        let mut ann = founder(&sandbox)?;
+        let mut dee = colleague(&sandbox, &ann, "Dee", "editor")?;
+        ann.run(&format!("edit d notes --at 0 --insert {}", "a".repeat(9000)))?;
+        if is_connected {
+            connect(&mut ann, &mut dee)?;
+        }
+        let ben = Laptop::new(&sandbox, "Ben")?;
+        ann.run(&format!("grant d {} --role admin", ben.key))?;
+        ben.receive("d", &ann)?;
+        write_unchecked(&sandbox, &ben, |dossier, signer| {
+            let mut author = dossier.author(signer, 0);
+            author.deed(&Deed::Revoke(ann.key.parse()?, Vec::new()))?;
+            author.seal()?.commit();
+            Ok(())
+        })?;
+        assert_eq!(standing(&ben, &ann)?, "contestable");
+        assert!(text(&ben)?.len() >= 9000, "Ben has reached back");
+    }
     Ok(())
 }
 

@@ -41,6 +41,24 @@ fn a_removal_that_missed_the_move_bars_its_subject_until_it_is_waived_or_repeate
     Ok(())
 }
 
+/// The grant would follow no edit, so its holder could exclude them all.
+#[test]
+fn nobody_is_appointed_while_a_member_is_barred() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    colleague(&sandbox, &ann, "Mal", "editor")?;
+    let ben = colleague(&sandbox, &ann, "Ben", "admin")?;
+    let old = id_of(&ann)?;
+    ben.run("revoke d Mal --yes")?;
+    ann.run("move d --yes")?;
+    ann.receive(&old, &ben)?;
+    let appointment = format!("grant d {} --role admin", Laptop::new(&sandbox, "Eve")?.key);
+    let complaint = refusal(&ann, &appointment)?;
+    assert!(complaint.contains("while someone is barred"), "{complaint}");
+    ann.run("revoke d Mal --yes")?;
+    ann.run(&appointment).map(drop)
+}
+
 #[test]
 fn the_move_of_an_admin_who_was_then_removed_is_followed_only_by_an_override() -> Result<()> {
     let sandbox = Sandbox::new()?;

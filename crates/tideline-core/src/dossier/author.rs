@@ -54,6 +54,11 @@ impl Dossier {
         self.horizon = horizon;
     }
 
+    /// Whether a [horizon](Dossier::set_horizon) is set.
+    pub fn has_horizon(&self) -> bool {
+        self.horizon.is_some()
+    }
+
     /// Signs the last of the signer's own edits on each branch of `version`, so that it can be proved
     /// without their later ones. Each claims the time of the next signature that is kept.
     pub fn prove_own_ends(&mut self, signer: &Signer, version: &Cut) {
@@ -227,7 +232,11 @@ impl<'a> Author<'a> {
             self.forget_unkept(*who, keep);
             linked.extend(keep);
         }
-        let (roster, heads) = (self.dossier().roster(), self.links.basis.clone());
+        let (roster, usual) = (self.dossier().roster(), (last, self.links.basis.as_slice()));
+        let held = (&self.links.seen, &self.shared);
+        let beside = self.graph().links_beside_appointments(me, deed, usual, held);
+        let is_beside = beside.is_some();
+        let (last, heads) = beside.unwrap_or_else(|| (last, self.links.basis.clone()));
         if let Some(links) = self.graph().discreet_links(roster, me, deed, last, &heads) {
             let op = self.deed_after(deed, links.prev, &links.basis, linked)?;
             self.add_head(op, &links.basis);
@@ -235,13 +244,18 @@ impl<'a> Author<'a> {
         }
         let lightened = match self.graph().may_restore_a_trustee(roster, me, deed) {
             true => Some(Cut::default()),
-            false => self.without_own_backlog(),
+            false if deed.is_appointment(me) => None,
+            false => self.without_own_backlog(&heads),
         };
         linked.extend(self.tips_within_horizon(lightened.as_ref().unwrap_or(&self.links.seen)));
         if lightened.is_some() {
-            self.prove_own_ends(&linked);
+            self.prove_own_ends(&heads, &linked);
         }
         let op = self.deed_after(deed, last, &heads, linked)?;
+        if is_beside {
+            self.add_head(op, &heads);
+            return Ok(op);
+        }
 
         self.links.last_permission = Some(op);
         self.links.basis = vec![op];
@@ -354,12 +368,12 @@ impl<'a> Author<'a> {
         self.links.seen.intersect_on(graph.branches_of(who, Log::Edits), &kept);
     }
 
-    /// What has been seen, less the author's own edits that are not known to be shared or linked, if
-    /// those are a [heavy backlog](super::own_backlog). Someone who is still alone has none, since
-    /// nobody will have a complete copy without it.
-    fn without_own_backlog(&self) -> Option<Cut> {
+    /// What has been seen, less the author's own edits that are not known to be shared, or linked behind
+    /// `basis`, if those are a [heavy backlog](super::own_backlog). Someone who is still alone has
+    /// none, since nobody will have a complete copy without it.
+    fn without_own_backlog(&self, basis: &[Op]) -> Option<Cut> {
         let (graph, me) = (self.graph(), self.key());
-        let mut linked = graph.cut_of(self.afters_behind(&self.links.basis, |_| true));
+        let mut linked = graph.cut_of(self.afters_behind(basis, |_| true));
         linked.merge(&self.shared);
         let has_company = graph.ledger().named().any(|who| who != me);
         (has_company && graph.is_heavy_backlog(me, &linked, &self.links.seen)).then(|| {
@@ -369,11 +383,11 @@ impl<'a> Author<'a> {
         })
     }
 
-    /// Signs the author's last edits in the history of `linked`. A deed's past otherwise runs
+    /// Signs the author's last edits in the history of `basis` and `linked`. A deed's past otherwise runs
     /// on to the next signature that is kept, which may be at the far end of the backlog.
-    fn prove_own_ends(&mut self, linked: &[Op]) {
+    fn prove_own_ends(&mut self, basis: &[Op], linked: &[Op]) {
         let graph = self.graph();
-        let (links, mut past) = ([linked, &self.links.basis].concat(), Cut::default());
+        let (links, mut past) = ([linked, basis].concat(), Cut::default());
         graph.add_history_without_walking(&mut past, &links);
         graph.add_history(&mut past, links);
         let branches = graph.branches_of(self.key(), Log::Edits).iter();

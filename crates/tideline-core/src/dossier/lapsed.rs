@@ -54,7 +54,7 @@ impl Graph {
     }
 
     /// Those of `ops` that are in the history of `links`.
-    fn reached_among(&self, links: &[Op], mut ops: Vec<Op>) -> Vec<Op> {
+    pub(super) fn reached_among(&self, links: &[Op], mut ops: Vec<Op>) -> Vec<Op> {
         if let Some(&first) = ops.iter().min() {
             // What arrived before them all cannot lead to any, so the walk may stop there.
             let mut history = self.before(first);

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, bail, ensure};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tideline_core::{Deed, Notice, Op, OpId, Role, codec::Put, graph::Cut};
+use tideline_core::{Deed, NextLinks, Notice, Op, OpId, Role, codec::Put, graph::Cut};
 use tideline_core_tests::signer_named;
 use tideline_sim::{Link, laptop::Home};
 use tideline_sync::{Bare, Message, Millis, Opening};
@@ -173,22 +173,25 @@ fn nobody_is_stranded_by_a_lost_removal_that_needs_work_which_was_lost_with_it()
     Ok(())
 }
 
-/// A grant to someone who was removed goes ahead as a notice too.
+/// A grant to someone who was removed goes ahead as a notice too. An appointment cannot, since it needs
+/// the backlog, so it is lost whole.
 #[test]
 fn nobody_is_stranded_by_a_lost_readmission() -> Result<()> {
-    let mut office =
-        Office::with(&[("cy", Role::Admin), ("bob", Role::Editor), ("dee", Role::Editor)])?;
-    office.remove("cy", "dee")?;
-    office.sync("cy", "bob")?;
-    office.type_keys("cy", 'a', 300_000)?;
-    office.grant("cy", "dee", Role::Admin)?;
-    let link = Link { bytes_per_ms: 3, ..Link::OFFICE };
-    office.fleet.connect(key("bob"), key("cy"), Opening::Requested, link)?;
-    office.fleet.run(1500)?;
-    office.fleet.stop(key("cy"));
-    office.fleet.run(10_000)?;
-    assert!(is_settled(&office), "dee is neither out nor back");
-    assert_eq!(office.peer("bob").dossier().roster().role(key("dee")), Some(Role::Admin));
+    for (role, outcome) in [(Role::Editor, Some(Role::Editor)), (Role::Admin, None)] {
+        let mut office =
+            Office::with(&[("cy", Role::Admin), ("bob", Role::Editor), ("dee", Role::Editor)])?;
+        office.remove("cy", "dee")?;
+        office.sync("cy", "bob")?;
+        office.type_keys("cy", 'a', 300_000)?;
+        office.grant("cy", "dee", role)?;
+        let link = Link { bytes_per_ms: 3, ..Link::OFFICE };
+        office.fleet.connect(key("bob"), key("cy"), Opening::Requested, link)?;
+        office.fleet.run(1500)?;
+        office.fleet.stop(key("cy"));
+        office.fleet.run(10_000)?;
+        assert!(is_settled(&office), "dee is neither out nor back");
+        assert_eq!(office.peer("bob").dossier().roster().role(key("dee")), outcome);
+    }
     Ok(())
 }
 
@@ -201,6 +204,81 @@ fn nobody_is_stranded_by_a_lost_removal_that_follows_an_unsent_appointment() -> 
     lose_disk_at_word(&mut office, "bob", "dee")?;
     office.sync("dee", "bob")?;
     assert_is_out(&office, "dee");
+    Ok(())
+}
+
+/// Each step is signed after a restart and a few more words, and all of them after an unsent appointment.
+#[test]
+fn nor_whatever_else_is_signed_between_the_appointment_and_the_removal() -> Result<()> {
+    let (admin, editor, reader) = (Some(Role::Admin), Some(Role::Editor), Some(Role::Reader));
+    let stories: [&[(&str, Option<Role>)]; 5] = [
+        &[("fay", editor), ("gus", admin), ("fay", None), ("dee", None)],
+        &[("dee", admin), ("dee", None)],
+        &[("dee", admin), ("dee", reader)],
+        &[("eve", None), ("eve", admin), ("dee", None)],
+        &[("senior", None), ("dee", None)],
+    ];
+    for steps in stories {
+        let mut office = with_a_backlog()?;
+        office.type_keys("cy", 'a', 300_000)?;
+        office.grant("cy", "eve", Role::Admin)?;
+        for &(who, role) in steps {
+            let home = office.peer("cy").home();
+            office.fleet.stop(key("cy"));
+            office.start("cy", home);
+            office.write("cy", "A few words. ")?;
+            match role {
+                Some(role) => office.grant("cy", who, role)?,
+                None => office.remove("cy", who)?,
+            }
+        }
+        let cys = office.copy("cy");
+        for (who, role) in std::collections::BTreeMap::from_iter(steps.iter().copied()) {
+            assert_eq!(cys.roster().role(key(who)), role, "{who} after {steps:?}");
+        }
+        let link = Link { bytes_per_ms: 3, ..Link::OFFICE };
+        office.fleet.connect(key("bob"), key("cy"), Opening::Requested, link)?;
+        office.fleet.run_until(30_000, |fleet| {
+            fleet.laptops()[&key("bob")].dossier().permissions().roster.role(key("dee")) != editor
+        })?;
+        office.fleet.stop(key("cy"));
+        let bobs = office.peer("bob").dossier();
+        assert_eq!(bobs.permissions().notices.len(), 0, "{steps:?}");
+        assert_eq!(bobs.roster().role(key("dee")), cys.roster().role(key("dee")), "{steps:?}");
+    }
+    Ok(())
+}
+
+/// Cy is offline as she removes Dee, but knows in one of three ways that her appointment of Eve got out.
+#[test]
+fn a_removal_follows_an_appointment_that_a_colleague_is_known_to_hold() -> Result<()> {
+    type Step = fn(&mut Office) -> Result<()>;
+    let signs: [Step; 3] = [
+        |office| office.write("bob", "A word. ").and(office.sync("bob", "cy").map(drop)),
+        |office| office.grant("ann", "fay", Role::Reader).and(office.sync("ann", "cy").map(drop)),
+        |office| office.connect("bob", "cy").and(office.fleet.run(5000)),
+    ];
+    for sign in signs {
+        let mut office = with_a_backlog()?;
+        office.grant("cy", "eve", Role::Admin)?;
+        let appointment = latest(&office, "cy")?;
+        ["ann", "bob"].iter().try_for_each(|name| office.sync(name, "cy").map(drop))?;
+        sign(&mut office)?;
+        office.remove("cy", "dee")?;
+        let graph = office.peer("cy").dossier().graph();
+        assert!(graph.past(latest(&office, "cy")?).contains(graph, appointment));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_charter_can_name_an_admin_whose_appointment_is_unsent() -> Result<()> {
+    let mut office = Office::of_editors(&["bob"])?;
+    office.type_keys("ann", 'a', 1000)?;
+    office.grant("ann", "eve", Role::Admin)?;
+    let trustees = [key("ann"), key("eve")];
+    office.act("ann", |view, by| view.voter(by).propose(&trustees, None))?;
+    assert!(office.peer("ann").dossier().roster().trustees().contains(&key("eve")));
     Ok(())
 }
 
@@ -241,7 +319,7 @@ fn a_vote_is_not_stranded_with_the_readmission_that_follows_it() -> Result<()> {
     }
     let removal = latest(&office, "cy")?;
     office.fleet.laptop(key("cy"))?.sign(now, |author| author.deed(&Deed::Endorse(removal)))?;
-    office.grant("cy", "dee", Role::Admin)?;
+    office.grant("cy", "dee", Role::Editor)?;
     office.fleet.connect(key("bob"), key("cy"), Opening::Requested, Link::HOTEL)?;
     while office.peer("bob").dossier().permissions().roster.role(key("dee")).is_none() {
         ensure!(office.fleet.now < now + 30_000, "the word never came");
@@ -485,6 +563,31 @@ fn word_that_someone_has_revoked_herself_takes_nothing_from_her_removal() -> Res
     Ok(())
 }
 
+/// The puppet's word binds as the operation would, but only until the puppet is removed.
+#[test]
+fn nor_does_her_puppets_word_once_he_is_removed() -> Result<()> {
+    let mut office = Office::with(&[("dee", Role::Admin)])?;
+    office.grant("dee", "puppet", Role::Admin)?;
+    office.write("dee", "Kept.")?;
+    office.grant("dee", "eve", Role::Editor)?;
+    hand_over(&mut office, "ann")?;
+    office.start("puppet", office.peer("dee").home());
+    for by in ["puppet", "dee"] {
+        let revocation = Deed::Revoke(key("dee"), Vec::new());
+        office.fleet.laptop(key(by))?.sign(0, |author| author.deed(&revocation))?;
+        let theirs = office.copy(by);
+        let word =
+            theirs.graph().ledger().entries().filter_map(|it| Notice::of(theirs.graph(), it));
+        office.fleet.laptop(key("ann"))?.replica.import_notices(word.collect(), 0);
+    }
+    ensure!(office.peer("ann").replica.notices().len() == 2, "Ann has no word of them");
+    office.remove("ann", "puppet")?;
+    office.remove("ann", "dee")?;
+    assert_eq!(office.peer("ann").dossier().roster().role(key("eve")), Some(Role::Editor));
+    assert_eq!(office.text("ann"), "Kept.");
+    Ok(())
+}
+
 #[test]
 fn to_repeat_a_stranded_demotion_keeps_no_later_edit_either() -> Result<()> {
     let mut office = Office::with(&[("cy", Role::Admin), ("dee", Role::Editor)])?;
@@ -630,7 +733,7 @@ fn latest(office: &Office, on: &str) -> Result<Op> {
 }
 
 #[test]
-fn a_backlog_is_left_out_of_every_permission_operation() -> Result<()> {
+fn a_backlog_is_left_out_of_all_but_the_grant_of_an_admin() -> Result<()> {
     type Step = fn(&mut Office) -> Result<()>;
     let steps: [Step; 4] = [
         |office| office.remove("cy", "dee"),
@@ -642,7 +745,8 @@ fn a_backlog_is_left_out_of_every_permission_operation() -> Result<()> {
         let mut office = with_a_backlog()?;
         step(&mut office)?;
         let graph = office.peer("cy").dossier().graph();
-        assert!(graph.past(latest(&office, "cy")?).count(graph) < 100, "step {index}");
+        let is_left_out = graph.past(latest(&office, "cy")?).count(graph) < 100;
+        assert_eq!(is_left_out, index < 3, "step {index}");
     }
     Ok(())
 }
@@ -662,7 +766,6 @@ fn no_admin_can_reach_back_to_what_the_founder_wrote_alone() -> Result<()> {
 
 /// Cy is offline as she signs, and so cannot tell that Bob holds her work.
 #[test]
-#[should_panic(expected = "Eve has reached back")] // Known bug.
 fn an_admin_who_was_appointed_offline_cannot_reach_back_before_that() {
     let play = || -> Result<String> {
         let mut office = Office::with(&[("cy", Role::Admin), ("bob", Role::Editor)])?;
@@ -677,10 +780,18 @@ fn an_admin_who_was_appointed_offline_cannot_reach_back_before_that() {
     assert!(play().expect("the story is played").len() == 1000, "Eve has reached back");
 }
 
+/// An earlier version signed appointments so.
 #[test]
 fn whoever_left_a_backlog_out_of_an_appointment_can_undo_its_exclusion() -> Result<()> {
     let mut office = with_a_backlog()?;
-    office.grant("cy", "eve", Role::Admin)?;
+    let (mut cys, cy) = (office.copy("cy"), signer_named("cy"));
+    let links = NextLinks { seen: Cut::default(), ..cys.now().next_links(cy.key()) };
+    let (mut have, mut author) = (cys.graph().whole(), cys.author_on(links, &cy, 0));
+    author.deed(&Deed::Grant(key("eve"), Role::Admin))?;
+    author.seal()?.commit();
+    for pack in cys.graph().packs(&mut have, &cys.graph().whole())? {
+        office.fleet.laptop(key("cy"))?.replica.import(&pack, 0)?;
+    }
     office.start("eve", office.peer("cy").home());
     let revocation = Deed::Revoke(key("cy"), Vec::new());
     office.fleet.laptop(key("eve"))?.sign(0, |author| author.deed(&revocation))?;
@@ -711,6 +822,20 @@ fn a_removal_as_of_an_operation_keeps_the_backlog_that_had_arrived_before_it() -
     let since = latest(&office, "ann")?;
     office.act("ann", |view, by| view.plan_removal(by, key("cy"), Some(since)))?;
     assert_eq!(office.text("ann").len(), 100_000);
+    Ok(())
+}
+
+#[test]
+fn and_the_appointment_that_it_was_signed_beside() -> Result<()> {
+    let mut office = with_a_backlog()?;
+    office.grant("cy", "eve", Role::Admin)?;
+    office.sync("cy", "ann")?;
+    office.remove("cy", "dee")?;
+    office.sync("cy", "ann")?;
+    let since = latest(&office, "ann")?;
+    office.act("ann", |view, by| view.plan_removal(by, key("cy"), Some(since)))?;
+    let role = |name| office.peer("ann").dossier().roster().role(key(name));
+    assert_eq!([role("eve"), role("dee")], [Some(Role::Admin), Some(Role::Editor)]);
     Ok(())
 }
 

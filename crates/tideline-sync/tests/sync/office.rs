@@ -121,13 +121,13 @@ impl Office {
         self.act(by, |view, by| view.plan_removal(by, key(who), None))
     }
 
-    /// Has an admin appoint another as if a colleague held all of her work, which puts it in the past of
+    /// Has an admin let a reader in as if a colleague held all of her work, which puts it in the past of
     /// whatever she signs next. A removal would otherwise leave a long import out, and not wait for it.
     pub fn link_backlog(&mut self, admin: &str) -> Result<()> {
         let now = self.fleet.now;
         self.fleet.laptop(key(admin))?.sign(now, |author| {
             author.note_shared(&author.graph().whole());
-            author.deed(&Deed::Grant(key("deputy"), Role::Admin)).map(drop)
+            author.deed(&Deed::Grant(key("deputy"), Role::Reader)).map(drop)
         })
     }
 

@@ -95,7 +95,7 @@ impl View<'_> {
     /// All that came before an operation. An edit, a vote, a charter, a second revocation or a motion to
     /// restore a trustee does not say all that its author had seen, so for those it goes by the order of
     /// arrival here. So it does for the backlog of their own that the author of a grant or revocation
-    /// may have left out.
+    /// may have left out, and for the appointments that link it.
     fn version_before(&self, since: Op) -> Cut {
         let graph = self.graph();
         let (earlier, author) = (graph.before(since), graph.author(since));
@@ -106,7 +106,8 @@ impl View<'_> {
         }
         let mut past = graph.past(since);
         if graph.is_heavy_backlog(author, &past, &earlier) {
-            let own = graph.branches_of(author, Log::Edits).iter();
+            let logs = [Log::Edits, Log::Permissions].into_iter();
+            let own = logs.flat_map(|log| graph.branches_of(author, log));
             past.merge(&graph.cut_of(own.filter_map(|&branch| earlier.last(graph, branch))));
         }
         past

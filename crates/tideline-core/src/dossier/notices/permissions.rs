@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::Notice;
 use crate::{
-    Action, Key, Op,
+    Action, Key, Op, Role,
     graph::Graph,
     rule::{Entry, Ledger, Removal, Roster, Standing},
 };
@@ -98,13 +98,14 @@ impl<'a> Permissions<'a> {
     }
 
     /// The permission operations that go ahead of any text, by whatever route: revocations, votes,
-    /// grants to the revoked, and the needed notices. An edit that was written on word of one does
+    /// lesser grants to the revoked, and the needed notices. An edit that was written on word of one does
     /// not link it, so whoever got the edit first could pass it on to the person removed.
     pub fn urgent(&self) -> Vec<Entry> {
         let Self { ledger, roster, .. } = *self;
         // A demotion is a revocation and then a grant. Without the grant it would cut its subject off.
+        // An appointment is no demotion, and word of it could be stranded by the backlog that it links.
         let is_urgent = |&entry: &_| match ledger.get(entry).action {
-            Action::Create(_) => false,
+            Action::Create(_) | Action::Grant { role: Role::Admin, .. } => false,
             Action::Grant { who, .. } => {
                 !ledger.revocations_of(who).is_empty() && roster.passed(entry)
             }
