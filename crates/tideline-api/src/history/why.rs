@@ -179,6 +179,10 @@ fn setting_summary(view: &View, setting: &Setting) -> String {
         Setting::Unfinished(_, None) => "marked a large change as finished".into(),
         Setting::Hub(address, true) => format!("listed the hub at {}", hubs::place_of(address)),
         Setting::Hub(address, false) => format!("removed the hub at {}", hubs::place_of(address)),
+        Setting::HubOnLink(who, address, is_named) => {
+            let verb = if *is_named { "names" } else { "does not name" };
+            format!("noted that the link of {who:.8} {verb} the hub at {}", hubs::place_of(address))
+        }
         Setting::Exhibit { name, is_deleted, .. } => {
             let verb = if *is_deleted { "deleted" } else { "listed" };
             format!("{verb} the exhibit {}", excerpt(name.chars()))

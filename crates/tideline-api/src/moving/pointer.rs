@@ -70,8 +70,8 @@ impl Divergence {
     }
 }
 
-/// Whether operations are more than the records that moves themselves leave.
+/// Whether operations are more than the records that moves and links themselves leave.
 pub(super) fn is_work(piece: &Piece) -> bool {
     let Effect::Edit(Edit::Set { setting, .. }) = piece.effect() else { return true };
-    !matches!(setting, Setting::MovedTo(_) | Setting::Transcribed(_) | Setting::Waived(..))
+    !matches!(setting, Setting::MovedTo(_) | Setting::Transcribed(_) | Setting::Waived(..) | Setting::HubOnLink(..))
 }

@@ -7,8 +7,8 @@ use axum::{
     extract::{Path, State},
 };
 use serde::{Deserialize, Serialize};
-use tideline_core::{self as core, Key, OpId, rule::Standing};
-use tideline_node::Invitation;
+use tideline_core::{self as core, Key, OpId, Setting, rule::Standing};
+use tideline_node::{HUBS, Hub, Invitation};
 use utoipa::ToSchema;
 
 use super::{
@@ -16,7 +16,7 @@ use super::{
     intention::{Grant, Intention},
     risks::Risks,
 };
-use crate::{Answer, Kind, Problem, Role, Service, fingerprint::fingerprint, lookup};
+use crate::{Answer, Kind, Problem, Role, Service, fingerprint::fingerprint, lookup, service::Desk};
 
 const USUAL_LIFETIME_S: u32 = 7 * 24 * 60 * 60;
 
@@ -196,12 +196,30 @@ async fn sign_approval(
     if !service.peer.use_invitation(invitation, who).await? {
         return Err(not_waiting());
     }
+    let on_link = invitation.hubs.clone();
+    service.with(dossier, move |desk| record_hubs_on_link(desk, who, &on_link)).await?;
     let grant = Grant {
         who: who.to_string(),
         role: invitation.role.into(),
         name: Some(invitation.name.clone()),
     };
     service.act(dossier, Intention::Grant(grant), Agreement::default(), Risks::default()).await
+}
+
+/// Tells every member where a link differs from the list of hubs. They would otherwise take the grant
+/// that follows to show that its holder knows the list as it is now.
+fn record_hubs_on_link(desk: &mut Desk, who: Key, on_link: &[Hub]) -> Result<(), Problem> {
+    let view = desk.dossier().now();
+    let listed = Vec::from_iter(view.hubs().filter_map(|it| Some((it, it.parse::<Hub>().ok()?))));
+    let added = listed.iter().filter(|(_, hub)| !on_link.contains(hub)).take(HUBS);
+    let dropped = on_link.iter().filter(|&hub| listed.iter().all(|(_, it)| it != hub));
+    let records = (added.map(|&(address, _)| Setting::HubOnLink(who, address.into(), false)))
+        .chain(dropped.map(|hub| Setting::HubOnLink(who, hub.to_string(), true)));
+    let edits = Vec::from_iter(records.map(|setting| view.set(setting)));
+    if !edits.is_empty() {
+        desk.sign(|author| edits.iter().try_for_each(|edit| author.edit(edit).map(drop)))?;
+    }
+    Ok(())
 }
 
 impl JoinRequest {

@@ -10,7 +10,7 @@ use anyhow::{Result, ensure};
 use serde_json::Value;
 use tideline_harness::{HubProcess, Laptop, Sandbox};
 
-use crate::{colleague, copy_folder, founder, refusal};
+use crate::{colleague, copy_folder, founder, mailbox::office, refusal};
 
 /// A `tideline join` that is waiting, and is killed if it is dropped.
 struct Joining(Child);
@@ -32,7 +32,7 @@ impl Drop for Joining {
     }
 }
 
-fn within_a_minute<T>(mut look: impl FnMut() -> Result<Option<T>>) -> Result<T> {
+pub fn within_a_minute<T>(mut look: impl FnMut() -> Result<Option<T>>) -> Result<T> {
     let began = Instant::now();
     loop {
         if let Some(found) = look()? {
@@ -82,29 +82,49 @@ fn a_link_still_works_once_its_hub_has_been_replaced() -> Result<()> {
     let waiting = Joining::start(&dee, &link)?;
     await_requests(&ann, 1)?;
     drop(waiting);
-    ann.run(&format!("approve d {} --yes", dee.key))?;
+    assert!(ann.json(&format!("approve d {} --yes", dee.key))?["caveat"].is_null());
     assert!(Joining::start(&dee, &link)?.succeeds()?);
     assert_eq!(dee.json("hubs d")?["hubs"][0], new.address());
     Ok(())
 }
 
 #[test]
-#[should_panic(expected = "Dee's link names no hub")] // Known bug.
-fn a_copy_is_not_said_to_be_left_at_a_hub_that_was_listed_after_the_link_was_made() {
-    let is_said_to_be_left = || -> Result<bool> {
-        let sandbox = Sandbox::new()?;
-        let hub = HubProcess::start(&sandbox, "hub")?;
-        let (mut ann, dee) = (founder(&sandbox)?, Laptop::new(&sandbox, "Dee")?);
-        ann.up()?;
-        let waiting =
-            Joining::start(&dee, &ann.field("invite d --role editor --name Dee", "link")?)?;
-        await_requests(&ann, 1)?;
-        drop(waiting);
-        ann.run(&format!("hubs d --add {}", hub.address()))?;
-        ann.run(&format!("approve d {} --yes", dee.key))?;
-        Ok(ann.json("status d")?["hubs"][0]["unposted"] == 0)
-    };
-    assert!(!is_said_to_be_left().unwrap(), "Dee's link names no hub");
+fn a_copy_is_not_said_to_be_left_at_a_hub_that_was_listed_after_the_link_was_made() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let hub = HubProcess::start(&sandbox, "hub")?;
+    let (mut ann, dee) = (founder(&sandbox)?, Laptop::new(&sandbox, "Dee")?);
+    ann.up()?;
+    let waiting = Joining::start(&dee, &ann.field("invite d --role editor --name Dee", "link")?)?;
+    await_requests(&ann, 1)?;
+    drop(waiting);
+    ann.run(&format!("hubs d --add {}", hub.address()))?;
+    let caveat = ann.field(&format!("approve d {} --yes", dee.key), "caveat")?;
+    assert!(caveat.contains("fresh ticket"), "{caveat}");
+    assert_ne!(ann.json("status d")?["hubs"][0]["unposted"], 0, "Dee's link names no hub");
+    Ok(())
+}
+
+/// Ben has not seen the link, and learns from the dossier what it names.
+#[test]
+fn nor_does_a_colleague_say_so_of_a_hub_that_has_replaced_a_dead_one() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (old, new) = (HubProcess::start(&sandbox, "old")?, HubProcess::start(&sandbox, "new")?);
+    let [ann, ben, cy] = office(&sandbox, &old, ["editor", "editor"])?;
+    let dee = Laptop::new(&sandbox, "Dee")?;
+    let waiting = Joining::start(&dee, &ann.field("invite d --role editor --name Dee", "link")?)?;
+    await_requests(&ann, 1)?;
+    drop(waiting);
+    ann.run(&format!("hubs d --add {} --remove {}", new.address(), old.address()))?;
+    [&ann, &ben, &cy, &ben, &cy].iter().try_for_each(|it| it.run("sync d").map(drop))?;
+    drop(old);
+    ann.run(&format!("approve d {} --yes", dee.key))?;
+    let said = ben.run("sync d")?;
+    assert!(said.contains(": Dee may not get it") && said.contains("fresh ticket"), "{said}");
+
+    dee.run(&format!("join {}", ann.field("ticket d", "ticket")?))?;
+    dee.run("sync d")?;
+    assert!(ben.run("sync d")?.contains("and left your work there."));
+    Ok(())
 }
 
 #[test]

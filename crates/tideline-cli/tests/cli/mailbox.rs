@@ -18,7 +18,7 @@ use tideline_disk_faults::Disk;
 use tideline_harness::{HubProcess, Laptop, Sandbox};
 use tideline_store::Home;
 
-use crate::{await_digest, count, founder, refusal};
+use crate::{await_digest, count, founder, invitations::within_a_minute, refusal};
 
 /// Ann's dossier, which lists `hub`, and two people who have joined it through that hub alone.
 pub fn office<'a>(
@@ -426,7 +426,12 @@ fn a_running_peer_follows_a_hub_that_has_moved_to_another_address() -> Result<()
     let hub = HubProcess::start(&sandbox, "hub")?;
     assert_ne!(hub.address(), old);
     ann.run(&format!("hubs d --add {} --remove {old}", hub.address()))?;
-    // Nothing is left for the others until they know where the hub is.
+    // The change of hubs alone takes her there. Nothing is left for the others until they know where it is.
+    within_a_minute(|| {
+        let shortfall = ann.json("status d")?["hubs"][0]["shortfall"].to_string();
+        let names_both = ["Ben", "Cy", "heard of this hub"].iter().all(|it| shortfall.contains(it));
+        Ok((names_both && hub.metric("mailbox_requests_total")? > 0).then_some(()))
+    })?;
     let ticket = ann.field("ticket d", "ticket")?;
     for laptop in [&ben, &cy] {
         laptop.run(&format!("join {ticket}"))?;

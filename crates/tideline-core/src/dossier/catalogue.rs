@@ -19,6 +19,8 @@ pub(super) enum Subject {
     Resolved(Op),
     /// A digest of the hub's address.
     Hub([u8; 32]),
+    /// A digest of the person and the hub's address.
+    HubOnLink([u8; 32]),
     MovedTo,
     MovedFrom,
     /// A digest of the person and the revocation.
@@ -42,6 +44,9 @@ impl Subject {
             Setting::DocumentDeleted(document, _) => Self::DocumentDeleted(document),
             Setting::Resolved(comment, _) => Self::Resolved(comment),
             Setting::Hub(ref address, _) => Self::Hub(blake3::hash(address.as_bytes()).into()),
+            Setting::HubOnLink(who, ref address, _) => {
+                Self::HubOnLink(blake3::keyed_hash(&who.0, address.as_bytes()).into())
+            }
             Setting::Version(ref name, _) => Self::Version(blake3::hash(name.as_bytes()).into()),
             Setting::Remark(remark, _) => Self::Remark(remark),
             Setting::MovedTo(_) => Self::MovedTo,

@@ -220,6 +220,19 @@ impl<'a> View<'a> {
         self.settings().earliest(Subject::of(&Setting::Hub(address.into(), true)))
     }
 
+    /// Whether the link with which someone was let in agrees with an edit that lists or drops a hub,
+    /// if the admin who let them in has said what the link names.
+    pub fn link_agrees_with(&self, who: Key, setting: Op) -> Option<bool> {
+        let Effect::Edit(Edit::Set { setting: Setting::Hub(address, is_listed), .. }) =
+            self.graph().piece(setting).effect()
+        else {
+            return None;
+        };
+        let agreement = Setting::HubOnLink(who, address.clone(), *is_listed);
+        let (_, said) = self.in_force(Subject::of(&agreement))?;
+        Some(matches!(said, Edit::Set { setting, .. } if *setting == agreement))
+    }
+
     /// The names of versions, each after the edit whose [history](crate::graph::Graph::history) it names.
     /// A name stands until a setting of the same name replaces it, so two versions can share one.
     pub fn named_versions(&self) -> impl Iterator<Item = (Op, &'a str)> {

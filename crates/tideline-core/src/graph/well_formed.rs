@@ -191,7 +191,7 @@ impl Graph {
     fn check_setting(&self, setting: &Setting) -> Result<(), Malformed> {
         match *setting {
             Setting::Title(_) | Setting::Hub(..) | Setting::MovedTo(_) => Ok(()),
-            Setting::MovedFrom(_) | Setting::Waived(..) => Ok(()),
+            Setting::MovedFrom(_) | Setting::Waived(..) | Setting::HubOnLink(..) => Ok(()),
             Setting::Transcribed(ref record) => require(
                 record.size_bytes() <= limits::TRANSCRIPTION_BYTES,
                 "a transcription is too long",

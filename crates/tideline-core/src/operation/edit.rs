@@ -73,6 +73,9 @@ pub enum Setting {
     Resolved(Op, bool),
     /// Whether the members use the hub with this address, which only an admin can say.
     Hub(String, bool),
+    /// Whether the link with which this person is let in names the hub with this address. An admin
+    /// says so only where the link differs from the list.
+    HubOnLink(Key, String, bool),
     /// The document that this person's large change has reached, or none once it is finished.
     Unfinished(Key, Option<Op>),
     /// Whether a version has this name. That version is the history of the edit that says so.
@@ -315,7 +318,7 @@ impl Edit {
             | Self::Format(Format { value: text, .. })
             | Self::Set { setting: Setting::Title(text), .. }
             | Self::Set { setting: Setting::PersonName(_, text), .. }
-            | Self::Set { setting: Setting::Hub(text, _), .. }
+            | Self::Set { setting: Setting::Hub(text, _) | Setting::HubOnLink(_, text, _), .. }
             | Self::Set { setting: Setting::Exhibit { name: text, .. }, .. }
             | Self::Set { setting: Setting::Version(text, _) | Setting::Remark(_, text), .. }
             | Self::Set { setting: Setting::DocumentName(_, text), .. } => Some(text),
@@ -361,7 +364,7 @@ impl Edit {
 impl Setting {
     /// Whether it takes effect only if an admin seat covers it.
     pub fn needs_admin(&self) -> bool {
-        matches!(self, Self::PersonName(..) | Self::Hub(..) | Self::MovedTo(_) | Self::Waived(..))
+        matches!(self, Self::PersonName(..) | Self::Hub(..) | Self::HubOnLink(..) | Self::MovedTo(_) | Self::Waived(..))
     }
 
     fn encode(&self, links: &mut impl LinkWriter, out: &mut Vec<u8>) {
@@ -399,6 +402,12 @@ impl Setting {
                 out.put_byte(6);
                 out.put_bytes(address.as_bytes());
                 out.put_byte((*is_listed).into());
+            }
+            Self::HubOnLink(who, address, is_named) => {
+                out.put_byte(15);
+                out.put(&who.0);
+                out.put_bytes(address.as_bytes());
+                out.put_byte((*is_named).into());
             }
             Self::Version(name, is_named) => {
                 out.put_byte(9);
@@ -456,6 +465,7 @@ impl Setting {
             12 => Self::MovedFrom(OpId::decode(from)?),
             13 => Self::Waived(Key::decode(from)?, OpId::decode(from)?),
             14 => Self::Transcribed(Box::new(Transcription::decode(from)?)),
+            15 => Self::HubOnLink(Key::decode(from)?, name(from)?, from.flag()?),
             _ => return Err(Malformed::Unknown("setting").into()),
         })
     }

@@ -1,7 +1,8 @@
 //! Which members know of a hub. Nobody collects from a hub of which they have not heard.
 //!
 //! A member knows of a hub if they are seen to hold the edit that listed it, or were first let in by
-//! someone who held it, and whose ticket named the hub. They also come to know of it if they can collect
+//! someone who held it, and whose ticket named the hub. A link may be older than the list, and then the
+//! admin who approves it records what it names. A member also comes to know of a hub if they can collect
 //! that edit at another hub which they know.
 
 use std::collections::BTreeMap;
@@ -77,8 +78,8 @@ impl<'a> KnownHubs<'a> {
     }
 }
 
-/// Whether the dossier itself shows that a member has heard of a setting, since their first grant or
-/// something that they have signed comes after it.
+/// Whether the dossier itself shows that a member has heard of a setting, since something that they
+/// have signed comes after it, or the link or ticket of their first grant told of it.
 pub(super) fn is_shown_by_history(replica: &Replica<LogDisk>, who: Key, setting: Op) -> bool {
     let permissions = replica.dossier().permissions();
     let graph = permissions.graph;
@@ -87,7 +88,10 @@ pub(super) fn is_shown_by_history(replica: &Replica<LogDisk>, who: Key, setting:
     let tip = |log| graph.branches_of(who, log).last().map(|&id| graph.branch(id).tip());
     // A grant may leave its author's own recent edits out of its past.
     let is_later_by_same = |op: Op| op >= setting && graph.author(op) == graph.author(setting);
-    [grant, tip(Log::Edits), tip(Log::Permissions)].into_iter().flatten().any(|op| {
+    let follows = |op| {
         is_later_by_same(op) || graph.is_found_in_past(setting, op, limits::LISTING_SEARCH_PIECES)
-    })
+    };
+    let by_link = replica.dossier().now().link_agrees_with(who, setting);
+    by_link.unwrap_or_else(|| grant.is_some_and(follows))
+        || [Log::Edits, Log::Permissions].into_iter().filter_map(tip).any(follows)
 }

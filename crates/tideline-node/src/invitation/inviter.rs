@@ -20,7 +20,7 @@ use super::{
     link::Secret,
     note::{Answer, NOTE_FRAME, Note, slot_of},
 };
-use crate::{Error, Peer, limits, peer::unix_seconds};
+use crate::{Error, Peer, limits, network::addresses::{decode_hub, encode_hub}, peer::unix_seconds};
 
 const RECORD: &str = "invitations";
 
@@ -37,6 +37,8 @@ pub struct Invitation {
     pub requests: Vec<Key>,
     /// The one of them for whom it was used. It is the user if restoring a backup has voided it.
     pub approved: Option<Key>,
+    /// The hubs that its link names. None is known of a link that an earlier build made.
+    pub hubs: Vec<Hub>,
     expires_at_s: u32,
     secret: Secret,
 }
@@ -59,6 +61,7 @@ impl Invitation {
             name: from.text(NAME_BYTES, "a name")?.into(),
             requests: from.list(SLOT_NOTES, "the requests", Key::decode)?,
             approved: from.option(Key::decode)?,
+            hubs: Vec::new(),
             expires_at_s: from.number()?,
             secret: from.array()?,
         })
@@ -88,10 +91,11 @@ impl Peer {
     ) -> Result<Link, Error> {
         let lifetime_s = u32::try_from(lifetime.as_secs()).unwrap_or(u32::MAX);
         let (secret, expires_at_s) = (rand::random(), unix_seconds().saturating_add(lifetime_s));
-        let (requests, approved) = (Vec::new(), None);
-        let new = Invitation { dossier, role, name, requests, approved, expires_at_s, secret };
+        let ticket = self.ticket(dossier);
+        let (requests, approved, hubs) = (Vec::new(), None, ticket.hubs.clone());
+        let new = Invitation { dossier, role, name, requests, approved, hubs, expires_at_s, secret };
         self.revise_invitations(|all| all.push(new)).await?;
-        Ok(Link { ticket: self.ticket(dossier), expires_at_s, secret })
+        Ok(Link { ticket, expires_at_s, secret })
     }
 
     /// The invitations to a dossier, with the requests that have been collected so far.
@@ -213,9 +217,13 @@ impl Peer {
             let records = peer.home().records();
             let saved = records.get(RECORD)?.unwrap_or_default();
             let from = &mut Reader::new(&saved);
-            let before =
+            let mut before =
                 from.list(usize::MAX, "invitations", Invitation::decode).unwrap_or_default();
             let (mut serial, anchored) = (from.number().unwrap_or(0), records.anchored_serial());
+            // The links' hubs come last, since the record of an earlier build ends here.
+            for invitation in &mut before {
+                invitation.hubs = from.list(limits::HUBS, "a link", decode_hub).unwrap_or_default();
+            }
             let mut invitations = before.clone();
             invitations.retain(|invitation| unix_seconds() < invitation.expires_at_s);
             let provenance = records.provenance();
@@ -229,6 +237,7 @@ impl Peer {
                 bytes.put_list(&invitations, Invitation::encode);
                 serial = serial.max(anchored).saturating_add(1);
                 bytes.put_number(serial);
+                invitations.iter().for_each(|it| bytes.put_list(&it.hubs, encode_hub));
                 records.put(RECORD, &bytes, Durability::Durable)?;
             }
             if invitations != before || !before.is_empty() && provenance != Provenance::Original {
