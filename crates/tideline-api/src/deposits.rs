@@ -10,6 +10,9 @@ use crate::{Person, Problem, Service, count};
 /// How many people a sentence names, before it only counts the rest.
 const NAMED_PEOPLE: usize = 5;
 
+/// The shortfall of a dossier whose only mailboxes are at hubs that it has dropped.
+const NONE_LISTED: &str = "that hub is no longer listed, so colleagues may not come to it";
+
 /// Who cannot collect all that counts from one hub, and why, if anyone cannot.
 pub(crate) fn shortfall(view: &View, deposit: &Deposit) -> Option<String> {
     let mut by_cause = BTreeMap::<Shortfall, Vec<Key>>::new();
@@ -30,7 +33,8 @@ impl Service {
     pub(crate) async fn shortfall_at_hubs(&self, id: OpId) -> Result<Option<String>, Problem> {
         let find = |open: &mut tideline_node::OpenDossier| {
             let best = open.deposits().into_iter().min_by_key(|it| it.unreached.len());
-            shortfall(&open.dossier().now(), &best?)
+            let Some(best) = best else { return Some(NONE_LISTED.into()) };
+            shortfall(&open.dossier().now(), &best)
         };
         Ok(self.peer.with(id, find).await?)
     }

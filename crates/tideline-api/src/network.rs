@@ -214,6 +214,16 @@ impl Service {
         let refused = |cause| Kind::Forbidden.because(cause, "ask the admin for another");
         let joined = match self.peer.ask_to_join(link).await {
             Decision::Approved => self.peer.join(&link.ticket, self.activity.observer()).await,
+            // The grant is what admits, and a thief cannot hide that as he can the admin's answer.
+            Decision::Crowded => match self.peer.join(&link.ticket, self.activity.observer()).await
+            {
+                Ok(id) if self.is_member_of(id).await? => Ok(id),
+                _ => {
+                    return Err(pending(
+                        "so many have used this link that it must have been stolen",
+                    ));
+                }
+            },
             Decision::Pending => return Err(pending("the admin has yet to approve you")),
             Decision::Undelivered => {
                 return Err(pending("neither the admin nor a hub answers yet"));
@@ -243,14 +253,17 @@ impl Service {
         }
     }
 
-    /// Goes online far enough to reach a dossier's mailboxes, and says whether it has any.
+    /// Goes online far enough to reach a dossier's mailboxes, and says whether it has any. Those
+    /// at a dropped hub count, since a removal may be waiting there.
     pub(crate) async fn reach_for_hubs(&self, id: OpId) -> Result<bool, Problem> {
-        let deposits = self.peer.with(id, |open| open.deposits()).await?;
-        if !deposits.is_empty() {
-            let sockets = deposits.iter().flat_map(|deposit| deposit.hub.mailbox_sockets());
+        // A dossier that was not closed properly must be loaded to say which hubs it has.
+        self.peer.with(id, |_| ()).await?;
+        let hubs = self.peer.visited_hubs(id);
+        if !hubs.is_empty() {
+            let sockets = hubs.iter().flat_map(|hub| hub.mailbox_sockets());
             self.reach_for(&Vec::from_iter(sockets)).await?;
         }
-        Ok(!deposits.is_empty())
+        Ok(!hubs.is_empty())
     }
 
     /// Visits a dossier's mailboxes, and says what that has achieved.

@@ -201,7 +201,7 @@ pub(crate) const BARE_BACKLOGS: usize = 64;
 pub(crate) const BARE_A_FRAME: usize = 64;
 /// The most bytes of those, and the most of one author's that wait for their past.
 pub(crate) const BARE_FRAME_BYTES: usize = 200 << 10;
-/// The most of everyone's that wait. Any more are left as mere notices.
+/// The most of everyone's that wait. Beyond that, the most junior authors' are left as mere notices.
 pub(crate) const WAITING_BARE_BYTES: usize = 16 * BARE_FRAME_BYTES;
 /// An outsider's session ends after it has been silent for this long.
 pub(crate) const OUTSIDER_SILENCE: Millis = 120_000;

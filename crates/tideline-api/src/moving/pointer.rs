@@ -73,5 +73,11 @@ impl Divergence {
 /// Whether operations are more than the records that moves and links themselves leave.
 pub(super) fn is_work(piece: &Piece) -> bool {
     let Effect::Edit(Edit::Set { setting, .. }) = piece.effect() else { return true };
-    !matches!(setting, Setting::MovedTo(_) | Setting::Transcribed(_) | Setting::Waived(..) | Setting::HubOnLink(..))
+    !matches!(
+        setting,
+        Setting::MovedTo(_)
+            | Setting::Transcribed(_)
+            | Setting::Waived(..)
+            | Setting::HubOnLink(..)
+    )
 }

@@ -16,7 +16,9 @@ use super::{
     intention::{Grant, Intention},
     risks::Risks,
 };
-use crate::{Answer, Kind, Problem, Role, Service, fingerprint::fingerprint, lookup, service::Desk};
+use crate::{
+    Answer, Kind, Problem, Role, Service, fingerprint::fingerprint, lookup, service::Desk,
+};
 
 const USUAL_LIFETIME_S: u32 = 7 * 24 * 60 * 60;
 
@@ -122,10 +124,16 @@ pub(crate) async fn requests(
     let waiting = waiting(&invitations, standing);
     let unanswered =
         invitations.iter().filter(|it| it.requests.is_empty() && it.approved.is_none());
+    // A link that junk has crowded may have no request on which to say so.
+    let hidden = unanswered.clone().filter(|it| it.is_crowded()).map(|Invitation { name, .. }| {
+        format!("The link for {name} is so crowded that a request may be left out, so make a new one.")
+    });
+    let unreached =
+        (!is_complete).then(|| "No hub could be reached, and more may wait there.".into());
     Ok(Json(JoinRequests {
         requests: waiting.map(|(it, key)| JoinRequest::of(it, key, standing(key))).collect(),
         unanswered: unanswered.map(|invitation| invitation.name.clone()).collect(),
-        caveat: (!is_complete).then(|| "No hub could be reached, and more may wait there.".into()),
+        caveat: hidden.chain(unreached).reduce(|all, one| format!("{all} {one}")),
     }))
 }
 

@@ -74,6 +74,46 @@ fn nor_by_saying_that_the_hub_has_moved() -> Result<()> {
     Ok(())
 }
 
+/// Nobody is at the old hub any more, and the removal lists it again.
+#[test]
+fn nor_when_his_removal_excludes_his_change_of_hubs() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [old, new] = two_hubs(&sandbox)?;
+    let [ann, ben, cy] = office(&sandbox, &old, ["editor", "admin"])?;
+    let first = cy.field("edit d notes --at 0 --insert x", "op")?;
+    cy.run(&format!("hubs d --add {} --remove {}", new.address(), old.address()))?;
+    (0..3).try_for_each(|_| visit(&[&cy, &ben, &ann]))?;
+    ann.run(&format!("revoke d Cy --since {first} --yes"))?;
+    assert_eq!(ann.json("hubs d")?["hubs"], serde_json::json!([old.address()]));
+    assert!(ann.run("sync d")?.contains("Ben may not get it"));
+
+    ben.run("edit d notes --at 0 --insert 'Secret. '")?;
+    visit(&[&ben, &cy])?;
+    assert_eq!(ben.json("members d")?["removed"][&cy.key], "final");
+    assert!(!cy.run("cat d notes")?.contains("Secret"));
+    visit(&[&ben, &ann, &ben, &ann])?;
+    assert_eq!(shortfall(&ann)?, "");
+    let requests = new.metric("mailbox_requests_total")?;
+    visit(&[&ann])?;
+    assert_eq!(new.metric("mailbox_requests_total")?, requests, "his hub is still used");
+    Ok(())
+}
+
+#[test]
+fn nor_by_dropping_the_only_hub() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let hub = HubProcess::start(&sandbox, "hub")?;
+    let [ann, ben, cy] = office(&sandbox, &hub, ["editor", "admin"])?;
+    ann.run("revoke d Cy --yes")?;
+    cy.run(&format!("hubs d --remove {}", hub.address()))?;
+    assert!(cy.run("sync d")?.contains("no longer listed"));
+    visit(&[&ben])?;
+    assert_eq!(ben.json("hubs d")?["hubs"], serde_json::json!([]));
+    visit(&[&ann, &ben])?;
+    assert_eq!(ben.json("members d")?["removed"][&cy.key], "final");
+    Ok(())
+}
+
 #[test]
 fn a_member_who_slept_through_the_change_follows_and_is_heard() -> Result<()> {
     let sandbox = Sandbox::new()?;

@@ -152,6 +152,35 @@ fn a_stolen_link_shows_as_two_requests_and_works_for_only_one() -> Result<()> {
     Ok(())
 }
 
+/// Stands in for a thief who leaves sixteen notes, which are no requests, in each slot at a hub.
+fn crowd_slots(sandbox: &Sandbox) -> Result<()> {
+    let database = rusqlite::Connection::open(sandbox.path().join("hub/mailboxes.db"))?;
+    let junk = "INSERT INTO slots SELECT slot, randomblob(32), x'00', max(posted_at_s) + 1 \
+                FROM slots GROUP BY slot";
+    (0..16).try_for_each(|_| Ok(database.execute(junk, []).map(drop)?))
+}
+
+#[test]
+fn junk_at_a_hub_hides_neither_a_theft_from_the_admin_nor_an_approval_from_the_invitee()
+-> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let hub = HubProcess::start(&sandbox, "hub")?;
+    let (ann, dee) = (founder(&sandbox)?, Laptop::new(&sandbox, "Dee")?);
+    ann.run(&format!("hubs d --add {}", hub.address()))?;
+    let link = ann.field("invite d --role editor --name Dee", "link")?;
+    let waiting = Joining::start(&dee, &link)?;
+    await_requests(&ann, 1)?;
+    drop(waiting);
+    crowd_slots(&sandbox)?;
+    assert!(await_requests(&ann, 1)?[0]["caution"].to_string().contains("make a new one"));
+
+    ann.run(&format!("approve d {} --yes", dee.key))?;
+    crowd_slots(&sandbox)?;
+    assert!(Joining::start(&dee, &link)?.succeeds()?);
+    assert_eq!(dee.run("cat d notes")?, "The tide");
+    Ok(())
+}
+
 #[test]
 fn an_admin_is_told_when_a_thiefs_keys_have_crowded_a_link_and_a_new_one_works() -> Result<()> {
     let sandbox = Sandbox::new()?;

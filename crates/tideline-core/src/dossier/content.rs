@@ -200,39 +200,6 @@ impl<'a> View<'a> {
         }
     }
 
-    /// The addresses of the hubs that admins have listed, in the same order on every replica.
-    pub fn hubs(&self) -> impl Iterator<Item = &'a str> {
-        self.settings().of_hubs().filter_map(|op| match self.graph().piece(op).effect() {
-            Effect::Edit(Edit::Set { setting: Setting::Hub(address, true), .. }) => {
-                Some(&**address)
-            }
-            _ => None,
-        })
-    }
-
-    /// The edit that has last listed or dropped the hub with this address, unless all such are excluded.
-    pub fn setting_of_hub(&self, address: &str) -> Option<Op> {
-        self.settings().in_force(Subject::of(&Setting::Hub(address.into(), true)))
-    }
-
-    /// The edit that first listed it.
-    pub fn first_setting_of_hub(&self, address: &str) -> Option<Op> {
-        self.settings().earliest(Subject::of(&Setting::Hub(address.into(), true)))
-    }
-
-    /// Whether the link with which someone was let in agrees with an edit that lists or drops a hub,
-    /// if the admin who let them in has said what the link names.
-    pub fn link_agrees_with(&self, who: Key, setting: Op) -> Option<bool> {
-        let Effect::Edit(Edit::Set { setting: Setting::Hub(address, is_listed), .. }) =
-            self.graph().piece(setting).effect()
-        else {
-            return None;
-        };
-        let agreement = Setting::HubOnLink(who, address.clone(), *is_listed);
-        let (_, said) = self.in_force(Subject::of(&agreement))?;
-        Some(matches!(said, Edit::Set { setting, .. } if *setting == agreement))
-    }
-
     /// The names of versions, each after the edit whose [history](crate::graph::Graph::history) it names.
     /// A name stands until a setting of the same name replaces it, so two versions can share one.
     pub fn named_versions(&self) -> impl Iterator<Item = (Op, &'a str)> {

@@ -20,6 +20,7 @@ mod discreet_votes;
 mod draft;
 mod exhibits;
 mod formatting;
+mod hubs;
 mod inheritance;
 mod lapsed;
 mod missed_removals;

@@ -318,7 +318,9 @@ impl Edit {
             | Self::Format(Format { value: text, .. })
             | Self::Set { setting: Setting::Title(text), .. }
             | Self::Set { setting: Setting::PersonName(_, text), .. }
-            | Self::Set { setting: Setting::Hub(text, _) | Setting::HubOnLink(_, text, _), .. }
+            | Self::Set {
+                setting: Setting::Hub(text, _) | Setting::HubOnLink(_, text, _), ..
+            }
             | Self::Set { setting: Setting::Exhibit { name: text, .. }, .. }
             | Self::Set { setting: Setting::Version(text, _) | Setting::Remark(_, text), .. }
             | Self::Set { setting: Setting::DocumentName(_, text), .. } => Some(text),
@@ -364,7 +366,14 @@ impl Edit {
 impl Setting {
     /// Whether it takes effect only if an admin seat covers it.
     pub fn needs_admin(&self) -> bool {
-        matches!(self, Self::PersonName(..) | Self::Hub(..) | Self::HubOnLink(..) | Self::MovedTo(_) | Self::Waived(..))
+        matches!(
+            self,
+            Self::PersonName(..)
+                | Self::Hub(..)
+                | Self::HubOnLink(..)
+                | Self::MovedTo(_)
+                | Self::Waived(..)
+        )
     }
 
     fn encode(&self, links: &mut impl LinkWriter, out: &mut Vec<u8>) {

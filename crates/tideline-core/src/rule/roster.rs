@@ -1,6 +1,9 @@
 //! Who is a member, who is removed, and how finally.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use super::{Authority, Entry, Ledger, Rank, Seat, UnsafeStep, line::Line, sweep::Sweeps};
 use crate::{Key, Role};
@@ -206,6 +209,11 @@ impl Roster {
             Standing::Member(role) => Some(role),
             Standing::Removed(_) => None,
         }
+    }
+
+    /// A value that is greater for the senior of two people, and least for one who was never an admin.
+    pub fn seniority(&self, who: Key) -> impl Ord + Copy + use<> {
+        self.admin_seats.get(&who).and_then(|seats| seats.keys().next().copied().map(Reverse))
     }
 
     /// The members and the removed, by key.

@@ -3,6 +3,7 @@
 //! A member who was away knows only the old list. If everyone left a dropped hub at once, she would never
 //! hear of the change, and a removal that she left there would reach nobody. So a laptop that has used a
 //! hub goes on until every colleague is known to hold the drop and the new list, or for as long as a parcel lasts.
+//! So too if a removal excludes the edit that listed the hub, since those who lack the removal still meet there.
 
 use tideline_core::{
     Malformed, Op, View,
@@ -53,7 +54,7 @@ impl HubsInUse {
     ) -> Self {
         let listed = view.hubs().filter(|it| it.parse::<Hub>().is_ok()).take(limits::HUBS);
         let (listed, saved) = (Vec::from_iter(listed), Self::load(records));
-        let (mut hubs, mut former_count) = (saved.0.clone(), 0);
+        let mut hubs = saved.0.clone();
         // A hub can also leave the list with no drop, by being crowded out of it.
         let is_list_shared = listed.iter().filter_map(|it| view.setting_of_hub(it)).all(&is_shared);
         hubs.retain_mut(|hub| {
@@ -62,14 +63,21 @@ impl HubsInUse {
                 return true;
             }
             hub.dropped_at_s.get_or_insert(now_s);
-            // A hub whose listing has been excluded was chosen by no admin, and is left at once.
-            let setting = view.setting_of_hub(&hub.address);
-            let is_awaited = setting.is_some_and(|op| !(is_shared(op) && is_list_shared));
-            let stays = is_awaited && !hub.is_expired(now_s);
-            // The oldest are kept, so that an admin cannot push one out by adding and dropping others.
-            former_count += usize::from(stays);
-            stays && former_count <= limits::HUBS
+            let ends = [view.setting_of_hub(&hub.address), view.undoing_of_hub(&hub.address, true)];
+            let is_awaited =
+                ends.into_iter().flatten().any(|op| !(is_shared(op) && is_list_shared));
+            is_awaited && !hub.is_expired(now_s)
         });
+        // Those that the most senior admins listed are kept, and of those the oldest, so that an admin
+        // cannot push out his remover's by adding and dropping others.
+        let seniority = |hub: &InUse| {
+            view.listers_of_hub(&hub.address).map(|it| view.roster().seniority(it)).max()
+        };
+        while hubs.iter().filter(|hub| hub.dropped_at_s.is_some()).count() > limits::HUBS {
+            let former = (0..hubs.len()).rev().filter(|&nth| hubs[nth].dropped_at_s.is_some());
+            let Some(least) = former.min_by_key(|&nth| seniority(&hubs[nth])) else { break };
+            hubs.remove(least);
+        }
         let new = listed.into_iter().filter(|it| saved.0.iter().all(|hub| hub.address != *it));
         hubs.extend(new.map(|address| InUse { address: address.into(), dropped_at_s: None }));
         let reviewed = Self(hubs);
@@ -122,6 +130,29 @@ mod tests {
         let former =
             |end| HubsInUse::review(&records, &dossier.now(), |op| op < end, 0).former(0).count();
         assert_eq!([known_to_all, dossier.graph().end()].map(former), [1, 0]);
+    }
+
+    #[test]
+    fn an_admin_cannot_use_up_the_room_for_former_hubs_ahead_of_one_that_his_senior_lists() {
+        let [ann, cat] = [1, 2].map(|byte| Signer::from_seed([byte; 32]));
+        let admins = vec![ann.key(), cat.key()];
+        let founding = Founding { admins, ..Founding::sole(ann.key(), [7; 32]) };
+        let (mut dossier, folder) =
+            (Dossier::create(founding, &ann, 0).unwrap(), tempfile::tempdir().unwrap());
+        let records = Home::open(folder.path()).unwrap().dossier_records(&dossier.id().0);
+        let address = |nth: usize| format!("https://{nth}.example.org");
+        for (nth, lister) in [&cat; limits::HUBS].into_iter().chain([&ann]).enumerate() {
+            for (admin, is_listed) in [(lister, true), (&cat, false)] {
+                let edit = dossier.now().set(Setting::Hub(address(nth), is_listed));
+                let mut author = dossier.author(admin, 0);
+                author.edit(&edit).unwrap();
+                author.seal().unwrap().commit();
+                HubsInUse::review(&records, &dossier.now(), |_| false, 0);
+            }
+        }
+        let former = Vec::from_iter(HubsInUse::load(&records).former(0));
+        assert_eq!(former.len(), limits::HUBS);
+        assert!(former.contains(&address(limits::HUBS).parse().unwrap()));
     }
 
     #[test]

@@ -18,6 +18,7 @@ use crate::limits;
 /// The edits that tell of one hub.
 #[derive(Clone, Copy)]
 pub(super) struct Listing {
+    /// The edit that lists it, or the revocation that has brought it back by excluding its drop.
     pub listed_by: Op,
     dropped_by: Option<Op>,
 }
@@ -26,7 +27,9 @@ impl Listing {
     /// That of a hub which a dossier lists, or has dropped.
     pub fn of(view: &View, hub: &Hub) -> Option<Self> {
         if let Some(address) = view.hubs().find(|it| it.parse().is_ok_and(|it: Hub| it == *hub)) {
-            return Some(Self { listed_by: view.setting_of_hub(address)?, dropped_by: None });
+            let listed_by =
+                view.setting_of_hub(address).max(view.undoing_of_hub(address, false))?;
+            return Some(Self { listed_by, dropped_by: None });
         }
         let address = hub.to_string();
         let listed_by = view.first_setting_of_hub(&address)?;

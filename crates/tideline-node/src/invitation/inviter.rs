@@ -18,9 +18,13 @@ use tokio::{
 use super::{
     Link,
     link::Secret,
-    note::{Answer, NOTE_FRAME, Note, slot_of},
+    note::{Answer, NOTE_FRAME, Note, Shown, slot_of},
 };
-use crate::{Error, Peer, limits, network::addresses::{decode_hub, encode_hub}, peer::unix_seconds};
+use crate::{
+    Error, Peer, limits,
+    network::addresses::{decode_hub, encode_hub},
+    peer::unix_seconds,
+};
 
 const RECORD: &str = "invitations";
 
@@ -39,6 +43,8 @@ pub struct Invitation {
     pub approved: Option<Key>,
     /// The hubs that its link names. None is known of a link that an earlier build made.
     pub hubs: Vec<Hub>,
+    /// Whether a hub has listed as many notes for it as it ever does.
+    has_filled_slot: bool,
     expires_at_s: u32,
     secret: Secret,
 }
@@ -62,18 +68,30 @@ impl Invitation {
             requests: from.list(SLOT_NOTES, "the requests", Key::decode)?,
             approved: from.option(Key::decode)?,
             hubs: Vec::new(),
+            has_filled_slot: false,
             expires_at_s: from.number()?,
             secret: from.array()?,
         })
     }
 
-    /// Whether so many have asked that no more are heard.
+    /// Appends the fields that an earlier build lacks. They follow all that it wrote.
+    fn encode_rest(&self, out: &mut Vec<u8>) {
+        out.put_list(&self.hubs, encode_hub);
+        out.put_byte(self.has_filled_slot.into());
+    }
+
+    fn decode_rest(&mut self, from: &mut Reader) {
+        self.hubs = from.list(limits::HUBS, "a link", decode_hub).unwrap_or_default();
+        self.has_filled_slot = from.flag().unwrap_or_default();
+    }
+
+    /// Whether so many have used its link that some may not be heard.
     pub fn is_crowded(&self) -> bool {
-        self.requests.len() >= SLOT_NOTES
+        self.has_filled_slot || self.requests.len() >= SLOT_NOTES
     }
 
     fn hear(&mut self, note: Note) {
-        let has_room = self.approved.is_none() && !self.is_crowded();
+        let has_room = self.approved.is_none() && self.requests.len() < SLOT_NOTES;
         if has_room && note.answer.is_none() && !self.requests.contains(&note.author) {
             self.requests.push(note.author);
         }
@@ -92,8 +110,17 @@ impl Peer {
         let lifetime_s = u32::try_from(lifetime.as_secs()).unwrap_or(u32::MAX);
         let (secret, expires_at_s) = (rand::random(), unix_seconds().saturating_add(lifetime_s));
         let ticket = self.ticket(dossier);
-        let (requests, approved, hubs) = (Vec::new(), None, ticket.hubs.clone());
-        let new = Invitation { dossier, role, name, requests, approved, hubs, expires_at_s, secret };
+        let new = Invitation {
+            dossier,
+            role,
+            name,
+            requests: Vec::new(),
+            approved: None,
+            hubs: ticket.hubs.clone(),
+            has_filled_slot: false,
+            expires_at_s,
+            secret,
+        };
         self.revise_invitations(|all| all.push(new)).await?;
         Ok(Link { ticket, expires_at_s, secret })
     }
@@ -141,7 +168,8 @@ impl Peer {
         let is_done = hubs.is_empty() || !heard.is_empty();
         let hear = move |all: &mut Vec<Invitation>| {
             let found = all.iter_mut().find(|invitation| invitation.secret == secret)?;
-            heard.into_iter().flatten().for_each(|note| found.hear(note));
+            found.has_filled_slot |= heard.iter().any(|it| it.is_full);
+            heard.into_iter().flat_map(|it| it.notes).for_each(|note| found.hear(note));
             Some(found.clone())
         };
         let revised = self.revise_invitations(hear).await?;
@@ -188,7 +216,7 @@ impl Peer {
         hubs: &[Hub],
         secret: Secret,
         answer: Option<Answer>,
-    ) -> Vec<Vec<Note>> {
+    ) -> Vec<Shown> {
         let note = answer.map(|_| Note::sign(self.signer(), &secret, answer));
         let mut exchanges = self.exchange_notes(hubs, secret, &note.unwrap_or_default());
         let mut heard = Vec::new();
@@ -220,10 +248,7 @@ impl Peer {
             let mut before =
                 from.list(usize::MAX, "invitations", Invitation::decode).unwrap_or_default();
             let (mut serial, anchored) = (from.number().unwrap_or(0), records.anchored_serial());
-            // The links' hubs come last, since the record of an earlier build ends here.
-            for invitation in &mut before {
-                invitation.hubs = from.list(limits::HUBS, "a link", decode_hub).unwrap_or_default();
-            }
+            before.iter_mut().for_each(|it| it.decode_rest(from));
             let mut invitations = before.clone();
             invitations.retain(|invitation| unix_seconds() < invitation.expires_at_s);
             let provenance = records.provenance();
@@ -237,7 +262,7 @@ impl Peer {
                 bytes.put_list(&invitations, Invitation::encode);
                 serial = serial.max(anchored).saturating_add(1);
                 bytes.put_number(serial);
-                invitations.iter().for_each(|it| bytes.put_list(&it.hubs, encode_hub));
+                invitations.iter().for_each(|it| it.encode_rest(&mut bytes));
                 records.put(RECORD, &bytes, Durability::Durable)?;
             }
             if invitations != before || !before.is_empty() && provenance != Provenance::Original {

@@ -8,7 +8,7 @@ use tideline_core::{
     codec::{Put, Reader},
     verify,
 };
-use tideline_mailbox::{Reply, Request, wire::SlotId};
+use tideline_mailbox::{Reply, Request, limits::SLOT_NOTES, wire::SlotId};
 use tideline_net::Hub;
 use tokio::task::JoinSet;
 
@@ -37,6 +37,14 @@ pub(super) enum Answer {
     },
     /// The inviter is no longer an admin, so can approve nobody.
     Withdrawn,
+}
+
+/// What a hub, or the admin's peer, shows of one invitation.
+pub(super) struct Shown {
+    /// The notes that are genuine.
+    pub notes: Vec<Note>,
+    /// Whether there were as many as a hub lists, genuine or not. Any other may then have been left out.
+    pub is_full: bool,
 }
 
 /// Where the notes about an invitation are left.
@@ -84,14 +92,14 @@ fn message(secret: &Secret, body: &[u8]) -> Vec<u8> {
 }
 
 impl Peer {
-    /// Leaves `note` at each hub, unless it is empty. Each task gives the genuine notes at its hub,
+    /// Leaves `note` at each hub, unless it is empty. Each task gives what its hub shows,
     /// or nothing if that could not be reached.
     pub(super) fn exchange_notes(
         &self,
         hubs: &[Hub],
         secret: Secret,
         note: &[u8],
-    ) -> JoinSet<Option<Vec<Note>>> {
+    ) -> JoinSet<Option<Shown>> {
         let exchange = |hub: &Hub| {
             let (peer, hub) = (self.clone(), hub.clone());
             let request = Request::Slot { slot: slot_of(&secret), note: note.into() };
@@ -99,7 +107,8 @@ impl Peer {
                 let Reply::Bodies(notes) = peer.ask_mailboxes(&hub, &request).await.ok()? else {
                     return None;
                 };
-                Some(notes.iter().filter_map(|note| Note::check(note, &secret)).collect())
+                let genuine = notes.iter().filter_map(|note| Note::check(note, &secret));
+                Some(Shown { notes: genuine.collect(), is_full: notes.len() >= SLOT_NOTES })
             }
         };
         hubs.iter().filter(|hub| hub.key().is_some()).map(exchange).collect()

@@ -150,7 +150,7 @@ impl Peer {
     }
 
     /// The hubs with mailboxes that a dossier lists, or has [lately](crate::dossier::former_hubs) dropped.
-    pub(crate) fn visited_hubs(&self, id: OpId) -> Vec<Hub> {
+    pub fn visited_hubs(&self, id: OpId) -> Vec<Hub> {
         let mut hubs = self.state().mailbox_hubs(id);
         let summary = self.state().summary(id);
         for hub in summary.iter().flat_map(|it| it.former_hubs()) {

@@ -134,9 +134,11 @@ impl<D: Disk> Replica<D> {
         let worth = |it: &Bare| (it.is_signed(), it.pack.len());
         let is_same = |it: &WaitingBare| (it.bare.author, it.bare.id) == (bare.author, bare.id);
         let (mut authors_bytes, mut all_bytes) = (bare.size_bytes(), bare.size_bytes());
+        let roster = self.dossier.permissions().roster;
         for other in self.bare.iter().filter(|it| !is_same(it)).map(|it| &it.bare) {
             authors_bytes += if other.author == bare.author { other.size_bytes() } else { 0 };
-            all_bytes += other.size_bytes();
+            let is_junior = roster.seniority(other.author) < roster.seniority(bare.author);
+            all_bytes += if is_junior { 0 } else { other.size_bytes() };
         }
         let ledger = self.dossier.permissions().ledger;
         let is_own = || ledger.find(bare.id).is_some_and(|it| ledger.get(it).author == bare.author);
@@ -156,7 +158,21 @@ impl<D: Disk> Replica<D> {
         let awaited = pack.linked_edits().collect();
         self.bare.retain(|it| !is_same(it));
         self.bare.push(WaitingBare { bare: bare.clone(), pack, announced, awaited, retry_at: 0 });
+        self.make_room_among_bare();
         true
+    }
+
+    /// Forgets those of the most junior authors until the rest fit. An admin can let in any number of
+    /// keys, each with a share of the room, but none that is senior to him.
+    fn make_room_among_bare(&mut self) {
+        let roster = self.dossier.permissions().roster;
+        let mut all_bytes: usize = self.bare.iter().map(|it| it.bare.size_bytes()).sum();
+        while all_bytes > limits::WAITING_BARE_BYTES
+            && let Some(junior) =
+                (0..self.bare.len()).min_by_key(|&nth| roster.seniority(self.bare[nth].bare.author))
+        {
+            all_bytes -= self.bare.remove(junior).bare.size_bytes();
+        }
     }
 
     fn forget_useless_bare(&mut self) {

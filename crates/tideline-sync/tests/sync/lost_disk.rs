@@ -676,6 +676,42 @@ fn nor_can_the_person_removed_crowd_it_out_with_made_up_keys() -> Result<()> {
     Ok(())
 }
 
+/// Her keys are members this time, and fill the room with long packs and then with short ones.
+#[test]
+fn nor_with_keys_that_she_has_let_in() -> Result<()> {
+    let people = [("cy", Role::Admin), ("bob", Role::Editor), ("dee", Role::Admin)];
+    let mut office = Office::with(&people)?;
+    let puppets = Vec::from_iter((0..24).map(|nth| format!("puppet {nth}")));
+    puppets.iter().try_for_each(|name| office.grant("dee", name, Role::Reader))?;
+    office.sync("dee", "bob")?;
+    office.type_keys("dee", 'a', 400_000)?;
+    office.sync("dee", "cy")?;
+    office.remove("cy", "dee")?;
+    let (word, dossier) = (word_of(&office, "cy"), office.peer("cy").dossier().id());
+    office.dial_by_hand("dee", "bob", Opening::Accepted)?;
+    for (links, name) in
+        [512, 16, 1].iter().flat_map(|&it| puppets.iter().map(move |name| (it, name)))
+    {
+        let signer = signer_named(name);
+        for nth in 0..6 {
+            let (id, ids) = (OpId(key(&format!("{links} {nth}")).0), vec![OpId([1; 32]); links]);
+            let (author, needs, heeded) = (signer.key(), ids.clone(), ids);
+            let mut junk = Bare { author, id, needs, heeded, ..word.bare()[0].clone() };
+            junk.signature = signer.sign(&junk.message(dossier));
+            office.say("dee", "bob", &Message::NoticesWithBare(Vec::new(), vec![junk]))?;
+        }
+    }
+    office.fleet.disconnect(key("dee"), key("bob"));
+    office.dial_by_hand("cy", "bob", Opening::Accepted)?;
+    office.say("cy", "bob", &word)?;
+    office.fleet.disconnect(key("cy"), key("bob"));
+    let kept = office.peer("bob").replica.notices_to_keep().context("nothing is kept")?;
+    assert!((3000 << 10..3300 << 10).contains(&kept.len()), "{} bytes are kept", kept.len());
+    office.sync("dee", "bob")?;
+    assert_is_out(&office, "dee");
+    Ok(())
+}
+
 #[test]
 fn a_bare_edit_waits_for_word_of_each_removal_that_its_writer_knew_of() -> Result<()> {
     let mut office = Office::with(&[
