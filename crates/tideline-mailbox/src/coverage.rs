@@ -156,6 +156,12 @@ impl Coverage {
         self.relied_on.extend(colleague.map(|key| (key, serial)));
     }
 
+    /// The latest report from someone, or later parcel of theirs that was relied on, or 0.
+    pub fn last_from(&self, poster: Key) -> Serial {
+        let reported_at = self.recipients.get(&poster).map(|it| it.reported_at);
+        reported_at.max(self.relied_on.get(&poster).copied()).unwrap_or(0)
+    }
+
     /// The latest parcel that was relied on and whose poster is no longer a member, or 0.
     pub fn last_from_former_member(&self, is_member: impl Fn(Key) -> bool) -> Serial {
         let former = self.relied_on.iter().filter(|&(&key, _)| !is_member(key));

@@ -14,6 +14,7 @@
 //!
 //! The hub itself uses only [`wire`], and holds no key that opens anything.
 
+mod absence;
 mod announcing;
 mod backoff;
 mod cipher;

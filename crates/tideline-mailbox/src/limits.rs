@@ -110,6 +110,8 @@ pub(crate) const REPORT_PERIOD_LONGEST_S: u32 = 7 * 24 * 3600;
 pub(crate) const UNPAUSED_SIZE: u64 = 16 * KIB as u64;
 /// What a visit found is believed for this long. The hub may lose parcels meanwhile.
 pub const VISIT_BELIEVED_S: u32 = 24 * 3600;
+/// The longest that a hub is used once it is no longer listed, which is a parcel's lifetime.
+pub const FORMER_HUB_S: u32 = 30 * 24 * 3600;
 
 /// The longest note about an invitation: two keys and a signature, with room to spare.
 pub const NOTE_BYTES: usize = 160;

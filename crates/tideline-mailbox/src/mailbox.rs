@@ -10,6 +10,7 @@ use tideline_sync::{Access, Disk, Replica};
 
 use crate::{
     Shortfall,
+    absence::Absence,
     backoff::Backoff,
     coverage::Coverage,
     label::encode_keys,
@@ -50,6 +51,7 @@ pub struct Mailbox {
     pub(crate) exposed: Serial,
     /// When everything was last collected, in Unix seconds.
     pub(crate) visited_at_s: u32,
+    pub(crate) absence: Absence,
     /// Counts the times that the user's parcel keys were replaced because someone doubted them.
     pub(crate) generation: u32,
     /// The user's latest parcel keys that the hub was seen to hold.
@@ -135,6 +137,13 @@ impl Mailbox {
         has_lapsed || (page.is_restart && had_parcels)
     }
 
+    /// Notes that everything has been collected, at this time in Unix seconds.
+    pub(crate) fn note_collected<D: Disk>(&mut self, replica: &Replica<D>, now_s: u32) {
+        let latest = colleagues(replica).map(|key| self.coverage.last_from(key)).max();
+        self.absence.note_read(self.furthest.serial, latest.unwrap_or(0), now_s);
+        self.visited_at_s = now_s;
+    }
+
     /// Forgets all that was believed to be at the hub, which has lost some of it.
     fn forget_contents(&mut self) {
         self.coverage.forget();
@@ -217,6 +226,7 @@ impl Mailbox {
         self.furthest.encode(out);
         self.lost_work.encode(out);
         out.put_option(self.reported_listing, |id, out| out.put(&id.0));
+        self.absence.encode(out);
         bytes
     }
 
@@ -224,7 +234,7 @@ impl Mailbox {
         let from = &mut Reader::new(saved);
         let Bookmark { cursor, alarm, asked, settled, .. } = Bookmark::read(from)?;
         let held_back = |is_paused| if is_paused { Shortfall::Paused } else { Shortfall::Rationed };
-        Ok(Self {
+        let mut mailbox = Self {
             cursor,
             alarm,
             settled,
@@ -249,8 +259,11 @@ impl Mailbox {
             } else {
                 from.option(OpId::decode)?
             },
+            absence: Absence::default(),
             outsiders_served_at: None,
-        })
+        };
+        mailbox.absence = Absence::decode(from, mailbox.visited_at_s)?;
+        Ok(mailbox)
     }
 }
 

@@ -102,6 +102,8 @@ pub struct Visit {
     asked: Asked,
     /// Whether the last page showed a loss of parcels that were relied on, and that is not yet counted.
     has_new_loss: bool,
+    /// Whether it showed that parcels are gone which were never read, and that is not yet noted.
+    has_missed: bool,
     /// Whether the host has been told to wait for the dossier's other hubs, since the last post.
     has_awaited_hubs: bool,
     /// When the latest page began to be taken.
@@ -163,6 +165,7 @@ impl Visit {
             }
             (Contents::Page(page, parcels), Phase::Listing | Phase::Posting) => {
                 self.has_new_loss |= mailbox.begin_page(&page, std::mem::take(&mut self.asked));
+                self.has_missed |= page.has_lost || page.is_restart;
                 self.awaits_receipt &= !page.is_restart;
                 self.listed_at = None;
                 self.room_bytes = page.room_bytes.into();
@@ -196,6 +199,9 @@ impl Visit {
         let listed_at = *self.listed_at.get_or_insert(now);
         if std::mem::take(&mut self.has_new_loss) {
             mailbox.losses.note(now_s);
+        }
+        if std::mem::take(&mut self.has_missed) {
+            mailbox.absence.note_missed(now_s);
         }
         // A colleague may have brought word of a new member, whose parcels have gone by.
         if !matches!(self.phase, Phase::Taking { .. }) && mailbox.rewind(replica) {
@@ -397,7 +403,7 @@ impl Visit {
         }
         (self.phase, self.has_heard, mailbox.alarm) = (Phase::Posting, true, alarm);
         replica.note_listened(now);
-        mailbox.visited_at_s = now_s;
+        mailbox.note_collected(replica, now_s);
         self.notices.clear();
         if self.awaits_receipt { Err(VisitError::Dropped) } else { Ok(()) }
     }

@@ -174,8 +174,6 @@ pub const GOSSIP_RECORDS: usize = 32;
 pub const GOSSIP_BURST: u32 = 32;
 /// The most hubs that are used for one dossier.
 pub const HUBS: usize = 8;
-/// The longest that a hub is used once it is no longer listed, which is a parcel's lifetime.
-pub const FORMER_HUB_S: u32 = 30 * 24 * 3600;
 /// How much history is searched for a sign that a member has heard of a hub. Beyond that, their report must tell.
 pub const LISTING_SEARCH_PIECES: usize = 1024;
 /// The most addresses kept for one peer.

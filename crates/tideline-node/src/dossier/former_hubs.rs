@@ -9,6 +9,7 @@ use tideline_core::{
     Malformed, Op, View,
     codec::{Put, Reader},
 };
+use tideline_mailbox::limits::FORMER_HUB_S;
 use tideline_net::Hub;
 use tideline_store::{Durability, Records};
 
@@ -30,7 +31,7 @@ struct InUse {
 
 impl InUse {
     fn is_expired(&self, now_s: u32) -> bool {
-        self.dropped_at_s.is_some_and(|at_s| at_s.abs_diff(now_s) > limits::FORMER_HUB_S)
+        self.dropped_at_s.is_some_and(|at_s| at_s.abs_diff(now_s) > FORMER_HUB_S)
     }
 }
 
@@ -157,10 +158,10 @@ mod tests {
 
     #[test]
     fn a_former_hub_is_left_after_thirty_days_or_if_the_clock_is_set_that_far_back() {
-        let at_s = 100 * limits::FORMER_HUB_S;
+        let at_s = 100 * FORMER_HUB_S;
         let hub = InUse { address: "https://relay.example.org".into(), dropped_at_s: Some(at_s) };
-        let (hubs, beyond_s) = (HubsInUse(vec![hub]), limits::FORMER_HUB_S + 1);
-        let times = [at_s - beyond_s, at_s + limits::FORMER_HUB_S, at_s + beyond_s];
+        let (hubs, beyond_s) = (HubsInUse(vec![hub]), FORMER_HUB_S + 1);
+        let times = [at_s - beyond_s, at_s + FORMER_HUB_S, at_s + beyond_s];
         assert_eq!(times.map(|now_s| hubs.former(now_s).count()), [0, 1, 0]);
     }
 }

@@ -162,7 +162,7 @@ impl<D: Disk> Replica<D> {
         true
     }
 
-    /// Forgets those of the most junior authors until the rest fit. An admin can let in any number of
+    /// Forgets those of the most junior authors until the rest fit. An admin can appoint any number of
     /// keys, each with a share of the room, but none that is senior to him.
     fn make_room_among_bare(&mut self) {
         let roster = self.dossier.permissions().roster;

@@ -676,13 +676,13 @@ fn nor_can_the_person_removed_crowd_it_out_with_made_up_keys() -> Result<()> {
     Ok(())
 }
 
-/// Her keys are members this time, and fill the room with long packs and then with short ones.
+/// Her keys are admins this time, and fill the room with long packs and then with short ones.
 #[test]
-fn nor_with_keys_that_she_has_let_in() -> Result<()> {
+fn nor_with_keys_that_she_has_appointed() -> Result<()> {
     let people = [("cy", Role::Admin), ("bob", Role::Editor), ("dee", Role::Admin)];
     let mut office = Office::with(&people)?;
     let puppets = Vec::from_iter((0..24).map(|nth| format!("puppet {nth}")));
-    puppets.iter().try_for_each(|name| office.grant("dee", name, Role::Reader))?;
+    puppets.iter().try_for_each(|name| office.grant("dee", name, Role::Admin))?;
     office.sync("dee", "bob")?;
     office.type_keys("dee", 'a', 400_000)?;
     office.sync("dee", "cy")?;

@@ -37,6 +37,23 @@ fn half_a_first_copy_is_never_told_so() -> Result<()> {
     [142, 180, 1160].into_iter().try_for_each(|seed| departure::play(seed).map(drop))
 }
 
+/// What she has missed could have been a change of hubs, for which Ben would no longer be waiting here.
+#[test]
+fn someone_who_has_been_away_for_over_a_month_is_not_told_so_until_a_colleague_comes() -> Result<()>
+{
+    let mut office = Office::of_editors(&["ben"])?;
+    office.visits(&["ben", "ann"])?;
+    office.write("ben", "Missed. ")?;
+    office.visits(&["ben"])?;
+    days_pass(&mut office, 32);
+    office.write("ann", "Back. ")?;
+    office.visits(&["ann", "ann"])?;
+    assert_eq!(unreached(&office, "ann"), [(key("ben"), Shortfall::Deserted)]);
+    office.visits(&["ben", "ann"])?;
+    assert!(office.says_all_is_left("ann"));
+    Ok(())
+}
+
 #[test]
 fn an_author_hears_that_her_parcels_have_expired_and_posts_again_only_what_is_lacking() -> Result<()>
 {
