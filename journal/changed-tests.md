@@ -166,7 +166,8 @@ A third engineer found both changes still a little looser than the tests that th
 |---|---|---|
 | `a_newcomer_behind_a_thousand_made_up_keys_is_heard_within_ten_seconds` | It drove the queue alone, where her key has nothing to show, so no fix could pass it. It now runs real peers and a real hub, in `hub_abuse.rs`, with as many keys and the same ten seconds. | Yes, says another engineer. The flood is as large and goes on, and the ten seconds now include the handshake and her grant. |
 | The tests in `network/introductions.rs` and `discovery/introduction.rs` | Their helpers follow the division into parts. The cases are the same, with one of 193 grants added. | Yes, says the same engineer. No assertion was dropped. |
-| `a_running_peer_follows_a_hub_that_has_moved_to_another_address` | It demanded [a wrong answer](bugs/left_at_a_hub_that_a_member_does_not_know.md): that all was left for two members who could not know the new address. They now join with a fresh ticket first, and Ann makes one more edit. Its assertions and limit stay. | **Nearly,** by another engineer's reading. The old test was wrong, and the timed edit is judged as before. But Ann now also writes before the first wait, so it no longer shows that the change of hubs alone takes her to the new address. The remedy is to wait, before the tickets, until her status names those who do not know the hub. |
+| `a_running_peer_follows_a_hub_that_has_moved_to_another_address` | It demanded [a wrong answer](bugs/left_at_a_hub_that_a_member_does_not_know.md): that all was left for two members who could not know the new address. They now join with a fresh ticket first, and Ann makes one more edit. Its assertions and limit stay. | **Nearly,** by another engineer's reading. The old test was wrong, and the timed edit is judged as before. But Ann now also writes before the first wait, so it no longer shows that the change of hubs alone takes her to the new address. The remedy is to wait, before the tickets, until her status names those who do not know the hub. It now does, and until the hub at the new address has had a request, since her status may rest on a visit to the old one. The remedy is not yet checked. |
+| `a_copy_is_not_said_to_be_left_at_a_hub_that_was_listed_after_the_link_was_made`, `a_link_still_works_once_its_hub_has_been_replaced` | The first is an ordinary test. Each also asserts what `approve` says. | Not yet checked |
 | `work_is_not_said_to_be_left_at_a_hub_of_which_a_member_cannot_have_heard` | It is an ordinary test, which also asserts who is named, and that a fresh ticket ends that | Yes, and stricter, by another engineer's reading. The story is the same, and `shortfall` still asserts that the work is not counted as left. |
 
 ## The tests of marks, after `f388a7ea`

@@ -6,7 +6,7 @@ that it was left, and nobody ever came for it. Anyone who slept through such a c
 **Cause.** A laptop left a hub the moment that it held the edit which dropped it, though the others knew only the old list.
 
 **Fix.** A laptop that has used a hub goes on using it until every colleague is known to hold the drop, by their reports or because all are connected, or for 30 days (`dossier/former_hubs.rs`). An admin also stays while a link of hers has yet to expire. Nothing is said to be left there.
-A first design kept only the mailbox, and those who had no other link then waited a minute for its poll. A hub whose listing is excluded with its author is left altogether.
+A first design kept only the mailbox, and those who had no other link then waited a minute for its poll. A hub whose listing is excluded with its author was left at once, [which was wrong](removal_undoes_a_change_of_hubs.md).
 
 **Cost.** A small record for each dossier that has hubs. A dropped hub still sees each member's address and sealed parcels, and whoever has its address can still use it, until all of them have been by, and otherwise for the 30 days. If it is dead, each `sync`
 meanwhile waits up to 5 s for it, and a new network half a second.

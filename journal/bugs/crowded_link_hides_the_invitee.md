@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `invitations::an_admin_is_told_when_a_thiefs_keys_have_crowded_a_link_and_a_new_one_works`.
+
+**Attack.** On real programs, another engineer found that [notes which are no requests raised no warning, and that a crowd hid the admin's answer](junk_hides_the_notes_of_a_link.md). Both are fixed.

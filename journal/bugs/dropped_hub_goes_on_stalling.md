@@ -9,3 +9,6 @@
 **Cost.** If a removal waits only at a dropped hub that takes longer than that to answer, text may be sent before the removal is heard.
 
 **Test.** `hub_abuse::a_hub_that_was_dropped_for_dawdling_holds_up_a_sync_only_briefly`, which failed before.
+
+**Attack.** Another engineer froze a dropped hub that was still in use, and timed real commands with and without a running peer. `sync` took 6 to 7 s, `requests` 5 to 6 s and `status` no time. With the listed hub dead too, `sync` failed in 10 s.
+`approve` with no peer running took 28 s, since it makes four rounds and gives the dropped hub its 5 s in each. Nothing hung, and that was left as it is.

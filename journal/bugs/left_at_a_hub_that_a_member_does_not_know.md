@@ -9,7 +9,7 @@ that they know and that answers. Anyone else is named, with the advice of a fres
 
 **Cost.** One more report from each earlier member when a hub is listed or wiped, and 33 bytes in the mailbox's record. Someone who heard of the hub from a colleague, and has neither visited it nor signed since, is named needlessly.
 
-**What remains (open).** A grant that follows the listing is taken to mean that its ticket named the hub. A link that was made earlier does not:
-`a_copy_is_not_said_to_be_left_at_a_hub_that_was_listed_after_the_link_was_made`. No fix has been built. The inviter could record which hubs each link names, but other members would still presume, so the grant itself would have to tell.
-
 **Test.** `work_is_not_said_to_be_left_at_a_hub_of_which_a_member_cannot_have_heard` and `a_new_hub_reaches_those_who_can_hear_of_it_at_the_old_one`, which failed before.
+
+**Attack.** Another engineer played stories on real programs, by hand and at random, with three hubs that were listed, dropped, wiped and rolled back, and newcomers by ticket and by link. Whenever an author was told "left", each member had to collect it without her.
+It was false in three more ways, all now fixed: for [a link that is older than the list](link_is_older_than_the_hub.md), for a hub that [a removal lists again](removal_undoes_a_change_of_hubs.md), and for [an author who has been away for a month](left_at_a_hub_that_everyone_has_left.md).

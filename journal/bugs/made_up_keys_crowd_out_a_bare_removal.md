@@ -10,3 +10,5 @@ so the removal was stranded when its author's disk was lost.
 **Cost.** None.
 
 **Test.** `sync lost_disk::nor_can_the_person_removed_crowd_it_out_with_made_up_keys`, which was seen to fail.
+
+**Attack.** Another engineer had the person removed use keys that she had let in. Readers have no share of the room, but [sixteen admins of her making filled it](appointed_keys_crowd_out_a_bare_removal.md). That is fixed.

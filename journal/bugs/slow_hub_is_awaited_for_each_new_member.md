@@ -9,3 +9,6 @@
 **Cost.** Once it is spent, the rest of that round's posts go without that hub's word. The next round waits anew.
 
 **Test.** `hub_abuse::the_posts_of_one_sync_share_the_patience_though_members_keep_coming`, which failed before.
+
+**Attack.** By another engineer's reading, and a run of its test; no new experiment was made. Hubs that are slow at the same time spend their allowances together. Several that take turns can each spend their own, but only an admin can list them.
+A silent hub costs each post half a second, which does not come out of its allowance.
