@@ -215,3 +215,4 @@ These follow [that fix](bugs/new_admin_reaches_back_to_a_backlog.md).
 | `a_vote_is_not_stranded_with_the_readmission_that_follows_it` | It readmits an editor, since an admin's grant no longer goes ahead | Not yet checked |
 | `whoever_left_a_backlog_out_of_an_appointment_can_undo_its_exclusion` | It chooses the appointment's links by hand, as an earlier version signed them | Not yet checked |
 | `a_new_admin_cannot_reach_back_to_long_work…` | It required a caution when offline. It now requires the text to stay then too. | Not yet checked |
+| `nobody_is_stranded_by_word_that_only_a_removed_person_passes_on` and `a_trustee_is_not_asked_to_back_two_charters_by_turns` | They are no longer expected to fail. Their steps and assertions are the same. | Not yet checked |

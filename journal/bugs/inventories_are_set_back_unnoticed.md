@@ -13,3 +13,6 @@ Like any restored copy, it cannot tell that the first whom it hears was removed,
 
 **Test.** `kept_notices::a_copy_whose_records_of_a_notice_are_all_lost_or_old_listens_before_it_sends`, whose first case was seen to fail, and `lost_files::such_a_bar_is_missed_if_older_inventories_are_put_back`.
 The older records were first tried by hand, and Eve read on.
+
+**Attack.** A second engineer put the older records back in eight ways: after a power cut, under a running peer, with the anchor, with the log after a removal by bundle, a second time, half of them deleted, before a first load on a full disk,
+and after the notice had come to a full disk. Only [the last](full_disk_leaves_the_anchor_behind.md) went unnoticed, and is fixed. An inventory from the middle of a first copy was not tried.

@@ -11,3 +11,6 @@ from a fresh one, so a colleague's revocation stands in for it only if the remov
 **Cost.** A few ids in the inventory, while the votes are only notices. If such a vote is lost and never comes back, the copy's work waits for a fresh removal or `accept-loss`.
 
 **Test.** `kept_notices::a_vote_that_a_removal_needs_is_missed_though_the_revocation_is_held`, which was seen to fail.
+
+**Attack.** A second engineer lost other word on which a removal rested, on real peers, and Eve read on in three stories: after [a senior's endorsement, or the votes on a trustee](lost_endorsements_forget_a_removal.md),
+and after [the removal of an admin who then removed her remover](barred_admin_restores_the_removed.md). Each is fixed.

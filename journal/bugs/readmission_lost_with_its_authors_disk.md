@@ -11,3 +11,7 @@ which is applied whole or not at all, so it was stranded too. We reproduced that
 **Cost.** The new admin can exclude that backlog, until its author contests it. What remains is as for a removal.
 
 **Test.** `nobody_is_stranded_by_a_lost_readmission` and `a_vote_is_not_stranded_with_the_readmission_that_follows_it`, in the sync crate's `lost_disk.rs`.
+
+**Attack.** A second engineer lost the disk at a random moment in 1,500 simulated readmissions: to each role, online or not, behind any backlog or a colleague's long work, sometimes removed again, and heard by a member, the person, or both.
+In 882 she was back, and nobody was stranded. Two other paths did strand an operation: [from a copy that withholds its work](damaged_copy_announces_a_removal_alone.md), which is fixed, and
+[the loss of two disks](removal_lost_with_its_authors_disk.md), which is open.

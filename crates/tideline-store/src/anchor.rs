@@ -40,9 +40,20 @@ impl Records {
     pub fn anchor_at(&self, serial: u32) -> Result<(), Error> {
         let old = self.witness().unwrap_or(1);
         let new = WITNESSES[1 - old];
-        self.put(new, &serial.to_le_bytes(), Durability::Durable)?;
-        self.put(ANCHOR, &self.change_time(new)?.unwrap_or_default(), Durability::Durable)?;
+        let renewed = self.put(new, &serial.to_le_bytes(), Durability::Durable).and_then(|()| {
+            self.put(ANCHOR, &self.change_time(new)?.unwrap_or_default(), Durability::Durable)
+        });
+        if let Err(error) = renewed {
+            return self.witness().map_or(Err(error), |it| self.anchor_in_place(it, serial));
+        }
         if self.contains(WITNESSES[old])? { self.remove(WITNESSES[old]) } else { Ok(()) }
+    }
+
+    /// Renews the anchor on a disk that has no room for another witness. A crash midway leaves the records
+    /// looking like a copy, which errs on the safe side.
+    fn anchor_in_place(&self, witness: usize, serial: u32) -> Result<(), Error> {
+        self.overwrite(WITNESSES[witness], &serial.to_le_bytes())?;
+        self.overwrite(ANCHOR, &self.change_time(WITNESSES[witness])?.unwrap_or_default())
     }
 
     /// The serial number at which they were last [anchored](Records::anchor_at), or 0.

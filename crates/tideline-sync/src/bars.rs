@@ -2,8 +2,8 @@
 //!
 //! The [inventory](crate::Inventory) lists everyone who is removed, with the revocations that did it.
 //! If the disk then loses one of those, as an operation or as a notice, its subject is *barred*: sent
-//! nothing new, whatever the roster says. So is anyone whom only a barred admin has let in. A bar
-//! lasts until the removal is back or is signed afresh, or an admin who had seen it lets them back in.
+//! nothing new, whatever the roster says. So is anyone whom only a barred admin has let in or restored.
+//! A bar lasts until the removal is back or is signed afresh, or an admin who had seen it lets them back in.
 //! Accepting the loss does not lift it, and nor does a demotion by a colleague who never heard of it.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,7 +13,7 @@ use tideline_core::{
     rule::{Removal, Standing},
 };
 
-use crate::lost_notices::{is_held, is_stub, is_voted_out, latest_votes};
+use crate::lost_notices::{is_held, is_stub, is_vote, is_voted_out, latest_votes};
 
 /// Some people, each with the revocations of them that stood, and any notices of votes for those.
 pub(crate) type Removals = BTreeMap<Key, BTreeSet<OpId>>;
@@ -62,11 +62,39 @@ impl Bars {
             return self.members.clear();
         }
         let Permissions { ledger, roster, .. } = permissions;
+        let restored = self.restored_by_the_barred(permissions);
+        self.members.retain(|who| !restored.contains(who));
         for grant in ledger.entries().filter(|&it| ledger.is_grant(it) && roster.stands(it)) {
             if !self.bars(ledger.get(grant).author) {
-                self.members.extend(ledger.get(grant).who());
+                self.members.extend(ledger.get(grant).who().filter(|it| !restored.contains(it)));
             }
         }
+    }
+
+    /// The members who would be out, but that a barred admin has revoked their remover or someone by whom
+    /// that remover was appointed. Until the loss is accepted nobody is sent anything new, so there are none.
+    fn restored_by_the_barred(&self, permissions: Permissions) -> BTreeSet<Key> {
+        let Permissions { ledger, roster, .. } = permissions;
+        if self.given_up.is_empty() {
+            return BTreeSet::new();
+        }
+        let author = |entry| ledger.get(entry).author;
+        let is_blow =
+            |&it: &_| ledger.is_revocation(it) && roster.stands(it) && self.bars(author(it));
+        let blows = ledger.entries().filter(is_blow);
+        let mut overthrown = BTreeSet::from_iter(blows.filter_map(|it| ledger.get(it).who()));
+        for grant in ledger.entries().filter(|&it| ledger.is_grant(it) && !roster.stands(it)) {
+            if overthrown.contains(&author(grant)) {
+                overthrown.extend(ledger.get(grant).who());
+            }
+        }
+        let is_restored = |&who: &Key| {
+            let fallen =
+                ledger.revocations_of(who).iter().filter(|&&it| overthrown.contains(&author(it)));
+            let mut open = ledger.seats_of(who).iter().filter(|seat| roster.is_open(ledger, seat));
+            open.all(|seat| fallen.clone().any(|&it| ledger.closes(it, seat)))
+        };
+        roster.members().map(|(who, _)| who).filter(is_restored).collect()
     }
 
     /// Bars someone of whose removal nothing is left but the `stubs` of some notices.
@@ -152,9 +180,10 @@ fn holds_all(permissions: Permissions, ids: &BTreeSet<OpId>) -> bool {
     ids.iter().all(|&id| id == FALLEN_GRANT || is_held(permissions, id))
 }
 
-/// Whether there are some revocations, and they all stand.
+/// Whether there are some revocations, they all stand, and the votes for them are held.
 fn all_stand(Permissions { ledger, roster, .. }: Permissions, ids: &BTreeSet<OpId>) -> bool {
-    !ids.is_empty() && ids.iter().all(|&id| ledger.find(id).is_some_and(|it| roster.stands(it)))
+    let holds = |it| roster.stands(it) || is_vote(ledger, it);
+    !ids.is_empty() && ids.iter().all(|&id| ledger.find(id).is_some_and(holds))
 }
 
 fn standing_revocations(permissions: Permissions, who: Key) -> impl Iterator<Item = OpId> {

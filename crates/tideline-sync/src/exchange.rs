@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tideline_core::{Key, Permissions, Refusal, VerifiedPack};
+use tideline_core::{Key, Op, Permissions, Refusal, VerifiedPack};
 
 use crate::{
     Access, CopyState, Decline, Disk, Event, Hello, Incoming, Message, Millis, Opening, Preview,
@@ -445,11 +445,25 @@ impl<D: Disk> Replica<D> {
         let others = self.sessions.values().filter(|session| session.peer != peer);
         others.for_each(|session| session.add_upload(&mut underway));
         let (is_allowed, relayable) = (self.may_serve(peer, now), self.relayable(now));
-        let serving = Serving { is_allowed, underway: &underway, relayable: relayable.as_ref() };
+        let (relayable, unshared) = (relayable.as_ref(), &self.unshared_for(peer));
+        let serving = Serving { is_allowed, underway: &underway, relayable, unshared };
         let (message, served_bytes) =
             self.with_session(peer, now, |session, local| session.poll(local, serving))??;
         self.charge_serving(peer, served_bytes, now);
         Some(message)
+    }
+
+    /// If `peer` is an outsider and some members are connected: the user's latest permission operations,
+    /// as far as none of those members is known to hold them.
+    fn unshared_for(&self, peer: Key) -> Vec<Op> {
+        let members = || self.sessions.values().filter(|it| it.access() == Access::Member);
+        let is_outsider = self.sessions.get(&peer).is_some_and(|it| it.access() != Access::Member);
+        if !is_outsider || members().next().is_none() {
+            return Vec::new();
+        }
+        let graph = self.dossier.graph();
+        let own = graph.ledger().authored_by(self.owner()).iter().rev().map(|&it| graph.op_of(it));
+        own.take_while(|&op| !members().any(|it| it.holdings().contains(graph, op))).collect()
     }
 
     fn may_serve(&mut self, peer: Key, now: Millis) -> bool {

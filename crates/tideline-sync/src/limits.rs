@@ -203,6 +203,8 @@ pub(crate) const BARE_A_FRAME: usize = 64;
 pub(crate) const BARE_FRAME_BYTES: usize = 200 << 10;
 /// The most of everyone's that wait. Beyond that, the most junior authors' are left as mere notices.
 pub(crate) const WAITING_BARE_BYTES: usize = 16 * BARE_FRAME_BYTES;
+/// The longest that word of the user's own operation is kept from an outsider, while no member holds it.
+pub(crate) const MEMBERS_HEAD_START: Millis = 3000;
 /// An outsider's session ends after it has been silent for this long.
 pub(crate) const OUTSIDER_SILENCE: Millis = 120_000;
 /// The most links between a member and its root. When a root has gone, the others find that out by

@@ -4,9 +4,11 @@
 //! latest notices that removed them. Whoever holds those notices again holds their past too, and so has
 //! lost nothing, whatever has since become of the people.
 
+use std::collections::BTreeSet;
+
 use tideline_core::{
     Key, OpId, Permissions,
-    rule::{Entry, Standing},
+    rule::{Entry, Ledger, Removal, Standing},
 };
 
 use crate::{Disk, Event, Millis, Replica};
@@ -23,7 +25,10 @@ impl<D: Disk> Replica<D> {
     /// The people whom the notices remove, or remove more firmly than the graph does.
     pub fn removed_by_notices(&self) -> Vec<Key> {
         let permissions = self.dossier.permissions();
-        permissions.unsettled().filter(|&who| is_removed(permissions, who)).collect()
+        let removed = permissions.roster.removed().map(|(who, _)| who);
+        let voted_out = removed.filter(|&who| is_voted_out(permissions, who));
+        let unsettled = permissions.unsettled().filter(|&who| is_removed(permissions, who));
+        BTreeSet::from_iter(unsettled.chain(voted_out)).into_iter().collect()
     }
 
     /// The stubs of the latest of the notices that remove `people`, or vote for that.
@@ -61,7 +66,10 @@ impl<D: Disk> Replica<D> {
         let stubs = if stubs.is_empty() { &[UNKNOWN] } else { stubs };
         let ids = Vec::from_iter(stubs.iter().copied().map(padded));
         let (permissions, lacking) = (self.dossier.permissions(), &mut self.loss.lacking);
-        for &who in subjects.iter().filter(|&&who| !is_removed(permissions, who)) {
+        // A removal that is still held may need the lost votes, unless it is final.
+        let is_final =
+            |who| permissions.roster.standing(who) == Some(Standing::Removed(Removal::Final));
+        for &who in subjects.iter().filter(|&&who| !is_final(who)) {
             lacking.bars.add(permissions, who, &ids);
         }
         if !are_all_named {
@@ -92,11 +100,21 @@ impl<D: Disk> Replica<D> {
     }
 }
 
-/// Whether the notices may remove `who` only because the trustees have voted for it.
+/// Whether the removal of `who` may hold only by word of a vote: a senior's endorsement, or the trustees'.
 pub(crate) fn is_voted_out(permissions: Permissions, who: Key) -> bool {
-    let Permissions { ledger, roster, applied_roster, .. } = permissions;
-    roster.standing(who) != applied_roster.standing(who)
-        && ledger.revocations_of(who).iter().any(|&it| roster.is_carried(it))
+    let Permissions { ledger, roster, applied_roster, notices, .. } = permissions;
+    let is_notice = |&entry: &Entry| permissions.op_of(entry).is_none();
+    let rests_on_word = |&revocation: &Entry| {
+        let mut endorsements = ledger.endorsements_of(revocation).iter();
+        endorsements.any(|it| is_notice(it) && roster.passed(*it))
+            || roster.is_carried(revocation)
+                && (is_notice(&revocation)
+                    || !applied_roster.is_carried(revocation)
+                    || roster.standing(who) != applied_roster.standing(who))
+    };
+    !notices.is_empty()
+        && applied_roster.standing(who) != Some(Standing::Removed(Removal::Final))
+        && ledger.revocations_of(who).iter().any(rests_on_word)
 }
 
 /// The latest of the votes and charters that are only notices. They follow a revocation, so holding
@@ -104,9 +122,14 @@ pub(crate) fn is_voted_out(permissions: Permissions, who: Key) -> bool {
 pub(crate) fn latest_votes(
     permissions @ Permissions { ledger, roster, .. }: Permissions,
 ) -> Vec<Entry> {
-    let is_vote =
-        |&it: &Entry| !ledger.is_grant(it) && !ledger.is_revocation(it) && roster.stands(it);
+    // A removed trustee's vote does not stand, and counts all the same.
+    let is_vote = |&it: &Entry| is_vote(ledger, it) && roster.is_essential(ledger, it);
     ledger.heads(permissions.notice_entries().filter(is_vote))
+}
+
+/// Whether a permission operation is an endorsement or a charter.
+pub(crate) fn is_vote(ledger: &Ledger, entry: Entry) -> bool {
+    !ledger.is_grant(entry) && !ledger.is_revocation(entry)
 }
 
 /// Whether `id` is only a stub and then zeroes.

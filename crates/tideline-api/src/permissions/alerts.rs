@@ -124,12 +124,8 @@ impl Alerts<'_> {
         let sides = disputes.iter().filter_map(|it| self.dispute(it)).take(LISTED);
         // A trustee who is removed still has a vote.
         if let Some(Standing::Removed(removal)) = self.standing() {
-            let naming_me = latest_proposals(view)
-                .into_iter()
-                .filter(|it| it.trustees.contains(&self.me) && !it.ballot.voted.contains(&self.me));
-            let ways_back = naming_me.take(LISTED).filter_map(|it| self.proposal(&it));
             let first = [self.removed(removal)].into_iter().chain(self.no_admin());
-            return first.chain(sides).chain(ways_back).collect();
+            return first.chain(sides).chain(self.ways_back()).collect();
         }
         let members = || roster.members().map(|(who, _)| who);
         let contestable = roster.removed().filter(|&(_, it)| it == Removal::Contestable);
@@ -167,7 +163,48 @@ impl Alerts<'_> {
         alerts.extend(
             view.dropped_motions().into_iter().filter_map(|it| self.dropped(it)).take(LISTED),
         );
+        self.offer_one_charter_at_a_time(&mut alerts);
         alerts.iter_mut().for_each(|alert| self.mention_drops(alert));
+        alerts
+    }
+
+    /// A trustee's latest charter replaces their earlier ones, so two removals that need different
+    /// charters would be offered by turns for ever. While their vote answers one alert, they are not asked
+    /// to write another for a later one. Every trustee's alerts are in the same order, so the votes meet.
+    fn offer_one_charter_at_a_time(&self, alerts: &mut [Alert]) {
+        let in_force = self.view.roster().charter();
+        if in_force.and_then(|it| self.view.latest_vote(self.me, it)).is_none() {
+            return;
+        }
+        let is_answered = |alert: &Alert| {
+            use Concern::{CanStillRevoke, Contestable, Lapsed, LapsedDemotion};
+            matches!(alert.concern, Contestable | Lapsed | LapsedDemotion | CanStillRevoke)
+                && alert.person.key.parse().is_ok_and(|who| self.remedies().has_confirmed(who))
+        };
+        let Some(first) = alerts.iter().position(is_answered) else { return };
+        let wait =
+            format!(" Your vote about {} is to be settled first.", alerts[first].person.plain());
+        for alert in &mut alerts[first + 1..] {
+            if alert.remedy.take_if(|it| self.remedies().only_writes_a_charter(it)).is_some() {
+                alert.hint += &wait;
+            }
+        }
+    }
+
+    /// The proposals that would keep this removed person as a trustee. They too come one at a time.
+    fn ways_back(&self) -> Vec<Alert> {
+        let (mut alerts, mut is_answered) = (Vec::new(), false);
+        let naming_me =
+            latest_proposals(self.view).into_iter().filter(|it| it.trustees.contains(&self.me));
+        for proposal in naming_me.take(LISTED) {
+            let is_open = !proposal.ballot.voted.contains(&self.me);
+            let replaces_vote = |alert: &Alert| {
+                is_answered
+                    && alert.remedy.iter().any(|it| self.remedies().only_writes_a_charter(it))
+            };
+            alerts.extend(self.proposal(&proposal).filter(|it| is_open && !replaces_vote(it)));
+            is_answered |= self.remedies().has_voted_for(proposal.op);
+        }
         alerts
     }
 
@@ -183,17 +220,21 @@ impl Alerts<'_> {
 
     fn removed(&self, removal: Removal) -> Alert {
         let message = "You have been removed from this dossier. Your copy stops here.";
-        let has_contested = finality::has_contested(self.view, self.me);
         let hint = match removal {
             Removal::Final => "`tideline excluded` still shows your excluded work.",
-            Removal::Contestable if has_contested => {
+            Removal::Contestable if finality::has_contested(self.view, self.me) => {
                 "That is not final. Your contest awaits the other trustees' votes."
             }
             Removal::Contestable => "That is not final.",
         };
-        let can_contest = removal != Removal::Final && self.view.plan_contest(self.me).is_ok();
-        let remedy = (can_contest && !has_contested).then_some(Intention::Contest);
+        let remedy = self.contest().filter(|_| removal != Removal::Final);
         Alert { remedy, ..self.alert(Concern::Removed, self.me, |_| message.into(), hint) }
+    }
+
+    /// A contest, unless there is nothing to contest or that has been done.
+    pub(super) fn contest(&self) -> Option<Intention> {
+        self.view.plan_contest(self.me).ok()?;
+        (!finality::has_contested(self.view, self.me)).then_some(Intention::Contest)
     }
 
     fn contestable(&self, finality: &Finality) -> Alert {
@@ -257,7 +298,10 @@ impl Alerts<'_> {
         let message =
             |it: &Person| format!("A {what} of {it} lapsed, because its author was removed.");
         let hint = format!("If they should still {state}, an admin can adopt the {what}.");
-        Some(Alert { remedy: self.confirmation(who), ..self.alert(concern, who, message, hint) })
+        // The trustees would carry only the revocation of someone who is no admin, and not the grant.
+        let can_adopt = meant.is_none() || self.view.require(self.me, Role::Admin).is_ok();
+        let remedy = can_adopt.then(|| self.confirmation(who)).flatten();
+        Some(Alert { remedy, ..self.alert(concern, who, message, hint) })
     }
 
     fn can_still_revoke(&self, who: Key) -> Alert {
@@ -266,7 +310,7 @@ impl Alerts<'_> {
             let message = "You have been demoted, but that is not final.";
             let hint = "You can contest it, until a more senior admin or the trustees confirm it.";
             let alert = self.alert(Concern::CanStillRevoke, who, |_| message.into(), hint);
-            return Alert { remedy: Some(Intention::Contest), ..alert };
+            return Alert { remedy: self.contest(), ..alert };
         }
         let message =
             |it: &Person| format!("{it} has a former admin seat that can still remove people.");
@@ -410,3 +454,6 @@ fn within_reach_of_outsiders(view: &View) -> impl Iterator<Item = Key> {
     });
     BTreeSet::from_iter(subjects).into_iter()
 }
+
+#[cfg(test)]
+mod tests;

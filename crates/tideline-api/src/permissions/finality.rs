@@ -28,7 +28,8 @@ pub(crate) fn can_strike_back(view: &View, who: Key) -> bool {
     lingering_rank(view, who).is_some()
 }
 
-/// Whether `who` has signed and voted for revocations that would restore them, if those were carried.
+/// Whether `who` has signed and voted for revocations that would restore them, if those were carried,
+/// or that do all that another contest would.
 pub(crate) fn has_contested(view: &View, who: Key) -> bool {
     let Permissions { ledger, roster, .. } = view.permissions();
     let signed = view.ledger().authored_by(who).iter().rev().copied();
@@ -36,6 +37,7 @@ pub(crate) fn has_contested(view: &View, who: Key) -> bool {
     let motions = Vec::from_iter(latest.filter(|&it| view.has_backed(who, it)));
     !motions.is_empty()
         && Roster::decide_with_quorum_for(ledger, &motions).role(who) > roster.role(who)
+        || view.would_repeat_contest(who)
 }
 
 /// The admins who outrank every such seat of `who`, and so can close it for good.

@@ -1,6 +1,6 @@
 //! The exact request by which someone takes a step that is theirs, with every motion that it must name.
 
-use tideline_core::{Act, ActError, Key, Op, Overtaken, View, Voter};
+use tideline_core::{Act, ActError, Deed, Key, Op, Overtaken, View, Voter};
 
 use super::intention::{Intention, Propose, Repair, Subject, Vote};
 
@@ -74,6 +74,35 @@ impl Remedies<'_> {
         let drop = self.drops_for(|voter| voter.propose(trustees, quorum))?;
         let trustees = trustees.iter().map(Key::to_string).collect();
         Some(Intention::Propose(Propose { trustees, quorum, drop, uphold: Vec::new() }))
+    }
+
+    /// Whether their latest vote is for the very charter that confirming the removal of `who` needs.
+    pub fn has_confirmed(self, who: Key) -> bool {
+        self.plan(|voter| voter.confirm(who)) == Err(ActError::AlreadyVoted)
+    }
+
+    /// Whether their latest vote is for this charter, or for one that says the same.
+    pub fn has_voted_for(self, charter: Op) -> bool {
+        self.plan(|voter| voter.vote(charter)) == Err(ActError::AlreadyVoted)
+    }
+
+    /// Whether a confirmation or a vote would do nothing but put a new charter in place of that vote.
+    pub fn only_writes_a_charter(self, step: &Intention) -> bool {
+        let act = match step {
+            Intention::Confirm(Subject { who, .. }) => {
+                who.parse().ok().map(|who| self.plan(|voter| voter.confirm(who)))
+            }
+            Intention::Vote(Vote { op, repair: false, .. }) => {
+                let motion = op.parse().ok().and_then(|id| self.view.ledger().find(id));
+                motion.map(|it| self.plan(|voter| voter.vote(self.view.graph().op_of(it))))
+            }
+            _ => None,
+        };
+        matches!(act, Some(Ok(act)) if matches!(act.deeds[..], [Deed::Charter { .. }]))
+    }
+
+    fn plan(self, plan: impl Fn(&Voter) -> Result<Act, ActError>) -> Result<Act, ActError> {
+        plan_dropping_unnamed(self.view.voter(self.me), plan).map(|(act, _)| act)
     }
 
     fn drops_for(self, plan: impl Fn(&Voter) -> Result<Act, ActError>) -> Option<Vec<String>> {

@@ -41,7 +41,7 @@ impl Alerts<'_> {
     fn removal_expected(&self) -> Alert {
         let message = "A removal of you has been seen, and is held until its ancestors arrive.";
         let hint = "What you write now may be excluded. Sync with another member to learn more.";
-        let remedy = self.view.plan_contest(self.me).is_ok().then_some(Intention::Contest);
+        let remedy = self.contest();
         Alert { remedy, ..self.alert(Concern::RemovalExpected, self.me, |_| message.into(), hint) }
     }
 

@@ -173,7 +173,6 @@ fn a_trustee_whose_contest_awaits_votes_is_not_asked_to_contest_again() -> Resul
 
 /// Four trustees are out, and to confirm one removal changes which of the others stand.
 #[test]
-#[should_panic(expected = "a step is still on offer")] // Known bug.
 fn a_trustee_is_not_asked_to_back_two_charters_by_turns() {
     let left = steps_left_after_a_ring_of_removals().expect("the story is played");
     assert!(left.is_empty(), "a step is still on offer");

@@ -31,6 +31,7 @@ pub(crate) fn word(local: Local, notices: Vec<Notice>, hearer: Hearer, held: &Cu
     let ids = BTreeSet::from_iter(notices.iter().map(|it| it.permission.id(ledger.dossier())));
     let waiting = local.bare.iter().filter_map(|it| it.to_pass_on(ledger));
     let passed_on = waiting.filter(|it| matches!(hearer, Hearer::Member) && ids.contains(&it.id));
+    let passed_on = passed_on.filter(|it| may_send_edits(local) || !it.has_edits());
     let mut bytes = 0;
     let fits = |bare: &Bare| {
         bytes += bare.size_bytes();
@@ -42,12 +43,16 @@ pub(crate) fn word(local: Local, notices: Vec<Notice>, hearer: Hearer, held: &Cu
     }
     let all = own.into_iter().chain(passed_on.cloned());
     let bare = Vec::from_iter(all.take_while(fits).take(limits::BARE_A_FRAME));
-    // A copy that is not sound may send only some of what it holds.
-    if bare.is_empty() || local.sendable.is_some() {
+    if bare.is_empty() {
         Message::Notices(notices)
     } else {
         Message::NoticesWithBare(notices, bare)
     }
+}
+
+/// A copy that may have forgotten a removal sends no new text. Its permission operations hold none.
+fn may_send_edits(local: Local) -> bool {
+    local.sendable.is_none()
 }
 
 /// The user's own operations among `ids`, each with the backlog that it links. If those are too much
@@ -86,7 +91,9 @@ fn signed(
     let mut have =
         graph.cut_of(ops.iter().filter_map(|&op| graph.prev(op)).filter(|it| !ops.contains(it)));
     let (mut want, mut heeded) = (graph.cut_of(ops.iter().copied()), Vec::new());
-    if let Some(backlog) = linked_backlog(local, ops, backlogs, hearer, held) {
+    if may_send_edits(local)
+        && let Some(backlog) = linked_backlog(local, ops, backlogs, hearer, held)
+    {
         backlog.before.into_iter().for_each(|before| have.insert(graph, before));
         want.insert(graph, backlog.last);
         heeded = hearer.removals(local);

@@ -63,6 +63,8 @@ pub(crate) struct Serving<'a> {
     pub underway: &'a Underway,
     /// All that may go in bulk, while some work waits for an [announced](crate::announced) removal.
     pub relayable: Option<&'a Cut>,
+    /// For an outsider: the user's own permission operations that are still on their way to the members.
+    pub unshared: &'a [Op],
 }
 
 #[derive(Debug)]
@@ -500,7 +502,7 @@ impl Session {
     pub fn next_tick(&self, end: Op, now: Millis) -> Option<Millis> {
         let own = match &self.treatment {
             Treatment::Member(member) => member.next_tick(&self.conversation, end, now),
-            Treatment::Outsider(_) => self.expiry(),
+            Treatment::Outsider(outsider) => outsider.next_tick(now).or(self.expiry()),
         };
         let resume = self.conversation.pause().map(|(until, _)| until);
         [own, resume, self.fetch.next_tick()].into_iter().flatten().min()
@@ -578,7 +580,7 @@ impl Session {
                 next?
             }
             (_, Phase::Open(..), Treatment::Outsider(it)) => {
-                it.poll(conversation, local, serving.is_allowed)?
+                it.poll(conversation, local, serving)?
             }
             _ => return None,
         };

@@ -5,6 +5,7 @@
 //! *view*: their readable past, and what they have shown that they hold. An operation outside it
 //! is treated exactly like one that does not exist. Nothing here is told of new operations, only of
 //! new permissions, and it looks at those only through [`deciding`] and [`motions_awaiting`].
+//! Only the moment of a notice can depend on more, when it [waits for the members](Outsider::waits_for_members).
 //!
 //! The one exception is a *newcomer*: someone to whom no grant has passed here, and whom a sitting admin has invited. Their
 //! grant is joined to the permission operations that are held, and makes them a member.
@@ -18,15 +19,17 @@ use tideline_core::{
 };
 
 use super::{
+    Serving,
     conversation::{Conversation, Request},
     holdings::{Holdings, Listing},
     local::Local,
 };
 use crate::{
-    Message, Notice, Query, Tips,
+    Message, Millis, Notice, Query, Tips,
     access::{ReadablePast, could_clear_someone, deciding, is_invited, motions_awaiting},
     bare::{self, Hearer},
     fair_share::served_bytes,
+    limits,
     notice::{NoticeInbox, NoticeOutbox, NoticePacer},
 };
 
@@ -47,6 +50,8 @@ pub(super) struct Outsider {
     entitlement: Option<Entitlement>,
     holdings: Holdings,
     outbox: NoticeOutbox,
+    /// While their notices [wait for the members](Outsider::waits_for_members): when they go regardless.
+    word_due: Option<Millis>,
     /// Where the segment of the last pack began, so that the next need not be counted off afresh.
     segment_start: Op,
 }
@@ -74,6 +79,7 @@ impl Outsider {
             entitlement: None,
             holdings: Holdings::default(),
             outbox: NoticeOutbox::default(),
+            word_due: None,
             segment_start: Op(0),
         }
     }
@@ -241,15 +247,17 @@ impl Outsider {
         &mut self,
         conversation: &mut Conversation,
         local: Local,
-        may_serve: bool,
+        serving: Serving,
     ) -> Option<(Message, usize)> {
         let (graph, sendable) = (local.graph, self.entitlement(local).operations.clone());
         let is_done = !conversation.owes_flushed()
             && !self.outbox.is_due()
             && self.holdings.covers(&sendable);
-        if is_done || self.holdings.is_waiting() {
+        if is_done || self.holdings.is_waiting() || self.waits_for_members(local, serving.unshared)
+        {
             return None;
         }
+        let may_serve = serving.is_allowed;
         let mut estimate = self.holdings.certain();
         estimate.held.intersect(&sendable);
         let doubts = self.holdings.doubts(graph, &estimate.held, &sendable);
@@ -270,6 +278,24 @@ impl Outsider {
         self.holdings.note_sent(graph, &estimate);
         let cost = served_bytes(estimate.held.count(graph) - before, &bytes);
         Some((Message::Pack { epoch: conversation.epoch(), spare: None, bytes }, cost))
+    }
+
+    /// Whether they are owed word of an `unshared` operation that they may not be sent, even bare. They
+    /// would pass that word on, and it would be stranded if the user's disk were lost before any member
+    /// had the operation. The wait is short, since no member may ever say so.
+    fn waits_for_members(&mut self, local: Local, unshared: &[Op]) -> bool {
+        let Some(Entitlement { notices, operations }) = &self.entitlement else { return false };
+        let withheld = unshared.iter().filter(|&&op| !operations.contains(local.graph, op));
+        let withheld = BTreeSet::from_iter(withheld.map(|&op| local.graph.id(op)));
+        let is_ahead = notices.iter().any(|id| withheld.contains(id) && !self.noticed.contains(id));
+        let due = self.word_due.unwrap_or(local.now + limits::MEMBERS_HEAD_START);
+        self.word_due = is_ahead.then_some(due);
+        is_ahead && local.now < due
+    }
+
+    /// When their notices will wait no longer.
+    pub fn next_tick(&self, now: Millis) -> Option<Millis> {
+        self.word_due.filter(|&due| now < due)
     }
 
     /// The frame that tells them `notices`. They pass those on to members, so they need the bare too.

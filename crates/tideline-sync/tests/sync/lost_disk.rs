@@ -5,7 +5,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tideline_core::{Deed, NextLinks, Notice, Op, OpId, Role, codec::Put, graph::Cut};
 use tideline_core_tests::signer_named;
-use tideline_sim::{Link, laptop::Home};
+use tideline_sim::{Link, fleet::Fleet, laptop::Home};
 use tideline_sync::{Bare, Message, Millis, Opening};
 
 use crate::office::{Office, key};
@@ -979,7 +979,93 @@ fn nobody_is_stranded_by_an_admin_who_leaves_just_after_a_removal() -> Result<()
 
 /// Dee may be told that her remover has left, but may not be sent the text that this keeps.
 #[test]
-#[should_panic(expected = "cy is neither in nor out")] // Known bug.
-fn nobody_is_stranded_by_word_that_only_a_removed_person_passes_on() {
-    assert_is_out(&leave_after_a_removal(true).expect("the story is played"), "cy");
+fn nobody_is_stranded_by_word_that_only_a_removed_person_passes_on() -> Result<()> {
+    assert_is_out(&leave_after_a_removal(true)?, "cy");
+    Ok(())
+}
+
+/// Ann has removed Dee, who must also be told of Cy's removal of Eve, since the two are concurrent.
+fn remove_another_beside_dee() -> Result<Office> {
+    let people = [("cy", Role::Admin), ("bob", Role::Editor), ("dee", Role::Editor)];
+    let mut office = Office::with(&[&people[..], &[("eve", Role::Editor)]].concat())?;
+    office.remove("ann", "dee")?;
+    office.write("cy", "Not for Dee.")?;
+    office.remove("cy", "eve")?;
+    let (anns, now) = (office.copy("ann"), office.fleet.now);
+    for pack in anns.graph().packs(&mut Cut::default(), &anns.graph().whole())? {
+        office.fleet.laptop(key("cy"))?.replica.import(&pack, now)?;
+    }
+    Ok(office)
+}
+
+fn has_word_of_eve(fleet: &Fleet, hearer: &str) -> bool {
+    fleet.laptops()[&key(hearer)].dossier().permissions().roster.role(key("eve")).is_none()
+}
+
+#[test]
+fn nor_by_word_of_anothers_removal_that_reaches_her_on_a_quicker_line() -> Result<()> {
+    let mut office = remove_another_beside_dee()?;
+    office.fleet.connect(key("cy"), key("bob"), Opening::Chosen, Link::FIELD)?;
+    office.fleet.connect(key("dee"), key("cy"), Opening::Requested, Link::OFFICE)?;
+    let has_word = office.fleet.run_until(10_000, |fleet| has_word_of_eve(fleet, "dee"))?;
+    ensure!(has_word.is_some(), "the word never came");
+    office.fleet.stop(key("cy"));
+    office.sync("dee", "bob")?;
+    assert_is_out(&office, "eve");
+    Ok(())
+}
+
+#[test]
+fn a_silent_member_keeps_word_from_the_removed_for_only_a_few_seconds() -> Result<()> {
+    let mut office = remove_another_beside_dee()?;
+    office.dial_by_hand("bob", "cy", Opening::Accepted)?;
+    office.fleet.connect(key("dee"), key("cy"), Opening::Requested, Link::OFFICE)?;
+    assert!(office.fleet.run_until(4000, |fleet| has_word_of_eve(fleet, "dee"))?.is_some());
+    Ok(())
+}
+
+/// Cy can reach no member, and Dee must not be left to pass her text on to Eve.
+#[test]
+#[should_panic(expected = "eve is neither in nor out")] // Known bug.
+fn nobody_is_stranded_by_word_that_could_reach_only_a_removed_person() {
+    let story = || -> Result<Office> {
+        let mut office = remove_another_beside_dee()?;
+        office.sync("dee", "cy")?;
+        office.fleet.stop(key("cy"));
+        office.sync("dee", "bob")?;
+        Ok(office)
+    };
+    assert_is_out(&story().expect("the story is played"), "eve");
+}
+
+/// Cy's disk has lost word of some removal, so she sends no new text. Then it is lost altogether.
+#[test]
+fn nobody_is_stranded_by_a_removal_from_a_copy_that_withholds_its_work() -> Result<()> {
+    let mut office =
+        Office::with(&[("cy", Role::Admin), ("bob", Role::Editor), ("dee", Role::Editor)])?;
+    office.fleet.laptop(key("cy"))?.replica.note_lost_removals(0);
+    office.write("cy", "Not for whoever was removed.")?;
+    office.remove("cy", "dee")?;
+    lose_disk_at_word(&mut office, "bob", "dee")?;
+    assert_is_out(&office, "dee");
+    assert_eq!(office.text("bob"), "");
+    Ok(())
+}
+
+/// Ann has applied Cy's removal, and tells Bob of it ahead of the rest. Then both their disks are lost.
+#[test]
+#[should_panic(expected = "dee is neither in nor out")] // Known bug.
+fn nobody_is_stranded_when_whoever_passed_the_word_on_loses_a_disk_too() {
+    let story = || -> Result<Office> {
+        let mut office = with_a_report("dee")?;
+        office.remove("cy", "dee")?;
+        office.sync("cy", "ann")?;
+        office.fleet.stop(key("cy"));
+        office.dial_by_hand("ann", "bob", Opening::Accepted)?;
+        office.say("ann", "bob", &word_of(&office, "ann"))?;
+        office.fleet.stop(key("ann"));
+        office.sync("dee", "bob")?;
+        Ok(office)
+    };
+    assert_is_out(&story().expect("the story is played"), "dee");
 }

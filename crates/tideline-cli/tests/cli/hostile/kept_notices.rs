@@ -276,3 +276,121 @@ fn a_copy_whose_records_of_a_notice_are_all_lost_or_old_listens_before_it_sends(
     }
     Ok(())
 }
+
+/// Bob is sent word of all that `voter` holds beyond `before`, and his disk spoils both records of that.
+fn lose_word(sandbox: &Sandbox, before: &Intruder, voter: &Laptop, bob: &mut Laptop) -> Result<()> {
+    let word = Intruder::on(sandbox, voter)?.notices_since(before.dossier.graph().ledger().len());
+    bob.up_with(|command| command.arg("--manual"))?;
+    before.client(bob)?.tell(&Message::Notices(word))?;
+    bob.down()?;
+    records(bob, ".notices")?.iter().try_for_each(flip)
+}
+
+/// Bob learns of Eve's half of a duel, and must keep her out until `voter` brings back what he lost.
+fn assert_vote_is_missed(bob: &mut Laptop, [cat, eve, voter]: [&Laptop; 3]) -> Result<()> {
+    for partner in [cat, eve] {
+        _ = bob.receive("d", partner);
+    }
+    bob.up()?;
+    assert!(!reads_news_at(eve, bob)?);
+    bob.receive("d", voter)?;
+    assert!(bob.json("status d")?["damage"].is_null());
+    Ok(())
+}
+
+#[test]
+fn so_is_the_endorsement_of_a_senior_who_is_no_trustee() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let sam = colleague(&sandbox, &ann, "Sam", "admin")?;
+    let eve = colleague(&sandbox, &ann, "Eve", "admin")?;
+    let cat = colleague(&sandbox, &ann, "Cat", "admin")?;
+    let mut bob = colleague(&sandbox, &ann, "Bob", "editor")?;
+    [&sam, &eve, &cat].iter().try_for_each(|it| it.receive("d", &ann))?;
+    let before = Intruder::on(&sandbox, &ann)?;
+    cat.run("revoke d Eve --yes")?;
+    eve.run("revoke d Cat --yes")?;
+    sam.receive("d", &cat)?;
+    sam.run("confirm d Eve --yes")?;
+    lose_word(&sandbox, &before, &sam, &mut bob)?;
+    assert_vote_is_missed(&mut bob, [&cat, &eve, &sam])
+}
+
+/// Eve is a trustee, so her removal is contestable with the votes for it and without them.
+#[test]
+fn so_are_votes_that_carry_a_trustees_removal_and_leave_it_contestable() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [eve, ben, cat, mut bob] = crate::consent::board(&sandbox)?;
+    let removal = cat.field(&format!("revoke d {} --yes", eve.key), "op")?;
+    eve.run("revoke d Cat --yes")?;
+    bob.receive("d", &cat)?;
+    let before = Intruder::on(&sandbox, &cat)?;
+    cat.run(&format!("vote d {removal} --yes"))?;
+    ben.receive("d", &cat)?;
+    ben.run(&format!("vote d {removal} --yes"))?;
+    lose_word(&sandbox, &before, &ben, &mut bob)?;
+    assert_vote_is_missed(&mut bob, [&cat, &eve, &ben])
+}
+
+/// Ben and Cy are removed, and their votes carry Eve's removal all the same.
+#[test]
+fn so_are_the_votes_of_trustees_who_are_out() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [ann, ben, cy, mut bob] = crate::consent::board(&sandbox)?;
+    let eve = colleague(&sandbox, &ann, "Eve", "admin")?;
+    let cat = colleague(&sandbox, &ann, "Fay", "admin")?;
+    [&eve, &cat].iter().try_for_each(|it| it.receive("d", &ann))?;
+    let removal = cat.field("revoke d Eve --yes", "op")?;
+    eve.run(&format!("revoke d {} --yes", cat.key))?;
+    ann.receive("d", &cat)?;
+    [&ben, &cy]
+        .iter()
+        .try_for_each(|it| ann.run(&format!("revoke d {} --yes", it.key)).map(drop))?;
+    [&ben, &cy, &bob].iter().try_for_each(|it| it.receive("d", &ann))?;
+    let before = Intruder::on(&sandbox, &ann)?;
+    ben.run(&format!("vote d {removal} --yes"))?;
+    cy.receive("d", &ben)?;
+    cy.run(&format!("vote d {removal} --yes"))?;
+    lose_word(&sandbox, &before, &cy, &mut bob)?;
+    assert_vote_is_missed(&mut bob, [&cat, &eve, &cy])
+}
+
+#[test]
+fn a_barred_admin_cannot_restore_someone_by_removing_their_remover() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let sam = colleague(&sandbox, &ann, "Sam", "admin")?;
+    let cat = colleague(&sandbox, &ann, "Cat", "admin")?;
+    let eve = colleague(&sandbox, &ann, "Eve", "editor")?;
+    let mut bob = colleague(&sandbox, &ann, "Bob", "editor")?;
+    [&sam, &eve, &cat].iter().try_for_each(|it| it.receive("d", &ann))?;
+    cat.run("revoke d Eve --yes")?;
+    bob.receive("d", &cat)?;
+    ann.receive("d", &cat)?;
+    let before = Intruder::on(&sandbox, &ann)?;
+    ann.run("revoke d Sam --yes")?;
+    lose_word(&sandbox, &before, &ann, &mut bob)?;
+    bob.run("accept-loss d --yes")?;
+    sam.run("revoke d Cat --yes")?;
+    bob.receive("d", &sam)?;
+    bob.up()?;
+    assert!(!reads_news_at(&sam, &bob)? && !reads_news_at(&eve, &bob)?);
+    assert!(reads_news_at(&ann, &bob)?);
+    Ok(())
+}
+
+#[test]
+fn older_records_are_noticed_though_the_notice_came_to_a_full_disk() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [ann, mut bob, eve] = office(&sandbox)?;
+    let paths = [records(&bob, ".notices")?, records(&bob, ".inventory")?].concat();
+    let older = paths.iter().map(fs::read).collect::<Result<Vec<_>, _>>()?;
+    let disk = Disk::new(bob.home(), &sandbox.path().join("control"))?;
+    disk.set_full(true)?;
+    bob.up_with(|command| disk.attach(command.arg("--manual")))?;
+    Intruder::on(&sandbox, &ann)?.send_word([revocation_of(&eve)?], &bob)?;
+    bob.down()?;
+    paths.iter().zip(older).try_for_each(|(path, bytes)| fs::write(path, bytes))?;
+    assert!(bob.run("status d")?.contains("sends nothing until it has heard"));
+    Ok(())
+}

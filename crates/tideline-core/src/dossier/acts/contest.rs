@@ -8,6 +8,9 @@ use crate::{
     rule::{Authority, Entry, Rank, Removal, Standing},
 };
 
+/// How many of someone's latest revocations are examined for those of an earlier contest.
+const MOST_EXAMINED: usize = 64;
+
 /// By author, the permission operations that must fall.
 type Unwanted = BTreeMap<Key, BTreeSet<Entry>>;
 
@@ -26,18 +29,44 @@ impl View<'_> {
     /// Contests the removal or demotion of `by`, whether that is applied or only a notice. If it
     /// is overturned only by a notice, such as an earlier contest that was lost, it is contested afresh.
     pub fn plan_contest(&self, by: Key) -> Result<Act, ActError> {
-        let access = self.permissions();
-        match access.roster.role(by) > self.roster().role(by) {
-            true => self.contest_among(Permissions::applied(self.graph(), self.roster()), by),
-            false => self.contest_among(access, by),
+        let revoke = |(who, entries)| self.revocation(who, &self.work_without(who, &entries));
+        let deeds = Vec::from_iter(self.unwanted_by(by).into_iter().map(revoke));
+        if deeds.is_empty() {
+            Err(ActError::NothingToContest)
+        } else {
+            Ok(self.voter(by).backing_if_possible(deeds))
         }
     }
 
-    fn contest_among(&self, permissions: Permissions, by: Key) -> Result<Act, ActError> {
+    /// Whether `by` could contest, but would only say again what they have signed, and voted for if
+    /// they can. Another such motion could only split the trustees' votes.
+    pub fn would_repeat_contest(&self, by: Key) -> bool {
+        let (Ok(contest), ledger) = (self.plan_contest(by), self.permissions().ledger) else {
+            return false;
+        };
+        let signed = self.ledger().authored_by(by).iter().rev().copied();
+        let signed = signed.filter(|&it| ledger.is_revocation(it));
+        let signed = Vec::from_iter(signed.take(MOST_EXAMINED));
+        self.unwanted_by(by).into_iter().all(|(who, blows)| {
+            signed.iter().any(|&answer| {
+                ledger.get(answer).who() == Some(who)
+                    && self.passed_seats(who).all(|seat| ledger.closes(answer, seat))
+                    && !blows.iter().any(|&blow| ledger.keep_reaches(answer, blow))
+                    && (!contest.endorses || self.has_backed(by, answer))
+            })
+        })
+    }
+
+    /// What must fall for `by` to have their seats again.
+    fn unwanted_by(&self, by: Key) -> Unwanted {
+        let permissions = match self.permissions().roster.role(by) > self.roster().role(by) {
+            true => Permissions::applied(self.graph(), self.roster()),
+            false => self.permissions(),
+        };
         let Permissions { ledger, roster, .. } = permissions;
         let is_trustee = roster.trustees().contains(&by);
         if roster.standing(by) == Some(Standing::Removed(Removal::Final)) {
-            return Err(ActError::NothingToContest);
+            return Unwanted::new();
         }
         let seats = ledger.seats_of(by).iter().filter(|seat| {
             roster.passed(seat.grant) && (is_trustee || roster.can_revoke(ledger, seat))
@@ -53,13 +82,7 @@ impl View<'_> {
         }
         let mut unwanted = answers_to(permissions, blows, seats.map(|seat| seat.rank).min());
         unwanted.remove(&by);
-        let revoke = |(who, entries)| self.revocation(who, &self.work_without(who, &entries));
-        let deeds = Vec::from_iter(unwanted.into_iter().map(revoke));
-        if deeds.is_empty() {
-            Err(ActError::NothingToContest)
-        } else {
-            Ok(self.voter(by).backing_if_possible(deeds))
-        }
+        unwanted
     }
 
     /// Has a trustee who is no admin move to remove `who`, and vote for that. It keeps all the work of

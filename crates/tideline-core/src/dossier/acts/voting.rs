@@ -69,7 +69,15 @@ impl Voter<'_> {
             return Ok(vec![Deed::Endorse(view.graph().op_of(motion))].into());
         };
         terms.upholds.insert(motion);
-        terms.keep_members(&view.roster_carrying(&(&view.carried() | &terms.upholds)));
+        let outcome = view.roster_carrying(&(&view.carried() | &terms.upholds));
+        // If all whom they had voted for would be out, the present trustees are the only others to name.
+        if terms.trustees.iter().all(|&who| outcome.role(who).is_none()) {
+            terms = Terms {
+                upholds: terms.upholds,
+                ..Terms::like(view.ledger(), terms.follows, terms.follows)
+            };
+        }
+        terms.keep_members(&outcome);
         self.support(terms, Vec::new())
     }
 

@@ -1,0 +1,130 @@
+//! After random disputes among five trustees, the steps that are offered come to an end.
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde_json::json;
+use tideline_core::{Dossier, Founding, Pack, Signer, graph::Cut};
+
+use super::*;
+use crate::permissions::plan::Plan;
+
+const TRUSTEES: usize = 5;
+/// More steps than anyone is asked to take without hearing from a colleague.
+const MOST_STEPS: usize = 8;
+/// More turns of all five than any dispute takes.
+const MOST_ROUNDS: usize = 12;
+
+/// A step, and what it would do now. One command can have other work to do once it has been run.
+struct Offer {
+    step: Intention,
+    purpose: String,
+}
+
+/// The trustees, with a copy each.
+struct Board {
+    signers: Vec<Signer>,
+    copies: Vec<Dossier>,
+}
+
+impl Board {
+    fn after_disputes(dice: &mut impl Rng) -> Result<Self> {
+        let signers = Vec::from_iter((1..=TRUSTEES as u8).map(|it| Signer::from_seed([it; 32])));
+        let admins = Vec::from_iter(signers.iter().map(Signer::key));
+        let founding = Founding { salt: [0; 32], trustees: admins.clone(), admins, quorum: 3 };
+        let copies = vec![Dossier::create(founding, &signers[0], 0)?; TRUSTEES];
+        let mut board = Self { signers, copies };
+        for _ in 0..dice.random_range(2..7) {
+            let [by, subject, hearer] = [(); 3].map(|()| dice.random_range(0..TRUSTEES));
+            let who = board.signers[subject].key().to_string();
+            let acts = [
+                json!({ "revoke": { "who": who } }),
+                json!({ "vote_out": { "who": who } }),
+                json!({ "grant": { "who": who, "role": "editor" } }),
+            ];
+            let act = acts[dice.random_range(0..5) / 2].clone();
+            // The engine refuses some of these.
+            board.take(by, &serde_json::from_value(act)?).ok();
+            if dice.random_bool(0.3) {
+                board.tell(by, hearer)?;
+            }
+        }
+        Ok(board)
+    }
+
+    fn tell(&mut self, from: usize, to: usize) -> Result<()> {
+        let graph = self.copies[from].graph();
+        for pack in graph.packs(&mut Cut::default(), &graph.whole())? {
+            self.copies[to].stage(&Pack::decode(&pack)?.verify()?)?.commit();
+        }
+        Ok(())
+    }
+
+    fn plan(&self, by: usize, step: &Intention) -> Result<Plan<'_>> {
+        Plan::make(step, &self.copies[by], &[], &self.signers[by]).map_err(|it| anyhow!(it.cause))
+    }
+
+    /// Signs a step, and then the one endorsement that a peer signs unasked.
+    fn take(&mut self, by: usize, step: &Intention) -> Result<()> {
+        self.copies[by] = self.plan(by, step)?.after;
+        let (copy, signer) = (&mut self.copies[by], &self.signers[by]);
+        if let Some(act) = copy.now().plan_second_endorsement(signer.key()) {
+            let mut author = copy.author(signer, 0);
+            author.act(&act)?;
+            author.seal()?.commit();
+        }
+        Ok(())
+    }
+
+    fn offers(&self, to: usize) -> Result<Vec<Offer>> {
+        let (copy, signer) = (&self.copies[to], &self.signers[to]);
+        let mut offers = Vec::new();
+        for alert in (Alerts { view: &copy.now(), me: signer.key() }).of_permissions() {
+            let Some(step) = alert.remedy else { continue };
+            let plan = self.plan(to, &step).with_context(|| format!("{step:?} is refused"))?;
+            let motions =
+                Vec::from_iter(plan.backed().filter(|&it| plan.entries().all(|new| new != it)));
+            let purpose = format!("{:?} of {:?}, for {motions:?}", alert.concern, plan.subjects());
+            offers.push(Offer { step, purpose });
+        }
+        Ok(offers)
+    }
+
+    /// Has someone take steps in any order until none is offered, and says whether there was any.
+    fn take_every_step(&mut self, by: usize, dice: &mut impl Rng) -> Result<bool> {
+        let mut offers = self.offers(by)?;
+        for taken in 0..MOST_STEPS {
+            if offers.is_empty() {
+                return Ok(taken > 0);
+            }
+            let Offer { step, purpose } = offers.swap_remove(dice.random_range(0..offers.len()));
+            self.take(by, &step)?;
+            offers = self.offers(by)?;
+            let is_left = |it: &Offer| it.purpose == purpose && json!(it.step) == json!(step);
+            ensure!(!offers.iter().any(is_left), "{step:?} leaves itself on offer");
+        }
+        bail!("steps are offered by turns")
+    }
+}
+
+fn trial(seed: u64) -> Result<()> {
+    let dice = &mut ChaCha8Rng::seed_from_u64(seed);
+    let mut board = Board::after_disputes(dice)?;
+    for _ in 0..MOST_ROUNDS {
+        let mut is_over = true;
+        for by in 0..TRUSTEES {
+            (0..TRUSTEES).try_for_each(|other| board.tell(other, by))?;
+            is_over &= !board.take_every_step(by, dice)?;
+        }
+        if is_over {
+            return Ok(());
+        }
+    }
+    bail!("the trustees are asked for steps without end")
+}
+
+#[test]
+fn the_steps_that_are_offered_come_to_an_end() -> Result<()> {
+    // The last two are rare histories: an appointment with no trustee left, and a lapsed demotion.
+    (0..40).chain([169, 211]).try_for_each(|seed| trial(seed).context(format!("seed {seed}")))
+}
