@@ -13,6 +13,6 @@ The same histories showed two more. A trustee who was no admin was offered to ad
 And the offer to appoint an admin was refused if every trustee of the voter's own latest charter was out: the present trustees are then named.
 
 **Cost.** `status` plans the contest again for someone who is removed, and each confirmation again for a trustee who has voted for a charter. Two removals that need different charters are offered one after the other.
-If the first charter is never adopted, the second is not offered, though `confirm` still signs it. That ended about one history in 200 of those in which the members were still a quorum.
+If the first charter is never adopted, the second is not offered, though `confirm` still signs it. Of 1,500 histories, two ended so while the members were still a quorum.
 
 **Test.** `dead_ends::a_trustee_is_not_asked_to_back_two_charters_by_turns`, which was expected to fail, and `the_steps_that_are_offered_come_to_an_end` in the API's crate, which was seen to fail in each of these ways.

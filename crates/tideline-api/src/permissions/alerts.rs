@@ -193,7 +193,12 @@ impl Alerts<'_> {
 
     /// The proposals that would keep this removed person as a trustee. They too come one at a time.
     fn ways_back(&self) -> Vec<Alert> {
-        let (mut alerts, mut is_answered) = (Vec::new(), false);
+        // A vote to appoint an admin comes before them all.
+        let permissions = Some(self.view.permissions()).filter(|it| it.has_no_admin());
+        let appointment = permissions
+            .and_then(|it| it.leading_appointment().filter(|&grant| it.op_of(grant).is_some()));
+        let mut is_answered = appointment.is_some_and(|it| self.view.has_backed(self.me, it));
+        let mut alerts = Vec::new();
         let naming_me =
             latest_proposals(self.view).into_iter().filter(|it| it.trustees.contains(&self.me));
         for proposal in naming_me.take(LISTED) {

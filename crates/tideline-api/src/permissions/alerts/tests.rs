@@ -125,6 +125,6 @@ fn trial(seed: u64) -> Result<()> {
 
 #[test]
 fn the_steps_that_are_offered_come_to_an_end() -> Result<()> {
-    // The last two are rare histories: an appointment with no trustee left, and a lapsed demotion.
-    (0..40).chain([169, 211]).try_for_each(|seed| trial(seed).context(format!("seed {seed}")))
+    // The last are rare histories: a lapsed demotion, and two in which no admin is left.
+    (0..40).chain([211, 169, 1461]).try_for_each(|seed| trial(seed).context(format!("seed {seed}")))
 }
