@@ -34,11 +34,11 @@ pub const TYPED_COPY_CHARS: usize = 64;
 pub const MOVED_CHARS: usize = 8;
 /// So many of an author's latest edits are searched for what they have typed and pasted of a sentence.
 pub const MOVE_EDITS: u32 = 1024;
-/// The most earlier cut text that one save searches for moves, the most earlier pasted text, and how far
-/// from a cut it seeks an older copy.
+/// The most earlier cut text that one save searches for moves, the most earlier pasted text, and the
+/// most of its author's writing in which it seeks an older copy of a cut.
 pub const MOVE_SEARCH_CHARS: usize = 256 << 10;
-/// The most of an author's cut text that is indexed at once, as after a restart, and the most of its own
-/// cuts and pastes that one save searches: about a whole dossier's.
+/// The most of an author's long cuts that are indexed, and the most of its own cuts and pastes that a save
+/// searches at once: about a whole dossier's. Any further cut is noted as untraced.
 pub const PAST_CUT_CHARS: usize = 2 << 20;
 /// So many of each author's formats of one character are compared with those of others.
 pub const FORMATS_COMPARED: usize = 4;

@@ -143,6 +143,9 @@ fn summary(dossier: &Dossier, op: Op) -> String {
         }
         Effect::Edit(Edit::Seen { .. }) => "noted which colleagues' edits they had seen".into(),
         Effect::Edit(Edit::Restored(run)) => format!("restored {}", quote(run.copy.clone())),
+        Effect::Edit(Edit::Moved(moved)) if moved.is_untraced() => {
+            format!("noted that text cut from {} may stand elsewhere", document(moved.first))
+        }
         Effect::Edit(Edit::Moved(moved)) => format!("moved {}", quote(moved.copy.clone())),
         Effect::Edit(&Edit::Mark { at, .. }) => format!("marked a collision in {}", document(at)),
         Effect::Edit(&Edit::Choose { at, .. }) => {

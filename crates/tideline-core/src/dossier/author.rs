@@ -116,10 +116,14 @@ impl<'a> Author<'a> {
         self.draft.dossier
     }
 
-    /// The same, for what it remembers of the signer's earlier work, with the first operation of this draft.
-    pub(super) fn dossier_and_start(&mut self) -> (&mut Dossier, Op) {
-        let start = self.draft.added().start;
-        (self.draft.dossier, start)
+    /// The same, for what it remembers of the signer's earlier work.
+    pub(super) fn dossier_mut(&mut self) -> &mut Dossier {
+        self.draft.dossier
+    }
+
+    /// The first operation of this draft.
+    pub(super) fn start(&self) -> Op {
+        self.draft.added().start
     }
 
     /// What plans the records that go with each [replacement](Author::replace).

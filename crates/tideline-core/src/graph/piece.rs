@@ -253,16 +253,18 @@ impl Graph {
         })
     }
 
+    /// The whole run that an operation is in.
+    pub(crate) fn run_of(&self, op: Op) -> Piece<'_> {
+        let index = self.run_of_op.of(op.0);
+        let whole = self.run_ops(index);
+        Piece { graph: self, run: &self.runs[index], first: whole.start, end: whole.end }
+    }
+
     /// The operations at `seqs` of one branch, in order.
     pub fn pieces_on(&self, branch: BranchId, seqs: Range<u32>) -> impl Iterator<Item = Piece<'_>> {
         let branch = self.branch(branch);
         let runs = if seqs.is_empty() { &[] } else { &branch.runs[branch.run_at(seqs.start)..] };
-        runs.iter().map_while(move |&(_, first)| {
-            let index = self.run_of_op.of(first.0);
-            let whole = self.run_ops(index);
-            Piece { graph: self, run: &self.runs[index], first: whole.start, end: whole.end }
-                .within(&seqs)
-        })
+        runs.iter().map_while(move |&(_, first)| self.run_of(first).within(&seqs))
     }
 
     /// The operations in `want` but not in `have`, in order of arrival.

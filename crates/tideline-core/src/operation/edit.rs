@@ -188,7 +188,7 @@ pub struct Move {
     pub last: Char,
     /// The edit that deleted the source.
     pub cut: Op,
-    /// The characters of the copy, which lie within one insertion.
+    /// The characters of the copy, which lie within one insertion; or `first` alone, if it is not known.
     pub copy: Range<Char>,
 }
 

@@ -9,19 +9,19 @@ use crate::{
     writer::Writer,
 };
 
-const CLAUSE: &str = "The tenant shall not sublet the flat.";
+pub const CLAUSE: &str = "The tenant shall not sublet the flat.";
 
-fn lease(clause: &str) -> String {
+pub fn lease(clause: &str) -> String {
     format!("Rent is due monthly. {clause} Pets are allowed. Keys are kept by the agent.")
 }
 
 impl Writer {
-    fn end(&self) -> u32 {
+    pub fn end(&self) -> u32 {
         self.text().len() as u32
     }
 
     /// Whether a kept survey and a fresh one find a mark once a colleague is heard, and choices settle it.
-    fn has_mark_after_hearing(&mut self, other: &mut Self) -> Result<bool> {
+    pub fn has_mark_after_hearing(&mut self, other: &mut Self) -> Result<bool> {
         let mut survey = Survey::of(&self.dossier);
         meet([self, other])?;
         survey.update(&self.dossier);
@@ -170,7 +170,6 @@ fn a_clause_that_is_cut_long_after_its_copy_was_written_has_still_moved() -> Res
 }
 
 #[test]
-#[should_panic(expected = "the deleted clause is back, unmarked")] // Known bug.
 fn a_clause_that_is_cut_long_after_it_was_rewritten_elsewhere_has_still_moved() {
     let marked = is_marked_with_early_copy("The tenant shall not sublet the shop.", true);
     assert!(marked.expect("the edits are valid"), "the deleted clause is back, unmarked");

@@ -258,21 +258,28 @@ fn a_clause_that_one_deletes_while_another_replaces_it_in_other_words_is_marked(
 }
 
 #[test]
-#[should_panic(expected = "the replacement is unmarked")] // Known bug.
-fn a_replacement_is_marked_though_its_author_has_just_retyped_a_like_clause() {
-    let story = || -> Result<bool> {
-        let [pier, crane] =
-            ["pier", "crane"].map(|it| format!("The {it} costs 500 crowns a month."));
+fn a_replacement_is_marked_though_its_author_has_just_retyped_a_like_clause() -> Result<()> {
+    const NEW: &str = "Lodgers1 need our consent.";
+    let [pier, crane] = ["pier", "crane"].map(|it| format!("The {it} costs 500 crowns a month."));
+    let like = pier.replace("500", "Lodgers0");
+    // He retypes the like clause, or writes it afresh, or leaves it alone.
+    for (replaced, written) in [(pier.len(), like.clone()), (0, like + " "), (0, String::new())] {
         let text = format!("{pier} Clause 0 stays here. {crane} Clause 1 stays here.");
         let [mut ann, mut ben, mut cy] = team(0, &text)?;
         ann.type_over(&crane, "")?;
-        ben.splice(0, pier.len() as u32, &pier.replace("500", "Lodgers0"))?;
+        ben.splice(0, replaced as u32, &written)?;
         let at = ben.text().find(&crane).context("no such clause")?;
-        ben.splice(at as u32, crane.len() as u32, "Lodgers1 need our consent.")?;
+        ben.splice(at as u32, crane.len() as u32, NEW)?;
         meet([&mut ann, &mut ben, &mut cy])?;
-        Ok(ann.wordings().concat().iter().any(|it| it.contains("need our consent")))
-    };
-    assert!(story().expect("the edits are valid"), "the replacement is unmarked");
+        let collisions = ann.dossier.collisions();
+        let marked = collisions.iter().find(|it| it.positions.contains(&(at as u32)));
+        let marked = marked.context("the replacement is unmarked")?;
+        assert!(replaced == 0 || collisions.len() == 1, "the retyped clause is marked");
+        ann.rule(marked, Ruling::Wording(&marked.wordings[0]))?;
+        let without = ben.words().replace(&format!("{NEW} "), "");
+        assert_eq!(ann.words(), without, "the deletion is not offered");
+    }
+    Ok(())
 }
 
 #[test]

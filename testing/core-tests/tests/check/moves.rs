@@ -193,7 +193,6 @@ fn a_clause_that_is_written_again_long_after_its_cut_has_still_moved() -> Result
 }
 
 #[test]
-#[should_panic(expected = "the deleted clause is back, unmarked")] // Known bug.
 fn a_clause_has_still_moved_among_more_text_than_a_save_searches() {
     let is_marked = |before: usize, between: usize| {
         let [mut ann, mut bob, _] = team(0, LEASE)?;

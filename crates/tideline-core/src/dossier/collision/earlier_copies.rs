@@ -1,50 +1,123 @@
 //! Sentences that were copied long before they were cut.
 //!
-//! A save compares a cut only with its author's latest writing, so an older copy is sought in the text
-//! itself. It must be exact and the only one, since a document has many sentences that are merely alike.
+//! A copy is younger than its source, so it is sought in all that the author has written since. It is noted
+//! as the copy only if it is the one exact copy in that document, since many sentences are merely alike.
+//! Any other likeness, or more writing than a save searches, leaves the cut [untraced](super::untraced).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{collections::BTreeMap, ops::Range};
 
-use super::{moves::Clipping, sentence::sentences};
-use crate::{Author, Char, Move, limits};
+use super::{
+    moves::{Clipping, is_insertion},
+    rewrites::Concordance,
+    sentence::sentences,
+};
+use crate::{Author, Char, Log, Move, Op, limits, ranges::union};
+
+/// What each piece of a log counts for in a search, besides the characters that it inserts.
+const PIECE_CHARS: usize = 8;
+/// An author's writing is read on across so many characters that others have put into it.
+const GAP_CHARS: u32 = 32;
 
 impl Author<'_> {
-    /// The moves of those of this draft's cuts that their author has already written out elsewhere.
+    /// The notes for those of this draft's cuts that their author may already have written elsewhere.
     pub(super) fn earlier_copies(&self, cuts: &[&Clipping]) -> Vec<Move> {
-        let mut by_document = BTreeMap::<Char, Vec<&Clipping>>::new();
-        let whole =
-            cuts.iter().filter(|it| it.is_finished() && it.chars.len() >= limits::MOVED_CHARS);
-        for cut in whole.filter(|it| self.is_placed(it.chars[0])) {
-            by_document.entry(self.dossier().root_of(cut.chars[0])).or_default().push(cut);
+        let is_placed = |cut: &&Clipping| cut.chars.iter().all(|&it| self.is_placed(it));
+        let concordance = Concordance::of(cuts.iter().copied().filter(is_placed));
+        let ages = concordance.cuts().filter_map(|cut| {
+            Some((cut.chars[0], self.graph().origin(*cut.chars.iter().min()?).0))
+        });
+        let written_at = BTreeMap::from_iter(ages);
+        let Some(&oldest) = written_at.values().min() else { return Vec::new() };
+        let (written, unread) = self.written_since(oldest);
+
+        let (later, mut alike) = (self.sentences_at(written), BTreeMap::<Char, Vec<_>>::new());
+        for sentence in &later {
+            let sources = concordance.all_like(sentence).map(|it| it.chars[0]);
+            for source in sources.filter(|it| sentence.op > written_at[it]) {
+                alike.entry(source).or_default().push(sentence);
+            }
         }
-        by_document.into_iter().flat_map(|(root, cuts)| self.copies_in(root, &cuts)).collect()
+        let note = |cut: &Clipping| {
+            let (first, last) = (cut.chars[0], *cut.chars.last()?);
+            let alike = alike.get(&first).map_or(&[][..], Vec::as_slice);
+            let is_in_doubt = !alike.is_empty() || unread > Some(written_at[&first]);
+            match self.exact_copy(cut, alike) {
+                Some(copy) => Some(Move { first, last, cut: cut.op, copy }),
+                None => is_in_doubt.then(|| Move::untraced(first, last, cut.op)),
+            }
+        };
+        self.join_untraced(concordance.cuts().filter_map(note).collect())
     }
 
-    fn copies_in(&self, root: Char, cuts: &[&Clipping]) -> Vec<Move> {
-        let (dossier, graph) = (self.dossier(), self.graph());
-        let start =
-            dossier.position_of(cuts[0].chars[0]).saturating_sub(limits::MOVE_SEARCH_CHARS as u32);
-        let end = dossier.length(root).min(start + 2 * limits::MOVE_SEARCH_CHARS as u32);
-        let letters = Vec::from_iter(dossier.text_at(root, start..end).chars());
-        // The text does not show this draft, so each cut is still in it.
-        let mut places = BTreeMap::from_iter(cuts.iter().map(|it| (&it.letters[..], Vec::new())));
-        for sentence in sentences(&letters) {
-            places.entry(&letters[sentence.clone()]).and_modify(|it| it.push(sentence));
+    /// The characters that the author has inserted since an operation and before this draft, as far back
+    /// as a save searches; and the latest of their operations that this leaves unread.
+    fn written_since(&self, oldest: Op) -> (Vec<Range<Char>>, Option<Op>) {
+        let (graph, mut room) = (self.graph(), limits::MOVE_SEARCH_CHARS);
+        let (mut written, mut unread) = (Vec::new(), None);
+        for &id in graph.branches_of(self.key(), Log::Edits) {
+            let branch = graph.branch(id);
+            let seqs = branch.end_before(Op(oldest.0 + 1))..branch.end_before(self.start());
+            let mut end = seqs.end;
+            while end > seqs.start {
+                let last = branch.op_at(end - 1);
+                let piece = graph.run_of(last).within(&(seqs.start..end));
+                let Some(piece) = piece else { break };
+                let chars = piece.chars().next().filter(|_| is_insertion(&piece));
+                let cost = PIECE_CHARS + chars.as_ref().map_or(0, Range::len);
+                let Some(left) = room.checked_sub(cost) else {
+                    unread = unread.max(Some(last));
+                    break;
+                };
+                written.extend(chars);
+                (room, end) = (left, piece.seqs().start);
+            }
         }
-        let sources = BTreeSet::from_iter(cuts.iter().map(|it| it.chars[0]));
-        let char_at = |index: usize| dossier.char_at(root, start + index as u32);
-        let moved = |cut: &&Clipping| {
-            let both = places.get(&cut.letters[..]).filter(|it| it.len() == 2)?.iter();
-            let mut ends = both.filter_map(|it| char_at(it.start).zip(char_at(it.end - 1)));
-            let (copy, end) = ends.find(|it| !sources.contains(&it.0))?;
-            let (first, last) = (cut.chars[0], *cut.chars.last()?);
-            let (op, insertion) = graph.origin(copy);
-            let is_whole =
-                (copy..insertion.end).contains(&end) && end - copy < limits::COPY_CHARS as u32;
-            let copy = copy..if is_whole { end } else { copy } + 1;
-            let is_copy = graph.author(op) == self.key() && op > graph.origin(last).0;
-            is_copy.then_some(Move { first, last, cut: cut.op, copy })
+        (written, unread)
+    }
+
+    /// The sentences in which some characters show, or as much of each as they span, once this draft's
+    /// cuts are made. The operation of each is the one that wrote its latest character.
+    fn sentences_at(&self, chars: Vec<Range<Char>>) -> Vec<Clipping> {
+        let (graph, text) = (self.graph(), &self.dossier().text);
+        let mut places = Vec::<(Char, Range<u32>)>::new();
+        for Range { start, end } in text.sort(union(chars.into_iter())) {
+            let (root, first) = (text.root_of(start), text.position_of(start));
+            let end = text.position_of(end - 1) + u32::from(text.shown().contains(end - 1));
+            match places.last_mut() {
+                _ if first == end => {}
+                Some(last) if last.0 == root && first <= last.1.end + GAP_CHARS => last.1.end = end,
+                _ => places.push((root, first..end)),
+            }
+        }
+        let deletions = graph.pieces(self.start()..graph.end()).filter(|it| !is_insertion(it));
+        let cut = union(deletions.flat_map(|it| it.chars()));
+        let is_cut = |char: &Char| {
+            cut.get(cut.partition_point(|it| it.end <= *char)).is_some_and(|it| it.contains(char))
         };
-        cuts.iter().filter_map(moved).collect()
+        let mut found = Vec::new();
+        for (root, positions) in places {
+            let shown = text.chars_at(root, positions).flatten();
+            let chars = Vec::from_iter(shown.filter(|it| !is_cut(it)));
+            let letters = Vec::from_iter(chars.iter().flat_map(|&it| graph.chars(it..it + 1)));
+            found.extend(sentences(&letters).into_iter().filter_map(|it| {
+                let op = graph.origin(*chars[it.clone()].iter().max()?).0;
+                Some(Clipping { op, chars: chars[it.clone()].into(), letters: letters[it].into() })
+            }));
+        }
+        found
+    }
+
+    /// What a note names as the copy of a cut, if just one of some sentences in its document reads the same.
+    fn exact_copy(&self, cut: &Clipping, alike: &[&Clipping]) -> Option<Range<Char>> {
+        let (graph, root) = (self.graph(), |it: &Clipping| self.dossier().root_of(it.chars[0]));
+        let mut exact =
+            alike.iter().filter(|it| it.letters == cut.letters && root(it) == root(cut));
+        let copy = exact.next().filter(|_| cut.is_finished() && exact.next().is_none())?;
+        let (first, last) = (copy.chars[0], *copy.chars.last()?);
+        let (op, insertion) = graph.origin(first);
+        let is_whole =
+            (first..insertion.end).contains(&last) && last - first < limits::COPY_CHARS as u32;
+        let is_copy = graph.author(op) == self.key() && op > graph.origin(*cut.chars.last()?).0;
+        is_copy.then(|| first..if is_whole { last } else { first } + 1)
     }
 }

@@ -3,10 +3,14 @@
 //! A change to a moved sentence is offered [where it went](super::relocation). If that sentence cannot
 //! afford to look back so far, the change is a [loss](super::loss) at the place where it was made.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    ops::Range,
+};
 
 use super::{
     budget::COMPARISON_STEPS, change::Cells, inquiry::Inquiry, reader::Reader, sentence::is_space,
+    stretch::Stretch,
 };
 use crate::{Dossier, Move, Op, limits};
 
@@ -67,8 +71,7 @@ impl<'a> Elsewhere<'a> {
 
     /// The fate of the deletion of a cell. The sentences that it was moved to are asked.
     pub fn fate(&mut self, deletion: Op, cell: usize, reader: &mut Reader) -> Fate {
-        let earlier = self.moves.partition_point(|it| it.0.start <= cell);
-        let nearest = earlier.saturating_sub(limits::MOVES_FOLLOWED)..earlier;
+        let nearest = self.nearest(cell);
         let fates = nearest.filter(|&index| self.moves[index].0.contains(&cell)).map(|index| {
             let moved = self.moves[index].1;
             let ask = || self.inquiry.outcome_of(moved, reader);
@@ -88,6 +91,26 @@ impl<'a> Elsewhere<'a> {
             })
         });
         fates.max().unwrap_or(Fate::Unmoved)
+    }
+
+    /// Whether a move of a cell leaves no doubt about what was written in place of its sentence: the copy
+    /// reads just as that did, or is the replacement. Any other note may have taken a like clause for it.
+    pub fn is_sure(&self, cell: usize, sentence: &[char], replacement: Option<&Cells>) -> bool {
+        let Stretch { dossier, chars, .. } = self.inquiry.stretch;
+        let address = |char| dossier.text.address(char);
+        let replacement =
+            replacement.map(|it| address(chars[it.start])..=address(chars[it.end - 1]));
+        let mut moves = self.moves[self.nearest(cell)].iter().filter(|it| it.0.contains(&cell));
+        moves.any(|(_, Move { copy, .. })| {
+            replacement.as_ref().is_some_and(|it| it.contains(&address(copy.start)))
+                || dossier.graph.chars(copy.clone()).eq(sentence.iter().copied())
+        })
+    }
+
+    /// The indexes of the last few moves whose sources begin at a cell or before it.
+    fn nearest(&self, cell: usize) -> Range<usize> {
+        let earlier = self.moves.partition_point(|it| it.0.start <= cell);
+        earlier.saturating_sub(limits::MOVES_FOLLOWED)..earlier
     }
 }
 

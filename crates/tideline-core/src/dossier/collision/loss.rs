@@ -21,6 +21,7 @@ use super::{
     replacement::NewSentences,
     sentence::{ends_before_anything, is_space},
     stretch::{Reading, Sight, Stretch},
+    untraced::UntracedCuts,
 };
 use crate::{Op, limits, ranges::union};
 
@@ -174,6 +175,7 @@ impl Inquiry<'_> {
             let deleted = sights.each_ref().map(|sight| sight.own_changes(true, |_| 0));
             let written = [(0, 1), (1, 0)]
                 .map(|(it, other)| NewSentences::of(&sights[it], &after[it], &sights[other]));
+            let untraced = sides.map(|it| UntracedCuts::of(self, stretch.dossier.graph.author(it)));
             let clashing =
                 clashes.iter().map(|it| it.cells.clone()).reduce(|all, it| hull(&all, &it))?;
             let gaps = [(0, 1), (1, 0)].map(|(it, other)| {
@@ -205,16 +207,20 @@ impl Inquiry<'_> {
                     let replacement =
                         written[taker].in_place_of(&extent).filter(|_| kept.is_empty());
                     let lost = replacement.as_ref().map_or(extent.clone(), |it| hull(&extent, it));
-                    let is_replaced_further_off =
-                        kept.is_empty() && gaps[taker].iter().any(|gap| overlap(gap, &extent));
-                    let is_taken = replacement.is_some()
-                        || is_replaced_further_off
+                    let is_replaced = replacement.is_some()
+                        || kept.is_empty() && gaps[taker].iter().any(|gap| overlap(gap, &extent));
+                    let is_taken = is_replaced
+                        || kept.is_empty() && untraced[taker].overlap(&extent)
                         || kept.iter().any(|&&cell| deleted[taker][cell]);
+                    let letters = &before.letters[sentence.clone()];
                     let unheard = points.iter().filter(|&&(cell, deletions)| {
                         match elsewhere.fate(deletions[loser], cell, reader) {
                             Fate::Unmoved => is_taken,
                             Fate::Undone => true,
-                            Fate::Offered => false,
+                            Fate::Offered => {
+                                is_replaced
+                                    && !elsewhere.is_sure(cell, letters, replacement.as_ref())
+                            }
                         }
                     });
                     if let Some(place) = unheard.map(|it| it.0).min() {

@@ -34,7 +34,9 @@ impl Marks {
             self.placed.insert((at, op));
             self.places.insert(at);
         }
-        if let Effect::Edit(Edit::Moved(moved)) = effect {
+        if let Effect::Edit(Edit::Moved(moved)) = effect
+            && !moved.is_untraced()
+        {
             self.copies.insert((moved.copy.start, graph.id(op), op));
             self.sources.insert((moved.first, graph.id(op), op));
         }

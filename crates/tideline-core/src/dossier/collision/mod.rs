@@ -18,6 +18,7 @@
 //!    [`crossing`] of keystrokes. An author who cannot tell in time signs a [`doubt`].
 //! 5. An author who [`moves`] or [`rewrites`] a sentence, or restores [`runs`] of them, signs a note of
 //!    that. Whatever a colleague did to it meanwhile then follows it to its new place: see [`relocation`] and [`elsewhere`].
+//!    One who cannot tell whether a cut is a move notes it as [`untraced`].
 //! 6. A change can also vanish inside a colleague's deletion, or two [`contrary`] choices can delete
 //!    each other's wording. Such a [`loss`] marks the nearest sentence, or else the blank document.
 //! 7. A [`Survey`] remembers the answers, and asks again only where the text has changed.
@@ -28,6 +29,7 @@ mod change;
 mod choice;
 mod contrary;
 mod crossing;
+mod cuts;
 mod deletions;
 mod description;
 mod disputed;
@@ -54,6 +56,7 @@ mod sides;
 mod sightings;
 mod stretch;
 mod survey;
+mod untraced;
 mod wording;
 
 pub use choice::{Choice, Reversal, Ruling};

@@ -12,6 +12,7 @@ use std::{
 };
 
 use super::{
+    cuts::{cuts, is_rubbing, room_for},
     past_cuts::PastCuts,
     rewrites::Concordance,
     sentence::{is_space, sentences},
@@ -45,32 +46,45 @@ impl Author<'_> {
             let mut letters = piece.chars().flat_map(|chars| graph.chars(chars));
             is_insertion(piece) && letters.any(|it| is_space(it) || is_stop(it))
         };
-        let added = graph.pieces(first..graph.end());
-        let Some(last) = added.filter(|it| clipped_chars(it) > 0 || ends_word(it)).last() else {
-            return Ok(());
+        let ends_rubbing = |piece: &Piece| {
+            let mut chars = piece.chars().flatten().filter(|&it| self.is_placed(it));
+            is_rubbing(piece) && chars.any(|it| self.dossier().may_be_last_of_sentence(it))
         };
+        let added = graph.pieces(first..graph.end());
+        let telling = added.filter(|it| clipped_chars(it) > 0 || ends_word(it) || ends_rubbing(it));
+        let Some(last) = telling.last() else { return Ok(()) };
         let edits = first..Op(last.first().0 + last.seqs().len() as u32);
         let past_cuts = self.past_cuts();
-        let mut moves = self.moves_completed(edits, &past_cuts);
-        // Text that was there before the cut is no copy if it has itself been cut since, nor if it
-        // is in another document: two leases may well have the same clause.
-        let dossier = self.dossier();
-        moves.retain(|Move { first, copy, cut, .. }| {
-            let is_beside =
-                || self.is_placed(*first) && dossier.root_of(*first) == dossier.root_of(copy.start);
-            !self.is_placed(copy.start)
-                || dossier.first_shown(copy).is_some()
-                    && (dossier.graph.origin(copy.start).0 > *cut || is_beside())
-        });
-        moves.into_iter().try_for_each(|it| self.edit(&Edit::Moved(it)).map(drop))
+        let clipped = self.graph().pieces(edits.clone()).map(|it| clipped_chars(&it)).sum();
+        // What is not searched now, or not filed for later, may be written again unnoticed.
+        let mut notes = match past_cuts.has_room_for(clipped) {
+            true => Vec::new(),
+            false => self.untraced_cuts(edits.clone()),
+        };
+        for part in searchable_parts(self.graph(), edits) {
+            notes.extend(self.moves_completed(part, &past_cuts));
+        }
+        notes.into_iter().try_for_each(|it| self.edit(&Edit::Moved(it)).map(drop))
     }
 
     fn past_cuts(&mut self) -> PastCuts {
-        let key = self.key();
-        let (dossier, start) = self.dossier_and_start();
-        let past_cuts = dossier.collision_index.past_cuts.entry(key).or_default();
-        past_cuts.catch_up(&dossier.graph, key, start);
-        past_cuts.clone()
+        let (key, start) = (self.key(), self.start());
+        let dossier = self.dossier_mut();
+        let mut past_cuts = dossier.collision_index.past_cuts.remove(&key).unwrap_or_default();
+        past_cuts.catch_up(dossier, key, start);
+        dossier.collision_index.past_cuts.insert(key, past_cuts.clone());
+        past_cuts
+    }
+
+    /// Text that was there before the cut is no copy if it has itself been cut since, nor for sure if it
+    /// is in another document: two leases may well have the same clause.
+    fn is_plausible(&self, Move { first, copy, cut, .. }: &Move) -> bool {
+        let dossier = self.dossier();
+        let is_beside =
+            || self.is_placed(*first) && dossier.root_of(*first) == dossier.root_of(copy.start);
+        !self.is_placed(copy.start)
+            || dossier.first_shown(copy).is_some()
+                && (dossier.graph.origin(copy.start).0 > *cut || is_beside())
     }
 
     fn moves_completed(&self, edits: Range<Op>, past_cuts: &PastCuts) -> Vec<Move> {
@@ -88,7 +102,7 @@ impl Author<'_> {
             true => limits::COPY_CHARS,
             false => limits::MOVE_SEARCH_CHARS + clipped.min(limits::PAST_CUT_CHARS),
         };
-        let mut cuts = clippings(graph, recent.iter().filter(|it| is_cut(it)), room);
+        let mut cuts = self.latest_cuts(&recent, room);
         if cuts.is_empty() && past_cuts.is_empty() {
             return Vec::new();
         }
@@ -100,13 +114,27 @@ impl Author<'_> {
         let older = written.filter_map(|it| past_cuts.most_like(self.dossier(), it));
         cuts.extend(older.filter(|it| known.insert(it.chars[0])));
 
-        let (mut moves, mut cuts, pastes) = pasted_moves(&cuts, &pastes, first);
-        cuts.retain(|it| !past_cuts.was_pasted(self.dossier(), it));
-        moves.extend(self.rewrites(&recent, &cuts, &typed, pastes, first));
-        let sources = BTreeSet::from_iter(moves.iter().map(|it| it.first));
-        cuts.retain(|it| it.op >= first && !sources.contains(&it.chars[0]));
-        moves.extend(self.earlier_copies(&cuts));
+        let (mut moves, mut unpasted, pastes) = pasted_moves(graph, &cuts, &pastes, first);
+        unpasted.retain(|it| !past_cuts.was_pasted(self.dossier(), it));
+        moves.extend(self.rewrites(&recent, &unpasted, &typed, pastes, first));
+        moves.retain(|it| self.is_plausible(it));
+        // The source of a move may be only the start or the end of a cut.
+        let ends = BTreeSet::from_iter(moves.iter().flat_map(|it| [it.first, it.last]));
+        let unmoved = cuts.iter().filter(|it| {
+            it.op >= first
+                && [it.chars.first(), it.chars.last()].iter().flatten().all(|it| !ends.contains(it))
+        });
+        moves.extend(self.earlier_copies(&Vec::from_iter(unmoved)));
         moves
+    }
+
+    /// The sentences of as many of the latest cuts among some pieces as there is room for, the latest first.
+    fn latest_cuts(&self, pieces: &[Piece], mut room: usize) -> Vec<Clipping> {
+        let edits = Vec::from_iter(pieces.iter().filter(|it| !it.is_note()).cloned());
+        let fitting = cuts(&edits).rev();
+        let fitting = fitting
+            .filter(|it| room.checked_sub(room_for(it)).inspect(|&left| room = left).is_some());
+        fitting.flat_map(|it| self.dossier().sentences_of_cut(it, self.start())).collect()
     }
 
     /// The moves of those cuts that have been typed out again, or pasted in other words.
@@ -177,9 +205,24 @@ impl Author<'_> {
     }
 }
 
+/// Some edits in parts, each of which cuts and pastes no more than can be searched at once, or is one edit.
+fn searchable_parts(graph: &Graph, edits: Range<Op>) -> Vec<Range<Op>> {
+    let (mut parts, mut start, mut clipped) = (Vec::new(), edits.start, 0);
+    for piece in graph.pieces(edits.clone()) {
+        if clipped > 0 && clipped + clipped_chars(&piece) > limits::PAST_CUT_CHARS {
+            parts.push(start..piece.first());
+            (start, clipped) = (piece.first(), 0);
+        }
+        clipped += clipped_chars(&piece);
+    }
+    parts.push(start..edits.end);
+    parts
+}
+
 /// The moves of cuts that were pasted with most of their letters as they were, from either end, if the
 /// edits from `first` on have completed them; and then the cuts and the pastes that are no such thing.
 fn pasted_moves<'a>(
+    graph: &Graph,
     cuts: &'a [Clipping],
     pastes: &'a [Clipping],
     first: Op,
@@ -199,7 +242,9 @@ fn pasted_moves<'a>(
             let length = if are_whole { it.chars.len() } else { shared }.min(limits::COPY_CHARS);
             if is_backward { &it.chars[it.chars.len() - length..] } else { &it.chars[..length] }
         });
-        if shared < limits::MOVED_CHARS || !is_most || source[0] == copy[0] {
+        // A like clause that was written with the cut one, or before it, is no copy of it.
+        let is_younger = || source.iter().any(|&it| graph.origin(it).0 < paste.op);
+        if shared < limits::MOVED_CHARS || !is_most || source[0] == copy[0] || !is_younger() {
             return false;
         }
         shelves.iter_mut().for_each(|it| it.remove(cut));
@@ -228,16 +273,12 @@ pub(super) fn is_stop(letter: char) -> bool {
     matches!(letter, '.' | '!' | '?' | ';' | '。')
 }
 
-fn is_insertion(piece: &Piece) -> bool {
+pub(super) fn is_insertion(piece: &Piece) -> bool {
     matches!(piece.effect(), Effect::Typed { .. } | Effect::Pasted { .. })
 }
 
-pub(super) fn is_cut(piece: &Piece) -> bool {
-    clipped_chars(piece) > 0 && !is_insertion(piece)
-}
-
 /// How many characters a piece pastes, cuts or rubs out, or none if they are too few to be a move.
-fn clipped_chars(piece: &Piece) -> usize {
+pub(super) fn clipped_chars(piece: &Piece) -> usize {
     let is_clipping = matches!(
         piece.effect(),
         Effect::Pasted { .. } | Effect::Erased { .. } | Effect::Edit(Edit::Delete { .. })

@@ -8,12 +8,13 @@ use std::{collections::BTreeSet, ops::Range};
 use imbl::{OrdMap, OrdSet, Vector};
 
 use super::{
-    moves::{Clipping, clippings, is_cut},
+    cuts::{cuts, is_rubbing, room_for},
+    moves::Clipping,
     rewrites::{COMPARED, Words},
 };
 use crate::{
-    Char, Dossier, Edit, Key, Log, Op,
-    graph::{Cut, Effect, Graph},
+    Char, Dossier, Key, Log, Op,
+    graph::{Cut, Piece},
     limits,
 };
 
@@ -24,6 +25,8 @@ const LONGER_BY: usize = 8;
 pub(super) struct PastCuts {
     /// How much of the author's log has been read.
     read: Cut,
+    /// How many characters of cuts have been filed. The earliest that fit are, so a restart forgets none.
+    filed_chars: usize,
     /// The operation that cut each sentence, and its characters.
     sentences: Vector<(Op, Box<[Range<Char>]>)>,
     /// The index of each of those, after each of its [keys](Words::keys).
@@ -33,30 +36,34 @@ pub(super) struct PastCuts {
 }
 
 impl PastCuts {
-    /// Reads what an author has signed since the last time, up to the draft that begins at `end`.
-    pub fn catch_up(&mut self, graph: &Graph, author: Key, end: Op) {
-        let mut cuts = Vec::new();
+    /// Reads what an author has signed since the last time, up to the draft that begins at `draft`.
+    pub fn catch_up(&mut self, dossier: &Dossier, author: Key, draft: Op) {
+        let graph = &dossier.graph;
         for &branch in graph.branches_of(author, Log::Edits) {
-            let Range { start, end: tip } = graph.branch(branch).seqs;
-            let unread = graph.pieces_on(branch, start.max(self.read.end(branch))..tip);
-            let mut pieces = unread.take_while(|it| it.first() < end).peekable();
-            while let Some(piece) = pieces.next() {
-                match piece.effect() {
-                    // The last row of keystrokes may go on, even into the draft.
-                    Effect::Typed { .. } | Effect::Erased { .. } if pieces.peek().is_none() => {
-                        break;
-                    }
-                    Effect::Edit(Edit::Moved(moved)) if moved.copy.len() > 1 => {
-                        self.pasted.insert(moved.first, piece.first());
-                    }
-                    _ => {}
+            let start = graph.branch(branch).seqs.start.max(self.read.end(branch));
+            let end = graph.branch(branch).end_before(draft);
+            let (notes, edits): (Vec<_>, Vec<_>) =
+                graph.pieces_on(branch, start..end).partition(Piece::is_note);
+            for note in notes {
+                let moved = dossier.move_of(note.first()).filter(|it| it.copy.len() > 1);
+                self.pasted.extend(moved.map(|it| (it.first, note.first())));
+            }
+            // The last row of rubbing may go on, even into the draft.
+            let (done, open) =
+                edits.split_at(edits.iter().rposition(|it| !is_rubbing(it)).map_or(0, |it| it + 1));
+            self.read.raise(branch, open.first().map_or(end, |it| it.seqs().start));
+            for cut in cuts(done) {
+                if self.has_room_for(room_for(cut)) {
+                    self.filed_chars += room_for(cut);
+                    dossier.sentences_of_cut(cut, draft).iter().rev().for_each(|it| self.file(it));
                 }
-                self.read.raise(branch, piece.seqs().end);
-                cuts.extend(Some(piece).filter(is_cut));
             }
         }
-        let latest_first = clippings(graph, cuts.iter(), limits::PAST_CUT_CHARS);
-        latest_first.iter().rev().for_each(|cut| self.file(cut));
+    }
+
+    /// Whether so many more cut characters would be filed.
+    pub fn has_room_for(&self, chars: usize) -> bool {
+        self.filed_chars + chars <= limits::PAST_CUT_CHARS
     }
 
     fn file(&mut self, cut: &Clipping) {
@@ -70,10 +77,16 @@ impl PastCuts {
         self.sentences.is_empty()
     }
 
-    /// Whether the author has already pasted some of a cut, and that copy has not been deleted.
+    /// Whether the author has already pasted some of a cut just as it was, and that copy has not been
+    /// deleted. A note of any other paste may be mistaken, so the search for the true copy goes on.
     pub fn was_pasted(&self, dossier: &Dossier, cut: &Clipping) -> bool {
-        let mut moves = cut.chars.iter().filter_map(|it| dossier.move_of(*self.pasted.get(it)?));
-        moves.any(|it| !dossier.has_vanished(it))
+        cut.chars.iter().enumerate().any(|(index, char)| {
+            let moved = self.pasted.get(char).and_then(|&note| dossier.move_of(note));
+            moved.is_some_and(|it| {
+                let source = cut.letters[index..].iter().copied().take(it.copy.len());
+                dossier.graph.chars(it.copy.clone()).eq(source) && !dossier.has_vanished(it)
+            })
+        })
     }
 
     /// The latest of the counted cuts that a sentence is most like, if they share over half their words.

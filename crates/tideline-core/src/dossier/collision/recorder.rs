@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{
     Char, Dossier, Edit, Key, Log, Op,
-    graph::{BranchId, Cut},
+    graph::{BranchId, Cut, Effect},
     limits,
 };
 
@@ -213,7 +213,7 @@ impl Recorder {
         let notes = notes.iter().filter(|&&(cell, op)| {
             let is_doubt = dossier.sides_of(op).is_some_and(<[Op]>::is_empty);
             inquiry.with_gaps.contains(&cell)
-                && dossier.move_of(op).is_none()
+                && !matches!(dossier.graph.piece(op).effect(), Effect::Edit(Edit::Moved(_)))
                 && (is_mine(op) || !is_doubt)
         });
         let &(cell, latest) = notes.max_by_key(|it| it.1)?;

@@ -168,9 +168,7 @@ impl Inquiry<'_> {
         let Stretch { dossier, chars, notes, .. } = self.stretch;
         notes.iter().filter_map(move |&(cell, op)| {
             let moved = dossier.move_of(op).filter(|it| it.first == chars[cell])?;
-            let end = dossier.text.address(moved.last);
-            let length = chars[cell..].partition_point(|&it| dossier.text.address(it) <= end);
-            Some((cell..cell + length, moved))
+            Some((self.stretch.cells_of_source(cell, moved), moved))
         })
     }
 
@@ -200,6 +198,13 @@ impl Inquiry<'_> {
 }
 
 impl<'a> Stretch<'a> {
+    /// The cells that it has of the source of a move, given the first.
+    pub fn cells_of_source(&self, first: usize, moved: &Move) -> Cells {
+        let address = |char| self.dossier.text.address(char);
+        let end = address(moved.last);
+        first..first + self.chars[first..].partition_point(|&it| address(it) <= end)
+    }
+
     /// The characters of a reading, from its first sentence to its last.
     fn trimmed(&self, Reading { cells, sentences, .. }: &Reading) -> Vec<Char> {
         let ends = sentences.first().zip(sentences.last());
@@ -260,9 +265,10 @@ impl<'a> Stretch<'a> {
 }
 
 impl Dossier {
+    /// The move that an operation notes, unless that leads [nowhere](super::untraced).
     pub(super) fn move_of(&self, op: Op) -> Option<&Move> {
         match self.graph.piece(op).effect() {
-            Effect::Edit(Edit::Moved(moved)) => Some(moved),
+            Effect::Edit(Edit::Moved(moved)) if !moved.is_untraced() => Some(moved),
             _ => None,
         }
     }

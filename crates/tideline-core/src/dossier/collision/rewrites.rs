@@ -3,7 +3,7 @@
 //! Only a note can tell that from a plain deletion, so without one a colleague who deleted the old
 //! sentence would find it back, unmarked. A note that is mistaken costs at most a needless mark.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::moves::Clipping;
 use crate::limits;
@@ -42,16 +42,30 @@ impl<'a> Concordance<'a> {
         self.cuts.is_empty()
     }
 
+    pub fn cuts(&self) -> impl Iterator<Item = &'a Clipping> {
+        self.cuts.iter().map(|it| it.0)
+    }
+
     /// The cut that a sentence is most like, if the words that they share are over half of each. Many
     /// clauses begin alike, so of one that is still being typed they must be three quarters.
     pub fn original_of(&self, sentence: &Clipping, is_finished: bool) -> Option<&'a Clipping> {
-        let words = Words::of(&sentence.letters);
+        let (percent, cut) = self.compared_with(sentence).max_by_key(|it| it.0)?;
+        (percent > if is_finished { 50 } else { 75 }).then_some(cut)
+    }
+
+    /// The cuts that a finished sentence could be a rewording of.
+    pub fn all_like(&self, sentence: &Clipping) -> impl Iterator<Item = &'a Clipping> {
+        self.compared_with(sentence).filter(|it| it.0 > 50).map(|it| it.1)
+    }
+
+    /// The cuts that have the rarest words of a sentence, each once, after the percentage that they share.
+    fn compared_with(&self, sentence: &Clipping) -> impl Iterator<Item = (usize, &'a Clipping)> {
+        let (words, mut seen) = (Words::of(&sentence.letters), BTreeSet::new());
         let mut lists = Vec::from_iter(words.0.keys().filter_map(|it| self.by_word.get(it)));
         lists.sort_by_key(|it| it.len());
-        let compared = lists.into_iter().flatten().take(COMPARED).map(|&index| &self.cuts[index]);
-        let (percent, cut) =
-            compared.map(|(cut, old)| (old.percent_shared(&words), *cut)).max_by_key(|it| it.0)?;
-        (percent > if is_finished { 50 } else { 75 }).then_some(cut)
+        let compared = lists.into_iter().flatten().filter(move |&&it| seen.insert(it));
+        let compared = compared.take(COMPARED).map(|&index| &self.cuts[index]);
+        compared.map(move |(cut, old)| (old.percent_shared(&words), *cut))
     }
 }
 
