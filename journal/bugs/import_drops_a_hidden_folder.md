@@ -10,4 +10,4 @@
 
 **Test.** `an_import_names_every_hidden_file_or_folder_of_markdown_that_it_leaves_out` in `tests/cli/imports.rs`. The same steps failed on the programs of `f388a7ea`.
 
-**Attack.** Nobody has tried to break this fix.
+**Attack.** Hidden folders were nested, put inside visible ones and given capital endings, and a link was made to loop. Those did no harm, but [links to folders went unnamed](import_drops_a_linked_folder.md).

@@ -10,4 +10,4 @@
 
 **Test.** `a_long_sentence_that_was_once_cut_does_not_slow_later_saves` in the core's `bounds.rs`, which failed first.
 
-**Attack.** Nobody has tried to break this fix.
+**Attack.** After cuts of 245,000 to 920,000 characters, as one sentence, as 60,000 short ones, as sentences just under the eightfold bound, and as mostly commas, the same paste took at most 51 ms on a busy machine. Nothing was found.

@@ -10,4 +10,4 @@
 
 **Test.** `a_choice_settles_any_number_of_marks_that_an_earlier_one_forestalled` in the core's `bounds.rs`, which fails without the fix.
 
-**Attack.** Nobody has tried to break this fix.
+**Attack.** With two choices made apart, 90 to 2,000 marks were signed unaware of them, at one letter or spread over the sentence, and with doubts among them. Kept and fresh surveys agreed, and choices settled all. Nothing was found.

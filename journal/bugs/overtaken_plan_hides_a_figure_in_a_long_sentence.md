@@ -10,4 +10,4 @@
 
 **Test.** `a_plan_is_no_witness_to_its_authors_typing_in_a_sentence_too_long_to_read` in the core's `bounds.rs`, which failed first.
 
-**Attack.** Nobody has tried to break this fix.
+**Attack.** The figure stood at the start, middle and end of sentences of up to 540,000 characters. The plan was overtaken by its author, by a colleague, or by both, and was signed at once or in parts. All 24 cases were marked, and stayed so after more typing.

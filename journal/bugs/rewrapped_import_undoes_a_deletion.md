@@ -11,4 +11,4 @@ Where two words change places, one must still be typed again, since nothing says
 
 **Test.** `a_word_that_a_colleague_deleted_stays_deleted_when_an_import_wraps_the_lines_anew` in `tests/cli/imports.rs`, and `a_word_that_passes_to_another_line_is_not_typed_again`. The same steps failed on the programs of `f388a7ea`.
 
-**Attack.** Nobody has tried to break this fix.
+**Attack.** Random texts were wrapped anew, and the words that were typed again were counted. [Quotations, blank lines and long texts broke it](rewrapped_paragraphs_are_typed_again.md).

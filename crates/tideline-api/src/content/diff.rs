@@ -1,11 +1,11 @@
-//! What an import changes in a text: first the lines that differ, then the sentences, then the words.
+//! What an import changes in a text: first the sentences that differ, then their lines, then the words.
 //!
 //! Whatever is left alone keeps its characters, and with them its authors, its comments and any
 //! edit that a colleague is making there meanwhile.
 
-use std::ops::Range;
+use std::{hash::Hash, ops::Range};
 
-use imara_diff::{Algorithm, Diff, InternedInput};
+use imara_diff::{Algorithm, Diff, InternedInput, Interner};
 
 use crate::steers_direction;
 
@@ -29,37 +29,58 @@ impl Hunk {
 /// The hunks that turn `old` into `new`, in order. None of them cuts a word or a figure.
 pub(crate) fn hunks(old: &str, new: &str) -> Vec<Hunk> {
     let whole = Hunk { old: 0..old.len(), new: 0..new.len() };
-    let changed_lines = compare(old, new, &whole, |text| text.split_inclusive('\n').collect());
-    let parts = changed_lines.iter().flat_map(|lines| divide(old, new, lines));
+    // Sentences come first, since the lines may have been wrapped anew, and two can then agree by chance.
+    let passages = align(old, new, &whole, wrapped_sentences, letters_of).into_iter();
+    let changed_lines = passages.flat_map(|it| align(old, new, &it, lines, if_worded));
+    let parts = changed_lines.flat_map(|it| divide(old, new, &it));
     // Words alone would match a sentence that has moved with whichever took its place.
-    let parts = parts.flat_map(|part| compare(old, new, &part, sentences));
+    let parts = parts.flat_map(|part| align(old, new, &part, sentences, if_worded));
+    // Words are matched before signs, and signs before spaces, or one that has only passed to the next
+    // line could be typed again.
     let hunks_of = |part: Hunk| {
-        let gaps = between_shared_words(old, new, &part).into_iter();
+        let gaps = align(old, new, &part, words, if_worded).into_iter();
+        let gaps = gaps.flat_map(|gap| align(old, new, &gap, words, if_visible));
         join_at_spaces(old, gaps.flat_map(|gap| compare(old, new, &gap, words)).collect())
     };
     parts.flat_map(hunks_of).collect()
 }
 
-/// The stretches of a hunk that differ, between the words that both its sides have. Spaces have no say
-/// in which those are, or a word that has only passed to the next line could be typed again.
-fn between_shared_words(old: &str, new: &str, within: &Hunk) -> Vec<Hunk> {
-    let places = |text: &str, side: &Range<usize>| {
-        let ends = offsets(side.start, &words(&text[side.clone()]));
-        let places = ends.windows(2).map(|it| it[0]..it[1]);
-        Vec::from_iter(places.filter(|it| !text[it.clone()].trim().is_empty()))
+fn if_worded(token: &str) -> Option<&str> {
+    token.contains(char::is_alphanumeric).then_some(token)
+}
+
+fn if_visible(token: &str) -> Option<&str> {
+    (!token.trim().is_empty()).then_some(token)
+}
+
+fn letters_of(token: &str) -> Option<String> {
+    Some(token.matches(char::is_alphanumeric).collect()).filter(|it: &String| !it.is_empty())
+}
+
+/// The stretches of a hunk that differ, once it is cut at the tokens whose keys both its sides have. A token
+/// with no key has no say in that: one blank line is like any other, and would pair the wrong paragraphs.
+fn align<'a, K: Eq + Hash>(
+    old: &'a str,
+    new: &'a str,
+    within: &Hunk,
+    tokens: fn(&str) -> Vec<&str>,
+    key: fn(&'a str) -> Option<K>,
+) -> Vec<Hunk> {
+    let keyed = |text: &'a str, side: &Range<usize>| -> (Vec<_>, Vec<_>) {
+        let ends = offsets(side.start, &tokens(&text[side.clone()]));
+        ends.windows(2).filter_map(|it| Some((it[0]..it[1], key(&text[it[0]..it[1]])?))).unzip()
     };
-    let (olds, news) = (places(old, &within.old), places(new, &within.new));
-    let diff =
-        diff_of(olds.iter().map(|it| &old[it.clone()]), news.iter().map(|it| &new[it.clone()]));
+    let ((olds, old_keys), (news, new_keys)) = (keyed(old, &within.old), keyed(new, &within.new));
+    let diff = diff_of(old_keys.iter(), new_keys.iter());
     let kept = (0..).zip(olds).filter(|it| !diff.is_removed(it.0)).map(|it| it.1);
     let shared = kept.zip((0..).zip(news).filter(|it| !diff.is_added(it.0)).map(|it| it.1));
     let end = (within.old.end..within.old.end, within.new.end..within.new.end);
     let mut done = (within.old.start, within.new.start);
-    let gaps = shared.chain([end]).map(|(old, new)| {
+    let parts = shared.chain([end]).flat_map(|(old, new)| {
         let start = std::mem::replace(&mut done, (old.end, new.end));
-        Hunk { old: start.0..old.start, new: start.1..new.start }
+        [Hunk { old: start.0..old.start, new: start.1..new.start }, Hunk { old, new }]
     });
-    gaps.filter(|it| old[it.old.clone()] != new[it.new.clone()]).collect()
+    parts.filter(|it| old[it.old.clone()] != new[it.new.clone()]).collect()
 }
 
 /// Gives `new` the marks of direction that `old` has in the words which they share, since an export leaves
@@ -109,8 +130,9 @@ fn compare(old: &str, new: &str, within: &Hunk, tokens: fn(&str) -> Vec<&str>) -
         .collect()
 }
 
-fn diff_of<'a>(old: impl Iterator<Item = &'a str>, new: impl Iterator<Item = &'a str>) -> Diff {
-    let mut input = InternedInput::default();
+fn diff_of<T: Eq + Hash>(old: impl Iterator<Item = T>, new: impl Iterator<Item = T>) -> Diff {
+    let mut input =
+        InternedInput { before: Vec::new(), after: Vec::new(), interner: Interner::new(0) };
     input.update_before(old);
     input.update_after(new);
     let mut diff = Diff::compute(Algorithm::Myers, &input);
@@ -146,12 +168,26 @@ fn divide(old: &str, new: &str, hunk: &Hunk) -> Vec<Hunk> {
     (0..shares).map(part).collect()
 }
 
+fn lines(text: &str) -> Vec<&str> {
+    text.split_inclusive('\n').collect()
+}
+
 /// Cuts a text after each line, and after each space that follows a stop.
 fn sentences(text: &str) -> Vec<&str> {
     let mut previous = ' ';
     let ends = |char: char| {
         let follows_stop = ".!?".contains(std::mem::replace(&mut previous, char));
         char == '\n' || char == ' ' && follows_stop
+    };
+    text.split_inclusive(ends).collect()
+}
+
+/// Cuts a text after each sentence, wherever its lines end.
+fn wrapped_sentences(text: &str) -> Vec<&str> {
+    let mut previous = ' ';
+    let ends = |char: char| {
+        let before = std::mem::replace(&mut previous, char);
+        char == '。' || ".!?".contains(before) && char.is_whitespace()
     };
     text.split_inclusive(ends).collect()
 }
@@ -236,6 +272,31 @@ mod tests {
         let (old, new) = ("He shall not\nend it.", "He shall\nnot end it.");
         assert_eq!(changes(old, new), [(" ", "\n"), ("\n", " ")]);
         assert_eq!(changes(new, old), [("\n", " "), (" ", "\n")]);
+    }
+
+    #[test]
+    fn nor_is_one_that_passes_a_blank_line_or_the_sign_of_a_quotation() {
+        for gap in ["\n\n", "\n> ", "\n> > ", "\n>\n> ", "\r\n\r\n"] {
+            let texts = [format!("He shall not{gap}end it."), format!("He shall{gap}not end it.")];
+            for (old, new) in [(&texts[0], &texts[1]), (&texts[1], &texts[0])] {
+                let changes = changes(old, new);
+                assert!(changes.iter().all(|it| !it.1.contains("not")), "{changes:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn no_word_is_typed_again_when_a_long_text_loses_a_paragraph_and_is_wrapped_anew() {
+        let wrapped = |paragraphs: Range<usize>, width: usize| {
+            String::from_iter(paragraphs.map(|nth| {
+                let words = Vec::from_iter((0..20).map(|it| format!("w{nth}x{it}")));
+                Vec::from_iter(words.chunks(width).map(|it| it.join(" "))).join("\n") + ".\n\n"
+            }))
+        };
+        for count in [6, COMPARED_BYTES / 100] {
+            let (old, new) = (wrapped(0..count, 7), wrapped(1..count, 9));
+            assert!(changes(&old, &new).iter().all(|it| it.1.trim().is_empty()), "{count}");
+        }
     }
 
     #[test]

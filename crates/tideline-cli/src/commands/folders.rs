@@ -48,7 +48,12 @@ impl Context {
             let cause = format!("there is no Markdown in {}", folder.display());
             return Err(Kind::NotFound.because(cause, "only files that end in .md are imported"));
         }
-        if let Some(first) = others.iter().min() {
+        let (links, others): (BTreeSet<_>, _) = others.into_iter().partition(|it| it.is_dir());
+        for link in links {
+            let link = link.display();
+            self.console.warn(&format!("left out {link}: a link to a folder is not followed"));
+        }
+        if let Some(first) = others.first() {
             let (number, first) = (count(others.len(), "file"), first.display());
             self.console.warn(&format!("left out {number} not ending in .md, such as {first}"));
         }
@@ -108,10 +113,10 @@ fn is_markdown(file: &Path) -> bool {
     file.to_string_lossy().to_ascii_lowercase().ends_with(EXTENSION)
 }
 
-/// Whether it is a Markdown file, or a folder that may have one.
+/// Whether it is a Markdown file, or a folder that may have one, as any may that is behind a link.
 fn has_markdown(path: &Path) -> bool {
     if path.is_symlink() || !path.is_dir() {
-        return is_markdown(path);
+        return is_markdown(path) || path.is_dir();
     }
     let Ok((visible, hidden)) = files_in(path) else { return true };
     visible.iter().chain(&hidden).any(|it| has_markdown(it))

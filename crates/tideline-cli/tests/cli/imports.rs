@@ -178,6 +178,23 @@ fn an_import_names_every_hidden_file_or_folder_of_markdown_that_it_leaves_out() 
     Ok(())
 }
 
+#[cfg(unix)]
+#[test]
+fn an_import_names_every_link_to_a_folder_that_it_leaves_out() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, folder) = (founder(&sandbox)?, sandbox.path().join("folder"));
+    for path in ["plan.md", "a.png", ".old/config", "../real/lease.md"] {
+        std::fs::create_dir_all(folder.join(path).parent().context("no folder")?)?;
+        std::fs::write(folder.join(path), path)?;
+    }
+    for link in ["leases", ".drafts", ".old/leases"] {
+        std::os::unix::fs::symlink(sandbox.path().join("real"), folder.join(link))?;
+    }
+    let warnings = String::from_utf8(ann.command("import d folder")?.output()?.stderr)?;
+    assert!(["leases", ".drafts", ".old"].iter().all(|it| warnings.contains(it)), "{warnings}");
+    Ok(())
+}
+
 #[test]
 fn documents_whose_names_look_alike_are_flagged_in_the_list_and_the_export() -> Result<()> {
     let sandbox = Sandbox::new()?;
