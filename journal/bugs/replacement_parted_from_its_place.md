@@ -10,4 +10,5 @@
 
 **Test.** `a_replacement_is_marked_however_many_sentences_have_parted_it_from_its_place` in the core's `bounds.rs`, which failed first, and the one after it.
 
-**Attack.** Nobody has tried to break this fix.
+**Attack.** From 1 to 400 sentences, paragraphs, blank lines or numbered items were put on either side, by either of the two or by a third. [Numbered items cleared the mark](replacement_that_begins_with_a_figure.md).
+There is also none if she saw a colleague's sentences between hers and the clause before she cut it, and rightly: hers was not then in its place.

@@ -10,4 +10,4 @@
 
 **Test.** `a_clause_that_was_typed_out_again_stays_marked_whatever_is_done_to_its_start` in the core's `bounds.rs`, which failed first, and the one after it.
 
-**Attack.** Nobody has tried to break this fix.
+**Attack.** The first word was deleted, changed or retyped, and then thirty sentences were put before the copy, or it was moved again. [Moving it cleared the mark](typed_copy_moved_again.md).

@@ -101,6 +101,37 @@ fn a_typed_copy_that_is_deleted_too_leaves_no_mark() -> Result<()> {
 }
 
 #[test]
+fn a_typed_copy_stays_marked_if_its_start_is_changed_and_it_is_moved_again() -> Result<()> {
+    for (new, is_typed) in [("", false), ("", true), ("A", false), ("A", true)] {
+        let [mut ann, mut ben, _] = team(0, &lease(CLAUSE))?;
+        ann.type_over(CLAUSE, "")?;
+        ann.type_word(0, &format!("{CLAUSE} "), false)?;
+        ann.type_over("The", new)?;
+        let rest = CLAUSE.replacen("The", new, 1);
+        ann.type_over(&format!("{rest} "), "")?;
+        let (end, again) = (ann.end(), format!(" {rest}"));
+        if is_typed { ann.type_word(end, &again, false) } else { ann.splice(end, 0, &again) }?;
+        ben.type_over(CLAUSE, "")?;
+        assert!(ann.has_mark_after_hearing(&mut ben)?, "{rest}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_replacement_is_marked_though_it_reads_as_the_end_of_the_sentence_before() -> Result<()> {
+    for new in ["30 days are allowed.", "(a) Lodgers need consent.", "eBay lets are barred."] {
+        let [mut ann, mut ben, _] = team(0, &lease(CLAUSE))?;
+        ann.type_over(CLAUSE, new)?;
+        ben.type_over(CLAUSE, "")?;
+        assert!(ann.has_mark_after_hearing(&mut ben)?, "{new}");
+        let without = ann.wordings().concat().into_iter().find(|it| !it.contains(new));
+        ann.choose(Some(&without.context("the deletion is not offered")?))?;
+        assert_eq!(ann.words(), Vec::from_iter(lease("").split_whitespace()).join(" "));
+    }
+    Ok(())
+}
+
+#[test]
 fn a_long_sentence_that_was_once_cut_does_not_slow_later_saves() -> Result<()> {
     let [few, many] = [1 << 15, 1 << 17].map(|words| {
         let [mut ann, ..] = team(0, &lease(CLAUSE))?;

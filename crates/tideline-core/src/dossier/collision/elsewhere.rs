@@ -12,7 +12,7 @@ use super::{
     budget::COMPARISON_STEPS, change::Cells, inquiry::Inquiry, reader::Reader, sentence::is_space,
     stretch::Stretch,
 };
-use crate::{Dossier, Move, Op, limits};
+use crate::{Char, Dossier, Move, Op, limits};
 
 /// The moves away from one stretch, and what has been found out about where they led.
 pub(super) struct Elsewhere<'a> {
@@ -137,7 +137,7 @@ impl Inquiry<'_> {
 
 impl Dossier {
     /// Whether any of the copy of a move may show. Nothing says where a typed copy ends, so it is known
-    /// to be gone only if the next letter that shows was there before it.
+    /// to be gone only if the next letter that shows was there before it, and none of it has been moved on.
     fn may_show(&self, Move { copy, .. }: &Move) -> bool {
         let (graph, root, start) =
             (&self.graph, self.root_of(copy.start), self.position_of(copy.start));
@@ -149,7 +149,26 @@ impl Dossier {
             let keystroke = graph.origin(copy.start).0;
             letters.next().is_some_and(|(_, char)| !self.had_seen(keystroke, graph.origin(char).0))
         };
-        self.start_of_copy(copy).is_some() || copy.len() == 1 && is_followed_by_new_text()
+        self.start_of_copy(copy).is_some()
+            || copy.len() == 1 && (is_followed_by_new_text() || self.may_have_moved_on(copy.start))
+    }
+
+    /// Whether a move begins in the hidden text that was written on either side of the first keystroke of a
+    /// typed copy, or there is too much of that to tell.
+    fn may_have_moved_on(&self, first: Char) -> bool {
+        let (graph, keystroke) = (&self.graph, self.graph.origin(first).0);
+        let has_move = |chars: &mut dyn Iterator<Item = Char>| {
+            let counted = chars.filter(|&it| self.verdicts.counts(graph, graph.origin(it).0));
+            let hidden = counted.take_while(|&it| {
+                !self.text.shown().contains(it) && !self.had_seen(keystroke, graph.origin(it).0)
+            });
+            hidden.enumerate().any(|(nth, it)| {
+                nth == limits::TYPED_COPY_CHARS || self.moves_out_of(it..it + 1).next().is_some()
+            })
+        };
+        let previous = |&it: &Char| Some(self.text.previous(it)).filter(|&other| other != it);
+        has_move(&mut self.text.following(first).flatten())
+            || has_move(&mut std::iter::successors(previous(&first), previous))
     }
 
     /// A move, and those that took its copy further, which may have been in several parts.

@@ -3,9 +3,12 @@
 //! Whatever its words, such a sentence is a change to the old one. So a colleague who deleted the old
 //! one meanwhile has not merely done the same, and their deletion is a [loss](super::loss).
 
+use std::ops::Range;
+
 use super::{
     change::{Cells, hull, overlap},
     inquiry::Inquiry,
+    moves::is_stop,
     sentence::is_space,
     stretch::{Reading, Sight},
 };
@@ -24,14 +27,17 @@ impl NewSentences {
     pub fn of(writer: &Sight, reading: &Reading, other: &Sight) -> Self {
         let (stretch, is_new) =
             (writer.stretch, writer.own_changes(false, |slot| other.horizon(slot)));
-        let sentences = reading.sentences.iter().enumerate().filter(|&(_, sentence)| {
-            let cells = reading.cells[sentence.clone()].iter().copied();
+        let parts = Vec::from_iter(parts_of(reading));
+        let sentences = parts.iter().enumerate().filter(|&(_, part)| {
+            let cells = reading.cells[part.clone()].iter().copied();
             let mut letters = cells.filter(|&cell| !is_space(stretch.letter(cell)));
             letters.clone().all(|cell| is_new[cell]) && letters.any(|cell| stretch.is_shown(cell))
         });
-        let new = |(index, sentence)| NewSentence {
-            cells: reading.extent(sentence),
-            with_gaps: reading.with_gaps(index),
+        let extent = |index: usize| parts.get(index).map(|it| reading.extent(it));
+        let new = |(index, part): (usize, _)| NewSentence {
+            cells: reading.extent(part),
+            with_gaps: index.checked_sub(1).and_then(extent).map_or(0, |before| before.end)
+                ..extent(index + 1).map_or(stretch.chars.len(), |next| next.start),
         };
         Self(sentences.map(new).collect())
     }
@@ -42,6 +48,22 @@ impl NewSentences {
         let beside = later.iter().take_while(|it| overlap(&it.with_gaps, deleted));
         beside.map(|it| it.cells.clone()).reduce(|all, it| hull(&all, &it))
     }
+}
+
+/// The sentences of a reading, cut again after every stop and line, by index into its letters. A new one
+/// that begins with a figure or a bracket is otherwise read as the end of the one before.
+fn parts_of(reading: &Reading) -> impl Iterator<Item = Range<usize>> {
+    reading.sentences.iter().flat_map(|sentence| {
+        let letters = &reading.letters[sentence.clone()];
+        let parts =
+            letters.chunk_by(|&one, &next| !(is_stop(one) && is_space(next) || next == '\n'));
+        let mut end = sentence.start;
+        parts.filter_map(move |part| {
+            let first = part.iter().position(|&it| !is_space(it));
+            end += part.len();
+            Some(end - part.len() + first?..end)
+        })
+    })
 }
 
 impl Inquiry<'_> {
