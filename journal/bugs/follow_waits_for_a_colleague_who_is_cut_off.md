@@ -1,9 +1,12 @@
-# `follow` waits for a colleague who has just been cut off (open)
+# `follow` waited for a colleague who had just been cut off
 
 **How it showed.** In the promise check, `follow` hung for 30 s, two seconds after some colleagues were cut off. The mover could be reached.
 
-**Cause.** `join_directly` syncs with one source at a time, in the order that they answer a dial. Since [`follow` asks every connected member](follow_asks_only_two_colleagues.md), the first may be one whose connection is dead and has not yet timed out. The wait was 11 to 20 s before that fix, which stays, since without it `follow` could fail for good.
+**Cause.** `join_directly` synced with one source at a time, in the order that they answered a dial. Since [`follow` asks every connected member](follow_asks_only_two_colleagues.md), the first could be one whose connection was dead and had not yet timed out. Such a connection also kept a join from turning to the mailboxes.
 
-**Fix.** None has been tried. A source that makes no progress for three seconds could give way to the next.
+**Fix.** No source waits more than two seconds for its turn, however many are ahead of it. The replica already sees to it that a first copy comes from one partner at a time.
+If nothing has come after about five seconds, the mailboxes are tried too.
 
-**Test.** None yet.
+**Cost.** A first copy that takes over two seconds opens a stream to every source, and its count of progress is that of whichever spoke last.
+
+**Test.** `moving::following_does_not_wait_for_a_connection_that_has_died`, which failed before the fix.

@@ -85,6 +85,8 @@ pub const CROSSING: Duration = Duration::from_secs(1);
 pub const CONNECTIONS_PER_PEER: usize = 2;
 /// How long a sync that the user asked for may go with no progress.
 pub const STALL: Duration = Duration::from_secs(60);
+/// How long a join waits for one source of a first copy before it asks the others too.
+pub const SOURCE_HEAD_START: Duration = Duration::from_secs(2);
 /// How long a removal waits for the members at hand to bring their work.
 pub const REFRESH: Duration = Duration::from_secs(2);
 /// How many streams a sync may try. Together they outlast [`CROSSING`], for during that the other

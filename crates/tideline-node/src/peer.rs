@@ -467,7 +467,7 @@ impl Peer {
         while self.open_worker(id).is_none() && openings.changed().await.is_ok() {}
     }
 
-    fn open_worker(&self, id: OpId) -> Option<Worker> {
+    pub(crate) fn open_worker(&self, id: OpId) -> Option<Worker> {
         self.state().dossiers.get(&id).and_then(Slot::open_worker).cloned()
     }
 

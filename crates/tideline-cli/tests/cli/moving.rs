@@ -1,6 +1,11 @@
 //! Moving the work to a new dossier, and following it there.
 
-use std::{fs, process::Stdio, thread};
+use std::{
+    fs,
+    process::Stdio,
+    thread,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result};
 use serde_json::json;
@@ -74,6 +79,27 @@ fn whoever_has_followed_can_be_followed_while_the_mover_is_away() -> Result<()> 
     }
     assert_eq!(eve.field("follow d", "dossier")?, new);
     Ok(())
+}
+
+#[test]
+fn following_does_not_wait_for_a_connection_that_has_died() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let mut ben = colleague(&sandbox, &ann, "Ben", "editor")?;
+    let mut eve = colleague(&sandbox, &ann, "Eve", "editor")?;
+    let (old, new) = (id_of(&ann)?, ann.field("move d", "dossier")?);
+    ben.receive(&old, &ann)?;
+    [&mut ann, &mut eve].into_iter().try_for_each(Laptop::up)?;
+    eve.sync(&old, &ann)?;
+    // Eve must dial Ann afresh, so Ben is asked first.
+    eve.down()?;
+    [&mut ben, &mut eve].into_iter().try_for_each(Laptop::up)?;
+    eve.sync(&old, &ben)?;
+    ben.process()?.pause()?;
+    let start = Instant::now();
+    assert_eq!(eve.field("follow d", "dossier")?, new);
+    assert!(start.elapsed() < Duration::from_secs(10), "it took {:?}", start.elapsed());
+    ben.process()?.resume()
 }
 
 #[test]

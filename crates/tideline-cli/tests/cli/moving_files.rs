@@ -79,18 +79,15 @@ fn listing_a_new_file_in_the_old_dossier_does_not_draw_it_there() -> Result<()> 
 }
 
 #[test]
-#[should_panic(expected = "nobody who holds that file could be reached")] // Known bug.
-fn a_colleague_can_fetch_a_file_in_the_old_dossier_that_its_holder_has_only_in_the_new() {
-    let story = || -> Result<Result<String>> {
-        let sandbox = Sandbox::new()?;
-        let ([mut ann, mut ben], [old, _]) = moved_with_a_scan(&sandbox)?;
-        fs::remove_dir_all(ann.home().join("blobs").join(&old))?;
-        ann.up()?;
-        ben.up()?;
-        ben.sync(&old, &ann)?;
-        Ok(ben.run(&format!("fetch {old} scan fetched")))
-    };
-    story().expect("the story is played").expect("the file is fetched");
+fn a_colleague_can_fetch_a_file_in_the_old_dossier_that_its_holder_has_only_in_the_new()
+-> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ([mut ann, mut ben], [old, _]) = moved_with_a_scan(&sandbox)?;
+    fs::remove_dir_all(ann.home().join("blobs").join(&old))?;
+    ann.up()?;
+    ben.up()?;
+    ben.sync(&old, &ann)?;
+    ben.run(&format!("fetch {old} scan fetched")).map(drop)
 }
 
 #[test]

@@ -49,6 +49,13 @@ impl Peer {
         blobs
     }
 
+    /// Does that for a blob that this dossier should have, so anyone may name it.
+    pub(super) fn look_for_own(&self, dossier: OpId, id: BlobId) {
+        if self.records(dossier).contains(&record(id)).unwrap_or(false) {
+            self.look_for(dossier, id);
+        }
+    }
+
     /// Remembers that a blob is here whole. A failure means only that it could vanish unreported.
     pub(super) fn note_custody(&self, dossier: OpId, id: BlobId) {
         _ = self.records(dossier).put(&record(id), &[], Durability::Cache);

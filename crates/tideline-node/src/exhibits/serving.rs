@@ -42,8 +42,10 @@ impl Upload {
                 if !peer.predecessors(dossier).is_empty() {
                     self.inherit_listed(&asked).await?;
                 }
-                let look =
-                    move || Ok(asked.iter().map(|&id| holding(&peer, dossier, id) as u8).collect());
+                let look = move || {
+                    asked.iter().for_each(|&id| peer.look_for_own(dossier, id));
+                    Ok(asked.iter().map(|&id| holding(&peer, dossier, id) as u8).collect())
+                };
                 sender.send(on_disk::<Vec<u8>>(look).await.ok()?).await.ok()
             }
             Request::Prove { blob, challenge } => {

@@ -6,7 +6,7 @@ use tideline_core::{Key, OpId};
 use tideline_net::{DialError, HubState};
 use tideline_sync::{Opening, Outcome, Progress};
 use tokio::{
-    sync::Notify,
+    sync::{Mutex, Notify},
     task::JoinSet,
     time::{sleep, timeout},
 };
@@ -78,11 +78,24 @@ impl Peer {
         addresses: &[SocketAddr],
         observe: impl Fn(&Progress) + Send + Sync + 'static,
     ) -> Result<Progress, Error> {
+        let outcome = self.sync_with_retries(id, key, addresses, Arc::new(observe)).await;
+        if outcome.is_err() {
+            self.close_if_empty(id).await;
+        }
+        outcome
+    }
+
+    async fn sync_with_retries(
+        &self,
+        id: OpId,
+        key: Key,
+        addresses: &[SocketAddr],
+        observe: Observer,
+    ) -> Result<Progress, Error> {
         self.expect(id);
         // The dossier loads while the handshake is under way.
-        let worker = self.worker(id, ())?;
+        self.worker(id, ())?;
         self.redirect(key, addresses);
-        let observe: Observer = Arc::new(observe);
         let mut outcome = Err(Error::Interrupted);
         for attempt in 0..limits::SYNC_ATTEMPTS {
             outcome = self.sync_once(id, key, addresses, observe.clone()).await;
@@ -91,11 +104,15 @@ impl Peer {
             }
             sleep(limits::SYNC_RETRY * attempt).await;
         }
-        if outcome.is_err() && !self.dossiers().contains(&id) {
+        outcome
+    }
+
+    /// Closes a dossier whose first copy never began, so that nothing is left of it.
+    async fn close_if_empty(&self, id: OpId) {
+        if let Some(worker) = self.open_worker(id).filter(|_| !self.dossiers().contains(&id)) {
             worker.stop();
             worker.stopped().await;
         }
-        outcome
     }
 
     /// Fetches a first copy from whichever peer on a ticket can give one, or else from its mailboxes.
@@ -110,8 +127,12 @@ impl Peer {
         let _in_use = TicketInUse::new(self, ticket);
         let by_mail = async {
             sleep(limits::MAIL_JOIN_DELAY).await;
-            let is_anyone_awake = ticket.peers.iter().any(|peer| self.link_to(peer.key).is_some());
-            if is_anyone_awake { None } else { self.join_by_mail(ticket).await.ok() }
+            if ticket.peers.iter().any(|peer| self.link_to(peer.key).is_some()) {
+                // Every such connection may be dead, and not have timed out yet.
+                sleep(2 * limits::SOURCE_HEAD_START).await;
+                (!self.dossiers().contains(&ticket.dossier)).then_some(())?;
+            }
+            self.join_by_mail(ticket).await.ok()
         };
         let directly = tokio::select! {
             directly = self.join_directly(ticket, observe) => directly,
@@ -145,33 +166,39 @@ impl Peer {
         }
     }
 
+    /// The sources are asked in turn, as they answer a dial. But none waits long for its turn, since the
+    /// connection to the one before it may be dead.
     async fn join_directly(
         &self,
         ticket: &Ticket,
         observe: impl Fn(&Progress) + Send + Sync + 'static,
     ) -> Result<(), Error> {
-        let mut dials = JoinSet::new();
-        let observe = Arc::new(observe);
+        let (id, observe): (_, Observer) = (ticket.dossier, Arc::new(observe));
+        let (mut copies, turns) = (JoinSet::new(), Arc::new(Mutex::new(())));
         for source in ticket.peers.iter().filter(|it| it.key != self.key()).cloned() {
             self.hang_up_elsewhere(source.key, &source.addresses);
-            let peer = self.clone();
-            dials.spawn(async move { peer.connect_or_call_for(source.key).await.map(|_| source) });
+            let (peer, observe, turns) = (self.clone(), observe.clone(), turns.clone());
+            copies.spawn(async move {
+                peer.connect_or_call_for(source.key).await?;
+                let turn = timeout(limits::SOURCE_HEAD_START, turns.lock_owned()).await;
+                peer.sync_with_retries(id, source.key, &[], observe).await?;
+                peer.state().book.remember_source(source);
+                let is_complete = peer.with(id, |open| open.is_complete()).await?;
+                // Whoever succeeds keeps the turn, so that nobody else is asked.
+                if is_complete { Ok(turn) } else { Err(Error::NotShared) }
+            });
         }
         let mut failure = None;
-        while let Some(Ok(dialled)) = dials.join_next().await {
-            let observe = observe.clone();
-            let copied = async {
-                let source = dialled?;
-                self.sync(ticket.dossier, source.key, &[], move |it| observe(it)).await?;
-                self.state().book.remember_source(source);
-                let is_complete = self.with(ticket.dossier, |open| open.is_complete()).await?;
-                if is_complete { Ok(()) } else { Err(Error::NotShared) }
-            };
-            match copied.await {
-                Ok(()) => return Ok(()),
+        while let Some(Ok(copied)) = copies.join_next().await {
+            match copied {
+                Ok(_turn) => {
+                    copies.shutdown().await;
+                    return Ok(());
+                }
                 Err(error) => failure = failure.or(Some(error)),
             }
         }
+        self.close_if_empty(id).await;
         match failure.unwrap_or(Error::NotShared) {
             silence @ Error::Dial(DialError::NoAnswer) => {
                 Err(self.hub_trouble(ticket).unwrap_or(silence))
