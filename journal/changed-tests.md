@@ -217,3 +217,4 @@ These follow [that fix](bugs/new_admin_reaches_back_to_a_backlog.md).
 | `a_new_admin_cannot_reach_back_to_long_work…` | It required a caution when offline. It now requires the text to stay then too. | Not yet checked |
 | `nobody_is_stranded_by_word_that_only_a_removed_person_passes_on` and `a_trustee_is_not_asked_to_back_two_charters_by_turns` | They are no longer expected to fail. Their steps and assertions are the same. | Not yet checked |
 | `a_replacement_is_marked_though_its_author_has_just_retyped_a_like_clause` | It was expected to fail, and sought the replacement among the wordings on offer. Those are only the other wordings, so it failed even with no like clause. It now requires a collision at the replacement whose wording removes just that, and no mark on the retyped clause. It adds that control, and a like clause that is new. | Not yet checked |
+| `a_colleague_can_fetch_a_file_in_the_old_dossier…` and `an_old_summary_that_is_put_back…` | The first is no longer expected to fail. The second shares its steps with a new test. Both keep every step and assertion. | Not yet checked |

@@ -10,4 +10,4 @@
 
 **Test.** `moving_bars::a_barred_admin_does_not_undo_a_waiver_by_signing_another_in_its_place`, which failed before the fix.
 
-**Attack.** Nobody but its author has tried to break this fix.
+**Attack.** The other direction was played: Mal waived Dee's removal, and Ann then repeated Mal's, as her alert told her to. [That brought his waiver into force](repetition_revives_a_barred_admins_waiver.md), which is fixed.

@@ -4,7 +4,7 @@
 
 **Cause.** The founder's first edit was whichever had arrived first.
 
-**Fix.** One that counts is preferred, and then one that names an origin. Two that both name one prove the founder hostile, since the first is written with the dossier. He is then barred, and editors withhold their work, until he is removed.
+**Fix.** One that counts is preferred, and then one that names an origin. Two that both name one prove the founder hostile, since the first is written with the dossier. He is then barred, and editors withhold their work, until he is removed. [A later fix](forked_account_hides_a_bar.md) widened that.
 
 **Cost.** None without such a fork. After it, a newcomer who kept the false origin does not read the records of other people's bars; a hostile mover could have let those people in anyway.
 

@@ -10,4 +10,5 @@
 
 **Test.** `moving_hindered::nor_does_a_barred_admin_end_that_by_saying_later_that_it_did`, which failed before the fix.
 
-**Attack.** Nobody but its author has tried to break this fix.
+**Attack.** The mover can put that waiver where it is read, by forking his log just after the first edit. With a mebibyte of false records behind it, a colleague who got her first copy from him read none of the true ones.
+[That is fixed](forked_account_hides_a_bar.md).

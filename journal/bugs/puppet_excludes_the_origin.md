@@ -10,4 +10,4 @@
 
 **Test.** `moving_ties::nor_by_having_his_puppet_exclude_the_edit_that_names_it`, whose two cases with a fork failed before the fix.
 
-**Attack.** Nobody but its author has tried to break this fix.
+**Attack.** The fork was made to name a false origin, where the test's names none. The puppet then read, both through a colleague who had the fork first and through one who had the true edit first. [That is fixed](forked_account_hides_a_bar.md).

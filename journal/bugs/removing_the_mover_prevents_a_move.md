@@ -12,4 +12,6 @@ What the hostile admin did before he removed her is copied as it stands, as in a
 
 **Test.** The three tests of `moving_ousted`. There was no such move before the fix.
 
-**Attack.** Nobody but its author has tried to break this fix.
+**Attack.** Mal undid Anna's grant by removing whoever had made it; and, in another story, removed her, had an ally seat her again, and had him remove her a second time. She escaped both times, and Mal was sent nothing.
+But only her last removal is undone in the copy. So in the second story her excluded words stayed behind, and without `--only` or `--without` Mal came along. He could do as much by deleting her words and leaving the removal to a puppet, so nothing was changed.
+`moving_ousted::nor_by_undoing_her_grant_or_by_seating_her_again_to_remove_her_twice` plays both.

@@ -10,4 +10,4 @@
 
 **Test.** `moving_hindered::an_old_summary_that_is_put_back_with_its_log_does_not_lift_a_bar`, which failed before the fix.
 
-**Attack.** Nobody but its author has tried to break this fix.
+**Attack.** The record was put back too, as it would stay if deleting it failed or the removal came while the peer was shutting down. [Mal was served again](old_summary_outlives_a_removal.md), which is fixed.

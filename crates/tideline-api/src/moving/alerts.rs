@@ -187,13 +187,17 @@ fn of_untrusted(new: &Dossier, mover: Key, from: OpId) -> Alert {
 }
 
 fn of_forked_origin(new: &Dossier, mover: Key) -> Option<Alert> {
-    let view = Some(new.now()).filter(View::is_origin_forked)?;
-    let hint =
-        format!("An admin must remove them, with `tideline revoke {:.12} {mover}`.", new.id());
+    let view = Some(new.now()).filter(|it| !it.barred_by_fork().is_empty())?;
+    let hint = format!(
+        "An admin who came along must remove them, with `tideline revoke {:.12} {mover}`, and first \
+         any stranger whom they have let in.",
+        new.id()
+    );
     let mover = Person::of(&view, mover);
     let message = format!(
         "{mover} has signed two accounts of where this dossier came from, which can hide a removal. \
-         Nothing new is sent to them, and what you write stays on this laptop."
+         Nothing new is sent to them or to anyone whom only they have let in, and what you write \
+         stays on this laptop."
     );
     Some(alert(Concern::Barred, mover, message, hint))
 }
@@ -220,7 +224,7 @@ fn of_loss(new: &Dossier, inheritance: &Inheritance, loss: &LostRemovals) -> Opt
 
 fn of_missed_removals(new: &Dossier, old: &Dossier, inheritance: &Inheritance) -> Vec<Alert> {
     let (view, old_view, Inheritance { missed, barred, .. }) = (new.now(), old.now(), inheritance);
-    let unsettled = missed.iter().filter(|it| view.is_unsettled(it, barred));
+    let unsettled = missed.iter().filter(|it| inheritance.is_unsettled(&view, it));
     let (mut binding, others): (Vec<&MissedRemoval>, Vec<_>) =
         unsettled.partition(|it| view.is_binding(it));
     binding.sort_by_key(|it| it.who);

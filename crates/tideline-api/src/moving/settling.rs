@@ -62,13 +62,12 @@ fn waive(desk: &mut Desk, typed: &str) -> Result<(), Problem> {
     let (inheritance, view) = (inheritance(desk)?, desk.dossier().now());
     // A colleague may keep a bar by the records that someone who holds the old dossier knows is lifted.
     let missed = [inheritance.missed.clone(), inheritance.missed_by_record()].concat();
-    let barred = &inheritance.barred;
-    if barred.contains(&desk.me()) {
+    if inheritance.barred.contains(&desk.me()) {
         let cause = "a removal of you missed the move";
         return Err(Kind::Forbidden.because(cause, "only another admin can waive anything"));
     }
     let who = lookup::person(&view, typed)?;
-    let theirs = missed.iter().filter(|it| it.who == who && view.is_unsettled(it, barred));
+    let theirs = missed.iter().filter(|it| it.who == who && inheritance.is_unsettled(&view, it));
     let revocations = BTreeSet::from_iter(theirs.map(|it| it.revocation));
     let edits =
         Vec::from_iter(revocations.into_iter().map(|it| view.set(Setting::Waived(who, it))));

@@ -104,6 +104,30 @@ fn a_barred_admin_does_not_undo_a_waiver_by_signing_another_in_its_place() -> Re
 }
 
 #[test]
+fn nor_does_his_own_waiver_come_into_force_when_his_removal_is_repeated() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
+    let mal = colleague(&sandbox, &ann, "Mal", "admin")?;
+    let ben = colleague(&sandbox, &ann, "Ben", "admin")?;
+    let (old, new) = (id_of(&ann)?, ann.field("move d --yes", "dossier")?);
+    [&old, &new].iter().try_for_each(|it| mal.receive(it, &ann))?;
+    ben.run("revoke d Dee --yes")?;
+    mal.receive(&old, &ben)?;
+    mal.run(&format!("move {new} --waive Dee"))?;
+    ben.run("revoke d Mal --yes")?;
+    ann.receive(&old, &ben)?;
+    ann.receive(&new, &mal)?;
+    ann.up()?;
+    assert!(!gets_news(&dee, &ann, &new)?);
+    ann.run(&format!("revoke {new} Mal --yes"))?;
+    assert!(!gets_news(&dee, &ann, &new)?, "the repetition let Dee in");
+    ann.run(&format!("move {new} --waive Dee"))?;
+    assert!(gets_news(&dee, &ann, &new)?);
+    Ok(())
+}
+
+#[test]
 fn a_barred_admin_does_not_lift_his_bar_by_removing_whoever_recorded_it() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let ann = founder(&sandbox)?;
@@ -144,6 +168,36 @@ fn nor_by_having_her_work_set_aside_with_the_record_in_it() -> Result<()> {
     purge(&sandbox, &mal, &dee)?;
     cat.receive(&new, &mal)?;
     assert_eq!(concerns(&cat, &new)?, ["barred"]);
+    Ok(())
+}
+
+#[test]
+fn nor_by_stepping_out_until_it_has_been_set_aside() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
+    let cat = colleague(&sandbox, &ann, "Cat", "reader")?;
+    let mal = colleague(&sandbox, &ann, "Mal", "admin")?;
+    let (old, new) = (id_of(&ann)?, mal.field("move d --yes", "dossier")?);
+    let puppet = colleague(&sandbox, &mal, "Puppet", "admin")?;
+    ann.run("revoke d Mal --yes")?;
+    dee.receive(&new, &mal)?;
+    dee.receive(&old, &ann)?;
+    fs::create_dir(sandbox.path().join("drafts"))?;
+    let draft = "ebb ".repeat(LOADED_EXCLUDED_BYTES as usize / 4 + 1);
+    fs::write(sandbox.path().join("drafts/long.md"), draft)?;
+    dee.run(&format!("import {new} drafts"))?;
+    cat.receive(&new, &dee)?;
+    purge(&sandbox, &mal, &dee)?;
+    puppet.receive(&new, &mal)?;
+    puppet.run("revoke d Mal --yes")?;
+    puppet.run(&format!("revoke d {} --yes", puppet.key))?;
+    cat.receive(&new, &puppet)?;
+    cat.run(&format!("status {new}"))?;
+    purge(&sandbox, &mal, &puppet)?;
+    cat.receive(&new, &mal)?;
+    assert_eq!(cat.json(&format!("members {new}"))?["members"][&mal.key], "admin");
+    assert_eq!(concerns(&cat, &new)?[0], "barred");
     Ok(())
 }
 

@@ -158,6 +158,15 @@ fn the_new_dossier_is_read_and_written_without_loading_the_old() -> Result<()> {
 
 #[test]
 fn an_old_summary_that_is_put_back_with_its_log_does_not_lift_a_bar() -> Result<()> {
+    put_back(false)
+}
+
+#[test]
+fn nor_if_the_record_that_nobody_was_barred_comes_back_too() -> Result<()> {
+    put_back(true)
+}
+
+fn put_back(with_footings: bool) -> Result<()> {
     let sandbox = Sandbox::new()?;
     let ann = founder(&sandbox)?;
     let mal = colleague(&sandbox, &ann, "Mal", "editor")?;
@@ -165,7 +174,9 @@ fn an_old_summary_that_is_put_back_with_its_log_does_not_lift_a_bar() -> Result<
     let cat = colleague(&sandbox, &ann, "Cat", "admin")?;
     let (old, new) = (id_of(&ann)?, ann.field("move d --yes", "dossier")?);
     ben.receive(&new, &ann)?;
-    let files = [log_of(&ben, &old)?, ben.home().join(format!("records/{old}.summary.record"))];
+    let record = |id, name| ben.home().join(format!("records/{id}.{name}.record"));
+    let mut files = vec![log_of(&ben, &old)?, record(&old, "summary")];
+    files.extend(with_footings.then(|| record(&new, "heeded-footings")));
     let keep = |path| anyhow::Ok((path, fs::read(path)?, fs::metadata(path)?.modified()?));
     let kept = files.iter().map(keep).collect::<Result<Vec<_>>>()?;
     cat.run("revoke d Mal --yes")?;

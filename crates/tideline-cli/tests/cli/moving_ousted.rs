@@ -93,3 +93,31 @@ fn nor_can_a_hostile_quorum_by_making_that_removal_final() -> Result<()> {
     assert!(gets_news(&ben, &ann, &new)? && !gets_news(&max, &ann, &new)?);
     Ok(())
 }
+
+#[test]
+fn nor_by_undoing_her_grant_or_by_seating_her_again_to_remove_her_twice() -> Result<()> {
+    for is_grant_undone in [true, false] {
+        let sandbox = Sandbox::new()?;
+        let mal = founder(&sandbox)?;
+        let ben = colleague(&sandbox, &mal, "Ben", "editor")?;
+        let max = colleague(&sandbox, &mal, "Max", "admin")?;
+        let mut ann = colleague(&sandbox, &max, "Anna", "admin")?;
+        ann.run("edit d notes --at 8 --insert ' turns'")?;
+        mal.receive("d", &ann)?;
+        purge(&sandbox, &mal, if is_grant_undone { &max } else { &ann })?;
+        if !is_grant_undone {
+            max.receive("d", &mal)?;
+            max.run(&format!("grant d {} --role admin --yes", ann.key))?;
+            purge(&sandbox, &max, &ann)?;
+            mal.receive("d", &max)?;
+        }
+        ann.receive("d", &mal)?;
+        let new = ann.field("move d --only Ben --despite-removal", "dossier")?;
+        // What was done before her last removal is copied as it stands.
+        let text = if is_grant_undone { "The tide turns" } else { "The tide" };
+        assert_eq!(ann.run(&format!("cat {new} notes"))?, text);
+        ann.up()?;
+        assert!(gets_news(&ben, &ann, &new)? && !gets_news(&mal, &ann, &new)?);
+    }
+    Ok(())
+}

@@ -15,29 +15,42 @@ impl View<'_> {
     /// The people who are to be sent nothing new because of removals that missed the move. Some may
     /// have ceased to be members, and what they signed still settles nothing.
     pub fn bars(&self, origin: &Origin, missed: &[MissedRemoval]) -> BTreeSet<Key> {
-        let binding = || missed.iter().filter(|it| self.is_binding(it));
-        let mut barred = self.with_appointees(origin, binding().map(|it| it.who).collect());
+        let ousted = self.barred_until_removed(origin, missed);
+        let binding = missed.iter().filter(|it| self.is_binding(it));
+        self.uncleared(origin, binding, |it, barred| self.is_unsettled(it, barred, &ousted))
+    }
+
+    /// The people who were barred until their removal was repeated here, or who were let in by one of those.
+    pub fn barred_until_removed(&self, origin: &Origin, missed: &[MissedRemoval]) -> BTreeSet<Key> {
+        let has_barred = |it: &&MissedRemoval| {
+            let by_admin = origin.carried.get(&it.author) == Some(&Role::Admin);
+            self.is_binding(it) || by_admin && it.role_left.is_none() && !it.was_seen
+        };
+        let mut unwaived =
+            self.uncleared(origin, missed.iter().filter(has_barred), |it, barred| {
+                self.waived_by(it.who, it.revocation).all(|admin| barred.contains(&admin))
+            });
+        unwaived.retain(|&who| self.permissions().roster.role(who).is_none());
+        unwaived
+    }
+
+    /// The subjects of those `removals` that still `hold`, given who is barred, and their appointees.
+    fn uncleared<'a>(
+        &self,
+        origin: &Origin,
+        removals: impl Iterator<Item = &'a MissedRemoval> + Clone,
+        holds: impl Fn(&MissedRemoval, &BTreeSet<Key>) -> bool,
+    ) -> BTreeSet<Key> {
+        let mut barred = self.with_appointees(origin, removals.clone().map(|it| it.who).collect());
         // Whoever is cleared may have cleared others, but no two of the barred can clear each other.
         loop {
-            let unsettled = binding().filter(|it| self.is_unsettled(it, &barred));
-            let left = self.with_appointees(origin, unsettled.map(|it| it.who).collect());
+            let holding = removals.clone().filter(|it| holds(it, &barred));
+            let left = self.with_appointees(origin, holding.map(|it| it.who).collect());
             if left.len() >= barred.len() {
                 return left;
             }
             barred = left;
         }
-    }
-
-    /// The people who were barred until their removal was repeated here, or who were let in by one of those.
-    pub fn barred_until_removed(&self, origin: &Origin, missed: &[MissedRemoval]) -> BTreeSet<Key> {
-        let has_left = |who| self.permissions().roster.role(who).is_none();
-        let has_barred = |it: &&MissedRemoval| {
-            let by_admin = origin.carried.get(&it.author) == Some(&Role::Admin);
-            (self.is_binding(it) || by_admin && it.role_left.is_none() && !it.was_seen)
-                && self.waived_by(it.who, it.revocation).all(has_left)
-        };
-        let subjects = missed.iter().filter(has_barred).map(|it| it.who).collect();
-        self.with_appointees(origin, subjects).into_iter().filter(|&it| has_left(it)).collect()
     }
 
     /// Whether a removal that missed the move bars its subject. Its author must be an admin here, or
@@ -50,13 +63,20 @@ impl View<'_> {
     }
 
     /// Whether such a removal has been neither repeated nor waived here, by anyone who is not `barred`.
-    pub fn is_unsettled(&self, missed: &MissedRemoval, barred: &BTreeSet<Key>) -> bool {
+    /// Nor does a waiver come into force because its author has been `ousted` for his own bar.
+    pub(super) fn is_unsettled(
+        &self,
+        missed: &MissedRemoval,
+        barred: &BTreeSet<Key>,
+        ousted: &BTreeSet<Key>,
+    ) -> bool {
         let Permissions { ledger, roster, .. } = self.permissions();
         let standing = ledger.revocations_of(missed.who).iter().filter(|&&it| roster.stands(it));
         let removers = BTreeSet::from_iter(standing.map(|&it| ledger.get(it).author));
         let is_repeated = roster.role(missed.who) <= missed.role_left
             && (removers.is_empty() || !removers.is_subset(barred));
-        !is_repeated && self.waived_by(missed.who, missed.revocation).all(|it| barred.contains(&it))
+        let is_unheeded = |admin| barred.contains(&admin) || ousted.contains(&admin);
+        !is_repeated && self.waived_by(missed.who, missed.revocation).all(is_unheeded)
     }
 
     /// The admins who have said that a revocation in the old dossier is not to bar `who`. No waiver
@@ -89,11 +109,19 @@ impl View<'_> {
         origin: &Origin,
         suspects: BTreeSet<Key>,
     ) -> BTreeSet<Key> {
+        self.untrusted(origin.carried.keys().copied().collect(), suspects)
+    }
+
+    /// Everyone but the `trusted` and whoever those have let in, who are never among the `suspects`.
+    pub(super) fn untrusted(
+        &self,
+        mut trusted: BTreeSet<Key>,
+        suspects: BTreeSet<Key>,
+    ) -> BTreeSet<Key> {
         if suspects.is_empty() {
             return suspects;
         }
         let Permissions { ledger, roster, .. } = self.permissions();
-        let mut trusted = BTreeSet::from_iter(origin.carried.keys().copied());
         trusted.retain(|who| !suspects.contains(who));
         for entry in ledger.entries().filter(|&entry| roster.stands(entry)) {
             if let Action::Grant { who, .. } = ledger.get(entry).action

@@ -32,6 +32,8 @@ pub struct Inheritance {
     pub is_withholding: bool,
     /// What the user's disk has lost of the earlier dossiers, by the one that told of it.
     pub losses: BTreeMap<OpId, LostRemovals>,
+    /// See [`View::barred_until_removed`].
+    ousted: BTreeSet<Key>,
     me: Key,
     held: Arc<Held>,
     recorded: Arc<Recorded>,
@@ -75,13 +77,14 @@ pub struct Source {
 impl Inheritance {
     /// That of the user `me`, before it has been [reviewed](Inheritance::review).
     pub fn new(origin: Origin, me: Key) -> Self {
-        let (missed, barred, losses, held, recorded, known, due) = Default::default();
+        let (missed, barred, losses, ousted, held, recorded, known, due) = Default::default();
         Self {
             origin,
             missed,
             barred,
             is_withholding: false,
             losses,
+            ousted,
             me,
             held,
             recorded,
@@ -147,10 +150,8 @@ impl Inheritance {
             self.combine();
         }
         self.barred = new.bars(&self.origin, &self.missed);
-        if new.is_origin_forked() {
-            // The origin that this laptop heard of first may be a decoy, which hides the mover's removal.
-            self.barred.extend(new.with_appointees(&self.origin, [self.origin.mover].into()));
-        }
+        self.barred.extend(new.barred_by_fork());
+        self.ousted = new.barred_until_removed(&self.origin, &self.missed);
         let barred_by = |transcripts: &[_]| new.bars(&self.origin, &self.missed_in(transcripts));
         let is_needed = new.require(self.me, Role::Editor).is_ok()
             && !(self.barred.is_empty() && barred_by(&self.recorded.by_anyone).is_empty());
@@ -168,13 +169,18 @@ impl Inheritance {
 
     /// Everyone who is to be sent nothing new, for whatever reason, as of the last review.
     pub fn refused(&self, new: &View) -> BTreeSet<Key> {
-        let mut refused = &self.barred | &new.barred_until_removed(&self.origin, &self.missed);
+        let mut refused = &self.barred | &self.ousted;
         refused.extend(self.losses.values().flat_map(|it| self.barred_by(new, it)));
         if self.sends_nothing() {
             refused.extend(new.permissions().roster.members().map(|(who, _)| who));
         }
         refused.remove(&self.me);
         refused
+    }
+
+    /// Whether a removal that missed the move has yet to be repeated or waived, as of the last review.
+    pub fn is_unsettled(&self, new: &View, missed: &MissedRemoval) -> bool {
+        new.is_unsettled(missed, &self.barred, &self.ousted)
     }
 
     /// How many records of the earlier dossiers the new one held at the last review.
@@ -271,8 +277,7 @@ impl Inheritance {
     /// The records that the user lacks of all that decides the bars, or failing that, of just the
     /// revocations behind them.
     fn unrecorded_for(&self, new: &View) -> Vec<Transcription> {
-        let is_barring =
-            |it: &&MissedRemoval| new.is_binding(it) && new.is_unsettled(it, &self.barred);
+        let is_barring = |it: &&MissedRemoval| new.is_binding(it) && self.is_unsettled(new, it);
         let revocations = |it: &Transcript| {
             let barring = self.missed.iter().filter(is_barring);
             barring.filter_map(|missed| it.ledger.find(missed.revocation)).collect()

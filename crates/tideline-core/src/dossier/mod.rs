@@ -19,6 +19,7 @@ mod directory;
 mod discreet_votes;
 mod draft;
 mod exhibits;
+mod forked_account;
 mod formatting;
 mod hubs;
 mod inheritance;

@@ -81,14 +81,6 @@ impl View<'_> {
         self.origin_named_by(self.founders_first_edit()?)
     }
 
-    /// Whether the founder, who is still a member, has forked to name an origin twice. It is named as
-    /// the dossier is made, so only a founder who means to mislead can have done that.
-    pub fn is_origin_forked(&self) -> bool {
-        let is_member = |who| self.permissions().roster.role(who).is_some();
-        let mut named = self.founders_first_edits().filter_map(|op| self.origin_named_by(op));
-        named.nth(1).is_some() && self.founder().is_some_and(is_member)
-    }
-
     /// This dossier's origin, given that it was moved from `old`. Those who came along are the members
     /// as of the edit that names the origin. Without one, they are all whom the founder has let in.
     pub fn origin_in(&self, old: OpId) -> Option<Origin> {

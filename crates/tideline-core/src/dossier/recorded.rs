@@ -119,7 +119,7 @@ impl View<'_> {
     }
 
     /// The edits that follow a `first` one, along its branch.
-    fn edits_after(&self, first: Option<Op>) -> impl Iterator<Item = Op> {
+    pub(super) fn edits_after(&self, first: Option<Op>) -> impl Iterator<Item = Op> {
         let branch = first.map(|op| self.graph().branch(self.graph().position(op).0));
         branch.into_iter().flat_map(|it| (1..it.seqs.end).map(|seq| it.op_at(seq)))
     }
@@ -137,7 +137,7 @@ impl View<'_> {
         })
     }
 
-    fn record_in(&self, op: Op) -> Option<(Op, &Transcription)> {
+    pub(super) fn record_in(&self, op: Op) -> Option<(Op, &Transcription)> {
         match self.graph().piece(op).effect() {
             Effect::Edit(Edit::Set { setting: Setting::Transcribed(it), .. }) => Some((op, it)),
             _ => None,

@@ -45,7 +45,9 @@ impl OpenDossier {
         let tied = self.read_tie(POINTED);
         let keep = |old| if tied == Some(old) { old } else { self.tie_to(old) };
         let named = || self.dossier().now().moved_from().map(keep);
-        let known = self.read_tie(FOLLOWED).or_else(named).or(tied);
+        // No fork may displace an origin that is here, since that one's bars must not be lost.
+        let held = tied.filter(|it| self.peer.home().has_dossier(&it.0));
+        let known = self.read_tie(FOLLOWED).or(held).or_else(named).or(tied);
         known.or_else(|| {
             // A sitting founder gains no power by barring people here, but one who is removed would.
             let old = self.pointed_from().filter(|_| self.is_founder_sitting())?;

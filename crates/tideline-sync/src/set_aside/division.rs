@@ -23,8 +23,8 @@ pub struct Division {
     pub(super) unstored: Cut,
     /// Whether some of that is needed again, so that the log must be rewritten in any case.
     pub(super) is_required: bool,
-    /// Whether nothing may leave the log, because the host [bars](crate::Replica::bar) a member. That
-    /// bar may rest on a record among the excluded work.
+    /// Whether nothing may leave the log, because the host [bars](crate::Replica::bar) someone who is a
+    /// member or could make himself one again. That bar may rest on a record among the excluded work.
     pub(super) keeps_all: bool,
 }
 

@@ -31,6 +31,7 @@ pub use manifest::Manifest;
 use tideline_core::{
     Block, Key, Op, VerifiedPack,
     graph::{Cut, Name},
+    rule::{Removal, Standing},
 };
 
 use crate::{Access, Disk, Event, Millis, Position, Replica, SaveError, limits, session::Source};
@@ -151,7 +152,8 @@ impl<D: Disk> Replica<D> {
             return None;
         }
         let roster = self.dossier.permissions().roster;
-        let keeps_all = self.barred_by_host.iter().any(|&who| roster.role(who).is_some());
+        let is_gone = |who| roster.standing(who) == Some(Standing::Removed(Removal::Final));
+        let keeps_all = !self.barred_by_host.iter().copied().all(is_gone);
         let SetAside { manifest, is_rewrite_due, examined, unstored, .. } = &mut self.set_aside;
         let is_required =
             std::mem::take(is_rewrite_due) || !manifest.is_still_excluded(&self.dossier);
