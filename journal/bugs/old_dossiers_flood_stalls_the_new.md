@@ -10,7 +10,11 @@ The new dossier also opens without the old, if nothing that bears on a bar has c
 The commands that read, and the editor as it opens, ask for a status without the alerts about moves. Behind 57,000 grants, `edit` went from 1.3 s to 0.07, in one run of debug programs.
 
 **Open.** It still waits after a crash, when the old one has no summary; while someone is barred; at its first change of permissions or records since it opened; and for its alerts, which quote the old one, and so for `status` and `bundle write`. Each job still copies the old ledger.
-After a crash only the old log can say whether a removal came last. Typing could go ahead of that answer, but not the records of a bar, which must come first; that was not built.
+
+**A failed attempt** at the crash is on the branch `attempt/open-before-the-old-dossier-answers`. The new dossier opened at once, had the old one load meanwhile, and sent nobody anything until that answered.
+But only the old log can say whether a removal came last, and a save was then signed ahead of the record of the bar. A colleague could get that edit without the record, and pass it to the person removed.
+`after_a_crash_the_record_of_a_bar_still_goes_ahead_of_the_next_edit` fails with the attempt, and passes without it. So the first save must wait in any case, and only reading could gain.
+A footing that outlives a crash was not built: it would have to be withdrawn durably before every write that may hold a removal, and one path that forgot would lift a bar.
 
 **Cost.** A summary hashes the ids of its permission operations, and a moved dossier writes one small record when a footing changes.
 

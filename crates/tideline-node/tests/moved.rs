@@ -3,7 +3,7 @@
 
 use std::{path::Path, sync::mpsc, time::Duration};
 
-use tideline_core::{Author, Deed, Edit, Founding, OpId, Role, Setting, Signer};
+use tideline_core::{Author, Deed, Edit, Founding, Inheritance, OpId, Role, Setting, Signer};
 use tideline_node::{Event, OpenDossier, Peer};
 use tideline_store::Home;
 
@@ -102,4 +102,42 @@ async fn a_removal_that_came_as_the_peer_was_shutting_down_is_heeded_at_the_next
     tokio::join!(peer.with(old, remove), shut_down).0.unwrap();
     drop(peer);
     assert!(start(home.path()).with(new.id, move |open| open.bars(dee)).await.unwrap());
+}
+
+/// The old dossier holds a removal that the new one has yet to hear of, and is slow to load.
+#[tokio::test(flavor = "multi_thread")]
+async fn after_a_crash_the_record_of_a_bar_still_goes_ahead_of_the_next_edit() {
+    let (home, dee) = (tempfile::tempdir().unwrap(), Signer::from_seed([1; 32]).key());
+    let peer = start(home.path());
+    let old = peer.create(Founding::sole(peer.key(), [1; 32]), Vec::new()).await.unwrap();
+    let grant = move |author: &mut Author| author.deed(&Deed::Grant(dee, Role::Reader)).map(drop);
+    peer.with(old, move |open| open.sign(grant)).await.unwrap().unwrap();
+    let (copy, origin) = (
+        peer.with(old, |open| open.dossier().clone()).await.unwrap(),
+        Edit::Set { setting: Setting::MovedFrom(old), replaces: None },
+    );
+    let bequest = Inheritance::bequest(&copy, None, &Default::default());
+    let fill = |author: &mut Author| {
+        grant(author)?;
+        [&origin].into_iter().chain(&bequest).try_for_each(|it| author.edit(it).map(drop))
+    };
+    let new = peer.found(Founding::sole(peer.key(), [2; 32]), fill).unwrap();
+    let flood = move |author: &mut Author| {
+        author.deed(&Deed::Revoke(dee, Vec::new()))?;
+        let puppet = Deed::Grant(Signer::from_seed([2; 32]).key(), Role::Reader);
+        (0..5000).try_for_each(|_| author.deed(&puppet).map(drop))
+    };
+    peer.with(old, move |open| open.sign(flood)).await.unwrap().unwrap();
+    peer.shut_down().await;
+    peer.establish(&new).unwrap();
+    peer.home().dossier_records(&old.0).remove("summary").unwrap();
+    drop(peer);
+    let save = |open: &mut OpenDossier| {
+        let title = Edit::Set { setting: Setting::Title("secret".into()), replaces: None };
+        let op = open.sign(|author| author.edit(&title)).unwrap();
+        open.dossier().graph().position(op).1
+    };
+    let peer = start(home.path());
+    let seq = peer.with(new.id, save).await.unwrap();
+    assert!(seq as usize > 1 + bequest.len(), "the edit went ahead of the record");
 }
