@@ -13,6 +13,6 @@
 Once anyone else has, it lasts only if such an admin is left and the other account counts or has a colleague's record after it. Otherwise a removed founder could stop the work by a fork.
 A laptop also never gives up an origin that it holds for another.
 
-**Cost.** None without such a fork. With one, the editors and readers who came along are barred too until the founder is removed, where before they only kept their own work back.
+**Cost.** None without such a fork. With one, the editors and readers who came along are barred too until the founder is removed, where before they only kept their own work back. An honest founder is taken for a forker if his disk loses part of a long account and he accepts that loss; he can then move the dossier again.
 
 **Test.** The tests of `moving_forks`. Four failed before the fix, and the fifth shows that a removed founder gains nothing by it.
