@@ -15,4 +15,8 @@ before any summary is made, and a reload begins with no facts. Each notice's id 
 
 He found that the notices could be missing for longer: if the dossier closed before the next review, or while changes came faster than reviews. Closing now updates the hubs, which has no test, and the
 earlier notices are shown until the new are found, which `a_removed_admins_made_up_guest_is_not_shown_who_has_lost_a_seat` now also checks. The corpus then failed by the cost of one copy of the dossier, which is now taken only when the search begins. A third engineer read those changes, and found that searches could pile up behind a busy dossier. There is now one at a time, which has no test.
-They still lack for half a second after a dossier is loaded, and a colleague who asks just then at a flooded hub waits up to a minute to ask again.
+
+A fourth attacked it by experiment. He had the facts worked out afresh, and compared, each time that the kept ones were used, through 103 tests of damage, restoring, setting aside, bars, trustees and local networks.
+None of 30,117 uses differed, of which 689 were with notices held and 7,253 with clearing notices. No session is served or refused by these facts: that goes by the roster itself. Closing does find the notices, which now has a test.
+But loading a dossier hid them for half a second, so that a colleague who asked just then could wait a minute. Each summary now shows those of the last until its own are found, even if that was the saved one:
+`clearing_notices_are_shown_while_a_dossier_is_closed_and_as_it_is_loaded`, which was seen to fail. After a crash no summary is saved, and they still lack for that half second.

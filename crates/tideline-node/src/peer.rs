@@ -471,7 +471,7 @@ impl Peer {
         self.state().dossiers.get(&id).and_then(Slot::open_worker).cloned()
     }
 
-    pub(crate) fn set_summary(&self, summary: Summary) {
+    pub(crate) fn set_summary(&self, mut summary: Summary) {
         {
             let State { dossiers, mail, .. } = &mut *self.state();
             let known = &mut dossiers.entry(summary.id).or_default().summary;
@@ -480,6 +480,9 @@ impl Peer {
                 .is_some_and(|old| summary.members.iter().any(|&it| !old.is_member(it)))
             {
                 mail.note_new_member(summary.id);
+            }
+            if let Some(old) = known {
+                summary.introduction.clearing.succeed(&old.introduction.clearing);
             }
             *known = Some(Arc::new(summary));
         }

@@ -35,10 +35,7 @@ impl OpenDossier {
         let mut hasher = blake3::Hasher::new();
         ledger.entries().for_each(|it| _ = hasher.update(&ledger.id(it).0));
         let digest = Digest(hasher.finalize().into());
-        let mut introduction = OwnIntroduction::of(self.dossier(), self.peer.key());
-        if let Some(earlier) = self.ledger_facts.take() {
-            introduction.clearing.succeed(&earlier.introduction.clearing);
-        }
+        let introduction = OwnIntroduction::of(self.dossier(), self.peer.key());
         self.ledger_facts.replace(Some(LedgerFacts { version, digest, introduction }));
         self.ledger_facts()
     }

@@ -283,6 +283,32 @@ mod tests {
         Ok(())
     }
 
+    /// A colleague who is answered without them may not ask again for a minute.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn clearing_notices_are_shown_while_a_dossier_is_closed_and_as_it_is_loaded()
+    -> anyhow::Result<()> {
+        let home = tempfile::tempdir()?;
+        let open_peer = || -> anyhow::Result<Peer> {
+            Ok(Peer::open(Home::open(home.path())?.lock(Duration::from_secs(60))?)?)
+        };
+        let (peer, cat) = (open_peer()?, Signer::from_seed([2; 32]).key());
+        let id = peer.create(Founding::sole(peer.key(), [1; 32]), Vec::new()).await?;
+        let appoint = Deed::Grant(cat, Role::Admin);
+        peer.with(id, move |open| open.sign(|it| it.deed(&appoint))).await??;
+        let (copy, me) = (peer.with(id, |open| open.dossier().clone()).await?, peer.key());
+        let removal = copy.now().plan_removal(me, cat, None)?;
+        peer.with(id, move |open| open.sign(|it| it.act(&removal))).await??;
+        peer.shut_down().await;
+        drop(peer);
+
+        let peer = open_peer()?;
+        let shown = || peer.state().summary(id).map(|it| it.introduction.clearing.shown().len());
+        assert_eq!(shown(), Some(1), "closing did not find them");
+        peer.with(id, |_| ()).await?;
+        assert_eq!(shown(), Some(1), "loading hid them");
+        Ok(())
+    }
+
     #[test]
     fn only_a_sitting_admins_invitation_makes_a_newcomer() {
         assert_eq!(invited(&[(SITTING, 7, Role::Reader)]), Some(7));
