@@ -14,8 +14,12 @@ taken out. The next seat is now found in the tree in which the ledger already ke
 **What remains (open).** An operation is still tried against every seat that its author did hold, unless one revocation stops it under all of them. Let two removals close a chain of seats in turn, and let the puppet fork as often after those:
 eight times the ledger then costs 63 times as much. `seats_that_rival_removals_close_in_turn_…` shows that, and is expected to fail.
 
-A shelf for each pair of revocations would pass that test, but no index is likely to end the class. With d revocations, let each of n seats be closed by any subset of them, and each of n operations be kept by any subset. An operation passes if some
-seat is closed by none of those that leave it out. That is the problem of orthogonal vectors, for which nothing much faster than n² is known, in a ledger of size n·d. This is strong evidence, but rests on a conjecture.
+A second attempt was built. A revocation keeps nothing that arrived after it, so each shelf was kept in order of arrival, and a seat lifted only what had arrived before the first revocation that binds it. That passed the test, at 7 times
+as much, and agreed with the naive model on forks under many seats. Two variants defeated it: the removals that the seats waive arrive last (62 times), or every other seat is open and unknown to the forks (58 times).
+Finding that first revocation also made `reappointments_are_decided_…` fail (42 times). So it was undone. A shelf for each pair of revocations was not built, since a third removal would defeat it.
+
+This page once argued that no index can end the class, since it is the problem of orthogonal vectors if any revocations may close a seat and any may keep an operation. But they may not. A revocation that keeps an operation is signed after
+it, and so closes every seat in its past. Only the held seats that the fewest revocations bind can therefore admit it. That is a lead and no cure, since in the first sweep what binds a seat is not known until its turn.
 
 Nor is a bound a cure. If an operation were malformed for having too many of its author's seats in its past, a hostile admin could silence an honest one for good by appointing her that often, and existing homes might hold such operations.
 If a peer merely declined it, honest peers would stay apart. Quotas slow the attack: a fork costs 1 MiB first hand, and 8 KiB when relayed.
