@@ -30,4 +30,8 @@ On simulated hotel lines the wait is no gain: five settings took 4.6, 8.4, 6.7, 
 
 **Test.** `sync floods::`, and `different_junk_for_every_peer_at_once…` in `large_work.rs`. The story needs eight quiet cores, and is played only by name.
 
-**Attack.** A second engineer attacked [the two copies](many_removals_clog_a_dozen_hotel_lines.md). A partner now waits for them for three seconds in all, however many floods follow one another. The hotel takes 4.2 s in the simulator. Wide lines were not measured again. Nobody has attacked the wait for an announced removal.
+**Attack.** A second engineer attacked [the two copies](many_removals_clog_a_dozen_hotel_lines.md). A partner now waits for them for three seconds in all, however many floods follow one another. The hotel takes 4.2 s in the simulator. Wide lines were not measured again.
+
+A third took the wait for an announced removal out. `a_flood_waits_for_an_announced_removal…` and `different_junk_for_every_peer_at_once…` both failed then. `colleagues_agree_on_a_flooders_removal…` does not depend on it.
+He then announced a removal that never came, while a reader [trickled](trickle_holds_up_a_thin_lines_bulk.md) to the receiver. The two waits were added, and 40,000 letters took 12.0 s on the field link. The first now counts
+towards the second, and they take 6.8 s: `sync turns::the_wait_for_an_announced_removal_is_not_added_to_the_wait_behind_a_trickle`. The cost is that a receiver then has one second, and not six, to clear one relay before all send so short a bulk.

@@ -12,6 +12,6 @@
 the backstop. It also found that an author who was cleared at last could begin a hold, and so lose the clearance: an overdue bulk is no longer held.
 
 **What remains.** A clock cannot tell a trickle of 32 kB a second from a thin line, so a ping ends such a wait. Every waiter gets one once it has waited three
-seconds, however many accomplices wait in front. If that is answered late, [a long bulk can wait for 20 s](trickle_holds_up_a_thin_lines_bulk.md). Live edits are not affected.
+seconds, however many accomplices wait in front. If that is answered late, [a long bulk that is relayed can wait for 20 s](trickle_holds_up_a_thin_lines_bulk.md). Live edits are not affected.
 
 **Attack.** A second engineer had an editor run the real protocol but be slow, silent or chatty with each kind of frame in turn, towards one colleague or all, as the root of the tree and as a leaf (`sync meddlers::`). Three colleagues agreed within ten seconds each time. They do so even without the backstop: it takes the crafted messages of `turns::` and `parents::` to need it.

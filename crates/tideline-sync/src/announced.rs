@@ -39,6 +39,12 @@ impl Announced {
         }
     }
 
+    /// When the wait of someone's work began, if it has only just ended.
+    pub fn kept_back_since(&self, who: Key, now: Millis) -> Option<Millis> {
+        let until = *self.subjects.get(&who)?;
+        (until..until + limits::BACKSTOP).contains(&now).then(|| until - limits::ANNOUNCED_PATIENCE)
+    }
+
     /// When the next wait ends.
     fn next_release(&self, now: Millis) -> Option<Millis> {
         self.subjects.values().copied().filter(|&until| now < until).min()

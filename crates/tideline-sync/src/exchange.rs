@@ -132,6 +132,7 @@ impl<D: Disk> Replica<D> {
             permissions: self.dossier.permissions(),
             copy: self.copy_state(),
             sendable: self.sendable(),
+            announced: &self.announced,
             barred_by_host: &self.barred_by_host,
             no_room_for: &self.no_room_for,
             lost: self.loss.tips(),

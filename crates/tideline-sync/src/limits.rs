@@ -248,6 +248,11 @@ pub(crate) const LONGEST_WAIT: Millis = 20_000;
 pub(crate) const SHORT_BULK_WAIT: Millis = 2 * BACKSTOP;
 /// The most size of such a bulk. As pasted prose, that takes about two seconds at 0.5 Mbit/s.
 pub(crate) const SHORT_BULK_SIZE: u64 = MIB;
+/// An author's own bulk, however long, waits no longer than this while the receiver gains nothing.
+pub(crate) const OWN_BULK_WAIT: Millis = 4000;
+/// The work of a pack on a member's stream. It holds one longest insertion, which crosses the field
+/// link within that wait, so that an author hears in time that someone else is bringing their bulk.
+pub(crate) const STREAMED_PACK_WORK: u64 = PACK_WORK / 2;
 /// How long the speed of a bulk is measured before a partner that waits is pinged.
 pub(crate) const PING_MEASURE: Millis = 1000;
 /// That partner is asked for as many bytes as the bulk brings in this time,

@@ -8,7 +8,7 @@ use tideline_core::{
     graph::{Cut, Graph, Name},
 };
 
-use crate::{CopyState, Millis, admission::accounts_of, bare::WaitingBare};
+use crate::{CopyState, Millis, admission::accounts_of, announced::Announced, bare::WaitingBare};
 
 /// The local replica at one moment.
 #[derive(Clone, Copy)]
@@ -20,6 +20,8 @@ pub(crate) struct Local<'a> {
     pub permissions: Permissions<'a>,
     /// The operations that have come bare, and wait for what they link.
     pub bare: &'a [WaitingBare],
+    /// Whose work waits for a removal that is only a notice.
+    pub announced: &'a Announced,
     pub copy: CopyState,
     /// All that members may be sent, unless they may be sent everything.
     pub sendable: Option<&'a Cut>,

@@ -7,7 +7,7 @@ use rand_chacha::ChaCha8Rng;
 use tideline_core::{Digest, Key, Log, Op, OpId, Role, graph::Name};
 use tideline_sim::Link;
 use tideline_sync::{
-    CopyState, End, Incoming, Message, Millis, Opening, Place, Query, Status, Tie, Tips,
+    CopyState, End, Incoming, Message, Millis, Notice, Opening, Place, Query, Status, Tie, Tips,
 };
 
 use crate::office::{Office, ROUND_TRIP, key};
@@ -252,8 +252,49 @@ fn a_trickle_does_not_hold_up_a_short_bulk_from_a_thin_line() -> Result<()> {
 }
 
 #[test]
-#[should_panic(expected = "the paste was held up")] // Known bug.
 fn nor_does_a_trickle_hold_up_a_longer_bulk_that_fits_the_line() {
     let time = time_of_paste_from_thin_line(700_000).expect("the story broke down");
+    assert!(time <= PROMISED, "the paste was held up for {time} ms");
+}
+
+/// The same for a paste of Cy's that Bob passes on. Bob may just have had word of Cy's removal, which never comes.
+fn time_of_relayed_paste(letters: usize, is_removal_announced: bool) -> Result<Millis> {
+    let editors = [("bob", Role::Editor), ("cy", Role::Editor)];
+    let others = [("dee", Role::Admin), ("eve", Role::Reader)];
+    let mut office = Office::with(&[editors, others].concat())?;
+    let mut trickler = Stream::new("eve", "ann", &[Trick::Trickle(60_000)]);
+    office.fleet.connect(key("bob"), key("ann"), Opening::Chosen, Link::FIELD)?;
+    office.connect("cy", "bob")?;
+    office.remove("dee", "cy")?;
+    office.fleet.run(5000)?;
+    trickler.pulse(&mut office)?;
+    let mut dice = ChaCha8Rng::seed_from_u64(0);
+    let text = (0..letters).map(|_| char::from(b"eta "[dice.random_range(0..4)]));
+    let (paste, start) = (write(&mut office, "cy", &String::from_iter(text))?, office.fleet.now);
+    office.fleet.run(2 * PULSE)?;
+    if is_removal_announced {
+        let (dee, now) = (office.copy("dee"), office.fleet.now);
+        let word = dee.graph().ledger().entries().filter_map(|it| Notice::of(dee.graph(), it));
+        office.fleet.laptop(key("bob"))?.replica.import_notices(word.collect(), now);
+    }
+    while office.peer("ann").dossier().graph().locate(&paste).is_none() {
+        trickler.pulse(&mut office)?;
+        office.fleet.run(PULSE)?;
+        ensure!(office.fleet.now - start < 6 * PROMISED, "the paste never came");
+    }
+    Ok(office.fleet.now - start)
+}
+
+#[test]
+fn the_wait_for_an_announced_removal_is_not_added_to_the_wait_behind_a_trickle() -> Result<()> {
+    let time = time_of_relayed_paste(40_000, true)?;
+    assert!(time <= PROMISED, "the paste took {time} ms");
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "the paste was held up")] // Known bug.
+fn nor_does_a_trickle_hold_up_a_longer_bulk_that_is_relayed() {
+    let time = time_of_relayed_paste(700_000, false).expect("the story broke down");
     assert!(time <= PROMISED, "the paste was held up for {time} ms");
 }

@@ -269,7 +269,7 @@ impl Member {
         }
         upload.on_confirmed(graph, &holdings.confirmed, local.now);
         if held_before.is_some_and(|it| bulk_mark(graph, &it, &holdings.confirmed).is_some()) {
-            upload.renew_request(conversation, graph);
+            upload.renew_request(conversation, local);
         }
     }
 
@@ -595,7 +595,11 @@ impl Member {
             return Next::Later;
         }
         let mark = choice.mark;
-        if mark.is_some_and(|mark| !upload.may_send(conversation, local, mark, underway)) {
+        if let Some(mark) = mark
+            && !upload.may_send(conversation, local, mark, underway)
+        {
+            let kept_back = local.announced.kept_back_since(local.graph.author(mark), local.now);
+            kept_back.inspect(|&since| upload.backdate(since));
             return Next::Later;
         }
         let Some(pack) = backlog.pack(local, holdings, conversation, choice) else {

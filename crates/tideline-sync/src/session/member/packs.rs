@@ -342,7 +342,8 @@ impl Backlog {
     ) -> Option<Outgoing> {
         let (graph, before) = (local.graph, estimate.held.clone());
         let signed = (!self.is_careful).then_some(&holdings.signed);
-        let options = pack_options(local, signed);
+        let work = limits::STREAMED_PACK_WORK;
+        let options = PackOptions { work, ..pack_options(local, signed) };
         // A provable history can always be packed. If not, the digests differ and say so.
         let bytes = graph.next_pack_with(&mut estimate.held, &want, options).ok()??;
         holdings.note_sent(graph, &estimate);

@@ -47,8 +47,10 @@ pub(crate) struct Underway(Vec<(Cut, Cut)>);
 enum Clearance {
     #[default]
     None,
-    /// We have asked to send the bulk that includes this operation.
-    Requested(Op),
+    /// We have asked to send the bulk that includes this operation, most recently at this time.
+    Requested(Op, Millis),
+    /// We have asked in vain, and send a bulk anyway for as long as it is the user's own.
+    Presumed,
     Given,
 }
 
@@ -90,7 +92,7 @@ impl Upload {
 
     /// A clearance that crossed our withdrawal of the request is ignored.
     pub fn on_cleared(&mut self) {
-        if let Clearance::Requested(_) = self.clearance {
+        if let Clearance::Requested(..) | Clearance::Presumed = self.clearance {
             self.clearance = Clearance::Given;
         }
     }
@@ -146,11 +148,26 @@ impl Upload {
             self.give_up_clearance(conversation);
             return false;
         }
-        if self.clearance != Clearance::Given && self.clearance != Clearance::Requested(op) {
-            self.clearance = Clearance::Requested(op);
-            conversation.say(Message::RequestToSend(Some(local.graph.name(op))));
-        }
-        self.clearance == Clearance::Given
+        self.ask(conversation, local, op)
+    }
+
+    /// Asks for clearance if that is still to do, and says whether the bulk that includes `op` has it.
+    /// A trickle can withhold it, so in the end an author goes without. That costs one more copy at most.
+    fn ask(&mut self, conversation: &mut Conversation, local: Local, op: Op) -> bool {
+        let is_own = local.graph.author(op) == local.me;
+        self.clearance = match self.clearance {
+            Clearance::Given => Clearance::Given,
+            Clearance::Presumed if is_own => Clearance::Presumed,
+            Clearance::Requested(named, at) if named == op => {
+                let is_in_vain = is_own && at + limits::OWN_BULK_WAIT <= local.now;
+                if is_in_vain { Clearance::Presumed } else { self.clearance }
+            }
+            _ => {
+                conversation.say(Message::RequestToSend(Some(local.graph.name(op))));
+                Clearance::Requested(op, local.now)
+            }
+        };
+        matches!(self.clearance, Clearance::Given | Clearance::Presumed)
     }
 
     /// A trickle can keep the receiver from clearing us, since it looks like a thin line that is full.
@@ -162,15 +179,16 @@ impl Upload {
     }
 
     fn request_expiry(&self) -> Option<Millis> {
-        let is_asking = matches!(self.clearance, Clearance::Requested(_));
+        let is_asking = matches!(self.clearance, Clearance::Requested(..));
         is_asking.then_some(self.waiting_since + limits::SHORT_BULK_WAIT)
     }
 
     /// The receiver has had part of the bulk that waits from someone else, which only we can tell.
     /// Asking again begins our wait afresh.
-    pub fn renew_request(&self, conversation: &mut Conversation, graph: &Graph) {
-        if let Clearance::Requested(op) = self.clearance {
-            conversation.say(Message::RequestToSend(Some(graph.name(op))));
+    pub fn renew_request(&mut self, conversation: &mut Conversation, local: Local) {
+        if let Clearance::Requested(op, _) = self.clearance {
+            self.clearance = Clearance::Requested(op, local.now);
+            conversation.say(Message::RequestToSend(Some(local.graph.name(op))));
         }
     }
 
@@ -185,6 +203,11 @@ impl Upload {
         let turn = self.queued_until.unwrap_or(now + limits::BACKSTOP);
         self.finish(conversation, false);
         self.queued_until = Some(turn);
+    }
+
+    /// The bulk that waits was kept back from this time on, which counts as waiting.
+    pub fn backdate(&mut self, since: Millis) {
+        self.waiting_since = self.waiting_since.min(since);
     }
 
     /// There is no more to send. `is_flushing` if the receiver is about to be told so anyway.
@@ -229,7 +252,10 @@ impl Upload {
     pub fn next_tick(&self, now: Millis) -> Option<Millis> {
         let landing = if let Flight::Landed { until } = self.flight { Some(until) } else { None };
         let release = self.hold.as_ref().map(|hold| hold.since + hold.span);
-        let waits = [release, self.queued_until, self.request_expiry()];
+        let asked_at =
+            if let Clearance::Requested(_, at) = self.clearance { Some(at) } else { None };
+        let presumption = asked_at.map(|at| at + limits::OWN_BULK_WAIT);
+        let waits = [release, self.queued_until, self.request_expiry(), presumption];
         let waits = waits.into_iter().flatten().filter(|&due| due > now);
         waits.chain(landing).chain(self.permissions_due).min()
     }
