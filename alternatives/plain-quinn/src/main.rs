@@ -24,6 +24,8 @@ const SETTLE: Duration = Duration::from_secs(8);
 struct Arguments {
     transport: Transport,
     connections: u8,
+    // The program sets this when it starts its other half, so nobody else should, and there is no
+    // gain to measure. It has no journal entry; the nearest is journal/transport.md.
     /// Be the partners: print how to dial each, and stay until standard input closes
     #[arg(long)]
     partners: bool,

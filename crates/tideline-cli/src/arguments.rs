@@ -1,4 +1,4 @@
-//! The command line. These comments are its help.
+//! The command line. The doc comments are its help, and the plain ones explain each switch's default.
 
 use std::{net::SocketAddr, path::PathBuf};
 
@@ -17,6 +17,9 @@ pub struct Arguments {
     /// A file that holds the passphrase of a sealed home, so that it is not asked for
     #[arg(long, global = true, env = "TIDELINE_PASSPHRASE_FILE", value_name = "FILE")]
     pub passphrase_file: Option<PathBuf>,
+    // Gives a program output that it can parse. Off because it also signs without asking, so it is
+    // for scripts. The gain was not measured. It has no journal entry; the nearest is
+    // journal/command-line.md.
     /// Print JSON, and ask no questions (implies --yes, except for a promotion by name)
     #[arg(long, global = true)]
     pub json: bool,
@@ -62,6 +65,9 @@ pub enum Request {
         /// A file that holds the passphrase from now on [default: that of --passphrase-file]
         #[arg(long, value_name = "FILE")]
         new_passphrase_file: Option<PathBuf>,
+        // Spares typing a passphrase at each start. Off because the home is then only as safe as
+        // the login, and only GNOME's keychain was tried. Turn it on where a peer must sync as soon
+        // as its user logs in. The gain was not measured. See journal/sealing.md.
         /// Use the system's keychain instead, so that logging in to this computer unlocks it
         #[arg(long, conflicts_with = "new_passphrase_file")]
         keychain: bool,
@@ -182,6 +188,10 @@ pub enum Request {
     Vote {
         dossier: String,
         op: String,
+        // Backs a charter that replaces the one in force. Off so that nobody does that in the
+        // belief that it is an ordinary vote. Turn it on when the trustees have agreed to redo a
+        // change. The gain was not measured. It has no journal entry; the nearest is
+        // journal/guiding-trustees.md.
         /// Vote for it even though it redoes an earlier change of trustees
         #[arg(long)]
         repair: bool,
@@ -208,6 +218,10 @@ pub enum Request {
     /// Join the dossier that this one has moved to
     Follow {
         dossier: String,
+        // Follows an admin whose escape looks like a removed admin's bait. Off because only a
+        // person can tell the two apart. Give it once the mover has vouched for the move in person.
+        // The gain was not measured. See
+        // journal/bugs/members_are_told_to_follow_a_removed_admin.md.
         /// Join this dossier although its mover was removed, or the move lost or was called off
         #[arg(long, value_name = "NEW_DOSSIER")]
         despite_doubt: Option<String>,
@@ -232,6 +246,9 @@ pub enum Request {
     Export {
         dossier: String,
         folder: PathBuf,
+        // Refreshes an earlier export in place. Off because a file that was edited since would be
+        // lost. Turn it on for a folder that nobody else writes. The gain was not measured. It has
+        // no journal entry; the nearest is journal/command-line.md.
         /// Replace files that hold something else
         #[arg(long)]
         force: bool,
@@ -254,6 +271,9 @@ pub enum Request {
         /// The peer, as its `tideline up` shows it
         #[arg(long, value_name = "KEY@IP:PORT")]
         with: Option<String>,
+        // Brings at once what a quota would hold back for a day. Off because the quotas are what
+        // bounds a flood. Turn it on for a trusted colleague whose work was turned away. The gain
+        // was not measured. See journal/admission.md.
         /// Take all that they send, even beyond its authors' daily quotas
         #[arg(long, requires = "with")]
         force: bool,
@@ -264,6 +284,10 @@ pub enum Request {
     /// Say what is saved, which peers hold it, and what needs attention
     Status {
         dossier: String,
+        // Adds the counts of excluded passages and collisions. Off so that a script which polls
+        // does not read the whole history each time. Turn it on in a script that needs them.
+        // Neither the gain nor the cost was measured. It has no journal entry; the nearest is
+        // journal/views.md.
         /// With --json, also count what is waiting for you, which reads the whole history
         #[arg(long)]
         review: bool,
@@ -296,6 +320,8 @@ pub enum Request {
         /// The number of the wording to keep
         #[arg(required_unless_present_any = ["as_it_is", "text"])]
         wording: Option<std::num::NonZeroUsize>,
+        // This picks an action, as does each alternative to it, so there is no gain to measure. Use
+        // it when the merged sentence is right. See journal/collisions.md.
         /// Leave the text as it is
         #[arg(long, conflicts_with = "wording")]
         as_it_is: bool,
@@ -314,9 +340,15 @@ pub enum Request {
     /// Stop waiting for work that a damaged disk has lost, and that no colleague has
     AcceptLoss {
         dossier: String,
+        // Serves people again whom a lost removal bars. Off because they could then read new work.
+        // Turn it on only if that removal should not stand. The gain was not measured. See
+        // journal/bugs/accept_loss_readmits_removed.md.
         /// Serve those whose removal was lost as members again. Without this they stay barred
         #[arg(long)]
         readmit: bool,
+        // Makes half a first copy usable. Off because the other half may hold removals. Turn it on
+        // when nobody can send the rest. The gain was not measured. See
+        // journal/bugs/half_a_copy_is_a_trap.md.
         /// Stop waiting for the rest of a first copy instead, and work with the part that has arrived
         #[arg(long, conflicts_with = "readmit")]
         half_copy: bool,
@@ -366,24 +398,45 @@ pub struct Up {
     /// Where others reach this peer if not at --listen, as through a forwarded port
     #[arg(long, value_name = "IP:PORT")]
     pub advertise: Option<SocketAddr>,
+    // Makes a laptop reachable in dossiers that list no hub. Off because no relay is built in, and
+    // a dossier's own hubs serve all its members. Give it when no admin will list one. The gain was
+    // not measured. See journal/getting-online.md.
     /// A hub or iroh relay of your own, for all your dossiers; it is remembered, and your tickets name it
     #[arg(long, value_name = "URL")]
     pub relay: Option<String>,
+    // Undoes --relay, which is otherwise remembered, so there is no gain to measure. Use it when
+    // that relay is gone. It has no journal entry; the nearest is journal/getting-online.md.
     /// Forget the one that was given earlier
     #[arg(long, conflicts_with = "relay")]
     pub no_relay: bool,
+    // Makes more routes direct. Off because anyone on the internet can then dial the laptop, and
+    // only NAT-PMP was tried. Turn it on behind a router of your own, if traffic stays on the hub.
+    // The gain was not measured. See journal/getting-online.md.
     /// Ask each router to forward a port to this peer, by PCP, NAT-PMP or UPnP
     #[arg(long, conflicts_with = "advertise")]
     pub map_port: bool,
+    // Starts no browser. Off because most people run `up` to edit. Turn it on for a peer that runs
+    // as a service. The gain was not measured. It has no journal entry; the nearest is
+    // journal/browser-entry.md.
     /// Do not open the editor in a browser
     #[arg(long)]
     pub no_open: bool,
+    // Lets the editor open through a forwarded port, or from a virtual machine's host. Off because
+    // another user could then enter as the owner. Turn it on only if nobody else uses either
+    // computer. The gain was not measured. See
+    // journal/bugs/owner_outside_the_system_is_locked_out.md.
     /// Let in a browser on another system or of another user; only if nobody else uses this computer
     #[arg(long)]
     pub trust_other_users: bool,
+    // Sends no calls on the local network. Off because discovery is how laptops with no hub meet,
+    // in 0.34 to 0.52 s. Turn it on where even an unreadable call says too much. The gain was not
+    // measured. See journal/discovery.md.
     /// Do not look for colleagues on the local network
     #[arg(long)]
     pub no_discovery: bool,
+    // Leaves it to the user when to sync. Off because edits and removals then wait for `sync`. Turn
+    // it on to stage an order of events, as the tests do. The gain was not measured. It has no
+    // journal entry; the nearest is journal/running-scripts.md.
     /// Dial other peers only when told to
     #[arg(long)]
     pub manual: bool,
@@ -422,12 +475,20 @@ pub struct Move {
     /// A member who is to come along; list them all [default: everyone]
     #[arg(long, value_name = "WHO")]
     pub only: Vec<String>,
+    // Moves a dossier that has a live pointer. Off because rival moves split the members. Turn it
+    // on when the earlier move is no good and cannot be called off. The gain was not measured. See
+    // journal/bugs/rival_moves_split_the_members_in_silence.md.
     /// Go ahead although an admin has moved it already, which splits the members
     #[arg(long)]
     pub despite_earlier_move: bool,
+    // Lets an admin escape a thief who removed her first. Off because the copy lacks all that
+    // followed the removal, and colleagues must doubt it. Turn it on only after such a theft. The
+    // gain was not measured. See journal/bugs/removing_the_mover_prevents_a_move.md.
     /// Go ahead although you have been removed or demoted, with the work as it was before that
     #[arg(long)]
     pub despite_removal: bool,
+    // This, --copy-missed and --dismiss each pick another action than moving, so there is no gain
+    // to measure. Use one when an alert about a move calls for it. See journal/moving.md.
     /// Instead, stop pointing the members at the dossier that this one was moved to
     #[arg(long, group = "instead", conflicts_with_all = MOVING)]
     pub call_off: bool,
@@ -437,6 +498,9 @@ pub struct Move {
     /// Instead, in the new dossier, copy across the work that missed the move
     #[arg(long, group = "instead", conflicts_with_all = MOVING)]
     pub copy_missed: bool,
+    // Brings exhibits and work along to an escaped admin's dossier. Off because a removed admin's
+    // bait looks the same. Turn it on once the mover has vouched for the move in person. The gain
+    // was not measured. See journal/bugs/false_move_draws_out_exhibits_and_removals.md.
     /// Instead, let the new dossier have your files of the old one, although its mover is no admin there
     #[arg(long, group = "instead", conflicts_with_all = MOVING)]
     pub trust_mover: bool,
@@ -505,6 +569,9 @@ pub struct Motions {
 
 #[derive(Args, Clone, Copy)]
 pub struct Consent {
+    // Lets a script sign. Off so that a person first sees what would be excluded. Turn it on when
+    // nobody is there to answer. The gain was not measured. It has no journal entry; the nearest is
+    // journal/command-line.md.
     /// Sign without asking
     #[arg(long, short)]
     pub yes: bool,
@@ -515,9 +582,15 @@ pub struct Consent {
 pub struct Signing {
     #[command(flatten)]
     pub plain: Consent,
+    // Removes someone before a damaged copy is mended. Off because their lost work may be excluded.
+    // Turn it on when the removal cannot wait for a colleague. The gain was not measured. See
+    // journal/bugs/removal_on_damaged_copy_excludes_old_work.md.
     /// Remove someone although this copy is damaged, which may exclude the work that it has lost
     #[arg(long)]
     pub despite_damage: bool,
+    // Lets a restored trustee vote at once. Off because a forgotten vote could be contradicted.
+    // Turn it on when another trustee will never be heard again. The gain was not measured. See
+    // journal/bugs/restored_trustee_undoes_final_removal.md.
     /// Vote although this copy was restored and a trustee is unheard, which may undo a final removal
     #[arg(long)]
     pub despite_restore: bool,
@@ -554,6 +627,8 @@ pub struct Passages {
     /// All of this person's passages
     #[arg(long, value_name = "WHO")]
     pub by: Option<String>,
+    // This picks the passages, so there is no gain to measure. Off because excluded work may be an
+    // attacker's. Use it after reading them all. See journal/command-line.md.
     /// Every passage
     #[arg(long, conflicts_with_all = ["ops", "by"])]
     pub all: bool,
@@ -565,6 +640,9 @@ pub enum Bundle {
     Write {
         dossier: String,
         file: PathBuf,
+        // Makes a bundle smaller by the size of its exhibits. Off because a backup without them
+        // loses them. Turn it on to carry only text. The gain was not otherwise measured. See
+        // journal/bugs/backup_holds_no_exhibits.md.
         /// Write only the history
         #[arg(long)]
         no_exhibits: bool,
@@ -576,6 +654,9 @@ pub enum Bundle {
 #[derive(Args)]
 pub struct Exhibits {
     pub dossier: String,
+    // Keeps every file for use offline, and as a spare copy. Off because that takes the disk and
+    // line for all of them. Turn it on before travel, and on an always-on reader. The gain was not
+    // measured. See journal/exhibits.md.
     /// Whether a running peer fetches every exhibit by itself, for use offline
     #[arg(long, value_name = "true|false", group = "change")]
     pub keep_all: Option<bool>,

@@ -58,6 +58,10 @@ pub struct Config {
     /// listens on loopback or advertises an address.
     pub discovery: bool,
     /// Whether to ask each router to forward a port. It has no effect on those peers either.
+    ///
+    /// It makes more routes direct, by an amount that was not measured. The program leaves it off,
+    /// since anyone can then dial the laptop. Turn it on behind a router of your own, if traffic
+    /// stays on the hub. See journal/getting-online.md.
     pub port_mapping: bool,
     /// The first congestion window towards a caller: what is sent to them before anything is confirmed.
     pub first_flight: FirstFlight,

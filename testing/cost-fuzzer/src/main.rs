@@ -16,6 +16,9 @@ struct Arguments {
     /// How often a program's longer loops repeat in the smaller of its two histories.
     #[arg(long, global = true, default_value_t = 512)]
     scale: usize,
+    // Tries more histories in the same time. Off because it misses costs of serving. Turn it on
+    // after changing only the engine. The gain was not measured. It has no journal entry; the
+    // nearest is journal/cost-fuzzer.md.
     /// Leaves out serving other peers, which is the slowest stage to try.
     #[arg(long, global = true)]
     local: bool,
@@ -33,6 +36,9 @@ enum Command {
         /// Which search.
         #[arg(long, default_value_t = 0)]
         seed: u64,
+        // Shows what the search finds unaided. Off because the corpus holds the worst histories so
+        // far. Turn it on to judge a change to the search. The gain was not measured. It has no
+        // journal entry; the nearest is journal/cost-fuzzer.md.
         /// Starts from nothing, rather than from the corpus.
         #[arg(long)]
         fresh: bool,

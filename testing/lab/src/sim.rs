@@ -20,6 +20,9 @@ pub struct Arguments {
     /// `A..B` for the seeds from A up to B, or one seed to be told its story.
     #[arg(long, default_value = "0..1000", value_parser = seeds)]
     seeds: Range<u64>,
+    // Each of these two plays other stories, so there is no gain to measure. Off so that a seed
+    // keeps its plain day. Turn on the first after changing the rule, and the second after changing
+    // the mailbox. See journal/simulation.md and journal/mailbox.md.
     /// Days on which the trustees also propose charters, vote, and vote one another out.
     #[arg(long)]
     charters: bool,

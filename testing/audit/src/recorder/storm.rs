@@ -45,9 +45,14 @@ pub struct Settings {
     /// Edits attempted each minute, by everyone together
     #[arg(long, default_value_t = 8000)]
     pub per_minute: u32,
+    // Proves that the audit can fail: it did in two runs of two. Off because no honest run then
+    // passes. Turn it on after changing the checker. See journal/audit.md.
     /// Makes the disks ignore syncs, to show that the audit then fails
     #[arg(long)]
     pub lying_disks: bool,
+    // Tests each promise on purpose, where a storm may miss some. Off because only random faults
+    // find what nobody foresaw. Turn it on for a repeatable check. The gain was not measured. See
+    // journal/promise-checks.md.
     /// Takes the scripted steps that put each promise to the test, in place of faults at random
     #[arg(long)]
     pub drill: bool,

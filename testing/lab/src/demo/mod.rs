@@ -18,6 +18,9 @@ const POLL: Duration = Duration::from_millis(50);
 /// What to do after the story.
 #[derive(Debug, Default, clap::Args)]
 pub struct Arguments {
+    // Lets a person look around afterwards. Off so that the demonstration ends by itself. `make
+    // demo` turns it on. The gain was not measured. It has no journal entry; the nearest is
+    // journal/command-line.md.
     /// At a terminal, offers to leave the peers running with their editors open
     #[arg(long)]
     offer_editors: bool,

@@ -62,6 +62,9 @@ pub struct Arguments {
     /// Where to write this machine's records
     #[arg(long)]
     records: PathBuf,
+    // Lets a fleet run on separate machines. Off because it then plays nothing itself. Turn it on
+    // when you will start the peers. The gain was not measured. It has no journal entry; the
+    // nearest is journal/fleet.md.
     /// Only writes the homes, and prints the timetable
     #[arg(long, requires = "homes")]
     prepare: bool,

@@ -27,6 +27,9 @@ use crate::{
 pub struct Replay {
     /// A home with one dossier
     home: PathBuf,
+    // Times the engine without signatures. Off because a peer checks all that it is sent. Turn it
+    // on to study loading. The gain was not measured. It has no journal entry; the nearest is
+    // journal/opening.md.
     /// Believe the signatures, as loading does
     #[arg(long)]
     stored: bool,

@@ -61,6 +61,9 @@ pub struct Arguments {
     /// The link of the laptop that dials
     #[arg(long, value_enum, default_value_t = Route::Loopback)]
     link: Route,
+    // Includes loading: a median of 240 ms in the office, against 204. Off because a peer is
+    // usually running. Turn it on after changing how a dossier opens. See
+    // journal/timing-a-catch-up.md.
     /// Start both processes inside the timed part, so that they must load the dossier first
     #[arg(long)]
     cold: bool,
@@ -70,6 +73,8 @@ pub struct Arguments {
     /// Keystrokes a second that each laptop's user types during the catch-up
     #[arg(long, default_value_t = 0)]
     typing: u32,
+    // Shows whether junk delays a catch-up. Off so that the plain case is the baseline. Turn it on
+    // for any figure that is published. The gain was not measured. See journal/slowest.md.
     /// Have a member flood both laptops with orphans throughout. With --cold, it needs a --link.
     #[arg(long)]
     flood: bool,

@@ -35,6 +35,9 @@ pub struct Arguments {
     /// The author's link
     #[arg(long, value_enum, default_value_t = Route::Office)]
     link: Route,
+    // Shows whether a removal overtakes an import: it took 49 to 77 ms, and the import 1.6 to 2.3
+    // s. Off so that the import is timed alone. Turn it on after changing how notices travel. See
+    // journal/lane.md.
     /// The author is an admin, and removes a third member while the work is on its way
     #[arg(long)]
     revoke: bool,

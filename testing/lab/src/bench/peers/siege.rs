@@ -54,6 +54,9 @@ pub struct Arguments {
     /// For how long
     #[arg(long, default_value_t = 20)]
     seconds: u64,
+    // Includes the cost of excluding the attacker's work. Off because a plain removal keeps what
+    // was seen. Turn it on after changing exclusion. The gain was not measured. It has no journal
+    // entry; the nearest is journal/setting-aside.md.
     /// Remove the attacker with `--since`, so that what they wrote is excluded
     #[arg(long)]
     since: bool,

@@ -37,6 +37,9 @@ pub struct Arguments {
     /// The length of the import
     #[arg(long, default_value_t = 2000)]
     import_kb: usize,
+    // Times the other direction: 1.06 copies of the import cross the line, against 1.08. Off
+    // because most members receive. Turn it on after changing uploads. It has no journal entry; the
+    // nearest is journal/spreading.md.
     /// The member on the thin line makes the import, and not a colleague
     #[arg(long)]
     upload: bool,

@@ -68,6 +68,9 @@ pub struct Arguments {
     /// When to give up on a trial. It then counts as having taken this long.
     #[arg(long, default_value_t = 30)]
     timeout_s: u64,
+    // Catches a route that stays on the hub. Off because some routers allow no direct one. Turn it
+    // on behind those that do. The gain was not measured. It has no journal entry; the nearest is
+    // journal/getting-online.md.
     /// Fail unless the laptop gets a direct path after every trial
     #[arg(long)]
     expect_direct: bool,

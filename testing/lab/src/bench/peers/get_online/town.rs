@@ -49,6 +49,9 @@ pub struct Layout {
     /// Where each of the rest is
     #[arg(long, value_enum, default_value_t = Network::Home)]
     colleagues: Network,
+    // Shows whether a laptop finds colleagues whom it did not last see. Off so that trials differ
+    // only in the absence. Turn it on after changing whom a peer dials. The gain was not measured.
+    // It has no journal entry; the nearest is journal/getting-online.md.
     /// Have those go offline during each absence, and other members come online elsewhere
     #[arg(long)]
     turnover: bool,
@@ -58,6 +61,9 @@ pub struct Layout {
     /// The laptop's line. Everybody else's is the office link.
     #[arg(long, value_enum, default_value_t = Route::Office)]
     link: Route,
+    // Stands in for a hub with a machine of its own: with 270 online, one run took 1.2 s with it
+    // and one 5.8 s without. Off because it makes the benchmark easier. Turn it on only to compare
+    // with older figures. See journal/bugs/crowd_jams_its_hubs_line.md.
     /// Have the colleagues give way to the hubs on the processors, and give them extra time to settle
     #[arg(long)]
     favour_hubs: bool,
