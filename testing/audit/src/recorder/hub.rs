@@ -5,12 +5,13 @@
 
 use std::{
     fs::{self, OpenOptions},
-    net::SocketAddr,
+    net::{Ipv4Addr, SocketAddr, TcpStream, UdpSocket},
+    ops::Range,
     path::{Path, PathBuf},
     process::Command,
 };
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use rand::{Rng, seq::SliceRandom};
 use serde::Deserialize;
 use tideline_disk_faults::{Disk, copy_home};
@@ -30,16 +31,20 @@ const NAME: &str = "hub";
 const FAULTS: [Fault; 6] =
     [Fault::Kill, Fault::Pause, Fault::PowerCut, Fault::FullDisk, Fault::OldDisk, Fault::EmptyDisk];
 
+/// The system hands out none of these by itself, so nobody is given a hub's port while the hub is down.
+const PORTS: Range<u16> = 30_100..32_700;
+
 #[derive(Deserialize)]
 struct Ready {
     hub: String,
-    listen: SocketAddr,
 }
 
 pub struct Hub<'a> {
     /// What a dossier lists.
     pub address: String,
-    listen: String,
+    listen: SocketAddr,
+    /// Keeps other runs off the hub's ports.
+    _claim: UdpSocket,
     home: PathBuf,
     disk: Disk,
     journal: &'a Journal,
@@ -51,8 +56,9 @@ impl<'a> Hub<'a> {
         tideline(home, &["id"], "key")?;
         copy_home(home, &home.with_extension("blank"))?;
         let disk = Disk::new(home, &home.with_extension("disk"))?;
-        let (address, listen) = (String::new(), "127.0.0.1:0".to_owned());
-        let mut hub = Self { address, listen, home: home.to_owned(), disk, journal, running: None };
+        let (listen, _claim) = claim_ports()?;
+        let (address, home) = (String::new(), home.to_owned());
+        let mut hub = Self { address, listen, _claim, home, disk, journal, running: None };
         hub.boot()?;
         Ok(hub)
     }
@@ -62,14 +68,22 @@ impl<'a> Hub<'a> {
         let mut faults = FAULTS;
         faults.shuffle(&mut dice);
         for fault in faults.into_iter().cycle().take_while(|_| now() < until) {
-            if let (Fault::OldDisk, Some(running)) = (fault, &self.running) {
-                let backup = self.home.with_extension("backup");
-                Running::pause(running.id(), || Ok(copy_home(&self.home, &backup)?))?;
+            if fault == Fault::OldDisk {
+                self.back_up()?;
             }
             wait(&mut dice, until);
             self.undergo(fault, || wait(&mut dice, until))?;
         }
         Ok(())
+    }
+
+    /// A hub that would not start is copied too, so that the run goes on and its death is judged.
+    fn back_up(&self) -> Result<()> {
+        let copy = || Ok(copy_home(&self.home, &self.home.with_extension("backup"))?);
+        match &self.running {
+            Some(running) => Running::pause(running.id(), copy),
+            None => copy(),
+        }
     }
 
     /// Suffers one fault for as long as `wait` takes.
@@ -107,12 +121,12 @@ impl<'a> Hub<'a> {
     /// That it will not start is a finding, and not an error.
     pub fn boot(&mut self) -> Result<()> {
         let mut command = Command::new(program("tideline")?);
-        command.arg("--home").arg(&self.home).args(["--json", "hub", "--listen", &self.listen]);
-        command.args(["--metrics", "127.0.0.1:0"]);
+        command.arg("--home").arg(&self.home).args(["--json", "hub"]);
+        command.args(["--listen", &self.listen.to_string(), "--metrics", "127.0.0.1:0"]);
         command.stderr(OpenOptions::new().create(true).append(true).open(self.log())?);
         let mut running = Running::start(self.disk.attach(&mut command))?;
-        let Ok(Ready { hub, listen }) = running.line() else { return self.died() };
-        (self.address, self.listen, self.running) = (hub, listen.to_string(), Some(running));
+        let Ok(Ready { hub }) = running.line() else { return self.died() };
+        (self.address, self.running) = (hub, Some(running));
         Ok(())
     }
 
@@ -124,4 +138,17 @@ impl<'a> Hub<'a> {
         let log = fs::read_to_string(self.log())?;
         self.journal.note(NAME, Event::Died(last_words(&log)))
     }
+}
+
+/// A hub binds one port and the next, and whoever holds the third has claimed those two. They are not
+/// bound as a trial, since a child that another thread is starting could go on holding them.
+fn claim_ports() -> Result<(SocketAddr, UdpSocket)> {
+    let claim = |port| {
+        let claim = UdpSocket::bind((Ipv4Addr::LOCALHOST, port + 2)).ok()?;
+        let listen = SocketAddr::from((Ipv4Addr::LOCALHOST, port));
+        TcpStream::connect(listen).is_err().then_some((listen, claim))
+    };
+    let mut ports = Vec::from_iter(PORTS.step_by(3));
+    ports.shuffle(&mut rand::rng());
+    ports.into_iter().find_map(claim).context("no port is free for a hub")
 }
