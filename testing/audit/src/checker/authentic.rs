@@ -117,7 +117,13 @@ fn take_one(left: &mut i64) -> bool {
     *left >= 0
 }
 
-fn fulfils(evidence: &Evidence, graph: &Graph, operation: &Operation, request: &Request) -> bool {
+/// Whether an operation does what was asked for.
+pub fn fulfils(
+    evidence: &Evidence,
+    graph: &Graph,
+    operation: &Operation,
+    request: &Request,
+) -> bool {
     match (request, &operation.act, evidence.content(operation)) {
         (Request::Insert(_, token), _, Some(Content::Insert(_, text))) => text.chars().eq([*token]),
         (Request::Paste(_, wanted), _, Some(Content::Insert(_, text))) => text == wanted,

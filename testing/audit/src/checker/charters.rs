@@ -10,7 +10,7 @@ use tideline_model::{
 };
 
 use super::{authority::revokes, evidence::Evidence};
-use crate::record::Request;
+use crate::record::{Event, Request};
 
 /// Whether a charter or an endorsement is a right answer to a request.
 pub fn fulfils(evidence: &Evidence, graph: &Graph, answer: &Operation, request: &Request) -> bool {
@@ -30,6 +30,8 @@ pub fn fulfils(evidence: &Evidence, graph: &Graph, answer: &Operation, request: 
             };
             upheld().any(is_contest) && seen.is_in_force(follows) && seen.accepts(motion)
         }
+        // A contest that is repeated word for word is the same revocation, so only its vote is new.
+        (Request::Contest, None) => repeats_contest(evidence, answer, graph.operation(motion)),
         (Request::Confirm(who), None) => revokes(graph.operation(motion), who),
         // A trustee's removal is final only once the voters have acknowledged the new charter.
         (Request::Confirm(who), Some(_)) if seen.is_in_force(motion) => seen.has_dismissed(who),
@@ -42,6 +44,16 @@ pub fn fulfils(evidence: &Evidence, graph: &Graph, answer: &Operation, request: 
         }
         _ => false,
     }
+}
+
+/// Whether a vote directly follows its signer's own revocation, which answered no request but a contest.
+fn repeats_contest(evidence: &Evidence, vote: &Operation, motion: &Operation) -> bool {
+    let answered_another = evidence.entries.iter().any(|entry| {
+        matches!(&entry.event, Event::Signed(it, id) if *id == motion.id && *it != Request::Contest)
+    });
+    vote.prev.as_ref() == Some(&motion.id)
+        && matches!(motion.act, Act::Revoke { .. })
+        && !answered_another
 }
 
 fn terms<'a>(graph: &'a Graph, charter: Index) -> (BTreeSet<&'a Name>, usize) {

@@ -6,17 +6,23 @@
 //! A laptop whose disk has lost a removal that nobody else holds must withhold its new work until that
 //! is repeated. Everyone else's work is owed to all within ten seconds, and its own within ten more.
 
-use super::{Verdict, evidence::Evidence};
+use tideline_model::graph::Graph;
+
+use super::{Verdict, authentic::fulfils, evidence::Evidence};
 use crate::record::{Entry, Event, Key, Micros, Reading, Request, Roster, short};
 
 pub const ALLOWED: Micros = 10_000_000;
 
 /// The verdict, and how many milliseconds the slowest member took in the last calm. There is a
 /// `first_calm` if a lost removal was then repeated.
-pub fn check(evidence: &Evidence, first_calm: Option<&Evidence>) -> (Verdict, Option<u64>) {
+pub fn check(
+    evidence: &Evidence,
+    first_calm: Option<&Evidence>,
+    graph: &Graph,
+) -> (Verdict, Option<u64>) {
     let mut verdict = Verdict::default();
     if let Some(first_calm) = first_calm {
-        check_calm(first_calm, |it| must_withhold(first_calm, it), &mut verdict);
+        check_calm(first_calm, |it| must_withhold(first_calm, graph, it), &mut verdict);
     }
     let slowest_ms = check_calm(evidence, |_| false, &mut verdict);
     (verdict, slowest_ms)
@@ -67,25 +73,46 @@ fn check_calm(
 }
 
 /// The peer's own word is not enough. The record must show that it signed a removal of a member whom
-/// it bars, that its disk was corrupted after that, and that no honest peer holds the removal.
-fn must_withhold(evidence: &Evidence, peer: &str) -> bool {
+/// it bars, that its disk was corrupted after that, and that no honest peer holds the removal. Nor may
+/// the removal stand by its notice, so every member's access roster must still have its subject.
+fn must_withhold(evidence: &Evidence, graph: &Graph, peer: &str) -> bool {
     let Some((_, reading)) = evidence.readings_of(peer).next_back() else { return false };
     let held = evidence.final_history().operations;
     let members = final_roster(evidence).unwrap_or_default().members;
-    let barred = Vec::from_iter(reading.barred().filter(|&it| members.contains_key(it)));
+    let last_words = evidence.last_words();
+    let of_members = members.keys().filter_map(|it| last_words.get(it.as_str())?.1);
+    let is_in = |&who: &&Key| {
+        members.contains_key(who)
+            && of_members.clone().all(|it| it.access.members.contains_key(who))
+    };
+    let barred = Vec::from_iter(reading.barred().filter(is_in));
     let bars_its_subject = |request: &Request| match request {
         Request::Revoke(who) | Request::Confirm(who) => barred.contains(&who),
         Request::Contest => !barred.is_empty(),
         _ => false,
     };
+    let has_arrived = |request: &Request, asked_at: Micros| {
+        let mut signed =
+            held.iter().filter(|it| it.by == peer && fulfils(evidence, graph, it, request));
+        signed.any(|it| is_unaccounted_for(evidence, &it.id, asked_at))
+    };
     let is_lost_removal = |entry: &&Entry| match &entry.event {
         Event::Signed(it, id) => bars_its_subject(it) && held.iter().all(|it| it.id != *id),
-        Event::Unanswered(it) => bars_its_subject(it),
+        Event::Unanswered(it) => bars_its_subject(it) && !has_arrived(it, entry.from),
         _ => false,
     };
     let mut removals = evidence.entries.iter().filter(|it| it.peer == peer).filter(is_lost_removal);
     removals
         .any(|it| evidence.harms(peer).any(|(harm, fault)| fault.corrupts() && it.from < harm.to))
+}
+
+/// Whether an operation was the answer to no request, and was listed by nobody before some time.
+fn is_unaccounted_for(evidence: &Evidence, id: &str, since: Micros) -> bool {
+    !evidence.entries.iter().any(|entry| match &entry.event {
+        Event::Signed(_, it) => it == id,
+        Event::Listed(it) => it.id == id && entry.to < since,
+        _ => false,
+    })
 }
 
 fn healed(evidence: &Evidence) -> Option<Micros> {

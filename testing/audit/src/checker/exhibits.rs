@@ -2,14 +2,17 @@
 //! has acknowledged or fetched, unless its own disk is harmed. In the inventory that follows the calm,
 //! each member can get whatever any member has, and the removed get nothing.
 
-use std::collections::{HashMap, HashSet};
+use std::{
+    cell::LazyCell,
+    collections::{HashMap, HashSet},
+};
 
-use tideline_model::scenario::{Act, Operation};
+use tideline_model::graph::Graph;
 
-use super::{Verdict, evidence::Evidence, saved::could_undo};
+use super::{Verdict, evidence::Evidence, readmissions::members_by_notice, saved::could_undo};
 use crate::record::{Entry, Event, Fault, Reading, Request, short};
 
-pub fn check(calm: &Evidence) -> Verdict {
+pub fn check(calm: &Evidence, graph: &Graph) -> Verdict {
     let mut verdict = Verdict::default();
     let is_inventory = |entry: &Entry| matches!(entry.event, Event::Inventory);
     let start = calm.entries.iter().position(is_inventory).unwrap_or(calm.entries.len());
@@ -18,7 +21,7 @@ pub fn check(calm: &Evidence) -> Verdict {
     let members = calm.model(&calm.final_history()).map(|state| state.roster.members);
     let members = HashSet::from_iter(members.iter().flatten().map(|(key, _)| key.as_str()));
     check_lists(calm, &calm.entries[start..], &members, &mut verdict);
-    check_fetches(calm, &calm.entries[start..], &members, &mut verdict);
+    check_fetches(calm, graph, &calm.entries[start..], &members, &mut verdict);
     verdict
 }
 
@@ -91,6 +94,7 @@ fn check_lists(
 /// what its operation means, so someone whose readmission survives only as a notice is owed what a member is.
 fn check_fetches(
     calm: &Evidence,
+    graph: &Graph,
     inventory: &[Entry],
     members: &HashSet<&str>,
     verdict: &mut Verdict,
@@ -100,14 +104,13 @@ fn check_fetches(
         let reading = last_words.get(holder).and_then(|&(_, reading)| reading);
         !members.contains(holder) && reading.is_some_and(|it| it.access.members.contains_key(asker))
     };
+    let readmitted = LazyCell::new(|| members_by_notice(calm, graph));
     let is_served_on_notice = |asker: &str| {
         let readings = Vec::from_iter(members.iter().filter_map(|&it| last_words.get(it)?.1));
         let says_so = |it: &&Reading| {
             it.access.members.contains_key(asker) && it.alerts("served_on_notice", asker)
         };
-        !readings.is_empty()
-            && readings.iter().all(says_so)
-            && is_back_by_a_lost_operation(calm, asker)
+        !readings.is_empty() && readings.iter().all(says_so) && readmitted.contains(asker)
     };
     let (mut was_passed_on, mut was_withheld) = (false, false);
     for entry in inventory {
@@ -138,42 +141,4 @@ fn check_fetches(
     }
     verdict.needs("a member who asked for a file that only others had", was_passed_on);
     verdict.needs("someone removed who asked for a file that a member had", was_withheld);
-}
-
-/// Whether this person's readmission is lost, or is excluded only while that of its author is.
-fn is_back_by_a_lost_operation(calm: &Evidence, person: &str) -> bool {
-    let excluded = calm.model(&calm.final_history()).map(|it| it.excluded).unwrap_or_default();
-    let awaits_its_author = |entry: &Entry| {
-        matches!(&entry.event, Event::Signed(Request::Grant(who, _), id)
-            if who == person && excluded.contains(short(id)))
-            && has_lost_readmission(calm, &entry.peer)
-    };
-    has_lost_readmission(calm, person) || calm.entries.iter().any(awaits_its_author)
-}
-
-/// Whether a grant to this person, or a contest of theirs, was acknowledged and is in nobody's log in
-/// the end, and no revocation of them that stands was first heard of after it.
-fn has_lost_readmission(calm: &Evidence, person: &str) -> bool {
-    let held = calm.final_history();
-    let Ok(state) = calm.model(&held) else { return false };
-    let find = |id: &str| held.operations.iter().find(|it| short(&it.id) == short(id));
-    let removes_them = |id: &str| {
-        find(id).is_some_and(|it| matches!(&it.act, Act::Revoke { who, .. } if who == person))
-            && !state.excluded.contains(short(id))
-    };
-    let (mut is_readmitted, mut heard_of) = (false, HashSet::new());
-    for entry in calm.entries {
-        let id = match &entry.event {
-            Event::Signed(_, id) | Event::Listed(Operation { id, .. }) => id,
-            _ => continue,
-        };
-        let readmits = match &entry.event {
-            Event::Signed(Request::Grant(who, _), _) => who == person,
-            Event::Signed(Request::Contest, _) => entry.peer == person,
-            _ => false,
-        };
-        is_readmitted |= readmits && find(id).is_none();
-        is_readmitted &= !(removes_them(id) && heard_of.insert(short(id)));
-    }
-    is_readmitted
 }

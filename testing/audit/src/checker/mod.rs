@@ -13,6 +13,7 @@ mod evidence;
 mod exhibits;
 mod finality;
 mod mailbox;
+mod readmissions;
 mod rivals;
 mod saved;
 mod secrecy;
@@ -152,7 +153,7 @@ pub fn check(entries: &[Entry]) -> Result<Report> {
     let calm = Evidence::gather(&entries[..shifts.unwrap_or(entries.len())])?;
     let repeating = entries.iter().position(|entry| matches!(entry.event, Event::Repeating));
     let first_calm = repeating.map(|end| Evidence::gather(&entries[..end])).transpose()?;
-    let (convergence, converged_ms) = convergence::check(&calm, first_calm.as_ref());
+    let (convergence, converged_ms) = convergence::check(&calm, first_calm.as_ref(), &graph);
     // A second calm must not give anyone more time for these.
     let in_each_calm = |check: &dyn Fn(&Evidence) -> Verdict| {
         first_calm.as_ref().map(check).filter(|it| it.breaches > 0).unwrap_or_else(|| check(&calm))
@@ -177,7 +178,7 @@ pub fn check(entries: &[Entry]) -> Result<Report> {
         (Promise::Mailbox, mailbox::check(&evidence, &calm)),
         (Promise::Collisions, in_each_calm(&|calm| collisions::check(&evidence, calm))),
         (Promise::Access, access::check(&evidence)),
-        (Promise::Exhibits, exhibits::check(&calm)),
+        (Promise::Exhibits, exhibits::check(&calm, &graph)),
     ]);
     Ok(Report { promises, converged_ms, events: census(entries)? })
 }

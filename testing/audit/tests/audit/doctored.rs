@@ -265,6 +265,26 @@ fn a_confirmation_that_endorses_anything_but_that_removal_is_caught() {
 }
 
 #[test]
+fn a_contest_that_is_answered_with_a_vote_for_anything_but_that_contest_is_caught() {
+    let count = |earlier: Request, endorses_the_grant: bool, follows_it: bool| {
+        breaches(Promise::Authentic, |stage| {
+            let (founder, (grant, revocation)) = (stage.create().by, stage.hire_and_fire("ann"));
+            stage.add(&founder, Event::Signed(earlier, revocation.clone()));
+            let motion = if endorses_the_grant { grant } else { revocation.clone() };
+            let prev = follows_it.then(|| motion.clone());
+            let answer = stage.invent("c", &founder, &revocation, Act::Endorse { motion });
+            if let Some(Event::Listed(vote)) = stage.0.last_mut().map(|entry| &mut entry.event) {
+                vote.prev = prev;
+            }
+            stage.add(&founder, Event::Signed(Request::Contest, answer));
+        })
+    };
+    assert_eq!(count(Request::Contest, false, true), 0);
+    assert!(count(Request::Contest, true, true) > 0 && count(Request::Contest, false, false) > 0);
+    assert!(count(Request::Revoke("ann".into()), false, true) > 0);
+}
+
+#[test]
 fn a_link_that_its_author_never_asked_for_is_caught() {
     let unask =
         |it: &mut Stage| it.0.retain(|it| !matches!(it.event, Event::Asked(Request::Link(..))));
@@ -401,7 +421,6 @@ fn a_fallen_revocation_excuses_a_warning_only_if_the_one_that_stands_follows_a_s
     let warn = |follows_a_secret: bool| {
         breaches(Promise::Told, |stage| {
             let create = stage.create();
-            let revoke = |who: &str| Act::Revoke { who: who.into(), keep: Vec::new() };
             let grant = stage.invent("a", &create.by, &create.id, Act::grant("ann", Role::Editor));
             let promotion = stage.invent("b", &create.by, &grant, Act::grant("mal", Role::Admin));
             let fallen = stage.invent("c", "mal", &promotion, revoke("ann"));
@@ -440,6 +459,81 @@ fn a_member_who_is_cut_off_by_a_lost_removal_is_caught_though_everyone_is_told()
 fn diverges_without(is_left_out: impl Fn(&Entry) -> bool) -> bool {
     let record = Vec::from_iter(WITH_RARE_STEPS.iter().filter(|it| !is_left_out(it)).cloned());
     checker::check(&record).unwrap().broken().contains(&Promise::Convergence)
+}
+
+/// The promises that are broken once a lie is told about all that came before that removal was repeated.
+fn broken_before_the_repeat(lie: impl FnOnce(&mut Stage)) -> Vec<Promise> {
+    let repeat = WITH_RARE_STEPS.iter().position(|it| matches!(it.event, Event::Repeating));
+    let (before, after) = WITH_RARE_STEPS.split_at(repeat.unwrap());
+    let mut stage = Stage(before.to_vec());
+    lie(&mut stage);
+    checker::check(&[&stage.0, after].concat()).unwrap().broken()
+}
+
+/// Whom Ann removes in that drill, in order.
+#[derive(Clone, Copy)]
+enum Removed {
+    AndLetBackIn,
+    ForGood,
+    AndLost,
+}
+
+/// Ann is made out to bar one of them, and to have given this answer to the request for that removal.
+fn bar(stage: &mut Stage, which: Removed, answer: fn(Request) -> Event) -> String {
+    let ann = stage.create().by;
+    let hers = stage.0.iter_mut().filter(|it| it.peer == ann).map(|it| &mut it.event);
+    let mut removals = hers.filter(|it| matches!(it, Event::Signed(Request::Revoke(_), _)));
+    let removal = removals.nth(which as usize).unwrap();
+    let Event::Signed(Request::Revoke(who), _) = removal.clone() else { unreachable!() };
+    *removal = answer(Request::Revoke(who.clone()));
+    let reports = stage.readings().flat_map(|(_, it)| &mut it.status.damage);
+    reports.flat_map(|it| &mut it.barred).for_each(|it| it.key.clone_from(&who));
+    who
+}
+
+fn lost(request: Request) -> Event {
+    Event::Signed(request, "f".repeat(64))
+}
+
+#[test]
+fn an_unanswered_removal_excuses_withholding_only_if_it_never_arrived() {
+    let broken = |which| broken_before_the_repeat(|it| drop(bar(it, which, Event::Unanswered)));
+    assert_eq!(broken(Removed::AndLost), []);
+    assert_eq!(broken(Removed::AndLetBackIn), [Promise::Convergence]);
+}
+
+#[test]
+fn work_that_is_withheld_for_someone_who_is_out_anyway_is_caught() {
+    let by_an_operation = |stage: &mut Stage| {
+        let who = bar(stage, Removed::ForGood, lost);
+        stage
+            .readings()
+            .for_each(|(_, it)| _ = it.access.members.insert(who.clone(), Role::Editor));
+    };
+    let by_a_notice = |stage: &mut Stage| {
+        let who = bar(stage, Removed::AndLost, lost);
+        stage.readings().for_each(|(_, it)| _ = it.access.members.remove(&who));
+    };
+    assert!(broken_before_the_repeat(by_an_operation).contains(&Promise::Convergence));
+    assert!(broken_before_the_repeat(by_a_notice).contains(&Promise::Convergence));
+}
+
+#[test]
+fn a_second_calm_gives_no_more_time_to_tell_to_accept_work_or_to_agree_on_marks() {
+    let broken = broken_before_the_repeat(|stage| {
+        let colleague = Person { key: stage.create().by };
+        let mut seen = HashSet::new();
+        for (peer, reading) in stage.readings().rev().filter(|it| seen.insert(it.0.to_owned())) {
+            let (person, stuck) = (colleague.clone(), Some("no room".into()));
+            reading.status.peers.push(Partner { person, state: String::new(), stuck });
+            reading.status.alerts.retain(|it| it.concern != "removed");
+            // A reading that is not still has its marks compared only at the end of a calm.
+            reading.status.operations = 0;
+            reading.collisions.push(Collision { id: peer.into(), at: 0 });
+        }
+    });
+    let promises = [Promise::Blameless, Promise::Told, Promise::Collisions];
+    assert!(promises.iter().all(|it| broken.contains(it)), "{broken:?}");
 }
 
 #[test]
@@ -725,7 +819,7 @@ fn a_file_that_is_given_on_a_notice_which_nobody_signed_or_which_is_outdated_is_
             if let Some(at) = signed_at {
                 let grant = Request::Grant(asker.clone(), Role::Editor);
                 let event = Event::Signed(grant, "f".repeat(64));
-                stage.0.insert(0, Entry { from: at, to: at, peer: holder.clone(), event });
+                stage.0.insert(0, Entry { from: at, to: at, peer: stage.create().by, event });
             }
             // Only this fetch is judged, and not those that were refused before the lie.
             stage.0.retain(|it| !matches!(it.event, Event::Fetched(..)));
@@ -735,6 +829,85 @@ fn a_file_that_is_given_on_a_notice_which_nobody_signed_or_which_is_outdated_is_
     };
     let (after_the_removal, before_it) = (healed(&BRIEF), BRIEF[0].to);
     assert_eq!([Some(after_the_removal), Some(before_it), None].map(fetch), [0, 1, 1]);
+}
+
+/// Whether it is a breach that someone is given a file on a notice, as Ann's alert says. `story` has the
+/// `create` and the founders, most senior first, and returns who that is and the operations that survive.
+fn is_wrongly_served(
+    story: impl FnOnce(&mut Stage, &str, [&str; 3]) -> (String, Vec<String>),
+) -> bool {
+    let lie = |stage: &mut Stage| {
+        let create = stage.create();
+        let Act::Create(founding) = &create.act else { panic!("the log begins with {create:?}") };
+        let (asker, held) = story(stage, &create.id, [0, 1, 2].map(|it| &*founding.admins[it]));
+        let file = File { name: "deed".into(), size: 1, hash: "true".into() };
+        stage.add(&create.by, Event::Asked(Request::Attach(file)));
+        stage.show(&create.by, &Vec::from_iter(&held));
+        let (_, reading) = stage.readings().next_back().unwrap();
+        reading.access.members.insert(asker.clone(), Role::Editor);
+        reading.status.alerts.push(alert("served_on_notice", &asker));
+        stage.add(&create.by, Event::Inventory);
+        stage.add(&create.by, opened(Ok("true")));
+        stage.add(&asker, Event::Fetched("deed".into(), Ok(())));
+        stage.leave_only_inventions();
+    };
+    breaches(Promise::Exhibits, lie) > 0
+}
+
+fn revoke(who: &str) -> Act {
+    Act::Revoke { who: who.into(), keep: Vec::new() }
+}
+
+#[test]
+fn a_file_that_is_given_on_the_notice_of_a_contest_or_grant_that_would_have_lost_is_caught() {
+    let after_a_contest_against = |remover: usize| {
+        is_wrongly_served(|stage, create, founders @ [_, bob, _]| {
+            let removal = stage.invent("a", founders[remover], create, revoke(bob));
+            stage.add(bob, lost(Request::Contest));
+            (bob.into(), vec![removal])
+        })
+    };
+    assert_eq!([0, 2].map(after_a_contest_against), [true, false]);
+    let after_a_grant_by = |author: usize, has_seen_the_removal: bool| {
+        is_wrongly_served(|stage, _, founders @ [ann, _, cat]| {
+            let (hiring, removal) = stage.hire_and_fire("dee");
+            let ousting = stage.invent("c", ann, &hiring, revoke(cat));
+            let after = if has_seen_the_removal { &removal } else { &hiring };
+            stage.invent("f", founders[author], after, Act::grant("dee", Role::Editor));
+            stage.add(founders[author], lost(Request::Grant("dee".into(), Role::Editor)));
+            ("dee".into(), vec![hiring, removal, ousting])
+        })
+    };
+    assert!(!after_a_grant_by(1, true));
+    assert!(after_a_grant_by(1, false) && after_a_grant_by(2, true));
+}
+
+/// Bob appoints Dee, who lets Eve in. Cat has removed Bob meanwhile. Returns those three operations.
+fn appoint_in_vain(stage: &mut Stage, create: &str, [_, bob, cat]: [&str; 3]) -> Vec<String> {
+    let appointment = stage.invent("a", bob, create, Act::grant("dee", Role::Admin));
+    let grant = stage.invent("b", "dee", &appointment, Act::grant("eve", Role::Editor));
+    vec![appointment, grant, stage.invent("c", cat, create, revoke(bob))]
+}
+
+#[test]
+fn a_grant_that_has_fallen_excuses_a_fetch_only_if_the_lost_operation_would_make_it_a_seat() {
+    let is_wrong_for = |who: &str, request: fn(&str) -> Request, is_then_removed: bool| {
+        is_wrongly_served(|stage, create, founders @ [ann, bob, _]| {
+            let mut held = appoint_in_vain(stage, create, founders);
+            let request = request(bob);
+            stage.add(if request == Request::Contest { bob } else { ann }, lost(request));
+            if is_then_removed {
+                held.push(stage.invent("d", ann, &held[1], revoke(who)));
+            }
+            (who.into(), held)
+        })
+    };
+    for who in ["dee", "eve"] {
+        assert!(!is_wrong_for(who, |_| Request::Contest, false));
+        assert!(is_wrong_for(who, |_| Request::Contest, true));
+        // A later grant to Bob is a new start, and brings back nothing.
+        assert!(is_wrong_for(who, |bob| Request::Grant(bob.into(), Role::Admin), false));
+    }
 }
 
 /// The drill's first link is made out to be to a colleague's address, and its author to have been
