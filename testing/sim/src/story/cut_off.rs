@@ -174,10 +174,14 @@ impl Story {
     }
 
     /// Has the trustees take turns to do as their alerts say where there is no admin, for as long as any
-    /// has a step. Nobody is given a bundle in the first round. Says whether any voted.
+    /// has a step. Nobody is given a bundle in the first round, and a quorum who are members must succeed in
+    /// it. Says whether any voted.
     fn appoint_admin(&mut self) -> Result<bool> {
-        let before = self.steps.len();
+        let (before, is_up_to_members) = (self.steps.len(), self.could_members_appoint()?);
         for (turn, name) in HONEST.repeat(MOST_ROUNDS).into_iter().enumerate() {
+            if turn == HONEST.len() && is_up_to_members {
+                ensure!(!self.could_members_appoint()?, "a quorum of members needs a second turn");
+            }
             if turn >= HONEST.len() {
                 self.give_bundle_for_vote(name)?;
             }
@@ -245,14 +249,26 @@ impl Story {
             ensure!(!(can_sign && self.is_admin_by_access(name)), "the admin {name} has no step");
         }
         let roster = self.roster_with_notices(all, &self.members(all, &HONEST));
-        let can_vote = |name: &&str| {
+        ensure!(!self.could_appoint(&roster, &HONEST), "the trustees could not appoint an admin");
+        Ok(())
+    }
+
+    /// Whether there is no admin, and the honest trustees who are members are a quorum.
+    fn could_members_appoint(&self) -> Result<bool> {
+        let all = self.pool_within_reach()?;
+        let roster = self.roster_with_notices(&all, &self.members(&all, &HONEST));
+        let is_member = |name: &&str| roster.role(self.key(name)).is_some();
+        Ok(self.could_appoint(&roster, &Vec::from_iter(HONEST.into_iter().filter(is_member))))
+    }
+
+    /// Whether there is no admin, and the trustees among these people are a quorum.
+    fn could_appoint(&self, roster: &Roster, people: &[&str]) -> bool {
+        let can_vote = |name: &&&str| {
             roster.trustees().contains(&self.key(name))
                 && self.laptop_of(name).replica.is_complete()
         };
-        let has_admin = roster.members().any(|(_, role)| role == Role::Admin);
-        let has_quorum = HONEST.into_iter().filter(can_vote).count() >= roster.quorum() as usize;
-        ensure!(has_admin || !has_quorum, "the trustees could not appoint an admin");
-        Ok(())
+        roster.members().all(|(_, role)| role != Role::Admin)
+            && people.iter().filter(can_vote).count() >= roster.quorum() as usize
     }
 
     fn is_admin_by_access(&self, name: &str) -> bool {
