@@ -6,9 +6,10 @@ Everyone kept the two notices, and nobody had their operations. She was served a
 **Cause.** A grant to someone who was ever revoked goes ahead as a notice, and the grant of an admin linked all of its author's unsent work. A vote that is told with such a grant goes in the same pack,
 which is applied whole or not at all, so it was stranded too. We reproduced that, but no longer have that storm's record. With two disks lost, the vote may instead have linked an edit that only they held.
 
-**Fix.** The grant of an admin [leaves out a long backlog](removal_lost_with_its_authors_disk.md), as every other permission operation does.
+**Fix.** At first the grant of an admin [left out a long backlog](removal_lost_with_its_authors_disk.md), as every other permission operation does. That [let the new admin exclude it](new_admin_reaches_back_to_a_backlog.md),
+so such a grant links the backlog again, and no longer goes ahead as a notice.
 
-**Cost.** The new admin can exclude that backlog, until its author contests it. What remains is as for a removal.
+**Cost.** An admin's readmission waits for the backlog, and is lost whole if the disk is lost first. What remains is as for a removal.
 
 **Test.** `nobody_is_stranded_by_a_lost_readmission` and `a_vote_is_not_stranded_with_the_readmission_that_follows_it`, in the sync crate's `lost_disk.rs`.
 

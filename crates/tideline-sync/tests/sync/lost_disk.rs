@@ -307,26 +307,28 @@ fn nobody_is_stranded_by_a_lost_removal_that_follows_many_unsent_operations() ->
 }
 
 /// The vote travels in one pack with the grant that follows it, and is applied with that or not at all.
+/// An appointment waits for the backlog, and Cy's disk may be lost at any moment until then.
 #[test]
 fn a_vote_is_not_stranded_with_the_readmission_that_follows_it() -> Result<()> {
-    let mut office = with_a_backlog()?;
-    office.remove("ann", "dee")?;
-    let (anns, now) = (office.copy("ann"), office.fleet.now);
-    for pack in anns.graph().packs(&mut Cut::default(), &anns.graph().whole())? {
-        for name in ["cy", "bob"] {
-            office.fleet.laptop(key(name))?.replica.import(&pack, now)?;
+    for role in [Role::Editor, Role::Admin] {
+        let mut office = with_a_backlog()?;
+        office.remove("ann", "dee")?;
+        let (anns, now) = (office.copy("ann"), office.fleet.now);
+        for pack in anns.graph().packs(&mut Cut::default(), &anns.graph().whole())? {
+            for name in ["cy", "bob"] {
+                office.fleet.laptop(key(name))?.replica.import(&pack, now)?;
+            }
+        }
+        let vote = Deed::Endorse(latest(&office, "cy")?);
+        office.fleet.laptop(key("cy"))?.sign(now, |author| author.deed(&vote))?;
+        office.grant("cy", "dee", role)?;
+        office.fleet.connect(key("bob"), key("cy"), Opening::Requested, Link::HOTEL)?;
+        while office.peer("bob").dossier().permissions().roster.role(key("dee")).is_none() {
+            ensure!(office.fleet.now < now + 30_000, "the word never came");
+            office.fleet.run(1)?;
+            assert_eq!(office.peer("bob").dossier().permissions().notices.len(), 0, "{role:?}");
         }
     }
-    let removal = latest(&office, "cy")?;
-    office.fleet.laptop(key("cy"))?.sign(now, |author| author.deed(&Deed::Endorse(removal)))?;
-    office.grant("cy", "dee", Role::Editor)?;
-    office.fleet.connect(key("bob"), key("cy"), Opening::Requested, Link::HOTEL)?;
-    while office.peer("bob").dossier().permissions().roster.role(key("dee")).is_none() {
-        ensure!(office.fleet.now < now + 30_000, "the word never came");
-        office.fleet.run(1)?;
-    }
-    office.fleet.stop(key("cy"));
-    assert_eq!(office.peer("bob").dossier().permissions().notices.len(), 0);
     Ok(())
 }
 
