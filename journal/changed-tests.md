@@ -123,7 +123,7 @@ The same engineer read the restored storms of the audit, the lab's address books
 | The audit's *authentic*, and its working out of links | A link may answer a choice, and may then lead to a colleague's address. [Rival formats](bugs/rival_formats_are_unmarked.md) are settled so, and every storm failed without it. | Another engineer agreed that the old test was wrong, but found that the first change let one choice excuse any number of links. As they asked, each is now set against one choice, and a doctored record shows it. |
 | The audit's *exhibits* | Someone whose [readmission is stranded](bugs/readmission_lost_with_its_authors_disk.md) must be able to fetch, where they must not, since serving [goes by the access roster](../docs/PROTOCOL.md#permissions-never-wait). | Another engineer agreed that the old test was wrong and that nothing had leaked, but found that the first change took the peers' word for it. As they asked, the record must now have the lost grant or contest, and a doctored record shows it. |
 
-A third engineer found both changes still a little looser than the tests that they replaced, so they were made again. A fourth has read these beside the checker of `5d596bdb`, and ran no test. Their three remedies were applied, and a fifth engineer read those. **No doctored record shows any of the three.**
+A third engineer found both changes still a little looser than the tests that they replaced, so they were made again. A fourth has read these beside the checker of `5d596bdb`, and ran no test. Their three remedies were applied, and a fifth engineer read those. The gaps that this table still shows are [closed below](#the-last-gaps), where each remedy has a doctored record.
 
 | The test | What changed | As strict? |
 |---|---|---|
@@ -166,8 +166,8 @@ A third engineer found both changes still a little looser than the tests that th
 |---|---|---|
 | `a_newcomer_behind_a_thousand_made_up_keys_is_heard_within_ten_seconds` | It drove the queue alone, where her key has nothing to show, so no fix could pass it. It now runs real peers and a real hub, in `hub_abuse.rs`, with as many keys and the same ten seconds. | Yes, says another engineer. The flood is as large and goes on, and the ten seconds now include the handshake and her grant. |
 | The tests in `network/introductions.rs` and `discovery/introduction.rs` | Their helpers follow the division into parts. The cases are the same, with one of 193 grants added. | Yes, says the same engineer. No assertion was dropped. |
-| `a_running_peer_follows_a_hub_that_has_moved_to_another_address` | It demanded [a wrong answer](bugs/left_at_a_hub_that_a_member_does_not_know.md): that all was left for two members who could not know the new address. They now join with a fresh ticket first, and Ann makes one more edit. Its assertions and limit stay. | **Nearly,** by another engineer's reading. The old test was wrong, and the timed edit is judged as before. But Ann now also writes before the first wait, so it no longer shows that the change of hubs alone takes her to the new address. The remedy is to wait, before the tickets, until her status names those who do not know the hub. It now does, and until the hub at the new address has had a request, since her status may rest on a visit to the old one. The remedy is not yet checked. |
-| `a_copy_is_not_said_to_be_left_at_a_hub_that_was_listed_after_the_link_was_made`, `a_link_still_works_once_its_hub_has_been_replaced` | The first is an ordinary test. Each also asserts what `approve` says. | Not yet checked |
+| `a_running_peer_follows_a_hub_that_has_moved_to_another_address` | It demanded [a wrong answer](bugs/left_at_a_hub_that_a_member_does_not_know.md): that all was left for two members who could not know the new address. They now join with a fresh ticket first, and Ann makes one more edit. Its assertions and limit stay. | **Nearly,** by another engineer's reading. The old test was wrong, and the timed edit is judged as before. But Ann now also writes before the first wait, so it no longer shows that the change of hubs alone takes her to the new address. The remedy is to wait, before the tickets, until her status names those who do not know the hub. It now does, and until the hub at the new address has had a request, since her status may rest on a visit to the old one. With that it is as strict, by a third engineer's reading: the hub's count starts afresh, and nobody but Ann is running. |
+| `a_copy_is_not_said_to_be_left_at_a_hub_that_was_listed_after_the_link_was_made`, `a_link_still_works_once_its_hub_has_been_replaced` | The first is an ordinary test. Each also asserts what `approve` says. | Stricter, by another engineer's reading. Every step and assertion stays. |
 | `work_is_not_said_to_be_left_at_a_hub_of_which_a_member_cannot_have_heard` | It is an ordinary test, which also asserts who is named, and that a fresh ticket ends that | Yes, and stricter, by another engineer's reading. The story is the same, and `shortfall` still asserts that the work is not counted as left. |
 
 ## The tests of marks, after `f388a7ea`
@@ -182,7 +182,7 @@ A third engineer found both changes still a little looser than the tests that th
 | `cutting_a_marked_sentence_within_a_disputed_phrase…` | It [passed without its fix](bugs/cut_phrase_loses_half_its_mark.md). Nobody now deletes, it cuts at four places, and it checks both figures. | Yes, and stricter, by another engineer's reading. The old cut is the first of the four. The form in which both delete is no longer played. |
 | `a_clause_has_still_moved_among_more_text_than_a_save_searches` | The case that was expected to fail must now hold. One of two million characters is expected to fail in its place. | Stricter, by another engineer's reading. Either smaller case would fail with other words than those expected, and so fail the test. |
 | The simulator's `cut_off.rs`, `withholding.rs` and `losses.rs` | [What is excused](simulation.md#what-is-excused) goes by the simulator's records, and trustees must appoint an admin. Seed 17,279 moved to a test that also forbids withholding. | Another engineer read them. **Stricter, but for one thing:** a laptop that withholds owes only what survived all its lost blocks, even one that was mended long ago. The test of 17,279 asserted nothing about withholding before. |
-| The simulator's `appoint_admin`, and `trustees_who_are_all_removed_appoint_an_admin` | Trustees take up to four turns, name drops and repeat a lost charter as their alerts offer, and from the second turn get a bundle if they have only word of the motion. Removed trustees [are no longer excused](bugs/removed_trustees_vote_in_vain.md). The seeds and the assertion stay. | **Stricter in who must succeed, and looser in how,** by another engineer's reading. The old trustees were wrong to ignore steps that their alerts offered. But trustees who are members had to succeed with one vote each and no bundle, and now have the further turns and the bundle too, on day 3,857 as on any other. The bundle is a colleague's whole copy, and the simulator works out the need itself and reads no alert. Day 40,804 passes only with it. The remedy is to fail a day on which a quorum of members needs a second turn. |
+| The simulator's `appoint_admin`, and `trustees_who_are_all_removed_appoint_an_admin` | Trustees take up to four turns, name drops and repeat a lost charter as their alerts offer, and from the second turn get a bundle if they have only word of the motion. Removed trustees [are no longer excused](bugs/removed_trustees_vote_in_vain.md). The seeds and the assertion stay. | **Stricter in who must succeed, and looser in how,** by another engineer's reading. The old trustees were wrong to ignore steps that their alerts offered. But trustees who are members had to succeed with one vote each and no bundle, and now have the further turns and the bundle too, on day 3,857 as on any other. The bundle is a colleague's whole copy, and the simulator works out the need itself and reads no alert. Day 40,804 passes only with it. The remedy, [since applied](#the-last-gaps), is to fail a day on which a quorum of members needs a second turn. |
 | `different_junk_for_every_peer_at_once_delays_a_revocation_by_under_ten_seconds` | It required the admin to end with over 128 MiB, which she reached only by [being sent what she had excluded](bugs/floods_delay_agreement_on_a_removal.md). It now requires less. A second test removes once she holds that much, and keeps every old assertion. | Yes, by another engineer's reading. The old bound was no promise, and only showed that the junk was large. The first test keeps the old timing, three round trips and ten seconds, and the second shows that the same attack is that large. The second alone would be easier, since the junk has spread before the removal. |
 | `stops/crowd_jams_its_hubs_line` | It no longer passes `--favour-hubs`, which makes it harder | Yes, by the same reading. It is expected to fail, and can now also fail for want of processors, so a failure says less about the hub's line. |
 | The fleet's gauge | It counts only the processors on which the fleet may run | Yes. Only figures and plots use it, and no verdict does. Earlier figures of a fleet on some of a machine's cores cannot be compared with it. |
@@ -201,20 +201,34 @@ An engineer who wrote none of them searched the changes up to `09701855` for any
 | `dead_ends.rs`, `removed_trustees.rs`, `turns.rs`, `lost_disk.rs`, `lobby.rs`, the outline's tests, the lab's homes and the editor's `holdSaves` | They share a helper, or follow a changed function | Yes, with the same values |
 | `a_removed_admins_made_up_guest_is_not_shown_who_has_lost_a_seat` | It has the notices found, as [only a peer that is online does](bugs/every_request_reads_the_whole_ledger.md), and makes its assertion again after a grant | The reviewer asked for the first change. The second only adds. |
 | The *bad-wraps* part of `scripts/small/mailbox.jsonl` | The saboteur no longer visits the hub before he turns. His first visit [now posts a report](bugs/left_at_a_hub_that_a_member_does_not_know.md), with a sound key, which left him no new key to spoil: the fault never happened, and the script said so. Both checks and their limits stay. | Yes, by another engineer's reading. The first check proves that the fault occurs. |
-| `two_homes_reach_each_other_only_once_both_have_sent` | The server sees the second home at another port. Binding one port twice failed once with "address in use", probably while another test's child still held it. Every assertion stays. | Not yet checked |
+| `two_homes_reach_each_other_only_once_both_have_sent` | The server sees the second home at another port. Binding one port twice failed once with "address in use", probably while another test's child still held it. Every assertion stays. | Yes, by another engineer's reading. These routers keep a port whatever the destination, so the server sees the same address at either. Neither home has yet sent to the other, so the first datagram must still be dropped. |
 
 ## When appointments came to link a backlog again
 
-These follow [that fix](bugs/new_admin_reaches_back_to_a_backlog.md).
+The first six follow [that fix](bugs/new_admin_reaches_back_to_a_backlog.md). An engineer who wrote none of these read them all, and searched the changes from `2d1dc830` to `7212e23c` for any that were left out. No test was deleted, no limit lengthened and no seed dropped.
 
 | The test | What changed | As strict? |
 |---|---|---|
-| `a_backlog_is_left_out_of_every_permission_operation` | It is `…of_all_but_the_grant_of_an_admin` again, with its earlier expectation | Not yet checked |
-| `link_backlog` in the tests of the sync crate and of the command line, and the simulator's `worlds.rs` | The grant that ties the backlog in is to a reader. A removal would now be signed beside an appointment, and those tests would pass untested. | Not yet checked |
-| `nobody_is_stranded_by_a_lost_readmission` | An editor's readmission must arrive without the backlog, as an admin's had to. An admin's must now be lost whole, and still strand nobody. | Not yet checked |
-| `a_vote_is_not_stranded_with_the_readmission_that_follows_it` | It readmits an editor, since an admin's grant no longer goes ahead | Not yet checked |
-| `whoever_left_a_backlog_out_of_an_appointment_can_undo_its_exclusion` | It chooses the appointment's links by hand, as an earlier version signed them | Not yet checked |
-| `a_new_admin_cannot_reach_back_to_long_work…` | It required a caution when offline. It now requires the text to stay then too. | Not yet checked |
-| `nobody_is_stranded_by_word_that_only_a_removed_person_passes_on` and `a_trustee_is_not_asked_to_back_two_charters_by_turns` | They are no longer expected to fail. Their steps and assertions are the same. | Not yet checked |
-| `a_replacement_is_marked_though_its_author_has_just_retyped_a_like_clause` | It was expected to fail, and sought the replacement among the wordings on offer. Those are only the other wordings, so it failed even with no like clause. It now requires a collision at the replacement whose wording removes just that, and no mark on the retyped clause. It adds that control, and a like clause that is new. | Not yet checked |
-| `a_colleague_can_fetch_a_file_in_the_old_dossier…` and `an_old_summary_that_is_put_back…` | The first is no longer expected to fail. The second shares its steps with a new test. Both keep every step and assertion. | Not yet checked |
+| `a_backlog_is_left_out_of_every_permission_operation` | It is `…of_all_but_the_grant_of_an_admin` again, with its earlier expectation | Yes. The three other steps are judged as before. The old expectation of the fourth was the bug itself, and the opposite is now required. |
+| `link_backlog` in the tests of the sync crate and of the command line, and the simulator's `worlds.rs` | The grant that ties the backlog in is to a reader. A removal would now be signed beside an appointment, and those tests would pass untested. | Yes. A reader's grant links the same work, and the removal still follows it. |
+| `nobody_is_stranded_by_a_lost_readmission` | An editor's readmission must arrive without the backlog, as an admin's had to. An admin's must now be lost whole, and still strand nobody. | **As strict about stranding, but it asks less for an admin,** whose readmission had to survive the disk. It could do so only by leaving the backlog out, which was the bug, so this cannot be put back. It is that fix's recorded cost. |
+| `a_vote_is_not_stranded_with_the_readmission_that_follows_it` | It readmits an editor, since an admin's grant no longer goes ahead | **No.** It dropped the very case for which it was written, and that case still passes. The checker put it back beside the editor's, and Bob may now hold no notice at any moment, where only the last was judged. That remedy is not yet checked. |
+| `whoever_left_a_backlog_out_of_an_appointment_can_undo_its_exclusion` | It chooses the appointment's links by hand, as an earlier version signed them | Yes. It reaches the same state, and every assertion stays. |
+| `a_new_admin_cannot_reach_back_to_long_work…` | It required a caution when offline. It now requires the text to stay then too. | Stricter. The caution is gone with the risk that it named. |
+| `nobody_is_stranded_by_word_that_only_a_removed_person_passes_on` and `a_trustee_is_not_asked_to_back_two_charters_by_turns` | They are no longer expected to fail. Their steps and assertions are the same. | Stricter |
+| `a_replacement_is_marked_though_its_author_has_just_retyped_a_like_clause` | It was expected to fail, and sought the replacement among the wordings on offer. Those are only the other wordings, so it failed even with no like clause. It now requires a collision at the replacement whose wording removes just that, and no mark on the retyped clause. It adds that control, and a like clause that is new. | Stricter. The old test was wrong, since a collision does not list the wording that shows. The old story is the first of the three. |
+| `a_colleague_can_fetch_a_file_in_the_old_dossier…` and `an_old_summary_that_is_put_back…` | The first is no longer expected to fail. The second shares its steps with a new test. Both keep every step and assertion. | Stricter, and the same |
+| `an_admin_who_was_appointed_offline…`, `nor_does_a_trickle_hold_up_a_longer_bulk_that_fits_the_line`, `a_clause_that_is_cut_long_after_it_was_rewritten…` and `a_clause_has_still_moved_among_more_text…` | They are no longer expected to fail, and had not been listed | Stricter, with the same steps and bounds |
+| The test of when a former hub expires, the helpers of `bounds.rs` and `invitations.rs`, and `stops/overloaded_peers_miss_ten_seconds` | A constant moved, helpers are shared, and a description changed | Yes, with the same values |
+
+## The last gaps
+
+These close what the tables above found to be looser than the tests that were replaced. No seed, limit or workload changed. An engineer who wrote none of them read each beside the test that it replaces.
+
+| The test | What changed | As strict? |
+|---|---|---|
+| The audit's *convergence* | Withholding is not excused if any member's access roster is without the person barred, since the removal then stands by its notice. An unanswered removal is not taken for lost if an operation that fulfils it is held, answered no other request, and was not listed before. Doctored records show both, a bar of someone who is out, and that *told*, *blameless* and *collisions* judge the first calm. | Stricter: both conditions only narrow the excuse. An unanswered contest is taken to have arrived if any later revocation by its author answered no request, which could refuse a right answer, but has not. |
+| The audit's *exhibits* | The lost grant or contest is put back, and the model must then make the asker a member (`readmissions.rs`). A contest, and a grant that nobody listed, are written afresh as if their author had seen all that anyone had heard of. Doctored records show operations that would have lost, a grant that fell for another reason, a later revocation, and a chain of two authors. In the older doctored record the lost grant is now a founder's, where it could be an editor's. | Stricter in each case that was found loose, and every member's alert is still required. It newly excuses only someone whom the model seats once the loss is put back. It cannot tell which notices survived, so it tries each loss alone and all together. |
+| The audit's *authentic* | It refused a right answer, in one storm of 57 (seed 31028). A contest that is repeated word for word is the same revocation, so the first new operation is the vote for it. That vote is now accepted if it directly follows its signer's own revocation, which answered no other kind of request. A doctored record shows each condition. | Yes. The old test was wrong by reading, though that storm's record was not seen again. It took any revocation as the answer to a contest, so a vote for one's own excuses no more. |
+| The audit's hubs | [Their ports](bugs/audit_hub_lost_its_port.md) are below those that the system hands out, and one that would not start is backed up all the same. | Yes. The faults are the same, and a hub that will not start is still a breach. |
+| The simulator's `appoint_admin` | A day fails if the honest trustees who are members are a quorum, and there is still no admin after one turn each. | Stricter, and it is the remedy that was asked for. In that one turn a trustee may still name drops or repeat a lost charter, as the alert offers. |

@@ -316,3 +316,23 @@ The wait is not new, but has grown, probably since [`follow` asks every connecte
 In six on `f388a7ea` (14411 to 14416) it took 11 to 20 s.
 
 Storm 14205 was not judged. Its hub's port was in use when it restarted, and the recorder later failed for want of that hub's backup. Storm 14206 ended without two honest members, so it tested neither *convergence* nor four other promises. Each of the other four left one or two untested.
+
+## 2d1dc830, before the last fixes
+
+These ran on release programs while others compiled, at a load of 26 to 370 on 32 cores. No seed was run twice. Wherever the profiles' members agreed, they did so within 2.2 s.
+
+| Check | Seeds | Result |
+|---|---|---|
+| The thirteen profiles | 15001 to 15004 | **All 52 runs kept every promise.** |
+| Twenty further profiles | 15101, 15102 | **38 of 40 did.** In the two others [a lost removal keeps long work that nobody can supply](bugs/removal_lost_with_its_authors_disk.md). |
+| 49 profiles that combine faults | 15301 | **45 of 49 did.** Three breaches are known issues: the contest that shows text, the admin who removes herself, and the file that its holder has only in the new dossier. The fourth, of *in-sync*, is where two laptops share a key, and the judge cannot tell of which a `status` speaks. |
+| The audit's storms | 15201 to 15203, and 15204 to 15206 with hubs | **Five broke no promise, and one broke *convergence*,** as below. The members of the five agreed within 3.6 s. Together they tested all nineteen promises. |
+| Storms of CI's size | Eight from 15101 to 15112, of which four had hubs | **None broke a promise,** by [the stricter audit](changed-tests.md#the-last-gaps). |
+| 57 more of that size, by another engineer | Those that failed are 31014, 31028 and 32046 | **Three broke a promise.** One is the second bug below, and one was [the audit's own fault](changed-tests.md#the-last-gaps). In the third a removal was stranded when two disks were put back within a second. |
+
+| New bug | Its story, as read from the record | Breaks |
+|---|---|---|
+| [A short removal is stranded by a third person who is out](bugs/word_by_the_removed_outruns_its_operation.md) (15203) | An admin restarts, and removes someone before any member has connected. The first to connect is a removed trustee, who gets the notice. Her log is lost two seconds after she signed, and he passes the notice on. The members hold all that the removal links, and lack only the operation. | *convergence* |
+| Equal operations give one collision two ids (31014) | Four peers have the same 524 operations, with several forks of which one side is excluded. They mark the same place, but two give it another id, so its wordings differ. By reading, the price of weighing doubts counts branches, which depend on the order of arrival. | *collisions* |
+
+Load explains neither, since both states lasted to the end. It does explain one drill on debug programs, at a load of over 200, in which a single reading took up to 9 s and two members were first seen to agree after 14 s.
