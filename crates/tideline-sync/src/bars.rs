@@ -39,9 +39,13 @@ impl Bars {
         self.lists(who) || !(self.is_empty() || self.members.contains(&who))
     }
 
-    /// The people whose removal is waited for on the laptop of `me`, and has yet to come back.
+    /// The people whose removal is waited for on the laptop of `me`, and has yet to come back. While `me`
+    /// is out anyway, that removal is not waited for: nothing here can be kept from its own user.
     pub fn missing(&self, permissions: Permissions, me: Key) -> impl Iterator<Item = Key> {
-        let is_missing = move |&(&who, ids): &_| !self.is_back(permissions, me, who, ids);
+        let am_out = matches!(permissions.roster.standing(me), Some(Standing::Removed(_)));
+        let is_missing = move |&(&who, ids): &_| {
+            !(who == me && am_out || self.is_back(permissions, me, who, ids))
+        };
         self.awaited.iter().filter(is_missing).map(|(&who, _)| who)
     }
 

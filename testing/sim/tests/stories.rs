@@ -115,3 +115,8 @@ fn a_removed_laptop_that_bars_every_member_hands_over_its_work_once_the_loss_is_
 fn trustees_repeat_a_lost_charter_that_had_restored_an_admin() -> Result<()> {
     run_day(20_390, Day::OfCharters).map(drop)
 }
+
+#[test]
+fn someone_who_is_out_withholds_nothing_for_a_lost_vote_on_her_own_removal() -> Result<()> {
+    run_day(28_209, Day::OfCharters).map(drop)
+}
