@@ -336,3 +336,13 @@ These ran on release programs while others compiled, at a load of 26 to 370 on 3
 | Equal operations give one collision two ids (31014) | Four peers have the same 524 operations, with several forks of which one side is excluded. They mark the same place, but two give it another id, so its wordings differ. By reading, the price of weighing doubts counts branches, which depend on the order of arrival. | *collisions* |
 
 Load explains neither, since both states lasted to the end. It does explain one drill on debug programs, at a load of over 200, in which a single reading took up to 9 s and two members were first seen to agree after 14 s.
+
+### The stricter audit, checked
+
+An engineer who wrote none of it ran these on the programs of `560c185c`, at a load of 40 to 140 on 32 cores.
+
+| Check | Result |
+|---|---|
+| The audit's tests, and its drills and doctored records twice more | All passed. |
+| Storms of CI's size, 16401 to 16410, of which three had hubs | None broke a promise. Each left one or more untested. |
+| CI's 100,000 days of the simulator | **One failed,** day 28,209 with charters, as it did before the stricter check: [someone who was out withheld work](bugs/removed_owner_withholds_for_her_own_removal.md). After that fix, only about the first 4,000 seeds of each kind and that day were run again. |
