@@ -232,3 +232,4 @@ These close what the tables above found to be looser than the tests that were re
 | The audit's *authentic* | It refused a right answer, in one storm of 57 (seed 31028). A contest that is repeated word for word is the same revocation, so the first new operation is the vote for it. That vote is now accepted if it directly follows its signer's own revocation, which answered no other kind of request. A doctored record shows each condition. | Yes. The old test was wrong by reading, though that storm's record was not seen again. It took any revocation as the answer to a contest, so a vote for one's own excuses no more. |
 | The audit's hubs | [Their ports](bugs/audit_hub_lost_its_port.md) are below those that the system hands out, and one that would not start is backed up all the same. | Yes. The faults are the same, and a hub that will not start is still a breach. |
 | The simulator's `appoint_admin` | A day fails if the honest trustees who are members are a quorum, and there is still no admin after one turn each. | Stricter, and it is the remedy that was asked for. In that one turn a trustee may still name drops or repeat a lost charter, as the alert offers. |
+| `a_charter_that_unseats_other_trustees_is_not_offered…` | Its story is a function, which a new test shares. Both cases stay. | Not yet checked |

@@ -5,7 +5,7 @@ She left that at the old hub, and was told so. Ben stayed at the new one, and Cy
 
 **Cause.** The removal undid both edits on Ann's laptop alone. A hub whose listing was excluded was left at once. The old one was listed again by its first edit, which everyone was known to hold.
 
-**Fix.** The revocation that excludes a hub's setting stands in for that setting (`View::undoing_of_hub`). The excluded hub is used until every colleague holds the revocation, like one that is dropped.
+**Fix.** The revocation that excludes a hub's setting stands in for that setting (since [widened](removal_flips_the_hubs_by_another_way.md)). The excluded hub is used until every colleague holds the revocation, like one that is dropped.
 A member counts at the hub that has come back only once they are seen to hold it.
 
 **Cost.** A hub that a removed admin chose sees the members' addresses and sealed parcels until all have heard of the removal, or for 30 days, as it would if it were dropped by hand.

@@ -1,8 +1,8 @@
 //! Whether colleagues may have left a hub while this laptop was away.
 //!
 //! They stay at a hub that an admin has dropped only for as long as a parcel lasts. A laptop that has been
-//! away for longer, and has missed parcels, may have missed the drop. So it presumes that they still come
-//! only once one of them has posted since its return.
+//! away for longer, and has missed parcels, may have missed the drop. So it presumes that a colleague
+//! still comes only once they have posted since its return, or all who could have dropped the hub have.
 
 use tideline_core::{
     Malformed,
@@ -21,24 +21,27 @@ pub(crate) struct Absence {
 }
 
 impl Absence {
-    /// Whether nobody may come to this hub any more.
-    pub fn is_in_doubt(self) -> bool {
-        self.returned_after.is_some()
+    /// Whether a colleague whose latest parcel is this one may have left the hub.
+    pub fn doubts(self, latest: Serial) -> bool {
+        self.returned_after.is_some_and(|it| latest <= it)
     }
 
-    /// Notes that parcels are gone which this laptop has never read.
-    pub fn note_missed(&mut self, now_s: u32) {
+    /// Notes that parcels are gone which this laptop has never read. If it has never read the mailbox at
+    /// all, it cannot tell how long it was away, and doubts the hub if it `has_list_by_other_means`.
+    pub fn note_missed(&mut self, has_list_by_other_means: bool, now_s: u32) {
         let is_long = |at_s| now_s.saturating_sub(at_s) > limits::FORMER_HUB_S;
-        if self.is_in_doubt() || self.read_at_s.is_some_and(is_long) {
+        if self.returned_after.is_some() || self.read_at_s.map_or(has_list_by_other_means, is_long)
+        {
             self.returned_after = Some(Serial::MAX);
         }
     }
 
-    /// Notes that the mailbox has been read through the parcel `last`, and which was the latest from a colleague.
-    pub fn note_read(&mut self, last: Serial, last_from_colleague: Serial, now_s: u32) {
+    /// Notes that the mailbox has been read through the parcel `last`, and that the hub was still listed
+    /// as of the parcel `listed_at`.
+    pub fn note_read(&mut self, last: Serial, listed_at: Serial, now_s: u32) {
         self.read_at_s = Some(now_s);
         self.returned_after =
-            self.returned_after.map(|it| it.min(last)).filter(|&it| last_from_colleague <= it);
+            self.returned_after.map(|it| it.min(last)).filter(|&it| listed_at <= it);
     }
 
     pub fn encode(self, out: &mut Vec<u8>) {

@@ -201,7 +201,7 @@ impl Visit {
             mailbox.losses.note(now_s);
         }
         if std::mem::take(&mut self.has_missed) {
-            mailbox.absence.note_missed(now_s);
+            mailbox.note_missed(replica, now_s);
         }
         // A colleague may have brought word of a new member, whose parcels have gone by.
         if !matches!(self.phase, Phase::Taking { .. }) && mailbox.rewind(replica) {

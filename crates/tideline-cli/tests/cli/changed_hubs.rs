@@ -99,6 +99,55 @@ fn nor_when_his_removal_excludes_his_change_of_hubs() -> Result<()> {
     Ok(())
 }
 
+/// Ann removes Bob while the hub that Ben uses is silent, and her list of hubs changes with that.
+fn assert_removal_reaches_ben(
+    [ann, ben, bob]: [&Laptop; 3],
+    since: &str,
+    bens_hub: &HubProcess,
+) -> Result<()> {
+    ann.run(&format!("revoke d Bob --since {since} --yes"))?;
+    assert_ne!(ann.json("hubs d")?["hubs"], ben.json("hubs d")?["hubs"]);
+    bens_hub.pause()?;
+    assert!(ann.run("sync d")?.contains("may not get it"));
+    bens_hub.resume()?;
+    visit(&[ann, ben])?;
+    assert_eq!(ben.json("members d")?["removed"][&bob.key], "final");
+    Ok(())
+}
+
+#[test]
+fn nor_when_the_change_was_by_his_appointee_who_had_been_demoted_before() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [old, new] = two_hubs(&sandbox)?;
+    let [ann, ben, cy] = office(&sandbox, &old, ["editor", "admin"])?;
+    let bob = colleague(&sandbox, &ann, "Bob", "admin")?;
+    ann.run("grant d Cy --role editor --yes")?;
+    (0..2).try_for_each(|_| visit(&[&ann, &bob, &ben, &cy]))?;
+    let first = bob.field("edit d notes --at 0 --insert x", "op")?;
+    bob.run(&format!("grant d {} --role admin --yes", cy.key))?;
+    visit(&[&bob, &cy])?;
+    cy.run(&format!("hubs d --add {} --remove {}", new.address(), old.address()))?;
+    (0..4).try_for_each(|_| visit(&[&cy, &bob, &ben, &ann]))?;
+    assert_removal_reaches_ben([&ann, &ben, &bob], &first, &new)
+}
+
+#[test]
+fn nor_when_his_removal_revives_a_change_that_he_had_excluded() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [old, new] = two_hubs(&sandbox)?;
+    let [ann, ben, bob] = office(&sandbox, &old, ["editor", "admin"])?;
+    ann.run("name d Cy Bob --yes")?;
+    let dee = colleague(&sandbox, &ann, "Dee", "admin")?;
+    visit(&[&ann])?;
+    let first = dee.field("edit d notes --at 0 --insert x", "op")?;
+    dee.run(&format!("hubs d --add {} --remove {}", new.address(), old.address()))?;
+    (0..4).try_for_each(|_| visit(&[&dee, &bob, &ben, &ann]))?;
+    let since = bob.field("edit d notes --at 0 --insert y", "op")?;
+    bob.run(&format!("revoke d Dee --since {first} --yes"))?;
+    (0..4).try_for_each(|_| visit(&[&bob, &ben, &ann, &dee]))?;
+    assert_removal_reaches_ben([&ann, &ben, &bob], &since, &old)
+}
+
 #[test]
 fn nor_by_dropping_the_only_hub() -> Result<()> {
     let sandbox = Sandbox::new()?;

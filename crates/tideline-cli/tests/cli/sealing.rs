@@ -81,6 +81,20 @@ fn the_phrase_brings_a_key_back_on_a_new_laptop_which_then_fetches_its_dossier()
 }
 
 #[test]
+fn a_key_that_is_back_with_an_old_bundle_says_that_its_copy_may_be_old() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    colleague(&sandbox, &ann, "Dee", "editor")?;
+    ann.run("bundle write d nightly")?;
+    seal(&sandbox, &ann)?;
+    fs::remove_dir_all(ann.home())?;
+    ann.run("recover --phrase-file phrase")?;
+    ann.run("bundle read nightly")?;
+    assert!(ann.run("status d")?.contains("may be an old one"));
+    Ok(())
+}
+
+#[test]
 fn the_phrase_opens_its_own_home_and_replaces_nobody_elses_key() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let (ann, dee) = (founder(&sandbox)?, Laptop::new(&sandbox, "Dee")?);

@@ -1,6 +1,6 @@
 //! What a version says of hubs: which are listed, and by which edits a member comes to know that.
 
-use std::iter::successors;
+use std::{collections::BTreeSet, iter::once};
 
 use super::{View, catalogue::Subject};
 use crate::{Edit, Key, Op, Role, Setting, graph::Effect, rule::Entry};
@@ -45,25 +45,70 @@ impl<'a> View<'a> {
         all.map(|op| self.graph().author(op))
     }
 
-    /// The revocation that has excluded an admin's edit which set this hub to `is_listed`, if one has.
-    /// Until a member holds that revocation, they may go by the edit.
-    pub fn undoing_of_hub(&self, address: &str, is_listed: bool) -> Option<Op> {
+    /// If removals have changed whether this hub `is_listed`, by excluding an edit or by bringing one back:
+    /// the revocations, and the votes for them, that may have decided that. Until a member holds them all,
+    /// they may go by another list.
+    pub fn reversals_of_hub(&self, address: &str, is_listed: bool) -> Vec<Op> {
         let (graph, ledger) = (self.graph(), self.ledger());
-        let undone = Setting::Hub(address.into(), is_listed);
-        let is_undone = |&&op: &&Op| {
-            matches!(graph.piece(op).effect(), Effect::Edit(Edit::Set { setting, .. }) if *setting == undone)
+        let overruled = Setting::Hub(address.into(), !is_listed);
+        let is_excluded = |&op: &Op| {
+            matches!(graph.piece(op).effect(), Effect::Edit(Edit::Set { setting, .. }) if *setting == overruled)
                 && self.holds(op)
                 && !self.takes_effect(op)
         };
-        let edit = *self.dossier.catalogue.admin_settings.iter().rfind(is_undone)?;
-        // Its author may have fallen with whoever appointed them. Each step leads to an earlier grant.
-        let appointer = |&(who, before): &(Key, Entry)| {
-            let seat = ledger.seats_of(who).iter().find(|it| it.role == Role::Admin)?;
-            (seat.grant < before).then(|| (ledger.get(seat.grant).author, seat.grant))
+        let excluded = self.dossier.catalogue.admin_settings.iter().copied().filter(is_excluded);
+        let revived = self.setting_of_hub(address).filter(|&op| self.survives_a_revocation(op));
+        let authors = excluded.chain(revived).map(|op| graph.author(op));
+        // An edit falls with its author's appointment, and comes back with the fall of their remover.
+        let deciders = |who| {
+            let revocations = ledger.revocations_of(who).iter().copied();
+            self.appointments_of(who).chain(revocations).map(|it| ledger.get(it).author)
         };
-        successors(Some((graph.author(edit), Entry(u32::MAX))), appointer).find_map(|(who, _)| {
-            let latest = ledger.revocations_of(who).iter().rfind(|&&it| self.roster().stands(it));
-            latest.map(|&it| graph.op_of(it))
-        })
+        let concerned = closure(authors, deciders);
+        let revocations = concerned.iter().flat_map(|&who| ledger.revocations_of(who));
+        let with_votes = revocations.flat_map(|it| once(it).chain(ledger.endorsements_of(*it)));
+        with_votes.map(|&it| graph.op_of(it)).collect()
     }
+
+    /// Whether a revocation that does not stand could have excluded this edit, or an appointment behind it.
+    fn survives_a_revocation(&self, edit: Op) -> bool {
+        let (graph, ledger) = (self.graph(), self.ledger());
+        let fallen = |who| {
+            ledger.revocations_of(who).iter().copied().filter(|&it| !self.roster().stands(it))
+        };
+        let author = graph.author(edit);
+        let appointers = |who| self.appointments_of(who).map(|it| ledger.get(it).author);
+        let is_disputed = |grant: Entry| {
+            fallen(ledger.get(grant).author).any(|it| !ledger.keep_reaches(it, grant))
+        };
+        let is_unkept = |revocation| match graph.piece(graph.op_of(revocation)).effect() {
+            Effect::Permission { kept_edits, .. } => {
+                !graph.cut_of(kept_edits.iter().copied()).contains(graph, edit)
+            }
+            _ => false,
+        };
+        let mut behind = closure(once(author), appointers).into_iter();
+        fallen(author).any(is_unkept)
+            || behind.any(|who| self.appointments_of(who).any(is_disputed))
+    }
+
+    /// The grants that have made someone an admin. A founder's seat has none.
+    fn appointments_of(&self, who: Key) -> impl Iterator<Item = Entry> {
+        let seats = self.ledger().seats_of(who).iter().filter(|it| it.role == Role::Admin);
+        seats.map(|it| it.grant).filter(|&it| self.ledger().is_grant(it))
+    }
+}
+
+/// These people, and everyone to whom `next` leads from them.
+fn closure<I: Iterator<Item = Key>>(
+    first: impl Iterator<Item = Key>,
+    next: impl Fn(Key) -> I,
+) -> BTreeSet<Key> {
+    let (mut found, mut waiting) = (BTreeSet::new(), Vec::from_iter(first));
+    while let Some(who) = waiting.pop() {
+        if found.insert(who) {
+            waiting.extend(next(who));
+        }
+    }
+    found
 }

@@ -3,7 +3,7 @@
 //! A member who was away knows only the old list. If everyone left a dropped hub at once, she would never
 //! hear of the change, and a removal that she left there would reach nobody. So a laptop that has used a
 //! hub goes on until every colleague is known to hold the drop and the new list, or for as long as a parcel lasts.
-//! So too if a removal excludes the edit that listed the hub, since those who lack the removal still meet there.
+//! So too if a removal takes the hub off the list, since those who lack the removal still meet there.
 
 use tideline_core::{
     Malformed, Op, View,
@@ -64,9 +64,9 @@ impl HubsInUse {
                 return true;
             }
             hub.dropped_at_s.get_or_insert(now_s);
-            let ends = [view.setting_of_hub(&hub.address), view.undoing_of_hub(&hub.address, true)];
-            let is_awaited =
-                ends.into_iter().flatten().any(|op| !(is_shared(op) && is_list_shared));
+            let reversals = view.reversals_of_hub(&hub.address, false);
+            let mut ends = view.setting_of_hub(&hub.address).into_iter().chain(reversals);
+            let is_awaited = ends.any(|op| !(is_shared(op) && is_list_shared));
             is_awaited && !hub.is_expired(now_s)
         });
         // Those that the most senior admins listed are kept, and of those the oldest, so that an admin

@@ -18,7 +18,7 @@ use crate::limits;
 /// The edits that tell of one hub.
 #[derive(Clone, Copy)]
 pub(super) struct Listing {
-    /// The edit that lists it, or the revocation that has brought it back by excluding its drop.
+    /// The edit that lists it, or the latest of the revocations and votes that have brought it back.
     pub listed_by: Op,
     dropped_by: Option<Op>,
 }
@@ -27,8 +27,8 @@ impl Listing {
     /// That of a hub which a dossier lists, or has dropped.
     pub fn of(view: &View, hub: &Hub) -> Option<Self> {
         if let Some(address) = view.hubs().find(|it| it.parse().is_ok_and(|it: Hub| it == *hub)) {
-            let listed_by =
-                view.setting_of_hub(address).max(view.undoing_of_hub(address, false))?;
+            let reversals = view.reversals_of_hub(address, true);
+            let listed_by = reversals.into_iter().chain(view.setting_of_hub(address)).max()?;
             return Some(Self { listed_by, dropped_by: None });
         }
         let address = hub.to_string();

@@ -260,6 +260,10 @@ impl OpenDossier {
 
     /// Declares the first copy complete, because a whole bundle has been imported.
     pub fn complete(&mut self) {
+        // A bundle of any age can be read, so it is an old copy to whoever has lost a newer one.
+        if !self.is_complete() && self.has_lost_a_disk() {
+            self.replica.note_restored(self.peer.now());
+        }
         self.replica.complete();
         self.publish();
     }
@@ -452,8 +456,7 @@ impl OpenDossier {
                 tideline_sync::Event::Completed => {
                     self.damage_records.outdate_inventory();
                     (is_outdated, is_inventory_due) = (true, true);
-                    // A key that has been used before has lost a disk, and perhaps votes with it.
-                    if self.has_signed_before() || self.peer.home().is_recovered() {
+                    if self.has_lost_a_disk() {
                         self.replica.note_forgotten_votes();
                     }
                     if let Err(error) = self.forget_incompleteness() {
@@ -576,9 +579,11 @@ impl OpenDossier {
         }
     }
 
-    fn has_signed_before(&self) -> bool {
+    /// Whether the key that is getting a first copy has had another home, and may have signed more there.
+    fn has_lost_a_disk(&self) -> bool {
         let (graph, me) = (self.dossier().graph(), self.peer.key());
-        [Log::Edits, Log::Permissions].iter().any(|&log| !graph.branches_of(me, log).is_empty())
+        let is_begun = |&log: &Log| !graph.branches_of(me, log).is_empty();
+        [Log::Edits, Log::Permissions].iter().any(is_begun) || self.peer.home().is_recovered()
     }
 
     /// Loads the work that is set aside, and begins the sync afresh with a member who has lost it.

@@ -133,36 +133,47 @@ fn a_removed_trustee_is_told_that_the_last_admin_has_gone_and_appoints_one() -> 
     Ok(())
 }
 
-/// The three trustees are editors now. Ann moves to appoint Dee, and Ben backs that by a charter.
+/// The three trustees are editors now. Ann moves to appoint Dee, and Ben backs that by a charter with
+/// these terms. Says whether Cat is offered his charter, where otherwise she is offered the grant.
+fn is_charter_offered(trustees: &[&str], quorum: u32) -> Result<bool> {
+    let mut office = board()?;
+    office.grant("ann", "eve", Role::Admin)?;
+    let mut dossier = office.copy("ann");
+    // Eve is junior, so all three can contest this, but none does.
+    for who in TRUSTEES {
+        let demotion = dossier.now().plan_grant(key("eve"), key(who), Role::Editor)?;
+        sign(&mut dossier, "eve", demotion)?;
+    }
+    let departure = dossier.now().plan_removal(key("eve"), key("eve"), None)?;
+    sign(&mut dossier, "eve", departure)?;
+    let appointment = dossier.now().plan_grant(key("ann"), key("dee"), Role::Admin)?;
+    let grant = sign(&mut dossier, "ann", appointment)?;
+    sign(&mut dossier, "ann", vec![Deed::Endorse(grant)].into())?;
+    let charter = Deed::Charter {
+        follows: Op(0),
+        trustees: trustees.iter().map(|it| key(it)).collect(),
+        quorum,
+        upholds: vec![grant],
+        drops: Vec::new(),
+    };
+    let charter = sign(&mut dossier, "ben", Act { deeds: vec![charter], endorses: true })?;
+    let leading = dossier.permissions().leading_appointment().context("there is an admin")?;
+    let offered = dossier.graph().op_of(dossier.now().motion_to_offer(key("cat"), leading));
+    assert!([charter, grant].contains(&offered));
+    Ok(offered == charter)
+}
+
 #[test]
 fn a_charter_that_unseats_other_trustees_is_not_offered_as_the_vote_for_an_appointment()
 -> Result<()> {
-    for trustees in [&TRUSTEES[..], &["ben"]] {
-        let mut office = board()?;
-        office.grant("ann", "eve", Role::Admin)?;
-        let mut dossier = office.copy("ann");
-        // Eve is junior, so all three can contest this, but none does.
-        for who in TRUSTEES {
-            let demotion = dossier.now().plan_grant(key("eve"), key(who), Role::Editor)?;
-            sign(&mut dossier, "eve", demotion)?;
-        }
-        let departure = dossier.now().plan_removal(key("eve"), key("eve"), None)?;
-        sign(&mut dossier, "eve", departure)?;
-        let appointment = dossier.now().plan_grant(key("ann"), key("dee"), Role::Admin)?;
-        let grant = sign(&mut dossier, "ann", appointment)?;
-        sign(&mut dossier, "ann", vec![Deed::Endorse(grant)].into())?;
-        let charter = Deed::Charter {
-            follows: Op(0),
-            trustees: trustees.iter().map(|it| key(it)).collect(),
-            quorum: trustees.len() as u32 / 2 + 1,
-            upholds: vec![grant],
-            drops: Vec::new(),
-        };
-        let charter = sign(&mut dossier, "ben", Act { deeds: vec![charter], endorses: true })?;
-        let leading = dossier.permissions().leading_appointment().context("there is an admin")?;
-        let offered = dossier.graph().op_of(dossier.now().motion_to_offer(key("cat"), leading));
-        assert_eq!(offered, if trustees == TRUSTEES { charter } else { grant });
-    }
+    assert!(is_charter_offered(&TRUSTEES, 2)?);
+    assert!(!is_charter_offered(&["ben"], 1)?);
+    Ok(())
+}
+
+#[test]
+fn nor_is_one_that_gives_each_trustee_a_veto() -> Result<()> {
+    assert!(!is_charter_offered(&TRUSTEES, 3)?);
     Ok(())
 }
 

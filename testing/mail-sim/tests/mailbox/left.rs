@@ -1,7 +1,7 @@
 //! "Left at the hub" means that every member can collect it now.
 
 use anyhow::{Context, Result, ensure};
-use tideline_core::Role;
+use tideline_core::{Role, Setting};
 use tideline_hub::Store;
 use tideline_mail_sim::{DAY_S, Office, Sabotage, departure, key};
 use tideline_mailbox::{
@@ -51,6 +51,44 @@ fn someone_who_has_been_away_for_over_a_month_is_not_told_so_until_a_colleague_c
     assert_eq!(unreached(&office, "ann"), [(key("ben"), Shortfall::Deserted)]);
     office.visits(&["ben", "ann"])?;
     assert!(office.says_all_is_left("ann"));
+    Ok(())
+}
+
+#[test]
+fn a_colleague_who_has_been_away_as_long_shows_nothing_about_the_others() -> Result<()> {
+    let mut office = Office::of_editors(&["ben", "dee"])?;
+    office.visits(&["ann", "ben", "dee"])?;
+    office.write("ann", "Missed. ")?;
+    office.visits(&["ann"])?;
+    days_pass(&mut office, 32);
+    for name in ["ben", "dee"] {
+        office.write(name, "Back. ")?;
+        office.visits(&[name])?;
+    }
+    office.visits(&["ben"])?;
+    assert_eq!(unreached(&office, "ben"), [(key("ann"), Shortfall::Deserted)]);
+    office.visits(&["ann", "ben", "dee", "ann", "ben"])?;
+    assert!(office.says_all_is_left("ben"));
+    Ok(())
+}
+
+#[test]
+fn nor_is_a_copy_that_came_by_hand_and_first_reads_the_mailbox_after_parcels_have_expired()
+-> Result<()> {
+    let mut office = Office::of_editors(&[])?;
+    let ann = &mut office.person("ann")?.laptop;
+    let listing = ann.dossier().now().set(Setting::Hub("https://hub.example.org".into(), true));
+    ann.sign(0, |author| author.edit(&listing))?;
+    office.invite("ann", "ben", Role::Editor)?;
+    office.visits(&["ann"])?;
+    office.hand_over("ann", "ben")?;
+    office.person("ben")?.laptop.replica.complete();
+    days_pass(&mut office, 32);
+    office.write("ben", "Back. ")?;
+    office.visits(&["ben", "ben"])?;
+    assert_eq!(unreached(&office, "ben"), [(key("ann"), Shortfall::Deserted)]);
+    office.visits(&["ann", "ben"])?;
+    assert!(office.says_all_is_left("ben"));
     Ok(())
 }
 

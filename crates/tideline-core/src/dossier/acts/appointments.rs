@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::terms::Terms;
+use super::terms::{Terms, majority_of};
 use crate::{Key, Permissions, Role, View, rule::Entry};
 
 impl Permissions<'_> {
@@ -65,7 +65,7 @@ impl Permissions<'_> {
 impl View<'_> {
     /// The vote to offer `by` for an appointment. Any trustee can write a charter that upholds it, so that
     /// is offered only if it does nothing else. It must make nobody a trustee but the person appointed,
-    /// leave out none who is a member, and need no fewer votes than that leaves.
+    /// leave out none who is a member, and change the quorum no more than that requires.
     pub fn motion_to_offer(&self, by: Key, grant: Entry) -> Entry {
         let (permissions, ledger) = (self.permissions(), self.ledger());
         let motion = permissions.motion_to_carry(grant);
@@ -83,9 +83,10 @@ impl View<'_> {
         let [mut present, proposed] =
             [in_force, motion].map(|it| Terms::like(ledger, it, in_force));
         present.keep_members(permissions.roster);
+        let most_votes = present.quorum.max(majority_of(proposed.trustees.len()));
         let is_plain = proposed.trustees.iter().all(may_be_trustee)
             && proposed.trustees.is_superset(&present.trustees)
-            && proposed.quorum >= present.quorum
+            && (present.quorum..=most_votes).contains(&proposed.quorum)
             && self.does_no_more(motion, &[grant].into(), &BTreeSet::new());
         if is_plain { motion } else { grant }
     }

@@ -1,0 +1,13 @@
+# Work was still said to be left at a hub that everyone else had left
+
+**How it showed.** A tester who attacked [left_at_a_hub_that_everyone_has_left](left_at_a_hub_that_everyone_has_left.md) had two people come back after 65 days. Once the second had posted at the old hub, the first was told that his work was left.
+So was someone whose copy had come by bundle, at his first visit.
+
+**Cause.** Any colleague's post ended the doubt about all of them. A laptop that had never read the mailbox had no doubt at all.
+
+**Fix.** A post speaks only for its poster. The doubt about the rest ends once every other admin has posted, since one who had dropped the hub would say so there.
+A copy that is whole before it first reads a mailbox doubts that hub too, if the mailbox is empty or has lost parcels, and others chose the hubs (`absence.rs`).
+
+**Cost.** The warning is needless more often. While an admin stays away, it names each colleague who has not posted since, and someone who has just joined directly may get it.
+
+**Test.** `left::a_colleague_who_has_been_away_as_long_shows_nothing_about_the_others`, and the test after it.
