@@ -10,4 +10,4 @@
 
 **Test.** `a_home_whose_editor_was_only_ever_at_any_free_port_starts_without_one`. The same steps failed by hand before the fix.
 
-**Attack.** Homes of this build and of three earlier ones were started in turn at port 0, at a fixed port and with none, with a browser let in each time. All start, but for one that `5d596bdb` or `f388a7ea` served only at port 0. It cannot be told from one whose record is lost, so it asks for `--api`, and opens with that.
+**Attack.** Homes of this build and of three earlier ones were started in turn at port 0, at a fixed port and with none, with a browser let in each time. All start, but for one that `5d596bdb` or `f388a7ea` served only at port 0. That is [fixed too](earlier_home_at_any_port_refuses_to_start.md).

@@ -98,7 +98,7 @@ pub use permissions::{
 };
 pub use problem::{Kind, Problem};
 pub use reachability::{HubStatus, Isolation, IsolationCause};
-pub use reentry::has_let_a_browser_in;
+pub use reentry::BrowserVisits;
 pub use sealing::{RecoveryPhrase, Seal, check_passphrase};
 pub use server::{Server, description, router};
 pub use service::{Service, Signed, spell};

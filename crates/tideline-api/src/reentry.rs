@@ -25,6 +25,8 @@ use crate::{
 };
 
 const KEY_RECORD: &str = "browser-secret";
+/// Says that a browser was let in by a release which records the editor's address, whatever that is.
+const VISIT_RECORD: &str = "browser-visited";
 
 /// What a browser is given when it is let in.
 #[derive(Serialize, ToSchema)]
@@ -62,15 +64,35 @@ impl Pass {
             // On a full disk it is not kept, and the browser will need a code after the next restart.
             _ = home.records().put(KEY_RECORD, &random_bytes()?, Durability::Durable);
         }
+        if !home.records().contains(VISIT_RECORD).unwrap_or(true) {
+            _ = home.records().put(VISIT_RECORD, &[], Durability::Durable);
+        }
         let (secret, key) =
             (hex::encode(secret(home, token)), hex::encode(stored_key(home, token)));
         Ok(Self { token: token.into(), secret, key })
     }
 }
 
-/// Whether a home has ever let a browser in. A sealed one need not be unlocked to say.
-pub fn has_let_a_browser_in(home: &Home) -> bool {
-    home.records().contains(KEY_RECORD).unwrap_or(true)
+/// Whether a home has let a browser in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BrowserVisits {
+    /// It never has.
+    None,
+    /// Only under an earlier release, which may have kept no record of the editor's address.
+    UnderEarlierRelease,
+    /// It has, at an address that was recorded.
+    AtRecordedAddress,
+}
+
+impl BrowserVisits {
+    /// Those of a home. A sealed one need not be unlocked to say.
+    pub fn of(home: &Home) -> Self {
+        match [VISIT_RECORD, KEY_RECORD].map(|it| home.records().contains(it).unwrap_or(true)) {
+            [true, _] => Self::AtRecordedAddress,
+            [false, true] => Self::UnderEarlierRelease,
+            [false, false] => Self::None,
+        }
+    }
 }
 
 /// Gives a caller who has the token what it needs to get the next run's.

@@ -5,7 +5,7 @@
 
 use std::net::SocketAddr;
 
-use tideline_api::{Kind, Problem, Server, has_let_a_browser_in};
+use tideline_api::{BrowserVisits, Kind, Problem, Server};
 use tideline_store::{Durability, Home};
 
 use crate::console::Console;
@@ -13,12 +13,20 @@ use crate::console::Console;
 /// They are public, because the editor of a sealed home is served before that is unlocked. There are
 /// two, since nothing else says where the browser's typing waits.
 const RECORDS: [&str; 2] = ["editor", "editor-copy"];
+/// A peer that a program starts must give these warnings too, for whoever reads its log.
+const CONSOLE: Console = Console { json: false };
 
 /// Binds the address that the editor had last time, if it had one, and refuses to take another in
 /// its place.
 pub async fn bind_again(home: &Home) -> Result<Option<Server>, Problem> {
     let Some(address) = last(home) else {
         if !is_expected(home) {
+            if BrowserVisits::of(home) == BrowserVisits::UnderEarlierRelease {
+                CONSOLE.warn(
+                    "an earlier release left no record of the editor's address; if the browser had \
+                     unsaved typing, give --api the address in its history",
+                );
+            }
             return Ok(None);
         }
         return Err(Kind::Conflict.because(
@@ -48,10 +56,8 @@ pub fn remember(home: &Home, address: SocketAddr) {
     if address.port() == 0 && is_expected(home) {
         return;
     }
-    // A peer that a program starts must say these things too, for whoever reads its log.
-    let console = Console { json: false };
     if let Some(old) = last(home).filter(|&old| old != address && old.port() != 0) {
-        console.warn(&format!(
+        CONSOLE.warn(&format!(
             "the editor has moved; any typing that the browser had not saved waits for `--api {old}`"
         ));
     }
@@ -60,7 +66,7 @@ pub fn remember(home: &Home, address: SocketAddr) {
         _ = home.public_records().put(record, address.to_string().as_bytes(), Durability::Durable);
     }
     if last(home) != Some(address) && address.port() != 0 {
-        console.warn(&format!(
+        CONSOLE.warn(&format!(
             "the editor's address could not be recorded; give `--api {address}` next time, or any \
              typing that the browser has not saved may not be found"
         ));
@@ -71,7 +77,7 @@ pub fn remember(home: &Home, address: SocketAddr) {
 fn is_expected(home: &Home) -> bool {
     let is_there = |record| home.public_records().contains(record).unwrap_or(true);
     // Only a browser that was let in can have kept any typing.
-    RECORDS.into_iter().any(is_there) || has_let_a_browser_in(home)
+    RECORDS.into_iter().any(is_there) || BrowserVisits::of(home) == BrowserVisits::AtRecordedAddress
 }
 
 /// Where this home's editor was last served, if that is known.

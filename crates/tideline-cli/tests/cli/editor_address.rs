@@ -9,6 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use tideline_harness::{Process, Sandbox, process};
+use tideline_store::{Durability, Home};
 
 use crate::founder;
 
@@ -77,4 +78,16 @@ fn a_home_whose_editor_was_only_ever_at_any_free_port_starts_without_one() -> Re
     running.api().get_bytes("/pass")?;
     running.shut_down()?;
     up(&sandbox, ann.home(), &[])?.shut_down()
+}
+
+#[test]
+fn so_does_one_that_an_earlier_release_served_there_without_recording_it() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    // The key of a browser that was let in is all that such a release left.
+    Home::open(ann.home())?.records().put("browser-secret", &[7; 32], Durability::Durable)?;
+    up(&sandbox, ann.home(), &[])?.shut_down()?;
+    let log = fs::read_to_string(sandbox.path().join(LOG))?;
+    ensure!(log.contains("an earlier release"), "it did not say that the editor may have moved");
+    Ok(())
 }
