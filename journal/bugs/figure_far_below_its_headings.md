@@ -10,4 +10,4 @@
 
 **Test.** "however far below its headings", in `web/tests/misplaced.test.ts`, which failed before the fix.
 
-**Attack.** The figure was marked under 3,000 rows of emoji, under a new row of headings, and 1.6 MB below its heading, where the save took 0.8 s. It was not marked when another row changed, nor when the first row was deleted and left it under a row that its typist had seen.
+**Attack.** The figure was marked under 3,000 rows of emoji, under a new row of headings, and 1.6 MB below its heading, where the save took 0.8 s. It was not marked when another row changed, which is right. Nor was it when the first row was deleted, which is [now fixed](figure_under_deleted_headings.md).

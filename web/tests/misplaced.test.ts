@@ -1,7 +1,7 @@
 // Figures under another heading, and words inside another paragraph: marking them, and settling that.
 
 import { expect, type Page } from "@playwright/test";
-import type { RichText } from "../src/format/formatting";
+import type { RichText, Span } from "../src/format/formatting";
 import { fromMarkdown } from "../src/import/markdown";
 import type { Collision } from "../src/peer/types";
 import { saved } from "./support/formatted";
@@ -317,4 +317,70 @@ test("a figure that waits to be saved is marked however far below its headings i
   pass();
   await expect.poll(() => office.text(ann)).toContain("Pilot\t9");
   expect((await office.ask(ann, "collisions")).listed).toMatchObject([{ text: "Pilot\t9" }]);
+});
+
+/** Some lines, of which those with a tab are rows. */
+function withTables(text: string): RichText {
+  const spans = Array.from(text.matchAll(/^.*\t/gm), ({ index }): Span => {
+    return { attribute: "paragraph", from: index, to: index + 1, value: "row" };
+  });
+  return { text, spans };
+}
+
+/** Texts, and the edit of each that takes the last row's headings away. */
+const LOSSES_OF_HEADINGS = {
+  "at the top": ["Party\tOwed\nParty\tPaid\nPilot\t", { at: 0, delete: 11 }],
+  "with the line's end before them": [
+    "Debts\nParty\tOwed\nParty\tPaid\nPilot\t",
+    { at: 5, delete: 11 },
+  ],
+  "between two tables": [
+    "Party\tPaid\nPort\t1\nDebts\nParty\tOwed\nPilot\t",
+    { at: 17, delete: 17 },
+  ],
+  "for others": ["Party\tOwed\nPort\t1\nPilot\t", { at: 0, delete: 10, insert: "Party\tPaid" }],
+} as const;
+
+for (const [how, [text, edit]] of Object.entries(LOSSES_OF_HEADINGS)) {
+  test(`a waiting figure is marked if another window deletes its headings ${how}`, async ({
+    office,
+  }) => {
+    const [ann] = await office.found(withTables(text));
+    const page = await office.open(ann);
+    const pass = await holdSaves(page);
+    for (const key of ["Control+End", "9"]) await page.keyboard.press(key);
+    await office.ask(ann, "edit", { document: DOCUMENT, ...edit });
+    pass();
+    await expect.poll(() => office.text(ann)).toContain("Pilot\t9");
+    expect((await office.ask(ann, "collisions")).listed).toContainEqual(
+      expect.objectContaining({ text: "Pilot\t9" }),
+    );
+  });
+
+  test(`a figure is marked if a colleague deletes its headings ${how}`, async ({ office }) => {
+    const [ann, ben] = await office.found(withTables(text), { Ben: "editor" });
+    await Promise.all([ann.disconnect(), ben.disconnect()]);
+    await office.ask(ann, "edit", { document: DOCUMENT, ...edit });
+    await office.insert(ben, text.length, "9");
+    await office.sync(ben, ann);
+    const { listed } = await office.ask(ann, "collisions");
+    expect(listed).toMatchObject([{ misplacement: "shifted_row", text: "Pilot\t9" }]);
+    expect((await office.ask(ben, "collisions")).listed).toEqual(listed);
+    await office.ask(ben, "choose", { collision: listed[0].id });
+    await office.insert(ben, (await office.text(ben)).length, "0\nTug\t7");
+    expect((await office.ask(ben, "collisions")).total).toBe(0);
+  });
+}
+
+test("a figure is marked in any column if a colleague types over all the headings", async ({
+  office,
+}) => {
+  const [ann, ben] = await office.found(table("Party\tOwed\tPaid", "Port\t\t", "Tug\t\t", "\t\t"), {
+    Ben: "editor",
+  });
+  await Promise.all([ann.disconnect(), ben.disconnect()]);
+  await office.ask(ann, "edit", { document: DOCUMENT, at: 0, delete: 15, insert: "Who\tA\tB" });
+  for (const at of [29, 28, 21]) await office.insert(ben, at, "9");
+  await office.sync(ben, ann);
+  expect((await office.ask(ann, "collisions")).total).toBe(3);
 });

@@ -5,12 +5,12 @@
 
 use std::ops::Range;
 
-use tideline_core::{Author, Char, Dossier, Edit, Key, Log, Op, Refusal, graph::Effect};
+use tideline_core::{Author, Char, Dossier, Edit, Key, Log, Op, Refusal, RowEdit, graph::Effect};
 
 use super::protocol::Step;
 
-/// Whether some steps type under headings that one of the `missed` operations has changed, and the
-/// author's log already sees that.
+/// Whether some steps type under headings that one of the `missed` operations has changed or
+/// deleted, and the author's log already sees that.
 pub(super) fn are_overtaken(
     dossier: &Dossier,
     (me, root): (Key, Char),
@@ -22,14 +22,14 @@ pub(super) fn are_overtaken(
     let last = branches.map(|it| it.op_at(it.seqs.end - 1)).max();
     let Some(last) = last.filter(|_| !missed.is_empty()) else { return false };
     let is_missed = |op| missed.contains(&op) && (op == last || dossier.had_seen(last, op));
-    let mut row_edits = dossier.row_edits(root);
+    let has_missed = |edits: Vec<RowEdit>| edits.iter().any(|it| is_missed(it.op));
+    let (mut row_edits, mut former) = (dossier.row_edits(root), dossier.former_headings(root));
     let typing = Vec::from_iter(steps.iter().filter(|it| !it.insert.trim().is_empty()));
     tables(&dossier.now().text(root)).into_iter().any(|(headings, end)| {
-        let is_under = |step: &&Step| {
-            (headings.start..=end).contains(&step.at)
-                && (step.at > headings.end || step.insert.contains('\n'))
-        };
-        typing.iter().any(is_under) && row_edits(headings).iter().any(|it| is_missed(it.op))
+        let within = || typing.iter().filter(|it| (headings.start..=end).contains(&it.at));
+        let is_under = |step: &&Step| step.at > headings.end || step.insert.contains('\n');
+        within().any(is_under) && has_missed(row_edits(headings.clone()))
+            || within().next().is_some() && has_missed(former(headings.start..end))
     })
 }
 

@@ -48,6 +48,47 @@ impl Dossier {
         }
     }
 
+    /// A function that finds the edits which made and deleted the tabs of a table's former headings.
+    /// Those are hidden rows that some of its rows once stood under, at the top of it or of a table that
+    /// has been joined to it.
+    pub fn former_headings(&self, root: Char) -> impl FnMut(Range<u32>) -> Vec<RowEdit> {
+        let mut deleters = self.deleters_of();
+        move |positions| {
+            let mut edits = Vec::new();
+            for tab in self.tabs_of_former_headings(root, positions) {
+                let ops = [self.graph.origin(tab).0].into_iter().chain(deleters(tab..tab + 1));
+                edits.extend(ops.map(|op| RowEdit { op, column: None }));
+            }
+            edits
+        }
+    }
+
+    fn tabs_of_former_headings(&self, root: Char, table: Range<u32>) -> Vec<Char> {
+        let view = self.now();
+        // A row may be deleted with the newline before it, and is then hidden before the one that shows.
+        let start = table.start.saturating_sub(1);
+        let before = start.checked_sub(1).and_then(|at| self.char_at(root, at));
+        let following = view.all_chars(before.unwrap_or(root));
+        let (mut found, mut above, mut in_line) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut is_at_top, mut is_row, mut at) = (true, false, start);
+        for (char, letter) in following.flat_map(|it| it.clone().zip(self.graph.chars(it))) {
+            match letter {
+                _ if at >= table.end => break,
+                '\n' if is_row => above.append(&mut in_line),
+                '\n' => (is_at_top, above) = (true, Vec::new()),
+                '\t' if view.shows(char) => {
+                    found.append(&mut above);
+                    (is_at_top, in_line) = (false, Vec::new());
+                }
+                '\t' if is_at_top => in_line.push(char),
+                _ => {}
+            }
+            is_row = letter == '\t' || is_row && letter != '\n';
+            at += u32::from(view.shows(char));
+        }
+        found
+    }
+
     /// The characters of a row, shown or not, in runs that are each of tabs or within one cell. Whole
     /// lines that are hidden before or after it are no part of it.
     fn runs_of_row(&self, root: Char, positions: Range<u32>) -> Vec<(Range<Char>, Option<usize>)> {

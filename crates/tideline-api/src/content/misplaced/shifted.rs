@@ -1,6 +1,6 @@
 //! Rows that have the right number of cells, but were made or filled in for other columns, as when one
-//! person adds a row while another adds one column and deletes another, or rewords a heading, or when
-//! such a change is excluded.
+//! person adds a row while another adds one column and deletes another, or rewords a heading, or deletes
+//! the headings, or when such a change is excluded.
 //!
 //! A rule is the tab between two cells. Whoever changes a row [records](tideline_core::Recorder) all that
 //! they have seen. So the log says whether a row and the headings were made in sight of each other.
@@ -25,6 +25,7 @@ pub(super) fn find(layout: &Layout) -> Vec<(usize, Fault)> {
         let positions = &layout.paragraphs[row].positions;
         row_edits(positions.start as u32..positions.end as u32)
     };
+    let mut former_headings = dossier.former_headings(layout.document.root);
     let had_seen = |edit: Op, other: Op| dossier.had_seen(edit, other);
     let mut found = Vec::new();
     for table in layout.tables().filter(|it| it.len() > 1) {
@@ -33,6 +34,9 @@ pub(super) fn find(layout: &Layout) -> Vec<(usize, Fault)> {
         let of_column =
             |it| Changes::of(dossier, edits.iter().filter(|edit| edit.column == Some(it)));
         let columns = Vec::from_iter((0..=headings.len()).map(of_column));
+        let [first, last] = [table.start, table.end - 1].map(|it| &layout.paragraphs[it].positions);
+        let former = former_headings(first.start as u32..last.end as u32);
+        let former = Changes::of(dossier, former.iter());
         let mut above = headings.clone();
         for row in table.skip(1) {
             let own = rules(layout, row);
@@ -51,19 +55,31 @@ pub(super) fn find(layout: &Layout) -> Vec<(usize, Fault)> {
                 let mut gone = changes.excluded.iter();
                 gone.any(|&gone| had_seen(edit, gone) && !had_seen(headings[it], gone))
             };
-            let is_shifted =
-                |it| is_unseen(it) || missed_change(it) || saw_other_headings(it, own[it], &all);
+            // Headings that were typed over whole leave no column in which to look for the old words.
+            let is_for_former_headings = |it: usize, edit: Op| {
+                former.was_reworded_behind(dossier, edit)
+                    || saw_other_headings(it, edit, &former)
+                    || headings.iter().all(|&rule| are_apart(rule, edit))
+                        && all.was_reworded_behind(dossier, edit)
+            };
+            let is_shifted = |it| {
+                is_unseen(it)
+                    || missed_change(it)
+                    || saw_other_headings(it, own[it], &all)
+                    || is_for_former_headings(it, own[it])
+            };
             // What a row held when its rules were last typed stands or falls with them.
             let is_filled_amiss = |RowEdit { op, column }: RowEdit| {
                 column.and_then(|it| columns.get(it)).is_some_and(|heading| {
                     dossier.now().counts(op)
                         && !own.iter().all(|&rule| rule == op || had_seen(rule, op))
                         && (heading.was_reworded_behind(dossier, op)
-                            || saw_other_headings(0, op, heading))
+                            || saw_other_headings(0, op, heading)
+                            || is_for_former_headings(0, op))
                 })
             };
             if (0..own.len()).any(is_shifted)
-                || columns.iter().any(Changes::are_several)
+                || columns.iter().chain([&former]).any(Changes::are_several)
                     && edits_of(row).into_iter().any(is_filled_amiss)
             {
                 found.push((row, Fault::Shifted));
