@@ -9,3 +9,5 @@
 **Cost.** A formatted paste above a list counts its items again. Plain lines become items, as typed ones do, and that is not announced.
 
 **Test.** "a paste into a list", in `web/tests/pasting.test.ts`, which failed before the fix.
+
+**Attack.** An engineer who had not written it pasted and dragged in Chromium, at the start, middle and end of clauses. A paste [in the middle of a clause](paste_cuts_a_clause_or_several_cells.md) repeated its number, and [a drop](drops_are_not_treated_as_pastes.md) still restarted the list.

@@ -9,3 +9,5 @@
 **Cost.** Several cells do not fill those under the cursor unless as many are selected. A row cannot be dragged into a table, and must be cut and pasted.
 
 **Test.** "a paste into a cell", in `web/tests/pasting.test.ts`, which failed before the fix.
+
+**Attack.** An engineer who had not written it pasted over two cells of three in Chromium, which [still split the row](paste_cuts_a_clause_or_several_cells.md).

@@ -12,6 +12,6 @@
 
 **Fix.** Digits are parted only by a gap of three pixels or more to the left or right. Where two digits meet at the edge of an element that may be raised or boxed, that is reported with its place (`import/html-layout.ts`), and so is each of the other cases.
 
-**Cost.** More notices, as for a table whose first row is a title. Chromium copies the middle of a list without saying where it began, so such items are still numbered from the list's start: the clipboard holds nothing by which to tell.
+**Cost.** More notices, as for a table whose first row is a title. Chromium copies the middle of a list without saying where it began, so such items are still numbered from the list's start: the clipboard holds nothing by which to tell. The user is [now told so](middle_of_a_list_is_renumbered.md).
 
 **Test.** Those that begin "a paste", in `web/tests/doubtful-conversion.test.ts`, which failed before the fix.

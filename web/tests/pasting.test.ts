@@ -3,7 +3,7 @@
 import { expect, type Page } from "@playwright/test";
 import { fromMarkdown } from "../src/import/markdown";
 import { saved } from "./support/formatted";
-import { test, transfer } from "./support/office";
+import { sheet, test, transfer } from "./support/office";
 
 const TABLE = "|Party|Owed|Paid|\n|-|-|-|\n|Port|100|20|";
 const notice = (page: Page, words: string) => expect(page.getByText(words)).toBeVisible();
@@ -49,4 +49,115 @@ test("a paste into a list does not have the clauses after it start again", async
     ]);
   await pasteAfter("Term", "<ol start=7><li>Costs</ol>");
   await notice(page, "The numbers of the items after it have changed.");
+});
+
+const CLAUSES = "1. Rent\n2. Term\n3. Law\n4. Costs";
+
+async function type(page: Page, keys: string) {
+  for (const key of keys.split(" ")) await page.keyboard.press(key);
+}
+
+test("clauses that are copied from the middle of a page's list are said to lack their numbers", async ({
+  office,
+}) => {
+  const [ann] = await office.found("");
+  const page = await office.open(ann);
+  const source = await page.context().newPage();
+  await source.setContent("<ol start=5><li>Rent<li>Term<li>Law</ol>");
+  await source.evaluate(() => {
+    const [, term, law] = document.querySelectorAll("li");
+    getSelection()!.setBaseAndExtent(term, 0, law, 1);
+  });
+  await source.keyboard.press("Control+c");
+  await page.bringToFront();
+  await page.keyboard.press("Control+v");
+  await expect.poll(() => office.text(ann)).toBe("Term\nLaw");
+  await notice(page, "Check its numbers");
+});
+
+test("clauses that are copied from the middle of a document's list keep their numbers", async ({
+  office,
+}) => {
+  const [ann] = await office.found(fromMarkdown(`${CLAUSES}\n\nEnd`));
+  const page = await office.open(ann);
+  await type(page, "Control+Home ArrowDown Shift+ArrowDown Shift+End Control+c Control+End");
+  await page.keyboard.press("Control+v");
+  await expect
+    .poll(async () => (await saved(office, ann)).slice(4))
+    .toEqual(["End", "number 0 #2: Term", "number 0 #3: Law"]);
+  await expect(page.getByText("The text was pasted")).toBeHidden();
+});
+
+test("a paste into the middle of a clause does not give two clauses its number", async ({
+  office,
+}) => {
+  const [ann] = await office.found(fromMarkdown("1. Rent due\n2. Term"));
+  const page = await office.open(ann);
+  await type(page, "Control+Home End Control+ArrowLeft");
+  await transfer(page, "paste", { text: "as plain text", html: "<p>is<p><b>Note</b><p>and" });
+  await expect
+    .poll(() => saved(office, ann))
+    .toEqual(["number 0 #1: Rent is", "<bold>Note</>", "number 0 #2: anddue", "number 0 #3: Term"]);
+  await notice(page, "The numbers of the items after it have changed.");
+});
+
+test("a paste over several cells gives the rest of their row to no other party", async ({
+  office,
+}) => {
+  const [ann] = await office.found(fromMarkdown(TABLE));
+  const page = await office.open(ann);
+  const rows = () => expect.poll(async () => (await saved(office, ann)).slice(1));
+  const pasteOverTwoCells = async (text: string) => {
+    await type(page, `Control+Home End ArrowRight${" Shift+ArrowRight".repeat(8)}`);
+    await transfer(page, "paste", { text });
+  };
+  await pasteOverTwoCells("Dock\t555\n");
+  await rows().toEqual(["row: Dock\t555\t20"]);
+  await pasteOverTwoCells("City\t5\nTug\t6");
+  await rows().toEqual(["row: Dock\t555\t20", "row: City\t5", "row: Tug\t6"]);
+  await notice(page, "beside the row");
+});
+
+test("words that are dragged from another page stay struck, and their digits raised", async ({
+  office,
+}) => {
+  const [ann] = await office.found("We will ");
+  const page = await office.open(ann);
+  await transfer(page, "drop", { text: "not pay 106", html: "<s>not</s> pay 10<sup>6</sup>" });
+  await expect.poll(() => saved(office, ann)).toEqual(["We will <strike>not</> pay 10⁶"]);
+});
+
+/** Drags the selection to the end of a line. */
+function dragTo(page: Page, line: number) {
+  return sheet(page).evaluate((sheet, line) => {
+    const { right, top } = sheet.children[line].getBoundingClientRect();
+    const [dataTransfer, point] = [new DataTransfer(), { clientX: right, clientY: top + 10 }];
+    for (const type of ["dragstart", "drop"])
+      sheet.dispatchEvent(
+        new DragEvent(type, { dataTransfer, bubbles: true, cancelable: true, ...point }),
+      );
+  }, line);
+}
+
+test("paragraphs that are dragged into a list do not have it start again", async ({ office }) => {
+  const [ann] = await office.found(fromMarkdown(`${CLAUSES}\n\n,\n\nNote`));
+  const page = await office.open(ann);
+  await type(page, "Shift+ArrowUp Shift+Home");
+  await dragTo(page, 1);
+  await expect
+    .poll(async () => (await saved(office, ann)).slice(1, 5))
+    .toEqual(["number 0 #2: Term,", "Note", "number 0 #3: Law", "number 0 #4: Costs"]);
+});
+
+test("clauses that are dragged stay clauses, and a change of their numbers is told", async ({
+  office,
+}) => {
+  const [ann] = await office.found(fromMarkdown(`${CLAUSES}\n\nEnd`));
+  const page = await office.open(ann);
+  await type(page, "Control+Home ArrowDown ArrowDown Shift+ArrowDown Shift+End");
+  await dragTo(page, 4);
+  await expect
+    .poll(async () => (await saved(office, ann)).slice(-3))
+    .toEqual(["End", "number 0 #1: Law", "number 0 #2: Costs"]);
+  await notice(page, "The numbers of the items in it have changed.");
 });

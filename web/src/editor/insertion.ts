@@ -2,19 +2,19 @@
 
 import type { EditorState, Line, TransactionSpec } from "@codemirror/state";
 import { ATTRIBUTES, type RichText, shiftSpans, type Span } from "../format/formatting";
-import { isItem } from "../format/styles";
+import { isItem, type Style } from "../format/styles";
 import { numbering, styleOf, styleSpan, wantFormats } from "./state";
 import { cellsOf } from "./tables";
 
 export interface Insertion {
-  spec: TransactionSpec;
+  spec: Replacement;
   /** What the user should be told of how it went in. */
   cautions: string[];
 }
 
 /** Puts formatted text in place of a range, or beside the row that it would have split. */
 export function insertion(state: EditorState, from: number, to: number, rich: RichText): Insertion {
-  if (isInCell(state, from, to)) return intoCell(state, from, to, rich);
+  if (isInRow(state, from, to)) return intoRow(state, from, to, rich);
   const plain = replacement(state, from, to, rich);
   if (!renumbers(state, to, plain)) return { spec: plain, cautions: [] };
   const spec = withListContinued(state, to, plain);
@@ -24,27 +24,32 @@ export function insertion(state: EditorState, from: number, to: number, rich: Ri
 
 /** Whether some characters would split the row that a range is in, if they went in as they are. */
 export function wouldSplitRow(state: EditorState, from: number, to: number, text: string): boolean {
-  return /[\t\n]/.test(text) && isInCell(state, from, to);
+  return /[\t\n]/.test(text) && isInRow(state, from, to);
 }
 
-/** Whether a range is inside one cell of a row that has others. */
-function isInCell(state: EditorState, from: number, to: number): boolean {
-  const cells = cellsOf(state, state.doc.lineAt(from)) ?? [];
-  return cells.length > 1 && cells.some((cell) => cell.from <= from && to <= cell.to);
+/** Whether a range is within a row, and leaves some other cell of it standing. */
+function isInRow(state: EditorState, from: number, to: number): boolean {
+  const line = state.doc.lineAt(from);
+  const cells = cellsOf(state, line) ?? [];
+  return to <= line.to && cells.some((cell) => cell.to < from || to < cell.from);
+}
+
+function tabsIn(text: string): number {
+  return text.split("\t").length - 1;
 }
 
 /** A tab or a line's end in a cell would move the figures after it under other headings. */
-function intoCell(state: EditorState, from: number, to: number, rich: RichText): Insertion {
+function intoRow(state: EditorState, from: number, to: number, rich: RichText): Insertion {
   const line = state.doc.lineAt(from);
   const isStyle = ({ attribute }: Span) => attribute === "paragraph";
   const text = rich.text.replace(/\n+$/, "");
   const spans = rich.spans
     .filter((span) => span.from <= text.length)
     .map((span) => ({ ...span, to: Math.min(span.to, text.length + 1) }));
-  if (
-    text.includes("\t") ||
-    spans.some((it) => isStyle(it) && /^(number|note|picture)/.test(it.value))
-  ) {
+  // Several cells take the place of as many that are selected.
+  const tabs = tabsIn(text);
+  const fits = !tabs || (tabs === tabsIn(state.sliceDoc(from, to)) && !text.includes("\n"));
+  if (!fits || spans.some((it) => isStyle(it) && /^(number|note|picture)/.test(it.value))) {
     const caution = "It has lines of its own beside the row, since a cell could not hold it.";
     return { spec: beside(state, line, to === line.from, { text, spans }), cautions: [caution] };
   }
@@ -111,14 +116,21 @@ function replacement(state: EditorState, from: number, to: number, rich: RichTex
   const wanted = [...cleared, ...own];
   // Whatever followed on the line keeps its style.
   const lastStart = from + text.lastIndexOf("\n") + 1;
+  const hasOwnStyle = own.some((span) => span.attribute === "paragraph" && span.from === from);
+  const isCut = lastStart > from && line.number === last.number && !hasOwnStyle;
   if (text && to < last.to && (lastStart > from || from === line.from))
-    wanted.push(styleSpan(lastStart, styleOf(state, last)));
+    wanted.push(styleSpan(lastStart, styleOfRest(styleOf(state, last), isCut)));
   return {
     changes: { from, to, insert: text },
     selection: { anchor: end },
     effects: [wantFormats.of(wanted)],
     scrollIntoView: true,
   };
+}
+
+/** The second half of a clause that is cut in two counts on from the first, or both would have one number. */
+function styleOfRest(style: Style, isCut: boolean): Style {
+  return style.kind === "number" && isCut ? { ...style, start: "+" } : style;
 }
 
 /** An item, a row, a footnote or a picture that ran into the words beside it would cease to be one. */

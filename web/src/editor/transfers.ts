@@ -1,7 +1,7 @@
 // Copying, pasting and dropping. Plain text goes in exactly as it is, and HTML brings its formatting.
 // Whatever a document cannot hold must leave it as it was.
 
-import type { Extension } from "@codemirror/state";
+import type { EditorState, Extension } from "@codemirror/state";
 import { EditorView } from "@codemirror/view";
 import { addExhibits } from "../exhibits/Attaching";
 import { typeOf } from "../exhibits/files";
@@ -15,11 +15,15 @@ import { fromHtml } from "../import/html";
 import { describeLosses } from "../import/losses";
 import type { Dossier } from "../peer/dossier";
 import { withoutMarks } from "../text/direction";
+import { dragging } from "./dragging";
 import { insertion, wouldSplitRow } from "./insertion";
 import { insertPicture } from "./pictures";
-import { formattingOf, wantFormats } from "./state";
+import { formattingOf } from "./state";
 
-/** Puts a selection that has formatting on the clipboard as HTML too. CodeMirror sees to any other. */
+const UNKNOWN_NUMBERS =
+  "Check its numbers: a browser does not say where in a list a copy began, so these count from the list’s start.";
+
+/** Puts a selection that has formatting on the clipboard, or in a drag, as HTML too. CodeMirror sees to any other. */
 export function copying(dossier: Dossier): Extension {
   const send = (event: ClipboardEvent, view: EditorView) => {
     const [{ doc }, { from, to }] = [view.state, view.state.selection.main];
@@ -29,7 +33,12 @@ export function copying(dossier: Dossier): Extension {
     return copy(event, view);
   };
   return [
-    EditorView.domEventHandlers({ copy: send, cut: send }),
+    EditorView.domEventHandlers({
+      copy: send,
+      cut: send,
+      dragstart: ({ dataTransfer }, { state }) =>
+        void dataTransfer?.setData("text/html", selectionAsHtml(state)),
+    }),
     EditorView.clipboardOutputFilter.of(withoutMarks),
   ];
 }
@@ -40,10 +49,15 @@ function copy({ clipboardData: data, type }: ClipboardEvent, view: EditorView): 
   if (!data || from === to || !formatting.spans(from, to + 1).some(({ value }) => value))
     return false;
   data.setData("text/plain", withoutMarks(state.sliceDoc(from, to)));
-  data.setData("text/html", toHtml(paragraphsOf(state.doc, formatting, from, to)));
+  data.setData("text/html", selectionAsHtml(state));
   if (type === "cut" && !state.readOnly)
     view.dispatch({ changes: { from, to }, scrollIntoView: true, userEvent: "delete.cut" });
   return true;
+}
+
+function selectionAsHtml(state: EditorState): string {
+  const { from, to } = state.selection.main;
+  return toHtml(paragraphsOf(state.doc, formattingOf(state), from, to));
 }
 
 export function transfers(dossier: Dossier): Extension {
@@ -52,17 +66,9 @@ export function transfers(dossier: Dossier): Extension {
     EditorView.domEventHandlers({
       paste({ clipboardData: data }, view) {
         if (!data || view.state.readOnly) return false;
-        const rich = fromHtml(data.getData("text/html"));
-        const [plain, { from, to }] = [plainTextOf(data), view.state.selection.main];
-        const hasText = !!plain.text;
-        const isRich = rich.spans.length || rich.addsCharacters || (rich.text && !hasText);
-        const isOurs = isRich || wouldSplitRow(view.state, from, to, plain.text);
-        const cautions = [
-          ...(isOurs ? insert(view, from, to, isRich ? rich : plain, "input.paste") : []),
-          ...(rich.text ? describeLosses(rich.losses) : []),
-        ];
-        if (cautions.length) tell(dossier, `The text was pasted. ${cautions.join(" ")}`);
-        if (isOurs) return true;
+        const { from, to } = view.state.selection.main;
+        if (insertCarried(view, dossier, data, { from, to }, "paste")) return true;
+        const hasText = !!plainTextOf(data).text;
         // Left to itself, CodeMirror would replace the selection with the empty text of a file.
         if (!hasText && data.types.length) addPictures(view, dossier, [...data.files]);
         return !hasText;
@@ -86,6 +92,26 @@ function plainTextOf(data: DataTransfer | null): RichText {
   return { text: withLineFeeds(text), spans: [] };
 }
 
+/** Puts in what was pasted or dropped from elsewhere, unless it is plain text that CodeMirror can see to. */
+function insertCarried(
+  view: EditorView,
+  dossier: Dossier,
+  data: DataTransfer,
+  { from, to }: { from: number; to: number },
+  how: "paste" | "drop",
+): boolean {
+  const [rich, plain] = [fromHtml(data.getData("text/html")), plainTextOf(data)];
+  const isRich = !!rich.spans.length || rich.addsCharacters || (!!rich.text && !plain.text);
+  const isOurs = isRich || wouldSplitRow(view.state, from, to, plain.text);
+  const cautions = [
+    ...(rich.mayBeginMidList ? [UNKNOWN_NUMBERS] : []),
+    ...(isOurs ? insert(view, from, to, isRich ? rich : plain, `input.${how}`) : []),
+    ...(rich.text ? describeLosses(rich.losses) : []),
+  ];
+  caution(dossier, how === "paste" ? "pasted" : "dropped", cautions);
+  return isOurs;
+}
+
 /** Returns what the user should be told of how the text went in. */
 function insert(view: EditorView, from: number, to: number, rich: RichText, userEvent: string) {
   const { spec, cautions } = insertion(view.state, from, to, rich);
@@ -95,6 +121,10 @@ function insert(view: EditorView, from: number, to: number, rich: RichText, user
 
 function tell(dossier: Dossier, message: string) {
   dossier.notices.message.value = message;
+}
+
+function caution(dossier: Dossier, how: string, cautions: string[]) {
+  if (cautions.length) tell(dossier, `The text was ${how}. ${cautions.join(" ")}`);
 }
 
 /** Attaches pictures and shows them at the cursor. If any file is not one, nothing is added. */
@@ -116,31 +146,25 @@ export async function addPictures(view: EditorView, dossier: Dossier, files: Fil
   }
 }
 
-/** Text that is dragged within the document keeps its formatting. CodeMirror sees to any other. */
+/** Text that is dragged keeps its formatting. CodeMirror sees to plain text from elsewhere. */
 function dropText(view: EditorView, dossier: Dossier, event: DragEvent): boolean {
   const { state } = view;
   const [{ from, to }, at] = [state.selection.main, view.posAtCoords(event, false)];
   const text = state.sliceDoc(from, to);
   const isSelection = event.dataTransfer?.getData("text/plain") === withoutMarks(text);
-  if (state.readOnly) return false;
+  if (state.readOnly || !event.dataTransfer) return false;
   if (text && isSelection && at >= from && at <= to) return true;
   if (wouldSplitRow(state, at, at, plainTextOf(event.dataTransfer).text)) {
     tell(dossier, "Nothing was dropped, since it would have split a row. Paste it instead.");
     return true;
   }
-  if (!text || !isSelection) return false;
-  const isCopy = event.ctrlKey || event.altKey;
-  const changes = state.changes([{ from: at, insert: text }, isCopy ? [] : { from, to }]);
-  const anchor = changes.mapPos(at, -1);
-  const effects = wantFormats.of(
-    shiftSpans(formattingOf(state).spans(from + 1, to + 1), anchor - from),
-  );
-  view.dispatch({
-    changes,
-    effects,
-    selection: { anchor, head: anchor + text.length },
-    userEvent: "move.drop",
-  });
+  if (!text || !isSelection) {
+    view.focus();
+    return insertCarried(view, dossier, event.dataTransfer, { from: at, to: at }, "drop");
+  }
+  const { transaction, cautions } = dragging(state, at, event.ctrlKey || event.altKey);
+  view.dispatch(transaction);
+  caution(dossier, "dropped", cautions);
   return true;
 }
 

@@ -23,6 +23,7 @@ export class List {
   private readonly marker?: string;
   private readonly isOwn: boolean;
   private next: number;
+  private hasItems = false;
 
   constructor(tag: string, attributes: Attributes, outer: List | undefined, builder: Builder) {
     this.depth = outer ? outer.depth + 1 : 0;
@@ -37,11 +38,16 @@ export class List {
       builder.omit("the digits of an inner list, which is numbered (a) or (i) here");
   }
 
+  /** Whether the next item is the first, and has a number only by counting from the list's start. */
+  beginsByCounting({ value }: Attributes): boolean {
+    return !this.hasItems && count(value) === undefined;
+  }
+
   /** The label of the next item, if it has one. */
   label(attributes: Attributes, builder: Builder): Label | undefined {
     const [{ depth }, marker] = [this, markerOf(attributes) ?? this.marker];
     const number = count(attributes.value) ?? this.next;
-    this.next = number + 1;
+    [this.next, this.hasItems] = [number + 1, true];
     if (marker === "none") return;
     if (/^(disc|circle|square)$/.test(marker ?? "")) return { depth };
     const own = itemLabel(depth, number);

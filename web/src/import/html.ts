@@ -95,6 +95,11 @@ interface Context {
 export interface FromHtml extends Imported {
   /** Whether the markup gave characters that its plain text lacks, such as a raised digit or a label. */
   addsCharacters: boolean;
+  /**
+   * Whether it begins in a numbered list without saying at which item. A browser copies a list from
+   * where the selection began, and writes it as if it began there.
+   */
+  mayBeginMidList: boolean;
 }
 
 export function fromHtml(html: string): FromHtml {
@@ -120,6 +125,7 @@ class Reader {
   private isFromExcel = false;
   private hasWords = false;
   private addsCharacters = false;
+  private mayBeginMidList = false;
 
   private get context(): Context {
     return this.stack.at(-1)!;
@@ -198,7 +204,8 @@ class Reader {
         read.losses.push({ what: "a footnote, and the words that refer to it", after });
     if (this.sheet.hasUnreadRule)
       read.losses.push({ what: "a rule of its style sheet that may strike, hide or number words" });
-    return { ...read, addsCharacters: this.addsCharacters || this.builder.hasPartedFigures };
+    const addsCharacters = this.addsCharacters || this.builder.hasPartedFigures;
+    return { ...read, addsCharacters, mayBeginMidList: this.mayBeginMidList };
   }
 
   private hide(tag: string, attributes: Attributes, css: string, context: Context) {
@@ -245,7 +252,9 @@ class Reader {
     if (tag === "ul" || tag === "ol") context.list = new List(tag, attributes, list, builder);
     // The notes of a page are often the items of a list, whose numbers are then those of the notes.
     const isItem = tag === "li" && !noteDefined(attributes);
+    const isCounted = !this.hasWords && !!list?.beginsByCounting(attributes);
     const label = isItem ? list?.label(attributes, builder) : undefined;
+    this.mayBeginMidList ||= isCounted && !!label?.text;
     if (label) builder.beginItem(label);
     this.addsCharacters ||= !!label?.text;
     const openedAt = builder.progress;
