@@ -111,3 +111,20 @@ test("documents are filed in folders by their names, and any one is a few keys a
   await press(page, "Old");
   await expect(list.getByRole("link", { name: "Claim" })).toBeVisible();
 });
+
+test("find and replace take a backslash as it is, and leave raised digits alone", async ({
+  office,
+}) => {
+  const [ann] = await office.found("2 of 10² are in C:\\new");
+  const page = await office.open(ann);
+  await page.keyboard.press("Control+f");
+  for (const [Find, Replace] of [
+    ["2", "3"],
+    ["C:\\new", "D:\\tenants"],
+  ]) {
+    for (const [name, text] of Object.entries({ Find, Replace }))
+      await page.getByRole("textbox", { name, exact: true }).fill(text);
+    await page.getByRole("button", { name: "replace all" }).click();
+  }
+  await expect.poll(() => office.text(ann)).toBe("3 of 10² are in D:\\tenants");
+});

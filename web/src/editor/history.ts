@@ -17,6 +17,8 @@ import { formatted, formattingOf, styleOf, wantFormats } from "./state";
 const DEPTH = 500;
 /** Keystrokes that are closer together than this are undone together. */
 const BURST_MS = 500;
+/** Matches where a NUL has been put inside a word or a figure. */
+const MID_WORD = /[\p{L}\p{N}][.,]?\0[.,]?[\p{L}\p{N}]/u;
 
 type Direction = "undo" | "redo";
 const replayed = Annotation.define<Direction>();
@@ -27,11 +29,13 @@ interface Entry {
   /** These and the selection are in the text that the changes lead to. */
   spans: Span[];
   selection: EditorSelection;
+  /** What the edit set, in the text that the changes start from. */
+  set: Span[];
   /** Takes back a choice of wording, which the peer carried out. */
   takeBack?: () => void;
   /** The changes by others that the entries beneath have yet to be moved past. */
   owed?: ChangeDesc;
-  /** Whether someone else has written within or beside what it would delete. */
+  /** Whether someone else has changed the text within or beside what it would change. */
   isBuiltOn?: boolean;
 }
 
@@ -58,13 +62,15 @@ export class History {
     const top = stack.at(-1);
     if (top && isKeystroke && (isInBurst || isComposing) && adjoins(transaction.changes, top)) {
       top.spans = [...mapSpans(entry.spans, top.changes), ...top.spans];
+      top.set = [...mapSpans(top.set, transaction.changes), ...entry.set];
       top.changes = entry.changes.compose(top.changes);
     } else if (stack.push(entry) > DEPTH) stack.shift();
   }
 
   /** Adds a step that changes nothing here, and whose undoing calls `takeBack`. */
   recordChoice({ doc, selection }: EditorState, takeBack: () => void) {
-    this.stacks.undo.push({ changes: ChangeSet.empty(doc.length), spans: [], selection, takeBack });
+    const changes = ChangeSet.empty(doc.length);
+    this.stacks.undo.push({ changes, spans: [], set: [], selection, takeBack });
   }
 
   /** Takes note of somebody else's change. */
@@ -77,14 +83,18 @@ export class History {
     const stack = this.stacks[direction];
     const entry = state.readOnly ? undefined : stack.at(-1);
     if (!entry) return true;
-    if (entry.isBuiltOn && removesPartition(state, entry.changes)) return false;
+    if (entry.isBuiltOn && mayGarble(state, entry.changes)) return false;
     stack.pop();
     const { changes, spans, selection, takeBack, owed } = entry;
     if (owed) mapTop(stack, owed);
     if (takeBack) takeBack();
     else if (changes.empty && !spans.length) return this.replay(direction, state, dispatch);
     else {
-      const [effects, annotations] = [wantFormats.of(spans), replayed.of(direction)];
+      const theirs = mapSpans(restyledSince(state, entry.set), changes);
+      const [effects, annotations] = [
+        wantFormats.of([...spans, ...theirs]),
+        replayed.of(direction),
+      ];
       const replay = { changes, effects, selection, annotations, scrollIntoView: true };
       dispatch(state.update({ ...replay, filter: false }));
     }
@@ -94,41 +104,54 @@ export class History {
 
 function inverseOf({ changes, startState, state }: Transaction): Entry {
   const [before, inverse] = [formattingOf(startState), changes.invert(startState.doc)];
-  const overwritten = mapSpans(state.field(formatted).set, inverse);
+  const { set } = state.field(formatted);
+  const overwritten = mapSpans(set, inverse);
   const spans = overwritten.flatMap(({ attribute, from, to }) =>
     before.spans(from, to, [attribute]),
   );
   changes.iterChangedRanges((from, to) => {
     for (const span of before.spans(from + 1, to + 1)) spans.push(span);
   });
-  return { changes: inverse, spans, selection: startState.selection };
+  return { changes: inverse, spans, set, selection: startState.selection };
 }
 
 function mapTop(stack: Entry[], theirs: ChangeDesc) {
   const top = stack.at(-1);
   if (!top) return;
   const beneath = theirs.mapDesc(top.changes, true);
-  theirs.iterChangedRanges((from, to, start, end) => {
-    top.isBuiltOn ||= start < end && !!top.changes.touchesRange(from, to);
-  });
+  top.isBuiltOn ||= adjoins(theirs, top);
   top.changes = top.changes.map(theirs);
   top.spans = mapSpans(top.spans, beneath);
+  top.set = mapSpans(top.set, theirs);
   top.selection = top.selection.map(beneath);
   top.owed = top.owed?.composeDesc(beneath) ?? beneath;
 }
 
-/** Whether some changes take the rule from between two cells, or the end of a line from between two words. */
-function removesPartition(state: EditorState, changes: ChangeSet): boolean {
-  let removes = false;
+/**
+ * Whether some changes could make a colleague's words beside them read as nobody meant. They could if they
+ * bring text back, cut a word, or take away what parts two words or two cells.
+ */
+function mayGarble(state: EditorState, changes: ChangeSet): boolean {
+  let garbles = false;
   const result = changes.apply(state.doc);
+  const isMidWord = (at: number) =>
+    MID_WORD.test(`${state.sliceDoc(Math.max(0, at - 3), at)}\0${state.sliceDoc(at, at + 3)}`);
   changes.iterChanges((from, to, start, end) => {
     const [gone, line] = [state.sliceDoc(from, to), state.doc.lineAt(from)];
     const joinsCells = gone.split("\n")[0].includes("\t") && styleOf(state, line).kind === "row";
-    const joinsWords =
-      start && start === end && /^\S\S$/.test(result.sliceString(start - 1, end + 1));
-    removes ||= joinsCells || (!!joinsWords && /[\t\n]/.test(gone));
+    const joinsWords = start > 0 && /^\S\S$/.test(result.sliceString(start - 1, start + 1));
+    garbles ||= start < end || joinsCells || joinsWords || [from, to].some(isMidWord);
   });
-  return removes;
+  return garbles;
+}
+
+/** The present formatting, wherever someone else has changed what an edit set. */
+function restyledSince(state: EditorState, set: Span[]): Span[] {
+  return set.flatMap(({ attribute, from, to, value }) =>
+    formattingOf(state)
+      .spans(from, to, [attribute])
+      .filter((span) => span.value !== value),
+  );
 }
 
 function adjoins(changes: ChangeDesc, top: Entry): boolean {

@@ -1,12 +1,12 @@
 // What showing a document takes, whether or not it can be changed.
 
-import { search, searchKeymap } from "@codemirror/search";
 import { EditorState, type Extension } from "@codemirror/state";
-import { EditorView, highlightSpecialChars, keymap } from "@codemirror/view";
+import { EditorView, highlightSpecialChars } from "@codemirror/view";
 import type { Pictures } from "../exhibits/pictures";
 import type { Dossier } from "../peer/dossier";
 import { DIRECTION_MARKS } from "../text/direction";
 import { drawing } from "./drawing";
+import { finding } from "./finding";
 import { followingReferences } from "./footnotes";
 import { pictureSource } from "./pictures";
 import { pointingInTables } from "./pointing";
@@ -20,8 +20,7 @@ export function reading(label: string, dossier: Dossier, pictures: Pictures): Ex
     EditorView.lineWrapping,
     EditorView.contentAttributes.of({ "aria-label": label, tabindex: "0" }),
     highlightSpecialChars({ specialChars: DIRECTION_MARKS }),
-    search({ top: true }),
-    keymap.of(searchKeymap),
+    finding,
     pictureSource.of(pictures),
     wholeRows,
     drawing,

@@ -1,0 +1,72 @@
+// Undo, after a colleague has changed what it would take back.
+
+import { expect, type Page } from "@playwright/test";
+import { saved } from "./support/formatted";
+import { DOCUMENT, sheet, test } from "./support/office";
+
+/** Presses each key, and types whatever follows an equals sign. */
+async function strike({ keyboard }: Page, ...keys: string[]) {
+  for (const key of keys)
+    await (key.startsWith("=") ? keyboard.insertText(key.slice(1)) : keyboard.press(key));
+}
+
+/** What Ann does to "Pay 400" and how that reads, and then what Ben does and how that reads. */
+const GARBLINGS = {
+  "bring a figure back beside his": [
+    ["Control+Shift+ArrowLeft", "=500"],
+    "Pay 500",
+    { at: 4, delete: 3, insert: "900" },
+    "Pay 900",
+  ],
+  "join his digits to others": [
+    ["= or 5"],
+    "Pay 400 or 5",
+    { at: 12, insert: "00" },
+    "Pay 400 or 500",
+  ],
+  "take the space before his figure": [["= "], "Pay 400 ", { at: 8, insert: "12" }, "Pay 400 12"],
+  "leave half of his figure": [
+    ["= or 5"],
+    "Pay 400 or 5",
+    { at: 12, insert: ",000" },
+    "Pay 400 or 5,000",
+  ],
+  "double what he has typed again": [
+    ["Control+Backspace"],
+    "Pay ",
+    { at: 4, insert: "400" },
+    "Pay 400",
+  ],
+  "leave words in a place that he has deleted": [
+    ["Home", "ArrowRight", "Delete"],
+    "Py 400",
+    { at: 0, delete: 3 },
+    "400",
+  ],
+} as const;
+
+for (const [harm, [keys, hers, edit, his]] of Object.entries(GARBLINGS))
+  test(`after a colleague's edit, undo does not ${harm}`, async ({ office }) => {
+    const [ann, ben] = await office.found("Pay 400", { Ben: "editor" });
+    const page = await office.open(ann);
+    await strike(page, ...keys);
+    await expect.poll(() => office.text(ben)).toBe(hers);
+    await office.ask(ben, "edit", { document: DOCUMENT, ...edit });
+    await expect.poll(() => sheet(page).textContent()).toBe(his);
+    await strike(page, "Control+z");
+    expect(await sheet(page).textContent()).toBe(his);
+    await expect(page.getByText("Nothing was changed.")).toBeVisible();
+  });
+
+test("undo leaves the style that a colleague has given since, and takes back the rest", async ({
+  office,
+}) => {
+  const [ann, ben] = await office.found("Rent\nTerm", { Ben: "editor" });
+  const [anns, bens] = [await office.open(ann), await office.open(ben)];
+  await strike(anns, "Control+a", "Control+Shift+8");
+  await expect(sheet(bens).locator("[data-label]")).toHaveCount(2);
+  await strike(bens, "Control+Shift+7");
+  await expect(sheet(anns).locator('[data-label="1."]')).toHaveCount(1);
+  await strike(anns, "Control+z");
+  await expect.poll(() => saved(office, ben)).toEqual(["Rent", "number 0 #1: Term"]);
+});
