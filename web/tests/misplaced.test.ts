@@ -1,12 +1,13 @@
 // Figures under another heading, and words inside another paragraph: marking them, and settling that.
 
+import { execFileSync } from "node:child_process";
 import { expect, type Page } from "@playwright/test";
 import type { RichText, Span } from "../src/format/formatting";
 import { fromMarkdown } from "../src/import/markdown";
 import type { Collision } from "../src/peer/types";
 import { saved } from "./support/formatted";
-import type { Laptop } from "./support/laptop";
-import { DOCUMENT, type Office, press, sheet, test, visit } from "./support/office";
+import { type Laptop, TIDELINE } from "./support/laptop";
+import { DOCUMENT, type Office, press, sheet, shown, test, visit } from "./support/office";
 
 function table(...rows: string[]): RichText {
   const text = rows.join("\n");
@@ -383,4 +384,68 @@ test("a figure is marked in any column if a colleague types over all the heading
   for (const at of [29, 28, 21]) await office.insert(ben, at, "9");
   await office.sync(ben, ann);
   expect((await office.ask(ann, "collisions")).total).toBe(3);
+});
+
+test("two people who each delete a clause with its ending number no other line", async ({
+  office,
+}) => {
+  const laptops = await office.found(fromMarkdown("1. Rent\n2. Term\n3. Pets\n\nSigned"), {
+    Ben: "editor",
+  });
+  const [ann, ben] = laptops;
+  await Promise.all([ann.disconnect(), ben.disconnect()]);
+  for (const [index, laptop] of laptops.entries()) {
+    const page = await office.open(laptop);
+    const down = Array(index + 1).fill("ArrowDown");
+    for (const key of ["Control+Home", ...down, "Shift+End", "Shift+ArrowRight", "Backspace"])
+      await page.keyboard.press(key);
+    await expect.poll(() => saved(office, laptop)).toHaveLength(3);
+  }
+  await office.sync(ben, ann);
+  expect(await saved(office, ann)).toEqual(["number 0 #1: Rent", "Signed"]);
+});
+
+/** What Ann types at the end, which then waits, the command that she gives, and what is marked. */
+const OWN_CROSSINGS = {
+  "is marked": [["Control+Shift+ArrowLeft", ..."500"], { at: 16, delete: 3, insert: "900" }, 1],
+  "is marked if it only deletes": [["Backspace"], { at: 11, insert: " not" }, 1],
+  "is not marked if that was to another sentence": [[..."00"], { at: 0, insert: "Not " }, 0],
+} as const;
+
+for (const [how, [keys, edit, total]] of Object.entries(OWN_CROSSINGS))
+  test(`typing that waits behind its author's own change ${how}`, async ({ office }) => {
+    const [ann] = await office.found("Signed. Pay you 400");
+    const page = await office.open(ann);
+    const pass = await holdSaves(page);
+    for (const key of ["Control+End", ...keys]) await page.keyboard.press(key);
+    await office.ask(ann, "edit", { document: DOCUMENT, ...edit });
+    pass();
+    await expect.poll(async () => (await office.text(ann)) === (await shown(page))).toBe(true);
+    const { listed } = await office.ask(ann, "collisions");
+    expect(listed).toHaveLength(total);
+    for (const { id } of listed) await office.ask(ann, "choose", { collision: id });
+    expect((await office.ask(ann, "collisions")).total).toBe(0);
+  });
+
+test("so is typing that waited for a peer which was down, but none for the crash alone", async ({
+  office,
+}) => {
+  const [ann] = await office.found("Pay ");
+  const page = await office.open(ann);
+  const typing = page.keyboard.type("400400400400");
+  await expect.poll(() => office.text(ann)).toContain("4");
+  await ann.kill();
+  await typing;
+  await page.keyboard.type("1");
+  await ann.up();
+  await expect.poll(() => office.text(ann)).toBe("Pay 4004004004001");
+  expect((await office.ask(ann, "collisions")).total).toBe(0);
+
+  await ann.kill();
+  await page.keyboard.type("5");
+  const edit = ["edit", office.dossier, DOCUMENT, "--at", "3", "--insert", " not"];
+  execFileSync(TIDELINE, ["--home", ann.home, ...edit]);
+  await ann.up();
+  await expect.poll(() => office.text(ann)).toBe("Pay not 40040040040015");
+  expect((await office.ask(ann, "collisions")).total).toBe(1);
 });

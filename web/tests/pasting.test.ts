@@ -161,3 +161,32 @@ test("clauses that are dragged stay clauses, and a change of their numbers is to
     .toEqual(["End", "number 0 #1: Law", "number 0 #2: Costs"]);
   await notice(page, "The numbers of the items in it have changed.");
 });
+
+const NOTED = "# Title\n\nSold.[^1]\n\n[^1]: Deed";
+
+test("a paste into a footnote leaves it with its reference", async ({ office }) => {
+  const [ann] = await office.found(fromMarkdown(NOTED));
+  const page = await office.open(ann);
+  await type(page, "Shift+Home Control+c Control+Home ArrowDown End Control+Alt+f Control+v");
+  const notes = () => expect.poll(async () => (await saved(office, ann)).slice(2));
+  await notes().toEqual(["note #1: Deed", "note #2: Deed"]);
+  await type(page, "Control+Home Shift+End Control+c Control+End Shift+Home Control+v");
+  await notes().toEqual(["note #1: Deed", "note #2: Title"]);
+});
+
+test("a footnote's text that is moved by itself finds its reference again", async ({ office }) => {
+  const [ann] = await office.found(fromMarkdown(NOTED));
+  const page = await office.open(ann);
+  await type(page, "Shift+Home Control+x Backspace Control+Home End Control+v");
+  await expect.poll(() => saved(office, ann)).toContain("note #1: Deed");
+  expect(await office.text(ann)).toMatch(/^Title\nDeed\nSold/);
+});
+
+test("a line that is cut with nothing selected keeps its struck words", async ({ office }) => {
+  const [ann] = await office.found(fromMarkdown("First\n\nPay ~~400~~ 500\n\n1. Last"));
+  const page = await office.open(ann);
+  await type(page, "ArrowUp Control+x Control+Home Control+v");
+  await expect
+    .poll(() => saved(office, ann))
+    .toEqual(["Pay <strike>400</> 500", "First", "number 0 #1: Last"]);
+});

@@ -39,6 +39,7 @@ import { reading } from "./reader";
 import { shortcuts } from "./shortcuts";
 import { formatted, formattingOf, showFormatting, unedited } from "./state";
 import { addPictures, transfers } from "./transfers";
+import { wholeLines } from "./whole-lines";
 
 /** The line being typed is kept clear of a notice. */
 const NOTICE_HEIGHT_PX = 200;
@@ -260,7 +261,7 @@ export class Editor implements Screen {
 
   private replay(...[direction, state, dispatch]: Parameters<History["replay"]>): boolean {
     if (!this.history.replay(direction, state, dispatch))
-      this.dossier.notices.message.value = `Nothing was changed. A colleague has since written there, and to ${direction} this would join their words to others or put them in another column.`;
+      this.dossier.notices.message.value = `Nothing was changed. A colleague has since written there, and to ${direction} this could change how their words read or put them in another column.`;
     return true;
   }
 
@@ -285,6 +286,7 @@ export class Editor implements Screen {
         const { selection, effects } = typed;
         return changes ? { changes, selection, effects, scrollIntoView: true } : typed;
       }),
+      wholeLines,
       EditorState.transactionExtender.of((typed) =>
         typed.docChanged && !typed.annotation(fromPeer) && this.writer.obstacle.peek()
           ? { effects: markUnsaved(typed.startState.field(unsaved.field), typed.changes) }

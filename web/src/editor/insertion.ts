@@ -6,6 +6,9 @@ import { isItem, type Style } from "../format/styles";
 import { numbering, styleOf, styleSpan, wantFormats } from "./state";
 import { cellsOf } from "./tables";
 
+/** The styles of the paragraphs that never run into the words beside them. */
+const OWN_LINE = /^(number|row|note|picture)/;
+
 export interface Insertion {
   spec: Replacement;
   /** What the user should be told of how it went in. */
@@ -103,7 +106,10 @@ type Replacement = ReturnType<typeof replacement>;
 
 function replacement(state: EditorState, from: number, to: number, rich: RichText) {
   const [line, last] = [state.doc.lineAt(from), state.doc.lineAt(to)];
-  const { text, spans } = setApart(rich, from > line.from, to < last.to);
+  const around = styleOf(state, line);
+  const isInNote = around.kind === "note";
+  const fitted = isInNote ? forNote(rich, around) : rich;
+  const { text, spans } = setApart(fitted, from > line.from || isInNote, to < last.to);
   const end = from + text.length;
   const cleared = ATTRIBUTES.map((attribute): Span => ({
     attribute,
@@ -133,12 +139,27 @@ function styleOfRest(style: Style, isCut: boolean): Style {
   return style.kind === "number" && isCut ? { ...style, start: "+" } : style;
 }
 
+/**
+ * A footnote would be cut off from its reference if it took the style of what is put in it. So the first
+ * paragraph becomes part of it, unless that is an item, a row or a picture, and so does any footnote that
+ * comes without its own reference.
+ */
+function forNote({ text, spans }: RichText, note: Style): RichText {
+  const referred = spans.filter((it) => it.attribute === "note").map((it) => `note ${it.value}`);
+  const isAbsorbed = ({ attribute, from, value }: Span) =>
+    attribute === "paragraph" &&
+    (value.startsWith("note ") ? !referred.includes(value) : !from && !OWN_LINE.test(value));
+  const absorbed = spans.filter((it) => it.from > 0 && isAbsorbed(it));
+  const others = spans.filter((it) => !isAbsorbed(it));
+  return { text, spans: [...others, ...absorbed.map(({ from }) => styleSpan(from, note))] };
+}
+
 /** An item, a row, a footnote or a picture that ran into the words beside it would cease to be one. */
 function setApart({ text, spans }: RichText, hasBefore: boolean, hasAfter: boolean): RichText {
   const needsOwnLine = (start: number) =>
     spans.some(
       ({ attribute, from, value }) =>
-        attribute === "paragraph" && from === start && /^(number|row|note|picture)/.test(value),
+        attribute === "paragraph" && from === start && OWN_LINE.test(value),
     );
   const before = hasBefore && needsOwnLine(0) ? "\n" : "";
   const after = hasAfter && needsOwnLine(text.lastIndexOf("\n") + 1) ? "\n" : "";

@@ -93,7 +93,8 @@ function spansToSet(transaction: Transaction, guessed: Formatting, wanted: Span[
     const [line, last] = [state.doc.lineAt(from), state.doc.lineAt(to)];
     if (start === end) {
       // A paragraph keeps its style when all that was before it on the joined line has gone.
-      const isUncovered = from === line.from && last.from > from && to < state.doc.length;
+      const isLeft = to < last.to || (to === last.from && to < state.doc.length);
+      const isUncovered = from === line.from && last.from > from && isLeft;
       if (isUncovered) typed.push(styleSpan(start, styleOf(state, last)));
       return;
     }

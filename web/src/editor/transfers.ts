@@ -10,6 +10,7 @@ import { toHtml } from "../export/html";
 import { describeMarksLeftOut } from "../export/marks";
 import { paragraphsOf } from "../export/paragraphs";
 import { type RichText, shiftSpans, type Span } from "../format/formatting";
+import { PLAIN } from "../format/styles";
 import { readDocuments } from "../import/files";
 import { fromHtml } from "../import/html";
 import { describeLosses } from "../import/losses";
@@ -26,9 +27,8 @@ const UNKNOWN_NUMBERS =
 /** Puts a selection that has formatting on the clipboard, or in a drag, as HTML too. CodeMirror sees to any other. */
 export function copying(dossier: Dossier): Extension {
   const send = (event: ClipboardEvent, view: EditorView) => {
-    const [{ doc }, { from, to }] = [view.state, view.state.selection.main];
-    // With nothing selected, it is the line that is copied.
-    const text = from === to ? doc.lineAt(from).text : doc.sliceString(from, to);
+    const { from, to } = copied(view.state);
+    const text = view.state.sliceDoc(from, to);
     for (const loss of describeMarksLeftOut(text)) tell(dossier, `The text was copied. ${loss}`);
     return copy(event, view);
   };
@@ -45,19 +45,35 @@ export function copying(dossier: Dossier): Extension {
 
 function copy({ clipboardData: data, type }: ClipboardEvent, view: EditorView): boolean {
   const { state } = view;
-  const [{ from, to }, formatting] = [state.selection.main, formattingOf(state)];
-  if (!data || from === to || !formatting.spans(from, to + 1).some(({ value }) => value))
+  const [{ from, to }, isLine] = [copied(state), state.selection.main.empty];
+  if (
+    !data ||
+    !formattingOf(state)
+      .spans(from, to + 1)
+      .some(({ value }) => value)
+  )
     return false;
-  data.setData("text/plain", withoutMarks(state.sliceDoc(from, to)));
+  const ending = isLine && state.sliceDoc(to - 1, to) !== "\n" ? "\n" : "";
+  data.setData("text/plain", withoutMarks(state.sliceDoc(from, to)) + ending);
   data.setData("text/html", selectionAsHtml(state));
   if (type === "cut" && !state.readOnly)
     view.dispatch({ changes: { from, to }, scrollIntoView: true, userEvent: "delete.cut" });
   return true;
 }
 
+/** With nothing selected, it is the line that is copied, with its ending. */
+function copied({ doc, selection: { main } }: EditorState): { from: number; to: number } {
+  const line = doc.lineAt(main.from);
+  return main.empty ? { from: line.from, to: Math.min(doc.length, line.to + 1) } : main;
+}
+
 function selectionAsHtml(state: EditorState): string {
-  const { from, to } = state.selection.main;
-  return toHtml(paragraphsOf(state.doc, formattingOf(state), from, to));
+  const { from, to } = copied(state);
+  // A line's ending brings nothing of the next paragraph, which would come as an empty item or row.
+  const hasEnding = to > from && state.doc.lineAt(to).from === to;
+  const paragraphs = paragraphsOf(state.doc, formattingOf(state), from, to - Number(hasEnding));
+  if (hasEnding || state.selection.main.empty) paragraphs.push({ style: PLAIN, runs: [] });
+  return toHtml(paragraphs);
 }
 
 export function transfers(dossier: Dossier): Extension {

@@ -119,6 +119,8 @@ class Reader {
   private readonly defined = new Set<string>();
   /** Where a link refers to each note, whose words are lost unless that note's text comes too. */
   private readonly linked = new Map<string, string>();
+  /** The notes that this editor copied. */
+  private readonly ownNotes = new Set<string>();
   private readonly sheet = new Sheet();
   private wordDepth = 0;
   private isInRow = false;
@@ -199,6 +201,13 @@ class Reader {
     for (const span of read.spans)
       if (span.attribute === "note")
         span.value = kept.get(span.value)?.slice(0, 64).toWellFormed() ?? span.value;
+    // So must the text of a note that comes without its reference.
+    const referred = new Set(read.spans.map((it) => it.attribute === "note" && it.value));
+    const lone = [...this.ownNotes].filter((it) => !referred.has(this.labelOf(it)));
+    const sources = new Map(lone.map((it) => [`note ${this.labelOf(it)}`, it]));
+    for (const span of read.spans)
+      if (span.attribute === "paragraph" && sources.has(span.value))
+        span.value = `note ${sources.get(span.value)!.slice(0, 64).toWellFormed()}`;
     for (const [note, after] of this.linked)
       if (kept.has(this.labelOf(note)))
         read.losses.push({ what: "a footnote, and the words that refer to it", after });
@@ -333,6 +342,7 @@ class Reader {
     const note = noteDefined(attributes);
     if (note) {
       this.defined.add(this.labelOf(note));
+      if (attributes["data-style"]) this.ownNotes.add(note);
       return { kind: "note", label: this.labelOf(note) };
     }
     if (around.kind === "note") return around;

@@ -16,6 +16,7 @@ mod live;
 mod marks;
 mod news;
 mod overtaken_rows;
+mod overtaken_sentences;
 mod own_work;
 mod presence;
 mod protocol;

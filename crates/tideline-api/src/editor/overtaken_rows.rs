@@ -9,19 +9,21 @@ use tideline_core::{Author, Char, Dossier, Edit, Key, Log, Op, Refusal, RowEdit,
 
 use super::protocol::Step;
 
-/// Whether some steps type under headings that one of the `missed` operations has changed or
-/// deleted, and the author's log already sees that.
-pub(super) fn are_overtaken(
-    dossier: &Dossier,
-    (me, root): (Key, Char),
-    steps: &[Step],
-    missed: Range<Op>,
-) -> bool {
+/// Says of an operation whether it is among those `missed`, and the author's log already sees it.
+pub(super) fn seen_by_log(dossier: &Dossier, me: Key, missed: Range<Op>) -> impl Fn(Op) -> bool {
     let graph = dossier.graph();
     let branches = graph.branches_of(me, Log::Edits).iter().map(|&id| graph.branch(id));
     let last = branches.map(|it| it.op_at(it.seqs.end - 1)).max();
-    let Some(last) = last.filter(|_| !missed.is_empty()) else { return false };
-    let is_missed = |op| missed.contains(&op) && (op == last || dossier.had_seen(last, op));
+    move |op| missed.contains(&op) && last.is_some_and(|it| op == it || dossier.had_seen(it, op))
+}
+
+/// Whether some steps type under headings that a missed operation has changed or deleted.
+pub(super) fn are_overtaken(
+    dossier: &Dossier,
+    root: Char,
+    steps: &[Step],
+    is_missed: impl Fn(Op) -> bool,
+) -> bool {
     let has_missed = |edits: Vec<RowEdit>| edits.iter().any(|it| is_missed(it.op));
     let (mut row_edits, mut former) = (dossier.row_edits(root), dossier.former_headings(root));
     let typing = Vec::from_iter(steps.iter().filter(|it| !it.insert.trim().is_empty()));

@@ -48,7 +48,7 @@ pub(super) fn recognize(
     (saved, version)
 }
 
-fn own_ops(dossier: &Dossier, me: Key, since: Op) -> impl Iterator<Item = Op> {
+pub(super) fn own_ops(dossier: &Dossier, me: Key, since: Op) -> impl Iterator<Item = Op> {
     let graph = dossier.graph();
     let pieces = graph.branches_of(me, Log::Edits).iter().flat_map(|&id| {
         let branch = graph.branch(id);

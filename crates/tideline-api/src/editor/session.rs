@@ -5,11 +5,12 @@
 
 use std::{
     collections::BTreeMap,
+    ops::Range,
     sync::{Arc, Mutex, PoisonError, Weak},
     time::Instant,
 };
 
-use tideline_core::{Char, Document, Dossier, Key, Op, Replaced, Revision, Role, Spans};
+use tideline_core::{Char, Document, Dossier, Edit, Key, Op, Replaced, Revision, Role, Spans};
 use tideline_node::{Event, unix_seconds};
 use tideline_store::Records;
 use tokio::sync::broadcast::{Receiver, error::TryRecvError};
@@ -22,6 +23,7 @@ use super::{
     marks::{Marks, Scene},
     news::{News, verdicts_differ},
     overtaken_rows,
+    overtaken_sentences::{Interruptions, Overtaken},
     presence::Company,
     protocol::{Moment, Reply, Request, Step, steps_between},
     queue_history::{QueueHistory, next_seq},
@@ -77,6 +79,7 @@ pub(super) struct Session {
     saved_up_to: Option<u32>,
     /// Where the graph ended when this queue last took over that log from another.
     resumed_at: Op,
+    interruptions: Interruptions,
     events: Receiver<Event>,
     news: News,
     sent: Sent,
@@ -106,6 +109,7 @@ impl Session {
             records: desk.open.records(),
             saved_up_to: None,
             resumed_at: Op(0),
+            interruptions: Interruptions::default(),
             events: desk.open.watch(),
             news: News::after(desk.dossier()),
             sent: Sent::default(),
@@ -199,12 +203,16 @@ impl Session {
         unconfirmed: &[Vec<Step>],
     ) -> Reply {
         let (graph, root) = (dossier.graph(), self.document.root);
+        self.interruptions.from = Some(graph.end());
         let (saved, then) = match from.and_then(|it| it.locate(graph, self.set_aside)) {
             Some(since) if since < graph.end() => {
                 let queues = QueueHistory::load(&self.records);
                 let may_be_ours = |op| queues.may_be_from(&self.queue, graph, op);
                 let (saved, version) =
                     resume::recognize(dossier, (self.me, root), since, unconfirmed, may_be_ours);
+                let own = resume::own_ops(dossier, self.me, since);
+                let last_saved = own.take_while(|&op| version.contains(graph, op)).last();
+                self.interruptions.from = Some(last_saved.map_or(since, |it| Op(it.0 + 1)));
                 (Some(saved), Some(dossier.at(version)))
             }
             present => (present.map(|_| 0), None),
@@ -289,17 +297,21 @@ impl Session {
         if self.saved_up_to != Some(seq) {
             QueueHistory::load(&self.records).begin_stretch(&self.records, &self.queue, seq);
             self.resumed_at = graph.end();
+            self.interruptions.note(graph.end());
         }
         let (first, missed) = (graph.end(), Op(typed_on)..self.resumed_at);
-        let is_overtaken =
-            overtaken_rows::are_overtaken(desk.dossier(), (self.me, root), steps, missed);
+        let overtaken = self.overtaken(desk.dossier(), steps, missed);
         desk.sign(|author| {
             watched_since.iter().for_each(|&op| author.recorder().watched_since(op));
             seen.iter().for_each(|seen| author.recorder().limit_to(seen));
             author.revise(&[Revision::Replace { root, replacements }])?;
             author.format(root, &replaced, &formats)?;
-            if is_overtaken { overtaken_rows::mark_typing(author, first) } else { Ok(()) }
+            for &at in &overtaken.letters {
+                author.edit(&Edit::Mark { at, sides: vec![author.graph().origin(at).0] })?;
+            }
+            if overtaken.has_typing { overtaken_rows::mark_typing(author, first) } else { Ok(()) }
         })?;
+        self.interruptions.from = Some(desk.dossier().graph().end());
         self.saved_up_to = Some(next_seq(desk.dossier().graph(), self.me));
         if let Some(told) = &mut self.told {
             told.note_steps(steps.iter().rev());
@@ -308,6 +320,19 @@ impl Session {
         // The only news is the edit itself, which the editor has.
         self.read_events();
         Ok(self.start_afresh(desk.dossier()))
+    }
+
+    /// Which of some steps were typed without sight of a change that their author's log has since seen.
+    fn overtaken(&mut self, dossier: &Dossier, steps: &[Step], missed: Range<Op>) -> Overtaken {
+        let (root, mut found) = (self.document.root, Overtaken::default());
+        let is_missed = overtaken_rows::seen_by_log(dossier, self.me, missed.clone());
+        if self.interruptions.any_after(missed.start) {
+            let is_another = |op| self.interruptions.contains(op) && is_missed(op);
+            found = Overtaken::find(dossier, root, steps, is_another);
+        }
+        found.has_typing |=
+            !missed.is_empty() && overtaken_rows::are_overtaken(dossier, root, steps, is_missed);
+        found
     }
 
     /// Signs that the user has seen how their last keystrokes crossed with a colleague's, if they did.

@@ -52,6 +52,7 @@ mod restoration;
 mod rewrites;
 mod runs;
 mod sentence;
+mod sentence_edits;
 mod sides;
 mod sightings;
 mod stretch;

@@ -1,0 +1,11 @@
+# A paste cut a footnote off from its reference, and a cut line lost its striking
+
+**How it showed.** A tester of the editor found it. A heading or a footnote's text that was pasted into a footnote left the reference with no text. A line that was cut with nothing selected came back with its struck figure live.
+
+**Cause.** The first pasted paragraph's style replaced the footnote's, and every pasted footnote got a new label. A copy with nothing selected was only plain text.
+
+**Fix.** A footnote keeps its style under a paste. A footnote's text that this editor copied without its reference keeps its label. With nothing selected, a formatted line is copied with its formatting and its ending.
+
+**Cost.** Such a line is pasted at the cursor, as a selected one is, and no longer above the cursor's line.
+
+**Test.** "into a footnote", "moved by itself" and "with nothing selected", in `web/tests/pasting.test.ts`, which failed before the fix.
