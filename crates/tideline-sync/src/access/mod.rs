@@ -9,6 +9,7 @@ mod deciding;
 mod fallen;
 mod line_needed;
 mod readable;
+mod repeated;
 
 pub(crate) use awaited_votes::motions_awaiting;
 pub use clearing::clearing_notices;

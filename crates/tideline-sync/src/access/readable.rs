@@ -8,7 +8,7 @@ use tideline_core::{
     rule::{Entry, Ledger, Roster, Seat},
 };
 
-use super::fallen::fallen_revocations;
+use super::{fallen::fallen_revocations, repeated::only_repeat_a_removal};
 use crate::limits;
 
 /// For each of someone's seats, the past that all the revocations behind its closing share. Because
@@ -17,6 +17,7 @@ use crate::limits;
 ///
 /// They may refer to all of that, which lets them hand over their own work. They are *sent* it only
 /// for a seat whose grant stands, and only as far as every fallen revocation would also have allowed.
+/// Nor are they sent it for a seat that only the repetition of a removal closes.
 #[derive(Debug, Default)]
 pub(crate) struct ReadablePast {
     /// By those revocations. What they share changes only if they do.
@@ -82,8 +83,11 @@ impl ReadablePast {
             let whole = first.filter(|_| part.is_proven && part.is_past_of_first);
             added = whole.or(added);
             if is_owed && !closers.is_empty() {
-                let fallen = fallen.iter().filter(|&&it| permissions.ledger.closes(it, seat));
-                let bounds = BTreeSet::from_iter(closers.iter().chain(fallen).copied());
+                let lapsed = fallen.iter().filter(|&&it| permissions.ledger.closes(it, seat));
+                let bounds = BTreeSet::from_iter(closers.iter().chain(lapsed).copied());
+                if only_repeat_a_removal(permissions, who, &bounds, &fallen) {
+                    continue;
+                }
                 sent = whole.filter(|_| bounds.len() == closers.len()).or(sent);
                 if bounds.iter().all(|&it| permissions.op_of(it).is_some()) {
                     self.send(permissions, Vec::from_iter(bounds), &mut known);

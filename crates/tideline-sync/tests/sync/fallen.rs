@@ -94,3 +94,49 @@ fn nor_is_someone_whose_grant_fell_together_with_their_removal() -> Result<()> {
     assert!(!reads_the_secret(&mut office, "dee")?);
     Ok(())
 }
+
+/// Ann removes Eve and writes. Bob has heard of the removal alone, and lets Eve back in.
+fn after_a_readmission_that_ann_has_not_heard_of() -> Result<Office> {
+    let people = [("bob", Role::Admin), ("cy", Role::Editor), ("eve", Role::Editor)];
+    let mut office = Office::with(&people)?;
+    office.write("ann", "earlier")?;
+    office.remove("ann", "eve")?;
+    office.sync("bob", "ann")?;
+    office.grant("bob", "eve", Role::Editor)?;
+    office.write("ann", "secret")?;
+    Ok(office)
+}
+
+#[test]
+fn a_repeated_removal_that_crosses_a_readmission_widens_nothing() -> Result<()> {
+    let mut office = after_a_readmission_that_ann_has_not_heard_of()?;
+    office.remove("ann", "eve")?;
+    office.sync("bob", "ann")?;
+    assert!(!reads_the_secret(&mut office, "eve")?);
+    assert!(office.text("eve").contains("earlier"), "she is owed the past of her first removal");
+    Ok(())
+}
+
+/// Cy's seat has the secret in its past, so no choice of links could keep it out of the repetition's.
+#[test]
+fn nor_does_one_by_an_admin_who_was_appointed_meanwhile() -> Result<()> {
+    let mut office = after_a_readmission_that_ann_has_not_heard_of()?;
+    office.grant("ann", "cy", Role::Admin)?;
+    office.sync("cy", "ann")?;
+    office.remove("cy", "eve")?;
+    office.sync("cy", "ann")?;
+    office.sync("bob", "ann")?;
+    assert!(!reads_the_secret(&mut office, "eve")?);
+    office.remove("ann", "eve")?;
+    assert!(!reads_the_secret(&mut office, "eve")?, "a third removal had seen the readmission");
+    Ok(())
+}
+
+#[test]
+fn a_readmission_that_the_remover_had_seen_does_earn_the_text() -> Result<()> {
+    let mut office = after_a_readmission_that_ann_has_not_heard_of()?;
+    office.sync("bob", "ann")?;
+    office.remove("ann", "eve")?;
+    assert!(reads_the_secret(&mut office, "eve")?);
+    Ok(())
+}
