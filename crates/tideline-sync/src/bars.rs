@@ -10,7 +10,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tideline_core::{
     Key, OpId, Permissions,
-    rule::{Removal, Standing},
+    graph::Cut,
+    rule::{Entry, Removal, Roster, Standing},
 };
 
 use crate::lost_notices::{is_held, is_stub, is_vote, is_voted_out, latest_votes};
@@ -31,12 +32,16 @@ pub(crate) struct Bars {
     pub given_up: Removals,
     /// The members from before the loss, and whoever one of them has let in since.
     pub members: BTreeSet<Key>,
+    /// The members who would be out but for the barred. It is worked out at each review, and not saved.
+    pub restored: BTreeSet<Key>,
 }
 
 impl Bars {
     /// Whether `who` is to be sent nothing new.
     pub fn bars(&self, who: Key) -> bool {
-        self.lists(who) || !(self.is_empty() || self.members.contains(&who))
+        self.lists(who)
+            || self.restored.contains(&who)
+            || !(self.is_empty() || self.members.contains(&who))
     }
 
     /// The people whose removal is waited for on the laptop of `me`, and has yet to come back. While `me`
@@ -51,54 +56,87 @@ impl Bars {
 
     /// Lifts the bars that are needed no longer. While the copy `lacks_permissions`, it may lack the
     /// very votes that made a removal hold, so only a revocation by `me` or a readmission lifts one.
-    pub fn review(&mut self, permissions: Permissions, me: Key, lacks_permissions: bool) {
-        let mut bars = self.clone();
-        bars.given_up.retain(|&who, ids| !self.is_back(permissions, me, who, ids));
-        bars.awaited.retain(|&who, ids| match lacks_permissions {
-            true => {
-                !self.repeaters(permissions, who, ids).any(|it| it == me)
-                    && !self.is_readmitted(permissions, who, ids)
-            }
-            false => !holds_all(permissions, ids) && !self.is_back(permissions, me, who, ids),
-        });
-        *self = bars;
-        if self.is_empty() {
-            return self.members.clear();
-        }
-        let Permissions { ledger, roster, .. } = permissions;
-        let restored = self.restored_by_the_barred(permissions);
-        self.members.retain(|who| !restored.contains(who));
-        for grant in ledger.entries().filter(|&it| ledger.is_grant(it) && roster.stands(it)) {
-            if !self.bars(ledger.get(grant).author) {
-                self.members.extend(ledger.get(grant).who().filter(|it| !restored.contains(it)));
+    /// The `survivors` are what cannot have been signed after the removals that were lost.
+    pub fn review(
+        &mut self,
+        permissions: Permissions,
+        me: Key,
+        lacks_permissions: bool,
+        survivors: &Cut,
+    ) {
+        loop {
+            // This comes first, or someone whom a barred admin has just restored could lift his bar.
+            self.review_members(permissions, survivors);
+            self.restored.remove(&me);
+            let mut bars = self.clone();
+            bars.given_up.retain(|&who, ids| !self.is_back(permissions, me, who, ids));
+            bars.awaited.retain(|&who, ids| match lacks_permissions {
+                true => {
+                    !self.repeaters(permissions, who, ids).any(|it| it == me)
+                        && !self.is_readmitted(permissions, who, ids)
+                }
+                false => !holds_all(permissions, ids) && !self.is_back(permissions, me, who, ids),
+            });
+            if std::mem::replace(self, bars) == *self {
+                return;
             }
         }
     }
 
-    /// The members who would be out, but that a barred admin has revoked their remover or someone by whom
-    /// that remover was appointed. Until the loss is accepted nobody is sent anything new, so there are none.
-    fn restored_by_the_barred(&self, permissions: Permissions) -> BTreeSet<Key> {
-        let Permissions { ledger, roster, .. } = permissions;
-        if self.given_up.is_empty() {
-            return BTreeSet::new();
+    fn review_members(&mut self, permissions: Permissions, survivors: &Cut) {
+        self.restored.clear();
+        if self.is_empty() {
+            return self.members.clear();
         }
-        let author = |entry| ledger.get(entry).author;
-        let is_blow =
-            |&it: &_| ledger.is_revocation(it) && roster.stands(it) && self.bars(author(it));
-        let blows = ledger.entries().filter(is_blow);
-        let mut overthrown = BTreeSet::from_iter(blows.filter_map(|it| ledger.get(it).who()));
-        for grant in ledger.entries().filter(|&it| ledger.is_grant(it) && !roster.stands(it)) {
-            if overthrown.contains(&author(grant)) {
-                overthrown.extend(ledger.get(grant).who());
+        self.admit_newcomers(permissions);
+        self.restored = self.restored_by_the_barred(permissions, survivors);
+    }
+
+    /// Adds the founders, and whoever has a seat from someone who is not barred. A seat that is closed
+    /// does not speak for someone who is a member by another.
+    fn admit_newcomers(&mut self, Permissions { ledger, roster, .. }: Permissions) {
+        let mut seats = Vec::from_iter(roster.people().flat_map(|(who, _)| ledger.seats_of(who)));
+        seats.sort_by_key(|seat| seat.grant);
+        for seat in seats.into_iter().filter(|seat| roster.stands(seat.grant)) {
+            if (seat.grant == Entry::CREATE || !self.bars(ledger.get(seat.grant).author))
+                && (roster.role(seat.holder).is_none() || roster.is_open(ledger, seat))
+            {
+                self.members.insert(seat.holder);
             }
         }
-        let is_restored = |&who: &Key| {
-            let fallen =
-                ledger.revocations_of(who).iter().filter(|&&it| overthrown.contains(&author(it)));
-            let mut open = ledger.seats_of(who).iter().filter(|seat| roster.is_open(ledger, seat));
-            open.all(|seat| fallen.clone().any(|&it| ledger.closes(it, seat)))
+    }
+
+    /// The members who would be out, but for what the barred have signed and their lost removals may
+    /// not have kept.
+    fn restored_by_the_barred(&self, permissions: Permissions, survivors: &Cut) -> BTreeSet<Key> {
+        let Permissions { graph, ledger, roster, .. } = permissions;
+        let listed = self.awaited.iter().chain(&self.given_up);
+        let lost = listed.filter(|&(&who, ids)| !is_whole(permissions, who, ids));
+        let lost = BTreeSet::from_iter(lost.map(|(&who, _)| who));
+        if lost.is_empty() {
+            return lost;
+        }
+        let is_suspect = |who| lost.contains(&who) || !self.lists(who) && self.bars(who);
+        // A key's first seat must be heeded, or a barred admin's old colleagues would be barred with
+        // him. It lets in no puppet, since that is not among the `members`.
+        let is_first_seat = |entry| {
+            let seats = ledger.get(entry).who().map(|who| ledger.seats_of(who));
+            seats.and_then(<[_]>::first).is_some_and(|seat| seat.grant == entry)
         };
-        roster.members().map(|(who, _)| who).filter(is_restored).collect()
+        let is_blow = |entry| ledger.is_revocation(ledger.motion(entry).unwrap_or(entry));
+        let has_survived =
+            |entry| permissions.op_of(entry).is_some_and(|op| survivors.contains(graph, op));
+        let is_heeded = |entry| {
+            entry == Entry::CREATE
+                || !is_suspect(ledger.get(entry).author)
+                || is_first_seat(entry)
+                || has_survived(entry) && !is_blow(entry)
+        };
+        if ledger.entries().all(is_heeded) {
+            return BTreeSet::new();
+        }
+        let without = Roster::decide_among(ledger, &is_heeded);
+        roster.members().map(|(who, _)| who).filter(|&who| without.role(who).is_none()).collect()
     }
 
     /// Bars someone of whose removal nothing is left but the `stubs` of some notices.
@@ -116,7 +154,8 @@ impl Bars {
 
     /// These bars, and one for everyone who is removed now, in case that removal is lost.
     pub fn to_keep(&self, permissions: Permissions) -> Self {
-        let (mut kept, votes) = (self.clone(), latest_votes(permissions));
+        let mut kept = Self { restored: BTreeSet::new(), ..self.clone() };
+        let votes = latest_votes(permissions);
         for (who, standing) in permissions.roster.people() {
             if let Standing::Removed(_) = standing {
                 let ids = kept.awaited.entry(who).or_default();
@@ -152,8 +191,7 @@ impl Bars {
         let is_removed = matches!(standing, Some(Standing::Removed(_)));
         let is_out_again = standing == Some(Standing::Removed(Removal::Final))
             || is_removed && !ids.iter().any(|&id| is_stub(id));
-        is_removed && holds_all(permissions, ids)
-            || permissions.roster.role(who).is_none() && all_stand(permissions, ids)
+        is_whole(permissions, who, ids)
             || self.repeaters(permissions, who, ids).any(|it| is_out_again || it == me)
     }
 
@@ -178,6 +216,13 @@ impl Bars {
         let fresh = ledger.revocations_of(who).iter().filter(is_fresh);
         fresh.map(|&it| ledger.get(it).author).filter(|&author| !self.bars(author))
     }
+}
+
+/// Whether `who` is out, and nothing is missing of what removed them.
+fn is_whole(permissions: Permissions, who: Key, ids: &BTreeSet<OpId>) -> bool {
+    let standing = permissions.roster.standing(who);
+    matches!(standing, Some(Standing::Removed(_))) && holds_all(permissions, ids)
+        || permissions.roster.role(who).is_none() && all_stand(permissions, ids)
 }
 
 fn holds_all(permissions: Permissions, ids: &BTreeSet<OpId>) -> bool {

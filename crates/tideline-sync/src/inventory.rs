@@ -118,7 +118,7 @@ impl Inventory {
             bars: Bars {
                 awaited: keys(from)?.into_iter().map(nothing_known).collect(),
                 members: keys(from)?,
-                given_up: Removals::new(),
+                ..Bars::default()
             },
             given_up: from.list(usize::MAX, WHAT, Digest::decode)?,
             covers_notices: !from.rest().is_empty(),

@@ -68,8 +68,9 @@ impl<D: Disk> Replica<D> {
     /// subject read. Says whether more may be sent than before.
     pub(crate) fn review_soundness(&mut self) -> bool {
         let (graph, lacks_permissions) = (self.dossier.graph(), self.loss.has_permissions());
+        let (me, survivors) = (self.signer.key(), self.survivors().unwrap_or_default());
         let lacking = &mut self.loss.lacking;
-        lacking.bars.review(self.dossier.permissions(), self.signer.key(), lacks_permissions);
+        lacking.bars.review(self.dossier.permissions(), me, lacks_permissions, &survivors);
         lacking.has_unlisted_removals &= lacks_permissions;
         lacking.unsaved_notices.retain(|&id| !is_held(self.dossier.permissions(), id));
         if lacking.bars.is_empty() && !lacking.lacks_unnamed_removal() {

@@ -379,6 +379,96 @@ fn a_barred_admin_cannot_restore_someone_by_removing_their_remover() -> Result<(
     Ok(())
 }
 
+/// Cat has removed Eve, her junior. Bob has lost Ann's removal of Sam, and has accepted the loss.
+/// Whatever `plot` then has Sam, Eve and the editor Dan do, Eve must not read at Bob's.
+fn assert_eve_stays_out(plot: impl FnOnce([&Laptop; 3]) -> Result<()>) -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let [sam, cat, eve] = ["Sam", "Cat", "Eve"].map(|it| colleague(&sandbox, &ann, it, "admin"));
+    let (sam, cat, eve) = (sam?, cat?, eve?);
+    let dan = colleague(&sandbox, &ann, "Dan", "editor")?;
+    let mut bob = colleague(&sandbox, &ann, "Bob", "editor")?;
+    [&sam, &eve, &cat, &dan].iter().try_for_each(|it| it.receive("d", &ann))?;
+    cat.run("revoke d Eve --yes")?;
+    [&ann, &bob].iter().try_for_each(|it| it.receive("d", &cat))?;
+    let before = Intruder::on(&sandbox, &ann)?;
+    ann.run("revoke d Sam --yes")?;
+    lose_word(&sandbox, &before, &ann, &mut bob)?;
+    bob.run("accept-loss d --yes")?;
+    dan.receive("d", &cat)?;
+    plot([&sam, &eve, &dan])?;
+    bob.receive("d", &sam)?;
+    assert!(bob.json("members d")?["members"][&eve.key].is_string(), "the plot did nothing");
+    bob.up()?;
+    assert!(!reads_news_at(&sam, &bob)? && !reads_news_at(&eve, &bob)?);
+    assert!(reads_news_at(&ann, &bob)?);
+    Ok(())
+}
+
+#[test]
+fn nor_by_endorsing_her_own_revocation_of_her_remover() -> Result<()> {
+    assert_eve_stays_out(|[sam, eve, _]| {
+        eve.run("revoke d Cat --yes")?;
+        sam.receive("d", eve)?;
+        sam.run("confirm d Cat --yes").map(drop)
+    })
+}
+
+#[test]
+fn nor_by_giving_her_a_new_seat() -> Result<()> {
+    assert_eve_stays_out(|[sam, eve, dan]| {
+        sam.receive("d", dan)?;
+        sam.run(&format!("grant d {} --role reader --yes", eve.key)).map(drop)
+    })
+}
+
+#[test]
+fn nor_by_promoting_a_member_who_gives_her_one() -> Result<()> {
+    assert_eve_stays_out(|[sam, eve, dan]| {
+        sam.run(&format!("grant d {} --role admin --yes", dan.key))?;
+        dan.receive("d", sam)?;
+        dan.run(&format!("grant d {} --role reader --yes", eve.key))?;
+        sam.receive("d", dan)
+    })
+}
+
+#[test]
+fn nor_can_she_then_lift_his_bar_by_repeating_his_removal() -> Result<()> {
+    assert_eve_stays_out(|[sam, eve, _]| {
+        sam.run("revoke d Cat --yes")?;
+        eve.receive("d", sam)?;
+        eve.run("revoke d Sam --yes")?;
+        sam.receive("d", eve)
+    })
+}
+
+#[test]
+fn nor_by_his_vote_as_a_trustee() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [ann, ben, cy, mut bob] = crate::consent::board(&sandbox)?;
+    let cat = colleague(&sandbox, &ann, "Fay", "admin")?;
+    let eve = colleague(&sandbox, &ann, "Eve", "admin")?;
+    [&ben, &cy, &cat].iter().try_for_each(|it| it.receive("d", &ann))?;
+    cat.run("revoke d Eve --yes")?;
+    [&ann, &bob].iter().try_for_each(|it| it.receive("d", &cat))?;
+    let before = Intruder::on(&sandbox, &ann)?;
+    for trustee in [&ben, &cy] {
+        ann.run(&format!("revoke d {} --yes", trustee.key))?;
+    }
+    lose_word(&sandbox, &before, &ann, &mut bob)?;
+    bob.run("accept-loss d --yes")?;
+    let revenge = eve.field(&format!("revoke d {} --yes", cat.key), "op")?;
+    for (voter, source) in [(&ben, &eve), (&cy, &ben)] {
+        voter.receive("d", source)?;
+        voter.run(&format!("vote d {revenge} --yes"))?;
+    }
+    bob.receive("d", &cy)?;
+    assert_eq!(bob.json("members d")?["members"][&eve.key], "admin");
+    bob.up()?;
+    assert!(!reads_news_at(&eve, &bob)? && reads_news_at(&ann, &bob)?);
+    Ok(())
+}
+
 #[test]
 fn older_records_are_noticed_though_the_notice_came_to_a_full_disk() -> Result<()> {
     let sandbox = Sandbox::new()?;
