@@ -66,6 +66,11 @@ fn waive(desk: &mut Desk, typed: &str) -> Result<(), Problem> {
         let cause = "a removal of you missed the move";
         return Err(Kind::Forbidden.because(cause, "only another admin can waive anything"));
     }
+    if !inheritance.may_waive() {
+        let cause = "only someone whose own removal missed the move has made you an admin";
+        let hint = "another admin can waive it, or can give you the role again";
+        return Err(Kind::Forbidden.because(cause, hint));
+    }
     let who = lookup::person(&view, typed)?;
     let theirs = missed.iter().filter(|it| it.who == who && inheritance.is_unsettled(&view, it));
     let revocations = BTreeSet::from_iter(theirs.map(|it| it.revocation));

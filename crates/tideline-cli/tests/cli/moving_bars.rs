@@ -127,6 +127,76 @@ fn nor_does_his_own_waiver_come_into_force_when_his_removal_is_repeated() -> Res
     Ok(())
 }
 
+/// The removals of Dee and Mal miss Ann's move. Mal has made Pup an admin since, and Pup has waived
+/// Dee's. Pup came along with the `carried` role, if any. Gives the new dossier, and Ann, Dee and Pup.
+fn after_a_waiver_by_mals_appointee<'a>(
+    sandbox: &'a Sandbox,
+    carried: Option<&str>,
+) -> Result<(String, [Laptop<'a>; 3])> {
+    let mut ann = founder(sandbox)?;
+    let dee = colleague(sandbox, &ann, "Dee", "editor")?;
+    let pup = match carried {
+        Some(role) => colleague(sandbox, &ann, "Pup", role)?,
+        None => Laptop::new(sandbox, "Pup")?,
+    };
+    let mal = colleague(sandbox, &ann, "Mal", "admin")?;
+    let ben = colleague(sandbox, &ann, "Ben", "admin")?;
+    let (old, new) = (id_of(&ann)?, ann.field("move d --yes", "dossier")?);
+    [&old, &new].iter().try_for_each(|it| mal.receive(it, &ann))?;
+    mal.run(&format!("grant {new} {} --role admin --yes", pup.key))?;
+    ben.run("revoke d Dee --yes")?;
+    mal.receive(&old, &ben)?;
+    [&new, &old].iter().try_for_each(|it| pup.receive(it, &mal))?;
+    pup.run(&format!("move {new} --waive Dee"))?;
+    ben.run("revoke d Mal --yes")?;
+    ann.receive(&old, &ben)?;
+    ann.receive(&new, &pup)?;
+    ann.up()?;
+    Ok((new, [ann, dee, pup]))
+}
+
+#[test]
+fn to_demote_his_appointee_is_not_to_vouch_for_it() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (new, [ann, dee, pup]) = after_a_waiver_by_mals_appointee(&sandbox, None)?;
+    let make_reader = format!("grant {new} {} --role reader --yes", pup.key);
+    ann.run(&make_reader)?;
+    assert!(!gets_news(&pup, &ann, &new)? && !gets_news(&dee, &ann, &new)?);
+    // To give it that role outright lets it read, but not waive.
+    ann.run(&make_reader)?;
+    assert!(gets_news(&pup, &ann, &new)? && !gets_news(&dee, &ann, &new)?);
+    for who in [pup.key.as_str(), "Mal"] {
+        ann.run(&format!("revoke {new} {who} --yes"))?;
+    }
+    assert!(!gets_news(&dee, &ann, &new)?);
+    Ok(())
+}
+
+#[test]
+fn nor_does_his_appointees_waiver_come_into_force_when_he_alone_is_removed() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (new, [ann, dee, pup]) = after_a_waiver_by_mals_appointee(&sandbox, None)?;
+    ann.run(&format!("revoke {new} Mal --yes"))?;
+    assert!(!gets_news(&dee, &ann, &new)?);
+    pup.receive(&new, &ann)?;
+    assert!(refusal(&pup, &format!("move {new} --waive Dee"))?.contains("made you an admin"));
+    Ok(())
+}
+
+#[test]
+fn a_colleague_whom_only_he_has_promoted_settles_nothing() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (new, [ann, dee, pup]) = after_a_waiver_by_mals_appointee(&sandbox, Some("editor"))?;
+    assert!(gets_news(&pup, &ann, &new)? && !gets_news(&dee, &ann, &new)?);
+    let guest = Laptop::new(&sandbox, "Guest")?;
+    pup.run(&format!("grant {new} {} --role reader --yes", guest.key))?;
+    guest.receive(&new, &pup)?;
+    pup.run(&format!("revoke {new} Mal --yes"))?;
+    ann.receive(&new, &pup)?;
+    assert!(!gets_news(&guest, &ann, &new)?);
+    Ok(())
+}
+
 #[test]
 fn a_barred_admin_does_not_lift_his_bar_by_removing_whoever_recorded_it() -> Result<()> {
     let sandbox = Sandbox::new()?;

@@ -6,10 +6,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{View, catalogue::Subject, missed_removals::MissedRemoval, moving::Origin};
-use crate::{Action, Edit, Key, Op, OpId, Permissions, Role, Setting, graph::Effect};
+use crate::{Edit, Key, Op, OpId, Permissions, Role, Setting, graph::Effect};
 
 /// Stands, in a move's waiver of a revocation, for all whom that could remove. No seat can be held by this key.
 pub(super) const EVERYONE: Key = Key([0; 32]);
+
+/// The admins whose word settles no removal that missed a move.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Unheeded {
+    /// Those who cannot repeat one.
+    repeaters: BTreeSet<Key>,
+    /// Those who cannot waive one.
+    pub waivers: BTreeSet<Key>,
+}
 
 impl View<'_> {
     /// The people who are to be sent nothing new because of removals that missed the move. Some may
@@ -17,7 +26,7 @@ impl View<'_> {
     pub fn bars(&self, origin: &Origin, missed: &[MissedRemoval]) -> BTreeSet<Key> {
         let ousted = self.barred_until_removed(origin, missed);
         let binding = missed.iter().filter(|it| self.is_binding(it));
-        self.uncleared(origin, binding, |it, barred| self.is_unsettled(it, barred, &ousted))
+        self.uncleared(origin, binding, &ousted, |it, unheeded| self.is_unsettled(it, unheeded))
     }
 
     /// The people who were barred until their removal was repeated here, or who were let in by one of those.
@@ -26,25 +35,27 @@ impl View<'_> {
             let by_admin = origin.carried.get(&it.author) == Some(&Role::Admin);
             self.is_binding(it) || by_admin && it.role_left.is_none() && !it.was_seen
         };
-        let mut unwaived =
-            self.uncleared(origin, missed.iter().filter(has_barred), |it, barred| {
-                self.waived_by(it.who, it.revocation).all(|admin| barred.contains(&admin))
-            });
+        let barring = missed.iter().filter(has_barred);
+        let mut unwaived = self.uncleared(origin, barring, &BTreeSet::new(), |it, unheeded| {
+            !self.is_waived(it, unheeded)
+        });
         unwaived.retain(|&who| self.permissions().roster.role(who).is_none());
         unwaived
     }
 
-    /// The subjects of those `removals` that still `hold`, given who is barred, and their appointees.
+    /// The subjects of those `removals` that still `hold`, given who is unheeded, and their appointees.
     fn uncleared<'a>(
         &self,
         origin: &Origin,
         removals: impl Iterator<Item = &'a MissedRemoval> + Clone,
-        holds: impl Fn(&MissedRemoval, &BTreeSet<Key>) -> bool,
+        ousted: &BTreeSet<Key>,
+        holds: impl Fn(&MissedRemoval, &Unheeded) -> bool,
     ) -> BTreeSet<Key> {
         let mut barred = self.with_appointees(origin, removals.clone().map(|it| it.who).collect());
         // Whoever is cleared may have cleared others, but no two of the barred can clear each other.
         loop {
-            let holding = removals.clone().filter(|it| holds(it, &barred));
+            let unheeded = self.unheeded(origin, &barred, ousted);
+            let holding = removals.clone().filter(|it| holds(it, &unheeded));
             let left = self.with_appointees(origin, holding.map(|it| it.who).collect());
             if left.len() >= barred.len() {
                 return left;
@@ -62,21 +73,30 @@ impl View<'_> {
             && self.permissions().roster.role(missed.author) == Some(Role::Admin)
     }
 
-    /// Whether such a removal has been neither repeated nor waived here, by anyone who is not `barred`.
-    /// Nor does a waiver come into force because its author has been `ousted` for his own bar.
-    pub(super) fn is_unsettled(
+    /// The `barred`, and whoever only they have made an admin. Nor does a waiver come into force because
+    /// its author, or its author's sponsor, has been `ousted` for his own bar.
+    pub(super) fn unheeded(
         &self,
-        missed: &MissedRemoval,
+        origin: &Origin,
         barred: &BTreeSet<Key>,
         ousted: &BTreeSet<Key>,
-    ) -> bool {
+    ) -> Unheeded {
+        let admins = |suspects| self.unvouched(&origin.carried, suspects).admins;
+        Unheeded { repeaters: admins(barred), waivers: admins(&(barred | ousted)) }
+    }
+
+    /// Whether a removal that missed the move has been neither repeated nor waived here.
+    pub(super) fn is_unsettled(&self, missed: &MissedRemoval, unheeded: &Unheeded) -> bool {
         let Permissions { ledger, roster, .. } = self.permissions();
         let standing = ledger.revocations_of(missed.who).iter().filter(|&&it| roster.stands(it));
         let removers = BTreeSet::from_iter(standing.map(|&it| ledger.get(it).author));
         let is_repeated = roster.role(missed.who) <= missed.role_left
-            && (removers.is_empty() || !removers.is_subset(barred));
-        let is_unheeded = |admin| barred.contains(&admin) || ousted.contains(&admin);
-        !is_repeated && self.waived_by(missed.who, missed.revocation).all(is_unheeded)
+            && (removers.is_empty() || !removers.is_subset(&unheeded.repeaters));
+        !is_repeated && !self.is_waived(missed, unheeded)
+    }
+
+    fn is_waived(&self, missed: &MissedRemoval, unheeded: &Unheeded) -> bool {
+        self.waived_by(missed.who, missed.revocation).any(|it| !unheeded.waivers.contains(&it))
     }
 
     /// The admins who have said that a revocation in the old dossier is not to bar `who`. No waiver
@@ -109,28 +129,6 @@ impl View<'_> {
         origin: &Origin,
         suspects: BTreeSet<Key>,
     ) -> BTreeSet<Key> {
-        self.untrusted(origin.carried.keys().copied().collect(), suspects)
-    }
-
-    /// Everyone but the `trusted` and whoever those have let in, who are never among the `suspects`.
-    pub(super) fn untrusted(
-        &self,
-        mut trusted: BTreeSet<Key>,
-        suspects: BTreeSet<Key>,
-    ) -> BTreeSet<Key> {
-        if suspects.is_empty() {
-            return suspects;
-        }
-        let Permissions { ledger, roster, .. } = self.permissions();
-        trusted.retain(|who| !suspects.contains(who));
-        for entry in ledger.entries().filter(|&entry| roster.stands(entry)) {
-            if let Action::Grant { who, .. } = ledger.get(entry).action
-                && trusted.contains(&ledger.get(entry).author)
-                && !suspects.contains(&who)
-            {
-                trusted.insert(who);
-            }
-        }
-        roster.people().map(|(who, _)| who).filter(|who| !trusted.contains(who)).collect()
+        self.unvouched(&origin.carried, &suspects).readers
     }
 }

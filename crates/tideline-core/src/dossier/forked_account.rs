@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use super::View;
+use super::{View, vouching::Unvouched};
 use crate::{Key, Log, Op, Permissions, Role, graph::Cut};
 
 impl View<'_> {
@@ -20,7 +20,8 @@ impl View<'_> {
         else {
             return BTreeSet::new();
         };
-        let suspects = self.untrusted(founding.admins.iter().copied().collect(), [founder].into());
+        let founders = founding.admins.iter().map(|&it| (it, Role::Admin)).collect();
+        let Unvouched { readers, admins: suspects } = self.unvouched(&founders, &[founder].into());
         // Whoever has been removed must not be able to stop the work by a fork that nobody builds on, or
         // where nobody is left who could end the bar.
         let may_be_puppets_work = || {
@@ -30,7 +31,7 @@ impl View<'_> {
                 && self.is_any_upheld(&rivals)
         };
         if roster.role(founder).is_some() || may_be_puppets_work() {
-            suspects
+            readers
         } else {
             BTreeSet::new()
         }

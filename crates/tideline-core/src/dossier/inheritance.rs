@@ -12,7 +12,7 @@ use std::{
 
 use super::{
     Dossier, MissedRemoval, Origin, View,
-    bars::EVERYONE,
+    bars::{EVERYONE, Unheeded},
     missed_removals::Hindsight,
     recorded::{Recorded, lineage},
     transcript::{Transcript, fitting},
@@ -34,6 +34,7 @@ pub struct Inheritance {
     pub losses: BTreeMap<OpId, LostRemovals>,
     /// See [`View::barred_until_removed`].
     ousted: BTreeSet<Key>,
+    unheeded: Unheeded,
     me: Key,
     held: Arc<Held>,
     recorded: Arc<Recorded>,
@@ -85,6 +86,7 @@ impl Inheritance {
             is_withholding: false,
             losses,
             ousted,
+            unheeded: Unheeded::default(),
             me,
             held,
             recorded,
@@ -152,6 +154,7 @@ impl Inheritance {
         self.barred = new.bars(&self.origin, &self.missed);
         self.barred.extend(new.barred_by_fork());
         self.ousted = new.barred_until_removed(&self.origin, &self.missed);
+        self.unheeded = new.unheeded(&self.origin, &self.barred, &self.ousted);
         let barred_by = |transcripts: &[_]| new.bars(&self.origin, &self.missed_in(transcripts));
         let is_needed = new.require(self.me, Role::Editor).is_ok()
             && !(self.barred.is_empty() && barred_by(&self.recorded.by_anyone).is_empty());
@@ -180,7 +183,12 @@ impl Inheritance {
 
     /// Whether a removal that missed the move has yet to be repeated or waived, as of the last review.
     pub fn is_unsettled(&self, new: &View, missed: &MissedRemoval) -> bool {
-        new.is_unsettled(missed, &self.barred, &self.ousted)
+        new.is_unsettled(missed, &self.unheeded)
+    }
+
+    /// Whether a waiver by the user would be heeded, if they are an admin, as of the last review.
+    pub fn may_waive(&self) -> bool {
+        !self.unheeded.waivers.contains(&self.me)
     }
 
     /// How many records of the earlier dossiers the new one held at the last review.

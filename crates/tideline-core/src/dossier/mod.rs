@@ -44,6 +44,7 @@ mod tables;
 mod transcript;
 mod typing;
 mod view;
+mod vouching;
 mod waivers;
 
 use std::sync::Arc;
