@@ -20,6 +20,7 @@ use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt};
 use tokio_util::io::StreamReader;
 use utoipa::ToSchema;
 
+use super::damage::read_through;
 use crate::{Answer, Kind, Problem, Service, count};
 
 /// A route whose body is read as it comes.
@@ -95,10 +96,17 @@ async fn restore(
     from: &mut (impl AsyncBufRead + Unpin),
 ) -> Result<ExhibitsRead, Problem> {
     let (mut restored, mut false_segments) = (0, 0);
+    let mut checked = BTreeSet::new();
     let mut next = Segment::read(from).await;
     while let Ok(Some(Segment { blob, .. })) = next {
         let mut intake: Option<Intake> = match named.get(&blob) {
-            Some(attachment) => peer.begin_intake(dossier, attachment).await?,
+            Some(attachment) => {
+                // A file passes for whole until somebody has read the part that is damaged.
+                if checked.insert(blob) {
+                    read_through(peer, dossier, attachment).await?;
+                }
+                peer.begin_intake(dossier, attachment).await?
+            }
             None => None,
         };
         while let Some(segment) = next.as_mut().ok().and_then(|it| it.take_if(|it| it.blob == blob))

@@ -1,6 +1,6 @@
 //! Exhibits that the disk has damaged. Each is reported until it is mended or destroyed.
 
-use tideline_core::{Exhibit, Key, OpId, View};
+use tideline_core::{Attachment, Exhibit, Key, OpId, View};
 use tideline_node::{Error, Peer, blob_id};
 use tideline_store::blobs::Condition;
 
@@ -35,6 +35,20 @@ fn describe(names: &[String]) -> String {
     format!("the disk has damaged part of the {noun} {}", list(&quoted, "and"))
 }
 
+/// Reads whatever is here of a file, so that any damage to it becomes known.
+pub(super) async fn read_through(
+    peer: &Peer,
+    dossier: OpId,
+    attachment: &Attachment,
+) -> Result<(), Error> {
+    if let Some(segments) = peer.read_segments(dossier, attachment).await? {
+        for segment in 0..blob_id(attachment).segments() {
+            segments.get(segment).await?;
+        }
+    }
+    Ok(())
+}
+
 impl Service {
     /// Reads every exhibit that is here, and fails if any is damaged.
     pub(crate) async fn require_sound_exhibits(&self, dossier: &str) -> Result<(), Problem> {
@@ -42,11 +56,7 @@ impl Service {
         let (id, exhibits) = self.aside(move || (copy.id(), copy.now().exhibits())).await?;
         let mut damaged = Vec::new();
         for exhibit in exhibits {
-            if let Some(segments) = self.peer.read_segments(id, &exhibit.attachment).await? {
-                for segment in 0..blob_id(&exhibit.attachment).segments() {
-                    segments.get(segment).await?;
-                }
-            }
+            read_through(&self.peer, id, &exhibit.attachment).await?;
             // A file that the disk once failed to read counts as whole again, if all of its content is
             // sound. One that there is no room to mend is reported as it is.
             if self.is_damaged(id, &exhibit).await?

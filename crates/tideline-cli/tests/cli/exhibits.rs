@@ -600,3 +600,18 @@ fn two_holders_who_free_a_file_at_once_in_dossiers_that_share_it_leave_a_copy() 
     assert!(blobs(&ann)?.len() + blobs(&ben)?.len() > 0, "no copy is left");
     Ok(())
 }
+
+#[test]
+fn a_bundle_mends_damage_that_nobody_has_met_yet() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, scan) = (founder(&sandbox)?, write(&sandbox, "scan", 700_000)?);
+    ann.run("attach d scan")?;
+    ann.run("bundle write d backup")?;
+    let file = &blobs(&ann)?[0];
+    let mut bytes = fs::read(file)?;
+    bytes[300_000] ^= 1;
+    fs::write(file, bytes)?;
+    ann.run("bundle read backup")?;
+    assert!(fetch(&sandbox, &ann, "scan")? == scan);
+    Ok(())
+}
