@@ -221,6 +221,12 @@ The first six follow [that fix](bugs/new_admin_reaches_back_to_a_backlog.md). An
 | `an_admin_who_was_appointed_offline…`, `nor_does_a_trickle_hold_up_a_longer_bulk_that_fits_the_line`, `a_clause_that_is_cut_long_after_it_was_rewritten…` and `a_clause_has_still_moved_among_more_text…` | They are no longer expected to fail, and had not been listed | Stricter, with the same steps and bounds |
 | The test of when a former hub expires, the helpers of `bounds.rs` and `invitations.rs`, and `stops/overloaded_peers_miss_ten_seconds` | A constant moved, helpers are shared, and a description changed | Yes, with the same values |
 
+## Changed with format 5
+
+| The test | What changed | As strict? |
+|---|---|---|
+| `old_formats.rs`, the store's tests of its version, and those that name the protocol | [Each version is one higher](bugs/last_release_is_not_refused_by_name.md): the present one is 5 for a home and 6 for the protocol, and the later one that must be refused is 6. The test of an earlier peer is run for `tideline/5` as well as 4. | Not yet checked |
+
 ## The last gaps
 
 These close what the tables above found to be looser than the tests that were replaced. No seed, limit or workload changed. An engineer who wrote none of them read each beside the test that it replaces.

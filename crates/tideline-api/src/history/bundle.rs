@@ -13,7 +13,9 @@ use crate::{Kind, Problem};
 
 /// A bundle's first line is this, and then its version.
 const MAGIC: &[u8] = b"tideline bundle ";
-const VERSION: &[u8] = b"4\n";
+const VERSION: &[u8] = b"5\n";
+/// This version is laid out alike, but not every program that reads it knows every kind of operation.
+const PREVIOUS_VERSION: &[u8] = b"4\n";
 /// This version has no exhibits, and so does not say where its history ends.
 const VERSION_WITHOUT_EXHIBITS: &[u8] = b"3\n";
 /// How many bytes come before the packs: the first line, the id, the extent and the length.
@@ -82,7 +84,7 @@ pub struct Bundle<'a> {
 impl<'a> Bundle<'a> {
     /// Where the exhibits begin in a bundle that starts with these [`HEAD_BYTES`], if it can have any.
     pub fn end_of_history(head: &[u8]) -> Option<u64> {
-        head.strip_prefix(MAGIC)?.strip_prefix(VERSION)?;
+        after_version_with_exhibits(head.strip_prefix(MAGIC)?)?;
         let length = u64::from_le_bytes(*head.get(..HEAD_BYTES)?.last_chunk()?);
         Some(length.saturating_add(HEAD_BYTES as u64))
     }
@@ -92,7 +94,7 @@ impl<'a> Bundle<'a> {
         let versioned = bytes.strip_prefix(MAGIC).ok_or_else(|| {
             Kind::Invalid.because("that is not a bundle", "`tideline bundle write` makes one")
         })?;
-        let (latest, earlier) = (versioned.strip_prefix(VERSION), VERSION_WITHOUT_EXHIBITS);
+        let (latest, earlier) = (after_version_with_exhibits(versioned), VERSION_WITHOUT_EXHIBITS);
         let body = latest.or(versioned.strip_prefix(earlier)).ok_or_else(|| {
             let is_older = matches!(versioned, [b'1'..=b'2', b'\n', ..]);
             let age = if is_older { "an older" } else { "another" };
@@ -154,4 +156,8 @@ pub(crate) fn between(
     let packs = graph.packs(&mut have, want)?;
     let packs = packs.iter().map(Vec::as_slice).collect();
     Ok(Bundle { dossier: dossier.id(), extent, packs, notices }.encode())
+}
+
+fn after_version_with_exhibits(versioned: &[u8]) -> Option<&[u8]> {
+    versioned.strip_prefix(VERSION).or(versioned.strip_prefix(PREVIOUS_VERSION))
 }

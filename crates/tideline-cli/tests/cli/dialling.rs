@@ -49,10 +49,19 @@ fn a_sync_fails_if_only_a_copy_of_the_home_at_another_address_answers() -> Resul
 
 #[test]
 fn a_peer_or_a_ticket_of_an_earlier_version_is_named_as_such() -> Result<()> {
+    is_named_as_another_version(b"tideline/4")
+}
+
+#[test]
+fn so_is_a_peer_that_may_not_know_every_kind_of_setting() -> Result<()> {
+    is_named_as_another_version(b"tideline/5")
+}
+
+fn is_named_as_another_version(protocol: &[u8]) -> Result<()> {
     let (sandbox, runtime) = (Sandbox::new()?, tokio::runtime::Runtime::new()?);
     let ann = founder(&sandbox)?;
     let old = iroh::Endpoint::builder(presets::Minimal)
-        .alpns(vec![b"tideline/4".into()])
+        .alpns(vec![protocol.into()])
         .relay_mode(RelayMode::Disabled)
         .clear_ip_transports()
         .bind_addr("127.0.0.1:0")?;
