@@ -133,6 +133,12 @@ impl Graph {
         if id == branch { end } else { 0 }
     }
 
+    /// Whether `op` is `other`, or reaches it by `prev`. Unlike sharing a branch, that is the same on every replica.
+    pub fn reaches(&self, op: Op, other: Op) -> bool {
+        let (branch, seq) = self.position(other);
+        seq < self.end_reached(op, branch)
+    }
+
     /// An operation's `prev`.
     pub fn prev(&self, op: Op) -> Option<Op> {
         let (branch, seq) = self.position(op);

@@ -47,7 +47,7 @@ fn so_are_the_marks_of_rewritten_sentences_and_of_long_passages_that_are_restore
 }
 
 impl Writer {
-    fn may_edit(&self) -> bool {
+    pub fn may_edit(&self) -> bool {
         self.dossier.permissions().roster.role(self.signer.key()).is_some()
     }
 }
@@ -123,7 +123,7 @@ pub fn choose_at_random(writer: &mut Writer, dice: &mut impl Rng) -> Result<()> 
 }
 
 /// Cuts a sentence, and types or pastes it elsewhere with a word changed.
-fn rewrite_at_random(writer: &mut Writer, dice: &mut impl Rng) -> Result<()> {
+pub fn rewrite_at_random(writer: &mut Writer, dice: &mut impl Rng) -> Result<()> {
     let text = writer.text();
     let sentences = Vec::from_iter(text.split_inclusive(". "));
     let Some(&sentence) = sentences.choose(dice) else { return Ok(()) };
@@ -137,7 +137,7 @@ fn rewrite_at_random(writer: &mut Writer, dice: &mut impl Rng) -> Result<()> {
 }
 
 /// Replaces a stretch in each half of the text, in one change.
-fn import_at_random(writer: &mut Writer, dice: &mut impl Rng) -> Result<()> {
+pub fn import_at_random(writer: &mut Writer, dice: &mut impl Rng) -> Result<()> {
     let (root, half) = (writer.dossier.now().documents()[0].root, writer.text().len() as u32 / 2);
     let mut replacements = Vec::new();
     for start in [0, half] {
@@ -152,7 +152,7 @@ fn import_at_random(writer: &mut Writer, dice: &mut impl Rng) -> Result<()> {
 }
 
 /// A replica that holds no more of the excluded work than the rest refers to.
-fn essentials_of(source: &Dossier) -> Result<Dossier> {
+pub fn essentials_of(source: &Dossier) -> Result<Dossier> {
     let (graph, mut wanted) = (source.graph(), Cut::default());
     graph.add_provable_history(&mut wanted, source.now().essentials().tips(graph));
     let mut copy = Dossier::new(source.id());

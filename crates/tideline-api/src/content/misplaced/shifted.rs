@@ -5,16 +5,19 @@
 //! A rule is the tab between two cells. Whoever changes a row [records](tideline_core::Recorder) all that
 //! they have seen. So the log says whether a row and the headings were made in sight of each other.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
 
-use tideline_core::{Dossier, Op, RowEdit};
+use tideline_core::{Dossier, Op, RowEdit, graph::Graph};
 
 use super::{Fault, Insert, Layout, MOST_CELLS, Offer, Splice};
 
-/// Some edits of a table's headings, in order, for each of the first few branches that have any.
+/// Some edits of a table's headings, in order, for each of a few [paths] that have any.
 struct Changes {
     counted: Vec<Vec<Op>>,
-    /// Only the first on each branch, since whoever saw a later one saw that too.
+    /// Only the first on each path, since whoever saw a later one saw that too.
     excluded: Vec<Op>,
 }
 
@@ -93,19 +96,10 @@ pub(super) fn find(layout: &Layout) -> Vec<(usize, Fault)> {
 
 impl Changes {
     fn of<'a>(dossier: &Dossier, edits: impl Iterator<Item = &'a RowEdit>) -> Self {
-        let mut by_verdict: [BTreeMap<_, BTreeSet<Op>>; 2] = Default::default();
-        for &RowEdit { op, .. } in edits {
-            let by_branch = &mut by_verdict[usize::from(dossier.now().counts(op))];
-            let branch = dossier.graph().position(op).0;
-            if by_branch.len() < MOST_CELLS || by_branch.contains_key(&branch) {
-                by_branch.entry(branch).or_default().insert(op);
-            }
-        }
-        let [excluded, counted] = by_verdict.map(BTreeMap::into_values);
-        Self {
-            counted: counted.map(Vec::from_iter).collect(),
-            excluded: excluded.filter_map(|ops| ops.first().copied()).collect(),
-        }
+        let (counted, excluded): (Vec<_>, _) =
+            edits.map(|it| it.op).partition(|&it| dossier.now().counts(it));
+        let [counted, excluded] = [counted, excluded].map(|ops| paths(dossier.graph(), ops));
+        Self { counted, excluded: excluded.iter().map(|ops| ops[0]).collect() }
     }
 
     /// Whether someone could have seen the heading read otherwise than it does.
@@ -113,7 +107,7 @@ impl Changes {
         !self.excluded.is_empty() || self.counted.iter().flatten().nth(1).is_some()
     }
 
-    /// The first on each branch that an edit had not seen, unless that had seen the edit.
+    /// The first on each path that an edit had not seen, unless that had seen the edit.
     fn apart_from(&self, dossier: &Dossier, edit: Op) -> impl Iterator<Item = Op> {
         let first_unseen = move |ops: &Vec<Op>| {
             ops.get(ops.partition_point(|&op| dossier.had_seen(edit, op))).copied()
@@ -127,6 +121,30 @@ impl Changes {
         self.counted.iter().any(|ops| dossier.had_seen(edit, ops[0]))
             && self.apart_from(dossier, edit).next().is_some()
     }
+}
+
+/// Some edits in order along each of the longest few paths through their logs. Branches would not do, since
+/// a branch goes on into whichever fork arrived first.
+fn paths(graph: &Graph, edits: Vec<Op>) -> Vec<Vec<Op>> {
+    let mut branches = BTreeMap::<_, BTreeSet<Op>>::new();
+    for op in edits {
+        branches.entry(graph.position(op).0).or_default().insert(op);
+    }
+    let mut lasts = Vec::from_iter(branches.values().filter_map(|ops| ops.last().copied()));
+    lasts.sort_by_cached_key(|&op| Reverse((graph.position(op).1, graph.id(op))));
+    let mut ends = Vec::new();
+    for last in lasts {
+        if ends.len() < MOST_CELLS && !ends.iter().any(|&end| graph.reaches(end, last)) {
+            ends.push(last);
+        }
+    }
+    let path = |end| {
+        let reached = branches
+            .values()
+            .flat_map(|ops| ops.iter().take_while(move |&&op| graph.reaches(end, op)));
+        reached.copied().collect()
+    };
+    ends.into_iter().map(path).collect()
 }
 
 /// Nothing says where the figures belong, so the row can only be kept, which types its rules again.
@@ -151,4 +169,43 @@ fn rules(layout: &Layout, row: usize) -> Vec<Op> {
     let (dossier, root) = (layout.dossier, layout.document.root);
     let tabs = layout.tabs(row).filter_map(|at| dossier.char_at(root, at as u32));
     tabs.map(|tab| dossier.graph().origin(tab).0).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use tideline_core::{Edit, Founding, Pack, Signer, graph::Cut};
+
+    use super::*;
+
+    #[test]
+    fn the_changes_that_an_edit_missed_are_the_same_whichever_fork_arrived_first() {
+        let [ann, bob] = [1, 2].map(|seed| Signer::from_seed([seed; 32]));
+        let mut founding = Founding::sole(ann.key(), [7; 32]);
+        founding.admins.push(bob.key());
+        let start = Dossier::create(founding, &ann, 0).unwrap();
+        let after = |earlier: &Dossier, signer, name: &str| {
+            let mut later = earlier.clone();
+            let mut author = later.author(signer, 0);
+            author.edit(&Edit::NewDocument { name: name.into() }).unwrap();
+            author.seal().unwrap().commit();
+            later
+        };
+        let (first, apart) = (after(&start, &bob, "first"), after(&start, &ann, "apart"));
+        let [second, fork] = ["second", "fork"].map(|name| after(&first, &bob, name));
+        let missed = [[&second, &fork], [&fork, &second]].map(|order| {
+            let mut replica = apart.clone();
+            for graph in order.map(Dossier::graph) {
+                for pack in graph.packs(&mut Cut::default(), &graph.whole()).unwrap() {
+                    replica
+                        .stage(&Pack::decode(&pack).unwrap().verify().unwrap())
+                        .unwrap()
+                        .commit();
+                }
+            }
+            let op = |name| replica.now().document(name).unwrap().op;
+            let edits = ["first", "second"].map(|name| RowEdit { op: op(name), column: None });
+            Changes::of(&replica, edits.iter()).apart_from(&replica, op("apart")).count()
+        });
+        assert_eq!(missed, [1, 1]);
+    }
 }

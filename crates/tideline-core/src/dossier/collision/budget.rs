@@ -7,7 +7,8 @@
 //!
 //! Marks therefore depend on the count, so it must be the same on every replica and in every survey. Unlike
 //! a [reader's](super::reader) steps, it takes in only operations that count, is paid in the order of
-//! the text or of ids, and begins afresh for each sentence.
+//! the text or of ids, and begins afresh for each sentence. No price may count branches or rows, since
+//! replicas cut logs into those as they arrive.
 
 use std::cell::Cell;
 

@@ -173,10 +173,13 @@ impl Dossier {
         let (insertion, reach) = (self.graph.origin(moved.first).1, moved.copy.len() as u32 / 2);
         let start = moved.first.saturating_sub(reach).max(insertion.start);
         let near = self.moves_out_of(start..insertion.end.min(moved.first + reach + 1));
-        let address = |char| self.text.address(char);
+        let are_in_order = |first, last| {
+            self.root_of(first) == self.root_of(last)
+                && self.text.address(first) <= self.text.address(last)
+        };
         near.take(limits::MOVES_FOLLOWED).filter(move |(_, it)| {
-            address(moved.first) <= address(it.last)
-                && address(it.first) <= address(moved.last)
+            are_in_order(moved.first, it.last)
+                && are_in_order(it.first, moved.last)
                 && self.are_concurrent([moved.cut, it.cut])
                 && self.has_vanished(it)
         })

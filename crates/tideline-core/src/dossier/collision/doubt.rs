@@ -63,15 +63,17 @@ impl Inquiry<'_> {
         let choices = Vec::from_iter(choices.map(|it| it.1));
         let open = firsts
             .filter(|it| !choices.iter().any(|&choice| stretch.dossier.had_seen(choice, it.op)));
-        open.filter_map(|it| Some((it.cells.start, graph.prev(it.op)?))).collect()
+        // A paste may begin before the sentence, and its row then begins wherever hidden text last cut it.
+        let cell = |it: &Change| it.cells.start.max(self.cells.start);
+        open.filter_map(|it| Some((cell(&it), graph.prev(it.op)?))).collect()
     }
 
     /// The sides of the collisions that doubters typed in, if any did. This needs a wide stretch.
     pub fn doubted_sides(&self) -> Option<Vec<Op>> {
         let mut doubts = Vec::from_iter(self.doubts());
         doubts.first()?;
-        let authors = self.contributions.iter().filter(|it| it.last_counted.is_some()).count();
-        if self.spend(doubts.len() * authors * COMPARISON_STEPS).is_none() {
+        let paths = self.stretch.ends_of_paths(&self.contributions);
+        if paths.and_then(|it| self.spend(doubts.len() * it.len() * COMPARISON_STEPS)).is_none() {
             return Some(Vec::new());
         }
         doubts.sort_by_cached_key(|&(cell, doubt)| (cell, self.stretch.dossier.graph.id(doubt)));

@@ -49,15 +49,13 @@ pub(super) enum Fate {
 impl<'a> Elsewhere<'a> {
     pub fn of(inquiry: &'a Inquiry) -> Self {
         let (dossier, mut moves) = (inquiry.stretch.dossier, Vec::from_iter(inquiry.moves_away()));
-        let address = |char| dossier.text.address(char);
+        // A copy may be in another document, and documents are in order of their arrival.
+        let place = |char| {
+            let document = dossier.graph.origin(dossier.root_of(char)).0;
+            (dossier.graph.id(document), dossier.text.address(char))
+        };
         moves.sort_by_cached_key(|(cells, it)| {
-            (
-                cells.start,
-                cells.end,
-                address(it.copy.start),
-                it.copy.len(),
-                dossier.graph.id(it.cut),
-            )
+            (cells.start, cells.end, place(it.copy.start), it.copy.len(), dossier.graph.id(it.cut))
         });
         let edges = moves.iter().flat_map(|it| [it.0.start, it.0.end]).collect();
         Self { inquiry, moves, outcomes: BTreeMap::new(), edges }
@@ -166,7 +164,9 @@ impl Dossier {
                 nth == limits::TYPED_COPY_CHARS || self.moves_out_of(it..it + 1).next().is_some()
             })
         };
-        let previous = |&it: &Char| Some(self.text.previous(it)).filter(|&other| other != it);
+        // What lies before the root is whichever document arrived before this one.
+        let root = self.root_of(first);
+        let previous = |&it: &Char| Some(self.text.previous(it)).filter(|&other| other != root);
         has_move(&mut self.text.following(first).flatten())
             || has_move(&mut std::iter::successors(previous(&first), previous))
     }

@@ -17,7 +17,7 @@ impl Inquiry<'_> {
     /// Whether a sentence of someone's reading went on beyond the stretch, or that cannot be afforded to tell.
     pub fn may_be_half(&self, sight: &Sight, reading: &Reading, index: usize) -> bool {
         let (letters, sentence) = (&reading.letters, &reading.sentences[index]);
-        let [has_earlier, has_later] = self.stretch.has_more();
+        let [has_earlier, has_later] = self.stretch.has_more;
         let begins_earlier = || {
             let earlier = self.letters_beyond(sight, Side::Before, CONTEXT_CHARS);
             let (space, first) = (&letters[..sentence.start], letters[sentence.start]);

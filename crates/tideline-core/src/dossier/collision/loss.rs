@@ -310,7 +310,7 @@ impl Sight<'_> {
 impl Reading {
     /// Whether one of its sentences may begin before the stretch that it is of, and whether end after that.
     fn open_ends(&self, index: usize, stretch: &Stretch) -> [bool; 2] {
-        let [has_earlier, has_later] = stretch.has_more();
+        let [has_earlier, has_later] = stretch.has_more;
         let (text, rest) = self.letters.split_at(self.sentences[index].end);
         let has_ended = || ends_before_anything(text, &[rest, &[' ']].concat());
         [has_earlier && index == 0, has_later && index + 1 == self.sentences.len() && !has_ended()]

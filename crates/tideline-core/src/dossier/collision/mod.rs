@@ -67,6 +67,8 @@ pub(super) use restoration::{RestorationNotes, RestoredPart};
 pub use survey::Survey;
 pub use wording::Wording;
 
+use std::sync::Arc;
+
 use imbl::OrdMap;
 
 use crate::{
@@ -84,9 +86,12 @@ pub(super) struct Index {
     runs: runs::Runs,
     /// For those who have written on this replica since it was opened.
     past_cuts: OrdMap<Key, past_cuts::PastCuts>,
+    /// Shared with clones only. A dossier that is loaded or fetched again may number its characters
+    /// otherwise, so a [`Survey`] of the earlier one is of no use.
+    numbering: Arc<()>,
 }
 
-store_fields!(Index { deletions, sightings, marks, runs; past_cuts });
+store_fields!(Index { deletions, sightings, marks, runs; past_cuts, numbering });
 
 impl Index {
     /// Indexes the next piece to have arrived.

@@ -99,7 +99,8 @@ impl Inquiry<'_> {
                 origins.rivals.push(Rival { edit, is_unheard, copy, source, chars });
             }
             let all = 0..source.chars.len();
-            let earlier = source.arrivals(source.rows_in(&all).filter(|it| it.op == moved.cut));
+            let is_cut = |it: &Change| it.manner == Manner::AtOnce && it.op == moved.cut;
+            let earlier = source.arrivals(source.rows_in(&all).filter(is_cut));
             moves.extend(earlier.into_iter().map(|it| (it, copy.clone(), offered.clone())));
         }
         origins.rivals.extend(self.rival_restorers(reader));
@@ -201,7 +202,9 @@ impl<'a> Stretch<'a> {
     /// The cells that it has of the source of a move, given the first.
     pub fn cells_of_source(&self, first: usize, moved: &Move) -> Cells {
         let address = |char| self.dossier.text.address(char);
-        let end = address(moved.last);
+        // Documents are in order of their arrival, so a source that ends in another is taken to be empty.
+        let is_whole = self.dossier.root_of(moved.first) == self.dossier.root_of(moved.last);
+        let end = if is_whole { address(moved.last) } else { 0 };
         first..first + self.chars[first..].partition_point(|&it| address(it) <= end)
     }
 
@@ -250,9 +253,9 @@ impl<'a> Stretch<'a> {
     /// The last changes that were made with no knowledge of a cut, and that it was made without.
     fn changers_unseen_by(&self, cut: Op) -> Vec<Op> {
         let (dossier, all) = (self.dossier, 0..self.chars.len());
-        let concurrent = self.rows_in(&all).filter(|it| {
-            it.counts && !dossier.had_seen(cut, it.last().1) && !dossier.had_seen(it.op, cut)
-        });
+        // Only the last of a row is asked, since the cut may be a keystroke within it.
+        let concurrent =
+            self.rows_in(&all).filter(|it| it.counts && dossier.are_concurrent([cut, it.last().1]));
         self.sides(&summarize(concurrent, self.branches.len()))
     }
 

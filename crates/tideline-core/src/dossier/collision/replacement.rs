@@ -78,7 +78,7 @@ impl Inquiry<'_> {
     ) -> Vec<Cells> {
         let (dossier, all) = (self.stretch.dossier, self.stretch.chars.len());
         let graph = &dossier.graph;
-        let [has_earlier, has_later] = self.stretch.has_more();
+        let [has_earlier, has_later] = self.stretch.has_more;
         let first = reading.sentences.first().map_or(all, |it| reading.extent(it).start);
         let last = reading.sentences.last().map_or(0, |it| reading.extent(it).end);
         let is_new = |side| {

@@ -1,13 +1,12 @@
 //! Who last changed some text, and which of them nobody else built on.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, collections::BTreeMap};
 
 use super::stretch::{Contribution, Sight, Stretch};
-use crate::{Key, Op, limits};
+use crate::{Op, graph::BranchId, limits};
 
 /// The last change on one path of one author's log.
 struct Tip<'a> {
-    author: Key,
     slot: usize,
     seq: u32,
     sight: Sight<'a>,
@@ -36,26 +35,35 @@ impl Stretch<'_> {
         sides
     }
 
-    /// The latest arrivals first. There are none if there are too many to compare.
-    fn tips(&self, contributions: &[Contribution]) -> Vec<Tip<'_>> {
-        let slots = contributions.iter().enumerate();
-        let mut lasts =
-            Vec::from_iter(slots.filter_map(|(slot, it)| Some((slot, it.last_counted?))));
-        lasts.sort_unstable_by_key(|&(_, (_, op))| Reverse(op));
-        let mut tips = Vec::<Tip>::new();
-        for (slot, (seq, op)) in lasts {
-            let (graph, branch) = (&self.dossier.graph, self.branches[slot]);
-            let author = graph.branch(branch).author;
-            let mut own = tips.iter().filter(|it| it.author == author);
-            if own.any(|it| seq < graph.end_reached(it.sight.edit, branch)) {
+    /// The last change on each path of each log, after its slot and seq, with the latest arrivals first;
+    /// unless it is crowded, or one log has too many to compare. How many branches those paths are cut
+    /// into depends on the order of arrival, but these changes do not.
+    pub fn ends_of_paths(&self, contributions: &[Contribution]) -> Option<Vec<(usize, u32, Op)>> {
+        let (graph, slots) = (&self.dossier.graph, contributions.iter().enumerate());
+        let lasts = slots.filter_map(|(slot, it)| it.last_counted.map(|(seq, op)| (slot, seq, op)));
+        let mut lasts = Vec::from_iter(lasts);
+        lasts.sort_unstable_by_key(|it| Reverse(it.2));
+        let (mut ends, mut by_log) = (Vec::new(), BTreeMap::<BranchId, Vec<Op>>::new());
+        for (slot, seq, op) in lasts {
+            let branch = self.branches[slot];
+            let own = by_log.entry(graph.branch(branch).first_of_log).or_default();
+            if own.iter().any(|&end| seq < graph.end_reached(end, branch)) {
                 continue;
             }
-            if self.is_crowded || tips.len() == limits::SIDES {
-                return Vec::new();
+            if self.is_crowded || own.len() == limits::SIDES {
+                return None;
             }
-            tips.push(Tip { author, slot, seq, sight: self.sight(op) });
+            own.push(op);
+            ends.push((slot, seq, op));
         }
-        tips
+        Some(ends)
+    }
+
+    /// The latest arrivals first. There are none if there are too many to compare.
+    fn tips(&self, contributions: &[Contribution]) -> Vec<Tip<'_>> {
+        let ends = self.ends_of_paths(contributions).filter(|it| it.len() <= limits::SIDES);
+        let tip = |(slot, seq, op)| Tip { slot, seq, sight: self.sight(op) };
+        ends.into_iter().flatten().map(tip).collect()
     }
 }
 

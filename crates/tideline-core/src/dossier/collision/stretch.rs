@@ -31,6 +31,9 @@ pub(super) struct Stretch<'a> {
     pub is_crowded: bool,
     /// How many of its characters were inserted by edits that count.
     pub counted_chars: usize,
+    /// Whether it stops short of its document's start, and whether of its end. Nothing beyond it is looked
+    /// at to tell, since that may be excluded text which only some replicas hold.
+    pub has_more: [bool; 2],
     /// How many more of a [budget](super::budget)'s steps it may take in.
     steps_left: usize,
     slots: BTreeMap<BranchId, usize>,
@@ -73,7 +76,7 @@ impl<'a> Stretch<'a> {
         ends: [Option<Char>; 2],
         reader: &mut Reader,
     ) -> Option<Self> {
-        Self::of_spans(dossier, spans(dossier, root, ends, reader)?, usize::MAX, reader)
+        Self::between(dossier, root, ends, usize::MAX, reader)
     }
 
     /// Reads from one character to another, and takes a step of a [budget](super::budget) for each
@@ -87,18 +90,20 @@ impl<'a> Stretch<'a> {
         let counts = |char| dossier.verdicts.counts(&dossier.graph, dossier.graph.origin(char).0);
         let following = std::iter::once(first).chain(dossier.text.following(first).flatten());
         following.filter(|&it| it == last || counts(it)).take(*steps).find(|&it| it == last)?;
-        let spans = spans(dossier, dossier.root_of(first), [Some(first), Some(last)], reader)?;
-        let stretch = Self::of_spans(dossier, spans, *steps, reader)?;
+        let (root, ends) = (dossier.root_of(first), [Some(first), Some(last)]);
+        let stretch = Self::between(dossier, root, ends, *steps, reader)?;
         *steps = stretch.steps_left;
         (!stretch.is_crowded).then_some(stretch)
     }
 
-    fn of_spans(
+    fn between(
         dossier: &'a Dossier,
-        spans: Vec<Range<Char>>,
+        root: Char,
+        ends: [Option<Char>; 2],
         steps_left: usize,
         reader: &mut Reader,
     ) -> Option<Self> {
+        let spans = spans(dossier, root, ends, reader)?;
         let mut stretch = Self {
             dossier,
             chars: Vec::with_capacity(spans.iter().map(Range::len).sum()),
@@ -107,6 +112,7 @@ impl<'a> Stretch<'a> {
             notes: Vec::new(),
             is_crowded: false,
             counted_chars: 0,
+            has_more: ends.map(|it| it.is_some()),
             steps_left,
             slots: BTreeMap::new(),
             letters: OnceCell::new(),
@@ -262,14 +268,6 @@ impl<'a> Stretch<'a> {
         cells.extend((0..chars.len()).filter(|&cell| is_shown[cell]));
         let letters = Vec::from_iter(cells.iter().map(|&cell| self.letter(cell)));
         Reading { sentences: sentences(&letters), cells, letters, end: chars.len() }
-    }
-
-    /// Whether its document has characters before it, and whether after it.
-    pub fn has_more(&self) -> [bool; 2] {
-        let (text, ends) = (&self.dossier.text, self.chars.first().zip(self.chars.last()));
-        ends.map_or([false; 2], |(&first, &last)| {
-            [text.previous(first) != text.root_of(first), text.following(last).next().is_some()]
-        })
     }
 
     /// The index of the first of its characters that does not come before this one.

@@ -1,6 +1,6 @@
 //! Finding all the collisions of a dossier, and keeping that list up to date.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
 use super::{Collision, excerpt::Excerpt, inquiry::examine, marks::places_of, reader::Reader};
 use crate::{
@@ -22,6 +22,8 @@ const PREVIEWED_CHARS: u32 = 3 << 20;
 pub struct Survey {
     /// The last operation of that version, with its id.
     last: Option<(Op, OpId)>,
+    /// Stands for the replica whose numbers these are.
+    numbering: Arc<()>,
     /// The first character of each, or the root of a blank document.
     found: BTreeSet<Char>,
     /// A character of each sentence that is marked or not according to what becomes of text that is
@@ -153,13 +155,16 @@ impl Survey {
     fn note_version(&mut self, dossier: &Dossier) {
         let last = dossier.graph.end().0.checked_sub(1).map(Op);
         self.last = last.map(|last| (last, dossier.graph.id(last)));
+        self.numbering = dossier.collision_index.numbering.clone();
     }
 
     /// The characters at which anything has happened since, unless verdicts may have changed, or a run has
     /// been noted, which can crowd out others that are far from it.
     fn changed_chars(&self, dossier: &Dossier) -> Option<Vec<Range<Char>>> {
         let graph = &dossier.graph;
-        let (last, _) = self.last.filter(|&(op, id)| op < graph.end() && graph.id(op) == id)?;
+        let last =
+            self.last.filter(|_| Arc::ptr_eq(&self.numbering, &dossier.collision_index.numbering));
+        let (last, _) = last.filter(|&(op, id)| op < graph.end() && graph.id(op) == id)?;
         let place = |op| places_of(&graph.piece(op).effect()).map(|at| at..at + 1);
         let mut changed = Vec::new();
         for piece in graph.pieces(Op(last.0 + 1)..graph.end()) {

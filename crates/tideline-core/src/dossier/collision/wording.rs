@@ -194,7 +194,9 @@ impl Inquiry<'_> {
         let (graph, branches) = (&self.stretch.dossier.graph, &self.stretch.branches);
         let author = graph.author(side.edit);
         let disputed = self.stretch.changes_in(&self.with_gaps).filter(|it| {
-            graph.branch(branches[it.slot]).author == author
+            // A reader passes over some excluded deletions, and which those are depends on their arrival.
+            (it.counts || !it.deletes)
+                && graph.branch(branches[it.slot]).author == author
                 && side.sees(it.slot, it.seq)
                 && all.iter().any(|other| !other.sees(it.slot, it.seq))
         });

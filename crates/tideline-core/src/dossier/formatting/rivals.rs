@@ -48,9 +48,13 @@ impl Dossier {
     /// The disputes in the document with this root, by attribute and then in reading order.
     pub fn rival_formats(&self, root: Char) -> Vec<RivalFormats<'_>> {
         let (ranked, mut found) = (self.formats.of(root), Vec::new());
-        // On one branch, each format has seen all before it.
-        for attribute in Attribute::all().filter(|&it| ranked.last_on_branches(it).nth(1).is_some())
-        {
+        // On one path of one log, each format has seen all before it, however many branches that path is.
+        let are_on_one_path = |attribute| {
+            let latest = ranked.last_on_branches(attribute).max();
+            let is_reached = |op| latest.is_some_and(|latest| self.graph.reaches(latest, op));
+            ranked.last_on_branches(attribute).all(is_reached)
+        };
+        for attribute in Attribute::all().filter(|&it| !are_on_one_path(it)) {
             Lineage::of(self, ranked.ascending(attribute).collect())
                 .add_disputes(root, attribute, &mut found);
         }
