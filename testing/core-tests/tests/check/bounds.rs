@@ -132,6 +132,33 @@ fn a_replacement_is_marked_though_it_reads_as_the_end_of_the_sentence_before() -
 }
 
 #[test]
+fn a_replacement_is_marked_though_the_old_sentence_reads_as_part_of_a_neighbour() -> Result<()> {
+    let (old, new) = ("The tenant shall repair the roof.", "Nobody may keep dogs here.");
+    let cases = [
+        ("Rent is due monthly. ", old, new, " 30 days are allowed. Keys stay."),
+        ("Rent is due monthly. ", old, new, " (b) Notice must be written."),
+        ("Rent is due monthly. ", "30 days are allowed for repairs.", new, " Keys stay."),
+        ("Rent is due monthly. ", "(b) Mend the roof.", "(b) Keep no dogs.", " Keys stay."),
+        ("1. Rent is due monthly. ", "2. Mend the roof.", "2. Keep no dogs.", " 3. Keys stay."),
+    ];
+    for (before, old, new, after) in cases {
+        for (new, is_marked) in [(new, true), ("", false)] {
+            let [mut ann, mut ben, _] = team(0, &format!("{before}{old}{after}"))?;
+            ann.splice(before.len() as u32, old.len() as u32, new)?;
+            ben.type_over(old, "")?;
+            assert_eq!(ann.has_mark_after_hearing(&mut ben)?, is_marked, "{}", ann.text());
+            if is_marked {
+                let without = ann.wordings().concat().into_iter().find(|it| !it.contains("dogs"));
+                ann.choose(Some(&without.context("the deletion is not offered")?))?;
+                assert_eq!(ann.words(), format!("{}{after}", before.trim_end()));
+                assert!(ann.wordings().is_empty());
+            }
+        }
+    }
+    Ok(())
+}
+
+#[test]
 fn a_long_sentence_that_was_once_cut_does_not_slow_later_saves() -> Result<()> {
     let [few, many] = [1 << 15, 1 << 17].map(|words| {
         let [mut ann, ..] = team(0, &lease(CLAUSE))?;

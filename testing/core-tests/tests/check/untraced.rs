@@ -139,3 +139,56 @@ fn the_true_copy_is_marked_though_a_like_clause_was_first_taken_for_it() -> Resu
     assert!(ann.dossier.collisions().iter().any(|it| it.positions.contains(&at)));
     Ok(())
 }
+
+const LONG_CLAUSE: &str =
+    "The tenant shall repair the roof and all gutters of Harbour House before the first winter.";
+
+#[test]
+fn a_clause_is_marked_though_it_was_cut_in_several_goes() -> Result<()> {
+    let (halves, thirds) = ([0..45, 45..90], [60..90, 30..60, 0..30]);
+    let rubbed = Vec::from_iter(std::iter::once(0..45).chain((45..90).map(|it| it..it + 1)));
+    for parts in [&halves[..], &thirds, &rubbed] {
+        for (is_copied_first, waits) in [(true, false), (true, true), (false, false), (false, true)]
+        {
+            let [mut ann, mut ben, _] = team(0, &lease(LONG_CLAUSE))?;
+            let at = ann.text().find(LONG_CLAUSE).context("no such text")?;
+            ben.type_over(LONG_CLAUSE, "")?;
+            for step in [is_copied_first, !is_copied_first] {
+                if step {
+                    ann.append(LONG_CLAUSE)?;
+                } else {
+                    let offset = |start| if parts[0].start > 0 { start } else { 0 };
+                    parts.iter().try_for_each(|it| {
+                        ann.splice((at + offset(it.start)) as u32, it.len() as u32, "")
+                    })?;
+                }
+                if waits && step == is_copied_first {
+                    ann.type_on()?;
+                }
+            }
+            assert_eq!(ann.text().matches(LONG_CLAUSE).count(), 1);
+            assert!(ann.has_mark_after_hearing(&mut ben)?, "{parts:?}, {is_copied_first}, {waits}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_clause_is_marked_though_its_copy_runs_on_into_a_sentence_that_begins_with_a_figure()
+-> Result<()> {
+    let copy = format!(
+        "{CLAUSE} 30 days are allowed for any such work unless the landlord agrees otherwise."
+    );
+    for (is_copied_first, waits) in [(true, false), (true, true), (false, false), (false, true)] {
+        let [mut ann, mut ben] = pair()?;
+        ben.type_over(CLAUSE, "")?;
+        for step in [is_copied_first, !is_copied_first] {
+            if step { ann.append(&copy) } else { ann.type_over(CLAUSE, "") }?;
+            if waits && step == is_copied_first {
+                ann.type_on()?;
+            }
+        }
+        assert!(ann.has_mark_after_hearing(&mut ben)?, "{is_copied_first}, {waits}");
+    }
+    Ok(())
+}

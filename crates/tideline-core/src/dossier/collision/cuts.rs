@@ -14,14 +14,8 @@ use crate::{
 
 /// A deletion of no more characters than this may be a word, or a few keystrokes from a page that lags.
 const RUBBED_CHARS: usize = 24;
-
-/// The cuts among some pieces of a log that hold no notes. Each is one long deletion, or a row of short ones.
-pub(super) fn cuts<'a>(
-    pieces: &'a [Piece<'a>],
-) -> impl DoubleEndedIterator<Item = &'a [Piece<'a>]> {
-    let rows = pieces.chunk_by(|one, next| is_rubbing(one) && is_rubbing(next));
-    rows.filter(|it| is_rubbing(&it[0]) || is_long_cut(&it[0]))
-}
+/// One of no more than this may be a line, or some other part of a sentence.
+const PART_CHARS: usize = 512;
 
 pub(super) fn is_rubbing(piece: &Piece) -> bool {
     let length = || piece.chars().map(|it| it.len()).sum::<usize>();
@@ -33,12 +27,44 @@ pub(super) fn is_long_cut(piece: &Piece) -> bool {
     !is_insertion(piece) && !is_rubbing(piece) && clipped_chars(piece) > 0
 }
 
+/// Whether a [row of edits](Dossier::rows_of_edits) is a cut.
+pub(super) fn is_cut(row: &&[Piece]) -> bool {
+    is_rubbing(&row[0]) || is_long_cut(&row[0])
+}
+
 /// The room that a cut takes in a search. Rubbing takes none, since it is bounded by its keystrokes.
 pub(super) fn room_for(cut: &[Piece]) -> usize {
     cut.iter().filter(|it| is_long_cut(it)).map(clipped_chars).sum()
 }
 
+/// Whether a piece deletes so little that the next may go on with the same sentence.
+pub(super) fn may_be_part_of_cut(piece: &Piece) -> bool {
+    is_rubbing(piece) || is_long_cut(piece) && clipped_chars(piece) <= PART_CHARS
+}
+
 impl Dossier {
+    /// Some pieces of a log that hold no notes, in rows that are each one cut or no deletion at all. A cut is
+    /// a row of short deletions, or of longer ones that touch in the text from before the `draft`.
+    pub(super) fn rows_of_edits<'a>(
+        &self,
+        pieces: &'a [Piece<'a>],
+        draft: Op,
+    ) -> impl DoubleEndedIterator<Item = &'a [Piece<'a>]> {
+        let ends = move |piece: &Piece| {
+            let (first, last) = (piece.chars().next(), piece.chars().last());
+            let ends = [first.map(|it| it.start), last.map(|it| it.end - 1)];
+            ends.map(|it| it.filter(|&it| self.graph.origin(it).0 < draft))
+        };
+        pieces.chunk_by(move |one, next| {
+            let touch = |one, other| self.text.touches(one, other) || self.text.touches(other, one);
+            let touches_next = |char| ends(next).into_iter().flatten().any(|it| touch(char, it));
+            is_rubbing(one) && is_rubbing(next)
+                || may_be_part_of_cut(one)
+                    && may_be_part_of_cut(next)
+                    && ends(one).into_iter().flatten().any(touches_next)
+        })
+    }
+
     /// The sentences of a cut. Of those that were rubbed out, each has the operation that finished it,
     /// and none has a character that was written from `draft` on, since that has no place yet.
     pub(super) fn sentences_of_cut(&self, cut: &[Piece], draft: Op) -> Vec<Clipping> {
@@ -47,7 +73,7 @@ impl Dossier {
         {
             return Vec::new();
         }
-        if is_long_cut(&cut[0]) {
+        if matches!(cut, [only] if is_long_cut(only)) {
             return clippings(graph, cut.iter(), usize::MAX);
         }
         let ops = cut.iter().flat_map(|it| it.first().0..=it.last().0).map(Op);

@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use super::{
-    moves::{Clipping, is_insertion},
+    moves::{Clipping, is_insertion, with_parts},
     rewrites::Concordance,
     sentence::sentences,
 };
@@ -30,7 +30,8 @@ impl Author<'_> {
         let Some(&oldest) = written_at.values().min() else { return Vec::new() };
         let (written, unread) = self.written_since(oldest);
 
-        let (later, mut alike) = (self.sentences_at(written), BTreeMap::<Char, Vec<_>>::new());
+        let (later, mut alike) =
+            (with_parts(self.sentences_at(written)), BTreeMap::<Char, Vec<_>>::new());
         for sentence in &later {
             let sources = concordance.all_like(sentence).map(|it| it.chars[0]);
             for source in sources.filter(|it| sentence.op > written_at[it]) {

@@ -7,7 +7,10 @@
 //! alone, so no typing can clear it. It marks the sentence that the hidden text lies in or beside,
 //! until it is [answered](Answers).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use super::{
     answers::Answers,
@@ -18,7 +21,7 @@ use super::{
     excerpt::Excerpt,
     inquiry::Inquiry,
     reader::Reader,
-    replacement::NewSentences,
+    replacement::{NewSentences, parts_of},
     sentence::{ends_before_anything, is_space},
     stretch::{Reading, Sight, Stretch},
     untraced::UntracedCuts,
@@ -181,9 +184,8 @@ impl Inquiry<'_> {
             let gaps = [(0, 1), (1, 0)].map(|(it, other)| {
                 self.gaps_beside_new_text((&sights[it], &after[it]), &sights[other], &clashing)
             });
-            for (index, clashes) in before.sentences_with(&clashes) {
+            for (index, clashes) in before.clashes_in(&before.sentences, &clashes) {
                 let sentence = &before.sentences[index];
-                let cells = &before.cells[sentence.clone()];
                 let [may_begin_earlier, may_go_on] = before.open_ends(index, stretch);
                 losses.may_be_cut_short |= may_begin_earlier || may_go_on;
                 if may_go_on
@@ -192,39 +194,57 @@ impl Inquiry<'_> {
                     let places = clashes.iter().map(|it| it.cells.start);
                     losses.in_fragment = places.chain(losses.in_fragment).min();
                 }
-                let extent = before.extent(sentence);
-                let points = clashes.iter().flat_map(|it| {
-                    elsewhere.turning_points(&it.cells).map(|cell| (cell, it.deletions))
-                });
-                let mut points = Vec::from_iter(points);
-                points.sort_by_cached_key(|it| (it.0, it.1.map(|op| stretch.dossier.graph.id(op))));
-                for (loser, taker) in [(0, 1), (1, 0)] {
-                    let is_kept = |&&cell: &&usize| {
-                        !is_space(stretch.letter(cell))
-                            && after[loser].cells.binary_search(&cell).is_ok()
-                    };
-                    let kept = Vec::from_iter(cells.iter().filter(is_kept));
-                    let replacement =
-                        written[taker].in_place_of(&extent).filter(|_| kept.is_empty());
-                    let lost = replacement.as_ref().map_or(extent.clone(), |it| hull(&extent, it));
-                    let is_replaced = replacement.is_some()
-                        || kept.is_empty() && gaps[taker].iter().any(|gap| overlap(gap, &extent));
-                    let is_taken = is_replaced
-                        || kept.is_empty() && untraced[taker].overlap(&extent)
-                        || kept.iter().any(|&&cell| deleted[taker][cell]);
-                    let letters = &before.letters[sentence.clone()];
-                    let unheard = points.iter().filter(|&&(cell, deletions)| {
-                        match elsewhere.fate(deletions[loser], cell, reader) {
-                            Fate::Unmoved => is_taken,
-                            Fate::Undone => true,
-                            Fate::Offered => {
-                                is_replaced
-                                    && !elsewhere.is_sure(cell, letters, replacement.as_ref())
-                            }
-                        }
+                // What is read as one sentence may be several, of which just one was deleted and replaced.
+                let parts = Vec::from_iter(parts_of(&before, sentence));
+                let in_parts = (parts.len() > 1).then(|| before.clashes_in(&parts, &clashes));
+                let in_parts =
+                    in_parts.into_iter().flatten().map(|(it, clashes)| (&parts[it], clashes));
+                let mut is_found = [false; 2];
+                for (part, clashes) in [(sentence, clashes)].into_iter().chain(in_parts) {
+                    let (cells, extent) = (&before.cells[part.clone()], before.extent(part));
+                    let points = clashes.iter().flat_map(|it| {
+                        elsewhere.turning_points(&it.cells).map(|cell| (cell, it.deletions))
                     });
-                    if let Some(place) = unheard.map(|it| it.0).min() {
-                        losses.add(sides[loser], lost, place);
+                    let mut points = Vec::from_iter(points);
+                    points.sort_by_cached_key(|it| {
+                        (it.0, it.1.map(|op| stretch.dossier.graph.id(op)))
+                    });
+                    for (loser, taker) in [(0, 1), (1, 0)] {
+                        if is_found[loser] {
+                            continue;
+                        }
+                        let is_kept = |&&cell: &&usize| {
+                            !is_space(stretch.letter(cell))
+                                && after[loser].cells.binary_search(&cell).is_ok()
+                        };
+                        let kept = Vec::from_iter(cells.iter().filter(is_kept));
+                        let replacement =
+                            written[taker].in_place_of(&extent).filter(|_| kept.is_empty());
+                        let lost =
+                            replacement.as_ref().map_or(extent.clone(), |it| hull(&extent, it));
+                        let is_replaced = replacement.is_some()
+                            || kept.is_empty()
+                                && gaps[taker].iter().any(|gap| overlap(gap, &extent));
+                        let is_taken = is_replaced
+                            || kept.is_empty() && untraced[taker].overlap(&extent)
+                            || kept.iter().any(|&&cell| deleted[taker][cell]);
+                        let texts = [part, sentence].map(|it| &before.letters[it.clone()]);
+                        let unheard = points.iter().filter(|&&(cell, deletions)| {
+                            match elsewhere.fate(deletions[loser], cell, reader) {
+                                Fate::Unmoved => is_taken,
+                                Fate::Undone => true,
+                                Fate::Offered => {
+                                    is_replaced
+                                        && !texts.iter().any(|it| {
+                                            elsewhere.is_sure(cell, it, replacement.as_ref())
+                                        })
+                                }
+                            }
+                        });
+                        if let Some(place) = unheard.map(|it| it.0).min() {
+                            losses.add(sides[loser], lost, place);
+                            is_found[loser] = part == sentence;
+                        }
                     }
                 }
             }
@@ -316,12 +336,16 @@ impl Reading {
         [has_earlier && index == 0, has_later && index + 1 == self.sentences.len() && !has_ended()]
     }
 
-    /// The indexes of its sentences that have clashes, each with the parts of them that it has.
-    fn sentences_with(&self, clashes: &[Clash]) -> BTreeMap<usize, Vec<Clash>> {
+    /// The indexes of those of some sentences that have clashes, each with the parts of them that it has.
+    fn clashes_in(
+        &self,
+        sentences: &[Range<usize>],
+        clashes: &[Clash],
+    ) -> BTreeMap<usize, Vec<Clash>> {
         let mut found = BTreeMap::<_, Vec<_>>::new();
         for Clash { deletions, cells } in clashes {
-            let first = self.sentences.partition_point(|it| self.extent(it).end <= cells.start);
-            let extents = (first..).zip(self.sentences[first..].iter().map(|it| self.extent(it)));
+            let first = sentences.partition_point(|it| self.extent(it).end <= cells.start);
+            let extents = (first..).zip(sentences[first..].iter().map(|it| self.extent(it)));
             for (index, extent) in extents.take_while(|it| overlap(&it.1, cells)) {
                 let cells = cells.start.max(extent.start)..cells.end.min(extent.end);
                 found.entry(index).or_default().push(Clash { deletions: *deletions, cells });

@@ -12,8 +12,9 @@ use std::{
 };
 
 use super::{
-    cuts::{cuts, is_rubbing, room_for},
+    cuts::{is_cut, is_rubbing, room_for},
     past_cuts::PastCuts,
+    replacement::parts,
     rewrites::Concordance,
     sentence::{is_space, sentences},
 };
@@ -107,6 +108,7 @@ impl Author<'_> {
             return Vec::new();
         }
         let pastes = clippings(graph, recent.iter().filter(is_paste).filter(|_| !is_typing), room);
+        let pastes = with_parts(pastes);
         let typed = self.typed_sentences(&recent);
 
         let mut known = BTreeSet::from_iter(cuts.iter().map(|it| it.chars[0]));
@@ -131,7 +133,7 @@ impl Author<'_> {
     /// The sentences of as many of the latest cuts among some pieces as there is room for, the latest first.
     fn latest_cuts(&self, pieces: &[Piece], mut room: usize) -> Vec<Clipping> {
         let edits = Vec::from_iter(pieces.iter().filter(|it| !it.is_note()).cloned());
-        let fitting = cuts(&edits).rev();
+        let fitting = self.dossier().rows_of_edits(&edits, self.start()).filter(is_cut).rev();
         let fitting = fitting
             .filter(|it| room.checked_sub(room_for(it)).inspect(|&left| room = left).is_some());
         fitting.flat_map(|it| self.dossier().sentences_of_cut(it, self.start())).collect()
@@ -307,6 +309,26 @@ pub(super) fn clippings<'a>(
         clippings.extend(sentences(&letters).into_iter().map(clipping));
     }
     clippings
+}
+
+/// Some sentences that may be copies, and after each the parts between its stops, if it has several. A
+/// copy is read as one with the sentence after it, if that begins with a figure or a bracket.
+pub(super) fn with_parts(sentences: Vec<Clipping>) -> Vec<Clipping> {
+    let mut all = Vec::new();
+    for sentence in sentences {
+        let Clipping { op, ref chars, ref letters } = sentence;
+        let ranges = parts(letters, 0..letters.len(), |one, next| is_stop(one) && is_space(next));
+        let shorter = ranges.filter(|it| (limits::MOVED_CHARS..letters.len()).contains(&it.len()));
+        let part = |it: Range<usize>| Clipping {
+            op,
+            chars: chars[it.clone()].into(),
+            letters: letters[it].into(),
+        };
+        let shorter = Vec::from_iter(shorter.map(part));
+        all.push(sentence);
+        all.extend(shorter);
+    }
+    all
 }
 
 impl Shelf {

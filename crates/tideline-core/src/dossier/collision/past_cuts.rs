@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, ops::Range};
 use imbl::{OrdMap, OrdSet, Vector};
 
 use super::{
-    cuts::{cuts, is_rubbing, room_for},
+    cuts::{is_cut, may_be_part_of_cut, room_for},
     moves::Clipping,
     rewrites::{COMPARED, Words},
 };
@@ -48,11 +48,12 @@ impl PastCuts {
                 let moved = dossier.move_of(note.first()).filter(|it| it.copy.len() > 1);
                 self.pasted.extend(moved.map(|it| (it.first, note.first())));
             }
-            // The last row of rubbing may go on, even into the draft.
-            let (done, open) =
-                edits.split_at(edits.iter().rposition(|it| !is_rubbing(it)).map_or(0, |it| it + 1));
-            self.read.raise(branch, open.first().map_or(end, |it| it.seqs().start));
-            for cut in cuts(done) {
+            // The last cut may go on, even into the draft.
+            let mut rows = dossier.rows_of_edits(&edits, draft);
+            let open =
+                edits.last().filter(|it| may_be_part_of_cut(it)).and_then(|_| rows.next_back());
+            self.read.raise(branch, open.map_or(end, |it| it[0].seqs().start));
+            for cut in rows.filter(is_cut) {
                 if self.has_room_for(room_for(cut)) {
                     self.filed_chars += room_for(cut);
                     dossier.sentences_of_cut(cut, draft).iter().rev().for_each(|it| self.file(it));

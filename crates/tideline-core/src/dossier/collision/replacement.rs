@@ -27,7 +27,7 @@ impl NewSentences {
     pub fn of(writer: &Sight, reading: &Reading, other: &Sight) -> Self {
         let (stretch, is_new) =
             (writer.stretch, writer.own_changes(false, |slot| other.horizon(slot)));
-        let parts = Vec::from_iter(parts_of(reading));
+        let parts = Vec::from_iter(reading.sentences.iter().flat_map(|it| parts_of(reading, it)));
         let sentences = parts.iter().enumerate().filter(|&(_, part)| {
             let cells = reading.cells[part.clone()].iter().copied();
             let mut letters = cells.filter(|&cell| !is_space(stretch.letter(cell)));
@@ -50,19 +50,28 @@ impl NewSentences {
     }
 }
 
-/// The sentences of a reading, cut again after every stop and line, by index into its letters. A new one
-/// that begins with a figure or a bracket is otherwise read as the end of the one before.
-fn parts_of(reading: &Reading) -> impl Iterator<Item = Range<usize>> {
-    reading.sentences.iter().flat_map(|sentence| {
-        let letters = &reading.letters[sentence.clone()];
-        let parts =
-            letters.chunk_by(|&one, &next| !(is_stop(one) && is_space(next) || next == '\n'));
-        let mut end = sentence.start;
-        parts.filter_map(move |part| {
-            let first = part.iter().position(|&it| !is_space(it));
-            end += part.len();
-            Some(end - part.len() + first?..end)
-        })
+/// A sentence of a reading, cut again after every stop and line, by index into its letters. One that
+/// begins with a figure or a bracket is otherwise read as the end of the one before.
+pub(super) fn parts_of(
+    reading: &Reading,
+    sentence: &Range<usize>,
+) -> impl Iterator<Item = Range<usize>> {
+    parts(&reading.letters, sentence.clone(), |one, next| {
+        is_stop(one) && is_space(next) || next == '\n'
+    })
+}
+
+/// Some letters, cut wherever a part `ends` between two of them, and without the space that each begins with.
+pub(super) fn parts(
+    letters: &[char],
+    within: Range<usize>,
+    ends: fn(char, char) -> bool,
+) -> impl Iterator<Item = Range<usize>> {
+    let mut end = within.start;
+    letters[within].chunk_by(move |&one, &next| !ends(one, next)).filter_map(move |part| {
+        let first = part.iter().position(|&it| !is_space(it));
+        end += part.len();
+        Some(end - part.len() + first?..end)
     })
 }
 
