@@ -95,7 +95,7 @@ pub use dossier::{
     Wording,
 };
 pub use dossier::{Formatting, Replaced, Span, Spans};
-pub use dossier::{Revision, RowEdit, UnfinishedChange};
+pub use dossier::{Revision, Revival, RowEdit, UnfinishedChange};
 pub use error::{Malformed, Refusal, Unprovable};
 pub use graph::{After, Links, Salt};
 pub use operation::{

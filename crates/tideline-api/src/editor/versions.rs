@@ -10,7 +10,8 @@ use axum::{
 };
 use serde::{Deserialize, Serialize};
 use tideline_core::{
-    Char, Dossier, Edit, Key, Log, Op, Replaced, Revision, Setting, Spans, View,
+    Author, Char, Dossier, Edit, Key, Log, Op, Refusal, Replaced, Revision, Revival, Setting,
+    Spans, View,
     graph::{Effect, Piece},
 };
 use utoipa::ToSchema;
@@ -53,6 +54,7 @@ enum Plan {
         revision: Option<Revision>,
         replaced: Vec<Replaced>,
         formats: Spans,
+        revival: Revival,
     },
 }
 
@@ -91,20 +93,27 @@ pub(super) async fn change(
 ) -> Answer<Signed> {
     let sign = |desk: &mut Desk, plan: Plan| {
         let first = desk.dossier().graph().end();
-        desk.sign(|author| match plan {
-            Plan::Set(edit, past) => {
-                author.put_after(past);
-                author.edit(&edit).map(drop)
-            }
-            Plan::Restore { root, revision, replaced, formats } => {
-                author.revise(revision.as_slice())?;
-                author.format(root, &replaced, &formats)
-            }
-        })?;
+        desk.sign(|author| plan.sign(author))?;
         Ok(Json(desk.signed(first)))
     };
     let me = service.peer.key();
     service.plan_and_sign(&dossier, move |dossier| request.plan(dossier, me), sign).await
+}
+
+impl Plan {
+    fn sign(self, author: &mut Author) -> Result<(), Refusal> {
+        match self {
+            Self::Set(edit, past) => {
+                author.put_after(past);
+                author.edit(&edit).map(drop)
+            }
+            Self::Restore { root, revision, replaced, formats, revival } => {
+                author.revise(revision.as_slice())?;
+                author.note_revival(&revival)?;
+                author.format(root, &replaced, &formats)
+            }
+        }
+    }
 }
 
 impl Versioning {
@@ -124,7 +133,8 @@ impl Versioning {
                         Kind::Invalid.because("it reads so already", "choose another version")
                     );
                 }
-                Ok(Plan::Restore { root, revision, replaced, formats })
+                let revival = dossier.plan_revival(&then, root, &replaced);
+                Ok(Plan::Restore { root, revision, replaced, formats, revival })
             }
         }
     }
@@ -191,4 +201,65 @@ pub(super) fn find_version<'a>(
     }
     let op = lookup::operation(graph, typed)?;
     Ok((dossier.at(graph.history([op])), op))
+}
+
+#[cfg(test)]
+mod tests {
+    use tideline_core::{Founding, Pack, Ruling, Signer, graph::Cut};
+
+    use super::*;
+
+    fn sign(
+        dossier: &mut Dossier,
+        signer: &Signer,
+        write: impl FnOnce(&mut Author) -> Result<(), Refusal>,
+    ) {
+        let mut author = dossier.author(signer, 0);
+        write(&mut author).unwrap();
+        author.seal().unwrap().commit();
+    }
+
+    #[test]
+    fn text_that_two_people_restore_from_one_version_is_marked_until_it_stands_once() {
+        let signers = [1, 2, 3].map(|seed| Signer::from_seed([seed; 32]));
+        let long = String::from_iter((0..12).map(|it| format!("Clause {it} shall hold. ")));
+        let cases = [
+            ("The tenant shall not sublet. ", 0),
+            ("The tenant shall not sublet. ", 2),
+            (&long, 2),
+        ];
+        for (clause, deleter) in cases {
+            let mut founding = Founding::sole(signers[0].key(), [7; 32]);
+            founding.admins.extend(signers[1..].iter().map(Signer::key));
+            let mut dossier = Dossier::create(founding, &signers[0], 0).unwrap();
+            let text = format!("Rent is due. {clause}Notice is written.");
+            let make = Revision::Make { name: "lease".into(), text: text.clone() };
+            sign(&mut dossier, &signers[0], |author| author.revise(&[make]));
+            let (lease, filed) = (dossier.now().document("lease").unwrap(), dossier.graph().end());
+            let splice = dossier.splice(lease.root, 13, clause.len() as u32).unwrap();
+            sign(&mut dossier, &signers[deleter], |author| author.replace(&splice, "").map(drop));
+
+            let [mut anns, bens] = [&signers[0], &signers[1]].map(|signer| {
+                let (document, version) = (lease.id.to_string(), filed.0.to_string());
+                let plan = Versioning::Restore { document, version }.plan(&dossier, signer.key());
+                let mut own = dossier.clone();
+                sign(&mut own, signer, |author| plan.unwrap().sign(author));
+                assert_eq!(
+                    (own.now().text(lease.root), own.collisions()),
+                    (text.clone(), Vec::new())
+                );
+                own
+            });
+            for pack in bens.graph().packs(&mut Cut::default(), &bens.graph().whole()).unwrap() {
+                anns.stage(&Pack::decode(&pack).unwrap().verify().unwrap()).unwrap().commit();
+            }
+            assert_eq!(anns.collisions().len(), 2 * clause.matches('.').count());
+            while let Some(collision) = anns.collisions().first() {
+                let blank = collision.wordings.iter().find(|it| it.text.is_empty()).unwrap();
+                let choice = anns.plan_choice(collision, Ruling::Wording(blank)).unwrap();
+                sign(&mut anns, &signers[0], |author| author.choose(&choice).map(drop));
+            }
+            assert!(anns.now().text(lease.root).split_whitespace().eq(text.split_whitespace()));
+        }
+    }
 }

@@ -1,0 +1,70 @@
+//! Tying the text that a restored version types again to the deleted text that it copies.
+//!
+//! Two people who restore one version while apart each type that text, and two whole sentences do not
+//! collide. So each signs the same notes as for [excluded work](super::passage), and both copies are marked.
+
+use std::ops::Range;
+
+use super::{Author, Dossier, Replaced, View, collision::RestoredPart};
+use crate::{Char, Edit, Refusal, limits};
+
+/// A plan from [`Dossier::plan_revival`].
+#[derive(Clone, Debug, Default)]
+pub struct Revival {
+    /// How many characters the restoration inserts in all.
+    inserted: u32,
+    passages: Vec<Passage>,
+}
+
+/// Some deleted text that is typed again in one place.
+#[derive(Clone, Debug)]
+struct Passage {
+    /// Its copy begins so far into all that is inserted.
+    offset: u32,
+    originals: Vec<Range<Char>>,
+    parts: Vec<RestoredPart>,
+}
+
+impl Dossier {
+    /// What to [note](Author::note_revival) once some stretches are replaced, so that a document reads as it did `then`.
+    pub fn plan_revival(&self, then: &View, root: Char, replaced: &[Replaced]) -> Revival {
+        let (chars, now) = (Vec::from_iter(then.shown_chars(root).flatten()), self.now());
+        let (mut revival, mut removed) = (Revival::default(), 0);
+        for it in replaced {
+            let copied =
+                &chars[(it.at + revival.inserted - removed) as usize..][..it.inserted as usize];
+            for run in copied.chunk_by(|&one, &next| now.shows(one) == now.shows(next)) {
+                let parts = if now.shows(run[0]) { Vec::new() } else { self.restored_parts(run) };
+                if !parts.is_empty() {
+                    let originals = self.deletable(run.iter().copied());
+                    revival.passages.push(Passage { offset: revival.inserted, originals, parts });
+                }
+                revival.inserted += run.len() as u32;
+            }
+            removed += it.deleted;
+        }
+        revival
+    }
+}
+
+impl Author<'_> {
+    /// Signs those notes. The replacements must be the last text that this author signed.
+    pub fn note_revival(&mut self, revival: &Revival) -> Result<(), Refusal> {
+        if revival.passages.is_empty() {
+            return Ok(());
+        }
+        let start = self.graph().char_count() - revival.inserted;
+        // Whoever deleted the text would be taken for a rival, if no record said that they had been seen.
+        let (recorder, dossier) = self.recorder_and_dossier();
+        recorder.record_all(dossier).iter().try_for_each(|it| self.edit(it).map(drop))?;
+        for Passage { offset, originals, parts } in &revival.passages {
+            // A note needs a cut of the author's own, so the originals are deleted once more.
+            let mut cut = None;
+            for ranges in originals.chunks(limits::DELETE_RANGES) {
+                cut = Some(self.edit(&Edit::Delete { ranges: ranges.into() })?);
+            }
+            cut.map_or(Ok(()), |cut| self.note_restored(parts, start + offset, cut))?;
+        }
+        Ok(())
+    }
+}
