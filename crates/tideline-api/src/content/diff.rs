@@ -12,6 +12,8 @@ use crate::steers_direction;
 /// Comparing words takes more than linear time where little is in common, so a longer run of
 /// changed lines is compared in about this many bytes at a time.
 const COMPARED_BYTES: usize = 256 << 10;
+/// The number of an item has no more letters than "viii".
+const LABEL_LETTERS: usize = 4;
 
 /// A stretch of the old text and the stretch of the new that takes its place, both in bytes.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -34,7 +36,7 @@ pub(crate) fn hunks(old: &str, new: &str) -> Vec<Hunk> {
     let changed_lines = passages.flat_map(|it| align(old, new, &it, lines, if_worded));
     let parts = changed_lines.flat_map(|it| divide(old, new, &it));
     // Words alone would match a sentence that has moved with whichever took its place.
-    let parts = parts.flat_map(|part| align(old, new, &part, sentences, if_worded));
+    let parts = parts.flat_map(|part| align(old, new, &part, sentences, if_sentence));
     // Words are matched before signs, and signs before spaces, or one that has only passed to the next
     // line could be typed again.
     let hunks_of = |part: Hunk| {
@@ -53,8 +55,17 @@ fn if_visible(token: &str) -> Option<&str> {
     (!token.trim().is_empty()).then_some(token)
 }
 
+/// The number of an item, such as "12." or "iv.", is cut as a sentence. It is not matched as one, since
+/// it passes to another item when a list is renumbered.
+fn if_sentence(token: &str) -> Option<&str> {
+    let is_label = token.split_whitespace().nth(1).is_none()
+        && token.is_ascii()
+        && token.matches(char::is_alphabetic).nth(LABEL_LETTERS).is_none();
+    if_worded(token).filter(|_| !is_label)
+}
+
 fn letters_of(token: &str) -> Option<String> {
-    Some(token.matches(char::is_alphanumeric).collect()).filter(|it: &String| !it.is_empty())
+    Some(if_sentence(token)?.matches(char::is_alphanumeric).collect())
 }
 
 /// The stretches of a hunk that differ, once it is cut at the tokens whose keys both its sides have. A token
@@ -296,6 +307,35 @@ mod tests {
         for count in [6, COMPARED_BYTES / 100] {
             let (old, new) = (wrapped(0..count, 7), wrapped(1..count, 9));
             assert!(changes(&old, &new).iter().all(|it| it.1.trim().is_empty()), "{count}");
+        }
+    }
+
+    #[test]
+    fn no_item_is_typed_again_when_a_list_is_renumbered() {
+        let items = [
+            "It begins in May",
+            "It is furnished",
+            "Keep no dogs",
+            "Mend the roof",
+            "Pay 400 a month",
+        ];
+        let labels = [
+            ["1.", "2.", "3.", "4.", "5."],
+            ["i.", "ii.", "iii.", "iv.", "v."],
+            ["(a)", "(b)", "(c)", "(d)", "(e)"],
+        ];
+        for (labels, end) in labels.iter().flat_map(|it| [(it, ".\n"), (it, "\n"), (it, ". ")]) {
+            let list = |items: &[&str]| {
+                String::from_iter(
+                    labels.iter().zip(items).map(|it| format!("{} {}{end}", it.0, it.1)),
+                )
+            };
+            for (one, other) in [(1, 2), (0, 2), (2, 1), (2, 0)] {
+                let (old, new) = (list(&items[one..]), list(&items[other..]));
+                let changes = changes(&old, &new);
+                let is_typed = |word| changes.iter().any(|it| it.1.contains(word));
+                assert!(!["dogs", "roof", "400"].into_iter().any(is_typed), "{changes:?}");
+            }
         }
     }
 

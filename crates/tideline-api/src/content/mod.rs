@@ -1,5 +1,6 @@
 //! The text of a dossier: what is shown, what is excluded, and each change as it comes.
 
+mod carried_formats;
 pub(crate) mod changes;
 pub(crate) mod collisions;
 pub(crate) mod cut_short;

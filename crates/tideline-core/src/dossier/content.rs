@@ -1,6 +1,9 @@
 //! What a version shows: documents, comments and names.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use super::{View, catalogue::Subject, directory::number_namesakes};
 use crate::{Char, Edit, Key, Op, OpId, Setting, bits::stretches, graph::Effect};
@@ -106,6 +109,16 @@ impl<'a> View<'a> {
         }
         let op = self.dossier.directory.find(name)?;
         Some(Document { name: name.to_owned(), ..self.describe(op) })
+    }
+
+    /// The documents that were given the same name as another, in groups. Which of a group keeps that name,
+    /// and which are numbered, can change whenever one more arrives.
+    pub fn namesakes(&self) -> Vec<Vec<Document>> {
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for document in self.documents() {
+            groups.entry(self.describe(document.op).name).or_default().push(document);
+        }
+        groups.into_values().filter(|it| it.len() > 1).collect()
     }
 
     /// The document with this id, deleted or not. Its name is given before any numbering.

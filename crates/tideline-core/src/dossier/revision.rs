@@ -30,7 +30,7 @@ pub enum Revision {
     Replace {
         /// The document's root.
         root: Char,
-        /// Each stretch, with the text that takes its place.
+        /// Each stretch in reading order, with the text that takes its place.
         replacements: Vec<(Splice, String)>,
     },
 }
@@ -80,8 +80,8 @@ impl Author<'_> {
                     self.insert_any(Anchor::after(root), text)?;
                 }
                 Revision::Replace { replacements, .. } => {
-                    for (splice, text) in replacements {
-                        self.overwrite(splice, text)?;
+                    for (splice, text) in joined(replacements) {
+                        self.overwrite(&splice, &text)?;
                     }
                 }
             }
@@ -106,9 +106,9 @@ impl Author<'_> {
                 }
                 Revision::Replace { root, replacements } => {
                     note_progress(self, Some(*root))?;
-                    for (splice, text) in replacements {
-                        self.announce(splice, text)?;
-                        self.insert_any(splice.anchor, text)?;
+                    for (splice, text) in joined(replacements) {
+                        self.announce(&splice, &text)?;
+                        self.insert_any(splice.anchor, &text)?;
                     }
                     let deleted = replacements.iter().flat_map(|(splice, _)| &splice.deleted);
                     for ranges in Vec::from_iter(deleted.cloned()).chunks(limits::DELETE_RANGES) {
@@ -124,6 +124,15 @@ impl Author<'_> {
     fn insert_any(&mut self, anchor: Anchor, text: &str) -> Result<(), Refusal> {
         if text.is_empty() { Ok(()) } else { self.insert(anchor, text).map(drop) }
     }
+}
+
+/// Some replacements, with those that begin at one place as one. Two insertions at one anchor would be put
+/// in order of their ids, and so in either order.
+fn joined(replacements: &[(Splice, String)]) -> impl Iterator<Item = (Splice, String)> {
+    replacements.chunk_by(|one, next| one.0.anchor == next.0.anchor).map(|all| {
+        let deleted = all.iter().flat_map(|it| it.0.deleted.iter().cloned()).collect();
+        (Splice { deleted, anchor: all[0].0.anchor }, all.iter().map(|it| it.1.as_str()).collect())
+    })
 }
 
 impl View<'_> {

@@ -54,6 +54,17 @@ impl Author<'_> {
         replaced: &[Replaced],
         spans: &Spans,
     ) -> Result<(), Refusal> {
+        self.format_earlier(root, replaced, 0, spans)
+    }
+
+    /// The same, if the author has inserted so many `later` characters since, in other documents.
+    pub fn format_earlier(
+        &mut self,
+        root: Char,
+        replaced: &[Replaced],
+        later: u32,
+        spans: &Spans,
+    ) -> Result<(), Refusal> {
         if spans.spans.is_empty() {
             return Ok(());
         }
@@ -64,7 +75,7 @@ impl Author<'_> {
             insertions.push(Insertion { position, offset: added, length: inserted, resumes_at });
             (added, removed) = (added + inserted, removed + deleted);
         }
-        let inserted = self.last_inserted(added);
+        let inserted = self.inserted_before(later, added);
         self.sign_spans(root, spans, |author, slot| {
             let Some(position) = slot.checked_sub(1) else { return Some(root) };
             let earlier = &insertions[..insertions.partition_point(|it| it.position <= position)];

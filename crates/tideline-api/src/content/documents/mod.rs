@@ -13,11 +13,12 @@ use axum::{
 };
 use serde::{Deserialize, Serialize};
 use tideline_core::{
-    ActError, Attribute, Char, Dossier, Op, Replaced, Revision, Role, View, appearance::lookalikes,
+    ActError, Attribute, Author, Char, Dossier, Op, Refusal, Replaced, Revision, Role, Spans, View,
+    appearance::lookalikes,
 };
 use utoipa::ToSchema;
 
-use super::diff;
+use super::{carried_formats, diff};
 use crate::{Answer, Kind, Problem, Service, Signed, lookup, service::Desk, sharing::Limit};
 
 /// A document that is shown.
@@ -228,32 +229,80 @@ pub(crate) async fn import(
     Path(dossier): Path<String>,
     Json(request): Json<Import>,
 ) -> Answer<Imported> {
-    let sign = |desk: &mut Desk, (plans, imported): (Vec<Revision>, Imported)| {
-        desk.sign(|author| author.revise(&plans))?;
+    let sign = |desk: &mut Desk, (plan, imported): (ImportPlan, Imported)| {
+        desk.sign(|author| plan.sign(author))?;
         Ok(Json(Imported { caveat: desk.caveat(), ..imported }))
     };
     service.plan_and_sign(&dossier, move |dossier| request.plan(dossier), sign).await
 }
 
+/// What an import signs.
+#[derive(Default)]
+struct ImportPlan {
+    revisions: Vec<Revision>,
+    /// For each of those: what it replaces, and what must then be formatted.
+    formats: Vec<(Vec<Replaced>, Spans)>,
+}
+
+impl ImportPlan {
+    fn sign(&self, author: &mut Author) -> Result<(), Refusal> {
+        author.revise(&self.revisions)?;
+        let mut later = 0;
+        for (revision, (replaced, spans)) in self.revisions.iter().zip(&self.formats).rev() {
+            later += match revision {
+                Revision::Make { text, .. } => text.chars().count() as u32,
+                Revision::Replace { root, .. } => {
+                    author.format_earlier(*root, replaced, later, spans)?;
+                    replaced.iter().map(|it| it.inserted).sum()
+                }
+            };
+        }
+        Ok(())
+    }
+}
+
 impl Import {
-    fn plan(self, dossier: &Dossier) -> Result<(Vec<Revision>, Imported), Problem> {
+    fn plan(self, dossier: &Dossier) -> Result<(ImportPlan, Imported), Problem> {
         let (view, total) = (dossier.now(), self.documents.len());
         let roots = BTreeMap::from_iter(view.documents().into_iter().map(|it| (it.name, it.root)));
-        let (mut plans, mut changed) = (Vec::new(), Vec::new());
+        let (mut plan, mut changed) = (ImportPlan::default(), Vec::new());
+        let ambiguous = self.ambiguous_names(&view);
         for (name, text) in self.documents {
-            let plan = match roots.get(&name) {
+            let (revision, formats) = match roots.get(&name) {
                 Some(&root) => {
                     let text = diff::with_marks_of(&dossier.now().text(root), text);
-                    revision_to(dossier, root, &text)?.0
+                    let (Some(revision), replaced) = revision_to(dossier, root, &text)? else {
+                        continue;
+                    };
+                    if let Some(other) = ambiguous.get(&name) {
+                        let cause = format!(
+                            "{name:?} and {other:?} were given the same name, so the file may be for either"
+                        );
+                        let hint = "nothing was saved; rename one of them, or import a file for each, as `export` writes them";
+                        return Err(Kind::Conflict.because(cause, hint));
+                    }
+                    let spans = carried_formats::plan(dossier, root, &text, &replaced);
+                    (revision, (replaced, spans))
                 }
-                None => Some(new_document(name.clone(), text)?),
+                None => (new_document(name.clone(), text)?, Default::default()),
             };
-            if let Some(plan) = plan {
-                plans.push(plan);
-                changed.push(name);
+            plan.revisions.push(revision);
+            plan.formats.push(formats);
+            changed.push(name);
+        }
+        Ok((plan, Imported { unchanged: total - changed.len(), changed, caveat: None }))
+    }
+
+    /// The names of the documents that have a namesake which this leaves out, each with the name of that.
+    /// The text may have been written for it, before a colleague's document arrived and took its name.
+    fn ambiguous_names(&self, view: &View) -> BTreeMap<String, String> {
+        let mut names = BTreeMap::new();
+        for group in view.namesakes() {
+            if let Some(other) = group.iter().find(|it| !self.documents.contains_key(&it.name)) {
+                names.extend(group.iter().map(|it| (it.name.clone(), other.name.clone())));
             }
         }
-        Ok((plans, Imported { unchanged: total - changed.len(), changed, caveat: None }))
+        names
     }
 }
 
@@ -313,3 +362,6 @@ impl Edit {
         Ok(is_change.then(|| Revision::Replace { root, replacements: vec![(splice, insert)] }))
     }
 }
+
+#[cfg(test)]
+mod tests;
