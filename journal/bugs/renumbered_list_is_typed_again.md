@@ -6,8 +6,8 @@
 
 **Cause.** "1." and "2." are cut as sentences. The comparison held on to those, and so compared each item with its neighbour.
 
-**Fix.** A single word of no more than four letters, such as "12." or "iv.", has no say in how sentences are paired.
+**Fix.** A single word of no more than four letters, such as "12." or "iv.", goes with the sentence after it, and has no say in how that is paired.
 
 **Cost.** None.
 
-**Test.** `no_item_is_typed_again_when_a_list_is_renumbered` in the API's `diff.rs`.
+**Tests.** `no_item_is_typed_again_when_a_list_is_renumbered` and the one after it in the API's `diff.rs`.

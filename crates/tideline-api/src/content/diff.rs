@@ -55,13 +55,29 @@ fn if_visible(token: &str) -> Option<&str> {
     (!token.trim().is_empty()).then_some(token)
 }
 
-/// The number of an item, such as "12." or "iv.", is cut as a sentence. It is not matched as one, since
-/// it passes to another item when a list is renumbered.
+/// Whether a token may be the number of an item, such as "12. " or "iv. ", which ends as a sentence does.
+fn is_label(token: &str) -> bool {
+    let word = token.strip_suffix([' ', '\t']).unwrap_or_default().trim_start();
+    word.starts_with(char::is_alphanumeric)
+        && word.bytes().all(|it| it.is_ascii_graphic())
+        && word.matches(char::is_alphabetic).nth(LABEL_LETTERS).is_none()
+}
+
+/// Cuts a text after each character that `ends` a sentence, but keeps the number of an item with that item.
+fn cut_after(text: &str, ends: impl FnMut(char) -> bool) -> Vec<&str> {
+    let (tokens, mut rest) = (Vec::from_iter(text.split_inclusive(ends)), text);
+    let joined = |tokens: &[&str]| {
+        let sentence;
+        (sentence, rest) = rest.split_at(tokens.iter().map(|it| it.len()).sum());
+        sentence
+    };
+    tokens.split_inclusive(|it| !is_label(it)).map(joined).collect()
+}
+
+/// A sentence is matched without its number, since that passes to another item when a list is renumbered.
 fn if_sentence(token: &str) -> Option<&str> {
-    let is_label = token.split_whitespace().nth(1).is_none()
-        && token.is_ascii()
-        && token.matches(char::is_alphabetic).nth(LABEL_LETTERS).is_none();
-    if_worded(token).filter(|_| !is_label)
+    let label = token.find(". ").or_else(|| token.find(".\t")).map(|end| &token[..end + 2]);
+    if_worded(&token[label.filter(|it| is_label(it)).map_or(0, str::len)..])
 }
 
 fn letters_of(token: &str) -> Option<String> {
@@ -190,7 +206,7 @@ fn sentences(text: &str) -> Vec<&str> {
         let follows_stop = ".!?".contains(std::mem::replace(&mut previous, char));
         char == '\n' || char == ' ' && follows_stop
     };
-    text.split_inclusive(ends).collect()
+    cut_after(text, ends)
 }
 
 /// Cuts a text after each sentence, wherever its lines end.
@@ -200,7 +216,7 @@ fn wrapped_sentences(text: &str) -> Vec<&str> {
         let before = std::mem::replace(&mut previous, char);
         char == '。' || ".!?".contains(before) && char.is_whitespace()
     };
-    text.split_inclusive(ends).collect()
+    cut_after(text, ends)
 }
 
 /// Cuts a text into words, figures such as 1,200.50 or 12/03/2024, and single other characters.
@@ -337,6 +353,12 @@ mod tests {
                 assert!(!["dogs", "roof", "400"].into_iter().any(is_typed), "{changes:?}");
             }
         }
+    }
+
+    #[test]
+    fn an_item_that_is_renumbered_has_its_own_number_replaced() {
+        let (old, new) = ("1. Keep no dogs.\n", "1. Pay now.\n2. Keep no dogs.\n");
+        assert_eq!(changes(old, new), [("", "1. Pay now.\n"), ("1", "2")]);
     }
 
     #[test]

@@ -228,7 +228,8 @@ mod tests {
             ("The tenant shall not sublet. ", 2),
             (&long, 2),
         ];
-        for (clause, deleter) in cases {
+        for (at, (clause, deleter)) in [12, 13].into_iter().flat_map(|at| cases.map(|it| (at, it)))
+        {
             let mut founding = Founding::sole(signers[0].key(), [7; 32]);
             founding.admins.extend(signers[1..].iter().map(Signer::key));
             let mut dossier = Dossier::create(founding, &signers[0], 0).unwrap();
@@ -236,7 +237,7 @@ mod tests {
             let make = Revision::Make { name: "lease".into(), text: text.clone() };
             sign(&mut dossier, &signers[0], |author| author.revise(&[make]));
             let (lease, filed) = (dossier.now().document("lease").unwrap(), dossier.graph().end());
-            let splice = dossier.splice(lease.root, 13, clause.len() as u32).unwrap();
+            let splice = dossier.splice(lease.root, at, clause.len() as u32).unwrap();
             sign(&mut dossier, &signers[deleter], |author| author.replace(&splice, "").map(drop));
 
             let [mut anns, bens] = [&signers[0], &signers[1]].map(|signer| {

@@ -30,13 +30,16 @@ impl Dossier {
     pub fn plan_revival(&self, then: &View, root: Char, replaced: &[Replaced]) -> Revival {
         let (chars, now) = (Vec::from_iter(then.shown_chars(root).flatten()), self.now());
         let (mut revival, mut removed) = (Revival::default(), 0);
+        // A sentence may be typed again with the space after it, though it was deleted with the one before.
+        let is_kept = |char| now.shows(char) && !self.spell(&[char]).trim().is_empty();
         for it in replaced {
             let copied =
                 &chars[(it.at + revival.inserted - removed) as usize..][..it.inserted as usize];
-            for run in copied.chunk_by(|&one, &next| now.shows(one) == now.shows(next)) {
-                let parts = if now.shows(run[0]) { Vec::new() } else { self.restored_parts(run) };
+            for run in copied.chunk_by(|&one, &next| is_kept(one) == is_kept(next)) {
+                let parts = if is_kept(run[0]) { Vec::new() } else { self.restored_parts(run) };
                 if !parts.is_empty() {
-                    let originals = self.deletable(run.iter().copied());
+                    let originals =
+                        self.deletable(run.iter().copied().filter(|&it| !now.shows(it)));
                     revival.passages.push(Passage { offset: revival.inserted, originals, parts });
                 }
                 revival.inserted += run.len() as u32;
