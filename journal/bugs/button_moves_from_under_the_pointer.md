@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** "the button that tries a fetch again", in `web/tests/exhibits.test.ts`, which failed before the fix.
+
+**Attack.** An engineer who had not written it opened an exhibit in Chromium whose only holder had been killed. The button kept its place through two failures and the holder's return, and then fetched the file. Nothing was found.

@@ -15,3 +15,5 @@
 **Cost.** More notices, as for white words on a shape, or a Markdown link to another file.
 
 **Test.** Those that begin "Word" and "Markdown", in `web/tests/doubtful-conversion.test.ts`, which failed before the fix.
+
+**Attack.** An engineer who had not written it tried four more Markdown links and fences, and found only that a single word after a fence is taken for its language, as is usual. The changes to Word's reader were read, but not attacked with files.

@@ -15,3 +15,5 @@
 **Cost.** More notices, as for a table whose first row is a title. Chromium copies the middle of a list without saying where it began, so such items are still numbered from the list's start: the clipboard holds nothing by which to tell. The user is [now told so](middle_of_a_list_is_renumbered.md).
 
 **Test.** Those that begin "a paste", in `web/tests/doubtful-conversion.test.ts`, which failed before the fix.
+
+**Attack.** An engineer who had not written it gave the reader fourteen more fragments of lists, tables and raised or spaced digits. Two [powers were flattened in silence](signed_power_is_flattened.md).

@@ -9,3 +9,5 @@
 **Cost.** A search for common words lists fewer comments.
 
 **Test.** "a search draws only so many", in `web/tests/shown.test.ts`, which failed before the fix. Only the experiment covers the threads.
+
+**Attack.** An engineer who had not written it read the change, and found nothing. It was not attacked in a browser.

@@ -9,3 +9,5 @@
 **Cost.** The browser keeps the restyled sentences until they are saved. One that has no place is shown without its formatting, with a line which says that this was changed.
 
 **Test.** "the striking of a word that waits to be saved", in `web/tests/stranded.test.ts`, which failed before the fix.
+
+**Attack.** An engineer who had not written it restored a home under nine kinds of unsaved formatting in Chromium, each with and without a reload: striking, unstriking, numbering, a footnote, and striking mixed with typing, deleting, undoing and emoji. Each was saved in its place or shown as unsaved. Thousands at once [slowed each key](unsaved_restyling_slows_each_key.md).

@@ -129,3 +129,8 @@ test("Word: headings that may each stand over several figures are reported", asy
   const merged = cell("Party", '<w:hMerge w:val="restart"/>') + cell("", "<w:hMerge/>");
   expect.soft(await told(table(merged + cell("Paid")))).toContain("merging");
 });
+
+test("a paste: a power that has a sign, or is raised by an inset, is reported", () => {
+  expect.soft(lost('10<span style="vertical-align:5px">-6</span>')).toContain("raised");
+  expect.soft(lost(styled("position:relative;inset:-6px 0 0"))).toContain("raised");
+});

@@ -449,3 +449,20 @@ test("so is typing that waited for a peer which was down, but none for the crash
   await expect.poll(() => office.text(ann)).toBe("Pay not 40040040040015");
   expect((await office.ask(ann, "collisions")).total).toBe(1);
 });
+
+test("so is typing that is still waiting at a crash, after its author's change was shown", async ({
+  office,
+}) => {
+  const [ann] = await office.found("Pay 400");
+  const page = await office.open(ann);
+  const pass = await holdSaves(page);
+  for (const key of ["Control+End", "5"]) await page.keyboard.press(key);
+  await office.insert(ann, 3, " not");
+  await expect.poll(() => shown(page)).toBe("Pay not 4005");
+  await ann.kill();
+  pass();
+  await ann.up();
+  await expect.poll(() => office.text(ann)).toBe("Pay not 4005");
+  test.fail(); // Known bug.
+  expect((await office.ask(ann, "collisions")).total, "the sentence is unmarked").toBe(1);
+});

@@ -250,3 +250,16 @@ test("the striking of a word that waits to be saved outlives a restore, or is sh
   await expect.poll(() => saved(office, ann)).toEqual(["We will <strike>not</>"]);
   await expect(banner(page).getByRole("blockquote")).toContainText("Rent is never due");
 });
+
+test("the text is searched for the likes of only so many unsaved passages", () => {
+  const lines = Array.from(
+    { length: 300 },
+    (_, it) => `C${it}lause starts${it}. Middle. End${it}.`,
+  );
+  const text = textOf(lines.join("\n"));
+  const typed = lines.map((_, it) => ({ from: text.line(it + 1).from + 1, insert: "x" }));
+  const changes = ChangeSet.of(typed, text.length);
+  const passages = passagesOf(text, changes, Formatting.plain(changes.newLength));
+  expect(passages).toHaveLength(300);
+  expect(passages.filter(({ isRepeated }) => !isRepeated)).toHaveLength(100);
+});

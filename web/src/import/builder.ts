@@ -170,9 +170,10 @@ export class Builder {
     this.beginParagraph();
     if (this.hasLineEnded && !this.isAtStart && /\d$/.test(this.place) && /^\s*\d/.test(text))
       this.omit("a line's end between two figures");
-    const joinsDigits = !this.space && /^\d/.test(text) && /\d$/.test(this.latestText);
-    if (joinsDigits && this.isParted) [this.space, this.hasPartedFigures] = [{}, true];
-    else if (joinsDigits && this.mayBeParted)
+    const followsDigit = !this.space && /\d$/.test(this.latestText);
+    if (followsDigit && this.isParted && /^\d/.test(text))
+      [this.space, this.hasPartedFigures] = [{}, true];
+    else if (followsDigit && this.mayBeParted && /^[-+−–(]?\d/.test(text))
       this.omit("a style that may have raised the next digits, or set them apart");
     if (this.space && !this.isAtStart) this.append(" ", this.space);
     this.space = undefined;

@@ -9,7 +9,7 @@ const SET_OFF = /(^|;)(float:(left|right)|position:(absolute|fixed))/;
 const SPACING = /(?:^|;)(?:margin|padding)(-left|-right|-inline[\w-]*)?:([^;]*)/g;
 /** These may raise words, lower them or put them in a box, which only laying the page out would tell. */
 const DOUBTFUL =
-  /(^|;)(vertical-align:(?!baseline|inherit|initial|unset)|(top|bottom|left|right):[^;]*[1-9]|border[\w-]*:[^;]*[1-9]|display:inline-|font-(variant|feature)[^;]*(sup|sub))/;
+  /(^|;)(vertical-align:(?!baseline|inherit|initial|unset)|(top|bottom|left|right|inset[\w-]*):[^;]*[1-9]|border[\w-]*:[^;]*[1-9]|display:inline-|font-(variant|feature)[^;]*(sup|sub))/;
 
 /** Whether an element stands apart from the words beside it. */
 export function isSetApart(css: string): boolean {

@@ -8,6 +8,8 @@ import { textOf } from "./units";
 
 /** So much is looked at on either side of a change for the ends of its sentence. */
 const CONTEXT_UNITS = 1000;
+/** Looking for a passage's like reads the whole text. Beyond so many, each is presumed to have one. */
+const MOST_SOUGHT = 100;
 /** Matches where one sentence or paragraph has ended, before the space that follows it. */
 const ENDS = /(?<=[.!?。])(?=\s)|(?=\n)/g;
 
@@ -72,7 +74,10 @@ export function passagesOf(
     for (const span of shiftSpans(spans, -newStart)) passage.spans.push(span);
   }
   const whole = passages.length ? text.toString() : "";
-  return passages.map((it) => ({ ...it, isRepeated: hasLike(it.was, whole) }));
+  return passages.map((it, index) => ({
+    ...it,
+    isRepeated: index >= MOST_SOUGHT || hasLike(it.was, whole),
+  }));
 }
 
 /** Whether a change to a stretch may have changed a passage. One at either end can make or cut a sentence. */
