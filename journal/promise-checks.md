@@ -346,3 +346,27 @@ An engineer who wrote none of it ran these on the programs of `560c185c`, at a l
 | The audit's tests, and its drills and doctored records twice more | All passed. |
 | Storms of CI's size, 16401 to 16410, of which three had hubs | None broke a promise. Each left one or more untested. |
 | CI's 100,000 days of the simulator | **One failed,** day 28,209 with charters, as it did before the stricter check: [someone who was out withheld work](bugs/removed_owner_withholds_for_her_own_removal.md). After that fix, only about the first 4,000 seeds of each kind and that day were run again. |
+
+## 560c185c, before the last fixes
+
+These ran on release programs while others compiled, at a load of 30 to 110 on 32 cores. No seed was run twice, but for 16723 below, which was replayed to study its breach.
+
+| Check | Seeds | Result |
+|---|---|---|
+| The thirteen profiles | 16001 to 16004 | **All 52 runs kept every promise.** The members agreed within 1.9 s of each heal. |
+| The audit's storms | 16201 to 16203, and 16204 to 16206 with hubs | **None broke a promise.** The members agreed within 3.5 s. Each left one to four promises untested, and together they tested all. |
+| Ten further profiles: harmed and restored disks; hubs that are changed, rivalled and rolled back; appointments and readmissions made offline; a move; imports; rival choices | 16101 to 16103 | **All 30 runs kept every promise.** |
+| Random errands: six laptops and up to three hubs take 60 to 110 steps, one at a time, each checked exactly. The steps include every act of an admin or a trustee, kills, and full, old, empty and harmed disks. | 240 seeds from 16102 to 16823 | **Four broke a promise**: 16401, 16457, 16461 and 16723. One more is unexplained. |
+
+| New bug | Its smallest story | Breaks |
+|---|---|---|
+| A second removal shows the text | Ann removes Eve. Bob, offline, lets her back in. Ann writes, and removes her again. Eve is finally removed everywhere, and is sent what Ann wrote. Seed 16401. | *secrecy* |
+| `sync` says that it has collected, on a nearly full disk | A megabyte is waiting at a hub, and the disk has 300 kB free or less. `sync` succeeds, and the text is old. It was found by reading the record of 16457. | *sync-done* |
+| A full disk gives up notices for their bare packs | Six removals, each after a note of a few kilobytes, come to a full disk. It then reports damage and sends nothing, until it has room and visits again. Seed 16457. | *intact* |
+| Work is said to be left for someone who has just been let back in | Seed 16723, in seven runs of seven. She collects no pack in two visits, and can after its author's next. It needs a third person's excluded import of 3 MB, which the work links. The cause was not found. | *left-at-hub* |
+
+Seed 16461 met a step that `status` offers and `grant` refuses, which another tester had just found. In 16116 two members with no hub and no discovery did not meet in 20 s, probably because neither had the other's address.
+The errands now judge that only where there is a hub.
+
+The errands' checker was written during this check, and the other runs that it flagged were put down to it or to listed limits. Seven wanted a `--yes`, a mover who was online, a second visit for a wiped laptop, or no notice to fall.
+Five had a damaged disk that withheld its work, a joiner who had just been removed, or a contest. Six were stopped by the tester, and one broke down with too few laptops left. Only three runs set work aside, and none had a snapshot.

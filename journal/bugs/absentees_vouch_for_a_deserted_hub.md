@@ -11,3 +11,4 @@ A copy that is whole before it first reads a mailbox doubts that hub too, if the
 **Cost.** The warning is needless more often. While an admin stays away, it names each colleague who has not posted since, and someone who has just joined directly may get it.
 
 **Test.** `left::a_colleague_who_has_been_away_as_long_shows_nothing_about_the_others`, and the test after it.
+Seen to fail without the fix.

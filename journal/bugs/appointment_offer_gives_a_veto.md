@@ -9,3 +9,4 @@
 **Cost.** None.
 
 **Test.** `removed_trustees::nor_is_one_that_gives_each_trustee_a_veto`.
+Seen to fail without the fix.

@@ -11,3 +11,4 @@ The hub is used until each colleague holds them all.
 **Cost.** After such a dispute a former hub may be used for longer, though still for 30 days at most. A colleague may be named needlessly, until they report holding the latest of those revocations.
 
 **Test.** `changed_hubs::nor_when_the_change_was_by_his_appointee_who_had_been_demoted_before` and `nor_when_his_removal_revives_a_change_that_he_had_excluded`.
+Seen to fail without the fix.

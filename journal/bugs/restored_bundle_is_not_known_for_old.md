@@ -9,3 +9,4 @@
 **Cost.** It sends nothing until it has heard a colleague or a hub, even if the bundle is fresh. As with any restored home, the first whom it hears may be the person removed.
 
 **Test.** `sealing::a_key_that_is_back_with_an_old_bundle_says_that_its_copy_may_be_old`.
+Seen to fail without the fix.

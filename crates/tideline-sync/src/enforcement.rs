@@ -51,9 +51,15 @@ impl<D: Disk> Replica<D> {
     /// The notices that are held, if there are any. They may never be applied, so a host keeps these
     /// bytes for [`Replica::recall_notices`]. Otherwise a restart would change who is served.
     pub fn notices_to_keep(&self) -> Option<Vec<u8>> {
+        let mut kept = self.notices_to_keep_alone()?;
+        self.encode_bare(&mut kept);
+        Some(kept)
+    }
+
+    /// The same without the bare packs that wait with them, for a disk that has no room for those.
+    pub fn notices_to_keep_alone(&self) -> Option<Vec<u8>> {
         let mut kept = Vec::new();
         kept.put_list(self.notices(), Notice::encode);
-        self.encode_bare(&mut kept);
         (!self.notices().is_empty()).then_some(kept)
     }
 

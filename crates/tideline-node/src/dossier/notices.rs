@@ -139,9 +139,21 @@ impl NoticeRecords {
         }
     }
 
-    /// The records are never emptied: once their notices have been applied, they say nothing.
+    /// Bare packs can be had again, and decide nothing yet, so they give way to the notices on a full disk.
     fn write(&mut self, replica: &Replica<LogDisk>) -> Result<(), Error> {
-        let mut bytes = replica.notices_to_keep().or(self.saved.clone()).unwrap_or_default();
+        self.write_bytes(replica, replica.notices_to_keep()).or_else(|error| {
+            let notices = replica.notices_to_keep_alone().ok_or(error)?;
+            self.write_bytes(replica, Some(notices))
+        })
+    }
+
+    /// The records are never emptied: once their notices have been applied, they say nothing.
+    fn write_bytes(
+        &mut self,
+        replica: &Replica<LogDisk>,
+        kept: Option<Vec<u8>>,
+    ) -> Result<(), Error> {
+        let mut bytes = kept.or(self.saved.clone()).unwrap_or_default();
         bytes.resize(bytes.len().max(limits::NOTICES_RESERVE_BYTES), 0);
         if self.saved.as_ref() != Some(&bytes) {
             self.saved = None;

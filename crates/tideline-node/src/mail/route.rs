@@ -149,7 +149,7 @@ impl Peer {
         self.visited_hubs(id).into_iter().filter_map(|hub| self.route(id, hub)).collect()
     }
 
-    /// The hubs with mailboxes that a dossier lists, or has [lately](crate::dossier::former_hubs) dropped.
+    /// The hubs with mailboxes that a dossier lists, or has lately dropped.
     pub fn visited_hubs(&self, id: OpId) -> Vec<Hub> {
         let mut hubs = self.state().mailbox_hubs(id);
         let summary = self.state().summary(id);

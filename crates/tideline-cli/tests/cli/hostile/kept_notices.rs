@@ -3,12 +3,13 @@
 use std::{fs, path::PathBuf};
 
 use anyhow::Result;
+use tideline_core::Signer;
 use tideline_disk_faults::Disk;
-use tideline_harness::{Laptop, Sandbox};
+use tideline_harness::{HubProcess, Laptop, Sandbox};
 use tideline_sync::Message;
 
 use super::intruder::{Intruder, made_up_signer, revocation_of};
-use crate::{colleague, founder, reads_news_at, standing};
+use crate::{colleague, founder, mailbox, reads_news_at, standing};
 
 /// Ann, her colleague Bob, and Eve, whom she is about to remove.
 fn office(sandbox: &Sandbox) -> Result<[Laptop<'_>; 3]> {
@@ -115,6 +116,33 @@ fn a_notice_that_comes_to_a_full_disk_outlasts_a_power_cut() -> Result<()> {
         ann.sync("d", &bob)?;
         assert!(bob.json("status d")?["damage"].is_null() && reads_news_at(&ann, &bob)?);
     }
+    Ok(())
+}
+
+/// Each removal comes with its author's last note, and together those outgrow the room for notices.
+#[test]
+fn notices_are_kept_on_a_full_disk_though_what_came_with_them_does_not_fit() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let hub = HubProcess::start(&sandbox, "hub")?;
+    let [ann, ben, cy] = mailbox::office(&sandbox, &hub, ["admin", "admin"])?;
+    let gone = Vec::from_iter((1..=6).map(|nth| Signer::from_seed([nth; 32]).key()));
+    gone.iter().try_for_each(|key| ann.run(&format!("grant d {key} --role editor")).map(drop))?;
+    let mut dee = colleague(&sandbox, &ann, "Dee", "editor")?;
+    [&ann, &ben, &cy, &dee].iter().try_for_each(|it| it.run("sync d").map(drop))?;
+    for (admin, key) in [&ann, &ben, &cy].into_iter().cycle().zip(&gone) {
+        let noise = (0..98).map(|nth| blake3::keyed_hash(&key.0, &[nth]).to_string());
+        admin.run(&format!("edit d {key:.8} --at 0 --insert {}", String::from_iter(noise)))?;
+        admin.run(&format!("revoke d {key} --yes"))?;
+        admin.run("sync d")?;
+    }
+    let disk = Disk::new(dee.home(), &sandbox.path().join("control"))?;
+    disk.set_full(true)?;
+    dee.up_with(|command| disk.attach(command.arg("--manual")))?;
+    // It may say that it could not keep all that it found.
+    _ = dee.run("sync d");
+    dee.down()?;
+    assert!(dee.json("status d")?["damage"].is_null());
+    assert!(!dee.json("members d")?["removed"][gone[0].to_string()].is_null());
     Ok(())
 }
 
