@@ -62,4 +62,4 @@ A keystroke overtakes the file inside the peer, but not in the router, whose que
 - Bundles and `export` carry no files.
 - Who holds a file is only what they say. One who lies can make a colleague think it safe to free the last real copy.
 - A holder who sends just over 40 kB a second is not replaced by a quicker one.
-- The blob of an excluded exhibit stays on the disks that have it, as does that of an `attach` that was killed before it signed.
+- The blob of an excluded exhibit stays on the disks that have it until it is [restored or destroyed](bugs/excluded_exhibit_cannot_be_got_back.md). So does that of an `attach` that was killed before it signed.

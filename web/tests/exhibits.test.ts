@@ -177,3 +177,19 @@ test("the button that tries a fetch again does not move from under the pointer",
   expect(await place()).toEqual(first);
   await page.unrouteAll({ behavior: "ignoreErrors" });
 });
+
+test("an exhibit whose attaching is excluded is restored from the excluded work", async ({
+  office,
+}) => {
+  const [ann, dee] = await office.found("Text.", { Dee: "editor" });
+  const { op: since } = await office.insert(dee, 0, "Old. ");
+  await dee.request(`dossiers/${office.dossier}/attach?name=photo`, new Blob(["the pier"]));
+  await office.sync(ann, dee);
+  await office.ask(ann, "revoke", { who: dee.key, since });
+  const page = await office.open(ann);
+  await visit(page, "Excluded work");
+  const card = page.getByRole("article").filter({ hasText: "attached the exhibit photo" });
+  await card.getByRole("button", { name: "Restore" }).click();
+  await expect(card).toBeHidden();
+  expect((await office.ask(ann, "exhibits")).exhibits).toMatchObject([{ name: "photo" }]);
+});

@@ -66,6 +66,7 @@ pub use exhibits::{
     backup::{ExhibitsRead, check_bundled_exhibits},
     changes::ExhibitChange,
     contents::Fetched,
+    excluded::ExcludedExhibit,
     listing::{Exhibit, Exhibits},
 };
 pub use guard::Access;

@@ -2100,6 +2100,8 @@ export interface components {
         Excluded: {
             /** @description A warning, if only part of someone's work is here. */
             caveat?: string | null;
+            /** @description A thousand at most of the files whose attaching is excluded. Those that are waiting come first. */
+            exhibits?: components["schemas"]["ExcludedExhibit"][];
             /** @description The people whose passages are so long that they are read only if asked for with `by`. */
             left_out: components["schemas"]["Person"][];
             /** @description How many passages come after those. */
@@ -2115,8 +2117,21 @@ export interface components {
             passages: components["schemas"]["Passage"][];
             /** @description What a damaged disk still holds of this person's work, or of that of `by`, and cannot apply. */
             stranded?: components["schemas"]["StrandedPassage"][];
-            /** @description How many of all the passages are neither restored nor dismissed. */
+            /** @description How many of all the passages and exhibits are neither restored nor dismissed. */
             waiting: number;
+        };
+        /** @description A file that no edit which counts has attached. */
+        ExcludedExhibit: {
+            /** @description Whose edit that is. */
+            author: components["schemas"]["Person"];
+            /** @description Why it is excluded. */
+            grounds: components["schemas"]["Ground"][];
+            /** @description Whether this person has dismissed it, or its own author deleted it. It can still be restored. */
+            is_dismissed: boolean;
+            /** @description Its name. */
+            name: string;
+            /** @description The edit that last named it. By that it can be restored, or fetched from this laptop's disk. */
+            op: string;
         };
         /** @description An attached file. */
         Exhibit: {
@@ -2838,7 +2853,7 @@ export interface components {
             /** @description How many passages. */
             passages: number;
         };
-        /** @description Which passages to restore or dismiss. With neither field, all that are not left out of the list. */
+        /** @description Which passages and exhibits to restore or dismiss. With neither field, all that are not left out of the list. */
         PassageFilter: {
             /**
              * @description Only this person's.
@@ -3092,6 +3107,8 @@ export interface components {
             caveat?: string | null;
             /** @description The documents that were made for those of them that were stranded. */
             documents?: string[];
+            /** @description How many exhibits. */
+            exhibits?: number;
             /** @description How many passages. */
             passages: number;
         };
@@ -3560,6 +3577,7 @@ export type Effects = components['schemas']['Effects'];
 export type Entry = components['schemas']['Entry'];
 export type EntryCode = components['schemas']['EntryCode'];
 export type Excluded = components['schemas']['Excluded'];
+export type ExcludedExhibit = components['schemas']['ExcludedExhibit'];
 export type Exhibit = components['schemas']['Exhibit'];
 export type ExhibitChange = components['schemas']['ExhibitChange'];
 export type Exhibits = components['schemas']['Exhibits'];

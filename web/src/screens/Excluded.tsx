@@ -5,7 +5,7 @@ import { Abridged } from "../parts/Abridged";
 import { Failure } from "../parts/Form";
 import { useAction, useAnswer } from "../parts/hooks";
 import { Name } from "../parts/Name";
-import type { Ground, Passage } from "../peer/types";
+import type { ExcludedExhibit, Ground, Passage } from "../peer/types";
 import { count, fromWholeWord, toWholeWord } from "../words";
 import type { Within } from "./Shell";
 
@@ -21,7 +21,7 @@ export function Excluded({ dossier }: Within) {
     () => dossier.get("excluded", { by, skip }),
     [dossier.status.value?.excluded, dossier.excludedPassages.value, restorations, by, skip],
   );
-  const { passages = [], others = [], more = 0, left_out = [] } = survey.value ?? {};
+  const { passages = [], exhibits = [], others = [], more = 0, left_out = [] } = survey.value ?? {};
   const waiting = passages.filter(({ is_dismissed }) => !is_dismissed);
   const dismissed = passages.filter(({ is_dismissed }) => is_dismissed);
   const { isBusy, failure, run } = useAction();
@@ -68,6 +68,9 @@ export function Excluded({ dossier }: Within) {
           {cards(dismissed)}
         </details>
       )}
+      {exhibits.slice(0, shown).map((exhibit) => (
+        <ExhibitCard key={exhibit.op} {...{ dossier, exhibit, act, isBusy }} />
+      ))}
       {others.length > 0 && <h2>Other things that do not count</h2>}
       {others.slice(0, shown).map(({ author, summary, text, grounds }) => (
         <article class="card">
@@ -88,7 +91,7 @@ export function Excluded({ dossier }: Within) {
           <Grounds grounds={grounds} />
         </article>
       ))}
-      {Math.max(passages.length, others.length) > shown && (
+      {Math.max(passages.length, exhibits.length, others.length) > shown && (
         <button onClick={() => setShown(shown * 3)}>Show more</button>
       )}
       {more > 0 && passages.length <= shown && (
@@ -147,6 +150,30 @@ function Card({ dossier, passage, act, isBusy }: CardProps) {
           <a class="button quiet" href={dossier.link("write", { document: id, at })}>
             Show the place
           </a>
+        )}
+      </div>
+    </article>
+  );
+}
+
+function ExhibitCard(props: Omit<CardProps, "passage"> & { exhibit: ExcludedExhibit }) {
+  const { dossier, exhibit, act, isBusy } = props;
+  return (
+    <article class="card">
+      <p>
+        <Name person={exhibit.author} withKey /> attached the exhibit <bdi>{exhibit.name}</bdi>
+      </p>
+      <Grounds grounds={exhibit.grounds} />
+      <div class="buttons start">
+        {dossier.canEdit.value && (
+          <button disabled={isBusy} onClick={() => act("restore", [exhibit.op])}>
+            Restore
+          </button>
+        )}
+        {!exhibit.is_dismissed && (
+          <button class="quiet" disabled={isBusy} onClick={() => act("dismiss", [exhibit.op])}>
+            Dismiss
+          </button>
         )}
       </div>
     </article>

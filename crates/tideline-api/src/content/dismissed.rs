@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use tideline_core::{Dossier, Key, Passage};
+use tideline_core::{Dossier, Exhibit, Key, Passage};
 use tideline_store::{Durability, Records};
 
 use crate::Problem;
@@ -26,6 +26,16 @@ impl Dismissed {
 
     pub fn contains(&self, dossier: &Dossier, passage: &Passage) -> bool {
         !self.0.is_empty() && self.0.contains(&fingerprint(dossier, passage))
+    }
+
+    pub fn contains_exhibit(&self, exhibit: &Exhibit) -> bool {
+        self.0.contains(&exhibit.id.0)
+    }
+
+    /// Adds some exhibits, whose ids serve as their fingerprints.
+    pub fn with_exhibits(mut self, exhibits: &[Exhibit]) -> Self {
+        self.0.extend(exhibits.iter().map(|it| it.id.0));
+        self
     }
 
     /// Whether the user has let lie whatever more of this person's work there may be elsewhere.

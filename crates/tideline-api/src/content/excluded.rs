@@ -8,7 +8,9 @@ use axum::{
     response::Response,
 };
 use serde::{Deserialize, Serialize};
-use tideline_core::{self as core, Attribute, Dossier, Edit, Key, Op, View, graph::Effect};
+use tideline_core::{
+    self as core, Attribute, Dossier, Edit, Exhibit, Key, Op, View, graph::Effect,
+};
 use tideline_store::Records;
 use utoipa::{IntoParams, ToSchema};
 
@@ -20,6 +22,10 @@ use super::{
 };
 use crate::{
     Answer, Kind, Person, Problem, Service,
+    exhibits::{
+        self,
+        excluded::{ExcludedExhibit, is_waiting},
+    },
     history::why::{self, Explanation, Ground},
     lookup,
     service::Desk,
@@ -48,7 +54,10 @@ pub struct Excluded {
     pub passages: Vec<Passage>,
     /// How many passages come after those.
     pub more: usize,
-    /// How many of all the passages are neither restored nor dismissed.
+    /// A thousand at most of the files whose attaching is excluded. Those that are waiting come first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub exhibits: Vec<ExcludedExhibit>,
+    /// How many of all the passages and exhibits are neither restored nor dismissed.
     pub waiting: usize,
     /// The people whose passages are so long that they are read only if asked for with `by`.
     pub left_out: Vec<Person>,
@@ -109,7 +118,7 @@ pub(crate) struct Listing {
     skip: Option<usize>,
 }
 
-/// Which passages to restore or dismiss. With neither field, all that are not left out of the list.
+/// Which passages and exhibits to restore or dismiss. With neither field, all that are not left out of the list.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct PassageFilter {
@@ -131,6 +140,9 @@ pub struct PassageCount {
 pub struct Restored {
     /// How many passages.
     pub passages: usize,
+    /// How many exhibits.
+    #[serde(default)]
+    pub exhibits: usize,
     /// The documents that were made for those of them that were stranded.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub documents: Vec<String>,
@@ -186,21 +198,27 @@ pub(crate) async fn restore(
             true => Recovery::plan(dossier, &stranded.passages(dossier, filter.by.as_deref())?),
             false => Recovery::default(),
         };
-        let passages = match filter.select(dossier) {
-            Err(problem) if problem.kind == Kind::NotFound && recovery.passages > 0 => Vec::new(),
+        let (passages, exhibits) = match filter.select(dossier) {
+            Err(problem) if problem.kind == Kind::NotFound && recovery.passages > 0 => {
+                <_>::default()
+            }
             selected => selected?,
         };
         let authors = passages.iter().map(|passage| passage.author);
         let restored = Restored {
             passages: passages.len() + recovery.passages,
+            exhibits: exhibits.len(),
             documents: recovery.documents,
             caveat: cut_short::caveat(&dossier.now(), me, &records, authors),
         };
-        Ok((dossier.plan_restoration(&passages), recovery.revisions, restored))
+        let listings = exhibits::excluded::plan_restoration(dossier, exhibits);
+        Ok((dossier.plan_restoration(&passages), listings, recovery.revisions, restored))
     };
-    let sign = |desk: &mut Desk, (restoration, revisions, restored): (_, Vec<_>, Restored)| {
+    let sign = |desk: &mut Desk, plan: (_, Vec<_>, Vec<_>, Restored)| {
+        let (restoration, listings, revisions, restored) = plan;
         desk.sign(|author| {
             author.restore(&restoration)?;
+            listings.iter().try_for_each(|edit| author.edit(edit).map(drop))?;
             author.revise(&revisions)
         })?;
         Ok(Json(restored))
@@ -222,19 +240,20 @@ pub(crate) async fn dismiss(
         let by = filter.by.as_ref().map(|by| lookup::person(&dossier.now(), by)).transpose()?;
         let mut rest = tideline_node::work_left_behind(&records);
         rest.retain(|&who| filter.ops.is_empty() && by.is_none_or(|by| by == who));
-        let passages = match filter.select(dossier) {
-            Err(problem) if problem.kind == Kind::NotFound && !rest.is_empty() => Vec::new(),
+        let (passages, exhibits) = match filter.select(dossier) {
+            Err(problem) if problem.kind == Kind::NotFound && !rest.is_empty() => <_>::default(),
             selected => selected?,
         };
-        Dismissed::load(&records).with_rest_of(rest).add(dossier, &passages, &records)?;
-        Ok(Json(PassageCount { passages: passages.len() }))
+        let dismissed = Dismissed::load(&records).with_rest_of(rest).with_exhibits(&exhibits);
+        dismissed.add(dossier, &passages, &records)?;
+        Ok(Json(PassageCount { passages: passages.len() + exhibits.len() }))
     };
     service.view_whole(&dossier, dismiss).await
 }
 
 impl PassageFilter {
     /// Fails if there is none.
-    fn select(&self, dossier: &Dossier) -> Result<Vec<core::Passage>, Problem> {
+    fn select(&self, dossier: &Dossier) -> Result<(Vec<core::Passage>, Vec<Exhibit>), Problem> {
         let graph = dossier.graph();
         let by = self.by.as_ref().map(|by| lookup::person(&dossier.now(), by)).transpose()?;
         let ops = lookup::operations(graph, &self.ops)?;
@@ -244,18 +263,23 @@ impl PassageFilter {
             let named = dossier.excluded_passages_of(&ops).into_iter();
             named.filter(|passage| by.is_none_or(|by| by == passage.author)).collect()
         };
-        if passages.is_empty() {
+        let mut exhibits = exhibits::excluded::select(dossier, by, &ops);
+        // One that its own author deleted comes back only if it is asked for.
+        exhibits.retain(|it| !it.is_deleted || !ops.is_empty());
+        if passages.is_empty() && exhibits.is_empty() {
             let hint = "`tideline excluded` lists the passages";
             return Err(Kind::NotFound.because("no such passage is excluded", hint));
         }
-        Ok(passages)
+        Ok((passages, exhibits))
     }
 }
 
-/// How many passages are neither restored nor dismissed, leaving out those that a list would.
+/// How many passages and exhibits are neither restored nor dismissed, leaving out those that a list would.
 pub(crate) fn waiting(dossier: &Dossier, dismissed: &Dismissed) -> usize {
     let passages = Authors::of(dossier, None).passages(dossier);
+    let exhibits = exhibits::excluded::select(dossier, None, &[]);
     passages.filter(|passage| !dismissed.contains(dossier, passage)).count()
+        + exhibits.iter().filter(|it| is_waiting(it, dismissed)).count()
 }
 
 /// The people who have excluded text, from whoever has least.
@@ -302,11 +326,17 @@ impl Listing {
         let all = waiting.iter().map(|it| (it, false)).chain(read.iter().map(|it| (it, true)));
         let mut rest = all.skip(self.skip.unwrap_or(0));
         let listed = rest.by_ref().take(PASSAGES_LISTED);
+        let (unread, put_aside): (Vec<_>, Vec<_>) = exhibits::excluded::select(dossier, by, &[])
+            .into_iter()
+            .partition(|it| is_waiting(it, &dismissed));
         Ok(Excluded {
             operations: view.excluded_count(),
             passages: listed.map(|(it, is_read)| in_context(dossier, &view, it, is_read)).collect(),
             more: rest.count(),
-            waiting: waiting.len(),
+            waiting: waiting.len() + unread.len(),
+            exhibits: (unread.into_iter().chain(put_aside).take(PASSAGES_LISTED))
+                .map(|it| ExcludedExhibit::of(dossier, it, &dismissed))
+                .collect(),
             left_out: authors.left_out.iter().map(|&key| Person::of(&view, key)).collect(),
             others: others(dossier, by)
                 .into_iter()

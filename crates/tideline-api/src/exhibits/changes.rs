@@ -10,7 +10,7 @@ use utoipa::ToSchema;
 
 use super::{
     attaching::sign_setting,
-    lookup::{find, require_free},
+    lookup::{Meant, find, require_free},
 };
 use crate::{Answer, Kind, Problem, Service, Signed};
 
@@ -54,7 +54,7 @@ pub(super) async fn change_exhibit(
             return service.free(&dossier, exhibit).await.map(|()| Json(None));
         }
         ExhibitChange::Destroy(exhibit) => {
-            let (id, exhibit) = service.find_exhibit(&dossier, exhibit).await?;
+            let (id, exhibit) = service.find_exhibit(&dossier, exhibit, Meant::Unknown).await?;
             service.peer.destroy_attachment(id, &exhibit.attachment).await?;
             return Ok(Json(None));
         }
@@ -64,7 +64,8 @@ pub(super) async fn change_exhibit(
         }
     };
     let plan = move |dossier: &Dossier| {
-        let old = find(dossier, &typed)?;
+        let meant = if is_deleted == Some(false) { Meant::Deleted } else { Meant::Listed };
+        let old = find(dossier, &typed, meant)?;
         name.as_ref().map_or(Ok(()), |name| require_free(dossier, name))?;
         let is_deleted = is_deleted.unwrap_or(old.is_deleted);
         Ok(Exhibit { name: name.unwrap_or(old.name), is_deleted, ..old }.into_setting())
@@ -74,7 +75,7 @@ pub(super) async fn change_exhibit(
 
 impl Service {
     async fn free(&self, dossier: &str, typed: String) -> Result<(), Problem> {
-        let (id, exhibit) = self.find_exhibit(dossier, typed).await?;
+        let (id, exhibit) = self.find_exhibit(dossier, typed, Meant::Listed).await?;
         if self.peer.free_attachment(id, &exhibit.attachment).await? {
             return Ok(());
         }

@@ -13,7 +13,7 @@ use tideline_core::{Exhibit, OpId};
 use tideline_node::{Error, ExhibitReader};
 use utoipa::ToSchema;
 
-use super::damage;
+use super::{damage, lookup::Meant};
 use crate::{Answer, Problem, Service};
 
 /// An exhibit that is here whole, and verified.
@@ -30,9 +30,9 @@ pub struct Fetched {
     responses((status = OK, body = Fetched)))]
 pub(super) async fn fetch_exhibit(
     State(service): State<Service>,
-    Path((dossier, exhibit)): Path<(String, String)>,
+    Path((dossier, typed)): Path<(String, String)>,
 ) -> Answer<Fetched> {
-    let (id, exhibit) = service.find_exhibit(&dossier, exhibit).await?;
+    let (id, exhibit) = service.find_exhibit(&dossier, typed.clone(), Meant::Listed).await?;
     match service.verify_exhibit(id, &exhibit).await {
         Err(Error::NoHolder | Error::Store(tideline_store::Error::BlobDamaged)) => {
             service.reach_for(&[]).await?;
@@ -47,7 +47,9 @@ pub(super) async fn fetch_exhibit(
         }
         verified => verified?,
     }
-    Ok(Json(Fetched { exhibit: exhibit.id.to_string(), bytes: exhibit.attachment.size_bytes }))
+    // An excluded exhibit is not found by its own id, so only a name is turned into that.
+    let handle = if typed == exhibit.name { exhibit.id.to_string() } else { typed };
+    Ok(Json(Fetched { exhibit: handle, bytes: exhibit.attachment.size_bytes }))
 }
 
 /// The bytes of an exhibit that has been fetched. If the disk has damaged them, the answer breaks off.
@@ -57,7 +59,8 @@ pub(super) async fn exhibit_content(
     State(service): State<Service>,
     Path((dossier, exhibit)): Path<(String, String)>,
 ) -> Result<Response, Problem> {
-    let (id, Exhibit { attachment, .. }) = service.find_exhibit(&dossier, exhibit).await?;
+    let (id, Exhibit { attachment, .. }) =
+        service.find_exhibit(&dossier, exhibit, Meant::Listed).await?;
     let reader = service.peer.read_attachment(id, &attachment).await?;
     let parts = try_unfold(reader, async |mut reader: ExhibitReader| {
         reader.next().await.map(|part| part.map(|part| (part, reader)))

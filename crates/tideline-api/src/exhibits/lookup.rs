@@ -2,16 +2,65 @@
 
 use tideline_core::{Dossier, Exhibit, OpId};
 
+use super::excluded;
 use crate::{Kind, Problem, Service, lookup};
 
-/// The exhibit with this id, or else with this name. One on the list comes before one that is deleted.
-pub(super) fn find(dossier: &Dossier, typed: &str) -> Result<Exhibit, Problem> {
+/// `tideline excluded` shows so much of an edit's id.
+const HANDLE_DIGITS: usize = 12;
+/// A refusal offers so many namesakes.
+const HANDLES_LISTED: usize = 10;
+
+/// Which exhibit is meant by a name that several have.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Meant {
+    Listed,
+    Deleted,
+    /// None can be presumed, since a wrong guess could not be undone.
+    Unknown,
+}
+
+/// The exhibit with this id, or else with this name.
+pub(super) fn find(dossier: &Dossier, typed: &str, meant: Meant) -> Result<Exhibit, Problem> {
     let view = dossier.now();
-    let by_id = typed.parse().ok().and_then(|id| view.exhibit(id));
-    by_id.or_else(|| view.exhibits().into_iter().find(|it| it.name == typed)).ok_or_else(|| {
-        let hint = "`tideline exhibits DOSSIER` lists them";
-        Kind::NotFound.because(format!("no exhibit is called {typed:?}"), hint)
-    })
+    if let Some(exhibit) = typed.parse().ok().and_then(|id| view.exhibit(id)) {
+        return Ok(exhibit);
+    }
+    let mut named = view.exhibits();
+    named.retain(|it| it.name == typed);
+    let is_meant = |it: &Exhibit| it.is_deleted == (meant == Meant::Deleted);
+    if meant != Meant::Unknown && named.iter().any(is_meant) {
+        named.retain(is_meant);
+    }
+    let handles = named.iter().map(|it| match it.is_deleted {
+        true => format!("{}, which is deleted", it.id),
+        false => format!("{}, which is on the list", it.id),
+    });
+    let mut handles = Vec::from_iter(handles);
+    if named.is_empty() || meant == Meant::Unknown {
+        let excluded = excluded::select(dossier, None, &[]).into_iter();
+        let ops = excluded.filter(|it| it.name == typed).map(|it| dossier.graph().id(it.attached));
+        handles.extend(ops.map(|op| format!("{op:.HANDLE_DIGITS$}, which is excluded")));
+    }
+    handles.truncate(HANDLES_LISTED);
+    let (cause, hint) = match (named.pop(), &handles[..]) {
+        (Some(exhibit), [_]) => return Ok(exhibit),
+        (Some(_), _) => {
+            let cause = format!("{typed:?} could be more than one exhibit");
+            return Err(Kind::Invalid.because(cause, format!("say which: {}", handles.join("; "))));
+        }
+        (None, []) => ("is called", "`tideline exhibits DOSSIER` lists them".into()),
+        (None, _) => {
+            ("that counts is called", format!("restore or fetch {}", handles.join("; or ")))
+        }
+    };
+    Err(Kind::NotFound.because(format!("no exhibit {cause} {typed:?}"), hint))
+}
+
+/// The excluded exhibit that the edit with this id names. Only that finds one, so that nobody is given
+/// a removed person's file in the belief that it counts.
+fn find_excluded(dossier: &Dossier, typed: &str) -> Option<Exhibit> {
+    let is_named = |it: &Exhibit| dossier.graph().id(it.attached).to_string().starts_with(typed);
+    (typed.len() >= HANDLE_DIGITS).then(|| dossier.excluded_exhibits())?.into_iter().find(is_named)
 }
 
 /// Fails unless an exhibit can be given this name.
@@ -25,13 +74,18 @@ pub(super) fn require_free(dossier: &Dossier, name: &str) -> Result<(), Problem>
 }
 
 impl Service {
-    /// The id of a dossier, and one of its exhibits.
+    /// The id of a dossier, and one of its exhibits, which may be excluded.
     pub(super) async fn find_exhibit(
         &self,
         dossier: &str,
         typed: String,
+        meant: Meant,
     ) -> Result<(OpId, Exhibit), Problem> {
         let copy = self.copy(dossier).await?;
-        self.aside(move || Ok((copy.id(), find(&copy, &typed)?))).await?
+        let seek = move || match find(&copy, &typed, meant) {
+            Err(problem) => Ok((copy.id(), find_excluded(&copy, &typed).ok_or(problem)?)),
+            Ok(exhibit) => Ok((copy.id(), exhibit)),
+        };
+        self.aside(seek).await?
     }
 }

@@ -8,6 +8,7 @@ pub(crate) mod backup;
 pub(crate) mod changes;
 pub(crate) mod contents;
 pub(crate) mod damage;
+pub(crate) mod excluded;
 pub(crate) mod listing;
 mod lookup;
 

@@ -137,7 +137,11 @@ impl Service {
     }
 
     /// Gives `new` the files of `old` that it lists. Its members may be other people, so no others go.
+    /// A laptop that keeps every file of the old one goes on to keep those of the new.
     pub(super) async fn share_exhibits(&self, old: OpId, new: OpId) -> Result<(), Problem> {
+        if self.peer.keeps_exhibits(old) {
+            self.peer.set_keeps_exhibits(new, true).await?;
+        }
         let copy = self.copy(&new.to_string()).await?;
         let listed = move || copy.now().exhibits().into_iter().map(|it| it.attachment).collect();
         Ok(self.peer.share_attachments(old, new, self.aside(listed).await?).await?)

@@ -12,7 +12,7 @@ use indicatif::HumanBytes;
 use serde_json::json;
 use tempfile::NamedTempFile;
 use tideline_api::{
-    BundleRead, Exhibits, ExhibitsRead, Problem,
+    BundleRead, Exhibits, ExhibitsRead, Problem, Summary,
     bundle::{Bundle, HEAD_BYTES},
     check_bundled_exhibits, count, list,
 };
@@ -36,6 +36,8 @@ impl Context {
         let Bundle { dossier, extent, .. } = Bundle::decode(&history)?;
         let dossier = dossier.to_string();
         let Exhibits { exhibits, .. } = self.client.get(&within(&dossier, "exhibits")).await?;
+        let all: Vec<Summary> = self.client.get("/api/dossiers").await?;
+        let moved_to = all.into_iter().find(|it| it.id == dossier).and_then(|it| it.moved_to);
 
         // The file gets its name only once it is whole, so that nobody takes a part for a backup.
         let folder = path.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(".".as_ref());
@@ -53,7 +55,13 @@ impl Context {
         file.seek(SeekFrom::Start(history.len() as u64)).map_err(unusable)?;
         let listed = exhibits.into_iter().map(|it| (it.name, it.blob));
         let carried = Carried::find(file, listed).await?;
-        let reply = json!({ "bytes": bytes, "extent": extent, "exhibits": carried.whole, "left_out": carried.left_out });
+        let reply = json!({ "bytes": bytes, "extent": extent, "exhibits": carried.whole, "left_out": carried.left_out, "moved_to": moved_to });
+        if let Some(new) = moved_to {
+            self.console.warn(&format!(
+                "this dossier has moved to {new:.12}, and no work that is done there is in this \
+                 bundle; run `tideline follow`, and write a bundle of the new dossier"
+            ));
+        }
         self.console.report(&reply, |_| {
             let mut lines = vec![
                 format!("Wrote {} to {}.", HumanBytes(bytes), path.display()),

@@ -1,8 +1,9 @@
 //! Commands that read and change text, excluded text included.
 
 use tideline_api::{
-    self as api, AcceptUnfinished, Document, DocumentText, Excluded, Passage, PassageCount,
-    PassageFilter, Restored, StrandedKind, StrandedPassage, Unfinished, count, steers_direction,
+    self as api, AcceptUnfinished, Document, DocumentText, Excluded, ExcludedExhibit, Passage,
+    PassageCount, PassageFilter, Restored, StrandedKind, StrandedPassage, Unfinished, count,
+    steers_direction,
 };
 
 use super::{Context, Outcome};
@@ -89,6 +90,7 @@ impl Context {
                 operations, passages, more, waiting, left_out, others, stranded, ..
             } = excluded;
             let mut lines = Vec::from_iter(passages.iter().flat_map(in_context));
+            lines.extend(excluded.exhibits.iter().flat_map(exhibit_lines));
             lines.extend(
                 others.iter().map(|it| format!("{:.12}  {} {}", it.op, it.author, it.summary)),
             );
@@ -104,7 +106,7 @@ impl Context {
             }));
             let (waiting, all) = (count(*waiting, "passage"), count(*operations, "operation"));
             lines.push(format!("Waiting for you: {waiting}. Excluded in all: {all}."));
-            if !passages.is_empty() {
+            if !passages.is_empty() || !excluded.exhibits.is_empty() {
                 lines.push(
                     "`tideline restore` brings one back, and `tideline dismiss` lets it lie."
                         .into(),
@@ -124,8 +126,10 @@ impl Context {
     pub async fn restore(&self, Passages { dossier, ops, by, .. }: Passages) -> Outcome {
         let filter = PassageFilter { ops, by };
         let restored = self.client.post(&within(&dossier, "restore"), &filter).await?;
-        self.console.report(&restored, |Restored { passages, documents, caveat }| {
-            let all = format!("Restored {}, signed as your own work.", count(*passages, "passage"));
+        self.console.report(&restored, |Restored { passages, exhibits, documents, caveat }| {
+            let files = (*exhibits > 0).then(|| format!(" and {}", count(*exhibits, "exhibit")));
+            let (passages, files) = (count(*passages, "passage"), files.unwrap_or_default());
+            let all = format!("Restored {passages}{files}, signed as your own work.");
             let made = documents.iter().map(|name| format!("Stranded work is now in {name:?}."));
             std::iter::once(all).chain(made).chain(caveat.clone()).collect()
         })
@@ -155,6 +159,14 @@ fn in_context(passage: &Passage) -> Vec<String> {
     lines.extend(passage.grounds.iter().map(|ground| format!("  {}", ground.sentence)));
     lines.push(String::new());
     lines
+}
+
+fn exhibit_lines(exhibit: &ExcludedExhibit) -> Vec<String> {
+    let ExcludedExhibit { op, author, name, grounds, is_dismissed } = exhibit;
+    let state = if *is_dismissed { " (dismissed)" } else { "" };
+    let heading = format!("{op:.12}  {author} attached the exhibit {name:?}{state}:");
+    let reasons = grounds.iter().map(|ground| format!("  {}", ground.sentence));
+    std::iter::once(heading).chain(reasons).chain([String::new()]).collect()
 }
 
 fn stranded_lines(StrandedPassage { document, kind, text }: &StrandedPassage) -> Vec<String> {

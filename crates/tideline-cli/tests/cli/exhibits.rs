@@ -615,3 +615,51 @@ fn a_bundle_mends_damage_that_nobody_has_met_yet() -> Result<()> {
     assert!(fetch(&sandbox, &ann, "scan")? == scan);
     Ok(())
 }
+
+#[test]
+fn an_exhibit_whose_attaching_is_excluded_can_be_read_and_restored() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
+    let mut ben = colleague(&sandbox, &ann, "Ben", "editor")?;
+    let photo = write(&sandbox, "photo", 100)?;
+    dee.run("attach d photo")?;
+    dee.run("bundle write d stick")?;
+    ben.run("bundle read stick")?;
+    ann.run("revoke d Dee --yes")?;
+    ben.receive("d", &ann)?;
+
+    let excluded = ben.json("excluded d")?;
+    assert_eq!(excluded["waiting"], 1);
+    let op = excluded["exhibits"][0]["op"].as_str().context("it is not offered")?;
+    assert!(refusal(&ben, "fetch d photo copy")?.contains(&op[..12]));
+    assert!(fetch(&sandbox, &ben, &op[..12])? == photo);
+    ben.run(&format!("dismiss d {op}"))?;
+    assert_eq!(ben.json("excluded d")?["waiting"], 0);
+
+    let other = write(&sandbox, "photo", 200)?;
+    ben.run("attach d photo")?;
+    assert!(refusal(&ben, "exhibits d --destroy-for-ever photo")?.contains("which is excluded"));
+    assert_eq!(ben.json("restore d --all")?["exhibits"], 1);
+    refusal(&ben, &format!("restore d {op}"))?;
+    connect(&mut ann, &mut ben)?;
+    assert!(fetch(&sandbox, &ann, "Restored photo")? == photo);
+    assert!(fetch(&sandbox, &ann, "photo")? == other);
+    Ok(())
+}
+
+#[test]
+fn a_name_that_a_deleted_exhibit_shares_destroys_neither_and_undeletes_that_one() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    write(&sandbox, "deed", 100)?;
+    ann.run("attach d deed")?;
+    ann.run("exhibits d --delete deed")?;
+    let right = write(&sandbox, "deed", 200)?;
+    ann.run("attach d deed")?;
+    assert!(refusal(&ann, "exhibits d --destroy-for-ever deed")?.contains("which is deleted"));
+    assert!(fetch(&sandbox, &ann, "deed")? == right);
+    ann.run("exhibits d --undelete deed")?;
+    assert_eq!(names(&ann)?, ["deed", "deed (2)"]);
+    Ok(())
+}

@@ -98,3 +98,23 @@ fn a_file_that_vanishes_from_the_old_dossier_is_taken_back_from_the_new() -> Res
     ann.run(&format!("fetch {old} scan fetched"))?;
     ann.run(&format!("verify {old}")).map(drop)
 }
+
+#[test]
+fn a_backup_says_that_its_dossier_has_moved_and_keeps_every_file_of_the_new_one() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let mut shelf = colleague(&sandbox, &ann, "Shelf", "reader")?;
+    for laptop in [&ann, &shelf] {
+        laptop.run("exhibits d --keep-all true")?;
+    }
+    let (old, new) = (id_of(&ann)?, ann.field("move d", "dossier")?);
+    ann.up()?;
+    shelf.up()?;
+    shelf.sync(&old, &ann)?;
+    assert_eq!(shelf.json(&format!("bundle write {old} nightly"))?["moved_to"], new);
+    shelf.run(&format!("follow {old} --yes"))?;
+    for laptop in [&ann, &shelf] {
+        assert_eq!(laptop.json(&format!("exhibits {new}"))?["keeps_all"], true);
+    }
+    Ok(())
+}

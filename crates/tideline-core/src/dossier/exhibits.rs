@@ -1,5 +1,7 @@
 //! The files that a version lists beside its documents.
 
+use std::cmp::Reverse;
+
 use super::{View, catalogue::Subject, directory::number_namesakes};
 use crate::{Attachment, Digest, Dossier, Edit, Op, Setting, graph::Effect};
 
@@ -49,6 +51,31 @@ impl View<'_> {
 }
 
 impl Dossier {
+    /// Each excluded edit of an exhibit that no edit which counts names, as that edit describes it and as
+    /// if that had attached it. Those of one exhibit are together, from the latest.
+    pub fn excluded_exhibits(&self) -> Vec<Exhibit> {
+        let (view, graph) = (self.now(), &self.graph);
+        let described = |&op: &Op| match graph.piece(op).effect() {
+            Effect::Edit(Edit::Set {
+                setting: Setting::Exhibit { attachment, name, is_deleted },
+                ..
+            }) if !view.counts(op) => Some(Exhibit {
+                id: attachment.id(),
+                attachment: **attachment,
+                name: name.clone(),
+                is_deleted: *is_deleted,
+                attached: op,
+            }),
+            _ => None,
+        };
+        let all = self.catalogue.settings.iter().filter_map(described);
+        let mut exhibits = Vec::from_iter(all.filter(|it| view.exhibit(it.id).is_none()));
+        exhibits.sort_by_cached_key(|it| {
+            (it.id, Reverse(self.catalogue.succession(graph, it.attached)))
+        });
+        exhibits
+    }
+
     /// Every file that any edit names, whether or not that edit counts, since it may come to.
     pub fn attachments(&self) -> impl Iterator<Item = Attachment> {
         self.catalogue.settings.iter().filter_map(|&op| match self.graph.piece(op).effect() {
