@@ -394,3 +394,72 @@ test("with the peer stopped, Sync does not say that work is being saved", async 
   await expect(page.getByRole("main")).toContainText("nothing is being saved");
   await expect(page.getByRole("main")).not.toContainText("your work is saved here");
 });
+
+/** Holds back the edits that a page sends, until they are let through. */
+async function holdEdits(page: Page) {
+  let held: (() => void)[] | undefined = [];
+  await page.routeWebSocket(/\/live\//, (socket) => {
+    const peer = socket.connectToServer();
+    socket.onMessage((message) =>
+      held && String(message).includes('"type":"edit"')
+        ? held.push(() => peer.send(message))
+        : peer.send(message),
+    );
+  });
+  return {
+    some: () => expect.poll(() => held?.length).toBeGreaterThan(0),
+    letThrough() {
+      const waiting = held!;
+      held = undefined;
+      for (const send of waiting) send();
+    },
+  };
+}
+
+/** Types into a window while its peer is down, and leaves the page. Returns the document's address. */
+async function leaveUnsaved(laptop: Laptop, page: Page, words: string) {
+  const address = page.url();
+  await laptop.kill();
+  await page.keyboard.type(words);
+  await expect(truth(page)).toContainText(`${words.length} edits not saved`);
+  await page.goto("about:blank");
+  await laptop.up();
+  return address;
+}
+
+for (const where of ["this", "another"]) {
+  test(`a document does not open while ${where} window saves earlier typing out of sight`, async ({
+    office,
+  }) => {
+    const [ann] = await office.found("Notes:");
+    const first = await office.open(ann);
+    const address = await leaveUnsaved(ann, first, " 100014 100015");
+    const edits = await holdEdits(first);
+    await first.goto(address.replace(/(#\/[^/]+).*/, "$1/people"));
+    await edits.some();
+    const page = where === "this" ? first : await first.context().newPage();
+    await page.goto(address);
+    await expect(page.getByText("Saving what you typed earlier")).toBeVisible();
+    await expect(sheet(page)).toHaveCount(0);
+    edits.letThrough();
+    await expect(sheet(page)).toBeFocused();
+    expect(await shown(page)).toBe("Notes: 100014 100015");
+    await page.keyboard.press("Control+End");
+    await page.keyboard.type(" Total 77");
+    await expect.poll(() => office.text(ann)).toBe("Notes: 100014 100015 Total 77");
+  });
+}
+
+test("a window does not say Saved while another has typing that is not", async ({ office }) => {
+  const [ann] = await office.found("Notes:");
+  const watcher = await office.open(ann);
+  const typist = await watcher.context().newPage();
+  const edits = await holdEdits(typist);
+  await typist.goto(watcher.url());
+  await saved(typist);
+  await typist.keyboard.type("77 ");
+  await expect(truth(watcher)).toContainText("another window is not all saved");
+  edits.letThrough();
+  await saved(watcher);
+  await expect.poll(() => shown(watcher)).toBe("77 Notes:");
+});

@@ -18,6 +18,7 @@ import type { Document } from "../peer/types";
 import { route } from "../route";
 import { withoutMarks } from "../text/direction";
 import { Outbox } from "../text/outbox";
+import { claimAfterRescue } from "../text/rescue";
 import { strandedIn } from "../text/stranded";
 import { count, listOf, tint } from "../words";
 import { Collisions, useCollisions } from "./Collisions";
@@ -47,7 +48,9 @@ export function Desk({ dossier, document: id }: Within & { document: string }) {
 
   useLayoutEffect(() => {
     const parent = sheet.current!;
-    const opening = Outbox.claim(id).then((outbox) => new Editor(dossier, id, outbox, parent));
+    const opening = claimAfterRescue(dossier, id).then(
+      (outbox) => new Editor(dossier, id, outbox, parent),
+    );
     opening.then(setEditor);
     return () => void opening.then((editor) => editor.close());
   }, []);
@@ -109,6 +112,12 @@ export function Desk({ dossier, document: id }: Within & { document: string }) {
             Tideline is not answering on this computer. Start it again with <code>tideline up</code>
             , and the document will open by itself. Nothing in it is lost.
           </p>
+        </div>
+      )}
+      {!editor && Outbox.countIn(id) > 0 && (
+        <div class="page">
+          <h2>Saving what you typed earlier…</h2>
+          <p>The document opens as soon as Tideline has taken it all.</p>
         </div>
       )}
       <div class="desk-body">
@@ -247,6 +256,8 @@ function truth({ dossier, editor }: AtDesk): [state: string, words: string] {
   if (dossier.isRemovalExpected.value)
     return ["provisional", "Saved on this computer, but likely to be excluded"];
   if (!dossier.canEdit.value) return ["waiting", "You can read this, but not change it"];
+  if (editor.writer.outbox.hasCompany)
+    return ["waiting", "What you typed in another window is not all saved yet"];
   return latest
     ? [latest.awaited ? "provisional" : "settled", `Saved · ${describeReach(latest)}`]
     : ["settled", "Saved"];

@@ -10,8 +10,10 @@ import type { Formats, Moment, Step } from "../peer/types";
 import { type Passage, wordsOf } from "./passages";
 import { strandedIn } from "./stranded";
 
-/** Changes whenever an outbox is let go, so that a list of documents is drawn afresh. */
-const releases = signal(0);
+/** Changes when an outbox is let go or another window writes one, so that screens are drawn afresh. */
+const changes = signal(0);
+const noteChange = () => void (changes.value = changes.peek() + 1);
+addEventListener("storage", ({ key }) => key?.startsWith("unsaved/") && noteChange());
 
 export interface Unconfirmed {
   /** Absent if the text was between two of the peer's versions. */
@@ -27,6 +29,7 @@ export interface Unconfirmed {
 
 export class Outbox {
   private constructor(
+    private readonly document: string,
     /** Also the name by which the peer knows this queue of edits. */
     readonly name: string,
     private readonly unlock: () => void,
@@ -36,7 +39,7 @@ export class Outbox {
   static async *abandonedIn(document: string): AsyncGenerator<Outbox> {
     for (const name of namesFor(document)) {
       const unlock = await lock(name);
-      if (unlock) yield new Outbox(name, unlock);
+      if (unlock) yield new Outbox(document, name, unlock);
     }
   }
 
@@ -44,11 +47,20 @@ export class Outbox {
   static async claim(document: string): Promise<Outbox> {
     for await (const outbox of Outbox.abandonedIn(document)) return outbox;
     const name = `unsaved/${document}/${crypto.randomUUID()}`;
-    return new Outbox(name, (await lock(name))!);
+    return new Outbox(document, name, (await lock(name))!);
+  }
+
+  static countIn(document: string): number {
+    return namesFor(document).length;
+  }
+
+  /** Waits until no window is saving an outbox of this document out of sight. */
+  static async afterUnseenSaving(document: string) {
+    await navigator.locks.request(`unseen/${document}`, () => {});
   }
 
   static isLeftIn(document: string): boolean {
-    void releases.value;
+    void changes.value;
     return namesFor(document).length > 0 || strandedIn(document).length > 0;
   }
 
@@ -59,9 +71,23 @@ export class Outbox {
     return [...waiting, ...stranded.map(({ insert }) => insert).filter((words) => words)];
   }
 
+  /** Whether another outbox holds edits of the same document. */
+  get hasCompany(): boolean {
+    void changes.value;
+    return namesFor(this.document).some((name) => name !== this.name);
+  }
+
+  /** Tells every window that this is being saved out of sight, until the returned function is called. */
+  beginUnseenSaving(): () => void {
+    let end!: () => void;
+    const ended = new Promise<void>((resolve) => (end = resolve));
+    void navigator.locks.request(`unseen/${this.document}`, { mode: "shared" }, () => ended);
+    return end;
+  }
+
   release() {
     this.unlock();
-    releases.value = releases.peek() + 1;
+    noteChange();
   }
 
   /** What no page of this peer's has signed comes without its version, and must only be shown. */

@@ -7,14 +7,30 @@ import { Writer } from "./writer";
 
 /** Tries whenever the peer comes back, until the returned function is called. */
 export function rescueUnsaved(dossier: Dossier): () => void {
-  async function rescue(document: string) {
-    for await (const outbox of Outbox.abandonedIn(document)) {
-      // With no screen, a writer ends by itself once it has saved what it can.
-      new Writer({ dossier: dossier.id, document }, outbox);
-    }
-  }
   return effect(() => {
     if (!dossier.isReachable.value || !dossier.canEdit.value) return;
-    for (const { id } of dossier.everyDocument.value) rescue(id).catch(reportError);
+    for (const { id } of dossier.everyDocument.value) rescue(dossier, id).catch(reportError);
   });
+}
+
+/**
+ * The outbox for an editor, once all earlier typing is either in it or saved. An editor that opened
+ * sooner would show that typing arrive key by key, and new words would land in the middle of it.
+ */
+export async function claimAfterRescue(dossier: Dossier, document: string): Promise<Outbox> {
+  // An editor can carry on with only one.
+  if (Outbox.countIn(document) > 1) {
+    await rescue(dossier, document);
+    await Outbox.afterUnseenSaving(document);
+  }
+  const outbox = await Outbox.claim(document);
+  await Outbox.afterUnseenSaving(document);
+  return outbox;
+}
+
+async function rescue(dossier: Dossier, document: string) {
+  for await (const outbox of Outbox.abandonedIn(document)) {
+    // With no screen, a writer ends by itself once it has saved what it can.
+    new Writer({ dossier: dossier.id, document }, outbox);
+  }
 }

@@ -67,14 +67,16 @@ export class Writer {
   private keeping?: number;
   private waiting?: number;
   private lingering?: number;
+  private endUnseenSaving?: () => void;
 
   constructor(
     private readonly place: { dossier: string; document: string },
-    private readonly outbox: Outbox,
+    readonly outbox: Outbox,
     private screen?: Screen,
     /** A version to open first, so that the screen is told of each change since. */
     private readonly lastShown?: Moment,
   ) {
+    if (!screen) this.endUnseenSaving = outbox.beginUnseenSaving();
     this.line = new Line(LIVE, place, {
       opened: () => this.inTurn(() => this.greet()),
       heard: (reply) => this.inTurn(() => this.hear(reply)),
@@ -114,6 +116,7 @@ export class Writer {
   /** Lets go of the screen. What is unsaved is still saved if it can be, and otherwise kept. */
   leave() {
     this.screen = undefined;
+    this.endUnseenSaving = this.outbox.beginUnseenSaving();
     this.proceed();
   }
 
@@ -326,6 +329,7 @@ export class Writer {
 
   /** Unless there is unsaved text that could not be kept, in which case it goes on trying. */
   private end() {
+    this.endUnseenSaving?.();
     if (!this.keep() && this.queue?.length) return;
     [this.queue, this.hasEnded] = [undefined, true];
     this.line.end();
