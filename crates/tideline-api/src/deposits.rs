@@ -1,11 +1,11 @@
-//! Putting into words whom the user's work does not reach through the hubs, and why.
+//! Putting into words what does not get through the hubs, to colleagues or from them, and why.
 
 use std::collections::BTreeMap;
 
 use tideline_core::{Key, OpId, View};
-use tideline_node::{Deposit, Shortfall};
+use tideline_node::{Deposit, OpenDossier, Shortfall, Uncollected};
 
-use crate::{Person, Problem, Service, count};
+use crate::{Kind, Person, Problem, Service, count};
 
 /// How many people a sentence names, before it only counts the rest.
 const NAMED_PEOPLE: usize = 5;
@@ -29,9 +29,37 @@ pub(crate) fn shortfall(view: &View, deposit: &Deposit) -> Option<String> {
 }
 
 impl Service {
+    /// Some sentences on what visits to the hubs have not brought, given the count of
+    /// [losses](OpenDossier::unknown_losses) before them. It fails if this disk is the reason.
+    pub(crate) async fn lack_after_visits(
+        &self,
+        id: OpId,
+        losses_before: u64,
+    ) -> Result<Option<&'static str>, Problem> {
+        let find = |open: &mut OpenDossier| (open.uncollected(), open.unknown_losses());
+        match self.peer.with(id, find).await? {
+            (Some(Uncollected::NoSpace), _) => Err(Kind::DiskFull.because(
+                "work is waiting at a hub, and this disk has no room for it",
+                "make room on this disk, and sync again",
+            )),
+            (Some(Uncollected::Unusable), _) => Ok(Some(
+                "Some work that was left at a hub could not be collected, so your copy lacks it. It is \
+                 spoilt, follows work that is missing, or is beyond a quota. It comes when a colleague \
+                 leaves it again, or with `tideline sync --with`.",
+            )),
+            (Some(Uncollected::Unread), _) => {
+                Ok(Some("More may be waiting at a hub than has been collected, so sync again."))
+            }
+            (None, losses) => Ok((losses > losses_before).then_some(
+                "Some of what was left at a hub has expired or cannot be read, so your copy may lack \
+                 work until a colleague leaves it again.",
+            )),
+        }
+    }
+
     /// The shortfall at the hub that reaches most members, if even that has one.
     pub(crate) async fn shortfall_at_hubs(&self, id: OpId) -> Result<Option<String>, Problem> {
-        let find = |open: &mut tideline_node::OpenDossier| {
+        let find = |open: &mut OpenDossier| {
             let best = open.deposits().into_iter().min_by_key(|it| it.unreached.len());
             let Some(best) = best else { return Some(NONE_LISTED.into()) };
             shortfall(&open.dossier().now(), &best)

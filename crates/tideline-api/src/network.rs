@@ -271,10 +271,15 @@ impl Service {
         if !self.reach_for_hubs(id).await? {
             return Err(Error::NoMailbox.into());
         }
+        let losses_before = self.peer.with(id, |open| open.unknown_losses()).await?;
         self.peer.visit_hubs(id).await?;
+        let lack = self.lack_after_visits(id, losses_before).await?;
         let (shortfall, troubles) =
             (self.shortfall_at_hubs(id).await?, self.troubles_at_hubs(id).await?);
-        let collected = "You have collected what was waiting at a hub";
+        let collected = match lack {
+            None => "You have collected what was waiting at a hub".into(),
+            Some(lack) => format!("{lack} You have collected what you could"),
+        };
         Ok(match shortfall {
             None => format!("{collected}, and left your work there.{troubles}"),
             Some(why) => {

@@ -265,12 +265,18 @@ impl<D: Disk> Collector<'_, D> {
     /// A parcel did not bring what it should have: these operations, or ones that are not known.
     /// The fault may be the hub's, but a doubt costs an honest poster nothing.
     fn note_failure(&mut self, poster: Key, lacking: Option<Vec<Name>>) {
-        let repair = &mut self.mailbox.repair;
+        let Mailbox { repair, awaited, unknown_losses, .. } = &mut *self.mailbox;
         repair.doubt(poster);
         match lacking {
             _ if !self.replica.is_worth_dialling(poster) => {}
-            Some(names) => repair.note_missing(names),
-            None => repair.note_unknown_gap(),
+            Some(names) => {
+                awaited.note(poster, &names);
+                repair.note_missing(names);
+            }
+            None => {
+                *unknown_losses += 1;
+                repair.note_unknown_gap();
+            }
         }
     }
 

@@ -32,11 +32,13 @@ mod repair;
 mod sealer;
 mod shortage;
 mod strangers;
+mod uncollected;
 mod visit;
 pub mod wire;
 
 pub use mailbox::{Bookmark, Mailbox};
 pub use reach::{Reach, Shortfall};
 pub use sealer::{Draft, KeyDraft, Opened, Sealer};
+pub use uncollected::Uncollected;
 pub use visit::{Outcome, Step, Visit, VisitError};
 pub use wire::{Reply, Request};

@@ -19,6 +19,7 @@ use crate::{
     repair::Repair,
     shortage::Shortage,
     strangers::Strangers,
+    uncollected::Awaited,
     wire::{
         Alarm, Audience, Collect, Cursor, KeyId, MailboxId, Page, PosterHint, Reply, Request,
         Serial, poster_hint,
@@ -64,6 +65,11 @@ pub struct Mailbox {
     reported_listing: Option<OpId>,
     /// The parcels for which the disk had no space.
     pub(crate) shortage: Option<Shortage>,
+    pub(crate) awaited: Awaited,
+    /// Whether a page has been begun since everything was last collected. It is not saved.
+    pub(crate) is_partly_read: bool,
+    /// Counts the times that parcels were found to be lost or unreadable. It is not saved.
+    pub(crate) unknown_losses: u64,
     /// The size of the ledger when no former member was owed anything. It is not saved.
     pub(crate) outsiders_served_at: Option<usize>,
     /// The digest of the replica's tips when a visit last found nothing to post.
@@ -129,7 +135,9 @@ impl Mailbox {
         self.furthest = Cursor { serial, ..page.cursor };
         self.exposed = page.exposed;
         let has_lapsed = self.coverage.note_loss(page.lost_through);
+        self.is_partly_read = true;
         if page.has_lost {
+            self.unknown_losses += 1;
             self.repair.note_unknown_gap();
         }
         self.asked = asked;
@@ -157,7 +165,7 @@ impl Mailbox {
         let admins = colleagues(replica).filter(|&key| roster.role(key) == Some(Role::Admin));
         let listed_at = admins.map(latest).min().or_else(|| colleagues(replica).map(latest).max());
         self.absence.note_read(self.furthest.serial, listed_at.unwrap_or(0), now_s);
-        self.visited_at_s = now_s;
+        (self.visited_at_s, self.is_partly_read) = (now_s, false);
     }
 
     /// Forgets all that was believed to be at the hub, which has lost some of it.
@@ -243,6 +251,7 @@ impl Mailbox {
         self.lost_work.encode(out);
         out.put_option(self.reported_listing, |id, out| out.put(&id.0));
         self.absence.encode(out);
+        self.awaited.encode(replica, out);
         bytes
     }
 
@@ -275,10 +284,10 @@ impl Mailbox {
             } else {
                 from.option(OpId::decode)?
             },
-            absence: Absence::default(),
-            outsiders_served_at: None,
+            ..Self::default()
         };
         mailbox.absence = Absence::decode(from, mailbox.visited_at_s)?;
+        mailbox.awaited = Awaited::decode(from)?;
         Ok(mailbox)
     }
 }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use tideline_core::{Key, Op, graph::Cut};
-use tideline_mailbox::{Mailbox, Opened, Reach, Shortfall, Step, Visit, VisitError};
+use tideline_mailbox::{Mailbox, Opened, Reach, Shortfall, Step, Uncollected, Visit, VisitError};
 use tideline_net::Hub;
 use tideline_store::{Durability, Records};
 use tideline_sync::{Access, Replica};
@@ -75,6 +75,18 @@ impl OpenDossier {
         let listed = self.peer.state().mailbox_hubs(id);
         let all = hubs.iter().cloned().zip(&visited);
         all.filter(|(hub, _)| listed.contains(hub)).map(deposit).collect()
+    }
+
+    /// The gravest reason why work that was left at a hub in use is not here, if any is not.
+    pub fn uncollected(&self) -> Option<Uncollected> {
+        let hubs = self.peer.visited_hubs(self.dossier().id());
+        let mailboxes = hubs.iter().filter_map(|hub| self.mailboxes.0.get(&Key(hub.key()?)));
+        mailboxes.filter_map(|it| it.uncollected(&self.replica)).max()
+    }
+
+    /// A count that rises whenever a visit finds parcels to be lost or unreadable.
+    pub fn unknown_losses(&self) -> u64 {
+        self.mailboxes.0.values().map(Mailbox::unknown_losses).sum()
     }
 
     pub(crate) fn trust_for_first_copy(&mut self, hub: Key, peers: Vec<Key>) {

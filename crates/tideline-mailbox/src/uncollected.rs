@@ -1,0 +1,78 @@
+//! What the visits to a mailbox have failed to bring, so that the user is not told that they have it all.
+//!
+//! A gap is forgotten as soon as colleagues have been asked to fill it. This is kept until the work comes.
+
+use tideline_core::{
+    Key, Malformed,
+    codec::{Put, Reader},
+    graph::Name,
+};
+use tideline_sync::{Access, Disk, Replica};
+
+use crate::{Mailbox, limits};
+
+/// Why work that was left at a hub is not here. The gravest comes last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Uncollected {
+    /// The last visit ended before the last parcel.
+    Unread,
+    /// A member's parcel named work that it did not bring, or that could not be taken.
+    Unusable,
+    /// The disk has no space for it.
+    NoSpace,
+}
+
+/// Some operations that each poster's latest failed parcel should have brought.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Awaited(Vec<(Key, Name)>);
+
+impl Awaited {
+    pub fn note(&mut self, poster: Key, names: &[Name]) {
+        self.0.retain(|&(key, _)| key != poster);
+        self.0.splice(..0, names.iter().map(|&name| (poster, name)));
+        self.0.truncate(limits::NAMES);
+    }
+
+    /// A member can name work that does not exist, so their word counts only until they are removed.
+    fn lacking<D: Disk>(&self, replica: &Replica<D>) -> impl Iterator<Item = &(Key, Name)> {
+        self.0.iter().filter(|(poster, name)| {
+            replica.dossier().graph().locate(name).is_none()
+                && replica.access(*poster) == Access::Member
+        })
+    }
+
+    pub fn encode<D: Disk>(&self, replica: &Replica<D>, out: &mut Vec<u8>) {
+        out.put_list(&Vec::from_iter(self.lacking(replica)), |(poster, name), out| {
+            out.put(&poster.0);
+            name.encode(out);
+        });
+    }
+
+    pub fn decode(from: &mut Reader) -> Result<Self, Malformed> {
+        // The record of an earlier build ends here.
+        if from.rest().is_empty() {
+            return Ok(Self::default());
+        }
+        let entry = |from: &mut Reader| Ok((Key::decode(from)?, Name::decode(from)?));
+        from.list(limits::NAMES, "a list of awaited work", entry).map(Self)
+    }
+}
+
+impl Mailbox {
+    /// Why the replica lacks work that is known to have been left here, if it does.
+    pub fn uncollected<D: Disk>(&self, replica: &Replica<D>) -> Option<Uncollected> {
+        if self.shortage.is_some_and(|it| !it.is_over(replica)) {
+            Some(Uncollected::NoSpace)
+        } else if self.awaited.lacking(replica).next().is_some() {
+            Some(Uncollected::Unusable)
+        } else {
+            self.is_partly_read.then_some(Uncollected::Unread)
+        }
+    }
+
+    /// How often, since this was loaded, parcels were found to be lost or unreadable. Nothing says what
+    /// those held, so nothing can show later that it has come.
+    pub fn unknown_losses(&self) -> u64 {
+        self.unknown_losses
+    }
+}
