@@ -12,7 +12,7 @@ deletions into passages. `excluded` lists them, the report of damage says how ma
 them into new documents. They are not put back in place: the places are guesses, and if the lost block ever returns they are
 applied there after all.
 
-**Cost.** Formatting and settings in those blocks are not recovered, and the user moves passages into older documents by hand.
+**Cost.** Formatting and settings in those blocks, [other than exhibits](stranded_exhibit_is_lost_unmentioned.md), are not recovered, and the user moves passages into older documents by hand.
 Only the command line and the API show them.
 
 **Test.** `damage::work_that_follows_a_lost_block_can_be_read_and_restored`, and `stranded::` in the core's checks. What runs the program was seen to fail on 27b17ac.

@@ -3259,14 +3259,14 @@ export interface components {
          * @description What was done with some stranded text.
          * @enum {string}
          */
-        StrandedKind: "wrote" | "deleted" | "commented";
+        StrandedKind: "wrote" | "deleted" | "commented" | "attached";
         /** @description Something that one person did after an edit which the disk has lost. */
         StrandedPassage: {
             /** @description The name of its document, if that is known. */
             document?: string | null;
             /** @description What they did with the text. */
             kind: components["schemas"]["StrandedKind"];
-            /** @description The text. */
+            /** @description The text, or the name of an exhibit. */
             text: string;
         };
         /** @description Someone whose removal is to be confirmed. */

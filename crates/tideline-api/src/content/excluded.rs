@@ -199,11 +199,13 @@ pub(crate) async fn restore(
             false => Recovery::default(),
         };
         let (passages, exhibits) = match filter.select(dossier) {
-            Err(problem) if problem.kind == Kind::NotFound && recovery.passages > 0 => {
+            Err(problem) if problem.kind == Kind::NotFound && !recovery.is_empty() => {
                 <_>::default()
             }
             selected => selected?,
         };
+        let exhibits = exhibits.into_iter().map(|it| (it.attachment, it.name));
+        let exhibits = Vec::from_iter(exhibits.chain(recovery.exhibits));
         let authors = passages.iter().map(|passage| passage.author);
         let restored = Restored {
             passages: passages.len() + recovery.passages,

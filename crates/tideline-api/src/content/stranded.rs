@@ -1,12 +1,12 @@
 //! Work that is intact on a damaged disk and cannot be applied, because it follows work that is lost.
 //!
 //! It is restored into documents of its own. Its places in the others cannot be known for certain,
-//! and if the lost work ever comes back it is applied there after all.
+//! and if the lost work ever comes back it is applied there after all. An exhibit is simply listed again.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tideline_core::{Char, Dossier, Key, Pack, Revision, StrandedText, limits};
+use tideline_core::{Attachment, Char, Dossier, Key, Pack, Revision, StrandedText, limits};
 use utoipa::ToSchema;
 
 use crate::{Problem, Service, lookup, service::Desk};
@@ -23,8 +23,11 @@ pub struct StrandedPassage {
     pub document: Option<String>,
     /// What they did with the text.
     pub kind: StrandedKind,
-    /// The text.
+    /// The text, or the name of an exhibit.
     pub text: String,
+    /// The exhibit. It holds a key, and so is not sent.
+    #[serde(skip)]
+    attachment: Option<Attachment>,
 }
 
 /// What was done with some stranded text.
@@ -37,6 +40,8 @@ pub enum StrandedKind {
     Deleted,
     /// It was said in a comment.
     Commented,
+    /// It names a file that was attached.
+    Attached,
 }
 
 /// The stranded blocks of one copy.
@@ -62,6 +67,7 @@ impl Stranded {
         let author = by.map_or(Ok(self.owner), |by| lookup::person(&view, by))?;
         let name_at = |char: Char| view.document_name(dossier.root_of(char)).to_owned();
         let describe = |stranded| {
+            let mut file = None;
             let (document, kind, text) = match stranded {
                 StrandedText::Document { name, text } => (Some(name), StrandedKind::Wrote, text),
                 StrandedText::Written { beside, text } => {
@@ -73,24 +79,32 @@ impl Stranded {
                     dossier.graph().spell([chars]),
                 ),
                 StrandedText::Remark(text) => (None, StrandedKind::Commented, text),
+                StrandedText::Exhibit { attachment, name } => {
+                    file = Some(*attachment);
+                    (None, StrandedKind::Attached, name)
+                }
             };
-            StrandedPassage { document, kind, text }
+            StrandedPassage { document, kind, text, attachment: file }
         };
-        Ok(dossier.graph().stranded_text(&self.packs, author).into_iter().map(describe).collect())
+        let is_known = |it: &StrandedPassage| {
+            it.attachment.is_some_and(|file| view.exhibit(file.id()).is_some())
+        };
+        let all = dossier.graph().stranded_text(&self.packs, author).into_iter().map(describe);
+        Ok(all.filter(|it| !is_known(it)).collect())
     }
 }
 
 impl StrandedPassage {
     fn as_paragraph(&self) -> String {
         match self.kind {
-            StrandedKind::Wrote => self.text.clone(),
+            StrandedKind::Wrote | StrandedKind::Attached => self.text.clone(),
             StrandedKind::Deleted => format!("[Deleted: {}]", self.text),
             StrandedKind::Commented => format!("[Comment: {}]", self.text),
         }
     }
 }
 
-/// New documents that hold stranded passages.
+/// New documents that hold stranded passages, and the exhibits to list again.
 #[derive(Default)]
 pub(crate) struct Recovery {
     pub revisions: Vec<Revision>,
@@ -98,17 +112,24 @@ pub(crate) struct Recovery {
     pub documents: Vec<String>,
     /// How many passages they hold.
     pub passages: usize,
+    /// Each with its name.
+    pub exhibits: Vec<(Attachment, String)>,
 }
 
 impl Recovery {
     /// Plans one for each document that has passages, unless an earlier recovery has made it.
     pub fn plan(dossier: &Dossier, passages: &[StrandedPassage]) -> Self {
         let mut paragraphs = BTreeMap::<&str, Vec<String>>::new();
+        let mut recovery = Self::default();
         for passage in passages {
+            if let Some(attachment) = passage.attachment {
+                recovery.exhibits.push((attachment, passage.text.clone()));
+                continue;
+            }
             let name = passage.document.as_deref().unwrap_or(HOMELESS);
             paragraphs.entry(name).or_default().push(passage.as_paragraph());
         }
-        let (view, mut recovery, mut taken) = (dossier.now(), Self::default(), BTreeSet::new());
+        let (view, mut taken) = (dossier.now(), BTreeSet::new());
         for (name, paragraphs) in paragraphs {
             let text = paragraphs.join("\n\n");
             let text_of = |name: &str| view.document(name).map(|it| view.text(it.root));
@@ -122,6 +143,10 @@ impl Recovery {
             }
         }
         recovery
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.passages == 0 && self.exhibits.is_empty()
     }
 }
 

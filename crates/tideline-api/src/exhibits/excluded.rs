@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use tideline_core::{Dossier, Edit, Exhibit, Key, Op, limits};
+use tideline_core::{Attachment, Dossier, Edit, Exhibit, Key, Op, Setting, limits};
 use utoipa::ToSchema;
 
 use crate::{
@@ -58,16 +58,19 @@ pub(crate) fn select(dossier: &Dossier, by: Option<Key>, ops: &[Op]) -> Vec<Exhi
 
 /// The edits that list some exhibits again. None takes the name of one that is on the list, which would
 /// then be numbered as its namesake.
-pub(crate) fn plan_restoration(dossier: &Dossier, exhibits: Vec<Exhibit>) -> Vec<Edit> {
+pub(crate) fn plan_restoration(
+    dossier: &Dossier,
+    exhibits: Vec<(Attachment, String)>,
+) -> Vec<Edit> {
     let view = dossier.now();
     let listed = view.exhibits().into_iter().filter(|it| !it.is_deleted);
     let taken = BTreeSet::from_iter(listed.map(|it| it.name));
-    let restore = |mut exhibit: Exhibit| {
-        if taken.contains(&exhibit.name) {
-            exhibit.name.insert_str(0, "Restored ");
-            exhibit.name.truncate(exhibit.name.floor_char_boundary(limits::NAME_BYTES));
+    let restore = |(attachment, mut name): (Attachment, String)| {
+        if taken.contains(&name) {
+            name.insert_str(0, "Restored ");
+            name.truncate(name.floor_char_boundary(limits::NAME_BYTES));
         }
-        view.set(Exhibit { is_deleted: false, ..exhibit }.into_setting())
+        view.set(Setting::Exhibit { attachment: Box::new(attachment), name, is_deleted: false })
     };
     exhibits.into_iter().map(restore).collect()
 }

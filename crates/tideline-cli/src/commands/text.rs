@@ -117,7 +117,7 @@ impl Context {
                 let heading = "This followed work that the disk has lost, and cannot be applied:";
                 lines.extend(["", heading, ""].map(String::from));
                 lines.extend(stranded.iter().flat_map(stranded_lines));
-                lines.push("`tideline restore --all` copies it into new documents.".into());
+                lines.push("`tideline restore --all` copies it into new documents, and lists any exhibits again.".into());
             }
             lines
         })
@@ -169,11 +169,12 @@ fn exhibit_lines(exhibit: &ExcludedExhibit) -> Vec<String> {
     std::iter::once(heading).chain(reasons).chain([String::new()]).collect()
 }
 
-fn stranded_lines(StrandedPassage { document, kind, text }: &StrandedPassage) -> Vec<String> {
+fn stranded_lines(StrandedPassage { document, kind, text, .. }: &StrandedPassage) -> Vec<String> {
     let verb = match kind {
         StrandedKind::Wrote => "Written",
         StrandedKind::Deleted => "Deleted",
         StrandedKind::Commented => "Said in a comment",
+        StrandedKind::Attached => "Attached as an exhibit",
     };
     let place = document.as_ref().map(|name| format!(" in {name:?}")).unwrap_or_default();
     let quoted = text.lines().map(|line| format!("  │ {line}"));

@@ -663,3 +663,32 @@ fn a_name_that_a_deleted_exhibit_shares_destroys_neither_and_undeletes_that_one(
     assert_eq!(names(&ann)?, ["deed", "deed (2)"]);
     Ok(())
 }
+
+#[test]
+fn an_exhibit_that_follows_a_lost_block_is_named_and_can_be_restored() -> Result<()> {
+    for accepts_loss_first in [false, true] {
+        let sandbox = Sandbox::new()?;
+        let ann = founder(&sandbox)?;
+        let deed = write(&sandbox, "scan", 100)?;
+        write(&sandbox, "mistake", 200)?;
+        ann.run("edit d notes --at 0 --insert Lost")?;
+        let later = [
+            "attach d scan",
+            "exhibits d --rename scan deed",
+            "attach d mistake",
+            "exhibits d --delete mistake",
+        ];
+        later.iter().try_for_each(|line| ann.run(line).map(drop))?;
+        crate::damage::ruin(&ann, later.len())?;
+        if accepts_loss_first {
+            ann.run("accept-loss d --yes")?;
+        }
+        let stranded = json!([{ "document": null, "kind": "attached", "text": "deed" }]);
+        assert_eq!(ann.json("excluded d")?["stranded"], stranded);
+        assert_eq!(ann.json("restore d --all")?["exhibits"], 1);
+        assert_eq!(names(&ann)?, ["deed"]);
+        assert!(fetch(&sandbox, &ann, "deed")? == deed);
+        refusal(&ann, "restore d --all")?;
+    }
+    Ok(())
+}

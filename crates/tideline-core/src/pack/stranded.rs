@@ -1,12 +1,12 @@
-//! The text in stranded blocks: those that are intact, and follow one that a disk has lost.
+//! The text and the exhibits in stranded blocks: those that are intact, and follow one that a disk has lost.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
     Pack,
     skim::{Hint, Skimmer, hint},
 };
-use crate::{Anchor, Char, Edit, Key, Setting, Side, graph::Graph, limits};
+use crate::{Anchor, Attachment, Char, Digest, Edit, Key, Setting, Side, graph::Graph, limits};
 
 /// Something that an author did in stranded blocks.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,6 +29,13 @@ pub enum StrandedText {
     Deleted(std::ops::Range<Char>),
     /// A comment, a reply, or a new wording of one.
     Remark(String),
+    /// A file that they leave on the list. They may hold its only key.
+    Exhibit {
+        /// How to recognise and decrypt its bytes.
+        attachment: Box<Attachment>,
+        /// Its last name.
+        name: String,
+    },
 }
 
 impl Graph {
@@ -85,6 +92,7 @@ struct Sheet {
     /// Each passage's blank letter, and the passage with no text yet.
     passages: Vec<(usize, StrandedText)>,
     deleted: BTreeSet<Char>,
+    exhibits: BTreeMap<Digest, StrandedText>,
     /// What has no place in a passage.
     loose: Vec<StrandedText>,
 }
@@ -119,6 +127,15 @@ impl Sheet {
                 if is_wanted =>
             {
                 self.loose.push(StrandedText::Remark(text));
+            }
+            Edit::Set { setting: Setting::Exhibit { attachment, name, is_deleted }, .. }
+                if is_wanted =>
+            {
+                let id = attachment.id();
+                match is_deleted {
+                    true => self.exhibits.remove(&id),
+                    false => self.exhibits.insert(id, StrandedText::Exhibit { attachment, name }),
+                };
             }
             _ => {}
         }
@@ -176,6 +193,7 @@ impl Sheet {
             }
         }
         all.extend(self.loose);
+        all.extend(self.exhibits.into_values());
         all.retain(|it| !it.is_empty());
         all
     }
@@ -188,6 +206,7 @@ impl StrandedText {
                 text.is_empty()
             }
             Self::Deleted(chars) => chars.is_empty(),
+            Self::Exhibit { .. } => false,
         }
     }
 }

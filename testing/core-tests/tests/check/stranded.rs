@@ -53,7 +53,9 @@ fn every_letter_that_was_written_after_a_loss_and_not_deleted_is_read() -> Resul
             match stranded {
                 StrandedText::Document { text, .. } => later = text,
                 StrandedText::Written { text, .. } => in_notes.extend(text.bytes()),
-                StrandedText::Deleted(_) | StrandedText::Remark(_) => {}
+                StrandedText::Deleted(_)
+                | StrandedText::Remark(_)
+                | StrandedText::Exhibit { .. } => {}
             }
         }
         let view = ann.dossier.now();
