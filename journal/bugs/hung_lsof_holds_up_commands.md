@@ -6,6 +6,6 @@
 
 **Fix.** A run that hung vouched for nobody, so it lengthens no stay. The same request now takes 0.25 s.
 
-**Cost.** None. After a run that is slow but ends, a flood still delays a command by twice its length.
+**Cost.** None. After a run that is slow but ends, a flood [still delayed a command](slow_lsof_holds_up_commands.md).
 
 **Test.** `nobody_is_kept_waiting_for_a_run_like_one_that_hung`. Only the experiment was seen to fail without the fix.

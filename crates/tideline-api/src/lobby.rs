@@ -2,14 +2,18 @@
 //!
 //! Any program on the machine can connect, and each connection takes one of the files that the peer
 //! needs in order to save. So only a few may be here at once. A full lobby does not turn newcomers
-//! away, or whoever filled it would lock the owner out. It pushes out the connection that came first.
+//! away, or whoever filled it would lock the owner out. It pushes out the connection whose time
+//! is up first.
 
 use std::{
     collections::VecDeque,
     io::{self, IoSlice},
     net::SocketAddr,
     pin::Pin,
-    sync::{Arc, Mutex, PoisonError},
+    sync::{
+        Arc, Mutex, PoisonError,
+        atomic::{AtomicBool, Ordering},
+    },
     task::{Context, Poll},
     time::Duration,
 };
@@ -32,8 +36,8 @@ use crate::{lsof, socket_owner::is_own_users};
 /// How many connections may be open that have not shown the token. A process may have as few as 256
 /// files, and a browser opens six connections for the editor's pages.
 const PLACES: usize = 48;
-/// No connection is pushed out before it has had this long to send its request, and as long as the
-/// system takes to say whose it is.
+/// No connection is pushed out before it has had this long to send its request. One whose request
+/// needs the system to say whose it is also has as long as that takes.
 const LEAST_STAY: Duration = Duration::from_millis(250);
 
 /// The API's socket, and that of its [detour](crate::detour).
@@ -41,6 +45,8 @@ pub(crate) struct Lobby {
     listeners: [TcpListener; 2],
     /// Oldest first, with when each came.
     places: VecDeque<(Instant, Place)>,
+    /// How long the system is likely to take to say whose a connection is.
+    likely_wait: fn() -> Duration,
 }
 
 /// One connection's place in the [`Lobby`], for as long as it has one.
@@ -49,12 +55,15 @@ pub(crate) struct Place {
     eviction: Arc<Mutex<Option<oneshot::Sender<()>>>>,
     /// The near end of the connection and the far one.
     ends: Option<(SocketAddr, SocketAddr)>,
+    /// Whether the system has been asked whose it is.
+    is_asked_about: Arc<AtomicBool>,
 }
 
 impl Place {
     /// Whether the system says that the connection was made by the user who runs this peer.
     pub async fn is_own_users(&self) -> bool {
         let Some((near, far)) = self.ends else { return false };
+        self.is_asked_about.store(true, Ordering::Relaxed);
         // Anyone can cause this, and each asking takes a thread and a file, so they take turns.
         static TURN: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
         let asked = Instant::now().into_std();
@@ -94,14 +103,26 @@ impl Connected<IncomingStream<'_, Lobby>> for Place {
 
 impl Lobby {
     pub fn new(listeners: [TcpListener; 2]) -> Self {
-        Self { listeners, places: VecDeque::new() }
+        Self { listeners, places: VecDeque::new(), likely_wait: lsof::likely_wait }
     }
 
     async fn make_room(&mut self) {
-        self.places.retain(|(_, place)| place.is_held());
-        if let Some((since, oldest)) = self.places.front().filter(|_| self.places.len() >= PLACES) {
-            sleep_until(*since + LEAST_STAY + lsof::likely_wait()).await;
-            oldest.evict();
+        loop {
+            self.places.retain(|(_, place)| place.is_held());
+            if self.places.len() < PLACES {
+                return;
+            }
+            let (now, wait) = (Instant::now(), (self.likely_wait)());
+            let stays = self.places.iter().map(|(since, place)| {
+                let is_asked_about = place.is_asked_about.load(Ordering::Relaxed);
+                (*since + LEAST_STAY + wait * u32::from(is_asked_about), place)
+            });
+            let Some((end, place)) = stays.min_by_key(|&(end, _)| end) else { return };
+            if end <= now {
+                return place.evict();
+            }
+            // Meanwhile someone may leave, or ask, or the system may have become quick again.
+            sleep_until(end.min(now + LEAST_STAY)).await;
         }
     }
 }
@@ -121,7 +142,7 @@ impl Listener for Lobby {
         _ = stream.set_nodelay(true);
         let (evict, eviction) = oneshot::channel();
         let ends = stream.local_addr().ok().map(|near| (near, far));
-        let place = Place { eviction: Arc::new(Mutex::new(Some(evict))), ends };
+        let place = Place { eviction: Arc::new(Mutex::new(Some(evict))), ends, ..Place::default() };
         self.places.push_back((Instant::now(), place.clone()));
         (Visitor { stream, standing: Standing::Waiting(eviction) }, place)
     }
@@ -194,5 +215,33 @@ impl AsyncWrite for Visitor {
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
         self.stream(context)?.poll_shutdown(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_slow_system_lengthens_the_stay_only_of_those_it_is_asked_about() -> io::Result<()> {
+        let bind = || TcpListener::bind("127.0.0.1:0");
+        let listeners = [bind().await?, bind().await?];
+        let address = listeners[0].local_addr()?;
+        let mut lobby =
+            Lobby { likely_wait: || Duration::from_secs(3600), ..Lobby::new(listeners) };
+        let mut enter = async || -> io::Result<_> {
+            let client = TcpStream::connect(address).await?;
+            let (visitor, place) =
+                tokio::time::timeout(Duration::from_secs(30), lobby.accept()).await?;
+            Ok((place, visitor, client))
+        };
+        let owner = enter().await?;
+        owner.0.is_own_users().await;
+        let mut idlers = Vec::new();
+        for _ in 0..PLACES {
+            idlers.push(enter().await?);
+        }
+        assert!(owner.0.is_held() && !idlers[0].0.is_held());
+        Ok(())
     }
 }

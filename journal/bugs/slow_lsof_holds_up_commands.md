@@ -1,0 +1,11 @@
+# After one slow run of `lsof`, idle connections held up a command for 38 s
+
+**How it showed.** An engineer who attacked [the fix for a hung run](hung_lsof_holds_up_commands.md) found it, on Linux with its table of sockets hidden. One run took 3 s. Then 300 idle connections were opened, and `status` took 38 s.
+
+**Cause.** The lobby let every connection stay for twice as long as the last run, though none of them was waiting for one. That was paid again for each 48 in the queue.
+
+**Fix.** Only a connection whose owner has been asked for stays longer, and the lobby pushes out whichever is due first. It looks again while it waits, so a quick run ends the longer stays at once (`lobby.rs`).
+
+**Cost.** None that is new. While every run is slow, a flood in which every connection asks still delays a command by up to two runs for each 48 in the queue. Those connections cannot be told from the owner's browser until the run ends.
+
+**Test.** `a_slow_system_lengthens_the_stay_only_of_those_it_is_asked_about`.
