@@ -11,6 +11,7 @@ use utoipa::ToSchema;
 use super::{
     attaching::sign_setting,
     lookup::{Meant, find, require_free},
+    names::TakenNames,
 };
 use crate::{Answer, Kind, Problem, Service, Signed};
 
@@ -65,7 +66,10 @@ pub(super) async fn change_exhibit(
     };
     let plan = move |dossier: &Dossier| {
         let meant = if is_deleted == Some(false) { Meant::Deleted } else { Meant::Listed };
-        let old = find(dossier, &typed, meant)?;
+        let mut old = find(dossier, &typed, meant)?;
+        if meant == Meant::Deleted && old.is_deleted {
+            old.name = TakenNames::of(&dossier.now()).take(&old.name);
+        }
         name.as_ref().map_or(Ok(()), |name| require_free(dossier, name))?;
         let is_deleted = is_deleted.unwrap_or(old.is_deleted);
         Ok(Exhibit { name: name.unwrap_or(old.name), is_deleted, ..old }.into_setting())

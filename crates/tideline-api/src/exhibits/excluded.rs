@@ -1,12 +1,11 @@
 //! Exhibits whose attaching is excluded. Their files stay wherever they were, and any editor can list
 //! them again under their own name.
 
-use std::collections::BTreeSet;
-
 use serde::{Deserialize, Serialize};
-use tideline_core::{Attachment, Dossier, Edit, Exhibit, Key, Op, Setting, limits};
+use tideline_core::{Attachment, Dossier, Edit, Exhibit, Key, Op, Setting};
 use utoipa::ToSchema;
 
+use super::names::TakenNames;
 use crate::{
     Person,
     content::dismissed::Dismissed,
@@ -63,13 +62,12 @@ pub(crate) fn plan_restoration(
     exhibits: Vec<(Attachment, String)>,
 ) -> Vec<Edit> {
     let view = dossier.now();
-    let listed = view.exhibits().into_iter().filter(|it| !it.is_deleted);
-    let taken = BTreeSet::from_iter(listed.map(|it| it.name));
+    let mut taken = TakenNames::of(&view);
     let restore = |(attachment, mut name): (Attachment, String)| {
         if taken.contains(&name) {
             name.insert_str(0, "Restored ");
-            name.truncate(name.floor_char_boundary(limits::NAME_BYTES));
         }
+        let name = taken.take(&name);
         view.set(Setting::Exhibit { attachment: Box::new(attachment), name, is_deleted: false })
     };
     exhibits.into_iter().map(restore).collect()

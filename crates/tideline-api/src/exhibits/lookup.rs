@@ -81,11 +81,20 @@ impl Service {
         typed: String,
         meant: Meant,
     ) -> Result<(OpId, Exhibit), Problem> {
-        let copy = self.copy(dossier).await?;
-        let seek = move || match find(&copy, &typed, meant) {
-            Err(problem) => Ok((copy.id(), find_excluded(&copy, &typed).ok_or(problem)?)),
-            Ok(exhibit) => Ok((copy.id(), exhibit)),
+        let look_in = async |copy: Dossier| {
+            let typed = typed.clone();
+            let seek = move || match find(&copy, &typed, meant) {
+                Err(problem) => Ok((copy.id(), find_excluded(&copy, &typed).ok_or(problem)?)),
+                Ok(exhibit) => Ok((copy.id(), exhibit)),
+            };
+            self.aside(seek).await?
         };
-        self.aside(seek).await?
+        // What is set aside is slow to read, and matters only if the exhibit or a rival may be there.
+        match look_in(self.copy(dossier).await?).await {
+            Ok((id, exhibit)) if meant != Meant::Unknown || exhibit.name != typed => {
+                Ok((id, exhibit))
+            }
+            _ => look_in(self.whole_copy(dossier).await?).await,
+        }
     }
 }

@@ -11,6 +11,7 @@ pub(crate) mod damage;
 pub(crate) mod excluded;
 pub(crate) mod listing;
 mod lookup;
+mod names;
 
 use utoipa_axum::{router::OpenApiRouter, routes};
 
