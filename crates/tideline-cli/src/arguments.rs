@@ -538,6 +538,8 @@ pub struct Grant {
     #[arg(long)]
     pub name: Option<String>,
     #[command(flatten)]
+    pub motions: Motions,
+    #[command(flatten)]
     pub consent: Signing,
 }
 

@@ -2306,10 +2306,17 @@ export interface components {
         };
         /** @description Gives someone exactly this role. To lower a role is to revoke, then grant. */
         Grant: {
+            /**
+             * @description With no admin left, a trustee's grant is also a vote, which may take a charter. These are the
+             *     grants and revocations that it is to let go, by id. A plain yes drops none.
+             */
+            drop?: string[];
             /** @description What to call them. */
             name?: string | null;
             /** @description The role. */
             role: components["schemas"]["Role"];
+            /** @description Those that it is to uphold, even if that changes who is a member or what counts. */
+            uphold?: string[];
             /**
              * @description Their key; or if the dossier knows them, the start of it or their name. A promotion needs
              *     either the whole key or the outline of a preview, which says whose key that is.

@@ -17,7 +17,7 @@ export function useDrops(): Drops {
   const [fates, setFates] = useState<Drops["fates"]>({});
   const chosen = (fate: Fate) => Object.keys(fates).filter((op) => fates[op] === fate);
   function named(act: Intention): Intention {
-    if (act === "contest" || "grant" in act || "revoke" in act) return act;
+    if (act === "contest" || "revoke" in act) return act;
     const [[kind, request]] = Object.entries(act);
     return { [kind]: { ...request, drop: chosen("drop"), uphold: chosen("uphold") } } as Intention;
   }

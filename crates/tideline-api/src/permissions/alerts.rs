@@ -305,8 +305,20 @@ impl Alerts<'_> {
         let hint = format!("If they should still {state}, an admin can adopt the {what}.");
         // The trustees would carry only the revocation of someone who is no admin, and not the grant.
         let can_adopt = meant.is_none() || self.view.require(self.me, Role::Admin).is_ok();
+        // Two trustees would otherwise drop and adopt each other's removals by turns for ever.
+        let undoes_vote =
+            |step: &_| self.has_voted_to_drop(who) && self.remedies().only_writes_a_charter(step);
         let remedy = can_adopt.then(|| self.confirmation(who)).flatten();
+        let remedy = remedy.filter(|step| !undoes_vote(step));
         Some(Alert { remedy, ..self.alert(concern, who, message, hint) })
+    }
+
+    /// Whether the reader's latest vote is for a charter that lets a lapsed revocation of `who` go.
+    fn has_voted_to_drop(&self, who: Key) -> bool {
+        let view = self.view;
+        let voted = view.roster().charter().and_then(|it| view.latest_vote(self.me, it));
+        let drops = Vec::from_iter(voted.into_iter().flat_map(|it| view.ledger().drops(it)));
+        lapsed_revocations(view, who).any(|it| drops.contains(&it))
     }
 
     fn can_still_revoke(&self, who: Key) -> Alert {

@@ -59,5 +59,5 @@ impl Alerts<'_> {
 }
 
 fn grant(who: Key, role: Role) -> Intention {
-    Intention::Grant(Grant { who: who.to_string(), role: role.into(), name: None })
+    Intention::Grant(Grant::new(who.to_string(), role.into(), None))
 }

@@ -43,13 +43,14 @@ impl Intention {
     /// The motions that it names to be dropped, and to be upheld.
     pub fn named_motions(&self) -> (&[String], &[String]) {
         match self {
-            Self::Confirm(Subject { drop, uphold, .. })
+            Self::Grant(Grant { drop, uphold, .. })
+            | Self::Confirm(Subject { drop, uphold, .. })
             | Self::VoteOut(VoteOut { drop, uphold, .. })
             | Self::ReplaceKey(ReplaceKey { drop, uphold, .. })
             | Self::Propose(Propose { drop, uphold, .. })
             | Self::Vote(Vote { drop, uphold, .. })
             | Self::Repair(Repair { drop, uphold, .. }) => (drop, uphold),
-            Self::Grant(_) | Self::Revoke(_) | Self::Contest => (&[], &[]),
+            Self::Revoke(_) | Self::Contest => (&[], &[]),
         }
     }
 }
@@ -65,6 +66,20 @@ pub struct Grant {
     pub role: Role,
     /// What to call them.
     pub name: Option<String>,
+    /// With no admin left, a trustee's grant is also a vote, which may take a charter. These are the
+    /// grants and revocations that it is to let go, by id. A plain yes drops none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub drop: Vec<String>,
+    /// Those that it is to uphold, even if that changes who is a member or what counts.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub uphold: Vec<String>,
+}
+
+impl Grant {
+    /// One that names no motions.
+    pub fn new(who: String, role: Role, name: Option<String>) -> Self {
+        Self { who, role, name, drop: Vec::new(), uphold: Vec::new() }
+    }
 }
 
 /// Removes someone, keeping what this peer holds of their work.

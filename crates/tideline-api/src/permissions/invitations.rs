@@ -206,11 +206,7 @@ async fn sign_approval(
     }
     let on_link = invitation.hubs.clone();
     service.with(dossier, move |desk| record_hubs_on_link(desk, who, &on_link)).await?;
-    let grant = Grant {
-        who: who.to_string(),
-        role: invitation.role.into(),
-        name: Some(invitation.name.clone()),
-    };
+    let grant = Grant::new(who.to_string(), invitation.role.into(), Some(invitation.name.clone()));
     service.act(dossier, Intention::Grant(grant), Agreement::default(), Risks::default()).await
 }
 

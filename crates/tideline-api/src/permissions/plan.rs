@@ -319,7 +319,7 @@ impl<'a> Plan<'a> {
         }
     }
 
-    fn grant(&mut self, Grant { who: typed, role, name }: &Grant) -> Result<(), Problem> {
+    fn grant(&mut self, Grant { who: typed, role, name, .. }: &Grant) -> Result<(), Problem> {
         name.as_deref().map_or(Ok(()), lookup::new_person_name)?;
         let (view, role) = (self.before.now(), Role::from(*role));
         let who = lookup::person(&view, typed)?;

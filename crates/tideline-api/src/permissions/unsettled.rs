@@ -79,7 +79,7 @@ impl Alerts<'_> {
         self.view.require(self.me, Role::Admin).ok()?;
         let who = who.to_string();
         Some(match role {
-            Some(role) => Intention::Grant(Grant { who, role: role.into(), name: None }),
+            Some(role) => Intention::Grant(Grant::new(who, role.into(), None)),
             None => Intention::Revoke(Revoke { who, since: None }),
         })
     }

@@ -10,17 +10,19 @@ use tideline_core::Key;
 
 use super::{Context, Outcome, consequences::describe};
 use crate::{
-    arguments::{Consent, Grant, Revoke, Signing},
+    arguments::{Consent, Grant, Motions, Revoke, Signing},
     client::within,
 };
 
 impl Context {
-    pub async fn grant(&mut self, Grant { dossier, key, role, name, consent }: Grant) -> Outcome {
+    pub async fn grant(&mut self, grant: Grant) -> Outcome {
+        let Grant { dossier, key, role, name, motions: Motions { drop, uphold }, consent } = grant;
         let is_whole_key = key.parse::<Key>().is_ok();
-        let act = Intention::Grant(api::Grant { who: key, role: role.into(), name });
+        let act = Intention::Grant(api::Grant { who: key, role: role.into(), name, drop, uphold });
         let mut shown = None;
         if !self.console.json || (consent.plain.yes && !is_whole_key) {
             let consequences = self.preview(&dossier, &act, consent).await?;
+            Droppable::refusal(&consequences.droppable).map_or(Ok(()), Err)?;
             self.console.say(describe(&consequences))?;
             let is_routine = is_whole_key && is_plain_invitation(&consequences);
             let must_ask = self.console.is_attended() && !is_routine;

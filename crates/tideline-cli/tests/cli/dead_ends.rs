@@ -1,12 +1,12 @@
 //! Where sound acts made apart add up to what nobody meant, the step that `status` offers mends it.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use tideline_harness::{Laptop, Sandbox};
 
 use crate::{
     colleague,
     consent::{board, meet},
-    founder, standing,
+    founder, refusal, standing,
 };
 
 /// The commands that `status` offers as this person's step.
@@ -194,4 +194,27 @@ fn steps_left_after_a_ring_of_removals() -> Result<Vec<String>> {
         steps(ben)?.first().map(|step| ben.run(step)).transpose()?;
     }
     steps(ben)
+}
+
+/// Cy's vote against Ben binds her, so she can back an appointment only by a charter, which must say
+/// what becomes of that vote.
+#[test]
+fn a_trustee_who_appoints_an_admin_can_name_the_decision_that_she_drops() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [ann, ben, cy, _bob] = board(&sandbox)?;
+    cy.run(&format!("vote-out d {} --yes", ben.key))?;
+    ben.run("edit d notes --at 0 --insert Unseen")?;
+    ben.run(&format!("revoke d {} --yes", cy.key))?;
+    ben.run(&format!("grant d {} --role editor --yes", cy.key))?;
+    for admin in [&ann, &ben] {
+        admin.run(&format!("revoke d {} --yes", admin.key))?;
+        cy.receive("d", admin)?;
+    }
+    let offered = steps(&cy)?.into_iter().find(|it| it.starts_with("grant"));
+    let step = offered.context("no appointment is offered")?;
+    let refusal = refusal(&cy, &step)?;
+    let motion = refusal.split_once("--drop ").and_then(|(_, rest)| rest.get(..12));
+    cy.run(&format!("{step} --drop {}", motion.context(refusal.clone())?))?;
+    assert!(cy.run("status d")?.contains("The trustees are voting to appoint"));
+    Ok(())
 }

@@ -28,12 +28,16 @@ struct Board {
 }
 
 impl Board {
-    fn after_disputes(dice: &mut impl Rng) -> Result<Self> {
+    fn new() -> Result<Self> {
         let signers = Vec::from_iter((1..=TRUSTEES as u8).map(|it| Signer::from_seed([it; 32])));
         let admins = Vec::from_iter(signers.iter().map(Signer::key));
         let founding = Founding { salt: [0; 32], trustees: admins.clone(), admins, quorum: 3 };
         let copies = vec![Dossier::create(founding, &signers[0], 0)?; TRUSTEES];
-        let mut board = Self { signers, copies };
+        Ok(Self { signers, copies })
+    }
+
+    fn after_disputes(dice: &mut impl Rng) -> Result<Self> {
+        let mut board = Self::new()?;
         for _ in 0..dice.random_range(2..7) {
             let [by, subject, hearer] = [(); 3].map(|()| dice.random_range(0..TRUSTEES));
             let who = board.signers[subject].key().to_string();
@@ -127,4 +131,35 @@ fn trial(seed: u64) -> Result<()> {
 fn the_steps_that_are_offered_come_to_an_end() -> Result<()> {
     // The last are rare histories: a lapsed demotion, and two in which no admin is left.
     (0..40).chain([211, 169, 1461]).try_for_each(|seed| trial(seed).context(format!("seed {seed}")))
+}
+
+#[test]
+fn a_trustee_who_has_voted_to_drop_a_lapsed_removal_is_not_asked_to_adopt_it_again() -> Result<()> {
+    let mut board = Board::new()?;
+    let keys = Vec::from_iter(board.signers.iter().map(|it| it.key().to_string()));
+    let [ann, ben, cat, dan, eve] = [0, 1, 2, 3, 4];
+    let act = |board: &mut Board, by: usize, act| {
+        board.take(by, &serde_json::from_value(act)?)?;
+        let ledger = board.copies[by].graph().ledger();
+        let signed = ledger.authored_by(board.signers[by].key()).iter();
+        let motion = signed.copied().rfind(|&it| ledger.motion(it).is_none());
+        anyhow::Ok(motion.map(|it| ledger.id(it).to_string()))
+    };
+    let lapsed = act(&mut board, eve, json!({ "revoke": { "who": keys[dan] } }))?;
+    act(&mut board, ann, json!({ "revoke": { "who": keys[eve] } }))?;
+    [ann, eve].into_iter().try_for_each(|it| board.tell(it, ben))?;
+    // Having voted for a charter, Ben can adopt a removal only by another.
+    act(&mut board, ben, json!({ "confirm": { "who": keys[eve] } }))?;
+    act(&mut board, ben, json!({ "confirm": { "who": keys[dan] } }))?;
+    board.tell(ben, cat)?;
+    let terms = json!({ "propose": { "trustees": keys[..3], "drop": [lapsed] } });
+    let charter = act(&mut board, cat, terms)?;
+    board.tell(cat, ben)?;
+    act(&mut board, ben, json!({ "vote": { "op": charter, "drop": [lapsed] } }))?;
+
+    let view = board.copies[ben].now();
+    let alerts = Alerts { view: &view, me: board.signers[ben].key() }.of_permissions();
+    let alert = alerts.iter().find(|it| it.concern == Concern::Lapsed).context("none lapsed")?;
+    assert!(alert.remedy.is_none(), "{alert:?}");
+    Ok(())
 }
