@@ -466,3 +466,44 @@ test("so is typing that is still waiting at a crash, after its author's change w
   test.fail(); // Known bug.
   expect((await office.ask(ann, "collisions")).total, "the sentence is unmarked").toBe(1);
 });
+
+test("words that outlive their footnote can be given it back, deleted, or kept where they are", async ({
+  office,
+}) => {
+  const choices = [
+    [{ wording: 0 }, ["Sold.[1]", "note #1: Deed.", "note: He is the clerk."]],
+    [{ wording: 1 }, ["Sold.[1]", "note #1: Deed."]],
+    [{}, ["Sold.[1]", "note #1: Deed. He is the clerk."]],
+  ] as const;
+  const report = fromMarkdown("Sold.[^1] Known.[^2]\n\n[^1]: Deed.\n\n[^2]: A source.");
+  const { text, spans } = report;
+  const [ann, ben] = await office.found({ text, spans }, { Ben: "editor" });
+  const copies = choices.map((_, index) => `Copy ${index}`);
+  const { formats } = await office.ask(
+    ann,
+    `history/${(await office.ask(ann, "documents"))[0].id}/1000000000`,
+  );
+  for (const name of copies) await office.ask(ann, "filing", { make: { name, text, formats } });
+  await office.sync(ben, ann);
+  await Promise.all([ann.disconnect(), ben.disconnect()]);
+  for (const document of copies) {
+    await office.ask(ben, "edit", { document, at: text.length, insert: " He is the clerk." });
+    for (const gone of ["\nA source.", " Known.†"])
+      await office.ask(ann, "edit", { document, at: text.indexOf(gone), delete: gone.length });
+  }
+  await office.sync(ben, ann);
+
+  const { listed } = await office.ask(ann, "collisions");
+  const mark = { misplacement: "orphaned_text", text: "Deed. He is the clerk." };
+  expect(listed).toMatchObject([mark, mark, mark]);
+  expect((await office.ask(ben, "collisions")).listed).toEqual(listed);
+  const page = await office.open(ann);
+  await visit(page, copies[0]);
+  await expect(page.locator(".collision")).toContainText("while someone deleted it");
+  for (const [index, [how, result]] of choices.entries()) {
+    await office.ask(ann, "choose", { collision: listed[index].id, ...how });
+    expect(await saved(office, ann, listed[index].document_name)).toEqual(result);
+  }
+  await office.sync(ben, ann);
+  expect((await office.ask(ben, "collisions")).total).toBe(0);
+});

@@ -89,10 +89,10 @@ mod text;
 pub use dossier::{
     Act, ActError, Author, Ballot, Batch, Choice, Collision, Deed, Deleters, Difference, Dispute,
     Document, Dossier, Doubt, Draft, Exhibit, Inheritance, Load, LostRemovals, MissedRemoval,
-    NameChange, NextLinks, Notice, Obstacle, Origin, Ouster, Overtaken, Passage, Permissions,
-    Pointer, Preview, Proposal, Reason, Recorder, Reformatting, Rehearsal, Remark, Restoration,
-    Restore, Reversal, RivalFormats, Ruling, Source, Splice, Survey, Thread, Update, View, Voter,
-    Wording,
+    NameChange, NextLinks, Notice, Obstacle, Origin, Orphans, Ouster, Overtaken, Passage,
+    Permissions, Pointer, Preview, Proposal, Reason, Recorder, Reformatting, Rehearsal, Remark,
+    Restoration, Restore, Reversal, RivalFormats, Ruling, Source, Splice, Survey, Thread, Update,
+    View, Voter, Wording,
 };
 pub use dossier::{Formatting, Replaced, Span, Spans};
 pub use dossier::{Revision, Revival, RowEdit, UnfinishedChange};

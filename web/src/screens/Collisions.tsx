@@ -148,6 +148,8 @@ function causeOf({ follows_exclusion, follows_move, misplacement }: Collision): 
     return "This row was made while its table had other columns, so a figure may be under the wrong heading.";
   if (misplacement === "rival_formats")
     return "It was formatted differently on several computers at once. The first below is what shows.";
+  if (misplacement === "orphaned_text")
+    return "Words were added to a paragraph or a footnote while someone deleted it, and have landed in this one.";
   if (misplacement)
     return "Words that were typed elsewhere have landed at the end of a new footnote or row.";
   if (follows_exclusion) return "An edit to it was excluded.";

@@ -75,6 +75,7 @@ fn with_wordings(collision: &Collision) -> Vec<String> {
         Some(Misplacement::RaggedRow) => "a row does not fit its table's headings".into(),
         Some(Misplacement::ShiftedRow) => "a row was made for other columns".into(),
         Some(Misplacement::StrayText) => "words have strayed into a new footnote or row".into(),
+        Some(Misplacement::OrphanedText) => "words have outlived their own paragraph".into(),
         Some(Misplacement::RivalFormats) => "words were formatted differently at once".into(),
         None => format!("{cause} has left"),
     };

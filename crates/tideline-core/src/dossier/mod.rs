@@ -61,7 +61,7 @@ pub use decide::Load;
 pub use difference::{Deleters, Difference};
 pub use draft::{Deed, Draft};
 pub use exhibits::Exhibit;
-pub use formatting::{Formatting, Reformatting, Replaced, RivalFormats, Span, Spans};
+pub use formatting::{Formatting, Orphans, Reformatting, Replaced, RivalFormats, Span, Spans};
 pub use inheritance::{Inheritance, LostRemovals, Source};
 pub use missed_removals::MissedRemoval;
 pub use moving::{Doubt, Origin, Pointer};

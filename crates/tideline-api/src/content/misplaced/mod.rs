@@ -1,9 +1,10 @@
 //! Words that a merge has left in the wrong place, though every sentence reads as someone wrote it:
-//! figures under another heading, and text inside a footnote or a row that it was not typed in.
+//! figures under another heading, and text inside a paragraph that it was not typed in.
 //!
 //! These are listed and settled along with the collisions. They follow from the text, its formatting
 //! and who had seen what, so settling one is an ordinary edit, and no record of it is needed.
 
+mod orphans;
 mod ragged;
 mod shifted;
 mod strays;
@@ -14,7 +15,9 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tideline_core::{Attribute, Char, Document, Dossier, Op, Replaced, Revision, Span, Spans};
+use tideline_core::{
+    Attribute, Char, Document, Dossier, Op, Orphans, Replaced, Revision, Span, Spans,
+};
 use utoipa::ToSchema;
 
 use super::collisions::{Choose, Collision, Wording};
@@ -33,15 +36,19 @@ pub enum Misplacement {
     ShiftedRow,
     /// They were typed where someone else was beginning a footnote or a row, and are now inside it.
     StrayText,
+    /// They were typed in a paragraph that someone else was deleting, and are now inside its neighbour.
+    OrphanedText,
     /// Two people formatted them differently at once. Each wording ends with its format, in brackets.
     RivalFormats,
 }
 
-/// A paragraph that is a row or the text of a footnote.
-struct Paragraph {
+/// A paragraph that is a row or the text of a footnote, or that holds orphans.
+struct Paragraph<'a> {
     positions: Range<usize>,
     /// How many cells it has, if it is a row.
     cells: Option<usize>,
+    is_row_or_note: bool,
+    orphans: Option<Orphans<'a>>,
 }
 
 /// One place that is marked. What could be done about it is worked out only if it is listed.
@@ -58,6 +65,8 @@ enum Fault {
     Shifted,
     /// The text from this position on was not typed in it.
     Stray { from: usize },
+    /// The text at these positions is all that is left of another paragraph.
+    Orphaned { words: Range<usize> },
 }
 
 /// The ways to settle a finding.
@@ -80,6 +89,8 @@ enum Insert {
     Tabs(usize),
     /// The text at these positions, with its formatting.
     Copy(Range<usize>),
+    /// The same after a newline, as a paragraph of this style.
+    Paragraph(String, Range<usize>),
 }
 
 /// One document's text and formatting.
@@ -88,7 +99,7 @@ pub(crate) struct Layout<'a> {
     document: Document,
     text: Vec<char>,
     spans: Spans,
-    paragraphs: Vec<Paragraph>,
+    paragraphs: Vec<Paragraph<'a>>,
 }
 
 /// The edit that settles a finding.
@@ -100,7 +111,7 @@ pub(super) struct Mending {
 }
 
 impl<'a> Layout<'a> {
-    /// The documents that have rows or footnotes: all that are listed, or the one with this id.
+    /// The documents that have rows, footnotes or orphans: all that are listed, or the one with this id.
     pub fn all(dossier: &'a Dossier, id: Option<&str>) -> impl Iterator<Item = Self> {
         let documents = dossier.now().documents().into_iter();
         let wanted = documents.filter(move |it| id.is_none_or(|id| it.id.to_string() == id));
@@ -115,7 +126,9 @@ impl<'a> Layout<'a> {
             let style = (slots.start as usize, (slots.end as usize, value == "row"));
             (attribute == Attribute::PARAGRAPH && is_wanted).then_some(style)
         }));
-        let text = Vec::from_iter((!styles.is_empty()).then(|| view.text(root))?.chars());
+        let mut all_orphans = dossier.orphans(root).into_iter().peekable();
+        let is_wanted = !styles.is_empty() || all_orphans.peek().is_some();
+        let text = Vec::from_iter(is_wanted.then(|| view.text(root))?.chars());
         let (mut paragraphs, mut start) = (Vec::new(), 0);
         for line in text.split(|&char| char == '\n') {
             let style = styles.range(..=start).next_back().filter(|(_, (end, _))| start < *end);
@@ -128,11 +141,12 @@ impl<'a> Layout<'a> {
                     && above.cells == Some(cells)
                     && cells > 1
             });
-            if let Some(is_row) =
-                style.map(|(_, &(_, is_row))| is_row).or(is_like_above.then_some(true))
-            {
-                let cells = (is_row && cells <= MOST_CELLS).then_some(cells);
-                paragraphs.push(Paragraph { positions, cells });
+            let is_row = style.map(|(_, &(_, is_row))| is_row).or(is_like_above.then_some(true));
+            let orphans = all_orphans.next_if(|it| it.positions.end as usize <= positions.end);
+            if is_row.is_some() || orphans.is_some() {
+                let cells = (is_row == Some(true) && cells <= MOST_CELLS).then_some(cells);
+                let is_row_or_note = is_row.is_some();
+                paragraphs.push(Paragraph { positions, cells, is_row_or_note, orphans });
             }
         }
         Some(Self { dossier, document, text, spans, paragraphs })
@@ -185,9 +199,10 @@ impl<'a> Layout<'a> {
         Some(splices.ok_or_else(unoffered).and_then(|splices| self.mend(splices)))
     }
 
-    /// At most one for each paragraph. Stray text comes first, since it may be what makes a row ragged.
+    /// At most one for each paragraph. Orphaned or stray text comes first, since it may be what makes a row ragged.
     fn findings(&self) -> Vec<Finding> {
-        let faults = [shifted::find(self), ragged::find(self), strays::find(self)];
+        let faults =
+            [shifted::find(self), ragged::find(self), strays::find(self), orphans::find(self)];
         let faults = BTreeMap::from_iter(faults.into_iter().flatten());
         faults.into_iter().map(|(paragraph, fault)| Finding { paragraph, fault }).collect()
     }
@@ -197,6 +212,7 @@ impl<'a> Layout<'a> {
             Fault::Ragged { ref table } => ragged::offer(self, finding.paragraph, table.clone()),
             Fault::Shifted => shifted::offer(self, finding.paragraph),
             Fault::Stray { from } => strays::offer(self, finding.paragraph, from),
+            Fault::Orphaned { ref words } => orphans::offer(self, finding.paragraph, words.clone()),
         }
     }
 
@@ -207,6 +223,7 @@ impl<'a> Layout<'a> {
             Fault::Ragged { ref table } => self.paragraphs[table.start].cells.unwrap_or(0),
             Fault::Shifted => 0,
             Fault::Stray { from } => from,
+            Fault::Orphaned { ref words } => words.start,
         };
         let text = self.spell(positions.clone());
         let identity = format!("{} {} {measure} {text}", self.document.id, positions.start);
@@ -235,6 +252,7 @@ impl<'a> Layout<'a> {
                 Fault::Ragged { .. } => Misplacement::RaggedRow,
                 Fault::Shifted => Misplacement::ShiftedRow,
                 Fault::Stray { .. } => Misplacement::StrayText,
+                Fault::Orphaned { .. } => Misplacement::OrphanedText,
             }),
             wordings: wordings.iter().map(wording).collect(),
         }
@@ -249,8 +267,16 @@ impl<'a> Layout<'a> {
             let (at, deleted) = (splice.deleted.start as u32, splice.deleted.len() as u32);
             let text = self.spell_insert(&splice.inserted);
             let inserted = text.chars().count() as u32;
-            if let Insert::Copy(source) = &splice.inserted {
-                formats.spans.extend(self.spans_of_copy(source, at + added - removed));
+            let position = at + added - removed;
+            match &splice.inserted {
+                Insert::Tabs(_) => {}
+                Insert::Copy(source) => formats.spans.extend(self.spans_of_copy(source, position)),
+                Insert::Paragraph(style, source) => {
+                    let (slots, value) = (position + 1..position + 2, formats.values.len());
+                    formats.values.push(style.clone());
+                    formats.spans.push(Span { attribute: Attribute::PARAGRAPH, slots, value });
+                    formats.spans.extend(self.spans_of_copy(source, position + 1));
+                }
             }
             replacements.push((self.dossier.splice(root, at, deleted)?, text));
             replaced.push(Replaced { at, deleted, inserted });
@@ -277,6 +303,7 @@ impl<'a> Layout<'a> {
         match insert {
             Insert::Tabs(count) => "\t".repeat(*count),
             Insert::Copy(source) => self.spell(source.clone()),
+            Insert::Paragraph(_, source) => format!("\n{}", self.spell(source.clone())),
         }
     }
 

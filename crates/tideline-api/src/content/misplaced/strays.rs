@@ -19,7 +19,8 @@ const STEPS_PER_CHAR: usize = 16;
 pub(super) fn find(layout: &Layout) -> Vec<(usize, Fault)> {
     let mut steps = STEPS + STEPS_PER_CHAR * layout.text.len();
     let mut found = Vec::new();
-    for (index, paragraph) in layout.paragraphs.iter().enumerate() {
+    for (index, paragraph) in layout.paragraphs.iter().enumerate().filter(|it| it.1.is_row_or_note)
+    {
         let Some(newline) = paragraph.positions.start.checked_sub(1) else { continue };
         let mut is_stray = |at: usize| are_rivals(layout, [newline, at], &mut steps);
         if paragraph.positions.clone().next_back().is_some_and(&mut is_stray) {

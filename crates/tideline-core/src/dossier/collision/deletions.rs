@@ -15,6 +15,7 @@ use crate::{
     archive::Archive,
     codec::{Put, Reader},
     graph::Effect,
+    limits,
     paged::Paged,
     ranges::union,
     storable::{Storable, store_fields},
@@ -159,6 +160,18 @@ impl Dossier {
                 reader.condense(self, chain).iter().flat_map(|it| it.iter()).for_each(&mut add);
             }
             ops
+        }
+    }
+
+    /// A function that finds the counted deletions of one character, unless they are too many to compare.
+    pub(in crate::dossier) fn counted_deletions_of(&self) -> impl FnMut(Char) -> Option<Vec<Op>> {
+        let mut deleters_of = self.deleters_of();
+        move |char| {
+            let mut deletions = deleters_of(char..char + 1);
+            deletions.retain(|&it| self.verdicts.counts(&self.graph, it));
+            deletions.sort_unstable();
+            deletions.dedup();
+            (deletions.len() <= limits::SIDES).then_some(deletions)
         }
     }
 }

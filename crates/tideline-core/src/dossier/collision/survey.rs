@@ -2,7 +2,13 @@
 
 use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
-use super::{Collision, excerpt::Excerpt, inquiry::examine, marks::places_of, reader::Reader};
+use super::{
+    Collision,
+    excerpt::Excerpt,
+    inquiry::{examine, fingerprint_of},
+    marks::places_of,
+    reader::Reader,
+};
 use crate::{
     Char, Dossier, Edit, Move, Op, OpId,
     graph::{Effect, Piece},
@@ -221,6 +227,31 @@ impl Dossier {
             (self.graph.id(self.graph.origin(self.root_of(first)).0), self.position_of(first))
         });
         self.collisions_at(places.into_iter()).map(|(_, collision)| collision).collect()
+    }
+
+    /// Whether the sentence with this shown letter is a collision, or reads as a choice that `matters` left it.
+    pub(in crate::dossier) fn is_or_was_a_collision(
+        &self,
+        letter: Char,
+        matters: impl Fn(Op) -> bool,
+    ) -> bool {
+        let (root, at, reader) =
+            (self.root_of(letter), self.position_of(letter), &mut Reader::unlimited());
+        let reach = 2 * limits::NEIGHBOURING_SENTENCES;
+        let answer =
+            Excerpt::around(self, root, &(at..at + 1), reach, reader).and_then(|excerpt| {
+                let sentence =
+                    (0..excerpt.sentences.len()).find(|&it| excerpt.positions(it).contains(&at))?;
+                let narrow = excerpt.narrow(self, sentence, reader)?;
+                let present = fingerprint_of(excerpt.text(sentence));
+                let is_chosen =
+                    narrow.notes.iter().any(|&(_, op)| match self.graph.piece(op).effect() {
+                        Effect::Edit(Edit::Choose { text, .. }) => *text == present && matters(op),
+                        _ => false,
+                    });
+                Some(is_chosen || examine(&narrow, &excerpt, sentence, reader).is_collision)
+            });
+        answer == Some(true)
     }
 
     fn shows(&self, char: Char) -> bool {

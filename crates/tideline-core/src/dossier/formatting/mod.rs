@@ -9,6 +9,7 @@
 mod boundary;
 mod excluded;
 mod index;
+mod orphans;
 mod reformatting;
 mod restoration;
 mod rivals;
@@ -22,6 +23,7 @@ use boundary::{Boundary, Slots};
 pub use excluded::Reformatting;
 pub(super) use index::Formats;
 use index::Ranked;
+pub use orphans::Orphans;
 pub(super) use restoration::CopyFormatting;
 pub use rivals::RivalFormats;
 pub use signing::Replaced;
