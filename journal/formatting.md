@@ -69,7 +69,7 @@ The clipboard and Markdown come in as HTML. Word files did too, through Mammoth,
 
 ## Known limits
 
-- Formatting is not compared for collisions, and a comparison of versions lists its changes in words, without their authors. Words that a choice of wording has to type again take the formatting of the character before it.
+- Formatting is compared [with other formatting](bugs/rival_formats_are_unmarked.md), and with text only [where it strikes, numbers or is left behind by a move](bugs/striking_merges_unmarked.md). A comparison of versions lists its changes in words, without their authors. Words that a choice of wording has to type again take the formatting of the character before it.
 - A row is one sentence, so two people who change different cells of it while apart are shown a collision.
 - Two people who add a column and a row at once get a row that is one cell short, which is [marked](bugs/figure_under_the_wrong_heading.md).
 - `move` signs each span afresh, so a long link that an attacker has cut into many pieces costs its length for each.

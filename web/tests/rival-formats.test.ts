@@ -4,7 +4,7 @@ import { execFileSync } from "node:child_process";
 import { expect } from "@playwright/test";
 import { saved } from "./support/formatted";
 import { TIDELINE } from "./support/laptop";
-import { sheet, test } from "./support/office";
+import { DOCUMENT, sheet, test } from "./support/office";
 
 test("words that one strikes through while another unstrikes them are marked until someone chooses", async ({
   office,
@@ -34,5 +34,31 @@ test("words that one strikes through while another unstrikes them are marked unt
   await expect(card).toHaveCount(0);
   await office.sync(ben, ann);
   expect(await saved(office, ben)).toEqual(struck);
+  expect((await office.ask(ann, "collisions")).total).toBe(0);
+});
+
+test("a word that is struck out while its clause is moved is marked in the new place", async ({
+  office,
+}) => {
+  const clause = "Not one tenant shall sublet the pier. ";
+  const [ann, ben] = await office.found(`${clause}Rent is due. `, { Ben: "editor" });
+  const page = await office.open(ben);
+  await expect(sheet(page)).toContainText("Rent");
+  await Promise.all([ann.disconnect(), ben.disconnect()]);
+  await sheet(page).focus();
+  for (const key of ["Control+Home", ...Array(3).fill("Shift+ArrowRight"), "Control+Shift+x"])
+    await page.keyboard.press(key);
+  await expect.poll(async () => (await saved(office, ben))[0]).toContain("<strike>");
+  await office.ask(ann, "edit", { document: DOCUMENT, at: 0, delete: clause.length });
+  await office.insert(ann, 13, clause);
+  await office.sync(ben, ann);
+
+  const { listed } = await office.ask(ann, "collisions");
+  expect(listed).toMatchObject([{ misplacement: "rival_formats", at: 13, text: "Not" }]);
+  expect((await office.ask(ben, "collisions")).listed).toEqual(listed);
+  await page.getByRole("group", { name: "As you had it" }).getByRole("button").click();
+  await expect(page.locator(".collision")).toHaveCount(0);
+  await office.sync(ben, ann);
+  expect((await saved(office, ann))[0]).toMatch(/^Rent is due. <strike>Not<\/> one/);
   expect((await office.ask(ann, "collisions")).total).toBe(0);
 });

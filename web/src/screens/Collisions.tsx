@@ -147,7 +147,7 @@ function causeOf({ follows_exclusion, follows_move, misplacement }: Collision): 
   if (misplacement === "shifted_row")
     return "This row was made while its table had other columns, so a figure may be under the wrong heading.";
   if (misplacement === "rival_formats")
-    return "It was formatted differently on several computers at once. The first below is what shows.";
+    return "It was formatted differently on several computers at once, or formatted on one while it was written or moved on another. The first below is what shows.";
   if (misplacement === "orphaned_text")
     return "Words were added to a paragraph or a footnote while someone deleted it, and have landed in this one.";
   if (misplacement)

@@ -1,6 +1,7 @@
-//! Words that two people formatted differently at once, listed and settled along with the collisions.
+//! Words that two people formatted differently at once, or that one formatted while another wrote or moved them.
+//! They are listed and settled along with the collisions.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tideline_core::{Attribute, Char, Document, Dossier, Op, RivalFormats, Spans};
 
@@ -27,8 +28,18 @@ impl<'a> FormatDispute<'a> {
     pub fn all(dossier: &'a Dossier, id: Option<&str>) -> Vec<Self> {
         let documents = dossier.now().documents().into_iter();
         let wanted = documents.filter(|it| id.is_none_or(|id| it.id.to_string() == id));
+        let mut left_behind = BTreeMap::<Char, Vec<_>>::new();
+        for (root, rivals) in dossier.formats_left_behind() {
+            left_behind.entry(root).or_default().push(rivals);
+        }
         let disputes = wanted.flat_map(|document| {
-            let all = dossier.rival_formats(document.root).into_iter();
+            let moved = left_behind.remove(&document.root).into_iter().flatten();
+            let mut all =
+                Vec::from_iter(dossier.rival_formats(document.root).into_iter().chain(moved));
+            // Words can be in dispute for two reasons, but an id must name only one dispute.
+            let mut places = BTreeSet::new();
+            all.retain(|it| places.insert((it.attribute, it.slots.start, it.slots.end)));
+            let all = all.into_iter();
             all.filter_map(move |rivals| Self::of(dossier, document.clone(), rivals))
         });
         disputes.collect()

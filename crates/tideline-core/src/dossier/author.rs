@@ -143,7 +143,11 @@ impl<'a> Author<'a> {
         // Text that was signed in this draft is not placed yet, and nobody else has changed it.
         let is_placed = |&char: &Char| !drafted.contains(&dossier.graph.origin(char).0);
         let touched = Vec::from_iter(touched.filter(is_placed));
-        let mut edits = self.recorder.before_changing(dossier, touched.iter().copied());
+        let change = (!splice.deleted.is_empty(), text);
+        let mut edits = touched.first().map_or(Vec::new(), |&char| {
+            self.recorder.before_editing_formatted(dossier, dossier.root_of(char), change)
+        });
+        edits.extend(self.recorder.before_changing(dossier, touched.iter().copied()));
         let mut ends = touched.first().into_iter().chain(touched.iter().skip(1).next_back());
         if ends.any(|&it| may_shape_a_table(dossier, it, text)) {
             edits.extend(self.recorder.record_all(dossier));

@@ -5,7 +5,7 @@
 //! a lookup meets only deletions that touch the word asked about. The range itself is kept once, with
 //! one small number for each of those places, since its author's quota charges it only once.
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
 use imbl::OrdMap;
 
@@ -164,14 +164,18 @@ impl Dossier {
     }
 
     /// A function that finds the counted deletions of one character, unless they are too many to compare.
+    /// It looks each character up only once, since a flood of deletions makes that slow.
     pub(in crate::dossier) fn counted_deletions_of(&self) -> impl FnMut(Char) -> Option<Vec<Op>> {
-        let mut deleters_of = self.deleters_of();
+        let (mut deleters_of, mut known) = (self.deleters_of(), BTreeMap::new());
         move |char| {
-            let mut deletions = deleters_of(char..char + 1);
-            deletions.retain(|&it| self.verdicts.counts(&self.graph, it));
-            deletions.sort_unstable();
-            deletions.dedup();
-            (deletions.len() <= limits::SIDES).then_some(deletions)
+            let find = || {
+                let mut deletions = deleters_of(char..char + 1);
+                deletions.retain(|&it| self.verdicts.counts(&self.graph, it));
+                deletions.sort_unstable();
+                deletions.dedup();
+                (deletions.len() <= limits::SIDES).then_some(deletions)
+            };
+            known.entry(char).or_insert_with(find).clone()
         }
     }
 }

@@ -172,7 +172,10 @@ impl Dossier {
     }
 
     /// A move, and those that took its copy further, which may have been in several parts.
-    fn onward<'a>(&'a self, moved: &'a Move) -> impl Iterator<Item = &'a Move> {
+    pub(in crate::dossier) fn onward<'a>(
+        &'a self,
+        moved: &'a Move,
+    ) -> impl Iterator<Item = &'a Move> {
         let mut moves = VecDeque::from([moved]);
         std::iter::from_fn(move || {
             let next = moves.pop_front()?;

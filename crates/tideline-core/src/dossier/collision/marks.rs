@@ -85,6 +85,13 @@ impl Dossier {
         self.counted_moves(&self.collision_index.marks.sources, chars)
     }
 
+    /// Every counted move, after the id and the operation of its note.
+    pub(in crate::dossier) fn all_moves(&self) -> impl Iterator<Item = (OpId, Op, &Move)> {
+        let notes = self.collision_index.marks.sources.iter();
+        let counted = notes.filter(|it| self.verdicts.counts(&self.graph, it.2));
+        counted.filter_map(|&(_, id, op)| Some((id, op, self.move_of(op)?)))
+    }
+
     /// Excluded notes are left out before any bound is applied, so that they can crowd nothing out.
     fn counted_moves<'a>(
         &'a self,

@@ -64,6 +64,7 @@ pub use choice::{Choice, Reversal, Ruling};
 pub use description::Collision;
 pub use recorder::Recorder;
 pub(super) use restoration::{RestorationNotes, RestoredPart};
+pub(super) use sentence::sentences;
 pub use survey::Survey;
 pub use wording::Wording;
 

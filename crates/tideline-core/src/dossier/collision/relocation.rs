@@ -306,7 +306,7 @@ impl Dossier {
     }
 
     /// The first shown character of a move's copy, or of where that has been moved on to.
-    pub(super) fn destination(&self, moved: &Move) -> Option<Char> {
+    pub(in crate::dossier) fn destination(&self, moved: &Move) -> Option<Char> {
         let onward = |it: &&Move| Some(self.moves_out_of(it.copy.clone()).next()?.1);
         let mut moves = std::iter::successors(Some(moved), onward).take(limits::MOVES_FOLLOWED);
         moves.find_map(|it| self.start_of_copy(&it.copy))
@@ -314,7 +314,7 @@ impl Dossier {
 
     /// The first letter of a copy that shows. A typed copy is named by its first keystroke, so if that has
     /// been deleted, this looks on through what its author typed next, as far as a stop.
-    pub(super) fn start_of_copy(&self, copy: &Range<Char>) -> Option<Char> {
+    pub(in crate::dossier) fn start_of_copy(&self, copy: &Range<Char>) -> Option<Char> {
         let first = self.first_letter(copy);
         if first.is_some() || copy.len() > 1 {
             return first;
@@ -330,7 +330,7 @@ impl Dossier {
     }
 
     /// The first of some characters that is shown and is not a space, and so is within a sentence.
-    pub(super) fn first_letter(&self, chars: &Range<Char>) -> Option<Char> {
+    pub(in crate::dossier) fn first_letter(&self, chars: &Range<Char>) -> Option<Char> {
         let next = |&char: &Char| self.first_shown(&(char + 1..chars.end));
         let mut shown = std::iter::successors(self.first_shown(chars), next);
         shown.find(|&char| !self.graph.chars(char..char + 1).all(is_space))

@@ -40,7 +40,7 @@ const SHORT_FORM_CHARS: usize = 6;
 const WRAPPED_WORDS: usize = 5;
 
 /// The sentences of a text, in order, without the space around them.
-pub(super) fn sentences(text: &[char]) -> Vec<Range<usize>> {
+pub(in crate::dossier) fn sentences(text: &[char]) -> Vec<Range<usize>> {
     let (mut sentences, mut open) = (Vec::new(), None::<Range<usize>>);
     for (index, &letter) in text.iter().enumerate().filter(|it| !is_space(*it.1)) {
         let has_ended = |&mut Range { end, .. }: &mut Range<usize>| {

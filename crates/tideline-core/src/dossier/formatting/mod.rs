@@ -9,13 +9,16 @@
 mod boundary;
 mod excluded;
 mod index;
+mod left_behind;
 mod orphans;
+mod records;
 mod reformatting;
 mod restoration;
 mod rivals;
 mod signing;
 mod spans;
 mod sweep;
+mod unseen_text;
 
 use std::{collections::BTreeMap, ops::Range};
 

@@ -45,7 +45,8 @@ struct Lineage<'a> {
 }
 
 impl Dossier {
-    /// The disputes in the document with this root, by attribute and then in reading order.
+    /// The disputes in the document with this root, by attribute and then in reading order. They include
+    /// those of a format with [text](super::unseen_text) that its author had not seen.
     pub fn rival_formats(&self, root: Char) -> Vec<RivalFormats<'_>> {
         let (ranked, mut found) = (self.formats.of(root), Vec::new());
         // On one path of one log, each format has seen all before it, however many branches that path is.
@@ -58,6 +59,10 @@ impl Dossier {
             Lineage::of(self, ranked.ascending(attribute).collect())
                 .add_disputes(root, attribute, &mut found);
         }
+        if !ranked.is_empty() {
+            found.extend(self.unseen_text(root));
+        }
+        found.sort_by_key(|it| (it.attribute, it.slots.start));
         found
     }
 }

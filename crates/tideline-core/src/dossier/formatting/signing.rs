@@ -1,7 +1,5 @@
 //! From slots to formats, for a document whose latest text may be only in the draft.
 
-use std::collections::BTreeSet;
-
 use super::Spans;
 use crate::{Author, Char, Edit, Format, Growth, Malformed, Refusal};
 
@@ -104,10 +102,8 @@ impl Author<'_> {
         char_in: impl Fn(&Self, u32) -> Option<Char>,
     ) -> Result<(), Refusal> {
         let counted = self.dossier().formats.of(root);
-        let attributes = BTreeSet::from_iter(spans.spans.iter().map(|it| it.attribute));
-        let seen = attributes.into_iter().flat_map(|it| counted.last_on_branches(it));
         let (recorder, dossier) = self.recorder_and_dossier();
-        let records = recorder.records_of(dossier, seen);
+        let records = recorder.before_formatting(dossier, root, spans);
         records.iter().try_for_each(|record| self.edit(record).map(drop))?;
         for (attribute, slots, value) in spans.iter().filter(|(_, slots, _)| !slots.is_empty()) {
             let foremost = || counted.ascending(attribute).next_back();

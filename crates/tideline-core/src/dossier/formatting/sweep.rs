@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use super::boundary::Boundary;
 use crate::{Char, Dossier, Op};
 
-/// A stretch in which one format with a value is in force.
+/// A stretch in which one format is in force.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Segment {
     pub start: Boundary,
@@ -13,9 +13,20 @@ pub(super) struct Segment {
     pub format: Op,
 }
 
+/// The segments that have a value.
+pub(super) fn sweep(
+    dossier: &Dossier,
+    root: Char,
+    formats: impl Iterator<Item = Op>,
+) -> Vec<Segment> {
+    let mut segments = sweep_with_removals(dossier, root, formats);
+    segments.retain(|it| !dossier.value_of(it.format).is_empty());
+    segments
+}
+
 /// The segments of some formats, which come in ascending order of rank. There are at most twice as
 /// many segments as formats, and the length of the text plays no part.
-pub(super) fn sweep(
+pub(super) fn sweep_with_removals(
     dossier: &Dossier,
     root: Char,
     formats: impl Iterator<Item = Op>,
@@ -24,7 +35,7 @@ pub(super) fn sweep(
     for (rank, op) in formats.enumerate() {
         let Some(format) = dossier.format_of(op) else { continue };
         let Some(end) = Boundary::end_of(format, dossier, root) else { continue };
-        let ranked = (rank, (!format.value.is_empty()).then_some(op));
+        let ranked = (rank, op);
         boundaries.extend([Boundary::Before(format.first), end].map(|it| (it, ranked)));
     }
     boundaries.sort_by_cached_key(|(boundary, _)| boundary.order(dossier));
@@ -37,7 +48,7 @@ pub(super) fn sweep(
                 open.insert(ranked);
             }
         }
-        let (here, winner) = (together[0].0, open.last().and_then(|&(_, op)| op));
+        let (here, winner) = (together[0].0, open.last().map(|&(_, op)| op));
         if winner != current.map(|(_, format)| format) {
             segments.extend(current.map(|(start, format)| Segment { start, end: here, format }));
             current = winner.map(|format| (here, format));

@@ -1,0 +1,46 @@
+//! What an honest author signs so that others can tell which formats an edit of the text had seen, and
+//! which text a format had seen. [`unseen_text`](super::unseen_text) and [`left_behind`](super::left_behind) ask that.
+
+use std::collections::BTreeSet;
+
+use super::{Spans, left_behind::OF_WORDS, unseen_text::is_numbering};
+use crate::{Attribute, Char, Dossier, Edit, Recorder};
+
+impl Recorder {
+    /// The records to sign before some formats in the document with this root.
+    pub(super) fn before_formatting(
+        &mut self,
+        dossier: &Dossier,
+        root: Char,
+        spans: &Spans,
+    ) -> Vec<Edit> {
+        let items = spans.iter().filter(|it| it.0 == Attribute::PARAGRAPH && is_numbering(it.2));
+        let attributes = BTreeSet::from_iter(spans.spans.iter().map(|it| it.attribute));
+        if attributes.contains(&Attribute::STRIKE) || items.count() > 1 {
+            return self.record_all(dossier);
+        }
+        self.records_of_formats(dossier, root, attributes)
+    }
+
+    /// The records of formats to sign before typing some text in the document with this root, or deleting any.
+    pub(in crate::dossier) fn before_editing_formatted(
+        &mut self,
+        dossier: &Dossier,
+        root: Char,
+        (deletes, text): (bool, &str),
+    ) -> Vec<Edit> {
+        let of_words = OF_WORDS.into_iter().filter(|&it| deletes || it == Attribute::STRIKE);
+        let of_paragraphs = text.contains('\n').then_some(Attribute::PARAGRAPH);
+        self.records_of_formats(dossier, root, of_words.chain(of_paragraphs))
+    }
+
+    fn records_of_formats(
+        &mut self,
+        dossier: &Dossier,
+        root: Char,
+        attributes: impl IntoIterator<Item = Attribute>,
+    ) -> Vec<Edit> {
+        let counted = dossier.formats.of(root);
+        self.records_of(dossier, attributes.into_iter().flat_map(|it| counted.last_on_branches(it)))
+    }
+}
