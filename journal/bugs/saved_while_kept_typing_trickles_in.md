@@ -13,4 +13,4 @@ that earlier typing is being saved. And no window says "Saved" while another out
 stays open to typing while another saves, since to refuse keys in mid-word would lose them. It says that it does not have everything.
 
 **Test.** In `faults.test.ts`: "a document does not open while this window saves earlier typing out of sight", the same for another window, and "a window does not say Saved while
-another has typing that is not".
+another has typing that is not". All three failed before the fix.

@@ -95,7 +95,8 @@ impl FrameReceiver {
     }
 
     /// As [`FrameReceiver::receive`], and calls `report` with the length of each part of the frame
-    /// that arrives, but the last.
+    /// that arrives, but the last. What arrives behind a lost packet is reported at once, since the
+    /// sender is not silent though the gap may take seconds to fill.
     pub async fn receive_reporting(
         &mut self,
         limit_bytes: usize,
@@ -106,8 +107,8 @@ impl FrameReceiver {
             return Err(StreamError::TooLarge { length_bytes, limit_bytes });
         }
         while self.frame.len() < length_bytes {
-            let count_bytes = self.read_towards(length_bytes).await?;
-            if self.frame.len() < length_bytes {
+            let count_bytes = self.read_towards(length_bytes, &mut report).await?;
+            if self.frame.len() < length_bytes && !self.stream.was_early() {
                 report(count_bytes);
             }
         }
@@ -126,7 +127,7 @@ impl FrameReceiver {
             return Ok(None);
         }
         while self.frame.len() < count_bytes {
-            self.read_towards(count_bytes).await?;
+            self.read_towards(count_bytes, |_| {}).await?;
         }
         Ok(Some(&self.frame))
     }
@@ -137,12 +138,16 @@ impl FrameReceiver {
     }
 
     /// Reads more of a frame of which `length_bytes` are wanted, and says how many bytes came.
-    async fn read_towards(&mut self, length_bytes: usize) -> Result<usize, StreamError> {
+    async fn read_towards(
+        &mut self,
+        length_bytes: usize,
+        report_early: impl FnMut(usize),
+    ) -> Result<usize, StreamError> {
         if length_bytes > limits::UNCHARGED_FRAME_BYTES {
             self.charge.set(length_bytes);
         }
         self.frame.reserve_exact(length_bytes - self.frame.len());
-        read_some(&mut self.stream, &mut self.frame, length_bytes).await
+        read_some(&mut self.stream, &mut self.frame, length_bytes, report_early).await
     }
 
     async fn next_length(&mut self) -> Result<Option<usize>, StreamError> {
@@ -160,7 +165,7 @@ async fn fill(
     length_bytes: usize,
 ) -> Result<(), StreamError> {
     while buffer.len() < length_bytes {
-        read_some(stream, buffer, length_bytes).await?;
+        read_some(stream, buffer, length_bytes, |_| {}).await?;
     }
     Ok(())
 }
@@ -170,8 +175,9 @@ async fn read_some(
     stream: &mut OrderedStream,
     buffer: &mut Vec<u8>,
     length_bytes: usize,
+    report_early: impl FnMut(usize),
 ) -> Result<usize, StreamError> {
-    let chunk = stream.read(length_bytes - buffer.len()).await?;
+    let chunk = stream.read(length_bytes - buffer.len(), report_early).await?;
     let chunk = chunk.ok_or(StreamError::Truncated)?;
     buffer.extend_from_slice(&chunk);
     Ok(chunk.len())

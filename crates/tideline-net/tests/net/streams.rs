@@ -289,3 +289,47 @@ async fn an_answer_that_may_be_late_is_sent_though_the_handshake_is_over() -> Re
     assert_eq!(timeout(20 * MOMENT, to_ben.answer()).await?.as_deref(), Some(&b"!"[..]));
     Ok(())
 }
+
+#[tokio::test]
+async fn what_arrives_behind_a_lost_packet_is_reported_at_once() -> Result<()> {
+    let advertise = Some(([127, 0, 0, 1], 9).into());
+    let ana = Endpoint::bind(Config { advertise, ..loopback(1) }).await?;
+    let ben = Endpoint::bind(Config { advertise, ..loopback(2) }).await?;
+    let (wire, is_sending) = (UdpSocket::bind("127.0.0.1:0").await?, Cell::new(false));
+    // Of the frame's packets, two early ones are lost, and the line is cut before they are sent again.
+    let forward = async {
+        let (mut packet, mut full_packets) = (vec![0; 1 << 16], 0);
+        loop {
+            let (length, from) = wire.recv_from(&mut packet).await?;
+            let is_from_ana = from != ben.listen_address();
+            full_packets += u32::from(is_sending.get() && is_from_ana && length > 1000);
+            if is_from_ana && matches!(full_packets, 0..=3 | 6..=12) {
+                wire.send_to(&packet[..length], ben.listen_address()).await?;
+            } else if !is_from_ana && full_packets == 0 {
+                wire.send_to(&packet[..length], ana.listen_address()).await?;
+            }
+        }
+    };
+    let hear_of_six_packets = async {
+        let to_ben = ana.dial(ben.key(), &[wire.local_addr()?]).await?;
+        let to_ana = ben.accept().await.context("closed")?;
+        carries_a_frame(&to_ana, &to_ben).await?;
+        let (mut sender, _) = to_ben.open_stream().await?;
+        is_sending.set(true);
+        sender.send(vec![1; 16_000]).await?;
+        let (_, mut receiver) = to_ana.accept_stream().await?;
+        let (mut reported, enough) = (0, tokio::sync::Notify::new());
+        let report = |bytes| {
+            reported += bytes;
+            (reported > 6000).then(|| enough.notify_one());
+        };
+        tokio::select! {
+            () = enough.notified() => Ok(()),
+            ended = receiver.receive_reporting(MIB, report) => anyhow::bail!("it ended: {:?}", ended.err()),
+        }
+    };
+    tokio::select! {
+        failure = forward => failure,
+        outcome = timeout(Duration::from_secs(30), hear_of_six_packets) => outcome?,
+    }
+}
