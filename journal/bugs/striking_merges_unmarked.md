@@ -14,7 +14,9 @@ note of a move, and finds the words of the copy that lack a striking, an emphasi
 paragraph that follows their styling each come after a record. Listing collisions reads all struck text, and looks at every move out of a formatted document. Earlier versions signed no such records, so in their histories
 words that a colleague knowingly typed inside struck text, or moved without their formatting, can be marked needlessly, once. If the moved words have been changed on both sides of the format, it is offered for all that lies between the changes.
 
-**Not covered.** Emphasis that spreads over a colleague's new words. An emphasis or a link that spans the whole of a moved sentence and more on both sides. The style of a paragraph that is moved meanwhile. Words typed in struck text while a colleague undoes that striking.
-An author who floods a dossier with notes of moves can hide the marks of their own moves.
+**Not covered.** Emphasis may spread over a colleague's new words, as it always has. An author who floods a dossier with notes of moves can hide the marks of their own moves.
+
+**Still open.** Whoever made the fix found three like cases, and had no time to try them. Each has a test in `unseen_formats.rs` that is expected to fail. A moved sentence loses an emphasis or a link that spans it and more on
+both sides, and a moved paragraph its new style: to tell those, every such format would have to record the cuts that its author had seen. And words that are typed in struck text are not marked if a colleague undoes that striking meanwhile.
 
 **Test.** The core's `unseen_formats.rs`, and "a word that is struck out while its clause is moved…" in `web/tests/rival-formats.test.ts`.

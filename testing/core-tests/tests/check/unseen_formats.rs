@@ -143,6 +143,53 @@ fn a_paragraph_that_a_numbering_misses_is_marked() -> Result<()> {
     Ok(())
 }
 
+/// Checks that something is marked once Ann and Bob have met after a story.
+fn assert_marked(story: impl Fn(&mut Writer, &mut Writer) -> Result<()>) {
+    let marks = || -> Result<usize> {
+        let [mut ann, mut bob, _] = team(0, TERMS)?;
+        story(&mut ann, &mut bob)?;
+        meet([&mut ann, &mut bob])?;
+        Ok(marked(&ann.dossier).len() + ann.wordings().len())
+    };
+    assert!(marks().expect("the story can be played") > 0, "it is not marked");
+}
+
+#[test]
+#[should_panic(expected = "it is not marked")] // Known bug.
+fn so_is_a_link_that_spans_a_moved_sentence_and_more() {
+    assert_marked(|ann, bob| {
+        bob.give(TERMS, Attribute::LINK, "lease")?;
+        ann.move_to_end(CLAUSE, CLAUSE)?;
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "it is not marked")] // Known bug.
+fn so_is_the_style_of_a_moved_paragraph() {
+    assert_marked(|ann, bob| {
+        ann.type_over(" The tenant", "\nThe tenant")?;
+        ann.type_over(" Notice", "\nNotice")?;
+        bob.hear(ann)?;
+        bob.give("\n", Attribute::PARAGRAPH, "quote")?;
+        let paragraph = CLAUSE.replacen(' ', "\n", 1);
+        ann.move_to_end(&paragraph, &paragraph)?;
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "it is not marked")] // Known bug.
+fn so_are_words_that_are_typed_in_struck_text_while_that_is_revived() {
+    assert_marked(|ann, bob| {
+        bob.strike(TERMS)?;
+        ann.hear(bob)?;
+        bob.give(TERMS, Attribute::STRIKE, "")?;
+        ann.type_after("month.", REPAIRS)?;
+        Ok(())
+    });
+}
+
 fn edit_at_random(writer: &mut Writer, dice: &mut ChaCha8Rng) -> Result<()> {
     let text = writer.text();
     let sentences = Vec::from_iter(text.split_inclusive('.').filter(|it| it.is_ascii()));
