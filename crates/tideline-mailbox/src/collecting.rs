@@ -161,8 +161,10 @@ impl<D: Disk> Collector<'_, D> {
         }
         let is_start = self.replica.dossier().graph().ledger().is_empty();
         let is_source = is_start || self.mailbox.sources.contains(&poster);
+        let is_relied_on = is_served && self.is_member(poster);
         let outcome = match body {
             Body::Checked(frame) => {
+                let is_needed = is_needed || is_relied_on && self.mailbox.spared.is_wanted;
                 self.replica.take_posted_pack(poster, frame, is_needed, is_source, self.now)
             }
             Body::Absent(_) | Body::Packed(_) | Body::Bad => Err(Rejection::Unusable),
@@ -171,6 +173,10 @@ impl<D: Disk> Collector<'_, D> {
         if let (Err(Rejection::Space), true, Some(&end)) = (&outcome, is_needed, lacking.first()) {
             let shortage = Shortage::after(self.mailbox.shortage, serial, end, self.replica);
             self.mailbox.shortage = Some(shortage);
+        }
+        if matches!(outcome, Err(Rejection::MissingAncestor)) && is_needed && is_relied_on {
+            self.mailbox.spared.is_wanted = true;
+            self.replica.seek_ancestor_aside(poster);
         }
         match outcome {
             Err(Rejection::Disk) => return Err(VisitError::Disk),
@@ -182,6 +188,9 @@ impl<D: Disk> Collector<'_, D> {
                 let ledger = self.replica.dossier().permissions().ledger;
                 self.mailbox.passed_over_at.get_or_insert(ledger.len() as u32);
                 self.mailbox.repair.doubt(poster);
+                if is_relied_on {
+                    self.mailbox.spared.note(serial);
+                }
             }
         }
         Ok(())
@@ -194,6 +203,7 @@ impl<D: Disk> Collector<'_, D> {
         if poster == me && parcel.is_receipt() {
             mailbox.repair.note_reported(self.now_s);
             mailbox.passed_over_at = None;
+            mailbox.spared.forget();
         } else if poster == me {
             // It may be from before a disk was lost or restored. Then it asks for nothing, and
             // colleagues will not leave what it claims until another takes its place.

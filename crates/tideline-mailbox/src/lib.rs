@@ -31,6 +31,7 @@ mod removals;
 mod repair;
 mod sealer;
 mod shortage;
+mod spared;
 mod strangers;
 mod uncollected;
 mod visit;

@@ -18,6 +18,7 @@ use crate::{
     lost_work::LostWork,
     repair::Repair,
     shortage::Shortage,
+    spared::Spared,
     strangers::Strangers,
     uncollected::Awaited,
     wire::{
@@ -61,6 +62,7 @@ pub struct Mailbox {
     pub(crate) sources: Vec<Key>,
     /// If excluded work was passed over: the size of the ledger then. More permissions may make it count.
     pub(crate) passed_over_at: Option<u32>,
+    pub(crate) spared: Spared,
     /// The listing of this hub for whose sake the user has last been made to report.
     reported_listing: Option<OpId>,
     /// The parcels for which the disk had no space.
@@ -174,6 +176,7 @@ impl Mailbox {
         self.furthest = Cursor::default();
         self.strangers = Strangers::default();
         self.posted_keys.clear();
+        self.spared.forget();
         self.outsiders_served_at = None;
         self.repair.forget_reports();
         self.reported_listing = None;
@@ -252,6 +255,7 @@ impl Mailbox {
         out.put_option(self.reported_listing, |id, out| out.put(&id.0));
         self.absence.encode(out);
         self.awaited.encode(replica, out);
+        self.spared.encode(out);
         bytes
     }
 
@@ -288,6 +292,7 @@ impl Mailbox {
         };
         mailbox.absence = Absence::decode(from, mailbox.visited_at_s)?;
         mailbox.awaited = Awaited::decode(from)?;
+        mailbox.spared = Spared::decode(from)?;
         Ok(mailbox)
     }
 }

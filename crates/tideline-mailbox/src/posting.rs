@@ -320,7 +320,8 @@ impl<'a, D: Disk> Post<'a, D> {
         is_needed: bool,
     ) {
         let most_forks = Some((self.replica.owner(), tideline_sync::limits::OWN_FORKS_A_PACK));
-        let options = PackOptions { most_forks, ..PackOptions::default() };
+        let options =
+            PackOptions { most_forks, names_only_its_past: true, ..PackOptions::default() };
         while !self.is_full() {
             let base = have.clone();
             let Ok(Some(pack)) = self.graph().next_pack_with(have, want, options) else { return };

@@ -373,10 +373,13 @@ impl Visit {
         collector.shun_flood(parcel.poster, *wasted_bytes);
     }
 
-    /// Goes back to a pack that could not be taken, if more has come since. Says whether it did.
+    /// Goes back to a pack that could not be taken, if more has come since, or to the
+    /// [excluded work](crate::spared) that it may build on. Says whether it did.
     fn retry<D: Disk>(&mut self, mailbox: &mut Mailbox, replica: &Replica<D>) -> bool {
         let Some((serial, end)) = self.stuck.take() else { return false };
-        let is_worth_it = end != replica.dossier().graph().end()
+        let spared = mailbox.spared.take_wanted();
+        let serial = spared.map_or(serial, |first| first.min(serial));
+        let is_worth_it = (end != replica.dossier().graph().end() || spared.is_some())
             && mailbox.has_gap(replica)
             && self.retries < limits::VISIT_RETRIES;
         if is_worth_it {
@@ -402,6 +405,7 @@ impl Visit {
             return Ok(());
         }
         (self.phase, self.has_heard, mailbox.alarm) = (Phase::Posting, true, alarm);
+        mailbox.spared.is_wanted = false;
         replica.note_listened(now);
         mailbox.note_collected(replica, now_s);
         self.notices.clear();

@@ -44,7 +44,7 @@ pub enum Event {
     Dismissed(Key),
     /// The [quotas to keep](Replica::quotas_to_keep) have changed enough to be saved.
     QuotasSpent,
-    /// This member has lost work that may be set aside here. The host should
+    /// This member has lost or built on work that may be set aside here. The host should
     /// [bring that back](Replica::bring_back), and then [resync](Replica::resync) with them.
     SetAsideWanted(Key),
     /// Some of this person's excluded work is only on their own laptop, because there is more than

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use tideline_core::{
-    Key, Notice, Op, OpId, Permissions, Role,
+    Key, Notice, Op, OpId, Permissions, Refusal, Role,
     graph::{Cut, Graph},
     limits::PACK_WORK,
 };
@@ -21,8 +21,10 @@ use crate::{
 /// Why a posted pack was not taken. Nothing has changed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rejection {
-    /// It is no pack, is not acceptable, or lacks an ancestor.
+    /// It is no pack, or is not acceptable.
     Unusable,
+    /// It builds on something that is not here.
+    MissingAncestor,
     /// It is beyond some budget, for now or for good.
     Declined,
     /// It is too much for the space that is free, and may be taken once there is more.
@@ -116,6 +118,9 @@ impl<D: Disk> Replica<D> {
         let delivery = Delivery { is_first_copy: is_source && !self.is_complete, ..origin.into() };
         match self.take(pack, delivery, &|| false, now) {
             Ok(_) => self.release_held(now),
+            Err(NotTaken::Refused(Refusal::MissingAncestor)) => {
+                return Err(Rejection::MissingAncestor);
+            }
             Err(NotTaken::Refused(_)) => return Err(Rejection::Unusable),
             Err(NotTaken::Declined(Decline::Disk) | NotTaken::Disk(_)) => {
                 return Err(Rejection::Disk);

@@ -9,6 +9,7 @@ use tideline_mailbox::{
     Mailbox, Sealer, Step, Visit, VisitError, limits::BODY_BYTES, wire::MailboxId,
 };
 use tideline_sim::laptop::{Home, Laptop};
+use tideline_sync::Event;
 
 use crate::{HostileHub, Sabotage, junk};
 
@@ -173,7 +174,9 @@ impl Office {
         self.now_s += 60;
         let mut converse = || loop {
             let Person { laptop, mailbox, sabotage } = &mut person;
-            match visit.poll(mailbox, &mut laptop.replica, 0, self.now_s)? {
+            let step = visit.poll(mailbox, &mut laptop.replica, 0, self.now_s)?;
+            bring_back_what_is_wanted(laptop);
+            match step {
                 Step::Again | Step::SaveNotices | Step::AwaitOtherHubs => {}
                 // This draws nothing from the story's source, so its seeds keep their meaning.
                 Step::WrapAhead(key) => {
@@ -193,5 +196,16 @@ impl Office {
         let outcome = converse();
         self.people.insert(name, person);
         outcome
+    }
+}
+
+/// Does what a host does between two steps of a visit, if the laptop has set any work aside.
+fn bring_back_what_is_wanted(laptop: &mut Laptop) {
+    while laptop.replica.operations_set_aside() > 0
+        && let Some(event) = laptop.replica.poll_event()
+    {
+        if matches!(event, Event::SetAsideWanted(_)) {
+            laptop.replica.bring_back(&laptop.set_aside.packs, 0);
+        }
     }
 }

@@ -2,7 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use super::{work, write::Naming};
+use super::{
+    work,
+    write::{HeldEnds, Naming},
+};
 use crate::{
     Key, Op, Unprovable,
     graph::{BranchId, Cut, Graph, Piece},
@@ -23,6 +26,9 @@ pub struct PackOptions<'a> {
     pub most_forks: Option<(Key, usize)>,
     /// A lean pack has short witnesses if it needs at least so many signatures.
     pub short_witnesses_from: usize,
+    /// It names nothing outside its own past, for a receiver who may not hold all that the sender
+    /// believes, and cannot answer.
+    pub names_only_its_past: bool,
 }
 
 impl Default for PackOptions<'_> {
@@ -32,6 +38,7 @@ impl Default for PackOptions<'_> {
             work: limits::PACK_WORK,
             most_forks: None,
             short_witnesses_from: limits::SHORT_WITNESSES_FROM,
+            names_only_its_past: false,
         }
     }
 }
@@ -70,8 +77,12 @@ impl Graph {
                 self.short_witness(op).filter(|_| has_room).map(|it| short.push(it)).is_none()
             });
         }
-        let (witnesses, held) = (self.witnesses(needed)?, |it| have.seqs(self, it).end);
-        let pack = self.encode_pack(&pieces, &witnesses, &short, &held, naming);
+        let witnesses = self.witnesses(needed)?;
+        let encode = |held: HeldEnds| self.encode_pack(&pieces, &witnesses, &short, held, naming);
+        let pack = match options.names_only_its_past {
+            true => encode(&self.linked_ends(&pieces, |op| have.contains(self, op))),
+            false => encode(&|it| have.seqs(self, it).end),
+        };
         pieces.iter().for_each(|piece| have.raise(piece.branch(), piece.seqs().end));
         Ok(Some(pack))
     }

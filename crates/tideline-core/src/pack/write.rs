@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// For each branch, the end of the seqs that a pack's receiver holds before it.
-type HeldEnds<'a> = &'a dyn Fn(BranchId) -> u32;
+pub(super) type HeldEnds<'a> = &'a dyn Fn(BranchId) -> u32;
 
 /// How a pack names the operations at which its lanes begin.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -38,19 +38,22 @@ impl Graph {
 
     pub(crate) fn encode_block(&self, ops: Range<Op>, witnesses: &[Witness]) -> Block {
         let pieces = Vec::from_iter(self.pieces(ops.clone()));
-        let needed = self.needed_before(ops.start, &pieces);
-        let held = |id| needed.get(&id).copied().unwrap_or_else(|| self.branch(id).seqs.start);
+        let held = self.linked_ends(&pieces, |op| op < ops.start);
         Block { pack: self.encode_pack(&pieces, witnesses, &[], &held, Naming::Full) }
     }
 
-    /// How far along each branch a block of `pieces`, which begins at `start`, links.
+    /// How far along each branch `pieces` link to what `is_earlier` than they are.
     ///
-    /// Its lanes begin there, and not where those branches have come to. So it can be loaded whenever
-    /// its own past can, although later work on them has been lost or set aside.
-    fn needed_before(&self, start: Op, pieces: &[Piece]) -> BTreeMap<BranchId, u32> {
+    /// A pack whose lanes begin there, and not where those branches have come to, can be read whenever
+    /// its own past is held, although later work on them has been lost, declined or set aside.
+    pub(super) fn linked_ends(
+        &self,
+        pieces: &[Piece],
+        is_earlier: impl Fn(Op) -> bool,
+    ) -> impl Fn(BranchId) -> u32 {
         let mut needed = BTreeMap::<BranchId, u32>::new();
         let mut need = |op| {
-            if op < start {
+            if is_earlier(op) {
                 let (branch, seq) = self.position(op);
                 let end = needed.entry(branch).or_default();
                 *end = (seq + 1).max(*end);
@@ -60,7 +63,7 @@ impl Graph {
             self.fetch_origins(few.iter().filter_map(linked_char));
             few.iter().for_each(|piece| piece.for_each_link(&mut need));
         }
-        needed
+        move |id| needed.get(&id).copied().unwrap_or_else(|| self.branch(id).seqs.start)
     }
 
     pub(super) fn encode_pack(

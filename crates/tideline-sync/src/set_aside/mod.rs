@@ -6,7 +6,8 @@
 //! is as if it had never come, except that admission does not take it in again.
 //!
 //! It is brought back as soon as a change of permissions could make any of it count, the log turns out
-//! to need it, or a member's disk has lost it. The log is then rewritten again.
+//! to need it, a member's disk has lost it, or a member's parcel may build on it. The log is then
+//! rewritten again.
 //!
 //! A host takes these steps in this order. After a crash between any two, every operation is in the
 //! log or among the packs, and perhaps in both.
@@ -103,6 +104,14 @@ impl<D: Disk> Replica<D> {
         };
         if self.access(peer) == Access::Member && lost.iter().any(is_set_aside) {
             self.events.push_back(Event::SetAsideWanted(peer));
+        }
+    }
+
+    /// Takes word that a needed pack of `poster`'s lacks an ancestor. They may have left that out
+    /// because it was here before it was set aside, and a member is worth the cost of finding out.
+    pub fn seek_ancestor_aside(&mut self, poster: Key) {
+        if self.access(poster) == Access::Member && self.operations_set_aside() > 0 {
+            self.events.push_back(Event::SetAsideWanted(poster));
         }
     }
 

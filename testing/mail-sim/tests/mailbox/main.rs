@@ -9,6 +9,7 @@ mod left;
 mod lost_disk;
 mod secrecy;
 mod shelter;
+mod spared;
 mod stories;
 mod strangers;
 mod upgrade;

@@ -1,0 +1,46 @@
+//! Going back for excluded work that a member's needed pack turns out to build on.
+//!
+//! A poster leaves out whatever a recipient is [covered](crate::coverage) for. But the recipient may
+//! have declined some of that as it was excluded, or set it aside since, and no label says so. The
+//! poster has been told that their work is left and may be gone, so the recipient must help herself.
+
+use tideline_core::{
+    Malformed,
+    codec::{Put, Reader},
+};
+
+use crate::wire::Serial;
+
+/// The members' parcels of excluded work that were left for the user and not taken.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Spared {
+    /// The first of them since the user's last report, after which nobody counts on them.
+    first: Option<Serial>,
+    /// Whether they are to be taken as needed, until the mailbox is read to its end. It is not saved.
+    pub is_wanted: bool,
+}
+
+impl Spared {
+    pub fn note(&mut self, serial: Serial) {
+        self.first = Some(self.first.map_or(serial, |first| first.min(serial)));
+    }
+
+    pub fn forget(&mut self) {
+        self.first = None;
+    }
+
+    /// The parcel to go back to, if they are wanted.
+    pub fn take_wanted(&mut self) -> Option<Serial> {
+        self.first.take_if(|_| self.is_wanted)
+    }
+
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        out.put_option(self.first, |serial, out| out.put_number(serial));
+    }
+
+    /// Reads what [`Spared::encode`] wrote. The record of an older build ends before it.
+    pub fn decode(from: &mut Reader) -> Result<Self, Malformed> {
+        let first = if from.rest().is_empty() { None } else { from.option(Reader::number)? };
+        Ok(Self { first, is_wanted: false })
+    }
+}

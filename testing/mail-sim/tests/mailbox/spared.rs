@@ -1,0 +1,66 @@
+//! What is left at the hub can be collected by someone who has set excluded work aside, or declined it.
+
+use anyhow::{Result, ensure};
+use tideline_core::Role;
+use tideline_mail_sim::{Office, key};
+use tideline_sim::set_aside::STEPS;
+use tideline_sync::limits::LOADED_EXCLUDED_BYTES;
+
+/// Dee has written "Kept. ", which all hold, and then a great deal that Ann's change of her role to
+/// reader has excluded. Cy collected that and has set it aside. Ben has it too, and has heard nothing since.
+fn with_work_set_aside() -> Result<Office> {
+    let mut office = Office::of_editors(&["ben", "cy", "dee"])?;
+    office.write("dee", "Kept. ")?;
+    office.visits(&["dee", "ann", "ben", "cy"])?;
+    office.write("dee", &"x".repeat(LOADED_EXCLUDED_BYTES as usize / 2))?;
+    office.visits(&["dee", "ben", "cy"])?;
+    let ann = &mut office.person("ann")?.laptop;
+    ann.act(0, |view, by| view.plan_grant(by, key("dee"), Role::Reader))?;
+    office.visits(&["ann", "cy"])?;
+    ensure!(office.person("cy")?.laptop.set_junk_aside(STEPS)?);
+    office.restart("cy")?;
+    ensure!(is_aside(&office) && office.text("cy") == "Kept. ");
+    Ok(office)
+}
+
+fn is_aside(office: &Office) -> bool {
+    office.people["cy"].laptop.replica.operations_set_aside() > 0
+}
+
+/// The author leaves what they have written, and Cy has it after one visit.
+fn cy_collects_from(office: &mut Office, author: &str) -> Result<()> {
+    office.visits(&[author])?;
+    ensure!(office.says_all_is_left(author));
+    office.visits(&["cy"])?;
+    ensure!(office.text("cy") != "Kept. ", "Cy has collected nothing");
+    assert_eq!(office.text("cy"), office.text(author));
+    Ok(())
+}
+
+#[test]
+fn an_edit_beside_the_work_that_was_kept_needs_none_of_what_is_set_aside() -> Result<()> {
+    let mut office = with_work_set_aside()?;
+    office.visits(&["ben"])?;
+    office.person("ben")?.laptop.splice(4, 0, " well", 0)?;
+    cy_collects_from(&mut office, "ben")?;
+    assert!(is_aside(&office));
+    Ok(())
+}
+
+#[test]
+fn an_edit_that_builds_on_what_is_set_aside_brings_it_back() -> Result<()> {
+    let mut office = with_work_set_aside()?;
+    office.person("ben")?.laptop.splice(4, 0, "Ben's. ", 0)?;
+    cy_collects_from(&mut office, "ben")
+}
+
+#[test]
+fn an_edit_that_builds_on_what_was_declined_is_collected_with_that() -> Result<()> {
+    let mut office = with_work_set_aside()?;
+    office.write("dee", "Later. ")?;
+    office.hand_over("dee", "ben")?;
+    office.person("ben")?.laptop.splice(4, 0, "Ben's. ", 0)?;
+    office.visits(&["dee", "cy"])?;
+    office.restart("cy")?;
+    cy_collects_from(&mut office, "ben")
+}
