@@ -13,7 +13,7 @@ use crate::{limits, wire::Serial};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Absence {
-    /// When the mailbox was last read to its end, in Unix seconds, if it ever was.
+    /// When the mailbox was last read to its end by a whole copy, in Unix seconds, if it ever was.
     read_at_s: Option<u32>,
     /// While the doubt lasts: the last parcel that was there when this laptop returned. It is the greatest
     /// serial until the mailbox has been read to its end.
@@ -26,12 +26,23 @@ impl Absence {
         self.returned_after.is_some_and(|it| latest <= it)
     }
 
-    /// Notes that parcels are gone which this laptop has never read. If it has never read the mailbox at
-    /// all, it cannot tell how long it was away, and doubts the hub if it `has_list_by_other_means`.
-    pub fn note_missed(&mut self, has_list_by_other_means: bool, now_s: u32) {
-        let is_long = |at_s| now_s.saturating_sub(at_s) > limits::FORMER_HUB_S;
-        if self.returned_after.is_some() || self.read_at_s.map_or(has_list_by_other_means, is_long)
-        {
+    /// Whether the mailbox has ever been read to its end.
+    pub fn has_read(self) -> bool {
+        self.read_at_s.is_some()
+    }
+
+    /// Notes that parcels are gone which this laptop has never read.
+    pub fn note_missed(&mut self, now_s: u32) {
+        if self.returned_after.is_some() {
+            self.returned_after = Some(Serial::MAX);
+        } else if let Some(at_s) = self.read_at_s {
+            self.note_away_since(at_s, now_s);
+        }
+    }
+
+    /// Notes that this laptop has had no news since then.
+    pub fn note_away_since(&mut self, at_s: u32, now_s: u32) {
+        if now_s.saturating_sub(at_s) > limits::FORMER_HUB_S {
             self.returned_after = Some(Serial::MAX);
         }
     }

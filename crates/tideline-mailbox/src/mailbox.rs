@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tideline_core::{
-    Digest, Key, Malformed, OpId, Role,
+    Digest, Key, Log, Malformed, OpId, Role,
     codec::{Put, Reader},
 };
 use tideline_sync::{Access, Disk, Replica};
@@ -147,26 +147,34 @@ impl Mailbox {
         has_lapsed || (page.is_restart && had_parcels)
     }
 
-    /// Notes that parcels may be gone which were never read, at this time in Unix seconds.
-    pub(crate) fn note_missed<D: Disk>(&mut self, replica: &Replica<D>, now_s: u32) {
-        let view = replica.dossier().now();
-        let listers = BTreeSet::from_iter(view.hubs().flat_map(|hub| view.listers_of_hub(hub)));
-        let is_list_given = !listers.is_empty() && !listers.contains(&replica.owner());
-        self.absence.note_missed(replica.is_complete() && is_list_given, now_s);
+    /// Judges how long a copy has been away, if it came by other means and has never read this mailbox.
+    pub(crate) fn note_first_visit<D: Disk>(&mut self, replica: &Replica<D>, now_s: u32) {
+        if self.absence.has_read() || !replica.is_complete() {
+            return;
+        }
+        let graph = replica.dossier().graph();
+        let logs = colleagues(replica).flat_map(|who| [(who, Log::Edits), (who, Log::Permissions)]);
+        let tips = logs.filter_map(|(who, log)| graph.branches_of(who, log).last());
+        // A time of zero claims nothing.
+        let time = |op| graph.proof(op).map(|it| it.claimed_at_s).filter(|&at_s| at_s > 0);
+        let signed = tips.filter_map(|&id| time(graph.branch(id).tip())).max();
+        let grants = colleagues(replica).filter_map(|who| graph.ledger().seats_of(who).first());
+        let invited = || grants.filter_map(|seat| time(graph.op_of(seat.grant))).max();
+        if let Some(heard_at_s) = signed.or_else(invited) {
+            self.absence.note_away_since(heard_at_s, now_s);
+        }
     }
 
     /// Notes that everything has been collected, at this time in Unix seconds.
     pub(crate) fn note_collected<D: Disk>(&mut self, replica: &Replica<D>, now_s: u32) {
-        // A hub forgets a mailbox once all its parcels have expired, and then cannot say that it has lost any.
-        if self.furthest == Cursor::default() {
-            self.note_missed(replica, now_s);
-        }
         let roster = replica.dossier().permissions().roster;
         let latest = |key| self.coverage.last_from(key);
         // Anyone else may have been away as long, but an admin who had dropped the hub would say so here.
         let admins = colleagues(replica).filter(|&key| roster.role(key) == Some(Role::Admin));
         let listed_at = admins.map(latest).min().or_else(|| colleagues(replica).map(latest).max());
-        self.absence.note_read(self.furthest.serial, listed_at.unwrap_or(0), now_s);
+        if replica.is_complete() {
+            self.absence.note_read(self.furthest.serial, listed_at.unwrap_or(0), now_s);
+        }
         (self.visited_at_s, self.is_partly_read) = (now_s, false);
     }
 

@@ -201,8 +201,9 @@ impl Visit {
             mailbox.losses.note(now_s);
         }
         if std::mem::take(&mut self.has_missed) {
-            mailbox.note_missed(replica, now_s);
+            mailbox.absence.note_missed(now_s);
         }
+        mailbox.note_first_visit(replica, now_s);
         // A colleague may have brought word of a new member, whose parcels have gone by.
         if !matches!(self.phase, Phase::Taking { .. }) && mailbox.rewind(replica) {
             self.phase = Phase::Listing;

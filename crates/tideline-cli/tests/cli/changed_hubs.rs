@@ -148,6 +148,36 @@ fn nor_when_his_removal_revives_a_change_that_he_had_excluded() -> Result<()> {
     assert_removal_reaches_ben([&ann, &ben, &bob], &since, &old)
 }
 
+/// Cy has won a duel with Dee, and Ann, the only trustee, decides it for Dee.
+#[test]
+fn nor_when_a_charter_upholds_the_removal_that_excludes_his_change() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [old, new] = two_hubs(&sandbox)?;
+    let [ann, ben, cy] = office(&sandbox, &old, ["editor", "admin"])?;
+    let dee = colleague(&sandbox, &ann, "Dee", "admin")?;
+    visit(&[&ann])?;
+    let first = cy.field("edit d notes --at 0 --insert x", "op")?;
+    cy.run(&format!("hubs d --add {} --remove {}", new.address(), old.address()))?;
+    (0..4).try_for_each(|_| visit(&[&cy, &ben, &ann, &dee]))?;
+    let removal = dee.field(&format!("revoke d Cy --since {first} --yes"), "op")?;
+    cy.run("revoke d Dee --yes")?;
+    for laptop in [&ann, &ben] {
+        [&cy, &dee].into_iter().try_for_each(|from| laptop.receive("d", from))?;
+    }
+    ben.run("edit d notes --at 0 --insert y")?;
+    (0..2).try_for_each(|_| visit(&[&cy, &ben, &ann]))?;
+    ann.run(&format!("propose d --trustee {} --uphold {removal} --yes", ann.key))?;
+    dee.receive("d", &ann)?;
+    dee.run("edit d notes --at 0 --insert z")?;
+    ann.receive("d", &dee)?;
+    new.pause()?;
+    assert!(ann.run("sync d")?.contains("Ben may not get it"));
+    new.resume()?;
+    visit(&[&ann, &ben])?;
+    assert_eq!(ben.json("members d")?["removed"][&cy.key], "final");
+    Ok(())
+}
+
 #[test]
 fn nor_by_dropping_the_only_hub() -> Result<()> {
     let sandbox = Sandbox::new()?;

@@ -46,7 +46,7 @@ impl<'a> View<'a> {
     }
 
     /// If removals have changed whether this hub `is_listed`, by excluding an edit or by bringing one back:
-    /// the revocations, and the votes for them, that may have decided that. Until a member holds them all,
+    /// the revocations, charters and votes that may have decided that. Until a member holds them all,
     /// they may go by another list.
     pub fn reversals_of_hub(&self, address: &str, is_listed: bool) -> Vec<Op> {
         let (graph, ledger) = (self.graph(), self.ledger());
@@ -59,15 +59,18 @@ impl<'a> View<'a> {
         let excluded = self.dossier.catalogue.admin_settings.iter().copied().filter(is_excluded);
         let revived = self.setting_of_hub(address).filter(|&op| self.survives_a_revocation(op));
         let authors = excluded.chain(revived).map(|op| graph.author(op));
-        // An edit falls with its author's appointment, and comes back with the fall of their remover.
-        let deciders = |who| {
-            let revocations = ledger.revocations_of(who).iter().copied();
-            self.appointments_of(who).chain(revocations).map(|it| ledger.get(it).author)
-        };
+        let with_votes =
+            |motion| once(motion).chain(ledger.endorsements_of(motion).iter().copied());
+        let removals = |who| ledger.revocations_of(who).iter().copied().flat_map(with_votes);
+        // An edit falls with its author's appointment, and comes back with the fall of whoever backed their removal.
+        let deciders =
+            |who| self.appointments_of(who).chain(removals(who)).map(|it| ledger.get(it).author);
         let concerned = closure(authors, deciders);
-        let revocations = concerned.iter().flat_map(|&who| ledger.revocations_of(who));
-        let with_votes = revocations.flat_map(|it| once(it).chain(ledger.endorsements_of(*it)));
-        with_votes.map(|&it| graph.op_of(it)).collect()
+        if concerned.is_empty() {
+            return Vec::new();
+        }
+        let charters = self.roster().line().iter().copied().flat_map(with_votes);
+        concerned.into_iter().flat_map(removals).chain(charters).map(|it| graph.op_of(it)).collect()
     }
 
     /// Whether a revocation that does not stand could have excluded this edit, or an appointment behind it.

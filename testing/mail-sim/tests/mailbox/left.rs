@@ -1,7 +1,7 @@
 //! "Left at the hub" means that every member can collect it now.
 
 use anyhow::{Context, Result, ensure};
-use tideline_core::{Role, Setting};
+use tideline_core::Role;
 use tideline_hub::Store;
 use tideline_mail_sim::{DAY_S, Office, Sabotage, departure, key};
 use tideline_mailbox::{
@@ -75,20 +75,35 @@ fn a_colleague_who_has_been_away_as_long_shows_nothing_about_the_others() -> Res
 #[test]
 fn nor_is_a_copy_that_came_by_hand_and_first_reads_the_mailbox_after_parcels_have_expired()
 -> Result<()> {
+    for earlier_visitors in [&[][..], &["ben"], &["dee"]] {
+        let mut office = Office::of_editors(&["dee"])?;
+        office.person("ann")?.laptop.clock_skew_s = office.now_s;
+        office.invite("ann", "ben", Role::Editor)?;
+        office.visits(&["ann"])?;
+        days_pass(&mut office, 32);
+        office.write("dee", "Me too. ")?;
+        office.visits(earlier_visitors)?;
+        office.hand_over("ann", "ben")?;
+        office.person("ben")?.laptop.replica.complete();
+        office.write("ben", "Back. ")?;
+        office.visits(&["ben", "ben"])?;
+        assert!(unreached(&office, "ben").contains(&(key("ann"), Shortfall::Deserted)));
+        office.visits(&["ann", "dee", "ben", "ann", "dee", "ben"])?;
+        assert!(office.says_all_is_left("ben"));
+    }
+    Ok(())
+}
+
+#[test]
+fn nor_is_a_founders_old_copy_in_which_nobody_else_has_signed() -> Result<()> {
     let mut office = Office::of_editors(&[])?;
-    let ann = &mut office.person("ann")?.laptop;
-    let listing = ann.dossier().now().set(Setting::Hub("https://hub.example.org".into(), true));
-    ann.sign(0, |author| author.edit(&listing))?;
-    office.invite("ann", "ben", Role::Editor)?;
-    office.visits(&["ann"])?;
-    office.hand_over("ann", "ben")?;
-    office.person("ben")?.laptop.replica.complete();
+    office.person("ann")?.laptop.clock_skew_s = office.now_s;
+    office.invite("ann", "cy", Role::Admin)?;
     days_pass(&mut office, 32);
-    office.write("ben", "Back. ")?;
-    office.visits(&["ben", "ben"])?;
-    assert_eq!(unreached(&office, "ben"), [(key("ann"), Shortfall::Deserted)]);
-    office.visits(&["ann", "ben"])?;
-    assert!(office.says_all_is_left("ben"));
+    let home = office.person("ann")?.laptop.home();
+    office.restore("ann", home, &[])?;
+    office.visits(&["ann", "ann"])?;
+    assert_eq!(unreached(&office, "ann"), [(key("cy"), Shortfall::Deserted)]);
     Ok(())
 }
 
