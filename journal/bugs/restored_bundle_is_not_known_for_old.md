@@ -4,7 +4,7 @@
 
 **Cause.** A first copy under a key that had been used before only held back votes. That suits a copy from a live colleague, but a bundle can be of any age.
 
-**Fix.** A bundle that completes such a copy marks it as [restored](restored_home_serves_the_removed.md) (`OpenDossier::complete`).
+**Fix.** A bundle that completes such a copy marks it as [restored](restored_home_serves_the_removed.md) (`OpenDossier::complete_by_bundle`).
 
 **Cost.** It sends nothing until it has heard a colleague or a hub, even if the bundle is fresh. As with any restored home, the first whom it hears may be the person removed.
 

@@ -168,7 +168,7 @@ pub(crate) async fn read_bundle(
     }
     let finish = move |open: &mut OpenDossier| {
         if is_whole {
-            open.complete();
+            open.complete_by_bundle();
         }
         let (held, complete) = (open.report().held, open.is_complete());
         Json(BundleRead { dossier: id.to_string(), added, held, complete })

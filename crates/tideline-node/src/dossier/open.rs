@@ -259,11 +259,16 @@ impl OpenDossier {
     }
 
     /// Declares the first copy complete, because a whole bundle has been imported.
-    pub fn complete(&mut self) {
+    pub fn complete_by_bundle(&mut self) {
         // A bundle of any age can be read, so it is an old copy to whoever has lost a newer one.
         if !self.is_complete() && self.has_lost_a_disk() {
             self.replica.note_restored(self.peer.now());
         }
+        self.complete();
+    }
+
+    /// Declares the first copy complete, on the host's word that it lacks nothing that its owner signed.
+    pub fn complete(&mut self) {
         self.replica.complete();
         self.publish();
     }
