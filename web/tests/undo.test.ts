@@ -37,6 +37,24 @@ const GARBLINGS = {
     { at: 4, insert: "400" },
     "Pay 400",
   ],
+  "change a digit of his figure": [
+    ["ArrowLeft", "ArrowLeft", "Shift+ArrowLeft", "=9"],
+    "Pay 900",
+    { at: 7, insert: "0" },
+    "Pay 9000",
+  ],
+  "take a digit from his figure": [
+    ["Control+ArrowLeft", "=1"],
+    "Pay 1400",
+    { at: 6, delete: 2, insert: "50" },
+    "Pay 1450",
+  ],
+  "double what he has typed again a space away": [
+    ["Control+Backspace"],
+    "Pay ",
+    { at: 3, insert: " 400" },
+    "Pay 400 ",
+  ],
   "leave words in a place that he has deleted": [
     ["Home", "ArrowRight", "Delete"],
     "Py 400",
@@ -69,4 +87,25 @@ test("undo leaves the style that a colleague has given since, and takes back the
   await expect(sheet(anns).locator('[data-label="1."]')).toHaveCount(1);
   await strike(anns, "Control+z");
   await expect.poll(() => saved(office, ben)).toEqual(["Rent", "number 0 #1: Term"]);
+});
+
+test("undo brings back a whole clause, though a colleague has added to the one above", async ({
+  office,
+}) => {
+  const [ann, ben] = await office.found("Rent\nTerm\nPets", { Ben: "editor" });
+  const page = await office.open(ann);
+  await strike(
+    page,
+    "Control+a",
+    "Control+Shift+7",
+    "Control+Home",
+    "ArrowDown",
+    "Shift+ArrowDown",
+    "Backspace",
+  );
+  await expect.poll(() => office.text(ben)).toBe("Rent\nPets");
+  await office.ask(ben, "edit", { document: DOCUMENT, at: 4, insert: " due" });
+  await expect(sheet(page)).toContainText("Rent due");
+  await strike(page, "Control+z");
+  await expect.poll(() => office.text(ben)).toBe("Rent due\nTerm\nPets");
 });

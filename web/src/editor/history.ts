@@ -9,6 +9,7 @@ import {
   ChangeSet,
   type EditorSelection,
   type EditorState,
+  type Text,
   type Transaction,
 } from "@codemirror/state";
 import { mapSpans, type Span } from "../format/formatting";
@@ -17,11 +18,15 @@ import { formatted, formattingOf, styleOf, wantFormats } from "./state";
 const DEPTH = 500;
 /** Keystrokes that are closer together than this are undone together. */
 const BURST_MS = 500;
+/** How far the words beside an edit are taken to reach. */
+const WORD_LENGTH = 40;
 /** Matches where a NUL has been put inside a word or a figure. */
 const MID_WORD = /[\p{L}\p{N}][.,]?\0[.,]?[\p{L}\p{N}]/u;
 
 type Direction = "undo" | "redo";
 const replayed = Annotation.define<Direction>();
+
+type Place = [from: number, to: number];
 
 /** What takes one edit back. */
 interface Entry {
@@ -35,7 +40,9 @@ interface Entry {
   takeBack?: () => void;
   /** The changes by others that the entries beneath have yet to be moved past. */
   owed?: ChangeDesc;
-  /** Whether someone else has changed the text within or beside what it would change. */
+  /** What it would change, with the words on either side. */
+  places: Place[];
+  /** Whether someone else has changed the text in one of those places. */
   isBuiltOn?: boolean;
 }
 
@@ -64,13 +71,14 @@ export class History {
       top.spans = [...mapSpans(entry.spans, top.changes), ...top.spans];
       top.set = [...mapSpans(top.set, transaction.changes), ...entry.set];
       top.changes = entry.changes.compose(top.changes);
+      top.places = placesOf(top.changes, transaction.newDoc);
     } else if (stack.push(entry) > DEPTH) stack.shift();
   }
 
   /** Adds a step that changes nothing here, and whose undoing calls `takeBack`. */
   recordChoice({ doc, selection }: EditorState, takeBack: () => void) {
     const changes = ChangeSet.empty(doc.length);
-    this.stacks.undo.push({ changes, spans: [], set: [], selection, takeBack });
+    this.stacks.undo.push({ changes, spans: [], set: [], places: [], selection, takeBack });
   }
 
   /** Takes note of somebody else's change. */
@@ -112,14 +120,26 @@ function inverseOf({ changes, startState, state }: Transaction): Entry {
   changes.iterChangedRanges((from, to) => {
     for (const span of before.spans(from + 1, to + 1)) spans.push(span);
   });
-  return { changes: inverse, spans, set, selection: startState.selection };
+  const places = placesOf(inverse, state.doc);
+  return { changes: inverse, spans, set, places, selection: startState.selection };
+}
+
+function placesOf(changes: ChangeDesc, doc: Text): Place[] {
+  const places: Place[] = [];
+  changes.iterChangedRanges((from, to) => {
+    const before = doc.sliceString(Math.max(0, from - WORD_LENGTH), from);
+    const after = doc.sliceString(to, to + WORD_LENGTH);
+    places.push([from - /\S* *$/.exec(before)![0].length, to + /^ *\S*/.exec(after)![0].length]);
+  });
+  return places;
 }
 
 function mapTop(stack: Entry[], theirs: ChangeDesc) {
   const top = stack.at(-1);
   if (!top) return;
   const beneath = theirs.mapDesc(top.changes, true);
-  top.isBuiltOn ||= adjoins(theirs, top);
+  top.isBuiltOn ||= top.places.some(([from, to]) => theirs.touchesRange(from, to));
+  top.places = top.places.map(([from, to]) => [theirs.mapPos(from, -1), theirs.mapPos(to, 1)]);
   top.changes = top.changes.map(theirs);
   top.spans = mapSpans(top.spans, beneath);
   top.set = mapSpans(top.set, theirs);
@@ -129,15 +149,16 @@ function mapTop(stack: Entry[], theirs: ChangeDesc) {
 
 /**
  * Whether some changes could make a colleague's words beside them read as nobody meant. They could if they
- * bring text back, cut a word, or take away what parts two words or two cells.
+ * bring back less than whole lines, cut a word, or take away what parts two words or two cells.
  */
 function mayGarble(state: EditorState, changes: ChangeSet): boolean {
   let garbles = false;
   const result = changes.apply(state.doc);
   const isMidWord = (at: number) =>
     MID_WORD.test(`${state.sliceDoc(Math.max(0, at - 3), at)}\0${state.sliceDoc(at, at + 3)}`);
-  changes.iterChanges((from, to, start, end) => {
+  changes.iterChanges((from, to, start, end, restored) => {
     const [gone, line] = [state.sliceDoc(from, to), state.doc.lineAt(from)];
+    if (!gone && from === line.to && restored.sliceString(0, 1) === "\n") return;
     const joinsCells = gone.split("\n")[0].includes("\t") && styleOf(state, line).kind === "row";
     const joinsWords = start > 0 && /^\S\S$/.test(result.sliceString(start - 1, start + 1));
     garbles ||= start < end || joinsCells || joinsWords || [from, to].some(isMidWord);

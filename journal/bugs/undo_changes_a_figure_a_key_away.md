@@ -1,0 +1,12 @@
+# Undo still made a figure that nobody wrote
+
+**How it showed.** A tester attacked [undo_joins_a_colleagues_figure](undo_joins_a_colleagues_figure.md). Ann changed the 4 of 400 to 9, Ben added a 0, and her undo left 4000, unmarked. Others left 450 and "not not".
+That fix also refused to bring back a deleted clause, once a colleague had added to the one above.
+
+**Cause.** A colleague's edit counted only if it touched the very characters of one's own. Any text that came back was taken for a risk.
+
+**Fix.** Each step remembers its place with the word on either side, and an edit anywhere in that counts. Whole lines that come back at the end of a line garble nothing (`editor/history.ts`).
+
+**Cost.** More harmless undoings are refused. A clause comes back even if a colleague has typed it again.
+
+**Test.** Three more cases in `web/tests/undo.test.ts`, and its last test. All four were seen to fail.
