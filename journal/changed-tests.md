@@ -240,3 +240,4 @@ These close what the tables above found to be looser than the tests that were re
 | The simulator's `appoint_admin` | A day fails if the honest trustees who are members are a quorum, and there is still no admin after one turn each. | Stricter, and it is the remedy that was asked for. In that one turn a trustee may still name drops or repeat a lost charter, as the alert offers. |
 | `a_charter_that_unseats_other_trustees_is_not_offered…` | Its story is a function, which a new test shares. Both cases stay. | Not yet checked |
 | The audit's *told* | It no longer counts as readable the past of a revocation whose author knew its subject to be out already, since [sending that was a leak](bugs/second_removal_shows_the_text.md). A warning is still required. | Not yet checked |
+| The audit's *told* | Nor does it count the past of a revocation whose author [may have had notice](bugs/repeating_a_removal_known_by_notice.md) of an earlier one. A warning is still required. | Not yet checked |

@@ -8,7 +8,7 @@ The waiver also came into force if she removed Mal alone. Trying its neighbours,
 **Fix.** It goes with the role (`dossier/vouching.rs`). Only an admin who came along as one, or whom such an admin has made one, lets anyone in, repeats a removal or waives it. A demotion vouches for nobody.
 A waiver is not heeded if its author owes his office to someone who was barred until he was removed. `move --waive` tells him so. The bar for a forked account uses the same rule.
 
-**Cost.** An honest admin whom only a barred one has appointed or promoted must be given the role again by another before she can settle anything.
+**Cost.** An honest admin whom only a barred one has appointed or promoted can settle nothing until the bars are settled by another, who may then give her the role again.
 
 **What stays.** To repeat Mal's removal keeps his grants, as any removal does, so Pup then reads unless it is removed first, as the alert says.
 

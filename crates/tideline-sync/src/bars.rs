@@ -5,13 +5,14 @@
 //! nothing new, whatever the roster says. So is anyone whom only a barred admin has let in or restored.
 //! A bar lasts until the removal is back or is signed afresh, or an admin who had seen it lets them back in.
 //! Accepting the loss does not lift it, and nor does a demotion by a colleague who never heard of it.
+//! A fresh removal may follow all that was written meanwhile, so it does not earn its subject that text.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tideline_core::{
     Key, OpId, Permissions,
     graph::Cut,
-    rule::{Entry, Removal, Roster, Standing},
+    rule::{Entry, Ledger, Removal, Roster, Standing},
 };
 
 use crate::lost_notices::{is_held, is_stub, is_vote, is_voted_out, latest_votes};
@@ -34,6 +35,11 @@ pub(crate) struct Bars {
     pub members: BTreeSet<Key>,
     /// The members who would be out but for the barred. It is worked out at each review, and not saved.
     pub restored: BTreeSet<Key>,
+    /// The permission operations that would fall but for the barred, and so lift no bar. Nor is this saved.
+    pub unfounded: BTreeSet<OpId>,
+    /// The people who are sent no text even if they are removed again, each with the lost removals
+    /// whose return would end that. It outlasts their bars.
+    pub denied_text: Removals,
 }
 
 impl Bars {
@@ -68,11 +74,12 @@ impl Bars {
             // This comes first, or someone whom a barred admin has just restored could lift his bar.
             self.review_members(permissions, survivors);
             self.restored.remove(&me);
+            self.review_denials(permissions);
             let mut bars = self.clone();
             bars.given_up.retain(|&who, ids| !self.is_back(permissions, me, who, ids));
             bars.awaited.retain(|&who, ids| match lacks_permissions {
                 true => {
-                    !self.repeaters(permissions, who, ids).any(|it| it == me)
+                    !self.repeaters(permissions, me, who, ids).any(|it| it == me)
                         && !self.is_readmitted(permissions, who, ids)
                 }
                 false => !holds_all(permissions, ids) && !self.is_back(permissions, me, who, ids),
@@ -83,13 +90,44 @@ impl Bars {
         }
     }
 
+    /// Denies text to whoever is barred while a removal is lost, and to whoever has a further seat from
+    /// one of those, since that seat and its closing may come at once.
+    fn review_denials(&mut self, permissions: Permissions) {
+        let Permissions { ledger, roster, .. } = permissions;
+        let listed = self.awaited.values().chain(self.given_up.values());
+        let lost = BTreeSet::from_iter(
+            listed.filter(|ids| !holds_all(permissions, ids)).flatten().copied(),
+        );
+        if !lost.is_empty() {
+            for (who, _) in roster.people() {
+                let mut further = ledger.seats_of(who).iter().skip(1);
+                // Someone whose own removal is whole is listed only while other permissions are missing.
+                let own = self.given_up.get(&who).or(self.awaited.get(&who));
+                let is_barred = own.map_or(self.bars(who), |ids| !holds_all(permissions, ids));
+                if is_barred || further.any(|seat| self.bars(ledger.get(seat.grant).author)) {
+                    self.denied_text.entry(who).or_default().extend(&lost);
+                }
+            }
+        }
+        let mut denied = std::mem::take(&mut self.denied_text);
+        let is_served = |who| roster.role(who).is_some() && !self.bars(who);
+        denied.retain(|&who, ids| !is_served(who) && !holds_all(permissions, ids));
+        self.denied_text = denied;
+    }
+
     fn review_members(&mut self, permissions: Permissions, survivors: &Cut) {
         self.restored.clear();
+        self.unfounded.clear();
         if self.is_empty() {
             return self.members.clear();
         }
         self.admit_newcomers(permissions);
-        self.restored = self.restored_by_the_barred(permissions, survivors);
+        let Some(without) = self.roster_without_the_barred(permissions, survivors) else { return };
+        let Permissions { ledger, roster, .. } = permissions;
+        let members = roster.members().map(|(who, _)| who);
+        self.restored = members.filter(|&who| without.role(who).is_none()).collect();
+        let unfounded = ledger.entries().filter(|&it| roster.stands(it) && !without.stands(it));
+        self.unfounded = unfounded.map(|it| ledger.id(it)).collect();
     }
 
     /// Adds the founders, and whoever has a seat from someone who is not barred. A seat that is closed
@@ -106,15 +144,19 @@ impl Bars {
         }
     }
 
-    /// The members who would be out, but for what the barred have signed and their lost removals may
-    /// not have kept.
-    fn restored_by_the_barred(&self, permissions: Permissions, survivors: &Cut) -> BTreeSet<Key> {
-        let Permissions { graph, ledger, roster, .. } = permissions;
+    /// The roster without what the barred have signed and their lost removals may not have kept, if
+    /// there is any such thing.
+    fn roster_without_the_barred(
+        &self,
+        permissions: Permissions,
+        survivors: &Cut,
+    ) -> Option<Roster> {
+        let Permissions { graph, ledger, .. } = permissions;
         let listed = self.awaited.iter().chain(&self.given_up);
         let lost = listed.filter(|&(&who, ids)| !is_whole(permissions, who, ids));
         let lost = BTreeSet::from_iter(lost.map(|(&who, _)| who));
         if lost.is_empty() {
-            return lost;
+            return None;
         }
         let is_suspect = |who| lost.contains(&who) || !self.lists(who) && self.bars(who);
         // A key's first seat must be heeded, or a barred admin's old colleagues would be barred with
@@ -132,11 +174,7 @@ impl Bars {
                 || is_first_seat(entry)
                 || has_survived(entry) && !is_blow(entry)
         };
-        if ledger.entries().all(is_heeded) {
-            return BTreeSet::new();
-        }
-        let without = Roster::decide_among(ledger, &is_heeded);
-        roster.members().map(|(who, _)| who).filter(|&who| without.role(who).is_none()).collect()
+        (!ledger.entries().all(is_heeded)).then(|| Roster::decide_among(ledger, &is_heeded))
     }
 
     /// Bars someone of whose removal nothing is left but the `stubs` of some notices.
@@ -154,7 +192,8 @@ impl Bars {
 
     /// These bars, and one for everyone who is removed now, in case that removal is lost.
     pub fn to_keep(&self, permissions: Permissions) -> Self {
-        let mut kept = Self { restored: BTreeSet::new(), ..self.clone() };
+        let mut kept =
+            Self { restored: BTreeSet::new(), unfounded: BTreeSet::new(), ..self.clone() };
         let votes = latest_votes(permissions);
         for (who, standing) in permissions.roster.people() {
             if let Standing::Removed(_) = standing {
@@ -192,7 +231,7 @@ impl Bars {
         let is_out_again = standing == Some(Standing::Removed(Removal::Final))
             || is_removed && !ids.iter().any(|&id| is_stub(id));
         is_whole(permissions, who, ids)
-            || self.repeaters(permissions, who, ids).any(|it| is_out_again || it == me)
+            || self.repeaters(permissions, me, who, ids).any(|it| is_out_again || it == me)
     }
 
     /// Whether `who` has an open seat from an admin who is not barred, though all these revocations stand.
@@ -200,21 +239,30 @@ impl Bars {
     fn is_readmitted(&self, permissions: Permissions, who: Key, ids: &BTreeSet<OpId>) -> bool {
         let Permissions { ledger, roster, .. } = permissions;
         let mut open = ledger.seats_of(who).iter().filter(|seat| roster.is_open(ledger, seat));
-        all_stand(permissions, ids) && open.any(|seat| !self.bars(ledger.get(seat.grant).author))
+        all_stand(permissions, ids) && open.any(|seat| self.is_trusted(ledger, seat.grant))
     }
 
-    /// Those who have revoked `who` afresh, and are not barred. An inventory of format 3 names no
-    /// revocations, so it cannot tell a fresh one from an old one.
+    /// Whether the author of `entry` is not barred, and could have signed it without those who are.
+    fn is_trusted(&self, ledger: &Ledger, entry: Entry) -> bool {
+        !self.bars(ledger.get(entry).author) && !self.unfounded.contains(&ledger.id(entry))
+    }
+
+    /// Those who have revoked `who` afresh, and are trusted or are `me`. An inventory of format 3 names
+    /// no revocations, so it cannot tell a fresh one from an old one.
     fn repeaters(
         &self,
         Permissions { ledger, roster, .. }: Permissions,
+        me: Key,
         who: Key,
         ids: &BTreeSet<OpId>,
     ) -> impl Iterator<Item = Key> {
         let is_fresh =
             move |&&it: &&_| !ids.is_empty() && roster.stands(it) && !ids.contains(&ledger.id(it));
         let fresh = ledger.revocations_of(who).iter().filter(is_fresh);
-        fresh.map(|&it| ledger.get(it).author).filter(|&author| !self.bars(author))
+        fresh.filter_map(move |&it| {
+            let author = ledger.get(it).author;
+            (self.is_trusted(ledger, it) || author == me && !self.bars(me)).then_some(author)
+        })
     }
 }
 

@@ -13,7 +13,10 @@ use tideline_core::{
 };
 
 use crate::{
-    Disk, Inventory, Millis, Position, Replica, bars::Bars, blocks::Stranded, limits,
+    Disk, Inventory, Millis, Position, Replica,
+    bars::{Bars, Removals},
+    blocks::Stranded,
+    limits,
     replica::Origin,
 };
 
@@ -59,6 +62,11 @@ impl Loss {
     /// Adds tips that were lost from somewhere other than the log.
     pub fn add(&mut self, tips: impl Iterator<Item = Name>) {
         self.lacking.tips.extend(tips);
+    }
+
+    /// See [`Bars::denied_text`].
+    pub fn denied_text(&self) -> &Removals {
+        &self.lacking.bars.denied_text
     }
 
     /// The tips that are missing.
@@ -151,8 +159,10 @@ impl<D: Disk> Replica<D> {
     /// Whether `saved` lists just the removals and bars that there are now. If not, the host should
     /// save the inventory at once.
     pub fn has_removals_of(&self, saved: &Inventory) -> bool {
-        let Bars { awaited, given_up, .. } = self.bars_to_keep();
-        awaited == saved.bars.awaited && given_up == saved.bars.given_up
+        let Bars { awaited, given_up, denied_text, .. } = self.bars_to_keep();
+        awaited == saved.bars.awaited
+            && given_up == saved.bars.given_up
+            && denied_text == saved.bars.denied_text
     }
 
     fn bars_to_keep(&self) -> Bars {

@@ -100,11 +100,21 @@ impl Inventory {
         out.put_byte(self.rollback.must_listen.into());
         out.put_option(self.rollback.heard_trustees.as_ref(), put_keys);
         let has_stubs = !self.unsaved_notices.is_empty();
-        let flags =
-            [self.is_incomplete, self.has_unlisted_blocks, has_stubs, self.has_unlisted_removals];
+        let denied = &self.bars.denied_text;
+        let flags = [
+            self.is_incomplete,
+            self.has_unlisted_blocks,
+            has_stubs,
+            self.has_unlisted_removals,
+            !denied.is_empty(),
+        ];
         out.put_byte(flags.into_iter().rev().fold(0, |byte, flag| byte << 1 | u8::from(flag)));
         if has_stubs {
             put_ids(&self.unsaved_notices, &mut out);
+        }
+        if !denied.is_empty() {
+            put_keys(denied.keys(), &mut out);
+            put_revocations(denied, &mut out);
         }
         out
     }
@@ -138,6 +148,10 @@ impl Inventory {
             inventory.has_unlisted_removals = flags & 8 != 0;
             if flags & 4 != 0 {
                 inventory.unsaved_notices.extend(from.list(usize::MAX, WHAT, OpId::decode)?);
+            }
+            if flags & 16 != 0 {
+                inventory.bars.denied_text = keys(from)?.into_iter().map(nothing_known).collect();
+                read_revocations(&mut inventory.bars.denied_text, from)?;
             }
         }
         Ok(inventory)

@@ -68,7 +68,7 @@ fn waive(desk: &mut Desk, typed: &str) -> Result<(), Problem> {
     }
     if !inheritance.may_waive() {
         let cause = "only someone whose own removal missed the move has made you an admin";
-        let hint = "another admin can waive it, or can give you the role again";
+        let hint = "ask another admin to waive it";
         return Err(Kind::Forbidden.because(cause, hint));
     }
     let who = lookup::person(&view, typed)?;

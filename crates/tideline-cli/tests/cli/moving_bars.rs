@@ -173,6 +173,16 @@ fn to_demote_his_appointee_is_not_to_vouch_for_it() -> Result<()> {
 }
 
 #[test]
+fn to_remove_his_appointee_and_let_it_back_in_is_to_vouch_for_it() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (new, [ann, dee, pup]) = after_a_waiver_by_mals_appointee(&sandbox, None)?;
+    ann.run(&format!("revoke {new} {} --yes", pup.key))?;
+    ann.run(&format!("grant {new} {} --role editor --yes", pup.key))?;
+    assert!(gets_news(&pup, &ann, &new)? && !gets_news(&dee, &ann, &new)?);
+    Ok(())
+}
+
+#[test]
 fn nor_does_his_appointees_waiver_come_into_force_when_he_alone_is_removed() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let (new, [ann, dee, pup]) = after_a_waiver_by_mals_appointee(&sandbox, None)?;

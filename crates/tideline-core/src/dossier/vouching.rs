@@ -6,7 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::View;
-use crate::{Action, Key, Permissions, Role, rule::Entry};
+use crate::{
+    Action, Key, Permissions, Role,
+    rule::{Entry, Seat},
+};
 
 /// The people for whom nobody but the suspects has vouched. The suspects are among them.
 #[derive(Debug, Default)]
@@ -34,7 +37,7 @@ impl View<'_> {
             if let Action::Grant { who, role, .. } = ledger.get(entry).action
                 && trusted.get(&ledger.get(entry).author) == Some(&Role::Admin)
                 && !suspects.contains(&who)
-                && !self.completes_a_demotion(entry, who, role)
+                && !ledger.prev_chain(entry).nth(1).is_some_and(|it| self.demotes(it, who, role))
             {
                 let highest = trusted.entry(who).or_insert(role);
                 *highest = role.max(*highest);
@@ -47,17 +50,20 @@ impl View<'_> {
         Unvouched { readers: below(Role::Reader), admins: below(Role::Admin) }
     }
 
-    /// Whether a grant of `role` to `who` only gives back part of what its author had just taken away.
-    /// That says nothing for them.
-    fn completes_a_demotion(&self, grant: Entry, who: Key, role: Role) -> bool {
+    /// Whether a grant of `role` to `who` that comes next after `prev` only gives back part of what
+    /// that took away. That says nothing for them.
+    fn demotes(&self, prev: Entry, who: Key, role: Role) -> bool {
         let ledger = self.permissions().ledger;
-        ledger.prev_chain(grant).nth(1).is_some_and(|prev| {
-            ledger.is_revocation(prev)
-                && ledger.get(prev).who() == Some(who)
-                && ledger
-                    .seats_of(who)
-                    .iter()
-                    .any(|it| it.role > role && ledger.in_past(it.grant, prev))
-        })
+        let was_higher = |seat: &Seat| seat.role > role && ledger.in_past(seat.grant, prev);
+        ledger.is_revocation(prev)
+            && ledger.get(prev).who() == Some(who)
+            && ledger.seats_of(who).iter().any(was_higher)
+    }
+
+    /// Whether such a grant, if `by` signed it now in a moved dossier, would be taken for the second
+    /// half of a demotion.
+    pub(super) fn would_not_vouch(&self, by: Key, who: Key, role: Role) -> bool {
+        let last = self.permissions().ledger.authored_by(by).last();
+        last.is_some_and(|&it| self.demotes(it, who, role)) && self.moved_from().is_some()
     }
 }

@@ -85,7 +85,7 @@ impl ReadablePast {
             if is_owed && !closers.is_empty() {
                 let lapsed = fallen.iter().filter(|&&it| permissions.ledger.closes(it, seat));
                 let bounds = BTreeSet::from_iter(closers.iter().chain(lapsed).copied());
-                if only_repeat_a_removal(permissions, who, &bounds, &fallen) {
+                if only_repeat_a_removal(permissions, seat, &bounds, &fallen) {
                     continue;
                 }
                 sent = whole.filter(|_| bounds.len() == closers.len()).or(sent);

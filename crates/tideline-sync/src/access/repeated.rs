@@ -7,21 +7,25 @@
 use std::collections::BTreeSet;
 
 use tideline_core::{
-    Key, Permissions,
+    Permissions,
     rule::{Entry, Seat},
 };
 
-/// Whether none of these `revocations` has in its past a seat of `who` that was still open there. One
-/// that has `fallen` since may have closed a seat at the time.
+/// Whether none of the `revocations` that close `seat` has in its past a seat of its holder that its
+/// author is sure to have thought open. One that has `fallen` since may have closed a seat at the time.
+/// So may one that this seat was given in spite of, since nobody links what they know only by notice.
 pub(super) fn only_repeat_a_removal(
     Permissions { ledger, roster, .. }: Permissions,
-    who: Key,
+    seat: &Seat,
     revocations: &BTreeSet<Entry>,
     fallen: &[Entry],
 ) -> bool {
+    let who = seat.holder;
     let saw_a_member = |&revocation: &Entry| {
         let all = ledger.revocations_of(who).iter().chain(fallen).copied();
-        let earlier = Vec::from_iter(all.filter(|&it| ledger.in_past(it, revocation)));
+        let may_have_seen =
+            |&it: &Entry| ledger.in_past(it, revocation) || !ledger.closes(it, seat);
+        let earlier = Vec::from_iter(all.filter(may_have_seen));
         let was_open = |seat: &Seat| {
             roster.stands(seat.grant)
                 && ledger.in_past(seat.grant, revocation)

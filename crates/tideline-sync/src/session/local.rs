@@ -8,7 +8,10 @@ use tideline_core::{
     graph::{Cut, Graph, Name},
 };
 
-use crate::{CopyState, Millis, admission::accounts_of, announced::Announced, bare::WaitingBare};
+use crate::{
+    CopyState, Millis, admission::accounts_of, announced::Announced, bare::WaitingBare,
+    bars::Removals,
+};
 
 /// The local replica at one moment.
 #[derive(Clone, Copy)]
@@ -27,6 +30,8 @@ pub(crate) struct Local<'a> {
     pub sendable: Option<&'a Cut>,
     /// The people whom the host bars, for a removal in another dossier.
     pub barred_by_host: &'a BTreeSet<Key>,
+    /// The people whose removal only stands in for one that the disk has lost.
+    pub denied_text: &'a Removals,
     /// The sponsors whose allowance is used up here.
     pub no_room_for: &'a [Key],
     /// The tips that the disk has lost.

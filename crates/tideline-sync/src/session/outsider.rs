@@ -120,8 +120,11 @@ impl Outsider {
                 !graph.ledger().names(self.peer) && permissions.roster.role(*sponsor).is_none()
             };
             let subject = self.introducer.filter(is_guest).unwrap_or(self.peer);
-            // A removal that only repeats one in another dossier may have in its past what that one withheld.
-            let reader = Some(self.peer).filter(|it| !local.barred_by_host.contains(it));
+            // A removal that only repeats a lost one, or one in another dossier, may have in its past
+            // what that one withheld.
+            let reader = Some(self.peer).filter(|it| {
+                !local.barred_by_host.contains(it) && !local.denied_text.contains_key(it)
+            });
             self.readable.update(permissions, local.me, subject, reader);
             let mut entries = match knows_us {
                 true => Vec::new(),

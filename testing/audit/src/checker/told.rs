@@ -41,13 +41,16 @@ fn within_reach(graph: &Graph, decision: &Decision, person: &str, log: &[String]
     let seats = graph.seats().into_iter().filter(|seat| seat.holder == person);
     let seats = seats.filter(|&seat| decision.takes_effect(seat.grant) && is_closed(seat));
     let seats = Vec::from_iter(seats.map(|seat| (seat, bounds(graph, decision, seat))));
-    // The past of a revocation whose author knew them to be out already is not theirs to read.
-    let saw_a_member = |&x: &Index| {
+    // The past of a revocation whose author knew them to be out already is not theirs to read. Its
+    // author may have had notice of any revocation that the seat in question was given in spite of.
+    let saw_a_member = |x: Index, closing: &BTreeSet<Index>| {
         let past = graph.past(x);
-        seats.iter().any(|(seat, bounds)| past.contains(&seat.grant) && past.is_disjoint(bounds))
+        seats.iter().any(|(seat, bounds)| {
+            past.contains(&seat.grant) && past.is_disjoint(bounds) && bounds.is_subset(closing)
+        })
     };
     let closings = seats.iter().map(|(_, bounds)| bounds);
-    let closings = Vec::from_iter(closings.filter(|it| it.iter().any(saw_a_member)));
+    let closings = Vec::from_iter(closings.filter(|it| it.iter().any(|&x| saw_a_member(x, it))));
     let is_readable = |x: &Index| {
         closings.iter().any(|revocations| revocations.iter().all(|&it| graph.past(it).contains(x)))
     };

@@ -306,7 +306,12 @@ fn a_copy_whose_records_of_a_notice_are_all_lost_or_old_listens_before_it_sends(
 }
 
 /// Bob is sent word of all that `voter` holds beyond `before`, and his disk spoils both records of that.
-fn lose_word(sandbox: &Sandbox, before: &Intruder, voter: &Laptop, bob: &mut Laptop) -> Result<()> {
+pub(super) fn lose_word(
+    sandbox: &Sandbox,
+    before: &Intruder,
+    voter: &Laptop,
+    bob: &mut Laptop,
+) -> Result<()> {
     let word = Intruder::on(sandbox, voter)?.notices_since(before.dossier.graph().ledger().len());
     bob.up_with(|command| command.arg("--manual"))?;
     before.client(bob)?.tell(&Message::Notices(word))?;

@@ -12,4 +12,5 @@ mod intruder;
 mod kept_notices;
 mod lost_notices;
 mod lost_work;
+mod repeated_removals;
 mod secrets;

@@ -32,6 +32,9 @@ impl View<'_> {
             let mut keep = self.kept_by_removal(who, None);
             self.keep_no_more_than_notices(who, Some(role), &mut keep);
             deeds.push(self.revocation(who, &keep));
+        } else if waived.is_empty() && self.would_not_vouch(by, who, role) {
+            // Only a second grant tells a readmission from a demotion.
+            deeds.push(Deed::Grant(who, role));
         }
         deeds.push(match waived.is_empty() {
             true => Deed::Grant(who, role),
