@@ -9,3 +9,5 @@
 **Cost.** Following again turns `--keep-all` on again in the new dossier, if it is on in the old. The reader still follows only when someone tells it to, and the bundle of the old dossier is still written, since it may be wanted.
 
 **Test.** `moving_files::a_backup_says_that_its_dossier_has_moved_and_keeps_every_file_of_the_new_one`, which failed before the fix.
+
+**Attack.** Another tester had the new dossier come by bundle, which brought neither the files nor `--keep-all` along. A bundle that makes a first copy now does, as `join` does: `so_does_one_that_gets_the_new_dossier_by_bundle`.

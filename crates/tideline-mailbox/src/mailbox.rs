@@ -153,12 +153,13 @@ impl Mailbox {
             return;
         }
         let graph = replica.dossier().graph();
-        let logs = colleagues(replica).flat_map(|who| [(who, Log::Edits), (who, Log::Permissions)]);
+        let logs =
+            other_admins(replica).flat_map(|who| [(who, Log::Edits), (who, Log::Permissions)]);
         let tips = logs.filter_map(|(who, log)| graph.branches_of(who, log).last());
         // A time of zero claims nothing.
         let time = |op| graph.proof(op).map(|it| it.claimed_at_s).filter(|&at_s| at_s > 0);
         let signed = tips.filter_map(|&id| time(graph.branch(id).tip())).max();
-        let grants = colleagues(replica).filter_map(|who| graph.ledger().seats_of(who).first());
+        let grants = other_admins(replica).filter_map(|who| graph.ledger().seats_of(who).first());
         let invited = || grants.filter_map(|seat| time(graph.op_of(seat.grant))).max();
         if let Some(heard_at_s) = signed.or_else(invited) {
             self.absence.note_away_since(heard_at_s, now_s);
@@ -167,11 +168,11 @@ impl Mailbox {
 
     /// Notes that everything has been collected, at this time in Unix seconds.
     pub(crate) fn note_collected<D: Disk>(&mut self, replica: &Replica<D>, now_s: u32) {
-        let roster = replica.dossier().permissions().roster;
         let latest = |key| self.coverage.last_from(key);
-        // Anyone else may have been away as long, but an admin who had dropped the hub would say so here.
-        let admins = colleagues(replica).filter(|&key| roster.role(key) == Some(Role::Admin));
-        let listed_at = admins.map(latest).min().or_else(|| colleagues(replica).map(latest).max());
+        let listed_at = other_admins(replica)
+            .map(latest)
+            .min()
+            .or_else(|| colleagues(replica).map(latest).max());
         if replica.is_complete() {
             self.absence.note_read(self.furthest.serial, listed_at.unwrap_or(0), now_s);
         }
@@ -309,6 +310,12 @@ impl Mailbox {
 pub(crate) fn colleagues<D: Disk>(replica: &Replica<D>) -> impl Iterator<Item = Key> {
     let members = replica.dossier().permissions().roster.members().map(|(key, _)| key);
     members.filter(|&key| key != replica.owner() && replica.access(key) == Access::Member)
+}
+
+/// The colleagues who could have dropped a hub. Anyone else may have been away for as long as the user.
+fn other_admins<D: Disk>(replica: &Replica<D>) -> impl Iterator<Item = Key> {
+    let roster = replica.dossier().permissions().roster;
+    colleagues(replica).filter(|&key| roster.role(key) == Some(Role::Admin))
 }
 
 /// Whom text is sealed for: the other members, and the user, who may come back with an empty disk.

@@ -167,13 +167,18 @@ pub(crate) async fn read_bundle(
         added += new;
     }
     let finish = move |open: &mut OpenDossier| {
+        let is_first_copy = is_whole && !open.is_complete();
         if is_whole {
             open.complete_by_bundle();
         }
-        let (held, complete) = (open.report().held, open.is_complete());
-        Json(BundleRead { dossier: id.to_string(), added, held, complete })
+        (is_first_copy, open.report().held, open.is_complete())
     };
-    Ok(service.peer.with(id, finish).await?)
+    let (is_first_copy, held, complete) = service.peer.with(id, finish).await?;
+    if is_first_copy {
+        // The bundle's own files come next, so a failure must not end the restore. `follow` tries again.
+        _ = service.bring_exhibits_along(id).await;
+    }
+    Ok(Json(BundleRead { dossier: id.to_string(), added, held, complete }))
 }
 
 /// Says whether the pack was applied, rather than held, and how many operations were new.

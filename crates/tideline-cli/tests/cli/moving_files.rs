@@ -118,3 +118,15 @@ fn a_backup_says_that_its_dossier_has_moved_and_keeps_every_file_of_the_new_one(
     }
     Ok(())
 }
+
+#[test]
+fn so_does_one_that_gets_the_new_dossier_by_bundle() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let shelf = colleague(&sandbox, &ann, "Shelf", "reader")?;
+    shelf.run("exhibits d --keep-all true")?;
+    let new = ann.field("move d", "dossier")?;
+    shelf.receive(&new, &ann)?;
+    assert_eq!(shelf.json(&format!("exhibits {new}"))?["keeps_all"], true);
+    Ok(())
+}

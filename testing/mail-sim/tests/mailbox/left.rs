@@ -108,6 +108,35 @@ fn nor_is_a_founders_old_copy_in_which_nobody_else_has_signed() -> Result<()> {
 }
 
 #[test]
+fn a_fellow_absentees_new_work_does_not_hide_the_age_of_a_copy() -> Result<()> {
+    let mut office = Office::of_editors(&["dee"])?;
+    office.person("ann")?.laptop.clock_skew_s = office.now_s;
+    office.invite("ann", "ben", Role::Editor)?;
+    office.hand_over("ann", "ben")?;
+    office.person("ben")?.laptop.replica.complete();
+    days_pass(&mut office, 32);
+    office.person("dee")?.laptop.clock_skew_s = office.now_s;
+    office.write("dee", "In the field. ")?;
+    office.hand_over("dee", "ben")?;
+    office.visits(&["ben", "ben"])?;
+    assert!(unreached(&office, "ben").contains(&(key("ann"), Shortfall::Deserted)));
+    Ok(())
+}
+
+#[test]
+fn the_only_admin_has_missed_no_change_of_hubs_at_her_first_visit() -> Result<()> {
+    let mut office = Office::of_editors(&[])?;
+    office.person("ann")?.laptop.clock_skew_s = office.now_s;
+    office.invite("ann", "ben", Role::Editor)?;
+    days_pass(&mut office, 32);
+    let home = office.person("ann")?.laptop.home();
+    office.restore("ann", home, &[])?;
+    office.visits(&["ann", "ann"])?;
+    assert_eq!(unreached(&office, "ann"), []);
+    Ok(())
+}
+
+#[test]
 fn an_author_hears_that_her_parcels_have_expired_and_posts_again_only_what_is_lacking() -> Result<()>
 {
     let mut office = Office::of_editors(&["ben"])?;
