@@ -370,3 +370,6 @@ The errands now judge that only where there is a hub.
 
 The errands' checker was written during this check, and the other runs that it flagged were put down to it or to listed limits. Seven wanted a `--yes`, a mover who was online, a second visit for a wiped laptop, or no notice to fall.
 Five had a damaged disk that withheld its work, a joiner who had just been removed, or a contest. Six were stopped by the tester, and one broke down with too few laptops left. Only three runs set work aside, and none had a snapshot.
+
+One of CI's own storms, with a hub, broke *convergence*, *mailbox* and *exhibits* at `78e1e84a`, and was not run again. An admin removed an editor, and 0.3 s later both she and the one colleague who had heard were put back to older disks.
+The editor alone still had word of it, and passed that on, so he stayed neither in nor out. That is [a known issue](bugs/word_by_the_removed_outruns_its_operation.md), and the storm's check stays as it is, so it can fail CI.
