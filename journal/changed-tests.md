@@ -212,7 +212,7 @@ The first six follow [that fix](bugs/new_admin_reaches_back_to_a_backlog.md). An
 | `a_backlog_is_left_out_of_every_permission_operation` | It is `…of_all_but_the_grant_of_an_admin` again, with its earlier expectation | Yes. The three other steps are judged as before. The old expectation of the fourth was the bug itself, and the opposite is now required. |
 | `link_backlog` in the tests of the sync crate and of the command line, and the simulator's `worlds.rs` | The grant that ties the backlog in is to a reader. A removal would now be signed beside an appointment, and those tests would pass untested. | Yes. A reader's grant links the same work, and the removal still follows it. |
 | `nobody_is_stranded_by_a_lost_readmission` | An editor's readmission must arrive without the backlog, as an admin's had to. An admin's must now be lost whole, and still strand nobody. | **As strict about stranding, but it asks less for an admin,** whose readmission had to survive the disk. It could do so only by leaving the backlog out, which was the bug, so this cannot be put back. It is that fix's recorded cost. |
-| `a_vote_is_not_stranded_with_the_readmission_that_follows_it` | It readmits an editor, since an admin's grant no longer goes ahead | **No.** It dropped the very case for which it was written, and that case still passes. The checker put it back beside the editor's, and Bob may now hold no notice at any moment, where only the last was judged. That remedy is not yet checked. |
+| `a_vote_is_not_stranded_with_the_readmission_that_follows_it` | It readmits an editor, since an admin's grant no longer goes ahead | **No.** It dropped the very case for which it was written, and that case still passes. The checker put it back beside the editor's, and Bob may now hold no notice at any moment, where only the last was judged. A tester read that remedy, and found it stricter. |
 | `whoever_left_a_backlog_out_of_an_appointment_can_undo_its_exclusion` | It chooses the appointment's links by hand, as an earlier version signed them | Yes. It reaches the same state, and every assertion stays. |
 | `a_new_admin_cannot_reach_back_to_long_work…` | It required a caution when offline. It now requires the text to stay then too. | Stricter. The caution is gone with the risk that it named. |
 | `nobody_is_stranded_by_word_that_only_a_removed_person_passes_on` and `a_trustee_is_not_asked_to_back_two_charters_by_turns` | They are no longer expected to fail. Their steps and assertions are the same. | Stricter |
@@ -225,7 +225,7 @@ The first six follow [that fix](bugs/new_admin_reaches_back_to_a_backlog.md). An
 
 | The test | What changed | As strict? |
 |---|---|---|
-| `old_formats.rs`, the store's tests of its version, and those that name the protocol | [Each version is one higher](bugs/last_release_is_not_refused_by_name.md): the present one is 5 for a home and 6 for the protocol, and the later one that must be refused is 6. The test of an earlier peer is run for `tideline/5` as well as 4. | Not yet checked |
+| `old_formats.rs`, the store's tests of its version, and those that name the protocol | [Each version is one higher](bugs/last_release_is_not_refused_by_name.md): the present one is 5 for a home and 6 for the protocol, and the later one that must be refused is 6. The test of an earlier peer is run for `tideline/5` as well as 4. | Yes, with more cases, by a tester's reading. |
 
 ## The last gaps
 
@@ -238,6 +238,6 @@ These close what the tables above found to be looser than the tests that were re
 | The audit's *authentic* | It refused a right answer, in one storm of 57 (seed 31028). A contest that is repeated word for word is the same revocation, so the first new operation is the vote for it. That vote is now accepted if it directly follows its signer's own revocation, which answered no other kind of request. A doctored record shows each condition. | Yes. The old test was wrong by reading, though that storm's record was not seen again. It took any revocation as the answer to a contest, so a vote for one's own excuses no more. |
 | The audit's hubs | [Their ports](bugs/audit_hub_lost_its_port.md) are below those that the system hands out, and one that would not start is backed up all the same. | Yes. The faults are the same, and a hub that will not start is still a breach. |
 | The simulator's `appoint_admin` | A day fails if the honest trustees who are members are a quorum, and there is still no admin after one turn each. | Stricter, and it is the remedy that was asked for. In that one turn a trustee may still name drops or repeat a lost charter, as the alert offers. |
-| `a_charter_that_unseats_other_trustees_is_not_offered…` | Its story is a function, which a new test shares. Both cases stay. | Not yet checked |
-| The audit's *told* | It no longer counts as readable the past of a revocation whose author knew its subject to be out already, since [sending that was a leak](bugs/second_removal_shows_the_text.md). A warning is still required. | Not yet checked |
+| `a_charter_that_unseats_other_trustees_is_not_offered…` | Its story is a function, which a new test shares. Both cases stay. | Yes, by two testers' reading. The quorums are the same, and the offer must still be the charter or the grant. |
+| The audit's *told* | It no longer counts as readable the past of a revocation whose author knew its subject to be out already, since [sending that was a leak](bugs/second_removal_shows_the_text.md). A warning is still required. | **No, it is looser,** by a tester's reading. A warning now suffices where only a repeated removal closes the seat. The old check demanded the very text that leaked, so both cannot hold. That is the fix's recorded cost. |
 | The audit's *told* | Nor does it count the past of a revocation whose author [may have had notice](bugs/repeating_a_removal_known_by_notice.md) of an earlier one. A warning is still required. | Not yet checked |

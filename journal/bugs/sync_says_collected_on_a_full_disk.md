@@ -13,3 +13,5 @@ A parcel that has expired, or whose label cannot be read, names no work to wait 
 **Cost.** A mailbox's record has one more list at its end. An earlier record is read as before. A member who names work that does not exist keeps the warning up until they are removed.
 
 **Test.** The three in `collected_at_hub`, which failed before the fix. That of the small disk needs the right to mount one, and otherwise says that it was skipped.
+
+The warning also stays if the work that was named has died with its author's disk. It is then true, since the copy does lack that work, but nothing short of her removal ends it.
