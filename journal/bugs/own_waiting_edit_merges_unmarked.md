@@ -8,6 +8,8 @@
 
 **Cost.** Such a save reads its sentences. The deletion of the sentence next door also causes a mark.
 
-**Still open.** A change is missed if the page shows it, loses its connection, and only then saves the typing. The new connection knows only what came after the page's last version, and before that it cannot tell a command's edits from the queue's own. To presume the worst would mark ordinary typing after a crash. The likely fix, which was not tried, is to end the queue's stretch in `queue_history.rs` when another edit is first seen, and to keep each edit's `typed_on` over a reload. The test "still waiting at a crash" is expected to fail.
+**A second fix.** A change was still missed if the page showed it, lost its connection, and only then saved the typing. The new connection knew only what came after the page's last version, and before that it could not tell a command's edits from the queue's own. Now the queue's stretch in `queue_history.rs` is ended before the page hears of another edit, and a new connection reads the earlier interruptions from there. The page keeps each edit's `typed_on` over a reload.
 
-**Test.** "behind its author's own change" and "a peer which was down", in `web/tests/misplaced.test.ts`. All but the control failed before the fix.
+**Its cost.** Two small durable writes when a command comes between a window's saves, and one more visit to the dossier's thread when a document opens. If the disk refuses those writes, or 256 stretches pass while typing waits, a mark can be missing or needless.
+
+**Test.** "behind its author's own change" and "a peer which was down", in `web/tests/misplaced.test.ts`. All but the control failed before the fix. "Still waiting at a crash", "outlives a crash and a reload" and "a second crash" failed before the second, but for one control.

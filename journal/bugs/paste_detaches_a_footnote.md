@@ -6,6 +6,6 @@
 
 **Fix.** A footnote keeps its style under a paste. A footnote's text that this editor copied without its reference keeps its label. With nothing selected, a formatted line is copied with its formatting and its ending.
 
-**Cost.** Such a line is pasted at the cursor, as a selected one is, and no longer above the cursor's line.
+**Cost.** In a table, such a line is pasted as a selected one is. The fix caused [another bug](pasted_line_joins_the_next_footnote.md).
 
 **Test.** "into a footnote", "moved by itself" and "with nothing selected", in `web/tests/pasting.test.ts`, which failed before the fix.

@@ -7,7 +7,7 @@ import { fromMarkdown } from "../src/import/markdown";
 import type { Collision } from "../src/peer/types";
 import { saved } from "./support/formatted";
 import { type Laptop, TIDELINE } from "./support/laptop";
-import { DOCUMENT, type Office, press, sheet, shown, test, visit } from "./support/office";
+import { DOCUMENT, type Office, press, sheet, shown, test, truth, visit } from "./support/office";
 
 function table(...rows: string[]): RichText {
   const text = rows.join("\n");
@@ -463,8 +463,95 @@ test("so is typing that is still waiting at a crash, after its author's change w
   pass();
   await ann.up();
   await expect.poll(() => office.text(ann)).toBe("Pay not 4005");
-  test.fail(); // Known bug.
   expect((await office.ask(ann, "collisions")).total, "the sentence is unmarked").toBe(1);
+});
+
+for (const [at, total] of [
+  [11, 1],
+  [0, 0],
+])
+  test(`typing that outlives a crash and a reload has ${total} marks for a change at ${at}`, async ({
+    office,
+  }) => {
+    const [ann] = await office.found("Signed. Pay 40");
+    const page = await office.open(ann);
+    let isHeld = false;
+    await page.routeWebSocket(/\/live\//, (socket) => {
+      const peer = socket.connectToServer();
+      socket.onMessage((message) => isHeld || peer.send(message));
+    });
+    await page.reload();
+    await sheet(page).focus();
+    // The queue has a stretch of the log, which the command would seem to be part of.
+    for (const key of ["Control+End", "0"]) await page.keyboard.press(key);
+    await expect(truth(page)).toHaveText(/^Saved/);
+    await expect.poll(() => office.text(ann)).toBe("Signed. Pay 400");
+    isHeld = true;
+    await page.keyboard.press("5");
+    await office.insert(ann, at, " not ");
+    await expect.poll(() => shown(page)).toContain("not");
+    await ann.kill();
+    const address = page.url();
+    await page.goto("about:blank");
+    isHeld = false;
+    await ann.up();
+    await page.goto(address);
+    await expect.poll(() => office.text(ann)).toMatch(/4005$/);
+    expect((await office.ask(ann, "collisions")).total).toBe(total);
+  });
+
+test("so is typing that waits through a second crash, after a change between the two", async ({
+  office,
+}) => {
+  const [ann] = await office.found("Pay 40");
+  const page = await office.open(ann);
+  let isHeld = false;
+  await page.routeWebSocket(/\/live\//, (socket) => {
+    const peer = socket.connectToServer();
+    socket.onMessage((it) => (isHeld && JSON.parse(String(it)).type !== "open") || peer.send(it));
+  });
+  await page.reload();
+  await sheet(page).focus();
+  for (const key of ["Control+End", "0"]) await page.keyboard.press(key);
+  await expect.poll(() => office.text(ann)).toBe("Pay 400");
+  await ann.kill();
+  isHeld = true;
+  await page.keyboard.press("5");
+  const edit = ["edit", office.dossier, DOCUMENT, "--at", "3", "--insert", " not"];
+  execFileSync(TIDELINE, ["--home", ann.home, ...edit]);
+  await ann.up();
+  await expect.poll(() => shown(page)).toBe("Pay not 4005");
+  await ann.kill();
+  isHeld = false;
+  await ann.up();
+  await expect.poll(() => office.text(ann)).toBe("Pay not 4005");
+  expect((await office.ask(ann, "collisions")).total).toBe(1);
+});
+
+test("two imports that each drop a clause number no other line", async ({ office }) => {
+  const lease = fromMarkdown("1. Rent is due.\n2. Ann repairs.\n3. No pets.\n\nSigned today.");
+  const laptops = await office.found(lease, { Ben: "editor" });
+  const [ann, ben] = laptops;
+  await Promise.all([ann.disconnect(), ben.disconnect()]);
+  for (const [index, clause] of ["Ann repairs.\n", "No pets.\n"].entries())
+    await office.ask(laptops[index], "import", {
+      documents: { [DOCUMENT]: lease.text.replace(clause, "") },
+    });
+  await office.sync(ben, ann);
+  expect(await saved(office, ann)).toEqual(["number 0 #1: Rent is due.", "Signed today."]);
+});
+
+test("what a window leaves unsaved when it is closed is saved by another", async ({ office }) => {
+  const [ann] = await office.found("Pay 400");
+  const page = await office.open(ann);
+  const other = await page.context().newPage();
+  await other.goto(page.url());
+  await holdSaves(other);
+  for (const key of ["Control+End", "5"]) await other.keyboard.press(key);
+  await expect(truth(page)).toContainText("another window");
+  await other.close();
+  await expect.poll(() => office.text(ann)).toBe("Pay 4005");
+  await expect(truth(page)).toHaveText(/^Saved/);
 });
 
 test("words that outlive their footnote can be given it back, deleted, or kept where they are", async ({

@@ -190,3 +190,59 @@ test("a line that is cut with nothing selected keeps its struck words", async ({
     .poll(() => saved(office, ann))
     .toEqual(["Pay <strike>400</> 500", "First", "number 0 #1: Last"]);
 });
+
+const CUT_LINE = "Shift+End Shift+ArrowRight Control+x";
+const SOURCED = "Sold.[^1] Known.[^2]\n\nEnd\n\n[^1]: Deed\n\n[^2]: Clerk";
+const NOTES = ["note #1: Deed", "note #2: Clerk"];
+const clauses = (...words: string[]) => words.map((it, index) => `number 0 #${index + 1}: ${it}`);
+
+/** A document, the keys that are pressed at the start of its second line, and how it then ends. */
+const LINE_PASTES: Record<string, [string, string, string[]]> = {
+  "a footnote stays itself above the next": [
+    SOURCED,
+    `ArrowDown ${CUT_LINE} Control+v`,
+    ["End", ...NOTES],
+  ],
+  "a heading stays one above a footnote": [
+    SOURCED.replace("End", "# End"),
+    `${CUT_LINE} Control+v`,
+    ["heading 1: End", ...NOTES],
+  ],
+  "a paragraph stays plain above a footnote": [SOURCED, `${CUT_LINE} Control+v`, ["End", ...NOTES]],
+  "a paragraph stays plain above a list": [
+    "First\n\nTerms\n\n1. Rent",
+    `${CUT_LINE} Control+v`,
+    ["Terms", ...clauses("Rent")],
+  ],
+  "a copy of a footnote is not more of it": [
+    SOURCED,
+    "ArrowDown Shift+End Control+c Control+Home ArrowDown End Enter Control+v",
+    ["End", "Deed", ...NOTES],
+  ],
+  "the first clause counts on further down": [
+    CLAUSES,
+    `ArrowUp ${CUT_LINE} ArrowDown Control+v`,
+    clauses("Term", "Rent", "Law", "Costs"),
+  ],
+  "a later clause becomes the first": [
+    CLAUSES,
+    "Control+x Control+Home Control+v",
+    clauses("Term", "Rent", "Law", "Costs"),
+  ],
+  "a clause that was not selected splits none": [
+    CLAUSES,
+    "ArrowRight Control+c Control+v",
+    clauses("Rent", "Term", "Term", "Law", "Costs"),
+  ],
+};
+
+for (const [how, [markdown, keys, ending]] of Object.entries(LINE_PASTES))
+  test(`when a whole line is pasted, ${how}`, async ({ office }) => {
+    const [ann] = await office.found(fromMarkdown(markdown));
+    const page = await office.open(ann);
+    // The last key shows when all the rest have been saved.
+    await type(page, `Control+Home ArrowDown ${keys} Control+End !`);
+    await expect.poll(() => office.text(ann)).toMatch(/!$/);
+    const lines = (await saved(office, ann)).map((it) => it.replace("!", ""));
+    expect(lines.slice(-ending.length)).toEqual(ending);
+  });

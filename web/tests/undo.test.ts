@@ -1,8 +1,9 @@
 // Undo, after a colleague has changed what it would take back.
 
 import { expect, type Page } from "@playwright/test";
+import { fromMarkdown } from "../src/import/markdown";
 import { saved } from "./support/formatted";
-import { DOCUMENT, sheet, test } from "./support/office";
+import { DOCUMENT, sheet, shown, test } from "./support/office";
 
 /** Presses each key, and types whatever follows an equals sign. */
 async function strike({ keyboard }: Page, ...keys: string[]) {
@@ -108,4 +109,16 @@ test("undo brings back a whole clause, though a colleague has added to the one a
   await expect(sheet(page)).toContainText("Rent due");
   await strike(page, "Control+z");
   await expect.poll(() => office.text(ben)).toBe("Rent due\nTerm\nPets");
+});
+
+test("but not if the colleague has typed that clause again", async ({ office }) => {
+  const lease = fromMarkdown("1. Rent\n2. Term\n3. Law");
+  const [ann, ben] = await office.found(lease, { Ben: "editor" });
+  const page = await office.open(ann);
+  await strike(page, "Control+Home", "ArrowDown", "Shift+End", "Shift+ArrowRight", "Backspace");
+  await expect.poll(() => office.text(ben)).toBe("Rent\nLaw");
+  await office.insert(ben, 4, "\nTerm");
+  await expect(sheet(page)).toContainText("Term");
+  await strike(page, "Control+z");
+  expect(await shown(page)).toBe("Rent\nTerm\nLaw");
 });

@@ -91,7 +91,7 @@ export class History {
     const stack = this.stacks[direction];
     const entry = state.readOnly ? undefined : stack.at(-1);
     if (!entry) return true;
-    if (entry.isBuiltOn && mayGarble(state, entry.changes)) return false;
+    if (entry.isBuiltOn && mayGarble(state, entry)) return false;
     stack.pop();
     const { changes, spans, selection, takeBack, owed } = entry;
     if (owed) mapTop(stack, owed);
@@ -148,17 +148,19 @@ function mapTop(stack: Entry[], theirs: ChangeDesc) {
 }
 
 /**
- * Whether some changes could make a colleague's words beside them read as nobody meant. They could if they
- * bring back less than whole lines, cut a word, or take away what parts two words or two cells.
+ * Whether an entry could make a colleague's words beside it read as nobody meant. It could if it
+ * brings back less than whole lines, cuts a word, or takes away what parts two words or two cells.
  */
-function mayGarble(state: EditorState, changes: ChangeSet): boolean {
+function mayGarble(state: EditorState, { changes, places }: Entry): boolean {
+  // A line that a colleague has begun there may be the very one that would come back.
+  const hasNewLine = places.some(([from, to]) => state.sliceDoc(from, to).includes("\n"));
   let garbles = false;
   const result = changes.apply(state.doc);
   const isMidWord = (at: number) =>
     MID_WORD.test(`${state.sliceDoc(Math.max(0, at - 3), at)}\0${state.sliceDoc(at, at + 3)}`);
   changes.iterChanges((from, to, start, end, restored) => {
     const [gone, line] = [state.sliceDoc(from, to), state.doc.lineAt(from)];
-    if (!gone && from === line.to && restored.sliceString(0, 1) === "\n") return;
+    if (!gone && !hasNewLine && from === line.to && restored.sliceString(0, 1) === "\n") return;
     const joinsCells = gone.split("\n")[0].includes("\t") && styleOf(state, line).kind === "row";
     const joinsWords = start > 0 && /^\S\S$/.test(result.sliceString(start - 1, start + 1));
     garbles ||= start < end || joinsCells || joinsWords || [from, to].some(isMidWord);

@@ -2,8 +2,9 @@
 
 import type { EditorState, Line, TransactionSpec } from "@codemirror/state";
 import { ATTRIBUTES, type RichText, shiftSpans, type Span } from "../format/formatting";
-import { isItem, type Style } from "../format/styles";
-import { numbering, styleOf, styleSpan, wantFormats } from "./state";
+import { styledLines } from "../format/numbering";
+import { isItem, PLAIN, parseStyle, spellStyle, type Style } from "../format/styles";
+import { formattingOf, numbering, styleOf, styleSpan, wantFormats } from "./state";
 import { cellsOf } from "./tables";
 
 /** The styles of the paragraphs that never run into the words beside them. */
@@ -19,10 +20,42 @@ export interface Insertion {
 export function insertion(state: EditorState, from: number, to: number, rich: RichText): Insertion {
   if (isInRow(state, from, to)) return intoRow(state, from, to, rich);
   const plain = replacement(state, from, to, rich);
-  if (!renumbers(state, to, plain)) return { spec: plain, cautions: [] };
+  const told = losesItsNumber(state, from, to, rich, plain)
+    ? ["It is numbered as part of the list that it joined."]
+    : [];
+  if (!renumbers(state, to, plain)) return { spec: plain, cautions: told };
   const spec = withListContinued(state, to, plain);
   const caution = "The numbers of the items after it have changed.";
-  return { spec, cautions: renumbers(state, to, spec) ? [caution] : [] };
+  return { spec, cautions: renumbers(state, to, spec) ? [...told, caution] : told };
+}
+
+/** Whether some text is whole lines that go in above a line, and so takes nothing of that line's style. */
+export function goesAbove(state: EditorState, from: number, to: number, text: string): boolean {
+  const line = state.doc.lineAt(from);
+  return from === to && from === line.from && line.length > 0 && text.endsWith("\n");
+}
+
+function firstStyleOf({ spans }: RichText): Style {
+  return parseStyle(spans.find((it) => it.attribute === "paragraph" && !it.from)?.value ?? "");
+}
+
+/** The style of the line above a place, and that of its own line. */
+function stylesAround(state: EditorState, at: number): Style[] {
+  const { number } = state.doc.lineAt(at);
+  return [Math.max(1, number - 1), number].map((it) => styleOf(state, state.doc.line(it)));
+}
+
+function losesItsNumber(
+  state: EditorState,
+  from: number,
+  to: number,
+  rich: RichText,
+  spec: Replacement,
+): boolean {
+  const first = firstStyleOf(rich);
+  if (first.kind !== "number" || !goesAbove(state, from, to, rich.text)) return false;
+  const { items } = numbering(state.update(spec).state);
+  return items.get(state.doc.lineAt(from).number) !== (first.start ?? 1);
 }
 
 /** Whether some characters would split the row that a range is in, if they went in as they are. */
@@ -107,8 +140,10 @@ type Replacement = ReturnType<typeof replacement>;
 function replacement(state: EditorState, from: number, to: number, rich: RichText) {
   const [line, last] = [state.doc.lineAt(from), state.doc.lineAt(to)];
   const around = styleOf(state, line);
-  const isInNote = around.kind === "note";
-  const fitted = isInNote ? forNote(rich, around) : rich;
+  const isAbove = goesAbove(state, from, to, rich.text);
+  const isInNote = around.kind === "note" && !isAbove;
+  const placed = isAbove ? forList(state, from, rich) : rich;
+  const fitted = isInNote ? forNote(placed, around) : forBody(state, from, to, placed);
   const { text, spans } = setApart(fitted, from > line.from || isInNote, to < last.to);
   const end = from + text.length;
   const cleared = ATTRIBUTES.map((attribute): Span => ({
@@ -119,11 +154,13 @@ function replacement(state: EditorState, from: number, to: number, rich: RichTex
   }));
   // The first paragraph brings its style only to the start of a line.
   const own = shiftSpans(spans, from).filter((span) => span.from > from || from === line.from);
-  const wanted = [...cleared, ...own];
+  const wanted = [...cleared, ...(isAbove ? [styleSpan(from, PLAIN)] : []), ...own];
   // Whatever followed on the line keeps its style.
   const lastStart = from + text.lastIndexOf("\n") + 1;
   const hasOwnStyle = own.some((span) => span.attribute === "paragraph" && span.from === from);
-  const isCut = lastStart > from && line.number === last.number && !hasOwnStyle;
+  const isCut = isAbove
+    ? givesItsStart(around, firstStyleOf(rich))
+    : lastStart > from && line.number === last.number && !hasOwnStyle;
   if (text && to < last.to && (lastStart > from || from === line.from))
     wanted.push(styleSpan(lastStart, styleOfRest(styleOf(state, last), isCut)));
   return {
@@ -137,6 +174,44 @@ function replacement(state: EditorState, from: number, to: number, rich: RichTex
 /** The second half of a clause that is cut in two counts on from the first, or both would have one number. */
 function styleOfRest(style: Style, isCut: boolean): Style {
   return style.kind === "number" && isCut ? { ...style, start: "+" } : style;
+}
+
+/** Whether an item that is put above another takes over the number at which that one starts. */
+function givesItsStart(below: Style, first: Style): boolean {
+  return (
+    below.kind === "number" &&
+    first.kind === "number" &&
+    below.depth === first.depth &&
+    below.start !== undefined
+  );
+}
+
+/** Items that join a list count on in it, or two clauses would have one number. */
+function forList(state: EditorState, at: number, rich: RichText): RichText {
+  const [first, [above, below]] = [firstStyleOf(rich), stylesAround(state, at)];
+  if (first.kind !== "number" || ![above, below].some((it) => it.kind === "number")) return rich;
+  const style = givesItsStart(below, first) ? below : { ...first, start: undefined };
+  const others = rich.spans.filter((it) => it.attribute !== "paragraph" || it.from > 0);
+  return { text: rich.text, spans: [styleSpan(0, style), ...others] };
+}
+
+/** A copy of a footnote's text that is put elsewhere is plain, or it would be more of that footnote. */
+function forBody(
+  state: EditorState,
+  from: number,
+  to: number,
+  { text, spans }: RichText,
+): RichText {
+  const isNote = ({ attribute, value }: Span) =>
+    attribute === "paragraph" && value.startsWith("note ");
+  if (!spans.some(isNote)) return { text, spans };
+  const staying = styledLines(state.doc, formattingOf(state)).filter(([number]) => {
+    const line = state.doc.line(number);
+    return line.length > 0 && (line.from < from || line.to > to);
+  });
+  const taken = new Set(staying.map(([, style]) => spellStyle(style)));
+  for (const style of stylesAround(state, from)) taken.delete(spellStyle(style));
+  return { text, spans: spans.filter((it) => !isNote(it) || !taken.has(it.value)) };
 }
 
 /**

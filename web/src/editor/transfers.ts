@@ -17,12 +17,15 @@ import { describeLosses } from "../import/losses";
 import type { Dossier } from "../peer/dossier";
 import { withoutMarks } from "../text/direction";
 import { dragging } from "./dragging";
-import { insertion, wouldSplitRow } from "./insertion";
+import { goesAbove, insertion, wouldSplitRow } from "./insertion";
 import { insertPicture } from "./pictures";
-import { formattingOf } from "./state";
+import { formattingOf, styleOf } from "./state";
 
 const UNKNOWN_NUMBERS =
   "Check its numbers: a browser does not say where in a list a copy began, so these count from the list’s start.";
+
+/** The line that was last copied here with nothing selected, which is pasted above the cursor's line. */
+let copiedLine: string | undefined;
 
 /** Puts a selection that has formatting on the clipboard, or in a drag, as HTML too. CodeMirror sees to any other. */
 export function copying(dossier: Dossier): Extension {
@@ -46,6 +49,7 @@ export function copying(dossier: Dossier): Extension {
 function copy({ clipboardData: data, type }: ClipboardEvent, view: EditorView): boolean {
   const { state } = view;
   const [{ from, to }, isLine] = [copied(state), state.selection.main.empty];
+  copiedLine = undefined;
   if (
     !data ||
     !formattingOf(state)
@@ -54,7 +58,9 @@ function copy({ clipboardData: data, type }: ClipboardEvent, view: EditorView): 
   )
     return false;
   const ending = isLine && state.sliceDoc(to - 1, to) !== "\n" ? "\n" : "";
-  data.setData("text/plain", withoutMarks(state.sliceDoc(from, to)) + ending);
+  const text = withoutMarks(state.sliceDoc(from, to)) + ending;
+  if (isLine) copiedLine = text;
+  data.setData("text/plain", text);
   data.setData("text/html", selectionAsHtml(state));
   if (type === "cut" && !state.readOnly)
     view.dispatch({ changes: { from, to }, scrollIntoView: true, userEvent: "delete.cut" });
@@ -82,8 +88,8 @@ export function transfers(dossier: Dossier): Extension {
     EditorView.domEventHandlers({
       paste({ clipboardData: data }, view) {
         if (!data || view.state.readOnly) return false;
-        const { from, to } = view.state.selection.main;
-        if (insertCarried(view, dossier, data, { from, to }, "paste")) return true;
+        if (insertCarried(view, dossier, data, placeToPaste(view.state, data), "paste"))
+          return true;
         const hasText = !!plainTextOf(data).text;
         // Left to itself, CodeMirror would replace the selection with the empty text of a file.
         if (!hasText && data.types.length) addPictures(view, dossier, [...data.files]);
@@ -97,6 +103,13 @@ export function transfers(dossier: Dossier): Extension {
       },
     }),
   ];
+}
+
+function placeToPaste(state: EditorState, data: DataTransfer): { from: number; to: number } {
+  const { main } = state.selection;
+  const line = state.doc.lineAt(main.from);
+  const isLine = main.empty && plainTextOf(data).text === copiedLine;
+  return isLine && styleOf(state, line).kind !== "row" ? { from: line.from, to: line.from } : main;
 }
 
 function withLineFeeds(text: string): string {
@@ -118,7 +131,9 @@ function insertCarried(
 ): boolean {
   const [rich, plain] = [fromHtml(data.getData("text/html")), plainTextOf(data)];
   const isRich = !!rich.spans.length || rich.addsCharacters || (!!rich.text && !plain.text);
-  const isOurs = isRich || wouldSplitRow(view.state, from, to, plain.text);
+  // Lines that are known to be plain must not take the style of the one that they go above.
+  const isAbove = goesAbove(view.state, from, to, rich.text);
+  const isOurs = isRich || isAbove || wouldSplitRow(view.state, from, to, plain.text);
   const cautions = [
     ...(rich.mayBeginMidList ? [UNKNOWN_NUMBERS] : []),
     ...(isOurs ? insert(view, from, to, isRich ? rich : plain, `input.${how}`) : []),

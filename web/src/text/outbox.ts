@@ -23,6 +23,8 @@ export interface Unconfirmed {
   edits: Step[][];
   /** What each of the edits formats, if anything. */
   formats?: (Formats | undefined | null)[];
+  /** The version that was on screen when each was typed. */
+  typedOn?: number[];
   /** The same edits, for when the peer does not know the version. */
   passages?: Passage[];
 }
@@ -48,6 +50,20 @@ export class Outbox {
     for await (const outbox of Outbox.abandonedIn(document)) return outbox;
     const name = `unsaved/${document}/${crypto.randomUUID()}`;
     return new Outbox(document, name, (await lock(name))!);
+  }
+
+  /** Tells of each that another window lets go of unsaved, until the returned function is called. */
+  static onAbandoned(tell: () => void): () => void {
+    const [awaited, stop] = [new Set<string>(), new AbortController()];
+    const awaitLock = async ({ key }: StorageEvent) => {
+      if (!key?.startsWith("unsaved/") || awaited.has(key)) return;
+      awaited.add(key);
+      await navigator.locks.request(key, () => {});
+      awaited.delete(key);
+      if (!stop.signal.aborted && localStorage.getItem(key)) tell();
+    };
+    addEventListener("storage", awaitLock, { signal: stop.signal });
+    return () => stop.abort();
   }
 
   static countIn(document: string): number {

@@ -51,6 +51,10 @@ export class Queue {
     return this.edits.map((edit) => edit.formats);
   }
 
+  get typedOn(): number[] {
+    return this.edits.map((edit) => edit.typedOn);
+  }
+
   /** All the edits as one change. */
   get changes(): ChangeSet {
     const none = ChangeSet.empty(this.confirmed.length);

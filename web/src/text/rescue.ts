@@ -5,12 +5,14 @@ import type { Dossier } from "../peer/dossier";
 import { Outbox } from "./outbox";
 import { Writer } from "./writer";
 
-/** Tries whenever the peer comes back, until the returned function is called. */
+/** Tries whenever the peer comes back or a window is closed, until the returned function is called. */
 export function rescueUnsaved(dossier: Dossier): () => void {
-  return effect(() => {
+  const rescueAll = () => {
     if (!dossier.isReachable.value || !dossier.canEdit.value) return;
     for (const { id } of dossier.everyDocument.value) rescue(dossier, id).catch(reportError);
-  });
+  };
+  const stops = [effect(rescueAll), Outbox.onAbandoned(rescueAll)];
+  return () => stops.forEach((stop) => stop());
 }
 
 /**

@@ -196,7 +196,7 @@ export class Writer {
     this.seen = version?.operations ?? 0;
     if (typeof saved === "number") {
       for (let index = saved; index < edits.length; index++)
-        queue.pushSteps(edits[index], keptFormats[index], this.seen);
+        queue.pushSteps(edits[index], keptFormats[index], kept?.typedOn?.[index] ?? this.seen);
     } else if (passages && kept?.isUnsigned) {
       for (const passage of passages) strand(this.place.document, passage);
     } else if (passages) {
@@ -317,8 +317,8 @@ export class Writer {
     this.keeping = undefined;
     const { queue, version, first } = this;
     if (!queue) return true;
-    const { steps: edits, formats, passages } = queue;
-    const isKept = this.outbox.write({ version, first, edits, formats, passages });
+    const { steps: edits, formats, typedOn, passages } = queue;
+    const isKept = this.outbox.write({ version, first, edits, formats, typedOn, passages });
     this.lacksRoom.value = !isKept;
     return isKept;
   };

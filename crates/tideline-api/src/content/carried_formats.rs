@@ -7,6 +7,8 @@ use std::{cmp::Reverse, collections::BTreeMap, ops::Range};
 
 use tideline_core::{Attribute, Char, Dossier, Replaced, Span, Spans};
 
+use super::diff::Hunk;
+
 /// What may follow the stop that ends a sentence. The dagger stands for a footnote.
 const CLOSERS: &str = "†\"'”’»)]";
 
@@ -16,6 +18,21 @@ struct Lineage {
     new: Vec<char>,
     /// For each new character, its position in the old text, unless it is new.
     sources: Vec<Option<usize>>,
+}
+
+/// Has each deletion of whole lines take the line break before them, and not the one after. If that stayed
+/// and were restyled for the next paragraph, a colleague's change to either could get the other's style.
+pub(super) fn delete_lines_with_their_styles(old: &str, hunks: &mut [Hunk]) {
+    let mut done = 0;
+    for hunk in hunks {
+        // A blank line above is known only by its line break, so it keeps that.
+        let above = old[done..hunk.old.start].strip_suffix('\n');
+        let follows_words = above.is_some_and(|it| !it.is_empty() && !it.ends_with('\n'));
+        done = hunk.old.end;
+        if follows_words && hunk.new.is_empty() && old[hunk.old.clone()].ends_with('\n') {
+            [hunk.old, hunk.new] = [&hunk.old, &hunk.new].map(|it| it.start - 1..it.end - 1);
+        }
+    }
 }
 
 /// What to format once some stretches have been replaced, so that a document reads as `new`.

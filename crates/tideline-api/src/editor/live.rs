@@ -115,8 +115,14 @@ impl Connection {
                     request = again;
                 }
                 Handled::Opening(copy, versions, edits) => {
-                    let open = move |it: &mut Session| Some(it.open(&copy, versions, &edits));
-                    return self.reply_aside(session, open).await;
+                    let open = move || (encode([session.open(&copy, versions, &edits)]), session);
+                    let (messages, mut session) = self.service.aside(open).await.ok()?;
+                    let record = move |desk: &mut Desk| {
+                        session.record_interruption(desk.dossier());
+                        Ok(session)
+                    };
+                    let session = self.service.with(&self.dossier, record).await.ok()?;
+                    return self.send(messages?).await.map(|()| session);
                 }
             }
         }

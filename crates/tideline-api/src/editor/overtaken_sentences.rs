@@ -21,6 +21,19 @@ impl Interruptions {
         self.stretches.extend(self.from.take().map(|from| from..end));
     }
 
+    /// Notes those from before the connection. `own` is each operation that the author signed `within`
+    /// that time, with whether the queue did.
+    pub fn note_earlier(&mut self, within: Range<Op>, own: impl Iterator<Item = (Op, bool)>) {
+        let (mut from, mut is_interrupted) = (within.start, false);
+        for (op, is_ours) in own.take_while(|it| it.0 < within.end).chain([(within.end, true)]) {
+            if is_ours {
+                self.stretches.extend(is_interrupted.then_some(from..op));
+                from = Op(op.0 + 1);
+            }
+            is_interrupted = !is_ours;
+        }
+    }
+
     /// Forgets those that an edit was typed in sight of, and says whether any is left.
     pub fn any_after(&mut self, typed_on: Op) -> bool {
         self.stretches.retain(|it| it.end > typed_on.max(it.start));

@@ -30,6 +30,19 @@ impl QueueHistory {
         self.0.retain(|&(start, _)| start < seq);
         self.0.drain(..self.0.len().saturating_sub(REMEMBERED));
         self.0.push((seq, queue.into()));
+        self.store(records);
+    }
+
+    /// Records that `queue` did not sign `seq`. A command begins no stretch, so it would seem to have.
+    pub fn end_stretch(mut self, records: &Records, queue: &str, seq: u32) {
+        if self.queue_at(seq) == Some(queue) {
+            let later = self.0.partition_point(|&(start, _)| start <= seq);
+            self.0.insert(later, (seq, String::new()));
+            self.store(records);
+        }
+    }
+
+    fn store(self, records: &Records) {
         if let Ok(bytes) = serde_json::to_vec(&self) {
             _ = records.put(RECORD, &bytes, Durability::Durable);
         }
@@ -38,6 +51,11 @@ impl QueueHistory {
     /// Whether one of this person's operations is not known to be another queue's.
     pub fn may_be_from(&self, queue: &str, graph: &Graph, op: Op) -> bool {
         self.queue_at(graph.position(op).1).is_none_or(|signer| signer == queue)
+    }
+
+    /// Whether one of this person's operations is in a stretch of this queue's.
+    pub fn is_from(&self, queue: &str, graph: &Graph, op: Op) -> bool {
+        self.queue_at(graph.position(op).1) == Some(queue)
     }
 
     fn queue_at(&self, seq: u32) -> Option<&str> {

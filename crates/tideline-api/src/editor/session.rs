@@ -80,6 +80,10 @@ pub(super) struct Session {
     /// Where the graph ended when this queue last took over that log from another.
     resumed_at: Op,
     interruptions: Interruptions,
+    /// Where in the graph the interruptions are known from. Earlier ones are in the history of queues.
+    known_since: Op,
+    /// Whether that history says that something else has been signed since this queue last did.
+    has_ended_stretch: bool,
     events: Receiver<Event>,
     news: News,
     sent: Sent,
@@ -110,6 +114,8 @@ impl Session {
             saved_up_to: None,
             resumed_at: Op(0),
             interruptions: Interruptions::default(),
+            known_since: Op(0),
+            has_ended_stretch: false,
             events: desk.open.watch(),
             news: News::after(desk.dossier()),
             sent: Sent::default(),
@@ -134,6 +140,7 @@ impl Session {
             self.accept_crossing(desk);
         }
         self.read_events();
+        self.record_interruption(desk.dossier());
         if !self.news.is_brief() && !matches!(request, Some(Request::Open { .. })) {
             return Handled::Behind(desk.dossier().clone().into(), request);
         }
@@ -154,6 +161,18 @@ impl Session {
                 Handled::Done(Vec::from_iter(news), None)
             }
             None => Handled::Done(Vec::from_iter(self.tell_news(desk.dossier())), self.scene(desk)),
+        }
+    }
+
+    /// Once the editor has heard of its author's other edit, no later connection could find it out
+    /// from the editor's version. So it is written down first.
+    pub fn record_interruption(&mut self, dossier: &Dossier) {
+        let from =
+            self.interruptions.from.filter(|_| !self.has_ended_stretch && self.turn.is_current());
+        if let Some(op) = from.and_then(|from| resume::own_ops(dossier, self.me, from).next()) {
+            let seq = dossier.graph().position(op).1;
+            QueueHistory::load(&self.records).end_stretch(&self.records, &self.queue, seq);
+            self.has_ended_stretch = true;
         }
     }
 
@@ -217,6 +236,8 @@ impl Session {
             }
             present => (present.map(|_| 0), None),
         };
+        self.known_since = self.interruptions.from.unwrap_or(Op(0));
+        self.has_ended_stretch = false;
         let steps = then.as_ref().map(|then| steps_between(then, &dossier.now(), root));
         let changes_verdicts = then.as_ref().is_some_and(|then| verdicts_differ(dossier, then));
         let first = first.and_then(|it| it.locate(graph, self.set_aside));
@@ -312,6 +333,7 @@ impl Session {
             if overtaken.has_typing { overtaken_rows::mark_typing(author, first) } else { Ok(()) }
         })?;
         self.interruptions.from = Some(desk.dossier().graph().end());
+        self.has_ended_stretch = false;
         self.saved_up_to = Some(next_seq(desk.dossier().graph(), self.me));
         if let Some(told) = &mut self.told {
             told.note_steps(steps.iter().rev());
@@ -326,6 +348,13 @@ impl Session {
     fn overtaken(&mut self, dossier: &Dossier, steps: &[Step], missed: Range<Op>) -> Overtaken {
         let (root, mut found) = (self.document.root, Overtaken::default());
         let is_missed = overtaken_rows::seen_by_log(dossier, self.me, missed.clone());
+        if missed.start < self.known_since {
+            let queues = QueueHistory::load(&self.records);
+            let own = resume::own_ops(dossier, self.me, missed.start)
+                .map(|op| (op, queues.is_from(&self.queue, dossier.graph(), op)));
+            self.interruptions.note_earlier(missed.start..self.known_since, own);
+            self.known_since = missed.start;
+        }
         if self.interruptions.any_after(missed.start) {
             let is_another = |op| self.interruptions.contains(op) && is_missed(op);
             found = Overtaken::find(dossier, root, steps, is_another);

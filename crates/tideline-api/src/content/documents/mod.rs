@@ -270,8 +270,15 @@ impl Import {
         for (name, text) in self.documents {
             let (revision, formats) = match roots.get(&name) {
                 Some(&root) => {
-                    let text = diff::with_marks_of(&dossier.now().text(root), text);
-                    let (Some(revision), replaced) = revision_to(dossier, root, &text)? else {
+                    let old = view.text(root);
+                    let text = diff::with_marks_of(&old, text);
+                    let mut hunks = diff::hunks(&old, &text);
+                    if view.has_formats(root) {
+                        carried_formats::delete_lines_with_their_styles(&old, &mut hunks);
+                    }
+                    let (Some(revision), replaced) =
+                        revision_by(dossier, root, [&old, &text], hunks)?
+                    else {
                         continue;
                     };
                     if let Some(other) = ambiguous.get(&name) {
@@ -318,9 +325,18 @@ pub(crate) fn revision_to(
     new: &str,
 ) -> Result<(Option<Revision>, Vec<Replaced>), Problem> {
     let old = dossier.now().text(root);
+    revision_by(dossier, root, [&old, new], diff::hunks(&old, new))
+}
+
+fn revision_by(
+    dossier: &Dossier,
+    root: Char,
+    [old, new]: [&str; 2],
+    hunks: Vec<diff::Hunk>,
+) -> Result<(Option<Revision>, Vec<Replaced>), Problem> {
     let length = |text: &str| text.chars().count() as u32;
     let (mut replacements, mut replaced, mut byte, mut at) = (Vec::new(), Vec::new(), 0, 0);
-    for hunk in diff::hunks(&old, new) {
+    for hunk in hunks {
         at += length(&old[byte..hunk.old.start]);
         byte = hunk.old.start;
         let (deleted, text) = (length(&old[hunk.old]), &new[hunk.new]);

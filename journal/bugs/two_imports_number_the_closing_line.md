@@ -1,0 +1,13 @@
+# Two imports that each dropped a clause numbered the closing line
+
+**How it showed.** Ann imported a file without clause 2, and Ben, apart, one without clause 3. "Signed today." then became clause 2, unmarked.
+
+**Who found it.** A tester who attacked the fixes for imports.
+
+**Cause.** An import deleted the line feed after a line and restyled the one before, as [the editor had](deleted_line_gives_its_style_to_another.md).
+
+**Fix.** In a formatted document, an import deletes whole lines with the line feed before them (`carried_formats.rs`).
+
+**Cost.** The first line, a line under a blank one or under another change, and lines that a restored version lacks are deleted as they were.
+
+**Test.** "two imports that each drop a clause", in `web/tests/misplaced.test.ts`, which failed before the fix.
