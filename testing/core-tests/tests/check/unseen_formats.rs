@@ -155,7 +155,6 @@ fn assert_marked(story: impl Fn(&mut Writer, &mut Writer) -> Result<()>) {
 }
 
 #[test]
-#[should_panic(expected = "it is not marked")] // Known bug.
 fn so_is_a_link_that_spans_a_moved_sentence_and_more() {
     assert_marked(|ann, bob| {
         bob.give(TERMS, Attribute::LINK, "lease")?;
@@ -165,7 +164,6 @@ fn so_is_a_link_that_spans_a_moved_sentence_and_more() {
 }
 
 #[test]
-#[should_panic(expected = "it is not marked")] // Known bug.
 fn so_is_the_style_of_a_moved_paragraph() {
     assert_marked(|ann, bob| {
         ann.type_over(" The tenant", "\nThe tenant")?;
@@ -179,7 +177,6 @@ fn so_is_the_style_of_a_moved_paragraph() {
 }
 
 #[test]
-#[should_panic(expected = "it is not marked")] // Known bug.
 fn so_are_words_that_are_typed_in_struck_text_while_that_is_revived() {
     assert_marked(|ann, bob| {
         bob.strike(TERMS)?;
@@ -188,6 +185,123 @@ fn so_are_words_that_are_typed_in_struck_text_while_that_is_revived() {
         ann.type_after("month.", REPAIRS)?;
         Ok(())
     });
+}
+
+#[test]
+fn a_spanning_emphasis_is_offered_only_if_it_was_given_apart_from_the_move() -> Result<()> {
+    for is_apart in [true, false] {
+        let [mut ann, mut bob, _] = team(0, TERMS)?;
+        ann.move_to_end(CLAUSE, CLAUSE)?;
+        if !is_apart {
+            bob.hear(&ann)?;
+        }
+        let text = bob.text();
+        bob.give(&text[..text.find(" is given").context("no such text")?], Attribute::BOLD, "1")?;
+        meet([&mut ann, &mut bob])?;
+        let expected = is_apart.then(|| format!("{}[|1]", CLAUSE.trim()));
+        assert_eq!(marked(&ann.dossier), Vec::from_iter(expected));
+        if is_apart {
+            (0..2).try_for_each(|value| ann.clone().settle_format(value))?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_style_is_offered_where_its_whole_paragraph_has_gone() -> Result<()> {
+    const LEASE: &str = "The rent is due monthly.\nNo tenant shall sublet. The pier is kept clear.\nNotice is given in writing.";
+    let (first, second) = (&LEASE[..24], &LEASE[25..72]);
+    let cases = [
+        (24 + 1, format!("\n{second}"), second, true),
+        (24 + 1, format!("{second}\n"), second, true),
+        (0, format!("{first}\n"), first, true),
+        (24 + 1, second[..24].into(), &second[..23], false),
+        (0, format!("\n{second}"), second, false),
+    ];
+    for ((slot, cut, copy, is_lost), is_apart) in
+        cases.iter().flat_map(|it| [(it, true), (it, false)])
+    {
+        let [mut ann, mut bob, _] = team(0, LEASE)?;
+        let span = Span { attribute: Attribute::PARAGRAPH, slots: *slot..slot + 1, value: 0 };
+        bob.format(&Spans { values: vec!["quote".into()], spans: vec![span] })?;
+        if !is_apart {
+            ann.hear(&bob)?;
+        }
+        let copy = format!("\n{copy}");
+        ann.move_to_end(cut, &copy)?;
+        meet([&mut ann, &mut bob])?;
+        let expected = (*is_lost && is_apart).then_some("\n[|quote]");
+        assert_eq!(marked(&bob.dossier), Vec::from_iter(expected), "{cut:?}");
+        for value in expected.map_or(0..0, |_| 0..2) {
+            let mut bob = bob.clone();
+            bob.settle_format(value)?;
+            bob.type_over(&copy, "")?;
+            bob.splice(0, 0, &format!("{}\n", copy.trim()))?;
+            assert_eq!(marked(&bob.dossier), NONE, "what is settled stays so when it is moved on");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn words_are_revived_only_if_their_typist_saw_them_struck() -> Result<()> {
+    for steps_seen in 0..3 {
+        let [mut ann, mut bob, _] = team(0, TERMS)?;
+        for (step, value) in ["1", "", ""].into_iter().enumerate() {
+            bob.give(TERMS, Attribute::STRIKE, value)?;
+            if step < steps_seen {
+                ann.hear(&bob)?;
+            }
+        }
+        ann.type_after("month.", REPAIRS)?;
+        meet([&mut ann, &mut bob])?;
+        let expected = (steps_seen == 1).then(|| format!("{REPAIRS}[|1]"));
+        assert_eq!(marked(&ann.dossier), Vec::from_iter(expected));
+        if steps_seen == 1 {
+            (0..2).try_for_each(|value| ann.clone().settle_format(value))?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn the_marks_of_moved_styles_are_alike_in_any_order_and_need_work_done_apart() -> Result<()> {
+    let mut marks = 0;
+    for seed in seeds(100) {
+        let (dice, is_in_turn) = (&mut ChaCha8Rng::seed_from_u64(seed), seed % 3 == 0);
+        let mut writers: [Writer; 3] = team(seed, &format!("\n{}", TERMS.replace(". ", ".\n")))?;
+        for _ in 0..12 {
+            let other = writers[dice.random_range(0..3)].clone();
+            let writer = &mut writers[dice.random_range(0..3)];
+            if dice.random_ratio(1, 3) {
+                writer.hear(&other)?;
+            }
+            let text = writer.text();
+            let lines = Vec::from_iter(text.split('\n').filter(|it| !it.is_empty()));
+            let line = format!("\n{}", lines.choose(dice).context("no text")?);
+            match dice.random_range(0..4) {
+                0 | 1 => writer.move_to_end(&line, &line)?,
+                2 => writer.give(&line, Attribute::PARAGRAPH, "quote")?,
+                _ => writer.give(&line, Attribute::PARAGRAPH, "")?,
+            }
+            if is_in_turn {
+                meet(writers.each_mut())?;
+                assert_eq!(marked(&writers[0].dossier), NONE, "seed {seed}");
+            }
+        }
+        if seed % 3 == 1 {
+            let cy = writers[2].clone();
+            writers[0].remove(&cy)?;
+        }
+        meet(writers.each_mut())?;
+        let shuffled = copy_in_random_order(&writers[0].dossier, dice)?;
+        for dossier in writers.iter().map(|it| &it.dossier).chain([&shuffled]) {
+            assert_eq!(disputes(dossier), disputes(&writers[0].dossier), "seed {seed}");
+        }
+        marks += shuffled.formats_left_behind().len();
+    }
+    assert!(marks > 0, "the sessions must leave some styles behind");
+    Ok(())
 }
 
 fn edit_at_random(writer: &mut Writer, dice: &mut ChaCha8Rng) -> Result<()> {

@@ -30,20 +30,22 @@ pub(super) const OF_WORDS: [Attribute; 6] = [
     Attribute::LINK,
 ];
 
-struct Search<'a, Deletions> {
-    dossier: &'a Dossier,
-    deletions_of: Deletions,
+pub(super) struct Search<'a, Deletions> {
+    pub dossier: &'a Dossier,
+    pub deletions_of: Deletions,
     segments: BTreeMap<(Char, Attribute), Vec<Segment>>,
     /// What is left of the steps of the author whose move is being read.
-    steps: usize,
+    pub steps: usize,
 }
 
 /// A moved sentence as it was cut, and as it reads now.
-struct Journey {
-    source: Vec<Char>,
+pub(super) struct Journey {
+    pub source: Vec<Char>,
+    /// The seq of the mover's first deletion of any of it.
+    pub began: u32,
     /// The document and the positions of the copy.
-    root: Char,
-    positions: Range<u32>,
+    pub root: Char,
+    pub positions: Range<u32>,
     /// How many characters the two have in common at their starts, and how many at their ends.
     shared: [usize; 2],
 }
@@ -63,6 +65,7 @@ impl Dossier {
             let left = steps.entry(self.graph.author(note)).or_insert(allowance);
             search.steps = *left;
             search.add_disputes(moved, &mut found);
+            found.extend(search.style_left_behind(moved));
             *left = search.steps;
         }
         let place = |(root, it): &(Char, RivalFormats)| {
@@ -123,23 +126,29 @@ impl<'a, Deletions: FnMut(Char) -> Option<Vec<Op>>> Search<'a, Deletions> {
         Some(())
     }
 
+    /// The segments of an attribute in the document of a character.
+    pub fn segments(&mut self, attribute: Attribute, char: Char) -> &[Segment] {
+        let (dossier, root) = (self.dossier, self.dossier.root_of(char));
+        self.segments.entry((root, attribute)).or_insert_with(|| {
+            sweep_with_removals(dossier, root, dossier.formats.of(root).ascending(attribute))
+        })
+    }
+
     /// The segments of an attribute that meet the text from one character to another, shown or not.
-    fn segments_over(
+    pub fn segments_over(
         &mut self,
         attribute: Attribute,
         [first, last]: [Char; 2],
     ) -> Option<Vec<Segment>> {
-        let (dossier, root) = (self.dossier, self.dossier.root_of(first));
-        let all = self.segments.entry((root, attribute)).or_insert_with(|| {
-            sweep_with_removals(dossier, root, dossier.formats.of(root).ascending(attribute))
-        });
+        let (dossier, steps) = (self.dossier, self.steps);
+        let all = self.segments(attribute, first);
         let [from, to] =
             [Boundary::Before(first), Boundary::After(last)].map(|it| it.order(dossier));
         let later = &all[all.partition_point(|it| it.end.order(dossier) <= from)..];
         let over = &later[..later.partition_point(|it| it.start.order(dossier) < to)];
-        let is_paid = over.len() < self.steps;
-        self.steps = self.steps.saturating_sub(over.len());
-        is_paid.then(|| over.to_vec())
+        let (count, paid) = (over.len(), (over.len() < steps).then(|| over.to_vec()));
+        self.steps = steps.saturating_sub(count);
+        paid
     }
 
     /// The slots of some positions, cut wherever the format in force changes, each with that format.
@@ -164,7 +173,7 @@ impl<'a, Deletions: FnMut(Char) -> Option<Vec<Op>>> Search<'a, Deletions> {
     }
 
     /// What a move took, and the sentence that it has led to, if that still shows.
-    fn journey(&mut self, moved: &Move) -> Option<Journey> {
+    pub fn journey(&mut self, moved: &Move) -> Option<Journey> {
         let (dossier, graph) = (self.dossier, &self.dossier.graph);
         let mut taking_of = |char| {
             let is_movers = |&it: &Op| {
@@ -201,6 +210,7 @@ impl<'a, Deletions: FnMut(Char) -> Option<Vec<Op>>> Search<'a, Deletions> {
         let tail = backward.take_while(|it| it.0 == it.1).count();
         Some(Journey {
             source,
+            began,
             root,
             positions: start..start + new.len() as u32,
             shared: [head, tail],
@@ -212,13 +222,13 @@ impl<'a, Deletions: FnMut(Char) -> Option<Vec<Op>>> Search<'a, Deletions> {
 fn is_unseen(dossier: &Dossier, op: Op, moved: &Move) -> bool {
     let address = |char| dossier.text.address(char);
     let source = address(moved.first)..=address(moved.last);
-    // Only a striking comes with a record of the cuts that its author has seen. Of any other format that
-    // spans the whole source, nothing says that the words were still there.
+    // A format also covers words that were typed inside it unseen, or that it has grown over. Those were not given it.
     let saw_words = dossier.format_of(op).is_some_and(|it| {
         let [first, last] = [it.first, it.last].map(address);
         source.contains(&first)
             || source.contains(&last)
-            || it.attribute == Attribute::STRIKE && last > *source.end()
+            || last > *source.end()
+                && (it.attribute == Attribute::STRIKE || !dossier.is_apart_from(op, moved.first))
     });
     saw_words && dossier.are_concurrent([op, moved.cut])
 }

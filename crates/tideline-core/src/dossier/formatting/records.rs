@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{Spans, left_behind::OF_WORDS, unseen_text::is_numbering};
+use super::{Spans, left_behind::OF_WORDS};
 use crate::{Attribute, Char, Dossier, Edit, Recorder};
 
 impl Recorder {
@@ -14,9 +14,9 @@ impl Recorder {
         root: Char,
         spans: &Spans,
     ) -> Vec<Edit> {
-        let items = spans.iter().filter(|it| it.0 == Attribute::PARAGRAPH && is_numbering(it.2));
         let attributes = BTreeSet::from_iter(spans.spans.iter().map(|it| it.attribute));
-        if attributes.contains(&Attribute::STRIKE) || items.count() > 1 {
+        // Otherwise nothing would tell a format that spans the place of a cut from one that met the cut.
+        if attributes.iter().any(|it| *it == Attribute::PARAGRAPH || OF_WORDS.contains(it)) {
             return self.record_all(dossier);
         }
         self.records_of_formats(dossier, root, attributes)
@@ -30,7 +30,7 @@ impl Recorder {
         (deletes, text): (bool, &str),
     ) -> Vec<Edit> {
         let of_words = OF_WORDS.into_iter().filter(|&it| deletes || it == Attribute::STRIKE);
-        let of_paragraphs = text.contains('\n').then_some(Attribute::PARAGRAPH);
+        let of_paragraphs = (deletes || text.contains('\n')).then_some(Attribute::PARAGRAPH);
         self.records_of_formats(dossier, root, of_words.chain(of_paragraphs))
     }
 

@@ -9,17 +9,18 @@ use std::collections::BTreeSet;
 use super::{
     RivalFormats,
     boundary::Slots,
+    revived::Layers,
     sweep::{Segment, sweep_with_removals},
 };
 use crate::{Attribute, Char, Dossier, Op};
 
 /// Whether a value of [`Attribute::PARAGRAPH`] makes a numbered item.
-pub(super) fn is_numbering(value: &str) -> bool {
+fn is_numbering(value: &str) -> bool {
     value.starts_with("number ")
 }
 
 impl Dossier {
-    /// The words that are struck out by someone who had not seen them, and the paragraphs that a
+    /// The words that are struck out or [revived](super::revived) by someone who had not seen them, and the paragraphs that a
     /// numbering has missed, in the document with this root.
     pub(super) fn unseen_text(&self, root: Char) -> Vec<RivalFormats<'_>> {
         let (view, formats) = (self.now(), self.formats.of(root));
@@ -43,25 +44,34 @@ impl Dossier {
                 }
             }
         }
+        let mut layers = Layers::of(self, root, &slots);
         for Segment { start, end, format } in segments(Attribute::STRIKE) {
-            if self.value_of(format).is_empty() {
-                continue;
-            }
-            let struck = Vec::from_iter(chars(slots.at(start), slots.at(end)));
+            let covered = Vec::from_iter(chars(slots.at(start), slots.at(end)));
             let insertions =
-                struck.chunk_by(|one, next| self.graph.origin(one.1).1.contains(&next.1));
-            let unseen = insertions.filter(|it| self.is_apart_from(format, it[0].1));
-            let unseen = Vec::from_iter(unseen.flatten().copied());
-            let is_letter = |it: &(u32, Char)| self.first_letter(&(it.1..it.1 + 1)).is_some();
-            let runs = unseen.chunk_by(|one, next| one.0 + 1 == next.0);
-            let worded = runs.filter(|it| it.iter().any(is_letter));
-            found.extend(worded.map(|it| self.dispute(Attribute::STRIKE, format, it)));
+                covered.chunk_by(|one, next| self.graph.origin(one.1).1.contains(&next.1));
+            // Each such character comes with the value that its typist saw it have.
+            let mut unseen = Vec::new();
+            for insertion in insertions.filter(|it| self.is_apart_from(format, it[0].1)) {
+                let typed_as = match self.value_of(format) {
+                    "" => layers.striking_around(insertion[0]).map(|it| self.value_of(it)),
+                    _ => Some(""),
+                };
+                unseen.extend(insertion.iter().filter_map(|it| Some((it.0, it.1, typed_as?))));
+            }
+            for run in unseen.chunk_by(|one, next| one.0 + 1 == next.0 && one.2 == next.2) {
+                if run.iter().any(|it| self.first_letter(&(it.1..it.1 + 1)).is_some()) {
+                    let chars = Vec::from_iter(run.iter().map(|it| (it.0, it.1)));
+                    let mut dispute = self.dispute(Attribute::STRIKE, format, &chars);
+                    dispute.values[1].0 = run[0].2;
+                    found.push(dispute);
+                }
+            }
         }
         found
     }
 
     /// Whether a format and the insertion of a character were made unseen by each other.
-    fn is_apart_from(&self, format: Op, char: Char) -> bool {
+    pub(super) fn is_apart_from(&self, format: Op, char: Char) -> bool {
         let (typing, typing_of) = (self.graph.origin(char).0, |it| self.graph.origin(it).0);
         // Earlier versions recorded no text before a format, but its author saw both of its ends.
         let mut ends = self.format_of(format).into_iter().flat_map(|it| [it.first, it.last]);
