@@ -16,7 +16,12 @@ words that a colleague knowingly typed inside struck text, or moved without thei
 
 **Not covered.** Emphasis may spread over a colleague's new words, as it always has. An author who floods a dossier with notes of moves can hide the marks of their own moves.
 
-**Still open.** Whoever made the fix found three like cases, and had no time to try them. Each has a test in `unseen_formats.rs` that is expected to fail. A moved sentence loses an emphasis or a link that spans it and more on
-both sides, and a moved paragraph its new style: to tell those, every such format would have to record the cuts that its author had seen. And words that are typed in struck text are not marked if a colleague undoes that striking meanwhile.
+**Three like cases.** Whoever made the fix found them, and another engineer fixed them. A moved sentence lost an emphasis or a link that spanned it and more on both sides, and a moved paragraph its new style. Nothing told such a
+format from one that was given after the cut, so every style, emphasis and link now comes after a record of all that its author has seen, and a deletion after a record of the styles. `moved_styles.rs` compares the
+style at the newline before a source with that before its copy. Words that were typed in struck text came to life if a colleague undid that striking meanwhile: `revived.rs` finds the striking that their typist had seen.
 
-**Test.** The core's `unseen_formats.rs`, and "a word that is struck out while its clause is moved…" in `web/tests/rival-formats.test.ts`.
+That costs those records, and listing collisions also reads the text whose striking was undone. In a history from an earlier version, a move can be marked needlessly, once, if a colleague formatted across or just after its gap.
+If the mover cuts the newline after a paragraph, the colleague's style shows on the next paragraph, and only the moved one is marked. A style is not offered if some of its paragraph stayed, if the copy begins no paragraph
+or is indented with spaces, or if 32 styled paragraphs that were deleted earlier lie between the source and its newline. Only noted moves are followed. The fix has not yet been attacked by anyone else.
+
+**Test.** The core's `unseen_formats.rs`, and "a word that is struck out while its clause is moved…" and "a paragraph that is made a heading…" in `web/tests/rival-formats.test.ts`.

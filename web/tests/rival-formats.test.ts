@@ -62,3 +62,31 @@ test("a word that is struck out while its clause is moved is marked in the new p
   expect((await saved(office, ann))[0]).toMatch(/^Rent is due. <strike>Not<\/> one/);
   expect((await office.ask(ann, "collisions")).total).toBe(0);
 });
+
+test("a paragraph that is made a heading while it is moved is marked in the new place", async ({
+  office,
+}) => {
+  const title = "Repairs to the pier and the roof";
+  const [ann, ben] = await office.found(`Rent is due.\n${title}\nKeep no pets.\n`, {
+    Ben: "editor",
+  });
+  const pages = [await office.open(ann), await office.open(ben)];
+  for (const page of pages) await expect(sheet(page)).toContainText("Rent");
+  await Promise.all([ann.disconnect(), ben.disconnect()]);
+  const keys = [["Shift+ArrowDown", "Control+x", "Control+End", "Control+v"], ["Control+Alt+2"]];
+  for (const [index, page] of pages.entries()) {
+    await sheet(page).focus();
+    for (const key of ["Control+Home", "ArrowDown", ...keys[index]]) await page.keyboard.press(key);
+  }
+  await expect.poll(async () => (await saved(office, ann))[2]).toBe(title);
+  await expect.poll(async () => (await saved(office, ben))[1]).toBe(`heading 2: ${title}`);
+  await office.sync(ben, ann);
+
+  const { listed } = await office.ask(ann, "collisions");
+  expect(listed).toMatchObject([{ misplacement: "rival_formats", text: title }]);
+  expect((await office.ask(ben, "collisions")).listed).toEqual(listed);
+  await pages[1].getByRole("group", { name: "As you had it" }).getByRole("button").click();
+  await expect(pages[1].locator(".collision")).toHaveCount(0);
+  await office.sync(ben, ann);
+  expect((await saved(office, ann))[2]).toBe(`heading 2: ${title}`);
+});
