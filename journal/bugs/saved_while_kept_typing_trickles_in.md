@@ -14,3 +14,7 @@ stays open to typing while another saves, since to refuse keys in mid-word would
 
 **Test.** In `faults.test.ts`: "a document does not open while this window saves earlier typing out of sight", the same for another window, and "a window does not say Saved while
 another has typing that is not". All three failed before the fix.
+
+**Still open.** A window that is already open can still type inside what another is saving, which gives "1000 Total 7715". Text that arrives at the caret goes after it, as a colleague's should, and the peer does
+not say that a change is the user's own. The likely fix is to say so, and to move the caret past such text. That changes the editor's protocol, and was not tried, for lack of time.
+"typing does not land inside what another window is still saving" shows it, and is expected to fail.

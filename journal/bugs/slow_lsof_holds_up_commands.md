@@ -9,3 +9,6 @@
 **Cost.** None that is new. While every run is slow, a flood in which every connection asks still delays a command by up to two runs for each 48 in the queue. Those connections cannot be told from the owner's browser until the run ends.
 
 **Test.** `a_slow_system_lengthens_the_stay_only_of_those_it_is_asked_about`.
+
+**Still open.** `a_command_does_not_wait_for_a_slow_system_to_be_asked_about_a_flood` shows that delay, and is expected to fail. No fix was tried. To give the longer stay to only some would let the same flood
+push out the owner's browser, which is worse than a wait. The likely fix is a socket of their own for commands, which other users cannot reach.

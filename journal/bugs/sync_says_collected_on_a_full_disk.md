@@ -8,7 +8,7 @@ forgot it as soon as it had asked colleagues to fill it, which is usually within
 
 **Fix.** `uncollected.rs` remembers what each member's latest failed parcel should have brought, until that comes or they are removed. `sync` fails if the disk has no room.
 Otherwise it says that the copy lacks work, or that the visit ended early. It does not fail then, or one member could make every `sync` fail by naming work that does not exist.
-A parcel that has expired, or whose label cannot be read, names no work to wait for, so only the `sync` that meets it mentions it.
+A parcel that has expired, or whose label cannot be read, names no work to wait for, so [only one `sync` mentions it](loss_met_in_the_background_is_never_told.md).
 
 **Cost.** A mailbox's record has one more list at its end. An earlier record is read as before. A member who names work that does not exist keeps the warning up until they are removed.
 

@@ -408,6 +408,7 @@ async function holdEdits(page: Page) {
   });
   return {
     some: () => expect.poll(() => held?.length).toBeGreaterThan(0),
+    letFirstThrough: () => held!.shift()!(),
     letThrough() {
       const waiting = held!;
       held = undefined;
@@ -462,4 +463,28 @@ test("a window does not say Saved while another has typing that is not", async (
   edits.letThrough();
   await saved(watcher);
   await expect.poll(() => shown(watcher)).toBe("77 Notes:");
+});
+
+test("typing does not land inside what another window is still saving", async ({ office }) => {
+  const [ann] = await office.found("Notes:");
+  const first = await office.open(ann);
+  const second = await first.context().newPage();
+  const edits = await holdEdits(second);
+  await second.goto(first.url());
+  await saved(second);
+  await second.keyboard.press("Control+End");
+  for (const words of [" 1000", "15", " 100016"]) await second.keyboard.insertText(words);
+  await edits.some();
+  edits.letFirstThrough();
+  await expect.poll(() => shown(first)).toBe("Notes: 1000");
+  await first.keyboard.press("Control+End");
+  await edits.some();
+  edits.letFirstThrough();
+  await expect.poll(() => shown(first)).toBe("Notes: 100015");
+  await first.keyboard.type(" Total 77");
+  await expect.poll(() => office.text(ann)).toContain(" Total 77");
+  edits.letThrough();
+  await expect.poll(() => office.text(ann)).toContain(" 100016");
+  test.fail(); // Known bug.
+  expect(await office.text(ann), "the figure is cut in two").toContain("100015");
 });

@@ -29,14 +29,16 @@ pub(crate) fn shortfall(view: &View, deposit: &Deposit) -> Option<String> {
 }
 
 impl Service {
-    /// Some sentences on what visits to the hubs have not brought, given the count of
-    /// [losses](OpenDossier::unknown_losses) before them. It fails if this disk is the reason.
+    /// Some sentences on what visits to the hubs have not brought. It fails if this disk is the reason.
     pub(crate) async fn lack_after_visits(
         &self,
         id: OpId,
-        losses_before: u64,
     ) -> Result<Option<&'static str>, Problem> {
-        let find = |open: &mut OpenDossier| (open.uncollected(), open.unknown_losses());
+        let find = |open: &mut OpenDossier| {
+            let why = open.uncollected();
+            // A loss is told only once, so it waits while there is something else to say.
+            (why, why.is_none() && open.take_untold_loss())
+        };
         match self.peer.with(id, find).await? {
             (Some(Uncollected::NoSpace), _) => Err(Kind::DiskFull.because(
                 "work is waiting at a hub, and this disk has no room for it",
@@ -50,7 +52,7 @@ impl Service {
             (Some(Uncollected::Unread), _) => {
                 Ok(Some("More may be waiting at a hub than has been collected, so sync again."))
             }
-            (None, losses) => Ok((losses > losses_before).then_some(
+            (None, has_loss) => Ok(has_loss.then_some(
                 "Some of what was left at a hub has expired or cannot be read, so your copy may lack \
                  work until a colleague leaves it again.",
             )),

@@ -244,4 +244,24 @@ mod tests {
         assert!(owner.0.is_held() && !idlers[0].0.is_held());
         Ok(())
     }
+
+    #[tokio::test]
+    #[should_panic(expected = "the command was held up")] // Known bug.
+    async fn a_command_does_not_wait_for_a_slow_system_to_be_asked_about_a_flood() {
+        let bind = async || TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let listeners = [bind().await, bind().await];
+        let address = listeners[0].local_addr().unwrap();
+        let mut lobby =
+            Lobby { likely_wait: || Duration::from_secs(3600), ..Lobby::new(listeners) };
+        let mut flood = Vec::new();
+        for _ in 0..PLACES {
+            let client = TcpStream::connect(address).await.unwrap();
+            let (visitor, place) = lobby.accept().await;
+            place.is_own_users().await;
+            flood.push((visitor, client));
+        }
+        let _command = TcpStream::connect(address).await.unwrap();
+        let entered = tokio::time::timeout(20 * LEAST_STAY, lobby.accept()).await;
+        assert!(entered.is_ok(), "the command was held up");
+    }
 }

@@ -271,9 +271,8 @@ impl Service {
         if !self.reach_for_hubs(id).await? {
             return Err(Error::NoMailbox.into());
         }
-        let losses_before = self.peer.with(id, |open| open.unknown_losses()).await?;
         self.peer.visit_hubs(id).await?;
-        let lack = self.lack_after_visits(id, losses_before).await?;
+        let lack = self.lack_after_visits(id).await?;
         let (shortfall, troubles) =
             (self.shortfall_at_hubs(id).await?, self.troubles_at_hubs(id).await?);
         let collected = match lack {

@@ -275,7 +275,7 @@ impl<D: Disk> Collector<'_, D> {
     /// A parcel did not bring what it should have: these operations, or ones that are not known.
     /// The fault may be the hub's, but a doubt costs an honest poster nothing.
     fn note_failure(&mut self, poster: Key, lacking: Option<Vec<Name>>) {
-        let Mailbox { repair, awaited, unknown_losses, .. } = &mut *self.mailbox;
+        let Mailbox { repair, awaited, has_untold_loss, .. } = &mut *self.mailbox;
         repair.doubt(poster);
         match lacking {
             _ if !self.replica.is_worth_dialling(poster) => {}
@@ -284,7 +284,7 @@ impl<D: Disk> Collector<'_, D> {
                 repair.note_missing(names);
             }
             None => {
-                *unknown_losses += 1;
+                *has_untold_loss = true;
                 repair.note_unknown_gap();
             }
         }

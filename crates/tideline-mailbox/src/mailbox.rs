@@ -70,8 +70,8 @@ pub struct Mailbox {
     pub(crate) awaited: Awaited,
     /// Whether a page has been begun since everything was last collected. It is not saved.
     pub(crate) is_partly_read: bool,
-    /// Counts the times that parcels were found to be lost or unreadable. It is not saved.
-    pub(crate) unknown_losses: u64,
+    /// Whether parcels have been found to be lost or unreadable since the user was last told so.
+    pub(crate) has_untold_loss: bool,
     /// The size of the ledger when no former member was owed anything. It is not saved.
     pub(crate) outsiders_served_at: Option<usize>,
     /// The digest of the replica's tips when a visit last found nothing to post.
@@ -139,7 +139,7 @@ impl Mailbox {
         let has_lapsed = self.coverage.note_loss(page.lost_through);
         self.is_partly_read = true;
         if page.has_lost {
-            self.unknown_losses += 1;
+            self.has_untold_loss = true;
             self.repair.note_unknown_gap();
         }
         self.asked = asked;
@@ -265,6 +265,7 @@ impl Mailbox {
         self.absence.encode(out);
         self.awaited.encode(replica, out);
         self.spared.encode(out);
+        out.put_byte(self.has_untold_loss.into());
         bytes
     }
 
@@ -302,6 +303,7 @@ impl Mailbox {
         mailbox.absence = Absence::decode(from, mailbox.visited_at_s)?;
         mailbox.awaited = Awaited::decode(from)?;
         mailbox.spared = Spared::decode(from)?;
+        mailbox.has_untold_loss = !from.rest().is_empty() && from.flag()?;
         Ok(mailbox)
     }
 }

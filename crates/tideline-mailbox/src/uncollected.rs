@@ -70,9 +70,9 @@ impl Mailbox {
         }
     }
 
-    /// How often, since this was loaded, parcels were found to be lost or unreadable. Nothing says what
-    /// those held, so nothing can show later that it has come.
-    pub fn unknown_losses(&self) -> u64 {
-        self.unknown_losses
+    /// Whether parcels have been found to be lost or unreadable since this was last asked. Nothing says
+    /// what those held, so nothing can show later that it has come, and the user is told once.
+    pub fn take_untold_loss(&mut self) -> bool {
+        std::mem::take(&mut self.has_untold_loss)
     }
 }

@@ -7,7 +7,7 @@ use rand::{Rng, SeedableRng, distr::Alphanumeric};
 use rand_chacha::ChaCha8Rng;
 use tideline_harness::{HubProcess, Sandbox};
 
-use crate::mailbox::office;
+use crate::{await_digest, mailbox::office};
 
 const ALL_COLLECTED: &str = "You have collected what was waiting";
 
@@ -48,6 +48,13 @@ fn sync_fails_while_the_disk_has_no_room_for_what_is_waiting() -> Result<()> {
     Ok(())
 }
 
+fn spoil_last_parcel(sandbox: &Sandbox, column: &str) -> Result<()> {
+    let last = "row = (SELECT max(row) FROM parcels)";
+    let spoil = format!("UPDATE parcels SET {column} = zeroblob(length({column})) WHERE {last}");
+    Ok(rusqlite::Connection::open(sandbox.path().join("hub/mailboxes.db"))?
+        .execute_batch(&spoil)?)
+}
+
 /// Has Ann leave an edit for Ben, of whose parcel the hub's disk then spoils one column.
 fn spoil_and_mend(column: &str, says: &str, visits: usize) -> Result<()> {
     let sandbox = Sandbox::new()?;
@@ -55,10 +62,7 @@ fn spoil_and_mend(column: &str, says: &str, visits: usize) -> Result<()> {
     let [ann, ben, _] = office(&sandbox, &hub, ["editor", "editor"])?;
     ann.run("edit d notes --at 0 --insert 'News. '")?;
     ann.run("sync d")?;
-    let last = "row = (SELECT max(row) FROM parcels)";
-    rusqlite::Connection::open(sandbox.path().join("hub/mailboxes.db"))?.execute_batch(
-        &format!("UPDATE parcels SET {column} = zeroblob(length({column})) WHERE {last}"),
-    )?;
+    spoil_last_parcel(&sandbox, column)?;
     for _ in 0..visits {
         let said = ben.run("sync d")?;
         assert!(said.contains(says) && !said.contains(ALL_COLLECTED), "{said}");
@@ -80,4 +84,35 @@ fn sync_says_that_spoilt_work_is_lacking_until_it_comes() -> Result<()> {
 #[test]
 fn sync_says_that_it_met_a_parcel_which_cannot_be_read() -> Result<()> {
     spoil_and_mend("label", "your copy may lack", 1)
+}
+
+#[test]
+#[should_panic(expected = "You have collected what was waiting")] // Known bug.
+fn sync_says_so_again_until_what_that_parcel_held_comes() {
+    spoil_and_mend("label", "your copy may lack", 2).unwrap();
+}
+
+#[test]
+fn sync_says_that_a_visit_in_the_background_met_such_a_parcel() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let hub = HubProcess::start(&sandbox, "hub")?;
+    let [ann, mut ben, cy] = office(&sandbox, &hub, ["editor", "editor"])?;
+    ann.run("edit d notes --at 0 --insert 'News. '")?;
+    ann.run("sync d")?;
+    spoil_last_parcel(&sandbox, "label")?;
+    // Cy's parcel comes later, so whoever has his edit has met Ann's.
+    cy.run("edit d notes --at 0 --insert 'Later. '")?;
+    cy.run("sync d")?;
+    ben.up_with(|as_usual| as_usual)?;
+    await_digest(&ben, &cy.field("status d", "digest")?)?;
+    ben.down()?;
+
+    let said = ben.run("sync d")?;
+    assert!(said.contains("your copy may lack") && !said.contains(ALL_COLLECTED), "{said}");
+    assert_eq!(ben.run("cat d notes")?, "Later. The tide");
+    ann.run("sync d")?;
+    let said = ben.run("sync d")?;
+    assert!(said.contains(ALL_COLLECTED), "{said}");
+    assert!(ben.run("cat d notes")?.contains("News. "));
+    Ok(())
 }

@@ -84,9 +84,13 @@ impl OpenDossier {
         mailboxes.filter_map(|it| it.uncollected(&self.replica)).max()
     }
 
-    /// A count that rises whenever a visit finds parcels to be lost or unreadable.
-    pub fn unknown_losses(&self) -> u64 {
-        self.mailboxes.0.values().map(Mailbox::unknown_losses).sum()
+    /// Whether any visit has found parcels to be lost or unreadable since this was last asked. The caller
+    /// must tell the user.
+    pub fn take_untold_loss(&mut self) -> bool {
+        let take = |(&hub, it): (&Key, &mut Mailbox)| it.take_untold_loss().then_some(hub);
+        let hubs = Vec::from_iter(self.mailboxes.0.iter_mut().filter_map(take));
+        hubs.iter().for_each(|&hub| self.save_mailbox(hub));
+        !hubs.is_empty()
     }
 
     pub(crate) fn trust_for_first_copy(&mut self, hub: Key, peers: Vec<Key>) {

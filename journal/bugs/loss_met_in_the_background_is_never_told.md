@@ -1,0 +1,15 @@
+# A lost parcel was never mentioned, if a visit in the background met it first
+
+**How it showed.** The hub spoilt the label of Ann's parcel. Ben's running peer met it, and his next `sync` said "You have collected what was waiting at a hub". His text lacked her edit.
+The engineer who made [`sync` say what it had not collected](sync_says_collected_on_a_full_disk.md) noted it as a limit of that fix.
+
+**Cause.** `sync` compared a count of losses before and after its own visit, and the count was not saved.
+
+**Fix.** A mailbox's record says whether there is a loss of which the user has not been told. The next `sync` that has nothing else to say of what it lacks tells it (`take_untold_loss`).
+
+**Cost.** The record has one more byte at its end, and an earlier record is read as before. The warning may come after a colleague has already left the work again, since nothing can show that.
+
+**Still open.** Later runs of `sync` say that they have collected what was waiting, though the work may not have come. An expired or unreadable parcel names no work to wait for. To warn until every
+colleague had answered would keep the warning up for as long as any was away. That was considered and not built, and nothing else was tried.
+
+**Test.** `sync_says_that_a_visit_in_the_background_met_such_a_parcel`, which failed before the fix. `sync_says_so_again_until_what_that_parcel_held_comes` is expected to fail. Both spoil a label, and neither lets a parcel expire.
