@@ -244,3 +244,4 @@ These close what the tables above found to be looser than the tests that were re
 | The audit's *told* | Nor does it count the past of a revocation whose author [may have had notice](bugs/repeating_a_removal_known_by_notice.md) of an earlier one. A warning is still required. | Not yet checked |
 | The editor's "still waiting at a crash" | It is no longer expected to fail, since [the bug](bugs/own_waiting_edit_merges_unmarked.md) is fixed. Its steps are the same. | Not yet checked |
 | `spoil_and_mend` in `collected_at_hub`, and `holdEdits` in `faults.test.ts` | The first shares its spoiling with a new test, and the second can let one edit through. What the old tests do and assert is the same. | Not yet checked |
+| Three tests in the mailbox's `spared.rs` | Their set-up is split into functions, which new tests share. Its steps and their checks are the same. | Not yet checked |

@@ -1,26 +1,37 @@
 //! What is left at the hub can be collected by someone who has set excluded work aside, or declined it.
 
 use anyhow::{Result, ensure};
-use tideline_core::Role;
+use tideline_core::{Op, Role};
 use tideline_mail_sim::{Office, key};
 use tideline_sim::set_aside::STEPS;
 use tideline_sync::limits::LOADED_EXCLUDED_BYTES;
 
-/// Dee has written "Kept. ", which all hold, and then a great deal that Ann's change of her role to
-/// reader has excluded. Cy collected that and has set it aside. Ben has it too, and has heard nothing since.
-fn with_work_set_aside() -> Result<Office> {
+/// Dee has written "Kept. ", which all hold, and then a great deal that only Ann has not collected.
+fn with_much_of_dees_work() -> Result<Office> {
     let mut office = Office::of_editors(&["ben", "cy", "dee"])?;
     office.write("dee", "Kept. ")?;
     office.visits(&["dee", "ann", "ben", "cy"])?;
     office.write("dee", &"x".repeat(LOADED_EXCLUDED_BYTES as usize / 2))?;
     office.visits(&["dee", "ben", "cy"])?;
+    Ok(office)
+}
+
+/// Ann's change of Dee's role to reader has excluded that great deal, and Cy has set it aside.
+/// Ben has heard nothing since.
+fn with_work_set_aside() -> Result<Office> {
+    let mut office = with_much_of_dees_work()?;
     let ann = &mut office.person("ann")?.laptop;
     ann.act(0, |view, by| view.plan_grant(by, key("dee"), Role::Reader))?;
     office.visits(&["ann", "cy"])?;
+    set_aside_at_cys(&mut office)?;
+    Ok(office)
+}
+
+fn set_aside_at_cys(office: &mut Office) -> Result<()> {
     ensure!(office.person("cy")?.laptop.set_junk_aside(STEPS)?);
     office.restart("cy")?;
-    ensure!(is_aside(&office) && office.text("cy") == "Kept. ");
-    Ok(office)
+    ensure!(is_aside(office) && office.text("cy") == "Kept. ");
+    Ok(())
 }
 
 fn is_aside(office: &Office) -> bool {
@@ -63,4 +74,47 @@ fn an_edit_that_builds_on_what_was_declined_is_collected_with_that() -> Result<(
     office.visits(&["dee", "cy"])?;
     office.restart("cy")?;
     cy_collects_from(&mut office, "ben")
+}
+
+/// Ann has removed Dee and told only Cy, who has set Dee's excluded work aside. Dee has since left one
+/// more edit at the hub. Ben has collected that, and typed inside it.
+fn with_an_edit_inside_a_removed_posters() -> Result<Office> {
+    let mut office = with_much_of_dees_work()?;
+    office.remove("ann", "dee")?;
+    office.hand_over("ann", "cy")?;
+    set_aside_at_cys(&mut office)?;
+    office.write("dee", "Later. ")?;
+    office.visits(&["dee", "ben"])?;
+    office.person("ben")?.laptop.splice(4, 0, "Ben's. ", 0)?;
+    Ok(office)
+}
+
+#[test]
+#[should_panic(expected = "Cy lacks Ben's edit")] // Known bug.
+fn an_edit_that_builds_on_a_removed_posters_parcel_is_collected_with_that() {
+    let mut office = with_an_edit_inside_a_removed_posters().unwrap();
+    office.visits(&["ben"]).unwrap();
+    assert!(office.says_all_is_left("ben"));
+    office.visits(&["cy"]).unwrap();
+    assert_eq!(office.text("cy"), "Ben's. Kept. ", "Cy lacks Ben's edit");
+}
+
+#[test]
+fn an_edit_that_builds_on_a_removed_posters_parcel_comes_once_its_author_returns() -> Result<()> {
+    let mut office = with_an_edit_inside_a_removed_posters()?;
+    office.visits(&["ben", "cy"])?;
+    cy_collects_from(&mut office, "ben")
+}
+
+#[test]
+fn a_removed_poster_has_no_more_taken_than_a_members_edit_needs() -> Result<()> {
+    let mut office = with_an_edit_inside_a_removed_posters()?;
+    office.visits(&["ben"])?;
+    office.write("dee", "Unneeded. ")?;
+    let graph = office.people["dee"].laptop.dossier().graph();
+    let unneeded = graph.name(Op(graph.end().0 - 1));
+    office.visits(&["dee", "cy"])?;
+    let taken = office.people["cy"].laptop.dossier().graph().locate(&unneeded);
+    ensure!(taken.is_none(), "Cy has taken what nobody needs");
+    Ok(())
 }
