@@ -11,3 +11,6 @@
 **Cost.** One waiting lock for each such outbox. A window that was opened after the other's last keystroke still waits for one of those events.
 
 **Test.** "when it is closed is saved by another", in `web/tests/misplaced.test.ts`, which failed before the fix.
+
+**Still open.** "so is what it typed before the other was opened", in the same file, shows the wait of a window that was opened later, and is expected to fail. The likely fix is for a window also to wait for the locks
+of the outboxes that it finds when it opens. That was not tried, for lack of time.

@@ -11,3 +11,7 @@
 **Cost.** The first line, a line under a blank one or under another change, and lines that a restored version lacks are deleted as they were.
 
 **Test.** "two imports that each drop a clause", in `web/tests/misplaced.test.ts`, which failed before the fix.
+
+**Still open.** If Ben makes a line a quotation while Ann deletes it, the next line becomes the quotation, unmarked. That happens when an import drops the first line or one under a blank line, when a restored version lacks the line,
+and when `tideline edit` deletes it with its ending. Four tests in `web/tests/deleted-lines.test.ts` show it, and are expected to fail. It did not happen under a changed line, in four wordings that were tried.
+Restores and commands could delete as imports do. The other two need a mark. Neither was tried, for lack of time.
