@@ -611,3 +611,26 @@ test("words that outlive their footnote can be given it back, deleted, or kept w
   await office.sync(ben, ann);
   expect((await office.ask(ben, "collisions")).total).toBe(0);
 });
+
+for (const [how, choice] of Object.entries({ keep: {}, rehouse: { wording: 0 } }))
+  test(`two people who both ${how} orphaned words read them once`, async ({ office }) => {
+    const { text, spans } = fromMarkdown("Terms.\n\n1. Pay rent.\n2. Mend it.\n3. Keep no pets.");
+    const [ann, ben] = await office.found({ text, spans }, { Ben: "editor" });
+    const [gone, added] = ["\nMend it.", "He pays for it."];
+    const [document, at] = [DOCUMENT, text.indexOf(gone)];
+    await Promise.all([ann.disconnect(), ben.disconnect()]);
+    await office.ask(ben, "edit", { document, at: at + gone.length, insert: ` ${added}` });
+    await office.ask(ann, "edit", { document, at, delete: gone.length });
+    await office.sync(ben, ann);
+    await Promise.all([ann.disconnect(), ben.disconnect()]);
+    for (const laptop of [ann, ben]) {
+      const { listed } = await office.ask(laptop, "collisions");
+      expect(listed).toMatchObject([{ misplacement: "orphaned_text" }]);
+      await office.ask(laptop, "choose", { collision: listed[0].id, ...choice });
+    }
+    await office.sync(ben, ann);
+    const copies = (await office.text(ann)).split(added).length - 1;
+    expect(copies, "the words are lost").toBeGreaterThan(0);
+    test.fail(); // Known bug.
+    expect(copies, "the words come twice").toBe(1);
+  });

@@ -34,7 +34,7 @@ impl Writer {
     }
 
     /// Settles the first dispute on one of its values, and checks that none is left.
-    fn settle_format(&mut self, value: usize) -> Result<()> {
+    pub fn settle_format(&mut self, value: usize) -> Result<()> {
         let choice = disputes(&self.dossier).first().and_then(|it| it.choice(value));
         self.format(&choice.context("not offered")?)?;
         assert_eq!(marked(&self.dossier), NONE);
@@ -48,7 +48,7 @@ fn disputes(dossier: &Dossier) -> Vec<RivalFormats<'_>> {
 }
 
 /// The words of each dispute, and then its values.
-fn marked(dossier: &Dossier) -> Vec<String> {
+pub fn marked(dossier: &Dossier) -> Vec<String> {
     let root = dossier.now().documents()[0].root;
     let describe = |RivalFormats { slots, values, .. }| {
         let values = Vec::from_iter(values.iter().map(|it| it.0)).join("|");

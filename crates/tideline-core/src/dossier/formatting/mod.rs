@@ -10,6 +10,7 @@ mod boundary;
 mod excluded;
 mod index;
 mod left_behind;
+mod missed_numbers;
 mod moved_styles;
 mod orphans;
 mod records;

@@ -1,8 +1,7 @@
 //! Text that was written inside a colleague's format, unseen by each other, where that alters its meaning.
 //!
 //! A format covers whatever is typed between its ends. So striking two sentences out also strikes a
-//! clause that a colleague was adding between them. Numbering, which is given to each paragraph by
-//! itself, does the opposite: it misses a new paragraph, and the list starts again after that.
+//! clause that a colleague was adding between them. Numbering does [the opposite](super::missed_numbers).
 
 use std::collections::BTreeSet;
 
@@ -14,36 +13,18 @@ use super::{
 };
 use crate::{Attribute, Char, Dossier, Op};
 
-/// Whether a value of [`Attribute::PARAGRAPH`] makes a numbered item.
-fn is_numbering(value: &str) -> bool {
-    value.starts_with("number ")
-}
-
 impl Dossier {
     /// The words that are struck out or [revived](super::revived) by someone who had not seen them, and the paragraphs that a
     /// numbering has missed, in the document with this root.
     pub(super) fn unseen_text(&self, root: Char) -> Vec<RivalFormats<'_>> {
         let (view, formats) = (self.now(), self.formats.of(root));
-        let (slots, mut found) = (Slots::new(&view, root), Vec::new());
+        let slots = Slots::new(&view, root);
+        let mut found = self.missed_numbers(root, &slots);
         let segments = |it| sweep_with_removals(self, root, formats.ascending(it));
         let chars = |from: u32, to: u32| {
             let from = from.max(1);
             (from..).zip(self.text.chars_at(root, from - 1..to.max(from) - 1).flatten())
         };
-        for pair in segments(Attribute::PARAGRAPH).windows(2) {
-            let [above, below] = [pair[0].format, pair[1].format];
-            let is_one_list = (above == below || self.graph.prev(below) == Some(above))
-                && [above, below].iter().all(|&it| is_numbering(self.value_of(it)));
-            if is_one_list {
-                let between = chars(slots.at(pair[0].end), slots.at(pair[1].start));
-                let newlines = between.filter(|it| self.graph.chars(it.1..it.1 + 1).eq(['\n']));
-                for (slot, newline) in newlines.filter(|it| self.is_apart_from(below, it.1)) {
-                    let mut dispute = self.dispute(Attribute::PARAGRAPH, below, &[(slot, newline)]);
-                    dispute.values.reverse();
-                    found.push(dispute);
-                }
-            }
-        }
         let mut layers = Layers::of(self, root, &slots);
         for Segment { start, end, format } in segments(Attribute::STRIKE) {
             let covered = Vec::from_iter(chars(slots.at(start), slots.at(end)));
@@ -80,7 +61,12 @@ impl Dossier {
     }
 
     /// A format's value against none, for some adjacent characters, each of which comes after its slot.
-    fn dispute(&self, attribute: Attribute, format: Op, run: &[(u32, Char)]) -> RivalFormats<'_> {
+    pub(super) fn dispute(
+        &self,
+        attribute: Attribute,
+        format: Op,
+        run: &[(u32, Char)],
+    ) -> RivalFormats<'_> {
         let typists = run.iter().map(|it| self.graph.author(self.graph.origin(it.1).0));
         let typists = Vec::from_iter(BTreeSet::from_iter(typists));
         let start = run.first().map_or(0, |it| it.0);
