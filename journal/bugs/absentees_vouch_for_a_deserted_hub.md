@@ -16,3 +16,5 @@ Seen to fail without the fix.
 **Attack.** The first fix judged a first visit by what the mailbox held, and by who had listed the hub. A second tester broke that three ways: with the recovered founder, with a failed `join` beforehand, and with another absentee's post. It now goes by the age of the copy, and the test has the last two. The first is `left::nor_is_a_founders_old_copy_in_which_nobody_else_has_signed`.
 
 A third tester found that the age went by any colleague. So a fellow absentee's edit hid it, and the only admin of a quiet dossier was warned. It now goes by the other admins, as the two tests after that one show.
+
+A fourth found that this left no doubt for the only admin, restored from before her own change of hubs. Such a copy now goes by all her colleagues: `left::unless_her_copy_is_restored_from_before_a_change_that_she_may_have_made`.

@@ -153,13 +153,17 @@ impl Mailbox {
             return;
         }
         let graph = replica.dossier().graph();
-        let logs =
-            other_admins(replica).flat_map(|who| [(who, Log::Edits), (who, Log::Permissions)]);
+        let mut witnesses = Vec::from_iter(other_admins(replica));
+        // The only admin has missed no change of hubs, unless she made it on a disk that she has lost.
+        if witnesses.is_empty() && replica.must_listen() {
+            witnesses.extend(colleagues(replica));
+        }
+        let logs = witnesses.iter().flat_map(|&who| [(who, Log::Edits), (who, Log::Permissions)]);
         let tips = logs.filter_map(|(who, log)| graph.branches_of(who, log).last());
         // A time of zero claims nothing.
         let time = |op| graph.proof(op).map(|it| it.claimed_at_s).filter(|&at_s| at_s > 0);
         let signed = tips.filter_map(|&id| time(graph.branch(id).tip())).max();
-        let grants = other_admins(replica).filter_map(|who| graph.ledger().seats_of(who).first());
+        let grants = witnesses.iter().filter_map(|&who| graph.ledger().seats_of(who).first());
         let invited = || grants.filter_map(|seat| time(graph.op_of(seat.grant))).max();
         if let Some(heard_at_s) = signed.or_else(invited) {
             self.absence.note_away_since(heard_at_s, now_s);

@@ -90,8 +90,8 @@ impl Bars {
         }
     }
 
-    /// Denies text to whoever is barred while a removal is lost, and to whoever has a further seat from
-    /// one of those, since that seat and its closing may come at once.
+    /// Denies text to whoever is barred while a removal is lost, and to whoever has a further seat only
+    /// through those, since that seat and its closing may come at once.
     fn review_denials(&mut self, permissions: Permissions) {
         let Permissions { ledger, roster, .. } = permissions;
         let listed = self.awaited.values().chain(self.given_up.values());
@@ -104,7 +104,7 @@ impl Bars {
                 // Someone whose own removal is whole is listed only while other permissions are missing.
                 let own = self.given_up.get(&who).or(self.awaited.get(&who));
                 let is_barred = own.map_or(self.bars(who), |ids| !holds_all(permissions, ids));
-                if is_barred || further.any(|seat| self.bars(ledger.get(seat.grant).author)) {
+                if is_barred || further.any(|seat| !self.is_trusted(ledger, seat.grant)) {
                     self.denied_text.entry(who).or_default().extend(&lost);
                 }
             }

@@ -137,6 +137,20 @@ fn the_only_admin_has_missed_no_change_of_hubs_at_her_first_visit() -> Result<()
 }
 
 #[test]
+fn unless_her_copy_is_restored_from_before_a_change_that_she_may_have_made() -> Result<()> {
+    let mut office = Office::of_editors(&[])?;
+    office.person("ann")?.laptop.clock_skew_s = office.now_s;
+    office.invite("ann", "ben", Role::Editor)?;
+    days_pass(&mut office, 32);
+    let home = office.person("ann")?.laptop.home();
+    office.restore("ann", home, &[])?;
+    office.person("ann")?.laptop.replica.note_restored(0);
+    office.visits(&["ann", "ann"])?;
+    assert_eq!(unreached(&office, "ann"), [(key("ben"), Shortfall::Deserted)]);
+    Ok(())
+}
+
+#[test]
 fn an_author_hears_that_her_parcels_have_expired_and_posts_again_only_what_is_lacking() -> Result<()>
 {
     let mut office = Office::of_editors(&["ben"])?;

@@ -70,6 +70,20 @@ fn nor_does_one_who_removes_someone_whom_he_has_let_back_in() -> Result<()> {
 }
 
 #[test]
+fn nor_someone_whom_his_promotee_has_let_back_in() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [mut bob, sam, cat, eve, ed] = after_a_loss(&sandbox)?;
+    sam.run(&format!("grant d {} --role admin --yes", ed.key))?;
+    ed.receive("d", &sam)?;
+    ed.run(&format!("grant d {} --role editor --yes", eve.key))?;
+    [&ed, &bob].iter().try_for_each(|it| cat.receive("d", it))?;
+    cat.run(&format!("revoke d {} --yes", eve.key))?;
+    bob.receive("d", &cat)?;
+    assert!(!reads_the_secret(&eve, &mut bob)?);
+    Ok(())
+}
+
+#[test]
 fn a_reader_whom_only_he_has_promoted_cannot_lift_his_bar() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let [mut bob, sam, cat, _, ed] = after_a_loss(&sandbox)?;
