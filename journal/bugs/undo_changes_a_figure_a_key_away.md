@@ -7,6 +7,8 @@ That fix also refused to bring back a deleted clause, once a colleague had added
 
 **Fix.** Each step remembers its place with the word on either side, and an edit anywhere in that counts. Whole lines that come back at the end of a line garble nothing (`editor/history.ts`).
 
+Rows are not exempt. A tester found that one came back under headings that a colleague had changed, which `whole-lines.test.ts` now forbids.
+
 **Cost.** More harmless undoings are refused. So is that of a clause, if a colleague has begun a line there: at first it came back even if he had typed it again, as another engineer noticed.
 
 **Test.** Three more cases in `web/tests/undo.test.ts`, and its last test. All four were seen to fail.

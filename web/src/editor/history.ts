@@ -160,7 +160,9 @@ function mayGarble(state: EditorState, { changes, places }: Entry): boolean {
     MID_WORD.test(`${state.sliceDoc(Math.max(0, at - 3), at)}\0${state.sliceDoc(at, at + 3)}`);
   changes.iterChanges((from, to, start, end, restored) => {
     const [gone, line] = [state.sliceDoc(from, to), state.doc.lineAt(from)];
-    if (!gone && !hasNewLine && from === line.to && restored.sliceString(0, 1) === "\n") return;
+    // Whole lines garble nothing, but for rows, whose headings may have changed.
+    const areLines = from === line.to && /^\n[^\t]*$/.test(restored.toString());
+    if (!gone && !hasNewLine && areLines) return;
     const joinsCells = gone.split("\n")[0].includes("\t") && styleOf(state, line).kind === "row";
     const joinsWords = start > 0 && /^\S\S$/.test(result.sliceString(start - 1, start + 1));
     garbles ||= start < end || joinsCells || joinsWords || [from, to].some(isMidWord);
