@@ -241,7 +241,7 @@ These close what the tables above found to be looser than the tests that were re
 | The simulator's `appoint_admin` | A day fails if the honest trustees who are members are a quorum, and there is still no admin after one turn each. | Stricter, and it is the remedy that was asked for. In that one turn a trustee may still name drops or repeat a lost charter, as the alert offers. |
 | `a_charter_that_unseats_other_trustees_is_not_offered…` | Its story is a function, which a new test shares. Both cases stay. | Yes, by two testers' reading. The quorums are the same, and the offer must still be the charter or the grant. |
 | The audit's *told* | It no longer counts as readable the past of a revocation whose author knew its subject to be out already, since [sending that was a leak](bugs/second_removal_shows_the_text.md). A warning is still required. | **No, it is looser,** by a tester's reading. A warning now suffices where only a repeated removal closes the seat. The old check demanded the very text that leaked, so both cannot hold. That is the fix's recorded cost. |
-| The audit's *told* | Nor does it count the past of a revocation whose author [may have had notice](bugs/repeating_a_removal_known_by_notice.md) of an earlier one. A warning is still required. | Not yet checked |
+| The audit's *told* | Nor does it count the past of a revocation whose author [may have had notice](bugs/repeating_a_removal_known_by_notice.md) of an earlier one. A warning is still required. | **No, it is looser,** by a tester's reading, who saw no tighter bound in the signed history. The remover's own readings could give one. It excuses [an open bug](bugs/removal_that_crosses_a_demotion_is_never_applied.md), which a story shows instead. |
 | The editor's "still waiting at a crash" | It is no longer expected to fail, since [the bug](bugs/own_waiting_edit_merges_unmarked.md) is fixed. Its steps are the same. | Yes, by another engineer, who compared both versions and ran it. Only the mark of a known bug is gone, so the same assertion must now hold, and it does. |
 | `spoil_and_mend` in `collected_at_hub`, and `holdEdits` in `faults.test.ts` | The first shares its spoiling with a new test, and the second can let one edit through. What the old tests do and assert is the same. | Not yet checked |
 | Three tests in the mailbox's `spared.rs` | Their set-up is split into functions, which new tests share. Its steps and their checks are the same. | Not yet checked |

@@ -10,3 +10,5 @@
 
 **Test.** `removed_trustees::nor_is_one_that_gives_each_trustee_a_veto`.
 Seen to fail without the fix.
+
+**A tester's attack.** The original script holds. The new bound was read against `Terms`, and no other attack was run.

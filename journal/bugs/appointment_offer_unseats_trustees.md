@@ -10,3 +10,5 @@ Cat's alert offered it as her vote for Dee. Only its preview said what else it d
 **Cost.** A trustee who has voted to dismiss a sitting trustee can back an appointment only by such a charter. If the others need her vote, they must vote for that as a change of trustees.
 
 **Test.** `removed_trustees::a_charter_that_unseats_other_trustees_is_not_offered_as_the_vote_for_an_appointment`, which was seen to fail.
+
+**A tester's attack.** It broke. A charter that raises the quorum to all is offered as the vote (3 of 3). One that leaves a trustee out is not.

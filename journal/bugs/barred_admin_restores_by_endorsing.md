@@ -12,3 +12,5 @@ This is done before any bar is lifted, and before the loss is accepted too, or t
 That lasts until the removal is back or repeated, they are given their role again, or `accept-loss --readmit`.
 
 **Test.** `kept_notices::nor_by_endorsing_her_own_revocation_of_her_remover`, and the three other `nor_by` tests beside it, which failed before the fix. `nor_can_she_then_lift_his_bar_by_repeating_his_removal` was written afterwards.
+
+**A tester's attack.** The original script holds, and a fresh grant by the barred admin earned nothing by itself. It was broken in two ways, 3 of 3 each. A reader whom he had promoted removed and readmitted him, which lifted his bar. Someone whom he had restored was sent the withheld text once an honest admin removed her again.

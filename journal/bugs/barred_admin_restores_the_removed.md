@@ -10,3 +10,5 @@ That stood on Bob's copy, Eve's removal fell, and she read what Bob wrote.
 **Cost.** The copy cannot tell which of that admin's revocations his lost removal kept, so it may bar someone who was rightly restored. That lasts until the removal is back or repeated, they are given their role again, or `accept-loss --readmit`.
 
 **Test.** `kept_notices::a_barred_admin_cannot_restore_someone_by_removing_their_remover`, which was seen to fail.
+
+**A tester's attack.** It broke. The barred admin endorses her counter-removal instead of signing his own, and she reads new text (5 of 5). Her guest, and accepting the loss afterwards, held.

@@ -9,3 +9,5 @@
 **Cost.** Excluded junk stays loaded in such a dossier until the repeated removal is final.
 
 **Test.** `moving_bars::nor_by_stepping_out_until_it_has_been_set_aside`, which failed before the fix.
+
+**A tester's attack.** It held, in two runs. With 6.8 MB of excluded work, Mal removed himself or was removed by his puppet, who then readmitted him. The bar stayed, and neither read new text. His removal could not be made final by him.

@@ -9,3 +9,5 @@
 **Cost.** An honest admin whom only the barred one promoted may be unable to lift his bar on a colleague's laptop. Another admin can, or `accept-loss --readmit`.
 
 **Test.** `repeated_removals::a_reader_whom_only_he_has_promoted_cannot_lift_his_bar`.
+
+**A tester's attack.** A tester had the promotee readmit a removed editor instead of the barred admin himself. It did not hold once a colleague removed her again, since the denial of text does not ask whether her grant was unfounded.

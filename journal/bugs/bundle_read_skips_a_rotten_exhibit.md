@@ -9,3 +9,5 @@
 **Cost.** `bundle read` reads those files once.
 
 **Test.** `a_bundle_mends_damage_that_nobody_has_met_yet`.
+
+**A tester's attack.** It held in the original script and in 22 of 22 runs, with the peer running or not. The file had a bit flipped at four places, or was cut, emptied, lengthened, zeroed, removed, damaged twice, or damaged while its exhibit was deleted. One read mended it each time.

@@ -13,3 +13,5 @@ together with a longer sentence that begins with a figure.
 is still taken for [new text](rewritten_sentence_undoes_a_deletion.md).
 
 **Tests.** The last two in the core's `untraced.rs`.
+
+**A tester's attack.** Five ways of copying and cutting a clause from the first script are marked, so it held. A copy that is then replaced in other words is not, as the page says.

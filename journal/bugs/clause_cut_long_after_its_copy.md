@@ -13,3 +13,5 @@ Two who just delete a clause get a needless mark if either has written a like on
 A rewording that shares no more than half its letters with the clause, word for word, is a new sentence: nothing tells it from one.
 
 **Test.** `a_clause_that_is_cut_long_after_it_was_rewritten_elsewhere_has_still_moved` in the core's `bounds.rs`, which was expected to fail, and the first two in `untraced.rs`.
+
+**A tester's attack.** Copies were reworded, doubled, put in another document or moved on, and the original was rubbed out in four ways. Those held. It broke for a cut in two or three long deletions, or a copy pasted with a sentence that begins with a figure.

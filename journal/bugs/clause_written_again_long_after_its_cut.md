@@ -21,3 +21,5 @@ For the bounds, `a_clause_has_still_moved_among_more_text_than_a_save_searches`,
 **Attack.** The index decides only which notes its author signs, so marks still follow from the operations alone. But [one long cut slowed every later save](long_cut_stalls_later_saves.md).
 A save searched only 256 K characters, which is one long contract. Its room now grows with its own size, so moving 300 K characters signs 9,000 notes in half a second:
 `a_clause_has_still_moved_in_a_passage_of_a_hundred_pages`. Nobody has tried to break that change.
+
+**A tester's attack.** A paste into another document after a long import held. It broke for a cut in three parts. The bound of two million characters was not tried.

@@ -14,3 +14,5 @@
 
 **Still open.** "so is what it typed before the other was opened", in the same file, shows the wait of a window that was opened later, and is expected to fail. The likely fix is for a window also to wait for the locks
 of the outboxes that it finds when it opens. That was not tried, for lack of time.
+
+**A tester's attack.** A window was closed 16 times just after typing, and reloaded 16 times, while a second window was open. It held, since every key was saved once and both windows ended by saying so.

@@ -16,3 +16,5 @@ And the offer to appoint an admin was refused if every trustee of the voter's ow
 If the first charter is never adopted, the second is not offered, though `confirm` still signs it. Of 1,500 histories, two ended so while the members were still a quorum.
 
 **Test.** `dead_ends::a_trustee_is_not_asked_to_back_two_charters_by_turns`, which was expected to fail, and `the_steps_that_are_offered_come_to_an_end` in the API's crate, which was seen to fail in each of these ways.
+
+**A tester's attack.** It broke twice, in 120 random disputes over real syncs. The offered `grant --role admin` is refused for a drop that it cannot name (2 histories, and a script), and one history never ends (5 of 5). Two other refusals were of steps gone stale.

@@ -11,3 +11,5 @@
 **Test.** `invitations::an_admin_is_told_when_a_thiefs_keys_have_crowded_a_link_and_a_new_one_works`.
 
 **Attack.** On real programs, another engineer found that [notes which are no requests raised no warning, and that a crowd hid the admin's answer](junk_hides_the_notes_of_a_link.md). Both are fixed.
+
+**A tester's attack.** It held, in one run. With 18 thieves the admin was warned, the invitee joined, and the two thieves who tried again got nothing.

@@ -10,3 +10,5 @@ Dee was neither in nor out, though the removal needed nothing that Bob lacked.
 **Cost.** The bytes of that pack. An operation that links edits which the copy withholds still waits for them.
 
 **Test.** `lost_disk::nobody_is_stranded_by_a_removal_from_a_copy_that_withholds_its_work`, which was seen to fail.
+
+**A tester's attack.** It held in 8 of 8. A damaged or restored copy, with unsent typing or without, removed Dee and synced once, directly or by a hub. Bob had the removal as final. The line was not cut.

@@ -9,3 +9,5 @@
 **Cost.** The first line of a document has no line feed before it, and is deleted as it was. So are lines that `tideline edit` deletes. Two neighbouring deletions that take the same line feed leave an empty line.
 
 **Test.** "each delete a clause with its ending", in `web/tests/misplaced.test.ts`, which failed before the fix.
+
+**A tester's attack.** The four first cases pass. But a sentence that a colleague adds to the deleted line now joins the line above, and lost the mark that it had. A later fix marks that for clauses and footnotes, but not for a plain paragraph above a list.

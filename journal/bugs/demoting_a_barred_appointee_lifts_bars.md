@@ -13,3 +13,5 @@ A waiver is not heeded if its author owes his office to someone who was barred u
 **What stays.** To repeat Mal's removal keeps his grants, as any removal does, so Pup then reads unless it is removed first, as the alert says.
 
 **Test.** `moving_bars::to_demote_his_appointee_is_not_to_vouch_for_it` and the two after it, which failed before the fix.
+
+**A tester's attack.** Its secrecy held in the original script and against two demotions in a row, a promoted editor's waiver and repetitions, second moves, replace-key, and the barred admin's demotion or readmission. His promotee can lift the bars by removing the remover, which is the README's known limit. Two small faults repeated 3 of 3: a deliberate readmission at a lower role is taken for a demotion and stays barred, and the advice to give the admin role again is refused while anyone is barred.

@@ -9,3 +9,5 @@
 **Cost.** Such exhibits must be named by id.
 
 **Test.** `exhibits::a_name_that_a_deleted_exhibit_shares_destroys_neither_and_undeletes_that_one`, which failed before the fix.
+
+**A tester's attack.** A tester reran the first script, and then destroyed by a name that a listed exhibit shared with an excluded one. Both were refused with the ids, so the fix held.

@@ -9,3 +9,5 @@
 **Cost.** More notices.
 
 **Test.** The three with "dragged" in `web/tests/pasting.test.ts`, which failed before the fix.
+
+**A tester's attack.** A word and a clause were dragged with the mouse. Both arrived rightly, and the change of numbers was reported, so it held. Two other drags never began in the test's browser.

@@ -20,3 +20,5 @@ A fourth attacked it by experiment. He had the facts worked out afresh, and comp
 None of 30,117 uses differed, of which 689 were with notices held and 7,253 with clearing notices. No session is served or refused by these facts: that goes by the roster itself. Closing does find the notices, which now has a test.
 But loading a dossier hid them for half a second, so that a colleague who asked just then could wait a minute. Each summary now shows those of the last until its own are found, even if that was the saved one:
 `clearing_notices_are_shown_while_a_dossier_is_closed_and_as_it_is_loaded`, which was seen to fail. After a crash no summary is saved, and they still lack for that half second.
+
+**A tester's attack.** Ten restarts, half by kill -9, with a removed admin and his guest asking. Nothing leaked, and a member caught up in 0.3 s. A light attack: no flooded hub.

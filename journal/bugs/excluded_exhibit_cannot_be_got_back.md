@@ -9,3 +9,5 @@
 **Cost.** The count of waiting passages includes exhibits, and reads every setting. Colleagues serve the file only once it is restored. If only the removed person holds it, they must hand it over.
 
 **Test.** `exhibits::an_exhibit_whose_attaching_is_excluded_can_be_read_and_restored`, and "whose attaching is excluded" in `web/tests/exhibits.test.ts`. Both failed before the fix.
+
+**A tester's attack.** A tester reran the first script, and then tried excluded exhibits that were renamed, deleted, dismissed, carried in a bundle, restored by two people at once, and restored in the old dossier after a move. The fix held.

@@ -9,3 +9,5 @@
 **Cost.** Listing the marks reads each table's hidden characters once. A figure is marked if a colleague deletes a spare first row at the same time, and in joined tables so is one in the upper table. If an earlier release recorded no sight with the deletion of a first row, its rows may be marked needlessly. A colleague's figure in the row that becomes the first is not marked, since no heading stands over it.
 
 **Test.** Those with "deletes its headings" and "types over all the headings" in `web/tests/misplaced.test.ts`. All failed before the fix but the two "for others", which were right already.
+
+**A tester's attack.** A figure was changed while a colleague deleted the headings, another row, or the line above the table. Only the first was marked, which is right. When the headings were moved below the figure, the moved row was marked and the figure was not.

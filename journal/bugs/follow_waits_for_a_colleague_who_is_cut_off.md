@@ -10,3 +10,5 @@ If nothing has come after about five seconds, the mailboxes are tried too.
 **Cost.** A first copy that takes over two seconds opens a stream to every source, and its count of progress is that of whichever spoke last.
 
 **Test.** `moving::following_does_not_wait_for_a_connection_that_has_died`, which failed before the fix.
+
+**A tester's attack.** Seven joins of 3 MB at 5 Mbit/s from three sources, with the sender paused or killed. It held: all were whole, in 6 to 9 s; 20 s by the hub when all sources were paused in mid-copy. `follow` itself was not run.

@@ -10,3 +10,5 @@ Or Cy first listed and dropped eight hubs while someone was away. The next hub t
 **Cost.** None. An admin can still push out a hub that only he or his juniors have listed, but he could as well have listed a hostile one.
 
 **Test.** `changed_hubs::nor_by_dropping_the_only_hub` and `an_admin_cannot_use_up_the_room_for_former_hubs_ahead_of_one_that_his_senior_lists`. Both stories failed on the programs from before the fix.
+
+**A tester's attack.** It held in 44 random histories of links, changes among three hubs, demotions and removals, in which each "left" was checked by collecting without its author; and in one move after a dead hub was replaced.

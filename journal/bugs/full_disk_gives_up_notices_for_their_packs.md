@@ -9,3 +9,5 @@
 **Cost.** A laptop that restarts in that state has only word of those removals, until a colleague or a hub brings the rest again.
 
 **Test.** `hostile::kept_notices::notices_are_kept_on_a_full_disk_though_what_came_with_them_does_not_fit`, which was seen to fail.
+
+**A tester's attack.** It held in the original script and in 24 of 24 runs. Six removals came to a disk with 0 to 200 kB of room, the peer was killed, and one record of notices or neither was spoilt. All six were remembered, no damage was reported, the removed person got nothing, and all agreed once there was room.

@@ -9,3 +9,5 @@
 **Cost.** A crash between those two writes makes a sound copy look restored, so that it listens first and its votes wait.
 
 **Test.** `kept_notices::older_records_are_noticed_though_the_notice_came_to_a_full_disk`, whose story was seen to fail.
+
+**A tester's attack.** It held in 6 of 6. After a removal came to a full tmpfs, and a stop or a kill, older notices and inventories were put back, also with the anchor and the witnesses. It always said that it may be old, and in two controls did not.

@@ -11,3 +11,5 @@ So a trace showed the receiver taking the sender for silent, or measuring its sp
 **Cost.** None. Bytes behind a gap that is never filled hold the turn as a trickle already could, and they are charged for.
 
 **Test.** `what_arrives_behind_a_lost_packet_is_reported_at_once`, which fails without the fix. The times are from real peers behind a token bucket, on a loaded machine.
+
+**A tester's attack.** Ten returns on lines of 0.75 and 1 Mbit/s took 6.6 to 7.4 s, so it held. Six more, in which the busiest sender was cut off in mid-transfer, half of them with 3% of packets lost, took 8.0 to 13.9 s, against 7.7 to 12.2 s on an earlier build.

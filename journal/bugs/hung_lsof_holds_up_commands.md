@@ -9,3 +9,5 @@
 **Cost.** None. After a run that is slow but ends, a flood [still delayed a command](slow_lsof_holds_up_commands.md).
 
 **Test.** `nobody_is_kept_waiting_for_a_run_like_one_that_hung`. Only the experiment was seen to fail without the fix.
+
+**A tester's attack.** It held after a run that hung (0.3 s). It broke after a run of 3 s: 300 idle connections held a command for 38 s.

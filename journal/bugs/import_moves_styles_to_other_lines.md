@@ -15,3 +15,5 @@ New words take that of all the words they replace, or of both their neighbours, 
 and reworded is new text with no formatting, and a line that is added at either end of a list is no item.
 
 **Tests.** `each_line_keeps_its_own_style` and the two after it in the API's `content/documents/tests.rs`.
+
+**A tester's attack.** The seven first cases pass. It did not hold for two people: if each imports a file without one of two neighbouring clauses, the closing line becomes a clause, unmarked. Of four other pairs of imports, one merged rightly and three were marked.

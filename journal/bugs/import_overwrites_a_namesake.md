@@ -11,3 +11,5 @@
 **Cost.** To import just one of two namesakes, one must first be renamed.
 
 **Test.** `a_file_that_may_be_for_either_of_two_namesakes_changes_neither` in the API's `content/documents/tests.rs`.
+
+**A tester's attack.** Only the first script was run again, with eight pairs of namesakes. It held.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `two_insertions_at_one_place_keep_their_order` and `any_text_is_imported_over_any_other_as_it_is` in the API's `content/documents/tests.rs`.
+
+**A tester's attack.** The nine texts of the first script and 1,397 random imports and restores were read back. All were as given, so it held.

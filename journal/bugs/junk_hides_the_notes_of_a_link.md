@@ -10,3 +10,5 @@ And if sixteen keys asked after an approval, the invitee never saw the answer, a
 **Cost.** One byte for each invitation. A hostile hub can make a link look stolen.
 
 **Test.** `invitations::junk_at_a_hub_hides_neither_a_theft_from_the_admin_nor_an_approval_from_the_invitee`. Both stories failed on the programs from before the fix.
+
+**A tester's attack.** It held, in one run. With 18 thieves the admin was warned, the invitee joined, and the two thieves who tried again got nothing.

@@ -11,3 +11,5 @@ so Dee is named, with the advice of a fresh ticket, unless she can hear of the n
 A colleague who has been sent the grant, and not yet the edits just before it, presumes as before until they come.
 
 **Test.** `invitations::a_copy_is_not_said_to_be_left_at_a_hub_that_was_listed_after_the_link_was_made`, which was expected to fail, and `nor_does_a_colleague_say_so_of_a_hub_that_has_replaced_a_dead_one`.
+
+**A tester's attack.** It held in 44 random histories of links, changes among three hubs, demotions and removals, in which each "left" was checked by collecting without its author; and in one move after a dead hub was replaced.

@@ -12,3 +12,5 @@ A mark now bars someone whose removal is held but contestable (`lost_notices.rs`
 
 **Test.** `kept_notices::so_is_the_endorsement_of_a_senior_who_is_no_trustee` and `so_are_votes_that_carry_a_trustees_removal_and_leave_it_contestable`, which were seen to fail.
 `so_are_the_votes_of_trustees_who_are_out` was run only with the fix, and the change to the mark has no test of its own.
+
+**A tester's attack.** It held in 6 of 6. A senior's confirmation, a trustee's vote or a charter came to a full disk; the peer was killed, both records of notices were deleted or spoilt, and the other half of the duel was read. It said that it was damaged, and Eve got nothing.

@@ -11,3 +11,5 @@
 **Test.** `moving_files::a_backup_says_that_its_dossier_has_moved_and_keeps_every_file_of_the_new_one`, which failed before the fix.
 
 **Attack.** Another tester had the new dossier come by bundle, which brought neither the files nor `--keep-all` along. A bundle that makes a first copy now does, as `join` does: `so_does_one_that_gets_the_new_dossier_by_bundle`.
+
+**A tester's attack.** A tester gave the backup a bundle of a removed admin's move, then the true one, and read that again after turning `--keep-all` off. It held: only the true move turned it on, and it stayed off afterwards.

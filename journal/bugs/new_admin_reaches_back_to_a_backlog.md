@@ -18,3 +18,5 @@ If the disk is then lost before the backlog has gone, that vote is [stranded](re
 **Test.** `lost_disk::an_admin_who_was_appointed_offline_cannot_reach_back_before_that`, which was expected to fail, and `consent::a_new_admin_cannot_reach_back_to_long_work_whether_or_not_a_colleague_held_it`.
 `nobody_is_stranded_by_a_lost_removal_that_follows_an_unsent_appointment` is unchanged, and the three tests after it try what may come between. `nobody_is_stranded_by_a_lost_readmission` holds the second part, and
 `moving_origin::nobody_is_appointed_while_a_member_is_barred` the third.
+
+**A tester's attack.** It held. After 300 kB of backlog and an appointment, in seven orders, a removal was sent over a line that died after 40 kB. In over 30 runs in which the cut took, it was never stranded; in 3 no word came at all. The reach-back itself needs an altered program, and was only read.

@@ -12,3 +12,5 @@ A trustee whose latest vote drops a lapsed removal is not offered a charter that
 **Cost.** The appointment is offered without its drops, which are known only once it is planned. So it may be refused once, with the words to add.
 
 **Test.** `dead_ends::a_trustee_who_appoints_an_admin_can_name_the_decision_that_she_drops`, and `a_trustee_who_has_voted_to_drop_a_lapsed_removal_is_not_asked_to_adopt_it_again` in the API's crate. Both failed before the fix.
+
+**A tester's attack.** The appointment was refused with nothing signed, and was then accepted with either flag, in words and in JSON. Five real trustees took every offered step in 24 random disputes, the one that had been endless among them, and all came to an end in agreement. It held, though an admin's ordinary grant accepts either flag and goes ahead.

@@ -11,3 +11,5 @@
 **Test.** In `moving_files`, `a_file_that_vanishes_from_the_old_dossier_is_taken_back_from_the_new` and `a_colleague_can_fetch_a_file_in_the_old_dossier_that_its_holder_has_only_in_the_new`, which failed before the fixes.
 
 **Attack.** In homes that three earlier versions had moved, the old dossier's folder was deleted and the file came back. One that had been destroyed there on purpose did not, and the new dossier kept its own. Nothing was found. That was before a colleague's question made the holder look.
+
+**A tester's attack.** The folder vanished under a running holder, a colleague freed his copy, and the file was destroyed on purpose. It held. A copy cut to no bytes was not mended from the new dossier when a colleague asked (one run).

@@ -9,3 +9,5 @@
 **Cost.** Each dossier is loaded once after the upgrade, and reading a summary reads two more small records.
 
 **Test.** `moving_hindered::nor_if_the_record_that_nobody_was_barred_comes_back_too`, which failed before the fix.
+
+**A tester's attack.** All 13 changed files were put back, or all but one. It held if the log, an inventory or a record of notices was left; otherwise Mal was served, which is the README's limit.

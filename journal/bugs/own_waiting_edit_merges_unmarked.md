@@ -13,3 +13,7 @@
 **Its cost.** Two small durable writes when a command comes between a window's saves, and one more visit to the dossier's thread when a document opens. If the disk refuses those writes, or 256 stretches pass while typing waits, a mark can be missing or needless.
 
 **Test.** "behind its author's own change" and "a peer which was down", in `web/tests/misplaced.test.ts`. All but the control failed before the fix. "Still waiting at a crash", "outlives a crash and a reload" and "a second crash" failed before the second, but for one control.
+
+**A tester's attack.** Both first cases are marked. The peer was killed six times while one window typed, and no key was lost and nothing was marked needlessly. It held.
+
+**A tester's attack.** The second fix was read for ways to save typing twice or to mark it needlessly. Typing was then run through 16 kills of the peer and 16 reloads, each with a command in another sentence. It held, since every key was saved once and nothing was marked.

@@ -17,3 +17,5 @@ If the visit is cut off before its second try, the work comes as it did before, 
 **What remains.** The visit does not go back for [a parcel whose poster has been removed](parcel_builds_on_a_removed_posters.md).
 
 **Test.** The first three in `testing/mail-sim/tests/mailbox/spared.rs`.
+
+**A tester's attack.** The first story was replayed, and six others were played through a real hub with 3 MB of excluded work or a small control. The removed person never read what was written after her removal. It held for a demotion, but not where the missing ancestor was left at the hub by someone whom the recipient knew to be removed, and whose work she had set aside. She then lacked a colleague's edit until he visited again, in three runs of three.

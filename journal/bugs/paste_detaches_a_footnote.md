@@ -9,3 +9,5 @@
 **Cost.** In a table, such a line is pasted as a selected one is. The fix caused [another bug](pasted_line_joins_the_next_footnote.md).
 
 **Test.** "into a footnote", "moved by itself" and "with nothing selected", in `web/tests/pasting.test.ts`, which failed before the fix.
+
+**A tester's attack.** The four first cases pass. It did not hold for whole lines: a footnote or a heading that is cut with its ending and pasted back joins the footnote below, and a footnote's text that is pasted in the body becomes more of that footnote.

@@ -11,3 +11,5 @@
 **Test.** "a paste into a list", in `web/tests/pasting.test.ts`, which failed before the fix.
 
 **Attack.** An engineer who had not written it pasted and dragged in Chromium, at the start, middle and end of clauses. A paste [in the middle of a clause](paste_cuts_a_clause_or_several_cells.md) repeated its number, and [a drop](drops_are_not_treated_as_pastes.md) still restarted the list.
+
+**A tester's attack.** A clause was cut with its ending and pasted elsewhere in its list. It did not hold: the list read 1, 1, 2 or 2, 1, 2, with no notice.

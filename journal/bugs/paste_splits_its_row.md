@@ -11,3 +11,5 @@
 **Test.** "a paste into a cell", in `web/tests/pasting.test.ts`, which failed before the fix.
 
 **Attack.** An engineer who had not written it pasted over two cells of three in Chromium, which [still split the row](paste_cuts_a_clause_or_several_cells.md).
+
+**A tester's attack.** A row was copied or cut whole, and pasted in a cell, at a row's start and back in its place. No row was split, so it held.

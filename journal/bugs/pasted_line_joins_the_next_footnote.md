@@ -11,3 +11,5 @@
 **Cost.** A whole line cannot be pasted into the start of a footnote that has words. Lines that come as characters alone, with no HTML, still take the style of the paragraph that they are put in, as typed ones do.
 
 **Test.** "when a whole line is pasted", in `web/tests/pasting.test.ts`. All eight failed before the fix.
+
+**A tester's attack.** Thirty cuts and pastes of clauses, footnotes, headings and rows, and five pastes that met a colleague's edit, were tried in the browser. Footnotes kept their labels, but it did not hold in full. The first clause of a list that starts at 7 now comes back as 1, a clause that is pasted into an empty item keeps its old number, and a plain paragraph still takes the style of a heading or a footnote that it is put above.

@@ -10,3 +10,5 @@ And `move --waive` advised asking for the role of admin again, which is refused 
 **Cost.** One more operation in that case.
 
 **Test.** `moving_bars::to_remove_his_appointee_and_let_it_back_in_is_to_vouch_for_it`.
+
+**A tester's attack.** A tester removed an admin of a moved dossier, let him back in as an editor, had him write, and removed him again. It held: his role was right, and he learned that the removal was final.

@@ -14,3 +14,5 @@ The hub is used until each colleague holds them all.
 Seen to fail without the fix.
 
 **Attack.** A second tester flipped the list by a charter, and by removing an endorser, neither of which the first fix counted. Both now do: `nor_when_a_charter_upholds_the_removal_that_excludes_his_change`.
+
+**A tester's attack.** A tester reran the stories of the charter and of the removed endorser, and tried nothing new. Both held.

@@ -49,3 +49,5 @@ A fifth closed that instant within the same limit, and left the backlog out of a
 removed herself. Each is fixed, and has a test.
 A sixth found that the new admin [can reach back further than was said](new_admin_reaches_back_to_a_backlog.md), and unannounced. Rank reads no edits, so no final removal can be contested for it. He also sent frame 21 from others than its author,
 with 1,000 damaged packs, and compressed beyond its ratio. It was applied whole or not at all (`frames::`).
+
+**A tester's attack.** It held. After 300 kB of backlog and an appointment, in seven orders, a removal was sent over a line that died after 40 kB. In over 30 runs in which the cut took, it was never stranded; in 3 no word came at all. The reach-back itself needs an altered program, and was only read.

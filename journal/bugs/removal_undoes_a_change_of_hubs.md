@@ -12,3 +12,5 @@ A member counts at the hub that has come back only once they are seen to hold it
 Until a colleague has reported at the restored hub they are named, though they can collect the removal at the other.
 
 **Test.** `changed_hubs::nor_when_his_removal_excludes_his_change_of_hubs`. Its story failed on the programs from before the fix.
+
+**A tester's attack.** It broke twice. With an older demotion of the lister, or a removal that revives a change of hubs, one hub outage leaves the removal undelivered and said to be left (3 of 3 each).

@@ -12,3 +12,5 @@ The revocation came back and stood, but another operation that her inventory lis
 **What remains.** A laptop still withholds its work for a lost vote on someone else's removal that stands, since a colleague could later hear the other half of a duel. By reading, the simulator [does not excuse that](../simulation.md#what-is-excused), though no seed has shown it.
 
 **Test.** `someone_who_is_out_withholds_nothing_for_a_lost_vote_on_her_own_removal`, in the simulator's `stories.rs`, which was seen to fail.
+
+**A tester's attack.** It held, in two runs. An admin who had removed herself lost a senior's removal of her, which had voided her guest. The guest stayed barred and got nothing, with the loss accepted or not. A lost vote was not tried.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `no_item_is_typed_again_when_a_list_is_renumbered` and the one after it in the API's `diff.rs`.
+
+**A tester's attack.** A list gained one to three items while a colleague made one of six edits. It held: 15 of 18 merged exactly, and the deletion of a whole item ran two numbers together, which was marked.

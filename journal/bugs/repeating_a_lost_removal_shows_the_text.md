@@ -10,3 +10,5 @@ So it did for Eve, whom Sam had let back in. A demotion of Sam goes the same way
 **Cost.** Such a person may be only warned of their removal by that laptop. The inventory has a further list, behind a flag, while there is anyone in it. As before, a bar binds only the laptop that had the loss.
 
 **Test.** `repeated_removals::a_colleague_who_removes_or_demotes_a_barred_person_earns_them_no_text`, and the one after it.
+
+**A tester's attack.** A tester had the laptop's own user repeat the lost removal, and then killed the peer, deleted one copy of the inventory, and deleted both. That held. It did not hold when the barred admin's promotee, rather than he, let a removed editor back in and a colleague removed her again: she was sent the text.

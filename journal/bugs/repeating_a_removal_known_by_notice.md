@@ -9,3 +9,5 @@
 **Cost.** Nothing signed says whether the closer had that notice. So someone whose removal merely crossed a demotion, or a removal and readmission, is sent only the past that the revocations share, and may be only warned of the last. The audit's check *told* uses the narrower bound.
 
 **Test.** `repeated_removals::repeating_a_removal_that_is_known_by_notice_earns_nothing_by_an_unseen_readmission`.
+
+**A tester's attack.** A tester had a removal cross a demotion, with no notice involved. No leak was seen, but the stated cost comes in plain use: the person's `status` goes on calling her an editor, with a warning, even after a second removal.

@@ -9,3 +9,5 @@
 **Cost.** An honest waiver by such an admin must be signed again by another.
 
 **Test.** `moving_bars::nor_does_his_own_waiver_come_into_force_when_his_removal_is_repeated`, which failed before the fix.
+
+**A tester's attack.** 14 variants, each also asked of a newcomer and after a kill. Twelve held. It broke when the barred admin's appointee is demoted, or is left seated against the alert's hint.

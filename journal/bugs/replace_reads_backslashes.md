@@ -9,3 +9,5 @@
 **Cost.** A line's end or a tab is sought only with "regexp".
 
 **Test.** "take a backslash as it is", in `web/tests/finding.test.ts`, which failed before the fix.
+
+**A tester's attack.** The three first cases pass, as do a dollar sign, a fraction, a ligature and a search for a raised digit. It held.

@@ -11,3 +11,5 @@
 **Cost.** A line of wrapped prose that one person deletes and another replaces is marked too, also in old histories.
 
 **Test.** `a_replacement_is_marked_though_the_old_sentence_reads_as_part_of_a_neighbour` in the core's `bounds.rs`.
+
+**A tester's attack.** The six cases of the first script are marked, and edits made in turn in 37 random histories left no mark. It held.

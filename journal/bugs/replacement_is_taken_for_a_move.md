@@ -10,3 +10,5 @@ Two mistakes made such guesses common. A cut that had been matched with any past
 **Cost.** Whoever rewords or types out a clause elsewhere, and writes a new one in its place, gets two marks if a colleague deleted it. That holds in old histories too. A new clause that is like the cut one is still marked needlessly.
 
 **Test.** `a_replacement_is_marked_though_its_author_has_just_retyped_a_like_clause` in the core's `losses.rs`, which was expected to fail and [had to be rewritten](../changed-tests.md), and `the_true_copy_is_marked_though_a_like_clause_was_first_taken_for_it` in `untraced.rs`.
+
+**A tester's attack.** Only moves and replacements in turn were tried, with no like clause. A moved copy that is then replaced in other words is unmarked.

@@ -9,3 +9,5 @@
 **Cost.** A new "Mr." or a new line of wrapped prose, written just where two people deleted a sentence, is marked too. That holds in old histories.
 
 **Test.** `a_replacement_is_marked_though_it_reads_as_the_end_of_the_sentence_before` in the core's `bounds.rs`.
+
+**A tester's attack.** 42 pairs of endings and beginnings; 29 were marked, and the rest were not whole sentences (after a colon, a semicolon or a quoted question). It broke when the old sentence or the next begins with a figure or a bracket.

@@ -10,3 +10,5 @@
 
 **Test.** `sealing::a_key_that_is_back_with_an_old_bundle_says_that_its_copy_may_be_old`.
 Seen to fail without the fix.
+
+**A tester's attack.** It held. `bundle read` was killed at each of its first 29 fsyncs and run again, and always warned. A sole founder could still invite, with a hub or without; two recovered homes synced with each other; with a hub, the removal was heard first and the removed got nothing.

@@ -10,3 +10,5 @@ Half the time that name then fetched the wrong scan. An exhibit that was restore
 **Cost.** It keeps that number until it is renamed.
 
 **Test.** `an_undeleted_exhibit_leaves_its_name_to_its_replacement` and `nor_does_a_restored_one_take_the_name_of_an_earlier_restoration`.
+
+**A tester's attack.** A tester restored an excluded exhibit on two laptops at once, and a stranded one, each beside a listed namesake. The listed one kept its name, so the fix held. Undeleting beside a namesake was not tried.

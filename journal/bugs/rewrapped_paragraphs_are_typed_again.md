@@ -9,3 +9,5 @@
 **Cost.** An import reads the letters of both texts once more. A changed passage of over 256 KB in which no sentence or line agrees is still compared in equal shares.
 
 **Test.** `nor_is_one_that_passes_a_blank_line_or_the_sign_of_a_quotation` and the one after it, in the API's `diff.rs`.
+
+**A tester's attack.** 126 merges of seven kinds of text. Prose, quotations, bullets, tables and transcripts kept the deletion. It broke for renumbered lists; and 106 of 1,500 re-imports saved the wrong text (none at 27b17ac).

@@ -18,3 +18,5 @@ another has typing that is not". All three failed before the fix.
 **Still open.** A window that is already open can still type inside what another is saving, which gives "1000 Total 7715". Text that arrives at the caret goes after it, as a colleague's should, and the peer does
 not say that a change is the user's own. The likely fix is to say so, and to move the caret past such text. That changes the editor's protocol, and was not tried, for lack of time.
 "typing does not land inside what another window is still saving" shows it, and is expected to fail.
+
+**A tester's attack.** The first script passes, and no window said Saved untruly. But if a second window is closed in mid-typing, the first still says 15 seconds later that its typing is not all saved, and has not saved it.

@@ -10,3 +10,5 @@ We did not change the repetition's links instead, since its author's own seat, o
 **Cost.** Someone who is removed in this way and lacks the repetition's past is only warned of it, and cannot apply it. The audit's check *told* uses the narrower bound.
 
 **Test.** `fallen::a_repeated_removal_that_crosses_a_readmission_widens_nothing` and the one after it, which failed before the fix. A third is the control.
+
+**A tester's attack.** The original script holds on c6a3ab44, but the fix was broken in two ways, 3 of 3 each. When the repeater knew the first removal only by notice, the crossing readmission still earned the new text. When a disk had lost the first removal, a colleague's repetition made the damaged laptop send all that was written under the bar.

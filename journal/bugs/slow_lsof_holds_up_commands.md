@@ -12,3 +12,5 @@
 
 **Still open.** `a_command_does_not_wait_for_a_slow_system_to_be_asked_about_a_flood` shows that delay, and is expected to fail. No fix was tried. To give the longer stay to only some would let the same flood
 push out the owner's browser, which is worse than a wait. The likely fix is a socket of their own for commands, which other users cannot reach.
+
+**A tester's attack.** A tester reran the first script, and tried nothing new. After a run of 3 s, 300 idle connections held up a command for 1.5 s, as after a quick run, so the fix held.

@@ -11,3 +11,5 @@ as it does [an excluded exhibit](excluded_exhibit_cannot_be_got_back.md).
 **Cost.** The API's `StrandedKind` has one more value. An exhibit whose own block is the spoilt one is still lost with its key, and so is one in a block of which no guess makes sense.
 
 **Test.** `exhibits::an_exhibit_that_follows_a_lost_block_is_named_and_can_be_restored`, which failed before the fix.
+
+**A tester's attack.** A tester reran the first script, and then restored a stranded replacement twice, after the loss had been accepted. It came back once and whole, so the fix held.

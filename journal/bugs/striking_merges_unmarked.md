@@ -25,3 +25,5 @@ If the mover cuts the newline after a paragraph, the colleague's style shows on 
 or is indented with spaces, or if 32 styled paragraphs that were deleted earlier lie between the source and its newline. Only noted moves are followed. The fix has not yet been attacked by anyone else.
 
 **Test.** The core's `unseen_formats.rs`, and "a word that is struck out while its clause is moved…" and "a paragraph that is made a heading…" in `web/tests/rival-formats.test.ts`.
+
+**A tester's attack.** The same random histories held, as did six strikings in Chromium, a choice and a restoration inside struck text, a removal of the striker and a move of the dossier. Numbering did not hold. Two paragraphs that are numbered one after the other around a colleague's, which was in plain view, get a needless mark. A new bullet in a list that is being numbered, and a paragraph that is typed before the last of those being numbered, are not marked.

@@ -25,3 +25,5 @@ A bulk has one author but any number of relays, who would all go at once. These 
 | Every sender goes on after five seconds | Six partners all sent the same 6 MB to a laptop on 0.28 Mbit/s, which had not got it after 200 s where it had taken 59. |
 | The same after four seconds, with the shortest packs | On that line 2 MB took 79 s for 22, and `a_long_absence_is_made_up_once…` took 169 s for 68. |
 | The receiver lets no frame excuse a wait for over four seconds, with the shortest packs | The relayed paste took 9.3 s, and all of `thin_lines::` passed. But there every sender still has a signature on each part of a paste. A block, a mailbox and a bundle keep only those that they need, and a pack cannot end without one. So, by reading, such text would often come twice or more on lines of 1 Mbit/s or less, with no attacker. It would be a cure if those kept every signature. |
+
+**A tester's attack.** Honest colleagues only, on thin lines. In 9 of 31 runs a 5 s paste took 11 to 19 s (6 of 31, up to 13 s, at 27b17ac), under a load average over 60. No trickler was built.

@@ -11,3 +11,5 @@
 **Cost.** A restoration that brings back a sentence also signs a record of all that its author has seen, a second deletion of the hidden original, and the notes. Earlier restorations stay unmarked.
 
 **Test.** `text_that_two_people_restore_from_one_version_is_marked_until_it_stands_once` in the API's `versions.rs`.
+
+**A tester's attack.** In 260 random histories of moves, deletions and restores, two people then restored one version while apart. Each result read as that version or was marked, and nothing done in turn was marked, so it held.

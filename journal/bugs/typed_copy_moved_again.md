@@ -9,3 +9,5 @@
 **Cost.** The copy must be deleted by hand. A typed copy of over 64 characters that was really deleted leaves a needless mark, if a colleague deleted the original.
 
 **Test.** `a_typed_copy_stays_marked_if_its_start_is_changed_and_it_is_moved_again` in the core's `bounds.rs`.
+
+**A tester's attack.** A typed copy was given a new start and moved, at once and after a long import. It held.

@@ -12,3 +12,5 @@ Rows are not exempt. A tester found that one came back under headings that a col
 **Cost.** More harmless undoings are refused. So is that of a clause, if a colleague has begun a line there: at first it came back even if he had typed it again, as another engineer noticed.
 
 **Test.** Three more cases in `web/tests/undo.test.ts`, and its last test. All four were seen to fail.
+
+**A tester's attack.** Eight undoings were tried after a colleague's edit, and it did not hold in full. A deleted row now comes back under headings that a colleague has changed, with no mark, and a clause is doubled if he has typed it again at the start of the next one.

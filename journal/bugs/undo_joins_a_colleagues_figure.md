@@ -9,3 +9,5 @@
 **Cost.** Some harmless undoings are refused, and the edits before a refused one cannot be reached by Undo.
 
 **Test.** All of `web/tests/undo.test.ts`, which failed before the fix.
+
+**A tester's attack.** The five first cases pass. It did not hold where the two edits are a character or more apart: undo made 4000 of 9000, 450 of 1450, and "not not". It also refuses a harmless undo of a deleted clause. Alone, 60 rounds of random edits were undone exactly.

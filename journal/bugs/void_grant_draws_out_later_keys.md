@@ -13,3 +13,5 @@ From then on he was shown every later revocation of him, with the keys in its pa
 
 **Attack.** Another engineer had him also sign something void before his removal. A later admin's repetition showed him nothing, but [one that the trustees carried did](void_past_draws_out_later_keys.md).
 He is still told when a repetition is all that keeps him out (`but_he_is_shown_the_later_revocation_without_which_he_would_be_back`).
+
+**A tester's attack.** It held. A void grant, a puppet's reappointment and five kinds of repetition showed him no later key in members, permissions or status. The wire was not inspected.

@@ -10,3 +10,5 @@ A later admin removed him again, keeping only what stood, and the trustees carri
 **Cost.** The ledger is decided once more whenever his standing is worked out for him, if he has such a seat and his removal has been repeated.
 
 **Test.** `secrecy::nor_by_having_signed_something_void_before_his_removal`, which was seen to fail.
+
+**A tester's attack.** It held. A void grant, a puppet's reappointment and five kinds of repetition showed him no later key in members, permissions or status. The wire was not inspected.

@@ -13,3 +13,5 @@ or a removal that is concurrent with his own. His frame is the shortest on her l
 To tell him nothing was not built. Two admins who have removed each other are each the other's outsider, and only this word settles their duel. He would also pass on what he may read to someone who is removed.
 
 **Test.** `lost_disk::nobody_is_stranded_by_word_that_only_a_removed_person_passes_on`, which was expected to fail, and the two that follow it. `nobody_is_stranded_by_word_that_could_reach_only_a_removed_person` is expected to fail.
+
+**A tester's attack.** It held, in one run. With every member paused the outsider was told within the 3 s and got no text, and the members then agreed. No disk was lost.

@@ -26,3 +26,5 @@ unread if it is crowded, or if one log has more than 64 counted forks in it. A d
 **Tests.** The core's `arrival.rs` has a story each for the price, the formats, the source, the excluded text and the survey, and `shifted.rs` one for the headings.
 Its random histories compare collisions and choices whole, in other orders, through a snapshot and without the excluded work; they passed before the fix too.
 The four cuts into rows, the order of copies and the walk back have no test of their own.
+
+**A tester's attack.** Three peers cut, moved and replaced text in two documents, and exchanged bundles in different orders. They listed the same 120 collisions and wordings in 37 histories, so it held. Forks and exclusions were not tried.

@@ -17,3 +17,5 @@ The mark is needless if the deleter has typed the same paragraph again, as by Un
 **Not covered.** Words that pass between two plain paragraphs, and words that go along with text which a colleague joined to another paragraph on purpose.
 
 **Test.** The core's `orphans.rs`, and "words that outlive their footnote…" in `web/tests/misplaced.test.ts`.
+
+**A tester's attack.** Real peers played 222 random histories of work apart, with restarts and random choices, and 113 of work in turn, and four cases were typed in Chromium. Peers always agreed on the marks, choices ended them, and work in turn left none. But two people who settle the same words alike before they sync get them twice, with both copies marked.
