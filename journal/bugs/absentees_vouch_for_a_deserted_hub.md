@@ -18,3 +18,5 @@ Seen to fail without the fix.
 A third tester found that the age went by any colleague. So a fellow absentee's edit hid it, and the only admin of a quiet dossier was warned. It now goes by the other admins, as the two tests after that one show.
 
 A fourth found that this left no doubt for the only admin, restored from before her own change of hubs. Such a copy now goes by all her colleagues: `left::unless_her_copy_is_restored_from_before_a_change_that_she_may_have_made`.
+
+**A tester's attack.** A fifth tester found that the restored admin is now warned, also with two deserted hubs of which one was down at first. It did not hold when she synced with a fellow absentee before her first visit: she was then told that her work was left. The version that went by any colleague warned her.

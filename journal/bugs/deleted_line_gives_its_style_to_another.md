@@ -11,3 +11,5 @@
 **Test.** "each delete a clause with its ending", in `web/tests/misplaced.test.ts`, which failed before the fix.
 
 **A tester's attack.** The four first cases pass. But a sentence that a colleague adds to the deleted line now joins the line above, and lost the mark that it had. A later fix marks that for clauses and footnotes, but not for a plain paragraph above a list.
+
+**A tester's attack.** A tester deleted a plain paragraph with its ending in the editor, while a colleague numbered it and the two above. That did not hold, since neither line had a style yet: the closing line became clause 3, unmarked.

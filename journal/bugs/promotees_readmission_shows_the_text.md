@@ -9,3 +9,5 @@
 **Cost.** One more kind of removed person is only warned by such a laptop.
 
 **Test.** `hostile::repeated_removals::nor_someone_whom_his_promotee_has_let_back_in`.
+
+**A tester's attack.** A tester played the first story again on real peers, and it held. It did not hold when the promotee let in a new key, rather than a removed editor, and a colleague removed that key: it was sent the text. That was so before the fix too.

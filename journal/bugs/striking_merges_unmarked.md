@@ -27,3 +27,5 @@ or is indented with spaces, or if 32 styled paragraphs that were deleted earlier
 **Test.** The core's `unseen_formats.rs`, and "a word that is struck out while its clause is moved…" and "a paragraph that is made a heading…" in `web/tests/rival-formats.test.ts`.
 
 **A tester's attack.** The same random histories held, as did six strikings in Chromium, a choice and a restoration inside struck text, a removal of the striker and a move of the dossier. Numbering did not hold. Two paragraphs that are numbered one after the other around a colleague's, which was in plain view, get a needless mark. A new bullet in a list that is being numbered, and a paragraph that is typed before the last of those being numbered, are not marked.
+
+**A tester's attack.** Another tester merged 26 pairs of edits in Chromium, apart and then in turn. Moved headings, spanning bold and revived words were marked, each mark that was settled went away, and nothing that was done in turn was marked. But a paragraph that is typed above one which a colleague is making a heading takes that style, unmarked. If the last of some paragraphs is moved while they are numbered, the closing line gets a number, and no mark is on it.

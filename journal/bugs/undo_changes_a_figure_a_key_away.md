@@ -14,3 +14,5 @@ Rows are not exempt. A tester found that one came back under headings that a col
 **Test.** Three more cases in `web/tests/undo.test.ts`, and its last test. All four were seen to fail.
 
 **A tester's attack.** Eight undoings were tried after a colleague's edit, and it did not hold in full. A deleted row now comes back under headings that a colleague has changed, with no mark, and a clause is doubled if he has typed it again at the start of the next one.
+
+**A tester's attack.** Another tester deleted a row and undid that after a colleague's changes. Undo was refused after an edit in the cell just before, and the row was marked after a column was deleted. It did not hold when one middle column was deleted and another added: the row came back with its rent under "Deposit", unmarked.

@@ -46,7 +46,7 @@ struct Lineage<'a> {
 
 impl Dossier {
     /// The disputes in the document with this root, by attribute and then in reading order. They include
-    /// those of a format with [text](super::unseen_text) that its author had not seen.
+    /// those of a format with text that its author had not seen.
     pub fn rival_formats(&self, root: Char) -> Vec<RivalFormats<'_>> {
         let (ranked, mut found) = (self.formats.of(root), Vec::new());
         // On one path of one log, each format has seen all before it, however many branches that path is.
