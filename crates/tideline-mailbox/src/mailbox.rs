@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tideline_core::{
-    Digest, Key, Log, Malformed, OpId, Role,
+    Digest, Key, Malformed, OpId,
     codec::{Put, Reader},
 };
 use tideline_sync::{Access, Disk, Replica};
@@ -147,39 +147,10 @@ impl Mailbox {
         has_lapsed || (page.is_restart && had_parcels)
     }
 
-    /// Judges how long a copy has been away, if it came by other means and has never read this mailbox.
-    pub(crate) fn note_first_visit<D: Disk>(&mut self, replica: &Replica<D>, now_s: u32) {
-        if self.absence.has_read() || !replica.is_complete() {
-            return;
-        }
-        let graph = replica.dossier().graph();
-        let mut witnesses = Vec::from_iter(other_admins(replica));
-        // The only admin has missed no change of hubs, unless she made it on a disk that she has lost.
-        if witnesses.is_empty() && replica.must_listen() {
-            witnesses.extend(colleagues(replica));
-        }
-        let logs = witnesses.iter().flat_map(|&who| [(who, Log::Edits), (who, Log::Permissions)]);
-        let tips = logs.filter_map(|(who, log)| graph.branches_of(who, log).last());
-        // A time of zero claims nothing.
-        let time = |op| graph.proof(op).map(|it| it.claimed_at_s).filter(|&at_s| at_s > 0);
-        let signed = tips.filter_map(|&id| time(graph.branch(id).tip())).max();
-        let grants = witnesses.iter().filter_map(|&who| graph.ledger().seats_of(who).first());
-        let invited = || grants.filter_map(|seat| time(graph.op_of(seat.grant))).max();
-        if let Some(heard_at_s) = signed.or_else(invited) {
-            self.absence.note_away_since(heard_at_s, now_s);
-        }
-    }
-
     /// Notes that everything has been collected, at this time in Unix seconds.
     pub(crate) fn note_collected<D: Disk>(&mut self, replica: &Replica<D>, now_s: u32) {
-        let latest = |key| self.coverage.last_from(key);
-        let listed_at = other_admins(replica)
-            .map(latest)
-            .min()
-            .or_else(|| colleagues(replica).map(latest).max());
-        if replica.is_complete() {
-            self.absence.note_read(self.furthest.serial, listed_at.unwrap_or(0), now_s);
-        }
+        let latest = colleagues(replica).map(|key| self.coverage.last_from(key)).max();
+        self.absence.note_read(self.furthest.serial, latest.unwrap_or(0), now_s);
         (self.visited_at_s, self.is_partly_read) = (now_s, false);
     }
 
@@ -316,12 +287,6 @@ impl Mailbox {
 pub(crate) fn colleagues<D: Disk>(replica: &Replica<D>) -> impl Iterator<Item = Key> {
     let members = replica.dossier().permissions().roster.members().map(|(key, _)| key);
     members.filter(|&key| key != replica.owner() && replica.access(key) == Access::Member)
-}
-
-/// The colleagues who could have dropped a hub. Anyone else may have been away for as long as the user.
-fn other_admins<D: Disk>(replica: &Replica<D>) -> impl Iterator<Item = Key> {
-    let roster = replica.dossier().permissions().roster;
-    colleagues(replica).filter(|&key| roster.role(key) == Some(Role::Admin))
 }
 
 /// Whom text is sealed for: the other members, and the user, who may come back with an empty disk.

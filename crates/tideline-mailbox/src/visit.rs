@@ -203,7 +203,6 @@ impl Visit {
         if std::mem::take(&mut self.has_missed) {
             mailbox.absence.note_missed(now_s);
         }
-        mailbox.note_first_visit(replica, now_s);
         // A colleague may have brought word of a new member, whose parcels have gone by.
         if !matches!(self.phase, Phase::Taking { .. }) && mailbox.rewind(replica) {
             self.phase = Phase::Listing;
