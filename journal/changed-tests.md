@@ -237,11 +237,12 @@ These close what the tables above found to be looser than the tests that were re
 | The audit's *exhibits* | The lost grant or contest is put back, and the model must then make the asker a member (`readmissions.rs`). A contest, and a grant that nobody listed, are written afresh as if their author had seen all that anyone had heard of. Doctored records show operations that would have lost, a grant that fell for another reason, a later revocation, and a chain of two authors. In the older doctored record the lost grant is now a founder's, where it could be an editor's. | Stricter in each case that was found loose, and every member's alert is still required. It newly excuses only someone whom the model seats once the loss is put back. It cannot tell which notices survived, so it tries each loss alone and all together. |
 | The audit's *authentic* | It refused a right answer, in one storm of 57 (seed 31028). A contest that is repeated word for word is the same revocation, so the first new operation is the vote for it. That vote is now accepted if it directly follows its signer's own revocation, which answered no other kind of request. A doctored record shows each condition. | Yes. The old test was wrong by reading, though that storm's record was not seen again. It took any revocation as the answer to a contest, so a vote for one's own excuses no more. |
 | The audit's hubs | [Their ports](bugs/audit_hub_lost_its_port.md) are below those that the system hands out, and one that would not start is backed up all the same. | Yes. The faults are the same, and a hub that will not start is still a breach. |
-| Three `so_…` tests in `unseen_formats.rs` | They are no longer expected to fail, since [those meetings are marked](bugs/striking_merges_unmarked.md). Their bodies are the same. | Not yet checked |
+| Three `so_…` tests in `unseen_formats.rs` | They are no longer expected to fail, since [those meetings are marked](bugs/striking_merges_unmarked.md). Their bodies are the same. | Yes, by a tester's reading. |
 | The simulator's `appoint_admin` | A day fails if the honest trustees who are members are a quorum, and there is still no admin after one turn each. | Stricter, and it is the remedy that was asked for. In that one turn a trustee may still name drops or repeat a lost charter, as the alert offers. |
 | `a_charter_that_unseats_other_trustees_is_not_offered…` | Its story is a function, which a new test shares. Both cases stay. | Yes, by two testers' reading. The quorums are the same, and the offer must still be the charter or the grant. |
 | The audit's *told* | It no longer counts as readable the past of a revocation whose author knew its subject to be out already, since [sending that was a leak](bugs/second_removal_shows_the_text.md). A warning is still required. | **No, it is looser,** by a tester's reading. A warning now suffices where only a repeated removal closes the seat. The old check demanded the very text that leaked, so both cannot hold. That is the fix's recorded cost. |
 | The audit's *told* | Nor does it count the past of a revocation whose author [may have had notice](bugs/repeating_a_removal_known_by_notice.md) of an earlier one. A warning is still required. | **No, it is looser,** by a tester's reading, who saw no tighter bound in the signed history. The remover's own readings could give one. It excuses [an open bug](bugs/removal_that_crosses_a_demotion_is_never_applied.md), which a story shows instead. |
 | The editor's "still waiting at a crash" | It is no longer expected to fail, since [the bug](bugs/own_waiting_edit_merges_unmarked.md) is fixed. Its steps are the same. | Yes, by another engineer, who compared both versions and ran it. Only the mark of a known bug is gone, so the same assertion must now hold, and it does. |
-| `spoil_and_mend` in `collected_at_hub`, and `holdEdits` in `faults.test.ts` | The first shares its spoiling with a new test, and the second can let one edit through. What the old tests do and assert is the same. | Not yet checked |
-| Three tests in the mailbox's `spared.rs` | Their set-up is split into functions, which new tests share. Its steps and their checks are the same. | Not yet checked |
+| `spoil_and_mend` in `collected_at_hub`, and `holdEdits` in `faults.test.ts` | The first shares its spoiling with a new test, and the second can let one edit through. What the old tests do and assert is the same. | Yes, by a tester's reading. |
+| Three tests in the mailbox's `spared.rs` | Their set-up is split into functions, which new tests share. Its steps and their checks are the same. | Yes, by a tester's reading. |
+| Five tests of a deserted hub in the mailbox's `left.rs` | They are now expected to fail, since [their fix was undone](bugs/absentees_vouch_for_a_deserted_hub.md). Their steps and assertions are the same. A story of one more such case was deleted, since its control no longer holds. | Not checked by anyone else |

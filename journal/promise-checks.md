@@ -373,3 +373,27 @@ Five had a damaged disk that withheld its work, a joiner who had just been remov
 
 One of CI's own storms, with a hub, broke *convergence*, *mailbox* and *exhibits* at `78e1e84a`, and was not run again. An admin removed an editor, and 0.3 s later both she and the one colleague who had heard were put back to older disks.
 The editor alone still had word of it, and passed that on, so he stayed neither in nor out. That is [a known issue](bugs/word_by_the_removed_outruns_its_operation.md), and the storm's check stays as it is, so it can fail CI.
+
+## 5f497bc2, after the last fixes
+
+These ran on release programs, held to ten cores beside CI, at a load of 34 to 86 on 32 cores. No seed was run twice.
+
+| Check | Seeds | Result |
+|---|---|---|
+| The thirteen profiles | 17001 to 17004 | **All 52 runs kept every promise.** The members agreed within 5.8 s of each heal. |
+| The ten further profiles | 17101, 17102 | **All 20 runs kept every promise.** The members agreed within 1.7 s. |
+| Random errands | 17101 to 17118, and 17151 to 17154 with heavy work | **All 22 runs kept every promise.** |
+| The stories of the last check's first three bugs | | All three now hold. |
+| The audit's storms | 17201, 17202, and with hubs 17203, 17204 and 17206 | **Four broke no promise, and 17204 broke *mailbox*,** as below. The members agreed within 3.1 s, but 17203 ended without two honest members. Together they tested all nineteen promises. |
+
+In 17204 an admin's disk was emptied 1.3 s after the hub's. Her next edit was still not said to be left at the hub after 15 s, where ten are allowed.
+Nothing was lost: the other admin had it as soon as he started, and she was told at her next start, after he had posted. Load does not explain it, since her count of unposted work never fell in 35 s.
+The likely cause, by reading alone, is that a first visit to a hub now compares the laptop's clock with the times that other admins claim. The storm's clocks are years out, so she would doubt the hub until he posted.
+The record keeps neither the clocks nor the reason that `status` gave. It was seen once, and it can fail CI.
+
+The tester's time limit stopped 17204 while it was being judged, so its record was judged afterwards with `tideline-audit check`.
+
+**Storm 17205, with two hubs, also appears to have broken *mailbox*.** It was stopped too, and there was no time to judge it, so this is read by hand from its record.
+Each of six members waited 15 s and was never told that their work was left. Both hubs showed some 35,900 operations unposted to the end, although the counts suggest that each collected the others' edits. The cause was not found.
+
+It was judged afterwards, and did break *mailbox*. [The fix that both storms point to](bugs/absentees_vouch_for_a_deserted_hub.md) was then undone, which is the only later change to the program.

@@ -1,22 +1,22 @@
-# Work was still said to be left at a hub that everyone else had left
+# Work is still said to be left at a hub that everyone else has left (open)
 
-**How it showed.** A tester who attacked [left_at_a_hub_that_everyone_has_left](left_at_a_hub_that_everyone_has_left.md) had two people come back after 65 days. Once the second had posted at the old hub, the first was told that his work was left.
-So was someone whose copy had come by bundle, at his first visit.
+**How it showed.** A tester who attacked [left_at_a_hub_that_everyone_has_left](left_at_a_hub_that_everyone_has_left.md) had two people come back 65 days after a change of hubs. Once the second had posted at the old hub, the first was told that his work was left.
+So is anyone whose copy came by an old bundle, at their first visit. Nothing is lost from their own laptop, but the others do not get that work.
 
-**Cause.** Any colleague's post ended the doubt about all of them. A laptop that had never read the mailbox had no doubt at all.
+**Cause.** Any colleague's post ends the doubt about all of them. A laptop that has never read the mailbox has no doubt at all.
 
-**Fix.** A post speaks only for its poster. The doubt about the rest ends once every other admin has posted, since one who had dropped the hub would say so there.
-A copy that is whole before it first reads a mailbox doubts that hub too, if no other admin's operation in it claims a time within 30 days. If they have signed nothing, their grants count (`absence.rs`).
+**A fix was built, and undone.** A post spoke only for its poster, until every other admin had posted. A first visit was judged in three ways in turn, and a new tester attacked each.
 
-**Cost.** The warning is needless more often. While an admin stays away, it names each colleague who has not posted since. An admin whose clock is far ahead, or who was away too and has handed over new work, can hide the age of a copy that has never visited.
+| A first visit doubted the hub if | What defeated that |
+|---|---|
+| The mailbox was empty or had lost parcels, and others had chosen the hubs | The recovered founder, a failed `join` beforehand, and another absentee's post. It also warned someone who had just joined. |
+| No colleague's operation claimed a time within 30 days | A fellow absentee's new edit hid the age. The only admin of a quiet dossier was warned. |
+| No other admin's did, or for a restored sole admin no colleague's | She could first sync with a fellow absentee. |
 
-**Test.** `left::a_colleague_who_has_been_away_as_long_shows_nothing_about_the_others`, and the test after it.
-Seen to fail without the fix.
+Then [the last check of the promises](../promise-checks.md) broke *mailbox* in two of four storms with hubs. Their clocks are years out, and members were not told for as long as they waited that their work was left.
+By reading, they took a false clock for an absence, and doubted the hub until every other admin had posted. The records keep neither clocks nor reasons, so that is not proved. No time was left for a fourth form, so the whole fix was taken out.
 
-**Attack.** The first fix judged a first visit by what the mailbox held, and by who had listed the hub. A second tester broke that three ways: with the recovered founder, with a failed `join` beforehand, and with another absentee's post. It now goes by the age of the copy, and the test has the last two. The first is `left::nor_is_a_founders_old_copy_in_which_nobody_else_has_signed`.
+A cure must not rest on a laptop's clock, or on a claimed time. The hub could say how long ago a mailbox was last written, and meeting an admin could end the doubt.
+The earlier fix that stays does read the clock, so a jump of a month can still raise a needless doubt, until any colleague posts.
 
-A third tester found that the age went by any colleague. So a fellow absentee's edit hid it, and the only admin of a quiet dossier was warned. It now goes by the other admins, as the two tests after that one show.
-
-A fourth found that this left no doubt for the only admin, restored from before her own change of hubs. Such a copy now goes by all her colleagues: `left::unless_her_copy_is_restored_from_before_a_change_that_she_may_have_made`.
-
-**A tester's attack.** A fifth tester found that the restored admin is now warned, also with two deserted hubs of which one was down at first. It did not hold when she synced with a fellow absentee before her first visit: she was then told that her work was left. The version that went by any colleague warned her.
+**Test.** `left::a_colleague_who_has_been_away_as_long_shows_nothing_about_the_others`, and four more in that file, which passed with the fix and are now expected to fail.
