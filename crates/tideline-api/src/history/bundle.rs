@@ -13,9 +13,9 @@ use crate::{Kind, Problem};
 
 /// A bundle's first line is this, and then its version.
 const MAGIC: &[u8] = b"tideline bundle ";
-const VERSION: &[u8] = b"5\n";
-/// This version is laid out alike, but not every program that reads it knows every kind of operation.
-const PREVIOUS_VERSION: &[u8] = b"4\n";
+const VERSION: &[u8] = b"6\n";
+/// These are laid out alike. The earlier ones lack some kinds of operation.
+const VERSIONS_WITH_EXHIBITS: [&[u8]; 3] = [VERSION, b"5\n", b"4\n"];
 /// This version has no exhibits, and so does not say where its history ends.
 const VERSION_WITHOUT_EXHIBITS: &[u8] = b"3\n";
 /// How many bytes come before the packs: the first line, the id, the extent and the length.
@@ -159,5 +159,5 @@ pub(crate) fn between(
 }
 
 fn after_version_with_exhibits(versioned: &[u8]) -> Option<&[u8]> {
-    versioned.strip_prefix(VERSION).or(versioned.strip_prefix(PREVIOUS_VERSION))
+    VERSIONS_WITH_EXHIBITS.iter().find_map(|version| versioned.strip_prefix(*version))
 }
