@@ -246,3 +246,10 @@ These close what the tables above found to be looser than the tests that were re
 | `spoil_and_mend` in `collected_at_hub`, and `holdEdits` in `faults.test.ts` | The first shares its spoiling with a new test, and the second can let one edit through. What the old tests do and assert is the same. | Yes, by a tester's reading. |
 | Three tests in the mailbox's `spared.rs` | Their set-up is split into functions, which new tests share. Its steps and their checks are the same. | Yes, by a tester's reading. |
 | Five tests of a deserted hub in the mailbox's `left.rs` | They are now expected to fail, since [their fix was undone](bugs/absentees_vouch_for_a_deserted_hub.md). Their steps and assertions are the same. A story of one more such case was deleted, since its control no longer holds. | Not checked by anyone else |
+
+## Replacing a key
+
+| The test | What changed | As strict? |
+|---|---|---|
+| `when_former_trustees_are_a_quorum_beyond_repair_nothing_is_called_final` | Its set-up gave the key of Dee as Ann's new one, which [is now refused](bugs/acts_that_did_not_do_as_they_said.md). It first gives that key Ann's name. The permission operations and the assertions are the same. | Not checked by anyone else |
+| The editor's "a duel goes to the senior" | It submitted *Remove as of a moment* with no moment, which is now asked for. It ticks *From now on*, which signs the same removal. | Not checked by anyone else |

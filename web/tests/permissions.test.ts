@@ -117,10 +117,12 @@ test("a duel goes to the senior, until the trustees confirm otherwise", async ({
     await office.open(cat),
   ];
   await manage(bens, "Ann", "Remove as of a moment…");
+  await bens.getByLabel("From now on").check();
   await expect(dialog(bens)).toContainText("Ann could get back in");
   await ann.disconnect();
   await agree(bens, "Remove");
   await manage(anns, "Ben", "Remove as of a moment…");
+  await anns.getByLabel("From now on").check();
   await agree(anns, "Remove");
   await office.sync(cat, ben);
   await office.sync(cat, ann);
@@ -163,6 +165,8 @@ test("an admin demotes, removes as of a moment, and removes everywhere, each aft
   const page = await office.open(ann);
   await expect(sheet(page)).toContainText("lie");
   await manage(page, "Dee", "Remove as of a moment…");
+  await expect(dialog(page)).toContainText("Choose a moment");
+  await expect(dialog(page).getByRole("button", { name: "Remove", exact: true })).toBeDisabled();
   await page.getByLabel("A thief's lie.").check();
   await expect(dialog(page)).toContainText("3 words by Dee will be excluded: “A thief's lie.”");
   await agree(page, "Remove");
@@ -181,6 +185,41 @@ test("an admin demotes, removes as of a moment, and removes everywhere, each aft
   await agree(page, "Remove from 2 dossiers");
   for (const id of [dossier, office.dossier])
     expect((await ann.ask(`dossiers/${id}/members`)).removed[ben.key]).toBe("final");
+});
+
+test("a removal from all dossiers warns of work that is unseen, or has arrived since", async ({
+  office,
+}) => {
+  const [ann, dee] = await office.found("Text. ", { Dee: "editor" });
+  await dee.disconnect();
+  await office.insert(dee, 6, "Last words.");
+  const page = await office.open(ann);
+  await manage(page, "Dee", "Remove from all dossiers…");
+  await expect(dialog(page)).toContainText("not in sync with any colleague");
+  await expect(dialog(page)).not.toContainText("More has arrived");
+  await office.sync(dee, ann);
+  await press(page, "Look again");
+  await expect(dialog(page)).not.toContainText("More has arrived");
+  await agree(page, "Remove from 1 dossier");
+  expect(await office.text(ann)).toBe("Text. Last words.");
+});
+
+test("a stolen key is replaced as of a moment, however much the thief has written", async ({
+  office,
+}) => {
+  const [ann, dee] = await office.found("", { Dee: "editor" });
+  await office.insert(dee, 0, "Honest work.");
+  await office.insert(dee, 0, "The first lie.");
+  for (let nth = 0; nth < 300; nth++) await office.insert(dee, 0, "Noise.");
+  await office.sync(dee, ann);
+  const page = await office.open(ann);
+  await manage(page, "Dee", "Replace a lost key…");
+  await page.getByLabel("Their new key").fill((await office.laptop("New")).key);
+  await press(page, "Show earlier work");
+  await page.getByLabel("The first lie.").check();
+  await expect(dialog(page)).toContainText("by Dee will be excluded");
+  await press(page, "Replace the key");
+  await expect.poll(() => office.text(ann)).toBe("Honest work.");
 });
 
 test("an admin is told of a removal that lapsed, and adopts it", async ({ office }) => {

@@ -79,6 +79,21 @@ test("a founder who contests in mid-vote is voted out all the same", async ({ of
   await expect(people(cats).locator(".removed")).toHaveText([/Ann.*Removed, final/]);
 });
 
+test("a trustee who lost a duel is told whose vote is awaited, and offered no contest", async ({
+  office,
+}) => {
+  const [ann, ben] = await threeTrustees(office);
+  await ben.disconnect();
+  await office.ask(ann, "vote-out", { who: ben.key });
+  await office.ask(ben, "vote-out", { who: ann.key });
+  await office.sync(ben, ann);
+  const page = await office.browse(ben);
+  await page.locator(".cards a").first().click();
+  const banner = page.getByRole("region", { name: "You have been removed" });
+  await expect(banner).toContainText(/awaits the other trustees' votes.*Cat/);
+  await expect(banner.getByRole("button", { name: "Contest…" })).toHaveCount(0);
+});
+
 test("a trustee's lost key is replaced in one step each", async ({ office }) => {
   const [ann, ben, cat] = await threeTrustees(office);
   const fresh = await office.laptop("Cat's new laptop");

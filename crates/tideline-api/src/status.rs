@@ -233,7 +233,7 @@ fn survey(
     }
 }
 
-fn partner(view: &View, peer: &Peer, progress: &Progress) -> Partner {
+pub(crate) fn partner(view: &View, peer: &Peer, progress: &Progress) -> Partner {
     let &Progress { lacks, received, duplicates, expected, rounds, .. } = progress;
     let state = if progress.access != Access::Member {
         SyncState::Removed

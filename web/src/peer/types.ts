@@ -2965,8 +2965,10 @@ export interface components {
         /** @description What removing them from one dossier would change, or why it cannot be done. */
         Prospect: {
             consequences?: components["schemas"]["Consequences"] | null;
-            /** @description The dossier. */
+            /** @description The dossier, as it was when this was worked out. */
             dossier: components["schemas"]["Summary"];
+            /** @description The peers with which it was being synced. Work that they have not passed on is not kept. */
+            peers: components["schemas"]["Partner"][];
             problem?: components["schemas"]["Problem"] | null;
         };
         /** @description How far an edit has spread. */
@@ -3257,6 +3259,8 @@ export interface components {
             claimed_at_s?: number | null;
             /** @description How many characters they delete. */
             deleted: number;
+            /** @description Whether this is the last that is listed, and there is earlier work for a higher limit to find. */
+            follows_unlisted: boolean;
             /** @description The id of the first. */
             op: string;
             /** @description The start of what they insert. */
@@ -5964,7 +5968,10 @@ export interface operations {
     };
     stints: {
         parameters: {
-            query?: never;
+            query?: {
+                /** @description At most so many. By default, 300. */
+                limit?: number;
+            };
             header?: never;
             path: {
                 dossier: string;

@@ -16,7 +16,7 @@ import { Voice } from "../trustees/sentences";
 import { Particulars, Warnings } from "./Consequences";
 import { DropChoices, useDrops } from "./Drops";
 import type { Within } from "./Shell";
-import { UnseenWork } from "./UnseenWork";
+import { ArrivedSince, UnseenWork } from "./UnseenWork";
 
 interface ActProps extends Within {
   /** There is none until the form has been filled in. */
@@ -56,7 +56,7 @@ export function takeStep(dossier: Dossier, act: Intention, label: string) {
  */
 export function Act(props: ActProps) {
   const { dossier, action, offersDrops = false, signed = closeDialog, children } = props;
-  const { operations } = dossier.status.value!;
+  const { operations, peers } = dossier.status.value!;
   const [attempts, setAttempts] = useState(0);
   const [voice, drops] = [new Voice(dossier), useDrops()];
   const act = props.act && drops.named(props.act);
@@ -107,14 +107,9 @@ export function Act(props: ActProps) {
         <p class="note warning">{foreseen.charter.weakness}</p>
       )}
       <DropChoices drops={drops} droppable={foreseen?.droppable ?? []} offersAll={offersDrops} />
-      {!!foreseen?.revoked.length && <UnseenWork dossier={dossier} />}
+      {!!foreseen?.revoked.length && <UnseenWork peers={peers} />}
       {!!foreseen?.revoked.length && operations !== preview.value?.operations && (
-        <p class="note">
-          More has arrived since this was worked out, and their part of it will not be kept.{" "}
-          <button type="button" onClick={() => setAttempts(attempts + 1)}>
-            Look again
-          </button>
-        </p>
+        <ArrivedSince lookAgain={() => setAttempts(attempts + 1)} />
       )}
       {foreseen && <Particulars voice={voice} foreseen={foreseen} />}
     </Form>

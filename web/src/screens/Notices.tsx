@@ -4,7 +4,7 @@ import { download } from "../export/download";
 import { describeMarksLeftOut } from "../export/marks";
 import { Failure } from "../parts/Form";
 import { useAction } from "../parts/hooks";
-import { Name } from "../parts/Name";
+import { Name, withoutKeys } from "../parts/Name";
 import { Unsettled } from "../parts/Unsettled";
 import type { Dossier } from "../peer/dossier";
 import type { Notice } from "../peer/notices";
@@ -125,6 +125,11 @@ export function Removed({ dossier }: Within) {
     ({ kind, stands, who }) => kind === "revoke" && stands && who?.key === dossier.me,
   );
   const isFinal = dossier.standing.value === "final";
+  const alert = dossier.status.value?.alerts.find(({ concern }) => concern === "removed");
+  const canContest = alert?.remedy === "contest";
+  const outlook = canContest
+    ? "It is not yet final: you can contest it, and will first be shown what that would do."
+    : withoutKeys(alert?.hint ?? "It is not yet final.");
   return (
     <section class="banner" aria-label="You have been removed">
       <p role="alert">
@@ -138,14 +143,11 @@ export function Removed({ dossier }: Within) {
           )}
         </strong>{" "}
         Your copy stops here, and work of yours that they had not seen is excluded but not
-        destroyed.{" "}
-        {isFinal
-          ? "Only a new invitation can undo this."
-          : "It is not yet final: “Contest” lets you back in and removes them instead."}
+        destroyed. {isFinal ? "Only a new invitation can undo this." : outlook}
       </p>
       <div class="buttons start">
         <ExportWork dossier={dossier} />
-        {!isFinal && <button onClick={() => contest(dossier)}>Contest…</button>}
+        {canContest && <button onClick={() => contest(dossier)}>Contest…</button>}
       </div>
     </section>
   );

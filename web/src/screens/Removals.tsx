@@ -3,17 +3,21 @@
 import { useState } from "preact/hooks";
 import { closeDialog, openDialog } from "../parts/Dialog";
 import { Failure, Form } from "../parts/Form";
-import { useAnswer } from "../parts/hooks";
+import { useAnswer, useTicks } from "../parts/hooks";
 import { withoutKeys } from "../parts/Name";
-import { post } from "../peer/client";
+import { get, post } from "../peer/client";
 import type { Dossier } from "../peer/dossier";
 import type { Person } from "../peer/types";
 import { whatIsLeft, whatItDoes } from "../trustees/forecast";
 import { Voice } from "../trustees/sentences";
-import { claimedTime, count, nameOf } from "../words";
+import { count, nameOf } from "../words";
 import { Act } from "./Act";
 import { Particulars, Warnings } from "./Consequences";
+import { Moments } from "./Moments";
 import type { Within } from "./Shell";
+import { ArrivedSince, UnseenWork } from "./UnseenWork";
+
+const ARRIVALS_PAUSE_MS = 1000;
 
 export function remove(dossier: Dossier, person: Person) {
   openDialog(
@@ -32,38 +36,18 @@ export function contest(dossier: Dossier) {
 }
 
 export function RemoveSince({ dossier, person }: Within & { person: Person }) {
-  const { value: stints, failure } = useAnswer(
-    () => dossier.get("stints/{who}", { who: person.key }),
-    [],
-  );
-  const [since, setSince] = useState<string | undefined>(undefined);
-  const chosen = stints?.findIndex(({ op }) => op === since) ?? -1;
+  const [since, setSince] = useState<string | null>();
+  const act = since === undefined ? undefined : { revoke: { who: person.key, since } };
   return (
-    <Act dossier={dossier} act={{ revoke: { who: person.key, since } }} action="Remove">
-      <p class="soft">
-        For a stolen laptop or a vandal. Choose the earliest work that you do not trust: it and
-        everything after it is excluded. Go by the words, since a thief can fake the dates.
-      </p>
-      <Failure message={failure} />
-      <fieldset class="stints">
-        <legend>Their work, newest first</legend>
-        {stints?.map(({ op, text, deleted, claimed_at_s }, index) => (
-          <label class={`choice ${index <= chosen ? "doomed" : ""}`}>
-            <input type="radio" name="since" checked={op === since} onChange={() => setSince(op)} />
-            <span>
-              <bdi>{text.trim() || (deleted ? "" : "A comment, a name or a space")}</bdi>
-              <small>
-                {[
-                  deleted > 0 && `Deleted ${count(deleted, "character")}`,
-                  claimedTime(claimed_at_s),
-                ]
-                  .filter(Boolean)
-                  .join(" · ")}
-              </small>
-            </span>
-          </label>
-        ))}
-      </fieldset>
+    <Act dossier={dossier} act={act} action="Remove">
+      <Moments
+        dossier={dossier}
+        person={person}
+        since={since}
+        choose={setSince}
+        none="From now on: keep all of their work"
+      />
+      {!act && <p class="note">Choose a moment.</p>}
     </Act>
   );
 }
@@ -77,20 +61,24 @@ export function RemoveEverywhere({ dossier, person }: Within & { person: Person 
     [attempts],
   );
   const possible = value?.dossiers.filter(({ consequences }) => consequences) ?? [];
+  const lookAgain = () => setAttempts(attempts + 1);
+  // The list of dossiers is cheap to ask for often, and says in which of them work has arrived.
+  const present = useAnswer(() => get("dossiers"), [useTicks(ARRIVALS_PAUSE_MS)]).value;
+  const operationsIn = (id: string) => present?.find((it) => it.id === id)?.operations ?? 0;
+  /** One dossier that refuses must not leave the person in all the others. */
   async function removeAll() {
-    const news: string[] = [];
-    try {
-      for (const { dossier: summary, consequences } of possible) {
-        const { id } = summary;
-        const consent = { act, shown: consequences!.outline };
-        const { meanwhile } = await post("dossiers/{dossier}/sign", consent, { dossier: id });
-        news.push(...(meanwhile ?? []));
-      }
-      closeDialog();
-    } finally {
-      if (news.length) dossier.notices.message.value = withoutKeys(news.join(" "));
-      setAttempts(attempts + 1);
+    const [news, failures]: string[][] = [[], []];
+    for (const { dossier: summary, consequences } of possible) {
+      const consent = { act, shown: consequences!.outline };
+      await post("dossiers/{dossier}/sign", consent, { dossier: summary.id }).then(
+        ({ meanwhile }) => news.push(...(meanwhile ?? [])),
+        ({ message }) => failures.push(`They are still in “${summary.name}”. ${message}`),
+      );
     }
+    if (news.length) dossier.notices.message.value = withoutKeys(news.join(" "));
+    if (!failures.length) return closeDialog();
+    lookAgain();
+    throw new Error(withoutKeys(failures.join(" ")));
   }
   return (
     <Form
@@ -102,7 +90,7 @@ export function RemoveEverywhere({ dossier, person }: Within & { person: Person 
     >
       <p class="soft">This reaches only the dossiers on this computer in which you are an admin.</p>
       <Failure message={failure} />
-      {value?.dossiers.map(({ dossier, consequences, problem }) => (
+      {value?.dossiers.map(({ dossier, peers, consequences, problem }) => (
         <>
           <h3>
             <bdi>{dossier.name}</bdi>
@@ -113,6 +101,10 @@ export function RemoveEverywhere({ dossier, person }: Within & { person: Person 
                 {whatItDoes(voice, act, consequences)} {whatIsLeft(voice, act, consequences)}
               </p>
               <Warnings voice={voice} foreseen={consequences} />
+              <UnseenWork peers={peers} />
+              {operationsIn(dossier.id) > dossier.operations && (
+                <ArrivedSince lookAgain={lookAgain} />
+              )}
               <Particulars voice={voice} foreseen={consequences} />
             </>
           ) : (

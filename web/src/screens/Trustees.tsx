@@ -14,6 +14,7 @@ import { isKey, nameOf } from "../words";
 import { Act } from "./Act";
 import { Terms } from "./Consequences";
 import { showInvitation } from "./Invite";
+import { Moments } from "./Moments";
 import { move } from "./Moving";
 import type { Within } from "./Shell";
 
@@ -88,11 +89,12 @@ export function voteOut(dossier: Dossier, person: Person) {
 
 export function ReplaceKey({ dossier, person }: Within & { person: Person }) {
   const [typed, setTyped] = useState("");
+  const [since, setSince] = useState<string | null>(null);
   const key = typed.trim().toLowerCase();
   return (
     <Act
       dossier={dossier}
-      act={isKey(key) ? { replace_key: { who: person.key, key } } : undefined}
+      act={isKey(key) ? { replace_key: { who: person.key, key, since } } : undefined}
       action="Replace the key"
       signed={() => showInvitation(dossier, { key, name: person.name })}
     >
@@ -106,6 +108,13 @@ export function ReplaceKey({ dossier, person }: Within & { person: Person }) {
           spellcheck={false}
         />
       </Field>
+      <Moments
+        dossier={dossier}
+        person={person}
+        since={since}
+        choose={setSince}
+        none="Nobody else has used the old key: keep all of its work"
+      />
     </Act>
   );
 }

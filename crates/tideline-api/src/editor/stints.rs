@@ -3,23 +3,30 @@
 
 use axum::{
     Json,
-    extract::{Path, State},
+    extract::{Path, Query, State},
     response::Response,
 };
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tideline_core::{
     Dossier, Edit, Key, Log, View,
     graph::{Effect, Piece},
 };
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use super::claimed_times::ClaimedTimes;
 use crate::{Problem, Service, lookup};
 
-const LISTED: usize = 300;
+const LISTED: u32 = 300;
 const STINT_CHARS: usize = 160;
-/// How far back to look, in operations of one branch.
-const DEPTH: u32 = 50_000;
+/// How far back to look on each branch, in operations for each stint that is asked for.
+const DEPTH_PER_STINT: u32 = 170;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Reach {
+    /// At most so many. By default, 300.
+    limit: Option<u32>,
+}
 
 /// Consecutive edits, up to the end of a sentence.
 #[derive(Serialize, ToSchema)]
@@ -31,18 +38,22 @@ pub(super) struct Stint {
     /// How many characters they delete.
     deleted: usize,
     claimed_at_s: Option<u32>,
+    /// Whether this is the last that is listed, and there is earlier work for a higher limit to find.
+    follows_unlisted: bool,
 }
 
 /// Someone's latest stints that count, newest first.
 #[utoipa::path(get, path = "/api/dossiers/{dossier}/stints/{who}",
+    params(("dossier" = String, Path), ("who" = String, Path), Reach),
     responses((status = OK, body = Vec<Stint>)))]
 pub(super) async fn stints(
     State(service): State<Service>,
     Path((dossier, who)): Path<(String, String)>,
+    Query(Reach { limit }): Query<Reach>,
 ) -> Result<Response, Problem> {
     let list = move |dossier: &Dossier| {
         let view = dossier.now();
-        Ok(Json(latest(&view, lookup::person(&view, &who)?)))
+        Ok(Json(latest(&view, lookup::person(&view, &who)?, limit.unwrap_or(LISTED))))
     };
     service.view(&dossier, list).await
 }
@@ -64,11 +75,14 @@ pub(super) async fn last_excluded(
     service.view(&dossier, read).await
 }
 
-fn latest(view: &View, who: Key) -> Vec<Stint> {
+fn latest(view: &View, who: Key, limit: u32) -> Vec<Stint> {
+    let (depth, mut is_partial) = (limit.saturating_mul(DEPTH_PER_STINT), false);
     let graph = view.graph();
     let mut stints = Vec::<(Vec<Piece>, String, usize)>::new();
     for &branch in graph.branches_of(who, Log::Edits) {
-        let oldest = graph.branch(branch).seqs.end.saturating_sub(DEPTH);
+        let end = view.counted(branch).map(|seqs| seqs.end).max().unwrap_or(0);
+        let oldest = end.saturating_sub(depth);
+        is_partial |= view.counted(branch).any(|seqs| seqs.start < oldest);
         let first = stints.len();
         for seq in view.counted(branch).flat_map(|seqs| seqs.start.max(oldest)..seqs.end) {
             let piece = graph.piece(graph.branch(branch).op_at(seq));
@@ -88,13 +102,17 @@ fn latest(view: &View, who: Key) -> Vec<Stint> {
     }
     stints.sort_unstable_by_key(|(pieces, ..)| std::cmp::Reverse(pieces[0].first()));
     let times = ClaimedTimes::in_graph(graph);
-    let describe = |(pieces, _, deleted): (Vec<Piece>, _, _)| Stint {
+    is_partial |= stints.len() > limit as usize;
+    stints.truncate(limit as usize);
+    let listed = stints.len();
+    let describe = |(nth, (pieces, _, deleted)): (usize, (Vec<Piece>, _, _))| Stint {
+        follows_unlisted: is_partial && nth + 1 == listed,
         op: graph.id(pieces[0].first()).to_string(),
         text: view.quote(&pieces).chars().take(STINT_CHARS).collect(),
         deleted,
         claimed_at_s: times.of(pieces[0].first()),
     };
-    stints.into_iter().take(LISTED).map(describe).collect()
+    stints.into_iter().enumerate().map(describe).collect()
 }
 
 /// Whether `next` is a keystroke in the sentence that `text` began.

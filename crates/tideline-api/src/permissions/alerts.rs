@@ -227,9 +227,10 @@ impl Alerts<'_> {
         let message = "You have been removed from this dossier. Your copy stops here.";
         let hint = match removal {
             Removal::Final => "`tideline excluded` still shows your excluded work.",
-            Removal::Contestable if finality::has_contested(self.view, self.me) => {
-                "That is not final. Your contest awaits the other trustees' votes."
-            }
+            Removal::Contestable if finality::has_contested(self.view, self.me) => &format!(
+                "That is not final. {}",
+                finality::what_a_contest_awaits(self.view, self.me)
+            ),
             Removal::Contestable => "That is not final.",
         };
         let remedy = self.contest().filter(|_| removal != Removal::Final);

@@ -11,8 +11,8 @@ use tideline_core::Key;
 use utoipa::ToSchema;
 
 use crate::{
-    Answer, Consequences, Intention, Kind, Problem, Revoke, Risks, Service, Subject, Summary,
-    lookup, service::Desk,
+    Answer, Consequences, Intention, Kind, Partner, Problem, Revoke, Risks, Service, Subject,
+    Summary, lookup, service::Desk, status,
 };
 
 /// What removing someone everywhere would change. Each dossier then takes its own revocation.
@@ -27,8 +27,10 @@ pub struct Dismissal {
 /// What removing them from one dossier would change, or why it cannot be done.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Prospect {
-    /// The dossier.
+    /// The dossier, as it was when this was worked out.
     pub dossier: Summary,
+    /// The peers with which it was being synced. Work that they have not passed on is not kept.
+    pub peers: Vec<Partner>,
     /// What would change.
     pub consequences: Option<Consequences>,
     /// What is in the way.
@@ -45,7 +47,7 @@ pub(crate) async fn preview_dismissal(
 ) -> Answer<Dismissal> {
     let key = identify(&service, &who).await?;
     let mut dossiers = Vec::new();
-    for dossier in service.summaries().await? {
+    for mut dossier in service.summaries().await? {
         let is_member = move |desk: &mut Desk| {
             let permissions = desk.dossier().permissions();
             Ok(permissions.roster.role(key).max(permissions.applied_roster.role(key)).is_some())
@@ -54,12 +56,23 @@ pub(crate) async fn preview_dismissal(
         if service.with(&dossier.id, is_member).await.unwrap_or(false) {
             // Work that has not arrived by the preview is not kept, so whoever is at hand is asked.
             service.peer.refresh(service.find(&dossier.id).await?).await;
+            let peer = service.peer.clone();
+            let observe = move |desk: &mut Desk| {
+                let report = desk.open.report();
+                let view = desk.dossier().now();
+                let peers = report.peers.iter().map(|it| status::partner(&view, &peer, it));
+                Ok((view.graph().end().0 + report.set_aside as u32, peers.collect()))
+            };
+            let peers;
+            (dossier.operations, peers) =
+                service.with(&dossier.id, observe).await.unwrap_or((dossier.operations, vec![]));
             let removal = Intention::Revoke(Revoke { who: key.to_string(), since: None });
             let outcome = service.foresee(&dossier.id, removal, risks).await;
             let (consequences, problem) = (outcome.clone().ok(), outcome.err());
-            dossiers.push(Prospect { dossier, consequences, problem });
+            dossiers.push(Prospect { dossier, peers, consequences, problem });
         } else if let Err(problem) = service.with(&dossier.id, knows_its_members).await {
-            dossiers.push(Prospect { dossier, consequences: None, problem: Some(problem) });
+            let problem = Some(problem);
+            dossiers.push(Prospect { dossier, peers: Vec::new(), consequences: None, problem });
         }
     }
     if dossiers.is_empty() {

@@ -32,12 +32,28 @@ pub(crate) fn can_strike_back(view: &View, who: Key) -> bool {
 /// or that do all that another contest would.
 pub(crate) fn has_contested(view: &View, who: Key) -> bool {
     let Permissions { ledger, roster, .. } = view.permissions();
-    let signed = view.ledger().authored_by(who).iter().rev().copied();
-    let latest = signed.filter(|&it| ledger.is_revocation(it)).take(MOST_CONTESTS_EXAMINED);
-    let motions = Vec::from_iter(latest.filter(|&it| view.has_backed(who, it)));
+    let motions = Vec::from_iter(backed_revocations(view, who));
     !motions.is_empty()
         && Roster::decide_with_quorum_for(ledger, &motions).role(who) > roster.role(who)
         || view.would_repeat_contest(who)
+}
+
+/// Whose votes the contest that `me` has signed still needs, in sentences.
+pub(crate) fn what_a_contest_awaits(view: &View, me: Key) -> String {
+    let ballot = backed_revocations(view, me)
+        .find(|&motion| !view.roster().is_carried(motion))
+        .zip(view.roster().charter())
+        .map(|(motion, charter)| progress(view, me, &view.ballot(charter, Some(motion))));
+    let awaited = "Your contest awaits the other trustees' votes.";
+    ballot.map_or(awaited.into(), |ballot| format!("{awaited} {ballot}"))
+}
+
+/// The latest revocations that `who` has both signed and voted for, newest first.
+fn backed_revocations(view: &View, who: Key) -> impl Iterator<Item = Entry> {
+    let ledger = view.permissions().ledger;
+    let signed = view.ledger().authored_by(who).iter().rev().copied();
+    let latest = signed.filter(|&it| ledger.is_revocation(it)).take(MOST_CONTESTS_EXAMINED);
+    latest.filter(move |&it| view.has_backed(who, it))
 }
 
 /// The admins who outrank every such seat of `who`, and so can close it for good.

@@ -18,7 +18,10 @@ use super::{
     intention::{Grant, Intention, Propose, Repair, ReplaceKey, Revoke, Subject, Vote, VoteOut},
     next_step::NextStep,
     remedies::{Unnamed, plan_dropping_unnamed},
-    replacement::{former_name, key_replaced_by, replacement_in, with_replacement},
+    replacement::{
+        key_replaced_by, names_after_replacing, replacement_in, require_same_person,
+        with_replacement,
+    },
 };
 use crate::{Kind, Person, Problem, lookup};
 
@@ -71,7 +74,7 @@ impl<'a> Plan<'a> {
                 plan.revoke(lookup::person(&view, who)?, since)?;
             }
             Intention::Confirm(Subject { who, .. }) => plan.confirm(lookup::person(&view, who)?)?,
-            Intention::Contest => _ = plan.add(|view, me| view.plan_contest(me))?,
+            Intention::Contest => plan.contest()?,
             Intention::VoteOut(VoteOut { who, .. }) => {
                 plan.vote_out(lookup::person(&view, who)?, since)?
             }
@@ -368,6 +371,15 @@ impl<'a> Plan<'a> {
         }
     }
 
+    fn contest(&mut self) -> Result<(), Problem> {
+        let (view, me) = (self.before.now(), self.me());
+        if view.would_repeat_contest(me) {
+            let cause = "you have signed all that a contest would, so another would change nothing";
+            return Err(Kind::Conflict.because(cause, finality::what_a_contest_awaits(&view, me)));
+        }
+        self.add(|view, me| view.plan_contest(me)).map(drop)
+    }
+
     fn confirm(&mut self, who: Key) -> Result<(), Problem> {
         self.removed = Some(who);
         self.add_vote(|voter| voter.confirm(who))
@@ -445,19 +457,24 @@ impl<'a> Plan<'a> {
             return self.vote(proposal.op);
         }
 
-        if !is_trustee && roster.role(old).is_none() && roster.role(new).is_some() {
+        require_same_person(&view, old, new)?;
+        let last_seat = ledger.seats_of(old).iter().rfind(|seat| roster.stands(seat.grant));
+        let role = match roster.standing(old) {
+            _ if is_trustee => Some(Role::Admin),
+            Some(Standing::Member(role)) => Some(role),
+            _ => last_seat.map(|seat| seat.role),
+        };
+        self.names = names_after_replacing(&view, old, new);
+        let has_taken_over =
+            roster.role(new).is_some() && roster.role(new) >= role && self.names.is_empty();
+        if !is_trustee && roster.role(old).is_none() && has_taken_over {
             return match since.filter(|&since| view.removal_since(old, since).is_none()) {
                 Some(since) => self.revoke(old, Some(since)).map(drop),
                 None => self.confirm(old),
             };
         }
 
-        let last_seat = ledger.seats_of(old).iter().rfind(|seat| roster.stands(seat.grant));
-        let role = match roster.standing(old) {
-            _ if is_trustee => Role::Admin,
-            Some(Standing::Member(role)) => role,
-            _ => last_seat.ok_or(ActError::Stranger)?.role,
-        };
+        let role = role.ok_or(ActError::Stranger)?;
         if roster.role(new) > Some(role) {
             let cause = format!("{} has a higher role already", Person::of(&view, new));
             return Err(Kind::Conflict.because(cause, "check the new key"));
@@ -468,10 +485,6 @@ impl<'a> Plan<'a> {
             let (trustees, quorum) = with_replacement(&view, old, new);
             self.upholds.extend([grant, revocation]);
             self.add_vote(|voter| voter.propose(&trustees, Some(quorum)))?;
-        }
-        if let (Some(name), None) = (view.person_name(old), view.person_name(new)) {
-            self.names.extend(former_name(&view, old).map(|former| (old, former)));
-            self.names.insert(new, name.into());
         }
         Ok(())
     }

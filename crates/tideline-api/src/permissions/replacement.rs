@@ -1,6 +1,6 @@
-//! The charter that replaces a trustee's key, and telling it from one that does more.
+//! Replacing a key: whose the new key is, the names that follow, and the charter if it is a trustee's.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tideline_core::{Action, Key, Proposal, View, rule::Entry};
 
@@ -38,8 +38,35 @@ pub(crate) fn key_replaced_by(view: &View, new: Key) -> Result<Key, Problem> {
     })
 }
 
+/// Fails if the dossier knows `new` by a name other than that of `old`. The wrong line of a list of
+/// members is easily pasted, and would promote one colleague and remove another for good.
+pub(crate) fn require_same_person(view: &View, old: Key, new: Key) -> Result<(), Problem> {
+    let Some(name) = view.person_name(new) else { return Ok(()) };
+    let is_old_name = |name: &str| {
+        view.person_name(old).is_some_and(|it| it.to_lowercase() == name.to_lowercase())
+    };
+    if is_old_name(name) || former_name(view, new).is_some_and(|it| is_old_name(&it)) {
+        return Ok(());
+    }
+    let [old, new] = [old, new].map(|who| Person::of(view, who));
+    Err(Kind::Conflict.because(
+        format!("that key belongs to {new}, so it cannot be the new key of {old}"),
+        "check the key; if they are one person, first rename either so that both have the same name",
+    ))
+}
+
+/// The names to give so that `new` alone has that of `old`. There are none once that is so.
+pub(crate) fn names_after_replacing(view: &View, old: Key, new: Key) -> BTreeMap<Key, String> {
+    let Some(name) = view.person_name(old) else { return BTreeMap::new() };
+    if view.person_name(new).is_some_and(|it| it.to_lowercase() != name.to_lowercase()) {
+        return BTreeMap::new();
+    }
+    let former = former_name(view, old).map(|former| (old, former));
+    former.into_iter().chain([(new, name.into())]).collect()
+}
+
 /// What an old key is called, once the name that `who` has is given to its replacement.
-pub(crate) fn former_name(view: &View, who: Key) -> Option<String> {
+fn former_name(view: &View, who: Key) -> Option<String> {
     Some(format!("{} (old key)", view.person_name(who)?)).filter(|it| lookup::new_name(it).is_ok())
 }
 

@@ -14,6 +14,9 @@ use crate::{
     client::within,
 };
 
+const IF_STOLEN: &str = "Beware: all that the old key has written stays. If it was stolen, find the \
+    thief's first edit with `tideline log`, and add --since OP.";
+
 impl Context {
     pub async fn grant(&mut self, grant: Grant) -> Outcome {
         let Grant { dossier, key, role, name, motions: Motions { drop, uphold }, consent } = grant;
@@ -53,6 +56,9 @@ impl Context {
             let consequences = self.preview(dossier, &act, consent).await?;
             Droppable::refusal(&consequences.droppable).map_or(Ok(()), Err)?;
             self.console.say(describe(&consequences))?;
+            if matches!(act, Intention::ReplaceKey(api::ReplaceKey { since: None, .. })) {
+                self.console.say([IF_STOLEN.to_owned()])?;
+            }
             self.ask_to_sign(consent.plain).await?;
             shown = Some(consequences.outline);
         }
@@ -103,7 +109,7 @@ impl Context {
         let act = Intention::Revoke(api::Revoke { who: key, since: None });
         let mut done = std::collections::BTreeMap::new();
         let mut failures = Vec::new();
-        for Prospect { dossier, consequences, problem } in dossiers {
+        for Prospect { dossier, consequences, problem, .. } in dossiers {
             let shown = consequences.filter(|_| !self.console.json).map(|it| it.outline);
             let revoked = match problem {
                 Some(problem) => Err(problem),

@@ -263,6 +263,53 @@ fn an_editors_lost_key_is_replaced_at_once() -> Result<()> {
 }
 
 #[test]
+fn a_colleagues_key_is_not_taken_for_someones_new_one() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [ann] = trustees(&sandbox, ["Ann"])?;
+    let gus = colleague(&sandbox, &ann, "Gus", "admin")?;
+    let bea = colleague(&sandbox, &ann, "Bea", "reader")?;
+    let replace = format!("replace-key d {} {} --yes", gus.key, bea.key);
+    assert!(refusal(&ann, &replace)?.contains("belongs to Bea"));
+    ann.run("revoke d Bea --yes")?;
+    assert!(refusal(&ann, &replace)?.contains("belongs to Bea"));
+    assert_eq!(ann.json("members d")?["members"], json!({ &ann.key: "admin", &gus.key: "admin" }));
+    Ok(())
+}
+
+#[test]
+fn a_new_key_that_was_let_in_as_a_reader_takes_over_the_role_and_the_name() -> Result<()> {
+    for (name, is_removed) in [("", true), ("--name Gus", true), ("--name gus", false)] {
+        let sandbox = Sandbox::new()?;
+        let [ann] = trustees(&sandbox, ["Ann"])?;
+        let (gus, new) =
+            (colleague(&sandbox, &ann, "Gus", "admin")?, Laptop::new(&sandbox, "New")?);
+        if is_removed {
+            ann.run("revoke d Gus --yes")?;
+        }
+        ann.run(&format!("grant d {} --role reader {name}", new.key))?;
+        let said = ann.run(&format!("replace-key d {} {} --yes", gus.key, new.key))?;
+        assert!(said.contains("If it was stolen") && said.contains("--since"), "{said}");
+        assert_eq!(ann.json("members d")?["members"][&new.key], "admin");
+        let members = ann.run("members d")?;
+        assert!(members.contains(&format!("Gus ({:.8})", new.key)), "{members}");
+        assert!(members.contains("Gus (old key)") && !members.contains("beware"), "{members}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_contest_that_would_repeat_a_vote_is_refused_with_whose_vote_is_awaited() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [ann, ben, cat] = trustees(&sandbox, ["Ann", "Ben", "Cat"])?;
+    ann.run("vote-out d Ben --yes")?;
+    ben.run("vote-out d Ann --yes")?;
+    share(&[&ann, &ben, &cat])?;
+    let said = refusal(&ben, "contest d --yes")?;
+    assert!(said.contains("would change nothing") && said.contains("Cat"), "{said}");
+    Ok(())
+}
+
+#[test]
 fn an_admin_who_cannot_make_a_removal_final_is_told_what_confirming_risks() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let [ann] = trustees(&sandbox, ["Ann"])?;
@@ -308,8 +355,9 @@ fn when_former_trustees_are_a_quorum_beyond_repair_nothing_is_called_final() -> 
     let sandbox = Sandbox::new()?;
     let [ann, ben, cat] = trustees(&sandbox, ["Ann", "Ben", "Cat"])?;
     let dee = colleague(&sandbox, &ann, "Dee", "admin")?;
+    ann.run("name d Dee Ann")?;
     share(&[&ann, &ben, &cat, &dee])?;
-    ben.run(&format!("replace-key d Ann {} --yes", dee.key))?;
+    ben.run(&format!("replace-key d {} {} --yes", ann.key, dee.key))?;
     share(&[&ben, &cat])?;
     take_step(&cat)?;
     share(&[&ben, &cat, &dee])?;
