@@ -4,7 +4,7 @@
 
 **Cause.** Plain text is the characters alone. The other two were cases that nobody had met.
 
-**Fix.** The editor, `tideline export` and `cat` say what plain text leaves out, and where (`export/plain.ts`, `DocumentText`). The tables stay apart, and the item has digits.
+**Fix.** The editor, `tideline export` and `cat` say what plain text leaves out, and where (`export/omissions.ts`, `DocumentText`). The tables stay apart, and the item has digits.
 
 **Cost.** `export` and `cat` read the formatting of each formatted document.
 

@@ -4,7 +4,7 @@
 
 **Cause.** Each screen and each export had to remember them.
 
-**Fix.** Every piece of text that any screen draws is dotted in one place (`text/direction.ts`). Every export, the clipboard and the boxes that are filled in beforehand leave the marks out. An import does not take their absence for a change. Only `cat` still gives them, to a program, since it is the text itself; a terminal is not sent them.
+**Fix.** Every piece of text that any screen draws is dotted in one place (`text/unseen.ts`). Every export, the clipboard and the boxes that are filled in beforehand leave the marks out. An import does not take their absence for a change. Only `cat` still gives them, to a program, since it is the text itself; a terminal is not sent them.
 
 **Cost.** Honest Hebrew and Arabic lose their marks on the way out, and when they are cut and pasted. An import cannot delete a document's last mark alone.
 

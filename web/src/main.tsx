@@ -4,13 +4,14 @@
 import { render } from "preact";
 import { takeDetour } from "./peer/detour";
 import { App } from "./screens/App";
-import { dotEveryScreen, keepMarksOutOfBoxes } from "./text/direction";
+import { keepMarksOutOfBoxes } from "./text/direction";
+import { showUnseenOnEveryScreen } from "./text/unseen";
 import "./styles/base.css";
 import "./styles/layout.css";
 import "./styles/text.css";
 import "./styles/formatting.css";
 import "./styles/screens.css";
 
-dotEveryScreen();
+showUnseenOnEveryScreen();
 keepMarksOutOfBoxes();
 if (!takeDetour()) render(<App />, document.getElementById("app")!);

@@ -1,7 +1,7 @@
 //! All that the program prints and asks: JSON for programs, or sentences for people.
 //!
 //! Names and text come from other people. So only this module starts a new line, and it prints no
-//! character that could drive a terminal or reorder what is around it.
+//! character that could drive a terminal, reorder what is around it, or hide between two figures.
 
 use std::{
     fmt::Display,
@@ -10,14 +10,13 @@ use std::{
 
 use serde::Serialize;
 use serde_json::json;
-use tideline_api::{Kind, Problem, steers_direction};
+use tideline_api::{Kind, Problem};
 
 use crate::{
     arguments::Consent,
     spool::{self, Stream},
+    unseen::{is_deceptive, with_signs},
 };
-
-const REPLACEMENT: &str = "\u{fffd}";
 
 /// The standard streams, and whom they are for.
 #[derive(Clone, Copy)]
@@ -49,9 +48,8 @@ impl Console {
         if !io::stdout().is_terminal() {
             return self.write(text);
         }
-        let is_unsafe = |char| is_deceptive(char) && !matches!(char, '\n' | '\t');
         let text = String::from_utf8_lossy(text).replace("\r\n", "\n");
-        self.write(text.replace(is_unsafe, REPLACEMENT).as_bytes())
+        self.write(Vec::from_iter(text.split('\n').map(with_signs)).join("\n").as_bytes())
     }
 
     /// Prints bytes exactly, for a command that does nothing but print them.
@@ -137,13 +135,8 @@ fn remark(bytes: &[u8]) -> Result<(), Problem> {
     }
 }
 
-/// Whether a character could drive a terminal, break a line, or reorder the text around it.
-pub fn is_deceptive(char: char) -> bool {
-    char.is_control() || steers_direction(char) || matches!(char, '\u{2028}' | '\u{2029}')
-}
-
 fn harmless(line: &impl Display) -> String {
-    line.to_string().replace('\t', " ").replace(is_deceptive, REPLACEMENT)
+    with_signs(&line.to_string().replace('\t', " "))
 }
 
 /// JSON may hold most of those characters as they are. Escaped, they mean the same.

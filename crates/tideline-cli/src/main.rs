@@ -14,6 +14,7 @@ mod home;
 mod passphrase;
 mod piped;
 mod spool;
+mod unseen;
 
 use std::process::ExitCode;
 

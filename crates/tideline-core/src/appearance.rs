@@ -62,8 +62,15 @@ fn outline(name: &str) -> String {
 /// Joiners and variation selectors are left out, because Persian, Hindi and Japanese names need them.
 pub fn is_hidden(char: char) -> bool {
     let is_needed = matches!(char, '\u{200c}' | '\u{200d}' | '\u{fe00}'..='\u{fe0f}' | '\u{e0100}'..='\u{e01ef}');
-    let is_invisible = || skeleton(char.encode_utf8(&mut [0; 4])).next().is_none();
-    char.is_control() || matches!(char, '\u{2028}' | '\u{2029}') || (!is_needed && is_invisible())
+    !is_needed && takes_no_room(char)
+}
+
+/// Whether nothing is drawn for a character itself, so that the figures beside it can read as one.
+pub fn takes_no_room(char: char) -> bool {
+    let is_ignorable = || skeleton(char.encode_utf8(&mut [0; 4])).next().is_none();
+    char.is_control()
+        || matches!(char, '\u{2028}' | '\u{2029}')
+        || (!char.is_ascii() && is_ignorable())
 }
 
 /// Why a name might mislead. The gravest come first.

@@ -2,7 +2,17 @@
 
 import type { EditorState, Line, StateCommand, TransactionSpec } from "@codemirror/state";
 import { EMPHASES, type Emphasis, ON, type Span } from "../format/formatting";
-import { DEEPEST, isItem, nextStyle, PLAIN, type Style } from "../format/styles";
+import { withStartsPassedOn } from "../format/starts";
+import {
+  DEEPEST,
+  indented,
+  indentOf,
+  isInList,
+  isItem,
+  nextStyle,
+  PLAIN,
+  type Style,
+} from "../format/styles";
 import {
   emphasisAt,
   formatted,
@@ -97,9 +107,10 @@ function restyle(state: EditorState, change: (style: Style, index: number) => St
     (line) => !["row", "note", "picture"].includes(styleOf(state, line).kind),
   );
   const changed = prose.length ? prose : lines;
-  return formatting(
-    changed.map((line, index) => styleSpan(line.from, change(styleOf(state, line), index))),
+  const styles = changed.map((line, index) =>
+    styleSpan(line.from, change(styleOf(state, line), index)),
   );
+  return formatting(withStartsPassedOn(state.doc, formattingOf(state), styles));
 }
 
 export function setStyle(style: Style): StateCommand {
@@ -111,7 +122,9 @@ export function toggleStyle(kind: "bullet" | "number" | "quote"): StateCommand {
     const isOn = styleOf(state, currentLine(state)).kind === kind;
     return restyle(state, (old) => {
       if (isOn) return PLAIN;
-      return kind === "quote" ? { kind } : { kind, depth: isItem(old) ? old.depth : 0 };
+      return kind === "quote"
+        ? { kind }
+        : { kind, depth: isItem(old) ? old.depth : Math.max(0, indentOf(old) - 1) };
     });
   });
 }
@@ -119,12 +132,12 @@ export function toggleStyle(kind: "bullet" | "number" | "quote"): StateCommand {
 /** Moves list items in or out. An outermost item that is moved out leaves its list. */
 export function indent(by: 1 | -1): StateCommand {
   const move = (style: Style): Style => {
-    if (!isItem(style)) return style;
+    if (!isItem(style)) return indentOf(style) ? indented(indentOf(style) + by) : style;
     const depth = Math.min(DEEPEST, style.depth + by);
     return depth < 0 ? PLAIN : { kind: style.kind, depth };
   };
   return command((state) =>
-    isItem(styleOf(state, currentLine(state))) ? restyle(state, move) : undefined,
+    isInList(styleOf(state, currentLine(state))) ? restyle(state, move) : undefined,
   );
 }
 
@@ -142,7 +155,7 @@ export const newParagraph = command((state) => {
   const [{ from, to }, line] = [state.selection.main, currentLine(state)];
   const style = styleOf(state, line);
   const isEmpty = from === to && !line.length && style.kind !== "picture";
-  if (isEmpty && style.kind !== "plain") return stepOut(line, style);
+  if (isEmpty && (style.kind !== "plain" || style.indent)) return stepOut(line, style);
   const keepsText = to < state.doc.lineAt(to).to;
   const spans = [
     styleSpan(from + 1, style.kind === "heading" && keepsText ? style : nextStyle(style)),
@@ -157,7 +170,7 @@ export const newParagraph = command((state) => {
 export const removeStyle = command((state) => {
   const [{ from, empty }, line] = [state.selection.main, currentLine(state)];
   const style = styleOf(state, line);
-  const isSetOff = isItem(style) || style.kind === "quote" || style.kind === "picture";
+  const isSetOff = isInList(style) || style.kind === "quote" || style.kind === "picture";
   const isDue = empty && from === line.from && (isSetOff || (!from && style.kind !== "plain"));
   return isDue ? stepOut(line, style) : undefined;
 });

@@ -68,6 +68,8 @@ function drawLine(state: EditorState, line: Line, drawn: Drawn, cellMarks: Drawn
   else if (cells) Object.assign(attributes, { class: "row", style: `--cells: ${cells.length}` });
   else if ("depth" in style)
     Object.assign(attributes, { class: "item", style: `--depth: ${style.depth}` });
+  else if (style.kind === "plain" && style.indent)
+    Object.assign(attributes, { class: "item", style: `--depth: ${style.indent - 1}` });
   else if (style.kind === "note") attributes.class = "footnote";
   else if (style.kind === "picture") {
     attributes.class = "picture";

@@ -4,7 +4,7 @@ import { bulletAt, isSpelt } from "../format/numbering";
 import { DEEPEST } from "../format/styles";
 
 export const TABLE_TWIPS = 9000;
-const INDENT_TWIPS = 500;
+export const INDENT_TWIPS = 500;
 const HEADING_HALF_POINTS = [40, 32, 28, 24, 24, 24];
 /** The same as on screen: 1., then (a), then (i). */
 const NUMBER_FORMATS = ["decimal", "lowerLetter", "lowerRoman"];

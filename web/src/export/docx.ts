@@ -4,8 +4,9 @@ import { strToU8, zipSync } from "fflate";
 import type { Emphasis } from "../format/formatting";
 import { isSpelt } from "../format/numbering";
 import { exhibitAt, type Item } from "../format/styles";
+import type { WordComment } from "./docx-comments";
 import { drawing, PICTURE_TYPES, type WordPicture } from "./docx-pictures";
-import { numberingPart, stylesPart, TABLE_TWIPS } from "./docx-styles";
+import { INDENT_TWIPS, numberingPart, stylesPart, TABLE_TWIPS } from "./docx-styles";
 import { blocksOf, cellsOf, type Paragraph, type Run, visible, withoutNotes } from "./paragraphs";
 
 const SCHEMAS = "http://schemas.openxmlformats.org";
@@ -28,6 +29,7 @@ const NOTE_NUMBER = '<w:rPr><w:rStyle w:val="FootnoteReference"/></w:rPr>';
 export function toDocx(
   paragraphs: Paragraph[],
   pictures = new Map<string, WordPicture>(),
+  comments: WordComment[] = [],
 ): Uint8Array<ArrayBuffer> {
   const { body, notes } = withoutNotes(paragraphs);
   const writer = new Writer(new Set(notes.keys()), pictures);
@@ -39,6 +41,7 @@ export function toDocx(
     bytes,
     name: `media/${id}.${type}`,
   }));
+  const sides = comments.length ? [...SIDE_PARTS, "comments"] : SIDE_PARTS;
   const override = (name: string, type: string) =>
     `<Override PartName="/word/${name}.xml" ContentType="${WORD_TYPE}.${type}+xml"/>`;
   const part = (tag: string, content: string) => `<w:${tag} ${NAMESPACES}>${content}</w:${tag}>`;
@@ -47,10 +50,10 @@ export function toDocx(
       `<Types xmlns="${SCHEMAS}/package/2006/content-types">` +
       `<Default Extension="rels" ContentType="application/vnd.openxmlformats-package.relationships+xml"/>` +
       PICTURE_TYPES.map((it) => `<Default Extension="${it}" ContentType="image/${it}"/>`).join("") +
-      `${override("document", "document.main")}${SIDE_PARTS.map((it) => override(it, it)).join("")}</Types>`,
+      `${override("document", "document.main")}${sides.map((it) => override(it, it)).join("")}</Types>`,
     "_rels/.rels": relations([relation("main", "officeDocument", "word/document.xml")]),
     "word/_rels/document.xml.rels": relations([
-      ...SIDE_PARTS.map((it) => relation(it, it, `${it}.xml`)),
+      ...sides.map((it) => relation(it, it, `${it}.xml`)),
       ...links,
       ...media.map(({ id, name }) => relation(`picture${id}`, "image", name)),
     ]),
@@ -59,6 +62,9 @@ export function toDocx(
     "word/styles.xml": part("styles", stylesPart()),
     "word/numbering.xml": part("numbering", numberingPart(writer.lists)),
     "word/footnotes.xml": part("footnotes", SEPARATORS + footnotes.join("")),
+    ...(comments.length && {
+      "word/comments.xml": part("comments", comments.map(comment).join("")),
+    }),
   };
   const declaration = '<?xml version="1.0" encoding="UTF-8" standalone="yes"?>';
   const files = Object.entries(parts).map(([name, xml]) => [name, strToU8(declaration + xml)]);
@@ -118,6 +124,8 @@ class Writer {
   private properties({ style, number }: Paragraph): string {
     if (style.kind === "heading") return named(`Heading${style.level}`);
     if (style.kind === "quote") return named("Quote");
+    if (style.kind === "plain" && style.indent)
+      return `<w:ind w:left="${INDENT_TWIPS * style.indent}"/>`;
     if (!("depth" in style)) return "";
     return `<w:numPr><w:ilvl w:val="${style.depth}"/><w:numId w:val="${this.listOf(style, number)}"/></w:numPr>`;
   }
@@ -154,7 +162,13 @@ class Writer {
     return runs.map((run) => this.run(run)).join("");
   }
 
-  private run({ text: characters, emphases, link, note }: Run): string {
+  private run({ text: characters, emphases, link, note, comment }: Run): string {
+    if (comment) {
+      const id = `w:id="${comment.number}"`;
+      return comment.isEnd
+        ? `<w:commentRangeEnd ${id}/><w:r><w:commentReference ${id}/></w:r>`
+        : `<w:commentRangeStart ${id}/>`;
+    }
     if (note) {
       const isFirst = this.unclaimed.delete(note.number);
       return `<w:r>${NOTE_NUMBER}${isFirst ? `<w:footnoteReference w:id="${note.number}"/>` : text(String(note.number))}</w:r>`;
@@ -170,6 +184,11 @@ class Writer {
     if (!this.links.has(link)) this.links.set(link, `link${this.links.size}`);
     return `<w:hyperlink r:id="${this.links.get(link)}">${run}</w:hyperlink>`;
   }
+}
+
+function comment({ author, text: words }: WordComment, number: number): string {
+  const lines = words.split(/\r?\n/).map((line) => paragraph("", `<w:r>${text(line)}</w:r>`));
+  return `<w:comment w:id="${number}" w:author="${escape(visible(author))}">${lines.join("")}</w:comment>`;
 }
 
 function paragraph(properties: string, content: string): string {

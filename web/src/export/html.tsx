@@ -3,8 +3,11 @@
 import { type ComponentChild, h, render } from "preact";
 import { type Item, spellStyle, TAGS } from "../format/styles";
 import { withoutMarks } from "../text/direction";
+import { exactly } from "../text/unseen";
 import { blocksOf, cellsOf, type Paragraph, type Run } from "./paragraphs";
 
+/** As far as the style sheet sets in each level of a list. */
+const INDENT_EMS = 2.1;
 const LIST_LOOKS = [{}, { type: "a", class: "letters" }, { type: "i", class: "roman" }] as const;
 
 /** `draw` gives what stands above a caption. */
@@ -26,6 +29,14 @@ export function toElements(
           {content}
         </p>
       );
+    if (style.kind === "plain" && style.indent) {
+      const marginInlineStart = `${style.indent * INDENT_EMS}em`;
+      return (
+        <p dir="auto" data-style={spellStyle(style)} style={{ marginInlineStart }}>
+          {content}
+        </p>
+      );
+    }
     const note = style.kind === "note" && { "data-style": spellStyle(style), "data-label": number };
     return (
       <p dir="auto" class={note ? "footnote" : undefined} {...note}>
@@ -35,10 +46,12 @@ export function toElements(
   });
 }
 
-/** The same as markup, whose spaces are to be taken as they are. */
+/** The same as markup, whose spaces and other characters are to be taken as they are. */
 export function toHtml(paragraphs: Paragraph[]): string {
   const holder = document.createElement("div");
-  render(<div style={{ whiteSpace: "pre-wrap" }}>{toElements(paragraphs)}</div>, holder);
+  exactly(() =>
+    render(<div style={{ whiteSpace: "pre-wrap" }}>{toElements(paragraphs)}</div>, holder),
+  );
   return holder.innerHTML;
 }
 

@@ -1,9 +1,8 @@
 // A document as Markdown. Every character that Markdown could take for formatting is escaped.
 
 import type { Emphasis } from "../format/formatting";
-import { type Item, TAGS } from "../format/styles";
-import { withoutMarks } from "../text/direction";
-import { blocksOf, cellsOf, type Paragraph, type Run, withoutNotes } from "./paragraphs";
+import { indentOf, isInList, type Item, TAGS } from "../format/styles";
+import { blocksOf, cellsOf, type Paragraph, type Run, visible, withoutNotes } from "./paragraphs";
 
 const DELIMITERS: Partial<Record<Emphasis, string>> = { bold: "**", italic: "*", strike: "~~" };
 const WORD_CHAR = /[\p{L}\p{N}]/u;
@@ -13,14 +12,14 @@ export function toMarkdown(paragraphs: Paragraph[]): string {
   const definitions = [...notes].map(
     ([number, texts]) => `[^${number}]: ${texts.map(({ runs }) => inline(runs)).join("\n\n    ")}`,
   );
-  return [...blocksOf(withoutGapsInLists(body)).map(block), ...definitions]
+  return [...blocksOf(withoutGapsInLists(body), isInList).map(block), ...definitions]
     .filter((it) => it)
     .join("\n\n");
 }
 
 function block(paragraphs: Paragraph[]): string {
   const [{ style, runs }] = paragraphs;
-  if ("depth" in style) return list(paragraphs);
+  if (isInList(style)) return list(paragraphs);
   if (style.kind === "row") return table(paragraphs);
   if (style.kind === "heading") return `${"#".repeat(style.level)} ${inline(runs)}`;
   return (style.kind === "quote" ? "> " : "") + inline(runs);
@@ -31,15 +30,21 @@ function withoutGapsInLists(paragraphs: Paragraph[]): Paragraph[] {
   let followsItem = false;
   return paragraphs.filter(({ style, runs }) => {
     if (followsItem && style.kind === "plain" && !runs.length) return false;
-    followsItem = "depth" in style;
+    followsItem = isInList(style);
     return true;
   });
 }
 
 function list(items: Paragraph[]): string {
   /** Each item that the next could be inside, with the column at which its text starts. */
-  let open: { depth: number; column: number; number?: number; stop: string }[] = [];
+  let open: { depth: number; column: number; number?: number; stop: string; isEmpty: boolean }[] =
+    [];
   const lines = items.map(({ style, number, runs }) => {
+    if (style.kind === "plain") {
+      // A blank line ends an item that has no words.
+      open = open.filter(({ depth, isEmpty }) => depth < indentOf(style) && !isEmpty);
+      return `\n${" ".repeat(open.at(-1)?.column ?? 0)}${inline(runs)}\n`;
+    }
     const { depth } = style as Item;
     const above = open.find((it) => it.depth >= depth);
     open = open.filter((outer) => outer.depth < depth);
@@ -54,15 +59,10 @@ function list(items: Paragraph[]): string {
       " ".repeat(open.at(-1)?.column ?? 0) + (number === undefined ? "- " : `${number}${stop} `);
     // Straight after a line of text, only an item that has words and no number but 1 begins a list.
     const needsGap = open.length && !countsOn && ((number ?? 1) !== 1 || !runs.length);
-    open.push({ depth, column: marker.length, number, stop });
+    open.push({ depth, column: marker.length, number, stop, isEmpty: !runs.length });
     return (needsGap ? "\n" : "") + marker + inline(runs);
   });
-  return lines.join("\n");
-}
-
-/** Whether some item is numbered (a) or (i), for which Markdown has only digits. */
-export function hasLetteredItems(paragraphs: Paragraph[]): boolean {
-  return paragraphs.some(({ style }) => style.kind === "number" && style.depth % 3 > 0);
+  return lines.join("\n").replace(/^\n|\n$|(?<=\n\n)\n/g, "");
 }
 
 function table(paragraphs: Paragraph[]): string {
@@ -89,7 +89,7 @@ function inline(runs: Run[]): string {
       areDelimited
         ? DELIMITERS[emphasis] + inner + DELIMITERS[emphasis]
         : `<${TAGS[emphasis]}>${inner}</${TAGS[emphasis]}>`;
-    const text = run.emphases.reduce(wrap, escape(withoutMarks(run.text)));
+    const text = run.emphases.reduce(wrap, escape(visible(run.text)));
     return run.link ? `[${text}](<${run.link.replace(/[\\<>&|]/g, "\\$&")}>)` : text;
   });
   return parts
@@ -100,7 +100,7 @@ function inline(runs: Run[]): string {
 }
 
 function escape(text: string): string {
-  return text.replace(/[\\`*_[\]<>&~|#^]/g, "\\$&").replace(/[\t\r]/g, entity);
+  return text.replace(/[\\`*_[\]<>&~|#^]/g, "\\$&").replace(/\t/g, entity);
 }
 
 function entity(char: string): string {

@@ -5,6 +5,7 @@ import { EMPHASES, type Emphasis, type Formatting, type Span } from "../format/f
 import { numberingOf } from "../format/numbering";
 import {
   exhibitAt,
+  isItem,
   MOST_CELLS,
   NOTE_SIGN,
   PLAIN,
@@ -13,6 +14,7 @@ import {
   type Style,
 } from "../format/styles";
 import { withoutMarks } from "../text/direction";
+import { withSigns } from "../text/unseen";
 
 export interface Run {
   text: string;
@@ -21,6 +23,8 @@ export interface Run {
   link?: string;
   /** The footnote that it refers to, if it is the sign of one. */
   note?: Note;
+  /** A run with no text may mark where the words of a comment, given by its number, start or end. */
+  comment?: { number: number; isEnd: boolean };
 }
 
 export interface Note {
@@ -102,15 +106,18 @@ export function cellsOf({ runs }: Paragraph): Run[][] {
   for (const run of runs)
     for (const [index, text] of run.text.split("\t").entries()) {
       if (index) cells.push([]);
-      if (text) cells.at(-1)!.push({ ...run, text });
+      if (text || run.comment) cells.at(-1)!.push({ ...run, text });
     }
   return cells;
 }
 
 /** Cuts paragraphs into blocks: each table and each list is one, and any other paragraph is its own. */
-export function blocksOf(paragraphs: Paragraph[]): Paragraph[][] {
+export function blocksOf(
+  paragraphs: Paragraph[],
+  isListed: (style: Style) => boolean = isItem,
+): Paragraph[][] {
   const family = ({ style }: Paragraph) =>
-    "depth" in style ? "list" : style.kind === "row" && "table";
+    isListed(style) ? "list" : style.kind === "row" && "table";
   const blocks: Paragraph[][] = [];
   for (const paragraph of paragraphs) {
     const last = blocks.at(-1);
@@ -120,7 +127,7 @@ export function blocksOf(paragraphs: Paragraph[]): Paragraph[][] {
   return blocks;
 }
 
-/** Parts the text of the footnotes that are referred to, by number, from all the rest. */
+/** Parts the text of the footnotes that are referred to, by number, from all the rest but stray notes. */
 export function withoutNotes(paragraphs: Paragraph[]) {
   const isNote = ({ style }: Paragraph) => style.kind === "note";
   const references = paragraphs.flatMap((it) =>
@@ -129,7 +136,8 @@ export function withoutNotes(paragraphs: Paragraph[]) {
   const notes = new Map(references.map(({ number }) => [number, [] as Paragraph[]]));
   const body: Paragraph[] = [];
   for (const [index, paragraph] of paragraphs.entries()) {
-    const texts = isNote(paragraph) ? notes.get(paragraph.number!) : undefined;
+    const own = isNote(paragraph) ? notes.get(paragraph.number!) : undefined;
+    const texts = isStrayNote(paragraph) ? [] : own;
     (texts ?? body).push(paragraph);
     const partsTables = [body.at(-1), paragraphs[index + 1]].every(
       (it) => it?.style.kind === "row",
@@ -140,13 +148,16 @@ export function withoutNotes(paragraphs: Paragraph[]) {
 }
 
 /**
- * Neither XML nor paper can carry control characters, so each becomes Unicode's picture of it. Marks of
- * direction are left out, so that figures stand in the order that they had on screen.
+ * A character that neither XML nor paper could show becomes its sign, as on screen. Marks of direction
+ * are left out, so that figures stand in the order that they had there.
  */
 export function visible(text: string): string {
-  return withoutMarks(text)
-    .replace(/[\0-\x08\x0b-\x1f]/g, (char) => String.fromCharCode(0x2400 + char.charCodeAt(0)))
-    .replace(/[\ufffe\uffff]/g, "\ufffd");
+  return withSigns(withoutMarks(text)).replace(/[\ufffe\uffff]/g, "\ufffd");
+}
+
+/** Whether it is the text of a footnote whose reference has been deleted. No finished document has those. */
+export function isStrayNote({ style, number }: Paragraph): boolean {
+  return style.kind === "note" && number === undefined;
 }
 
 /** The ids of the exhibits that are shown as pictures. */

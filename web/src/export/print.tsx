@@ -5,7 +5,7 @@ import type { Pictures } from "../exhibits/pictures";
 import { Unsettled } from "../parts/Unsettled";
 import type { Collisions } from "../peer/types";
 import { toElements } from "./html";
-import { type Paragraph, visible } from "./paragraphs";
+import { isStrayNote, type Paragraph, visible } from "./paragraphs";
 
 /** Until the returned function is called, printing the page prints this text, under any warning. */
 export function offerToPrint(
@@ -13,7 +13,8 @@ export function offerToPrint(
 ): () => void {
   const paper = document.getElementById("printed")!;
   const lay = () => {
-    const { paragraphs, collisions, pictures } = read();
+    const { paragraphs: all, collisions, pictures } = read();
+    const paragraphs = all.filter((it) => !isStrayNote(it));
     const predicate = "below came out as nobody wrote, and nobody has yet chosen a wording";
     const warning = <Unsettled {...collisions} predicate={predicate} />;
     for (const run of paragraphs.flatMap(({ runs }) => runs)) run.text = visible(run.text);

@@ -2,7 +2,10 @@
 
 import type { Text } from "@codemirror/state";
 import type { Formatting } from "./formatting";
-import { isItem, NOTE_SIGN, parseStyle, type Style } from "./styles";
+import { indentOf, isItem, NOTE_SIGN, PLAIN, parseStyle, type Style } from "./styles";
+
+export type Numbered = Extract<Style, { kind: "number" }>;
+type Start = NonNullable<Numbered["start"]>;
 
 const BULLETS = ["•", "◦", "▪"];
 const ROMAN = Object.entries({ c: 100, xc: 90, l: 50, xl: 40, x: 10, ix: 9, v: 5, iv: 4, i: 1 });
@@ -16,20 +19,58 @@ export interface Numbering {
   notes: Map<string, number>;
 }
 
+/** Counts the items of a document, given its paragraphs in order. */
+export class Counter {
+  private counts: (number | undefined)[] = [];
+  /** The least indent of the paragraphs, other than items, since the last numbered one. */
+  private gap = Infinity;
+
+  /** Takes in the next paragraph, and gives its number if it has one. */
+  count(style: Style): number | undefined {
+    if (!isItem(style)) return void (this.gap = Math.min(this.gap, indentOf(style)));
+    const number = style.kind === "number" ? this.peek(style.depth, style.start) : undefined;
+    this.counts.length = style.depth + 1;
+    if (style.kind !== "number") return;
+    if (style.start === undefined) this.counts = this.counts.slice(0, this.gap);
+    [this.counts[style.depth], this.gap] = [number, Infinity];
+    return number;
+  }
+
+  /** The number that an item would have if it came next. */
+  peek(depth: number, start?: Start): number {
+    if (typeof start === "number") return start;
+    return start || depth < this.gap ? (this.counts[depth] ?? 0) + 1 : 1;
+  }
+
+  /** The least that the next item must say to have a number, so that it moves with those above it. */
+  startFor(depth: number, number: number): Start | undefined {
+    const hasOuter = this.counts.slice(0, depth).some((it) => it !== undefined);
+    // An item that says nothing after a gap would end the lists around it too.
+    if (number === 1 && !hasOuter && this.peek(depth) === 1) return;
+    if (number !== this.peek(depth, "+")) return number;
+    return this.gap < Infinity ? "+" : undefined;
+  }
+}
+
+/** Each numbered item with the counter as it stands just before it. */
+export function* countedItems(
+  text: Text,
+  formatting: Formatting,
+): Generator<[line: number, style: Numbered, counter: Counter]> {
+  const counter = new Counter();
+  let last = 0;
+  for (const [line, style] of styledLines(text, formatting)) {
+    if (line > last + 1) counter.count(PLAIN);
+    if (style.kind === "number") yield [line, style, counter];
+    counter.count(style);
+    last = line;
+  }
+}
+
 export function numberingOf(text: Text, formatting: Formatting): Numbering {
   const items = new Map<number, number>();
-  let [counts, lastItem, hasGap] = [[] as number[], 0, false];
-  for (const [line, style] of styledLines(text, formatting)) {
-    if (!isItem(style)) continue;
-    [hasGap, lastItem] = [hasGap || line > lastItem + 1, line];
-    counts.length = style.depth + 1;
-    if (style.kind !== "number") continue;
-    const { depth, start } = style;
-    if (hasGap && start === undefined) counts = [];
-    counts[depth] = typeof start === "number" ? start : (counts[depth] ?? 0) + 1;
-    items.set(line, counts[depth]);
-    hasGap = false;
-  }
+  for (const [line, { depth, start }, counter] of countedItems(text, formatting))
+    items.set(line, counter.peek(depth, start));
 
   const notes = new Map<string, number>();
   for (const { from, to, value } of formatting.runs.note.between(1, text.length + 1))

@@ -1,7 +1,9 @@
 // What the values of attributes mean. Anyone can sign any value, and an unknown one means nothing.
 
 export type Style =
-  | { kind: "plain" | "quote" | "row" }
+  /** With an indent of `n`, it is set in as far as the words of an item at depth `n - 1`. */
+  | { kind: "plain"; indent?: number }
+  | { kind: "quote" | "row" }
   | { kind: "heading"; level: number }
   | { kind: "bullet"; depth: number }
   /** An item follows the one above it, unless it says where to start or to carry on after a gap. */
@@ -24,9 +26,10 @@ const LONGEST_VALUE = 2048;
 export function parseStyle(value: string): Style {
   if (value === "quote" || value === "row") return { kind: value };
   const [, kind, number, start] =
-    /^(heading|bullet|number) (\d)(?: (\+|\d{1,9}))?$/.exec(value) ?? [];
+    /^(heading|bullet|number|indent) (\d)(?: (\+|\d{1,9}))?$/.exec(value) ?? [];
   const depth = Number(number);
   if (kind === "heading" && depth >= 1 && depth <= 6) return { kind, level: depth };
+  if (kind === "indent") return indented(depth);
   if (kind === "bullet" && depth <= DEEPEST) return { kind, depth };
   if (kind === "number" && depth <= DEEPEST)
     return { kind, depth, start: start === "+" ? start : start ? Number(start) : undefined };
@@ -38,7 +41,7 @@ export function parseStyle(value: string): Style {
 export function spellStyle(style: Style): string {
   switch (style.kind) {
     case "plain":
-      return "";
+      return style.indent ? `indent ${style.indent}` : "";
     case "heading":
       return `heading ${style.level}`;
     case "bullet":
@@ -56,6 +59,19 @@ export function spellStyle(style: Style): string {
 
 export function isItem(style: Style): style is Item {
   return "depth" in style;
+}
+
+export function indented(indent: number): Style {
+  return indent > 0 ? { kind: "plain", indent: Math.min(DEEPEST + 1, indent) } : PLAIN;
+}
+
+/** How many levels a paragraph that is not an item is set in. */
+export function indentOf(style: Style): number {
+  return (style.kind === "plain" && style.indent) || 0;
+}
+
+export function isInList(style: Style): boolean {
+  return isItem(style) || indentOf(style) > 0;
 }
 
 /** The style of a paragraph that is begun in one with this style. */

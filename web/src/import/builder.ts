@@ -2,8 +2,8 @@
 // sees to it that an item keeps its number and a cell its column, and that no two words are joined.
 
 import type { RichText, Span } from "../format/formatting";
-import { numberLabelled } from "../format/numbering";
-import { DEEPEST, MOST_CELLS, PLAIN, spellStyle, type Style } from "../format/styles";
+import { bulletAt, Counter, numberLabelled } from "../format/numbering";
+import { DEEPEST, indented, MOST_CELLS, PLAIN, spellStyle, type Style } from "../format/styles";
 import type { Attribute } from "../peer/types";
 import { type Loss, PLACE_CHARS } from "./losses";
 
@@ -17,6 +17,8 @@ export interface Imported extends RichText {
 export interface Label {
   depth: number;
   text?: string;
+  /** Whether it is counted apart from the items around it, as in a text box. */
+  isApart?: boolean;
 }
 
 interface Paragraph {
@@ -30,6 +32,8 @@ interface Paragraph {
 export class Builder {
   /** Whether a space has been put between two figures that had none. */
   hasPartedFigures = false;
+  /** The place of the first label that has become text, and so no longer counts. */
+  firstFixed?: string;
   private readonly paragraphs: Paragraph[] = [];
   private readonly losses: Loss[] = [];
   private latestText = "";
@@ -89,11 +93,12 @@ export class Builder {
   breakLine() {
     this.beginParagraph();
     const { style } = this.paragraphs.at(-1)!;
-    this.breakParagraph("depth" in style || style.kind === "picture" ? PLAIN : style);
+    if ("depth" in style) this.breakParagraph(indented(style.depth + 1));
+    else this.breakParagraph(style.kind === "picture" ? PLAIN : style);
   }
 
   beginItem(label: Label) {
-    if (this.isInRow) return this.writeCollapsed(` ${label.text ?? ""} `, {});
+    if (this.isInRow) return this.writeCollapsed(` ${label.text ?? bulletAt(label.depth)} `, {});
     this.endItem();
     this.label = label;
     this.due ??= PLAIN;
@@ -113,11 +118,14 @@ export class Builder {
     const { due, label } = this;
     if (!due) return;
     const item = label && (due.kind === "plain" || due.kind === "quote") && itemFor(label);
-    this.paragraphs.push({ style: item || due, runs: [], column: 0 });
+    const style = item || (label && due.kind === "plain" ? indented(label.depth) : due);
+    this.paragraphs.push({ style, runs: [], column: 0 });
     [this.due, this.label, this.space, this.isAtStart] = [undefined, undefined, undefined, true];
     this.latestText += this.latestText.endsWith(" ") ? "" : " ";
     this.changes++;
-    if (label?.text && !item) this.write(`${label.text} `, {});
+    if (!label || item) return;
+    if (/[\p{L}\p{N}]/u.test(label.text ?? "")) this.firstFixed ??= this.place;
+    this.write(`${label.text ?? bulletAt(label.depth)} `, {});
   }
 
   /** Keeps a table apart from one just before it, whose headings are not its own. */
@@ -210,10 +218,10 @@ export class Builder {
   }
 }
 
-function itemFor({ depth: wanted, text }: Label): Style | undefined {
+function itemFor({ depth: wanted, text, isApart }: Label): Style | undefined {
   const depth = Math.min(DEEPEST, wanted);
   if (text === undefined) return { kind: "bullet", depth };
-  const start = numberLabelled(depth, text);
+  const start = isApart ? undefined : numberLabelled(depth, text);
   return start === undefined ? undefined : { kind: "number", depth, start };
 }
 
@@ -228,16 +236,12 @@ function fillRows(paragraphs: Paragraph[]) {
   }
 }
 
-/** Lets an item count on from the one above wherever that gives it its own number. */
+/** Leaves each item's number to counting, wherever that gives it the one that it has. */
 function relaxNumbers(paragraphs: Paragraph[]) {
-  let [latest, hasGap] = [[] as number[], false];
+  const counter = new Counter();
   for (const { style } of paragraphs) {
-    if ("depth" in style) latest.length = style.depth + 1;
-    else hasGap = true;
-    if (style.kind !== "number") continue;
-    const number = Number(style.start);
-    if (number === latest[style.depth] + 1) style.start = hasGap ? "+" : undefined;
-    [latest[style.depth], hasGap] = [number, false];
+    if (style.kind === "number") style.start = counter.startFor(style.depth, Number(style.start));
+    counter.count(style);
   }
 }
 

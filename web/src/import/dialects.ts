@@ -1,7 +1,5 @@
 // How footnotes and lists are written in the HTML of Word, LibreOffice, the importers and this editor.
 
-import { TELLING_BULLET } from "./symbols";
-
 export type Attributes = Record<string, string | undefined>;
 
 /** Word, LibreOffice, converters of Word files, and markdown-it, in that order. */
@@ -38,9 +36,16 @@ export function isWordLabel(css: string): boolean {
   return /mso-list:\s*ignore/.test(css);
 }
 
-/** Word writes a bullet as a sign, or as a letter that its symbol fonts draw as one. */
-export function isWordBullet(label: string): boolean {
-  return /^([^\p{L}\p{N}]|[oØü])$/u.test(label) && !TELLING_BULLET.test(label);
+/** The sign of a label that is a bullet. Word writes some as letters, whose font may not come with them. */
+export function wordBullet(label: string): string | undefined {
+  if (/^[oØü§]$/.test(label)) return { Ø: "➢", ü: "✓" }[label] ?? "•";
+  return /^[^\p{L}\p{N}]$/u.test(label) ? label : undefined;
+}
+
+/** The instruction of a field that Word begins in a comment, which only Word reads. */
+export function wordField(comment: string): string | undefined {
+  if (!comment.includes("field-begin")) return;
+  return comment.replace(/^\[[^\]]*\]>|<[^<>]*>?|&nbsp;/g, " ");
 }
 
 /** Word puts the text of its comments after the body, and their authors' initials in it. */

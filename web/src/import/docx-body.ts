@@ -1,26 +1,23 @@
 // Walks the body and the notes of a Word file, and writes what Word shows with every tracked change
 // accepted. An element that is not known here is reported, and whatever words are in it are kept.
 
-import {
-  MOST_CELLS,
-  NOTE_SIGN,
-  newNoteLabel,
-  PLAIN,
-  safeAddress,
-  type Style,
-} from "../format/styles";
+import { indented, MOST_CELLS, NOTE_SIGN, newNoteLabel, PLAIN, type Style } from "../format/styles";
 import { Builder } from "./builder";
 import { Bindings } from "./docx-bindings";
-import { Fields } from "./docx-fields";
-import { Labeller } from "./docx-numbering";
+import { Fields, follow } from "./docx-fields";
+import { Nesting } from "./docx-nesting";
+import { Labeller, type Marker } from "./docx-numbering";
 import type { Part } from "./docx-package";
+import type { Position } from "./docx-regions";
 import { type Look, scriptOf, Styles } from "./docx-styles";
 import { inFont, UNKNOWN_SYMBOL } from "./symbols";
 import { type Element, NOTHING } from "./docx-xml";
-import { PLACE_CHARS } from "./losses";
+import { PLACE_CHARS, TRACKED_CHANGES } from "./losses";
 import { inScript } from "./scripts";
 
 const MOST_PICTURES = 100;
+
+export const ACCEPTED = `${TRACKED_CHANGES}, which were all taken as accepted`;
 
 const named = (list: string) => new Set(list.split(" ").map((name) => `w:${name}`));
 /** These show nothing, or are read along with the element that they describe. */
@@ -30,6 +27,7 @@ const SILENT = named(
     "commentRangeStart commentRangeEnd moveFromRangeStart moveFromRangeEnd moveToRangeStart moveToRangeEnd " +
     "del moveFrom delText delInstrText",
 );
+const TRACKED = named("ins del moveTo moveFrom");
 /** These add nothing to what is inside them. */
 const WRAPPERS = named("body sdtContent customXml smartTag ins moveTo dir ruby rubyBase");
 const CHARACTERS = new Map([
@@ -55,6 +53,8 @@ export interface Embedded {
 /** What an element passes on to those inside it. */
 interface Context {
   part: Part;
+  /** The body, the text boxes, the footnotes and the endnotes each count their lists apart. */
+  story: "body" | "box" | Part;
   /** The style of the paragraph, which inside a note is that of the note. */
   style: Style;
   paragraph: Element;
@@ -62,6 +62,12 @@ interface Context {
   table?: Element;
   /** The cell of that table. */
   cell?: Element;
+  /** What the table's style gives that cell. */
+  cellStyles?: Element[];
+  /** Where each row of that table is, and each cell of the row. */
+  rows?: Map<Element, Position>;
+  cells?: Map<Element, Position>;
+  rowPosition?: Position;
   /** How many columns the widest row of that table covers. */
   width?: number;
   /** How far the paragraph as a whole is moved up from its line, in half-points. */
@@ -76,10 +82,14 @@ export class BodyReader {
   readonly builder = new Builder();
   /** The text shows each of these as if its index were the id of an exhibit. */
   readonly pictures: Embedded[] = [];
+  /** Whether a colour or the like sets some words off, which may be a style's doing. */
+  isMarked = false;
   private readonly fields = new Fields(this.builder);
   private readonly bindings: Bindings;
   private readonly styles: Styles;
-  private readonly labeller: Labeller;
+  private readonly numbering: Element;
+  private readonly labellers = new Map<Context["story"], Labeller>();
+  private readonly nesting = new Nesting();
   /** The label of each note that is referred to, by its kind and id. */
   private readonly notes = new Map<string, string>();
   /** What joins the next paragraph: a dropped capital, or one whose end a tracked change has deleted. */
@@ -94,13 +104,13 @@ export class BodyReader {
   constructor(private readonly main: Part) {
     this.bindings = new Bindings(main);
     this.styles = new Styles(main.related("styles").root);
-    this.labeller = new Labeller(main.related("numbering").root, this.styles);
+    this.numbering = main.related("numbering").root;
   }
 
   readAll() {
     const body = this.main.root.child("w:body");
     if (!body) throw new SyntaxError("There is no body.");
-    this.readBlocks(body, { part: this.main, style: PLAIN, paragraph: NOTHING });
+    this.readBlocks(body, { part: this.main, story: "body", style: PLAIN, paragraph: NOTHING });
     const written = new Map<string, [Part, Element]>();
     for (const part of ["footnotes", "endnotes"].map((role) => this.main.related(role)))
       for (const note of part.root.children)
@@ -110,10 +120,21 @@ export class BodyReader {
       this.fields.endAll();
       this.isAtNoteStart = true;
       if (part && note)
-        this.readBlocks(note, { part, style: { kind: "note", label }, paragraph: NOTHING });
+        this.readBlocks(note, {
+          part,
+          story: part,
+          style: { kind: "note", label },
+          paragraph: NOTHING,
+        });
       else this.builder.omit("the text of a note, which the file lacks");
     }
     this.fields.endAll();
+    const { firstFixed } = this.builder;
+    if (firstFixed !== undefined)
+      this.builder.omit(
+        "the counting of labels that a list here cannot show, which are fixed text from the first",
+        firstFixed,
+      );
   }
 
   private readBlocks(container: Element, context: Context) {
@@ -135,6 +156,7 @@ export class BodyReader {
 
   private read(element: Element, context: Context): void {
     const [{ name, attributes }, { builder, fields }] = [element, this];
+    if (TRACKED.has(name)) builder.omit(ACCEPTED);
     if (SILENT.has(name)) return;
     if (WRAPPERS.has(name)) return this.readInside(element, context);
     if (CHARACTERS.has(name)) return this.write(CHARACTERS.get(name)!, context);
@@ -143,7 +165,11 @@ export class BodyReader {
       case "w:p":
         return this.readParagraph(element, context);
       case "w:r": {
-        const look = this.styles.look(element.child("w:rPr"), context);
+        const look = this.styles.look(element.child("w:rPr"), {
+          ...context,
+          isHeading: context.style.kind === "heading" && !builder.isConfined,
+          isLink: !!(context.link ?? fields.link),
+        });
         return this.readInside(element, { ...context, look });
       }
       case "w:t":
@@ -160,7 +186,7 @@ export class BodyReader {
           : builder.breakLine();
       case "w:hyperlink": {
         const [target, anchor] = [context.part.target(attributes["r:id"]), attributes["w:anchor"]];
-        const link = target && safeAddress(anchor ? `${target.split("#")[0]}#${anchor}` : target);
+        const link = follow(target ?? "", anchor, builder);
         return this.readInside(element, { ...context, link });
       }
       case "w:sdt": {
@@ -189,9 +215,14 @@ export class BodyReader {
         this.endJoining(context);
         if (builder.isConfined) builder.omit("the grid of a table inside a table or a footnote");
         else builder.beginTable();
-        if (this.styles.strikesPartOf(element))
+        if (this.styles.mayStrikePartOf(element))
           builder.omit("the striking or hiding of part of a table by its style");
-        return this.readInside(element, { ...context, table: element, width: widthOf(element) });
+        return this.readInside(element, {
+          ...context,
+          table: element,
+          width: widthOf(element),
+          rows: positionsOf(rowsOf(element)),
+        });
       case "w:tr":
         return this.readRow(element, context);
       case "w:tc":
@@ -223,25 +254,51 @@ export class BodyReader {
 
   private writeParagraph(paragraph: Element, content: Element[], outer: Context) {
     const mark = paragraph.child("w:pPr")?.child("w:rPr");
-    const style = outer.style.kind === "note" ? outer.style : this.styles.kindOf(paragraph);
-    const setting = { paragraph, table: outer.table };
+    const [{ builder }, setting] = [this, { ...outer, paragraph }];
     const looks = paragraph.find("w:r").map((run) => this.styles.look(run.child("w:rPr"), setting));
     const baseline = looks.every(({ shift }) => shift === looks[0].shift) ? looks[0]?.shift : 0;
-    const [context, { builder }] = [{ ...outer, paragraph, style, baseline }, this];
-    const isShown = [this.styles.look(mark, setting), ...looks].some((it) => !it.isHidden);
+    const markLook = this.styles.look(mark, setting);
+    const isShown = [markLook, ...looks].some((it) => !it.isHidden);
     const isSectionBreak = !looks.length && paragraph.child("w:pPr")?.child("w:sectPr");
-    builder.breakParagraph(style);
     // A hidden paragraph is counted, which is how Word itself skips numbers.
-    const label = !isSectionBreak && this.labeller.next(paragraph, builder);
-    if (label && isShown) builder.beginItem(label);
+    const marker = isSectionBreak
+      ? undefined
+      : this.labellerOf(outer.story).next(paragraph, markLook, builder);
+    const kind = outer.style.kind === "note" ? outer.style : this.styles.kindOf(paragraph);
+    const isInFlow = outer.story === "body" && !outer.table && isShown && (looks.length || marker);
+    const indent = isInFlow ? this.indentOf(paragraph, marker) : 0;
+    // What is under a numbered heading is no part of an item.
+    if (isInFlow && kind.kind === "heading") this.nesting.indentAt(0);
+    const style = kind.kind === "plain" ? indented(indent) : kind;
+    const context = { ...setting, style, baseline };
+    builder.breakParagraph(style);
+    if (marker?.label && isShown) {
+      const depth = isInFlow ? indent - 1 : marker.depth;
+      builder.beginItem({ ...marker.label, depth, isApart: outer.story === "box" });
+    }
     const openedAt = builder.progress;
     for (const element of content) this.read(element, context);
     if (isShown && openedAt === builder.progress) builder.beginParagraph();
-    for (const box of this.boxes.splice(0)) this.readBlocks(box, outer);
+    for (const box of this.boxes.splice(0)) this.readBlocks(box, { ...outer, story: "box" });
   }
 
-  private readRow(element: Element, outer: Context) {
+  private labellerOf(story: Context["story"]): Labeller {
+    if (!this.labellers.has(story))
+      this.labellers.set(story, new Labeller(this.numbering, this.styles));
+    return this.labellers.get(story)!;
+  }
+
+  /** How many levels the words of a paragraph in the body are set in. */
+  private indentOf(paragraph: Element, marker?: Marker): number {
+    if (marker?.label) return this.nesting.enter(marker) + 1;
+    if (marker && !marker.margin) return marker.depth + 1;
+    return this.nesting.indentAt(marker?.margin ?? this.styles.marginOf(paragraph));
+  }
+
+  private readRow(element: Element, around: Context) {
     if (element.child("w:trPr")?.child("w:del")) return;
+    const cells = positionsOf(element.find("w:tc"));
+    const outer = { ...around, cells, rowPosition: around.rows?.get(element) };
     if (this.builder.isConfined) return this.readInside(element, { ...outer, row: undefined });
     this.builder.beginRow();
     const row = { column: columns(element.value("w:trPr", "w:gridBefore") ?? "0") };
@@ -269,7 +326,10 @@ export class BodyReader {
     } else if (!properties.child("w:cellDel")) {
       if (isCovered && cell.find("w:t").length)
         this.builder.omit("the hiding of a cell by the one above it");
-      this.readBlocks(cell, { ...context, cell });
+      const [{ table, rowPosition }, position] = [context, context.cells?.get(cell)];
+      const cellStyles =
+        table && rowPosition && position && this.styles.ofCell(table, rowPosition, position);
+      this.readBlocks(cell, { ...context, cell, cellStyles });
     }
   }
 
@@ -310,7 +370,8 @@ export class BodyReader {
   }
 
   private write(source: string, { look, link, baseline }: Context) {
-    if (!source || this.fields.isInInstruction) return;
+    if (!source) return;
+    if (this.fields.isInInstruction) return this.fields.instruct(source);
     if (look?.isHidden) return this.builder.omit("hidden text");
     const text = (this.isAtNoteStart ? source.replace(/^\s/, "") : source).replace(
       /\r\n?|\n/g,
@@ -321,6 +382,7 @@ export class BodyReader {
       this.builder.omit("a colour or a size that may have hidden the next words");
     if (look?.isInCapitals && text !== text.toUpperCase())
       this.builder.omit("the showing of some text in capitals");
+    if (look?.isMarked && text.trim()) this.isMarked = true;
     const values = { ...look?.values, link: link ?? this.fields.link };
     this.builder.write(inScript(text, look && scriptOf(look, baseline), this.builder), values);
   }
@@ -340,10 +402,17 @@ function onTheLine(run: Element): Element {
   return run;
 }
 
+function rowsOf(table: Element): Element[] {
+  return table.find("w:tr").filter((row) => !row.child("w:trPr")?.child("w:del"));
+}
+
+function positionsOf(all: Element[]): Map<Element, Position> {
+  return new Map(all.map((it, index) => [it, { index, count: all.length }]));
+}
+
 function widthOf(table: Element): number {
-  const rows = table.find("w:tr").filter((row) => !row.child("w:trPr")?.child("w:del"));
   const width = (row: Element) => row.find("w:tc").reduce((sum, cell) => sum + spanOf(cell), 0);
-  return rows.reduce((most, row) => Math.max(most, width(row)), 0);
+  return rowsOf(table).reduce((most, row) => Math.max(most, width(row)), 0);
 }
 
 function spanOf(cell: Element): number {

@@ -3,13 +3,26 @@
 
 import type { Builder, Label } from "./builder";
 import { numeral } from "./docx-numerals";
-import type { Styles } from "./docx-styles";
-import { inFont, TELLING_BULLET } from "./symbols";
+import type { Look, Styles } from "./docx-styles";
+import { bulletLabel, inFont, UNKNOWN_SYMBOL } from "./symbols";
 import { type Element, NOTHING } from "./docx-xml";
 
 const LONGEST_PATTERN = 200;
 
+/** What comes before a paragraph of a list. */
+export interface Marker {
+  depth: number;
+  /** The same for all paragraphs that are counted together. */
+  list: object;
+  /** How far its words are set in, in twentieths of a point. */
+  margin: number;
+  /** It is absent if nothing is shown, as for the second paragraph of an item. */
+  label?: Label;
+}
+
 interface Level {
+  source: Element;
+  font?: string;
   start: number;
   format: string;
   /** Such as `%1.%2`, in which each number stands for the count at that level. */
@@ -18,8 +31,6 @@ interface Level {
   isLegal: boolean;
   /** Whether its paragraphs are counted and show nothing for it. */
   isHidden: boolean;
-  /** Whether it shows (a) as (A). */
-  isInCapitals: boolean;
   /** It starts again after a paragraph whose depth is less than this. */
   restartsAbove: number;
   /** The id of the style whose paragraphs are at this level. */
@@ -59,8 +70,8 @@ export class Labeller {
     }
   }
 
-  /** Counts a paragraph, and gives its label if it has one. The builder is told if that may be wrong. */
-  next(paragraph: Element, builder: Builder): Label | undefined {
+  /** Counts a paragraph whose mark has some look. The builder is told if its label may be wrong. */
+  next(paragraph: Element, mark: Look, builder: Builder): Marker | undefined {
     const chain = this.styles.ofParagraph(paragraph);
     const stated = (name: string) =>
       [paragraph, ...chain].map((it) => it.value("w:pPr", "w:numPr", name)).find((it) => it);
@@ -78,19 +89,43 @@ export class Labeller {
     if ([...list.restarts].some((it) => it < depth))
       builder.omit("a list's new start, which may be counted otherwise");
     count(list, depth);
-    if (level.isHidden) return;
-    if (level.format === "bullet")
-      return { depth, text: TELLING_BULLET.test(level.pattern) ? level.pattern.trim() : undefined };
-    const text = level.pattern.replace(/%([1-9])/g, (_, place) => {
-      const { start = 1, format = "decimal" } = list.levels[place - 1] ?? {};
-      const number = list.counts[place - 1] ?? start;
-      const spelt = numeral(number, level.isLegal && format !== "decimalZero" ? "decimal" : format);
-      if (spelt === undefined) builder.omit(`the “${format}” numerals of a list`);
-      return spelt ?? String(number);
-    });
-    const shown = (level.isInCapitals ? text.toUpperCase() : text).replace(/\s+/g, " ").trim();
-    return shown ? { depth, text: shown } : undefined;
+    const label = level.isHidden ? undefined : labelOf(list, depth, mark, builder);
+    return {
+      depth,
+      list: list.counts,
+      margin: this.styles.marginOf(paragraph, level.source),
+      label,
+    };
   }
+}
+
+/** A label looks as its level says, and otherwise as the mark at the end of its paragraph does. */
+function labelOf(list: List, depth: number, mark: Look, builder: Builder): Label | undefined {
+  const level = list.levels[depth]!;
+  const look = level.source.child("w:rPr") ?? NOTHING;
+  const drawn = (text: string, font = level.font ?? mark.font) =>
+    inFont(text, font).replace(/\s+/g, " ").trim();
+  if (level.format === "bullet") {
+    if (level.source.child("w:lvlPicBulletId"))
+      builder.omit("the picture before an item, which has a bullet here");
+    // Word falls back on the font Symbol for its usual bullet.
+    const sign = level.pattern === "\uf0b7" && !level.font ? "•" : drawn(level.pattern);
+    return sign ? bulletLabel(depth, sign, builder) : undefined;
+  }
+  const language = look.value("w:lang") ?? mark.language;
+  const text = level.pattern.replace(/%([1-9])/g, (_, place) => {
+    const { start = 1, format = "decimal" } = list.levels[place - 1] ?? {};
+    const number = list.counts[place - 1] ?? start;
+    const isDigits = level.isLegal && format !== "decimalZero";
+    const spelt = numeral(number, isDigits ? "decimal" : format, language);
+    if (spelt === undefined) builder.omit(`the “${format}” numerals of a list`);
+    return spelt ?? String(number);
+  });
+  const shown = drawn((look.flag("w:caps") ?? mark.isInCapitals) ? text.toUpperCase() : text);
+  if (shown.includes(UNKNOWN_SYMBOL)) builder.omit("a symbol");
+  if (shown && (look.flag("w:strike") ?? look.flag("w:dstrike") ?? mark.values.strike))
+    builder.omit("the striking out of an item's number");
+  return shown ? { depth, text: shown } : undefined;
 }
 
 function count({ levels, counts, restarts }: List, depth: number) {
@@ -116,13 +151,14 @@ function levelsOf(definition: Element, list: Element): Omit<List, "counts"> {
       level.value("w:lvlText")?.slice(0, LONGEST_PATTERN) ?? "",
       level.child("w:rPr"),
     ];
-    const font = format.value() === "bullet" ? look?.child("w:rFonts")?.attributes["w:ascii"] : "";
+    const fonts = look?.child("w:rFonts")?.attributes;
     levels[depth] = {
+      source: level,
+      font: fonts?.["w:ascii"] ?? fonts?.["w:hAnsi"],
       start: Number(level.value("w:start")) || 0,
       format: format.attributes["w:format"] ?? format.value() ?? "decimal",
-      pattern: inFont(pattern, font).replace(/\s+/g, " "),
+      pattern,
       isHidden: !!look?.flag("w:vanish"),
-      isInCapitals: !!look?.flag("w:caps"),
       isLegal: !!level.flag("w:isLgl"),
       restartsAbove: Number(level.value("w:lvlRestart") ?? depth),
       style: level.value("w:pStyle"),

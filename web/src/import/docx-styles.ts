@@ -3,6 +3,7 @@
 import { ON } from "../format/formatting";
 import { PLAIN, type Style } from "../format/styles";
 import type { Values } from "./builder";
+import { type Position, regionsOf } from "./docx-regions";
 import { type Element, NOTHING } from "./docx-xml";
 import { isLegible, lookOf } from "./html-legibility";
 import type { Script } from "./scripts";
@@ -11,6 +12,7 @@ import type { Script } from "./scripts";
 const LONGEST_CHAIN = 64;
 /** Text that is moved this many half-points from the line reads as raised or lowered. */
 const SHIFT_HALF_POINTS = 4;
+const MARKINGS = ["w:highlight", "w:bdr", "w:em", "w:outline", "w:emboss", "w:imprint"];
 const QUOTES = ["quote", "intense quote", "quotations", "block text"];
 
 export interface Look {
@@ -19,6 +21,10 @@ export interface Look {
   /** Whether its colour or its size may keep it from being read. */
   isIllegible: boolean;
   isInCapitals: boolean;
+  /** Whether a colour, a marker, a box or the like sets it off. */
+  isMarked: boolean;
+  /** Such as `de-DE`. */
+  language?: string;
   script?: Script;
   /** How far it is moved up from the line, in half-points. */
   shift: number;
@@ -30,6 +36,11 @@ interface Setting {
   paragraph: Element;
   table?: Element;
   cell?: Element;
+  /** What the table's style gives the cell, the weightiest first. */
+  cellStyles?: Element[];
+  /** Whether it is drawn as a heading or as a link, which need no style to be bold or underlined. */
+  isHeading?: boolean;
+  isLink?: boolean;
 }
 
 export class Styles {
@@ -70,8 +81,26 @@ export class Styles {
     return QUOTES.includes(name) ? { kind: "quote" } : PLAIN;
   }
 
-  /** Whether a table's style strikes or hides some rows or columns only, which is not worked out here. */
-  strikesPartOf(table: Element): boolean {
+  /** How far a paragraph is set in, in twentieths of a point. The level of its list may say. */
+  marginOf(paragraph: Element, level = NOTHING): number {
+    const margins = [paragraph, level, ...this.ofParagraph(paragraph)].map((it) => {
+      const { attributes } = it.child("w:pPr")?.child("w:ind") ?? NOTHING;
+      return attributes["w:left"] ?? attributes["w:start"];
+    });
+    return parseInt(margins.find((it) => it) ?? "") || 0;
+  }
+
+  /** The parts of a table's style that apply to a cell, the weightiest first. */
+  ofCell(table: Element, row: Position, cell: Position): Element[] {
+    const chain = this.ofTable(table);
+    const parts = chain.flatMap((it) => it.all("w:tblStylePr"));
+    const named = (region: string) => parts.filter((it) => it.attributes["w:type"] === region);
+    return [...regionsOf(table, chain, row, cell).flatMap(named), ...chain];
+  }
+
+  /** Whether a table's style strikes or hides some rows or columns, and the table does not say which. */
+  mayStrikePartOf(table: Element): boolean {
+    if (table.child("w:tblPr")?.child("w:tblLook")) return false;
     const parts = this.ofTable(table).flatMap((it) => it.all("w:tblStylePr"));
     return parts.some((it) => it.find("w:strike", "w:dstrike", "w:vanish").length);
   }
@@ -81,23 +110,28 @@ export class Styles {
   }
 
   /** The look of a run, or of the mark that ends a paragraph, given its own properties. */
-  look(own: Element = NOTHING, { paragraph, table, cell }: Setting): Look {
+  look(own: Element = NOTHING, setting: Setting): Look {
+    const { paragraph, table, cell, cellStyles = [], isHeading, isLink } = setting;
     const propertiesOf = (chain: Element[]) => chain.flatMap((it) => it.child("w:rPr") ?? []);
     const inner = propertiesOf(this.chain(own.value("w:rStyle")));
-    const outer = [
-      ...propertiesOf([...this.ofParagraph(paragraph), ...this.ofTable(table)]),
-      ...this.defaults,
-    ];
+    const layers = [inner, ...[this.ofParagraph(paragraph), cellStyles].map(propertiesOf)];
+    const outer = [...layers.slice(1).flat(), ...this.defaults];
     const nearest = (name: string, among = [own, ...inner, ...outer]) =>
       among.find((it) => it.child(name)) ?? NOTHING;
     const isOn = (name: string, among?: Element[]) => !!nearest(name, among).flag(name);
-    // Where both the run's style and the paragraph's switch one of these on, it is off.
-    const toggled = (name: string) => own.flag(name) ?? isOn(name, inner) !== isOn(name, outer);
-    // The weight of a heading and the line under a link are drawn here without being asked for.
+    // The styles of the run, the paragraph and the table each switch these over, so two cancel out.
+    const toggled = (name: string, among = layers) => {
+      const flags = among.flatMap((layer) => nearest(name, layer).flag(name) ?? []);
+      const times = flags.filter((it) => it).length;
+      const isUsual = among === layers && isOn(name, this.defaults);
+      return own.flag(name) ?? (isUsual ? times > 0 || !flags.length : times % 2 === 1);
+    };
+    // Arabic and Hebrew have a weight and a slant of their own.
+    const script = isOn("w:rtl") || isOn("w:cs") ? "Cs" : "";
     const emphases = {
-      bold: isOn("w:b", [own, ...inner]),
-      italic: isOn("w:i", [own, ...inner]),
-      underline: isOn("w:u", [own]),
+      bold: toggled(`w:b${script}`, isHeading ? [inner] : layers),
+      italic: toggled(`w:i${script}`),
+      underline: isOn("w:u", isLink ? [own] : undefined),
       strike: toggled("w:strike") || isOn("w:dstrike"),
     };
     const [alignment, position] = ["w:vertAlign", "w:position"].map((it) => nearest(it).value(it));
@@ -110,7 +144,7 @@ export class Styles {
     const shaded = [
       nearest("w:shd"),
       ...[paragraph, ...this.ofParagraph(paragraph)].map((it) => it.child("w:pPr")),
-      cell?.child("w:tcPr"),
+      ...[cell, ...cellStyles].map((it) => it?.child("w:tcPr")),
       table?.child("w:tblPr"),
     ];
     const fill = shaded.map((it) => it?.child("w:shd")?.attributes["w:fill"]).find(isColour);
@@ -120,7 +154,12 @@ export class Styles {
         Object.entries(emphases).map(([name, is]) => [name, is ? ON : ""]),
       ),
       isHidden: toggled("w:vanish"),
-      isInCapitals: toggled("w:caps"),
+      isInCapitals: toggled("w:caps") || toggled("w:smallCaps"),
+      isMarked:
+        (!isLink && isColour(ink) && ink !== "000000") ||
+        isColour(nearest("w:shd").child("w:shd")?.attributes["w:fill"]) ||
+        MARKINGS.some((it) => isOn(it)),
+      language: [own, ...inner, ...outer].map((it) => it.value("w:lang")).find((it) => it),
       script: alignment === "superscript" ? "sup" : alignment === "subscript" ? "sub" : undefined,
       shift: (parseFloat(position ?? "") || 0) * (position?.endsWith("pt") ? 2 : 1),
       font: fonts.find((it) => it["w:ascii"] ?? it["w:asciiTheme"])?.["w:ascii"],

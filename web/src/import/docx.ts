@@ -1,19 +1,20 @@
 // Formatted text from a Word document, with a list of what was left out.
 
 import type { RichText } from "../format/formatting";
-import { BodyReader, type Embedded } from "./docx-body";
+import { ACCEPTED, BodyReader, type Embedded } from "./docx-body";
 import { Part } from "./docx-package";
 import { describeLosses, type Loss } from "./losses";
 
+const APPEARANCE = "fonts, colours and alignment";
 /** What is left out of the file as a whole, and the elements that show it to be there. */
 const THROUGHOUT: [what: string, signs: string[]][] = [
   [
-    "tracked changes, which were all taken as accepted",
-    ["ins", "del", "moveTo", "moveFrom", "cellIns", "cellDel", "rPrChange", "pPrChange"],
+    ACCEPTED,
+    "ins del moveTo moveFrom cellIns cellDel rPrChange pPrChange numberingChange".split(" "),
   ],
   ["headers and footers", ["headerReference", "footerReference"]],
   ["the numbers of lines", ["lnNumType"]],
-  ["fonts, colours and alignment", ["rFonts", "color", "highlight", "jc"]],
+  [APPEARANCE, ["rFonts", "color", "highlight", "jc"]],
 ];
 
 interface Read extends RichText {
@@ -27,7 +28,13 @@ export async function fromDocx(bytes: Uint8Array): Promise<Read> {
   const reader = new BodyReader(main);
   reader.readAll();
   const { text, spans, losses } = reader.builder.finish();
-  const cautions = describeLosses([...losses, ...lossesThroughout(main)]);
+  const all = [
+    ...losses,
+    ...lossesThroughout(main),
+    ...(reader.isMarked ? [{ what: APPEARANCE }] : []),
+  ];
+  // A notice lists only so many kinds, and words that nobody has agreed to matter most.
+  const cautions = describeLosses([...all.filter(({ what }) => what === ACCEPTED), ...all]);
   return { text, spans, pictures: reader.pictures, cautions };
 }
 

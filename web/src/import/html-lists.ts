@@ -18,7 +18,7 @@ const OWN_CLASS = /^(letters|roman)$/;
 const PLACING = /\b(inside|outside|inherit|initial|unset)\b|url\([^)]*\)/g;
 
 export class List {
-  private readonly depth: number;
+  readonly depth: number;
   /** As CSS names it. A numbered list that does not say has none. */
   private readonly marker?: string;
   private readonly isOwn: boolean;

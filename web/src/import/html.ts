@@ -7,6 +7,8 @@ import { Parser } from "htmlparser2";
 import { type Emphasis, ON } from "../format/formatting";
 import {
   exhibitAt,
+  indented,
+  indentOf,
   parseStyle,
   NOTE_SIGN,
   newNoteLabel,
@@ -21,20 +23,23 @@ import {
   fontOf,
   isBacklink,
   isSignOfExcel,
-  isWordBullet,
   isWordComment,
   isWordLabel,
   noteDefined,
   noteReferred,
+  wordBullet,
   wordDepth,
+  wordField,
 } from "./dialects";
+import { describeFixing, lostLink } from "./docx-fields";
 import { isLaidOutAsTable, isSetApart, maySetApart } from "./html-layout";
 import { BLACK_ON_WHITE, isLegible, type Look, lookOf, mayCover } from "./html-legibility";
 import { List } from "./html-lists";
 import { Sheet } from "./html-sheet";
 import { Grid } from "./html-tables";
+import { TRACKED_CHANGES } from "./losses";
 import { inScript, type Script } from "./scripts";
-import { inFont, isSymbolic, UNKNOWN_SYMBOL } from "./symbols";
+import { bulletLabel, inFont, isSymbolic, UNKNOWN_SYMBOL } from "./symbols";
 
 const words = (list: string) => new Set(list.split(" "));
 const UNSEEN = words("head title script style template noscript xml datalist rp");
@@ -58,7 +63,7 @@ const BLOCK_CSS = /display:\s*(block|flex|grid|list-item|table)/;
 const EMPHASIS_TAGS: Record<Emphasis, string[]> = {
   bold: ["b", "strong", "th"],
   italic: ["i", "em", "cite"],
-  underline: ["u"],
+  underline: ["u", "ins"],
   strike: ["s", "strike", "del"],
   code: ["code", "pre", "kbd", "tt"],
 };
@@ -145,6 +150,10 @@ class Reader {
     if (context.isUnseen) return;
     context.look = lookOf(coloursOf(tag, written) + css, outer.look);
     if (mayCover(css)) this.builder.omit("a box that its style may have laid over some words");
+    if (/^mso(Ins|Del)$/.test(written.class ?? ""))
+      this.builder.omit(`${TRACKED_CHANGES}, which are only underlined or struck out here`);
+    if (/^(file:|#_Ref|#_Toc)/.test(written.href ?? "") && !noteReferred(tag, written))
+      this.builder.omit(lostLink(written.href!));
     context.font = fontOf(attributes) ?? outer.font;
     context.keepsSpaces ||= tag === "pre" || /white-space:\s*(pre|break-spaces)/.test(css);
     context.script = scriptOf(tag, css) ?? outer.script;
@@ -160,6 +169,11 @@ class Reader {
     if (tag === "button" || isSetApart(css)) context.close = () => this.builder.partFigures();
     else if (maySetApart(css)) context.close = () => this.builder.doubtFigures();
     context.close?.();
+  }
+
+  oncomment(comment: string) {
+    const fixing = describeFixing(wordField(comment) ?? "");
+    if (fixing && !this.context.isUnseen) this.builder.omit(fixing);
   }
 
   onclosetag() {
@@ -255,12 +269,14 @@ class Reader {
 
   private openBlock(tag: string, attributes: Attributes, context: Context) {
     const [{ builder }, { style: around, list }] = [this, context];
+    // The notes of a page are often the items of a list, whose numbers are then those of the notes.
+    const isItem = tag === "li" && !noteDefined(attributes);
     context.style = this.styleOf(tag, attributes, around);
+    // Only an item's first paragraph has its label, and the others are set in as far.
+    if (isItem && list && context.style.kind === "plain") context.style = indented(list.depth + 1);
     builder.breakParagraph(context.style);
     if (tag === "table") this.openTable(context);
     if (tag === "ul" || tag === "ol") context.list = new List(tag, attributes, list, builder);
-    // The notes of a page are often the items of a list, whose numbers are then those of the notes.
-    const isItem = tag === "li" && !noteDefined(attributes);
     const isCounted = !this.hasWords && !!list?.beginsByCounting(attributes);
     const label = isItem ? list?.label(attributes, builder) : undefined;
     this.mayBeginMidList ||= isCounted && !!label?.text;
@@ -321,11 +337,8 @@ class Reader {
     this.addsCharacters = true;
     context.close = () => {
       const text = label.text.replace(/\s+/g, " ").trim();
-      if (text)
-        this.builder.beginItem({
-          depth: this.wordDepth,
-          text: isWordBullet(text) ? undefined : text,
-        });
+      const [{ builder, wordDepth: depth }, sign] = [this, wordBullet(text)];
+      if (text) builder.beginItem(sign ? bulletLabel(depth, sign, builder) : { depth, text });
     };
   }
 
@@ -347,7 +360,7 @@ class Reader {
     }
     if (around.kind === "note") return around;
     const own = parseStyle(attributes["data-style"] ?? "");
-    if (own.kind === "picture") return own;
+    if (own.kind === "picture" || indentOf(own)) return own;
     if (/^h[1-6]$/.test(tag)) return { kind: "heading", level: Number(tag[1]) };
     const isQuote = tag === "blockquote" || /Mso(Intense)?Quote/.test(attributes.class ?? "");
     return isQuote ? { kind: "quote" } : around;

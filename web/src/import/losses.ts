@@ -7,6 +7,8 @@ export interface Loss {
   after?: string;
 }
 
+export const TRACKED_CHANGES = "tracked changes";
+
 /** How much of the text before a loss is quoted to say where it is. */
 export const PLACE_CHARS = 40;
 /** A notice has room for so many kinds of loss, and for so many places of each. */

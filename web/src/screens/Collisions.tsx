@@ -6,7 +6,7 @@ import { useAction, useAnswer } from "../parts/hooks";
 import type { Dossier } from "../peer/dossier";
 import type { Choose, Collision, Collisions as Listing, Person } from "../peer/types";
 import { contrast } from "../text/contrast";
-import { withoutMarks } from "../text/direction";
+import { forBox } from "../text/unseen";
 import { count, listOf, nameOf } from "../words";
 import type { Within } from "./Shell";
 
@@ -121,7 +121,7 @@ function Card({ dossier, surface, collision }: Props & { collision: Collision })
             aria-label="Your wording"
             dir="auto"
             rows={4}
-            defaultValue={withoutMarks(text)}
+            defaultValue={forBox(text)}
           />
         </Form>
       )}

@@ -4,7 +4,7 @@ import { Failure, type Fields, Form } from "../parts/Form";
 import { useAction } from "../parts/hooks";
 import { Name } from "../parts/Name";
 import type { Thread } from "../peer/types";
-import { withoutMarks } from "../text/direction";
+import { forBox } from "../text/unseen";
 import { draftOf, keepDraft } from "../text/drafts";
 import { claimedTime, shorten } from "../words";
 import type { AtDesk } from "./Desk";
@@ -107,7 +107,7 @@ function Said({ dossier, remark }: Within & { remark: Thread["remarks"][number] 
         {is_reworded && " · edited"}
       </small>
       {author.key === dossier.me && dossier.canEdit.value && !isOpen && (
-        <button class="quiet" onClick={() => keepDraft(draft, withoutMarks(text))}>
+        <button class="quiet" onClick={() => keepDraft(draft, forBox(text))}>
           Edit
         </button>
       )}

@@ -3,28 +3,17 @@
 import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import { Editor } from "../editor/editor";
 import { describeReach } from "../editor/marks";
-import { toDocx } from "../export/docx";
-import { forWord } from "../export/docx-pictures";
-import { download, fileName } from "../export/download";
-import { hasLetteredItems, toMarkdown } from "../export/markdown";
-import { describeMarksLeftOut } from "../export/marks";
-import { type Paragraph, picturesIn } from "../export/paragraphs";
-import { lossesOfPlainText } from "../export/plain";
 import { offerToPrint } from "../export/print";
-import { describeLosses } from "../import/losses";
-import { Menu } from "../parts/Menu";
 import { Avatar, Name } from "../parts/Name";
-import type { Document } from "../peer/types";
 import { route } from "../route";
-import { withoutMarks } from "../text/direction";
 import { Outbox } from "../text/outbox";
 import { claimAfterRescue } from "../text/rescue";
 import { strandedIn } from "../text/stranded";
-import { count, listOf, tint } from "../words";
+import { count, tint } from "../words";
 import { Collisions, useCollisions } from "./Collisions";
 import { Comments } from "./Comments";
-import { warnOfCollisions } from "./ExportWarning";
-import { deleteDocument, Gone, renameDocument } from "./Filing";
+import { FileMenu, tellOfOmissions } from "./FileMenu";
+import { Gone } from "./Filing";
 import { FormatBar } from "./FormatBar";
 import { Outline } from "./Outline";
 import type { Within } from "./Shell";
@@ -55,9 +44,9 @@ export function Desk({ dossier, document: id }: Within & { document: string }) {
     return () => void opening.then((editor) => editor.close());
   }, []);
   function printable() {
-    const { paragraphs, pictures, text } = editor!;
+    const { paragraphs, pictures } = editor!;
     // The browser's own command to print does not go by way of the menu.
-    for (const loss of describeMarksLeftOut(text)) dossier.notices.message.value = loss;
+    tellOfOmissions({ dossier, editor: editor! }, "paper");
     return { paragraphs, collisions, pictures };
   }
   useEffect(() => (isOpen ? offerToPrint(printable) : undefined), [isOpen, collisions]);
@@ -152,63 +141,6 @@ function Legend({ dossier, editor }: AtDesk) {
         </li>
       ))}
     </ul>
-  );
-}
-
-function FileMenu({ dossier, editor, document }: AtDesk & { document: Document }) {
-  const canEdit = dossier.canEdit.value;
-  const exported = (extension: string, write: () => BlobPart | Promise<BlobPart>) => () =>
-    warnOfCollisions(dossier, document.id, async () =>
-      download(fileName(document.name, extension), await write()),
-    );
-  /** Every export leaves out marks of direction, whatever else it does. */
-  function tell(losses: string[]) {
-    const all = [...losses, ...describeMarksLeftOut(editor.text)].join(" ");
-    if (all) dossier.notices.message.value = all;
-  }
-  const sayLeftOut = (what: string, reason: string) =>
-    tell(what ? [`Left out: ${what}, ${reason}.`] : []);
-  async function fetchPictures(paragraphs: Paragraph[]) {
-    const [all, { pictures }] = [picturesIn(paragraphs), editor];
-    await Promise.allSettled(all.map((exhibit) => pictures.load(exhibit)));
-    const ready = [...pictures.loaded].filter(([exhibit]) => all.includes(exhibit));
-    const missing = all.length - ready.length;
-    sayLeftOut(missing ? count(missing, "picture") : "", "which could not be fetched or shown");
-    return ready;
-  }
-  async function word() {
-    const { paragraphs } = editor;
-    const pictures = (await fetchPictures(paragraphs)).map(
-      async ([id, it]) => [id, await forWord(it)] as const,
-    );
-    return toDocx(paragraphs, new Map(await Promise.all(pictures)));
-  }
-  function markdown() {
-    const { paragraphs } = editor;
-    const pictures = picturesIn(paragraphs).length;
-    const leftOut = [
-      ...(pictures ? [count(pictures, "picture")] : []),
-      ...(hasLetteredItems(paragraphs) ? ["the (a) and (i) of inner lists"] : []),
-    ];
-    sayLeftOut(listOf(leftOut), "which Markdown cannot hold");
-    return toMarkdown(paragraphs);
-  }
-  function plainText() {
-    tell(describeLosses(lossesOfPlainText(editor.paragraphs)));
-    return withoutMarks(editor.text);
-  }
-  return (
-    <Menu
-      label="File"
-      choices={[
-        ["Export for Word", exported("docx", word)],
-        ["Export as Markdown", exported("md", markdown)],
-        ["Export as plain text", exported("txt", plainText)],
-        ["Print…", () => fetchPictures(editor.paragraphs).then(() => print())],
-        canEdit && ["Rename…", () => renameDocument(dossier, document)],
-        canEdit && ["Delete…", () => deleteDocument(dossier, document)],
-      ]}
-    />
   );
 }
 

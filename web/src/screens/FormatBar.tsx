@@ -13,7 +13,7 @@ import {
 import { insertFootnote, leaveFootnote } from "../editor/footnotes";
 import { addColumn, addRow, deleteColumn, deleteRow, insertTable } from "../editor/tables";
 import type { Emphasis } from "../format/formatting";
-import { isItem, PLAIN } from "../format/styles";
+import { isInList, PLAIN } from "../format/styles";
 import { type Choice, Menu } from "../parts/Menu";
 import type { Editor } from "../editor/editor";
 import type { Within } from "./Shell";
@@ -86,8 +86,8 @@ export function FormatBar({ dossier, editor }: Within & { editor: Editor }) {
         {BLOCKS.map(([name, kind, keys]) => (
           <Tool name={name} keys={keys} isOn={style.kind === kind} use={run(toggleStyle(kind))} />
         ))}
-        <Tool name="Move out a level" isOff={!isItem(style)} use={run(indent(-1))} />
-        <Tool name="Move in a level" isOff={!isItem(style)} use={run(indent(1))} />
+        <Tool name="Move out a level" isOff={!isInList(style)} use={run(indent(-1))} />
+        <Tool name="Move in a level" isOff={!isInList(style)} use={run(indent(1))} />
       </div>
       <div>
         <Menu

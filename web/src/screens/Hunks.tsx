@@ -58,6 +58,8 @@ function describe({ attribute, value }: Reformatted): string {
 
 /** An item can be given another number, and still be an item. */
 function describeStyle(style: Style): string {
+  if (style.kind === "plain" && style.indent)
+    return `a paragraph within level ${style.indent} of a list`;
   if (style.kind !== "number") return STYLES[style.kind];
   const { depth, start } = style;
   if (typeof start === "number") return `item ${itemLabel(depth, start)}`;

@@ -1,22 +1,9 @@
 // The invisible characters that steer the direction of text. A few of them make "009" read as 900, or
 // swap two figures, so they are kept in the text but never obeyed.
 
-import { options } from "preact";
-
 export const DIRECTION_MARKS = /[\u061c\u200e\u200f\u202a-\u202e\u2066-\u2069]/g;
 
 const NAME_KEY = /^(title|(\w+_)?name)$/;
-
-/** Has every screen draw a dot for each mark, so that none of them need think of it. */
-export function dotEveryScreen() {
-  const earlier = options.vnode;
-  options.vnode = (node) => {
-    // The properties of a piece of text are that text.
-    const drawn = node as { props: unknown };
-    if (typeof drawn.props === "string") drawn.props = dotted(drawn.props);
-    earlier?.(node);
-  };
-}
 
 /** Takes marks out of any box for prose as they are typed or pasted, since a box would obey them. */
 export function keepMarksOutOfBoxes() {

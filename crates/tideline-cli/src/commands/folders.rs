@@ -12,7 +12,7 @@ use tideline_api::{
 };
 
 use super::{Context, Outcome, text::LOOKALIKE};
-use crate::{client::within, console::is_deceptive, files::file_problem};
+use crate::{client::within, files::file_problem, unseen::is_deceptive};
 
 const EXTENSION: &str = ".md";
 /// File systems allow 255, and the extension and perhaps an id must fit too.

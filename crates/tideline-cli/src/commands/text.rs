@@ -11,6 +11,7 @@ use crate::{
     arguments::{Edit, Passages},
     client::{segment, within},
     console::table,
+    unseen::with_signs,
 };
 
 /// What is said beside a document or an exhibit that could be taken for another.
@@ -47,7 +48,7 @@ impl Context {
 
     /// Says where a document's plain text may not read as the document does.
     pub fn warn_of_misreadings(&self, name: &str, document: &DocumentText) {
-        self.warn_of_direction_marks(name, &document.text);
+        self.warn_of_unseen(name, &document.text);
         if let Some(first) = document.misleading_lines.first() {
             let lines = count(document.misleading_lines.len(), "line");
             self.console.warn(&format!(
@@ -57,12 +58,15 @@ impl Context {
         }
     }
 
-    /// Quotes the lines that have marks of direction. Only `cat` passes those on, and only to a program.
-    fn warn_of_direction_marks(&self, name: &str, text: &str) {
-        let mut lines = (1..).zip(text.lines()).filter(|(_, line)| line.contains(steers_direction));
+    /// Quotes the lines that have invisible characters, which another program may hide or obey.
+    fn warn_of_unseen(&self, name: &str, text: &str) {
+        let mut lines = (1..).zip(text.lines()).filter(|&(_, line)| with_signs(line) != line);
         for (number, line) in lines.by_ref().take(QUOTED_LINES) {
-            let hint =
-                "invisible marks of direction, which `export` leaves out, can reorder its figures";
+            let hint = if line.contains(steers_direction) {
+                "invisible marks of direction, which `export` leaves out, can reorder its figures"
+            } else {
+                "invisible characters can join or hide its figures in another program"
+            };
             self.console
                 .warn(&format!("{name}, line {number}: {hint}. As typed, it reads: {line}"));
         }

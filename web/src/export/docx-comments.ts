@@ -1,0 +1,47 @@
+// Comments as Word's own, each on the words that it quotes.
+
+import type { Text } from "@codemirror/state";
+import type { Thread } from "../peer/types";
+import { toUnits } from "../text/units";
+import { nameOf } from "../words";
+import type { Paragraph, Run } from "./paragraphs";
+
+/** A reply is a comment of its own, on the same words. */
+export interface WordComment {
+  author: string;
+  text: string;
+}
+
+/** All the paragraphs of a text, with runs that mark where each comment starts and ends. */
+export function withComments(text: Text, paragraphs: Paragraph[], threads: Thread[]) {
+  const [marked, comments] = [paragraphs.map((it) => ({ ...it })), [] as WordComment[]];
+  const mark = (at: number, comment: Run["comment"]) => {
+    const { number, from } = text.lineAt(at);
+    const paragraph = marked[number - 1];
+    paragraph.runs = withRun(paragraph.runs, at - from, { text: "", emphases: [], comment });
+  };
+  for (const { at, quote, remarks } of threads) {
+    const from = toUnits(text, at);
+    const isQuoted = text.sliceString(from, from + quote.length) === quote;
+    for (const { author, text } of remarks) {
+      const number = comments.push({ author: nameOf(author), text }) - 1;
+      mark(from, { number, isEnd: false });
+      mark(from + (isQuoted ? quote.length : 0), { number, isEnd: true });
+    }
+  }
+  return { paragraphs: marked, comments };
+}
+
+/** Puts a run in at an offset, after any empty ones that are there. */
+function withRun(runs: Run[], offset: number, added: Run): Run[] {
+  let rest = offset;
+  for (const [index, run] of runs.entries()) {
+    if (rest < run.text.length) {
+      const [before, after] = [run.text.slice(0, rest), run.text.slice(rest)];
+      const first = before ? [{ ...run, text: before }] : [];
+      return runs.toSpliced(index, 1, ...first, added, { ...run, text: after });
+    }
+    rest -= run.text.length;
+  }
+  return [...runs, added];
+}

@@ -1,0 +1,68 @@
+// No character that is stored joins two figures, or hides one, wherever the text is shown.
+
+import { spawnSync } from "node:child_process";
+import { expect } from "@playwright/test";
+import { strFromU8, unzipSync } from "fflate";
+import { withSigns } from "../src/text/unseen";
+import { TIDELINE } from "./support/laptop";
+import { DOCUMENT, downloaded, press, sheet, test, visit } from "./support/office";
+
+const UNSEEN = [..."\0\b\v\f\r\x1b\x7f\x85\xad\u200b\u200d\u2028\u2029\u2060\ufe0f\ufeff\u{e0031}"];
+const FIGURES = `Pay ${UNSEEN.map((char) => `12${char}34`).join(" ")}.`;
+const SIGNED = new RegExp(`Pay(\\s12[\u2400-\u241f•\ufffd]34){${UNSEEN.length}}`);
+const HONEST =
+  "می\u200cخواهم in\xaddemnity ไทย\u200bไทย ❤\ufe0f\u200d🔥 👩🏽\u200d⚖\ufe0f 1\ufe0f\u20e3";
+
+test("the invisible characters that words and emoji need get no sign", () => {
+  const flag = "🏴\u{e0067}\u{e0062}\u{e0073}\u{e0063}\u{e0074}\u{e007f}";
+  expect(withSigns(`${HONEST} ${flag}\r\n`)).toBe(`${HONEST} ${flag}\r\n`);
+  expect(withSigns("1\u200d\ufe0f2 🏴\u{e0031}\u{e007f} a\u202eb")).toBe("1••2 🏴•• a•b");
+});
+
+test("every screen, paper and export has a sign between the figures", async ({ office }) => {
+  const [ann] = await office.found(FIGURES);
+  const [{ id: document }] = await office.ask(ann, "documents");
+  const comment = { document, operations: 1e9, from: 0, to: 3, text: FIGURES };
+  await office.ask(ann, "comments", { comment });
+  const page = await office.open(ann);
+  await expect(sheet(page)).toHaveText(SIGNED);
+  await press(page, /^Comments/);
+  await expect(page.locator(".remark p")).toHaveText(SIGNED);
+  await press(page, "File");
+  const word = unzipSync(await downloaded(page, "Export for Word"));
+  expect(strFromU8(word["word/document.xml"])).toMatch(SIGNED);
+  await press(page, "File");
+  expect(String(await downloaded(page, "Export as Markdown"))).toMatch(SIGNED);
+  await press(page, "File");
+  expect(String(await downloaded(page, "Export as plain text"))).toBe(FIGURES);
+  await expect(page.getByText(/another program may hide \(after “Pay 12”/)).toBeVisible();
+  await page.evaluate(() => dispatchEvent(new Event("beforeprint")));
+  expect(await page.locator("#printed").textContent()).toMatch(SIGNED);
+  await page.evaluate(() => dispatchEvent(new Event("afterprint")));
+  await visit(page, "Search");
+  await page.getByRole("searchbox").fill("Pay");
+  await expect(page.locator(".hits li").first()).toContainText("12␀34 12␈34");
+  expect(await office.text(ann)).toBe(FIGURES);
+});
+
+test("a terminal has a sign between the figures, and a program is warned", async ({ office }) => {
+  test.skip(process.platform !== "linux", "it needs util-linux's `script`");
+  const [ann] = await office.found(`${FIGURES}\r\n${HONEST}\r\n`);
+  const cat = `${TIDELINE} --home ${ann.home} cat ${office.dossier} '${DOCUMENT}'`;
+  const shown = String(spawnSync("script", ["-qec", `${cat} 2>/dev/null`, "/dev/null"]).stdout);
+  expect(shown).toMatch(SIGNED);
+  expect(shown).toContain(HONEST);
+  const { stdout, stderr } = spawnSync("sh", ["-c", cat]);
+  expect(String(stdout)).toContain(FIGURES);
+  expect(String(stderr)).toContain("line 1: invisible characters");
+  expect(String(stderr)).not.toContain("line 2");
+});
+
+test("a Windows line ending has no sign, and typing goes before it", async ({ office }) => {
+  const [ann] = await office.found("Pay 12\r\nnow");
+  const page = await office.open(ann);
+  for (const key of ["Control+Home", "ArrowDown", "ArrowLeft"]) await page.keyboard.press(key);
+  await page.keyboard.type("34");
+  await expect.poll(() => office.text(ann)).toBe("Pay 1234\r\nnow");
+  await expect(sheet(page)).not.toContainText("␍");
+});
