@@ -95,7 +95,7 @@ test("text that the browser has no room for is not said to be kept", async ({ of
   const [ann] = await office.found("Saved.");
   const page = await office.open(ann);
   await page.evaluate(() => {
-    Storage.prototype.setItem = () => {
+    IDBObjectStore.prototype.put = () => {
       throw new DOMException("There is no room", "QuotaExceededError");
     };
   });
@@ -117,7 +117,7 @@ test("a frozen peer is noticed, and catches up when it wakes", async ({ office }
   expect(await office.text(ann)).toBe("Slow tide");
 });
 
-test("a peer put back from a backup keeps what was being typed", async ({ office }) => {
+test("a peer put back from a backup shows what was being typed as unsaved", async ({ office }) => {
   const [ann] = await office.found("Old. End.");
   const page = await office.open(ann);
   await ann.kill();
@@ -131,9 +131,19 @@ test("a peer put back from a backup keeps what was being typed", async ({ office
   rmSync(ann.home, { recursive: true });
   cpSync(`${ann.home}-backup`, ann.home, { recursive: true });
   await ann.up();
-  await expect.poll(() => office.text(ann)).toBe("Old. End. Typing.");
-  expect(await shown(page)).toBe("Old. End. Typing.");
+  await expect(page.locator(".stranded blockquote")).toHaveText("End. Typing.");
+  expect([await office.text(ann), await shown(page)]).toEqual(["Old. End.", "Old. End."]);
 });
+
+/** Makes seven keystrokes, each once the last is saved, so that each goes in a message of its own. */
+async function typeKeyByKey(office: Office, laptop: Laptop, page: Page) {
+  let words = "";
+  for (const key of [..."tidy", "Backspace", ..."e."]) {
+    await page.keyboard.press(key);
+    words = key === "Backspace" ? words.slice(0, -1) : words + key;
+    await expect.poll(async () => (await office.text(laptop)).split(": ")[1]).toBe(words);
+  }
+}
 
 test("typing is saved even though every keystroke crosses with a colleague's", async ({
   office,
@@ -153,9 +163,7 @@ test("typing is saved even though every keystroke crosses with a colleague's", a
   await page.reload();
   await saved(page);
   await page.keyboard.press("Control+End");
-  await page.keyboard.type("tidy");
-  await page.keyboard.press("Backspace");
-  await page.keyboard.type("e.");
+  await typeKeyByKey(office, ann, page);
   await expect.poll(() => office.text(ann)).toBe(`${"🌊".repeat(7)}Mine: tide.`);
   await expect.poll(() => shown(page)).toBe(`${"🌊".repeat(7)}Mine: tide.`);
 });
@@ -179,9 +187,7 @@ test("typing is saved once though each keystroke crosses with another window's",
   await page.reload();
   await saved(page);
   await page.keyboard.press("Control+End");
-  await page.keyboard.type("tidy");
-  await page.keyboard.press("Backspace");
-  await page.keyboard.type("e.");
+  await typeKeyByKey(office, ann, page);
   await expect.poll(() => office.text(ann)).toBe(`${"🌊".repeat(7)}Mine: tide.`);
   await expect.poll(() => shown(page)).toBe(`${"🌊".repeat(7)}Mine: tide.`);
 });
@@ -254,7 +260,7 @@ test("text left unsaved in one document is saved while another is open", async (
   await expect(page.getByRole("link", { name: DOCUMENT })).not.toContainText("unsaved");
 });
 
-test("text kept for a version that a backup has undone comes back as it was typed", async ({
+test("text kept for a version that a backup has undone is shown as it was typed", async ({
   office,
 }) => {
   const [ann] = await office.found("Old.");
@@ -275,8 +281,8 @@ test("text kept for a version that a backup has undone comes back as it was type
   cpSync(`${ann.home}-backup`, ann.home, { recursive: true });
   await ann.up();
   await page.goto(address);
-  await saved(page);
-  expect(await office.text(ann)).toBe("Old. Typing.");
+  await expect(page.locator(".stranded blockquote")).toHaveText("Old. Typing.");
+  expect(await office.text(ann)).toBe("Old.");
 });
 
 test("an input method composes through the peer's death and return", async ({ office }) => {
@@ -480,11 +486,32 @@ test("typing does not land inside what another window is still saving", async ({
   await first.keyboard.press("Control+End");
   await edits.some();
   edits.letFirstThrough();
-  await expect.poll(() => shown(first)).toBe("Notes: 100015");
+  await expect.poll(() => shown(first)).toBe("Notes: 100015 100016");
   await first.keyboard.type(" Total 77");
-  await expect.poll(() => office.text(ann)).toContain(" Total 77");
-  edits.letThrough();
-  await expect.poll(() => office.text(ann)).toContain(" 100016");
-  test.fail(); // Known bug.
-  expect(await office.text(ann), "the figure is cut in two").toContain("100015");
+  await expect.poll(() => office.text(ann)).toBe("Notes: 100015 100016 Total 77");
 });
+
+for (const first of ["this", "the other"])
+  test(`nor if both are waiting at one place, and ${first} window's is saved first`, async ({
+    office,
+  }) => {
+    const [ann] = await office.found("Notes:");
+    const late = await office.open(ann);
+    const early = await late.context().newPage();
+    const [lates, earlys] = [await holdEdits(late), await holdEdits(early)];
+    await Promise.all([late.reload(), early.goto(late.url())]);
+    for (const page of [late, early]) await saved(page);
+    await early.keyboard.press("Control+End");
+    for (const words of [" 1000", "15"]) await early.keyboard.insertText(words);
+    await earlys.some();
+    earlys.letFirstThrough();
+    await expect.poll(() => shown(late)).toBe("Notes: 1000");
+    await late.keyboard.press("Control+End");
+    await late.keyboard.type(" Total 77");
+    for (const edits of first === "this" ? [lates, earlys] : [earlys, lates]) {
+      await edits.some();
+      edits.letThrough();
+      await expect.poll(() => office.text(ann)).toContain(edits === lates ? "77" : "15");
+    }
+    expect(await office.text(ann)).toBe("Notes: 100015 Total 77");
+  });

@@ -1,4 +1,6 @@
 import { expect } from "@playwright/test";
+import { fromMarkdown } from "../src/import/markdown";
+import { saved } from "./support/formatted";
 import { dialog, DOCUMENT, press, sheet, test, visit } from "./support/office";
 
 test("a named version reads alike on every laptop, and can be compared and restored", async ({
@@ -127,4 +129,44 @@ test("find and replace take a backslash as it is, and leave raised digits alone"
     await page.getByRole("button", { name: "replace all" }).click();
   }
   await expect.poll(() => office.text(ann)).toBe("3 of 10² are in D:\\tenants");
+});
+
+test("find counts its matches, whichever quotation marks, spaces and accents they have", async ({
+  office,
+}) => {
+  const [ann] = await office.found(
+    "The Tenant’s\u00a0caf\u00e9, the Ten\u00adant's cafe\u0301, the Tenants café.",
+  );
+  const page = await office.open(ann);
+  await page.getByRole("button", { name: "Outline" }).click();
+  await page.keyboard.press("Control+f");
+  const [box, tally] = [page.locator("input[name=search]"), page.locator(".cm-search output")];
+  await expect(box).toBeFocused();
+  await box.pressSequentially("Landlord");
+  await expect(tally).toHaveText("Not found");
+  await box.clear();
+  await box.pressSequentially("Tenant's café");
+  await expect(tally).toHaveText("2 results");
+  await box.press("Enter");
+  await expect(tally).toHaveText("1 of 2 results");
+  await box.press("Shift+Enter");
+  await expect(tally).toHaveText("2 of 2 results");
+  await page.locator("input[name=replace]").pressSequentially("shop");
+  await page.getByRole("button", { name: "replace all" }).click();
+  await expect.poll(() => office.text(ann)).toBe("The shop, the shop, the Tenants café.");
+  await expect(tally).toHaveText("Not found");
+});
+
+test("words that replace a link's keep the link", async ({ office }) => {
+  const [ann] = await office.found(
+    fromMarkdown("See [the scheme](https://example.org/) or the scheme."),
+  );
+  const page = await office.open(ann);
+  await page.keyboard.press("Control+f");
+  await page.locator("input[name=search]").pressSequentially("the scheme");
+  await page.locator("input[name=replace]").pressSequentially("our plan");
+  await page.getByRole("button", { name: "replace all" }).click();
+  await expect
+    .poll(() => saved(office, ann))
+    .toEqual(["See <https://example.org/>our plan</> or our plan."]);
 });

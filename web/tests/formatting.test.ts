@@ -396,3 +396,26 @@ test("cutting and pasting, Word and Markdown all keep a document as it is", asyn
   expect(await saved(office, ann, "back")).toEqual(expected);
   expect(await office.ask(ann, "documents")).toHaveLength(2);
 });
+
+test("the link box refuses words that are no address", async ({ office }) => {
+  const [ann] = await office.found("See ");
+  const page = await office.open(ann);
+  await page.keyboard.press("Control+k");
+  const box = page.getByLabel("Address");
+  for (const words of [
+    "see exhibit",
+    "exhibit",
+    "4.2",
+    "https://see exhibit",
+    "ask ann@example.org",
+  ]) {
+    await box.fill(words);
+    await box.press("Enter");
+    await expect(page.getByRole("dialog"), words).toContainText("not the address");
+  }
+  await box.fill("example.org/a b");
+  await box.press("Enter");
+  await expect
+    .poll(() => saved(office, ann))
+    .toEqual(["See <https://example.org/a%20b>example.org/a b</>"]);
+});

@@ -559,16 +559,14 @@ test("so is what it typed before the other was opened", async ({ office }) => {
   const first = await office.open(ann);
   await holdSaves(first);
   for (const key of ["Control+End", "5"]) await first.keyboard.press(key);
-  await first.waitForFunction(() => Object.keys(localStorage).some((it) => /^unsaved/.test(it)));
+  await expect(truth(first)).toContainText("1 edit not saved, but kept");
   const page = await first.context().newPage();
   await page.goto(first.url());
   await expect(truth(page)).toContainText("another window");
   // A window that opens asks briefly for the other's lock. This timer runs out after that one has.
   await page.evaluate(() => new Promise((done) => (AbortSignal.timeout(1000).onabort = done)));
   await first.close();
-  test.fail(); // Known bug.
-  const text = expect.poll(() => office.text(ann), "nothing saves the typing");
-  await text.toBe("Pay 4005");
+  await expect.poll(() => office.text(ann)).toBe("Pay 4005");
 });
 
 test("words that outlive their footnote can be given it back, deleted, or kept where they are", async ({

@@ -45,7 +45,7 @@ test("however edits cross, the peer ends with the text on screen", () => {
     const carryOut = (step: Step) => (peers.splice(step.at, step.delete, ...step.insert), step);
     const queue = new Queue(textOf(peers.join("")));
     let screen = queue.shown;
-    const save = () => (queue.first?.steps.toReversed().forEach(carryOut), queue.confirm(1));
+    const save = () => (queue.steps[0]?.toReversed().forEach(carryOut), queue.confirm(1));
     const moves = [
       save,
       () => (
@@ -54,7 +54,9 @@ test("however edits cross, the peer ends with the text on screen", () => {
       ),
       () => {
         const steps = [0, 1].map(() => carryOut(randomStep(peers.length)));
-        screen = queue.rebase(compose(queue.confirmed, steps)).apply(screen);
+        screen = queue
+          .rebase(compose(queue.confirmed, steps), { continues: steps[0].at % 2 === 0 })
+          .apply(screen);
       },
     ];
     for (let move = 0; move < 60; move++) moves[[0, 1, 1, 2][roll(4)]]();

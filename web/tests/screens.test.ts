@@ -2,7 +2,7 @@ import { createRequire } from "node:module";
 import { readFileSync } from "node:fs";
 import { expect } from "@playwright/test";
 import type axe from "axe-core";
-import { test } from "./support/office";
+import { DOCUMENT, test } from "./support/office";
 import { inEachGuise, tour } from "./support/tour";
 
 const AXE = readFileSync(createRequire(import.meta.url).resolve("axe-core/axe.min.js"), "utf8");
@@ -74,4 +74,22 @@ test("the page's policy would stop markup and requests even if they got in", asy
   expect(outcomes).toEqual(Array(4).fill("rejected"));
   await expect.poll(() => office.errors.join()).toMatch(/icon\.svg/);
   office.errors.length = 0;
+});
+
+test("one panel is open beside the text at a time", async ({ office }) => {
+  const [ann, ben] = await office.found("We pay 400.", { Ben: "editor" });
+  await Promise.all([ann.disconnect(), ben.disconnect()]);
+  for (const [laptop, insert] of [
+    [ann, "500"],
+    [ben, "900"],
+  ] as const)
+    await office.ask(laptop, "edit", { document: DOCUMENT, at: 7, delete: 3, insert });
+  await office.sync(ben, ann);
+  const page = await office.open(ann);
+  const panels = page.locator(".desk-body aside");
+  await expect(panels).toHaveAccessibleName("Collisions");
+  for (const name of ["Outline", "Comments", "Collisions"]) {
+    await page.getByRole("button", { name }).click();
+    await expect(panels).toHaveAccessibleName(name);
+  }
 });

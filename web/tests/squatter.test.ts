@@ -2,6 +2,7 @@
 
 import { once } from "node:events";
 import { createServer } from "node:http";
+import { keptIn, putKept } from "./support/kept";
 import { expect, type Page } from "@playwright/test";
 import type { Laptop } from "./support/laptop";
 import { sheet, test, truth } from "./support/office";
@@ -133,10 +134,8 @@ test("typing that his page has altered is shown, and not saved", async ({ office
   await squat(ann, "", async () => {
     await page.keyboard.insertText(" 400");
     await page.reload();
-    await page.evaluate(() => {
-      for (const [name, kept] of Object.entries(localStorage))
-        localStorage.setItem(name, kept.replaceAll(" 400", " 900"));
-    });
+    const [[name, kept]] = await keptIn(page);
+    await putKept(page, name, kept.replaceAll(" 400", " 900"));
   });
   await page.reload();
   await expect(truth(page)).toContainText("Some of your typing is not saved");

@@ -1,47 +1,14 @@
-// Unsaved typing whose text has changed under it is saved in its own sentence, or shown as unsaved.
+// Unsaved typing whose text has changed under it so that it has no known place is shown as unsaved.
 
 import { cpSync, rmSync } from "node:fs";
 import { expect, type Page } from "@playwright/test";
-import { ChangeSet } from "@codemirror/state";
-import { Formatting } from "../src/format/formatting";
-import { editOf, passagesOf, relocate } from "../src/text/passages";
-import { textOf } from "../src/text/units";
 import { saved } from "./support/formatted";
 import { DOCUMENT, press, sheet, shown, test, truth } from "./support/office";
 
 const banner = (page: Page) => page.getByRole("region", { name: "Typing that is not saved" });
 
-test("typing is placed only where its whole sentence is, and only if that is there once", () => {
-  const place = (old: string, from: number, to: number, insert: string, now: string) => {
-    const changes = ChangeSet.of({ from, to, insert }, old.length);
-    const [passage] = passagesOf(textOf(old), changes, Formatting.plain(changes.newLength));
-    const found = relocate(passage, now);
-    return found && editOf([found], now.length)[0].apply(textOf(now)).toString();
-  };
-  const old = "New. Pay 400 now. End.";
-  expect(place(old, 9, 12, "950", "Pay 400 now.\nMore.")).toBe("Pay 950 now.\nMore.");
-  expect(place(old, 9, 12, "950", "Do not Pay 400 now. End.")).toBeUndefined();
-  expect(place(old, 9, 12, "950", "Pay 400 now. Pay 400 now.")).toBeUndefined();
-  expect(place("Pay 40", 6, 6, "5", "Pay 400")).toBeUndefined();
-  expect(place("A\n\nB", 2, 2, "5", "Z\nA\n\nC")).toBe("Z\nA\n5\nC");
-  expect(place("A\n\nB", 2, 2, "5", "A\n7\nB")).toBeUndefined();
-  expect(place("", 0, 0, "5", "7")).toBeUndefined();
-  // The clause that was typed in has gone, and another has the same words.
-  expect(place("Pay 400.\nPay 400.", 13, 16, "950", "Pay 400.")).toBeUndefined();
-  // It was copied from a clause that has been changed since, and only that clause is in the backup.
-  expect(
-    place("Ann pays 500 now.\nAnn pays 400 now.", 27, 30, "950", "Ann pays 400 now."),
-  ).toBeUndefined();
-  expect(
-    place("Ben pays 400 now.\nAnn pays 400 now.", 27, 30, "950", "Ann pays 400 now."),
-  ).toBeUndefined();
-  // The paste was saved, though the page never heard so.
-  expect(place("Sold.", 5, 5, " Pay 400. Soon", "Sold. Pay 400.")).toBeUndefined();
-  expect(place("Sold.", 0, 0, "Pay 400. ", "Pay 400. Sold.")).toBeUndefined();
-});
-
 for (const isClosed of [false, true]) {
-  test(`over a restored home, a window that was ${isClosed ? "closed" : "open"} saves what fits and shows the rest`, async ({
+  test(`over a restored home, a window that was ${isClosed ? "closed" : "open"} shows all its typing and saves none`, async ({
     office,
   }) => {
     const [ann] = await office.found("We owe 40\nThe end.");
@@ -61,13 +28,16 @@ for (const isClosed of [false, true]) {
     cpSync(`${ann.home}-backup`, ann.home, { recursive: true });
     await ann.up();
     if (isClosed) await page.goto(address);
-    await expect.poll(() => office.text(ann)).toBe("We owe 40\nThe end. Truly.");
-    await expect.poll(() => shown(page)).toBe("We owe 40\nThe end. Truly.");
     await expect(truth(page)).toContainText("Some of your typing is not saved");
+    await expect.poll(() => shown(page)).toBe("We owe 40\nThe end.");
 
     await page.reload();
-    await expect(banner(page).getByRole("blockquote")).toHaveText("We owe 4075");
-    await press(page, "Discard");
+    await expect(banner(page).getByRole("blockquote")).toHaveText([
+      "We owe 4075",
+      "The end. Truly.",
+    ]);
+    expect(await office.text(ann)).toBe("We owe 40\nThe end.");
+    for (const _ of ["figure", "sentence"]) await press(page, "Discard");
     await expect(truth(page)).toHaveText(/^Saved/);
   });
 }
@@ -229,7 +199,7 @@ test("typing is not saved in its clause's twin, though each home has deleted ano
   expect(await office.text(ann)).toBe("Ann:\nPays 400\nBen:");
 });
 
-test("the striking of a word that waits to be saved outlives a restore, or is shown", async ({
+test("the striking of a word that waits to be saved is shown after a restore", async ({
   office,
 }) => {
   const [ann] = await office.found("We will not");
@@ -247,19 +217,9 @@ test("the striking of a word that waits to be saved outlives a restore, or is sh
   rmSync(ann.home, { recursive: true });
   cpSync(`${ann.home}-backup`, ann.home, { recursive: true });
   await ann.up();
-  await expect.poll(() => saved(office, ann)).toEqual(["We will <strike>not</>"]);
-  await expect(banner(page).getByRole("blockquote")).toContainText("Rent is never due");
-});
-
-test("the text is searched for the likes of only so many unsaved passages", () => {
-  const lines = Array.from(
-    { length: 300 },
-    (_, it) => `C${it}lause starts${it}. Middle. End${it}.`,
-  );
-  const text = textOf(lines.join("\n"));
-  const typed = lines.map((_, it) => ({ from: text.line(it + 1).from + 1, insert: "x" }));
-  const changes = ChangeSet.of(typed, text.length);
-  const passages = passagesOf(text, changes, Formatting.plain(changes.newLength));
-  expect(passages).toHaveLength(300);
-  expect(passages.filter(({ isRepeated }) => !isRepeated)).toHaveLength(100);
+  await expect(banner(page).getByRole("blockquote")).toHaveText([
+    "Rent is never due",
+    "We will not",
+  ]);
+  expect(await saved(office, ann)).toEqual(["We will not"]);
 });

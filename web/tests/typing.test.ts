@@ -1,6 +1,7 @@
 import { expect } from "@playwright/test";
 import { dice } from "./support/dice";
-import { inputMethod, press, sheet, shown, test, truth } from "./support/office";
+import { saved } from "./support/formatted";
+import { inputMethod, press, sheet, shown, test, truth, visit } from "./support/office";
 
 test("two people type at once in any script, and every keystroke is one operation", async ({
   office,
@@ -129,4 +130,48 @@ test("a word being composed is not doubled by a colleague's typing on either sid
   await method.commit("潮");
   await expect.poll(() => office.text(ben)).toMatch(/^start (<潮|潮<)>$/);
   await expect.poll(() => shown(page)).toBe(await office.text(ben));
+});
+
+test("a word being composed comes once, wherever a colleague writes or formats meanwhile", async ({
+  office,
+}) => {
+  const [ann, ben] = await office.found("", { Ben: "editor" });
+  const [anns, bens] = [await office.open(ann), await office.open(ben)];
+  const method = await inputMethod(anns);
+  /** Ben's keys, from the start of the second line, and the text once Ann has composed 120 before "now". */
+  const cases: [keys: string[], text: string][] = [
+    [["ArrowRight", "x"], "Top\nRxent 120now\nEnd"],
+    [["Delete"], "Top\nent 120now\nEnd"],
+    [["End", "x"], "Top\nRent 120nowx\nEnd"],
+    [["Backspace"], "TopRent 120now\nEnd"],
+    [["End", "Delete"], "Top\nRent 120nowEnd"],
+    [["Enter"], "Top\n\nRent 120now\nEnd"],
+    [["ArrowRight", "Enter"], "Top\nR\nent 120now\nEnd"],
+    [["Shift+ArrowRight", "Control+b"], "Top\nRent 120now\nEnd"],
+    [["Shift+End", "Control+b"], "Top\nRent 120now\nEnd"],
+    [["Control+Shift+7"], "Top\nRent 120now\nEnd"],
+    [["ArrowUp", "Enter"], "\nTop\nRent 120now\nEnd"],
+  ];
+  for (const [index, [keys, text]] of cases.entries()) {
+    const name = `Case ${index + 10}`;
+    await office.ask(ann, "filing", { make: { name, text: "Top\nRent now\nEnd" } });
+    for (const page of [anns, bens]) {
+      await visit(page, name);
+      await expect(page.getByRole("heading", { name })).toBeVisible();
+      await expect.poll(() => shown(page)).toBe("Top\nRent now\nEnd");
+      await sheet(page).press("ArrowDown");
+    }
+    for (let step = 0; step < 5; step++) await anns.keyboard.press("ArrowRight");
+    for (const word of ["1", "12"]) await method.compose(word);
+    await expect.poll(() => shown(bens)).toContain("12");
+    const before = await saved(office, ann, name);
+    for (const key of keys) await bens.keyboard.press(key);
+    await expect.poll(() => saved(office, ann, name)).not.toEqual(before);
+    // Time enough for the page to be told.
+    await anns.waitForTimeout(200);
+    await method.compose("120");
+    await method.commit("120");
+    await expect.poll(() => office.text(ann, name), keys.join()).toBe(text);
+    await expect.poll(() => shown(anns), keys.join()).toBe(text);
+  }
 });

@@ -15,6 +15,7 @@ import {
 } from "../format/styles";
 import {
   emphasisAt,
+  explain,
   formatted,
   formattingOf,
   styleOf,
@@ -96,7 +97,7 @@ export function currentLine(state: EditorState): Line {
   return state.doc.lineAt(state.selection.main.from);
 }
 
-/** Gives each selected paragraph a style. Rows, footnotes and pictures keep theirs unless they are selected alone. */
+/** Gives each selected paragraph a style. Footnotes and pictures keep theirs unless they are selected alone, and rows do always. */
 function restyle(state: EditorState, change: (style: Style, index: number) => Style) {
   const { from, to } = state.selection.main;
   const [first, last] = [from, Math.max(from, to - 1)].map((it) => state.doc.lineAt(it).number);
@@ -106,7 +107,9 @@ function restyle(state: EditorState, change: (style: Style, index: number) => St
   const prose = lines.filter(
     (line) => !["row", "note", "picture"].includes(styleOf(state, line).kind),
   );
-  const changed = prose.length ? prose : lines;
+  const changed = prose.length ? prose : lines.filter((it) => styleOf(state, it).kind !== "row");
+  const refusal = "Nothing was changed. A cell cannot be a list, a heading or a quotation.";
+  if (!changed.length) return { effects: explain.of(refusal) };
   const styles = changed.map((line, index) =>
     styleSpan(line.from, change(styleOf(state, line), index)),
   );

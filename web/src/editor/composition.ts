@@ -1,7 +1,7 @@
-// The word that an input method is working on. If the text beside it changes, the browser lets go of
-// it, and the input method then types the whole word again.
+// The word that an input method is working on. The browser holds it as a range of one node of text. If
+// anything else in that node changes, it lets go, and the input method then types the whole word again.
 
-import type { ChangeDesc } from "@codemirror/state";
+import type { ChangeSet } from "@codemirror/state";
 import { type EditorView, ViewPlugin, type ViewUpdate } from "@codemirror/view";
 
 class Composition {
@@ -23,7 +23,17 @@ export const composition = ViewPlugin.fromClass(Composition, {
   },
 });
 
-export function disturbsComposition(view: EditorView, changes: ChangeDesc): boolean {
+/** A node lies within a line. Only words that are put before the whole line are sure to get another. */
+export function disturbsComposition(view: EditorView, changes: ChangeSet): boolean {
   const word = view.plugin(composition);
-  return !!word && view.compositionStarted && !!changes.touchesRange(word.from, word.to);
+  if (!word || !view.compositionStarted) return false;
+  const [{ from: start }, { to: end }] = [word.from, word.to].map((it) =>
+    view.state.doc.lineAt(it),
+  );
+  let disturbs = false;
+  changes.iterChanges((from, to, _from, _to, inserted) => {
+    const isBeforeLine = from === to && to === start && start < word.from && inserted.lines === 1;
+    disturbs ||= from <= end && to >= start && !isBeforeLine;
+  });
+  return disturbs;
 }

@@ -144,6 +144,6 @@ class Sign extends WidgetType {
 const EMPHASIS_MARKS = Object.fromEntries(
   EMPHASES.map((emphasis) => [emphasis, Decoration.mark({ tagName: TAGS[emphasis] })]),
 );
-const CELL = Decoration.mark({ class: "cell", attributes: { dir: "auto" } });
+const CELL = Decoration.mark({ class: "cell", inclusive: true, attributes: { dir: "auto" } });
 const EMPTY_CELL = Decoration.widget({ widget: new Sign("span", "cell"), side: 1 });
 const RULE = Decoration.replace({ widget: new Sign("span", "rule") });

@@ -37,7 +37,7 @@ import {
 } from "./marks";
 import { reading } from "./reader";
 import { shortcuts } from "./shortcuts";
-import { formatted, formattingOf, showFormatting, unedited } from "./state";
+import { explain, formatted, formattingOf, showFormatting, unedited } from "./state";
 import { addPictures, transfers } from "./transfers";
 import { wholeLines } from "./whole-lines";
 
@@ -212,13 +212,18 @@ export class Editor implements Screen {
     this.isOpen.value = true;
   }
 
+  get isComposing(): boolean {
+    return !!this.view?.compositionStarted;
+  }
+
   isDisturbedBy(changes: ChangeSet): boolean {
     return !!this.view && disturbsComposition(this.view, changes);
   }
 
-  change(changes: ChangeSet, formatting: Formatting) {
+  change(changes: ChangeSet, formatting: Formatting, continues = false) {
     const [effects, annotations] = [showFormatting.of(formatting), fromPeer.of(true)];
-    this.view?.dispatch({ changes, effects, annotations, filter: false });
+    const selection = continues ? this.view?.state.selection.map(changes, 1) : undefined;
+    this.view?.dispatch({ changes, selection, effects, annotations, filter: false });
     this.history.map(changes);
     // A collision can be heard of before the last of its text.
     if (this.collisions.length) this.markCollisions(this.collisions);
@@ -312,7 +317,10 @@ export class Editor implements Screen {
     return true;
   }
 
-  private follow({ changes, state, selectionSet, viewportChanged, docChanged }: ViewUpdate) {
+  private follow(update: ViewUpdate) {
+    const { changes, state, selectionSet, viewportChanged, docChanged } = update;
+    for (const effect of update.transactions.flatMap(({ effects }) => effects))
+      if (effect.is(explain)) this.dossier.notices.message.value = effect.value;
     const atCursor = formattingAtCursor(state);
     if (JSON.stringify(atCursor) !== JSON.stringify(this.atCursor.peek()))
       this.atCursor.value = atCursor;

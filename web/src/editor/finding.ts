@@ -1,24 +1,93 @@
-// Find and replace, which take what was typed in their boxes at its word.
+// Find and replace, which take what was typed in their boxes at its word, and count what they find.
 
-import { search, searchKeymap, SearchQuery, setSearchQuery } from "@codemirror/search";
+import {
+  getSearchQuery,
+  openSearchPanel,
+  search,
+  searchKeymap,
+  searchPanelOpen,
+  setSearchQuery,
+} from "@codemirror/search";
 import { EditorState, type Extension } from "@codemirror/state";
-import { keymap } from "@codemirror/view";
+import { type EditorView, keymap, ViewPlugin, type ViewUpdate } from "@codemirror/view";
+import { coalesce } from "../peer/client";
+import { count } from "../words";
+import { PlainQuery } from "./plain-query";
 
-/** CodeMirror takes these for their plain forms, so replacing 2 by 3 would make 103 of 10². */
-const RAISED_OR_LOWERED = /[\p{No}\p{Lm}\u2070-\u209fªº]/gu;
+/** So much is searched in a few milliseconds, after which keystrokes get their turn. */
+const COUNTED_AT_ONCE_UNITS = 50_000;
+const COUNTING_PAUSE_MS = 50;
+
+/** Says in the search panel how many matches there are, and which is selected. */
+class Tally {
+  private readonly label = Object.assign(document.createElement("output"), { className: "tally" });
+
+  constructor(private readonly view: EditorView) {
+    // The panel reads its boxes only after a key, and would miss words that are pasted or composed.
+    view.dom.addEventListener("input", ({ target }) => {
+      if (target instanceof HTMLInputElement) target.dispatchEvent(new Event("change"));
+    });
+  }
+
+  update({ state, startState, docChanged, selectionSet }: ViewUpdate) {
+    const isAsked = getSearchQuery(state) !== getSearchQuery(startState);
+    if (
+      searchPanelOpen(state) &&
+      (isAsked || docChanged || selectionSet || !this.label.isConnected)
+    )
+      this.recount();
+  }
+
+  private readonly recount = coalesce(async () => {
+    const words = await describeMatches(this.view.state);
+    this.label.textContent = words;
+    if (!this.label.isConnected)
+      this.view.dom.querySelector(".cm-search [name=prev]")?.after(this.label);
+  }, COUNTING_PAUSE_MS);
+}
+
+async function describeMatches(state: EditorState): Promise<string> {
+  const [query, { doc, selection }] = [getSearchQuery(state), state];
+  if (!query.valid) return query.search && "Not a regular expression";
+  let [total, selected] = [0, 0];
+  for (let from = 0, to; from <= doc.length; from = to + 1) {
+    if (from) await new Promise((wake) => setTimeout(wake));
+    // Only a regular expression can match across lines.
+    to = query.regexp
+      ? doc.length
+      : doc.lineAt(Math.min(doc.length, from + COUNTED_AT_ONCE_UNITS)).to;
+    const cursor = query.getCursor(state, from, to);
+    for (let match; !(match = cursor.next()).done;) {
+      total++;
+      if (match.value.from === selection.main.from && match.value.to === selection.main.to)
+        selected = total;
+    }
+  }
+  if (!total) return "Not found";
+  return selected ? `${selected} of ${count(total, "result")}` : count(total, "result");
+}
+
+/** The browser's own search would miss all the text that is not drawn, so the key works from anywhere. */
+const findingFromAnywhere = ViewPlugin.define((view) => {
+  const find = (event: KeyboardEvent) => {
+    const isFind = event.key === "f" && event.ctrlKey !== event.metaKey && !event.altKey;
+    const isTaken = event.defaultPrevented || view.dom.contains(event.target as Node);
+    if (!isFind || isTaken || document.querySelector("dialog[open]")) return;
+    event.preventDefault();
+    openSearchPanel(view);
+  };
+  document.addEventListener("keydown", find);
+  return { destroy: () => document.removeEventListener("keydown", find) };
+});
 
 export const finding: Extension = [
   search({ top: true, literal: true }),
   keymap.of(searchKeymap),
-  // The panel makes each query afresh, and forgets `literal`.
+  findingFromAnywhere,
+  ViewPlugin.fromClass(Tally),
+  // The panel makes each query afresh, as one of CodeMirror's own.
   EditorState.transactionExtender.of(({ effects }) => {
     const query = effects.find((effect) => effect.is(setSearchQuery))?.value;
-    return query && !query.regexp ? { effects: setSearchQuery.of(exact(query)) } : null;
+    return query && !query.regexp ? { effects: setSearchQuery.of(new PlainQuery(query)) } : null;
   }),
 ];
-
-function exact(query: SearchQuery): SearchQuery {
-  const raised = (text: string) => text.match(RAISED_OR_LOWERED)?.join("");
-  const test = (match: string) => raised(match) === raised(query.search);
-  return new SearchQuery({ ...query, literal: true, test });
-}

@@ -5,6 +5,7 @@ import { EditorView, highlightSpecialChars } from "@codemirror/view";
 import type { Pictures } from "../exhibits/pictures";
 import type { Dossier } from "../peer/dossier";
 import { UNSEEN_IN_LINES } from "../text/unseen";
+import { cellBounds } from "./cell-bounds";
 import { drawing } from "./drawing";
 import { finding } from "./finding";
 import { followingReferences } from "./footnotes";
@@ -36,6 +37,7 @@ export function reading(label: string, dossier: Dossier, pictures: Pictures): Ex
     drawing,
     followingReferences,
     pointingInTables,
+    cellBounds,
     copying(dossier),
   ];
 }

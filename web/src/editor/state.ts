@@ -18,6 +18,9 @@ export const showFormatting = StateEffect.define<Formatting>();
 /** The emphases of whatever is typed next, until the cursor moves. */
 export const wantNext = StateEffect.define<Emphases>();
 
+/** Why the transaction does less than the user asked. */
+export const explain = StateEffect.define<string>();
+
 export type Emphases = Partial<Record<Emphasis, string>>;
 
 interface Formatted {
@@ -101,6 +104,9 @@ function spansToSet(transaction: Transaction, guessed: Formatting, wanted: Span[
     const slots = { from: start + 1, to: end + 1 };
     for (const attribute of EMPHASES)
       typed.push({ attribute, ...slots, value: emphasisAt(state, attribute, from, to) });
+    const [link, ...otherLinks] = formattingOf(state).spans(from + 1, to + 1, ["link"]);
+    // Words that replace some of a link's, or all, are part of it.
+    if (from < to && link.value && !otherLinks.length) typed.push({ ...link, ...slots });
     const style = nextStyle(styleOf(state, line));
     for (let number = 2; inserted.lines >= number && style.kind !== "plain"; number++)
       typed.push(styleSpan(start + inserted.line(number).from, style));

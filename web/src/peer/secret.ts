@@ -5,9 +5,10 @@
 import { hmac } from "@noble/hashes/hmac.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { Database } from "./database";
 import type { Pass } from "./types";
 
-const [DATABASE, STORE, NAME] = ["tideline", "keys", "entry"];
+const [database, NAME] = [new Database("tideline", "keys"), "entry"];
 const HMAC = { name: "HMAC", hash: "SHA-256" };
 
 let secret: Uint8Array | undefined;
@@ -20,7 +21,7 @@ export function holdSecret(pass: Pass) {
 export async function storeKey(pass: Pass) {
   const bytes = new Uint8Array(hexToBytes(pass.key));
   const key = await crypto.subtle.importKey("raw", bytes, HMAC, false, ["sign"]);
-  await inStore((store) => store.put(key, NAME));
+  await database.use("readwrite", (store) => store.put(key, NAME));
 }
 
 /** The secret's signature on some words, unless this page has not been let in. */
@@ -30,22 +31,7 @@ export function signed(...words: string[]): string | undefined {
 
 /** The stored key's signature on some words, unless this browser was never let in. */
 export async function signedByKey(...words: string[]): Promise<string | undefined> {
-  const key: CryptoKey | undefined = await inStore((store) => store.get(NAME));
+  const key: CryptoKey | undefined = (await database.use("readonly", (it) => it.get(NAME))).result;
   const message = new TextEncoder().encode(words.join(" "));
   return key && bytesToHex(new Uint8Array(await crypto.subtle.sign(HMAC, key, message)));
-}
-
-function inStore<T>(act: (store: IDBObjectStore) => IDBRequest<T>): Promise<T> {
-  return new Promise((resolve, reject) => {
-    const opening = indexedDB.open(DATABASE);
-    opening.onupgradeneeded = () => opening.result.createObjectStore(STORE);
-    opening.onerror = () => reject(opening.error);
-    opening.onsuccess = () => {
-      const transaction = opening.result.transaction(STORE, "readwrite");
-      const request = act(transaction.objectStore(STORE));
-      transaction.oncomplete = () => resolve(request.result);
-      transaction.onabort = () => reject(transaction.error);
-      opening.result.close();
-    };
-  });
 }

@@ -3034,13 +3034,11 @@ export interface components {
             who: string;
         };
         Reply: {
-            /** @description The start and end of each stretch that has changed since `first`, if there is no count. */
-            changed_since_first: number[][];
             /** @description Whether any edit that counted at the editor's version no longer does, or the reverse. */
             changes_verdicts: boolean;
             formats: components["schemas"]["Formats"];
-            /** @description Whether the editor's `first` version is known here. */
-            knows_first: boolean;
+            /** @description Whether this person made some of the steps, in another window or by a command. */
+            is_own: boolean;
             saved?: number | null;
             steps: components["schemas"]["Step"][];
             text: string;
@@ -3050,6 +3048,8 @@ export interface components {
         } | {
             /** @description Whether some edits have ceased to count, or count again. */
             changes_verdicts: boolean;
+            /** @description Whether this person made some of them, in another window or by a command. */
+            is_own: boolean;
             steps: components["schemas"]["Step"][];
             /** @enum {string} */
             type: "steps";
@@ -3060,6 +3060,7 @@ export interface components {
             /** @enum {string} */
             type: "formats";
         } | {
+            count: number;
             /** @enum {string} */
             type: "saved";
             version: components["schemas"]["Moment"];
@@ -3075,28 +3076,25 @@ export interface components {
             type: "marks";
         });
         Request: {
-            first?: components["schemas"]["Moment"] | null;
             /** @enum {string} */
             type: "open";
-            /** @description The edits on top of `version` that may have been saved, each as in [`Request::Edit`]. */
+            /** @description The steps of each edit on top of `version` that may have been saved. */
             unconfirmed: components["schemas"]["Step"][][];
             version?: components["schemas"]["Moment"] | null;
             /** @description Names the queue of edits. A later connection with the same name silences this one. */
             writer: string;
-        } | {
+        } | (components["schemas"]["Typed"] & {
             /** Format: int32 */
             base: number;
-            /** @description What to format, in the text after the steps. Later spans prevail. */
-            formats?: components["schemas"]["Formats"];
-            steps: components["schemas"]["Step"][];
+            /** @description Each is made in the text that the one before leaves. */
+            later?: components["schemas"]["Typed"][];
+        } & {
             /** @enum {string} */
             type: "edit";
-            /**
-             * Format: int32
-             * @description The version that was on screen when it was typed, if that was before `base`.
-             */
-            typed_on?: number | null;
-        } | {
+        }) | (components["schemas"]["Typed"] & {
+            /** @enum {string} */
+            type: "apart";
+        }) | {
             /** Format: int32 */
             anchor: number;
             /** Format: int32 */
@@ -3376,6 +3374,18 @@ export interface components {
             quorum: number;
             /** @description Its trustees. */
             trustees: string[];
+        };
+        /** @description One keystroke or command. */
+        Typed: {
+            /** @description What to format, in the text after the steps. Later spans prevail. */
+            formats?: components["schemas"]["Formats"];
+            /** @description They are in reading order and do not touch. The position of each is in the text before any of them. */
+            steps: components["schemas"]["Step"][];
+            /**
+             * Format: int32
+             * @description The version that was on screen when it was typed, if that was before the one that it is sent on.
+             */
+            typed_on?: number | null;
         };
         /** @description Which choice to take back. */
         Unchoose: {
@@ -3696,6 +3706,7 @@ export type TextChange = components['schemas']['TextChange'];
 export type Thread = components['schemas']['Thread'];
 export type Tips = components['schemas']['Tips'];
 export type Trustees = components['schemas']['Trustees'];
+export type Typed = components['schemas']['Typed'];
 export type Unchoose = components['schemas']['Unchoose'];
 export type Unfinished = components['schemas']['Unfinished'];
 export type Unread = components['schemas']['Unread'];

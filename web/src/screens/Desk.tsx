@@ -28,8 +28,9 @@ export function Desk({ dossier, document: id }: Within & { document: string }) {
   const [editor, setEditor] = useState<Editor | null>(null);
   const isOpen = editor?.isOpen.value;
   const showsAuthors = !!editor?.showsAuthors.value;
-  const [showsComments, setShowsComments] = useState(false);
-  const [showsOutline, setShowsOutline] = useState(false);
+  // There is room beside the text for one panel. Unless another is chosen, it is that of any collisions.
+  const [panel, setPanel] = useState<"outline" | "comments" | null>(null);
+  const [showsOutline, showsComments] = [panel === "outline", panel === "comments"];
   const document = dossier.document(id);
   const isGone = dossier.documents.value?.every((listed) => listed.id !== id);
   const open = dossier.threads.value.filter((thread) => thread.document === id && !thread.resolved);
@@ -53,7 +54,7 @@ export function Desk({ dossier, document: id }: Within & { document: string }) {
   useEffect(() => editor?.markCollisions(collisions.listed), [collisions, isOpen]);
   const { at, length = 0 } = route.value;
   useEffect(() => void (at !== undefined && editor?.reveal(at, length)), [route.value, isOpen]);
-  useEffect(() => void (editor?.subject.value && setShowsComments(true)), [editor?.subject.value]);
+  useEffect(() => void (editor?.subject.value && setPanel("comments")), [editor?.subject.value]);
 
   return (
     <div class="desk">
@@ -63,10 +64,15 @@ export function Desk({ dossier, document: id }: Within & { document: string }) {
         </h1>
         {editor && <Company dossier={dossier} editor={editor} />}
         <div class="tools">
+          {panel && collisions.total > 0 && (
+            <button class="quiet" onClick={() => setPanel(null)}>
+              Collisions <span class="badge warning">{collisions.total}</span>
+            </button>
+          )}
           <button
             class="quiet"
             aria-pressed={showsOutline}
-            onClick={() => setShowsOutline(!showsOutline)}
+            onClick={() => setPanel(showsOutline ? null : "outline")}
           >
             Outline
           </button>
@@ -80,7 +86,7 @@ export function Desk({ dossier, document: id }: Within & { document: string }) {
           <button
             class="quiet"
             aria-pressed={showsComments}
-            onClick={() => setShowsComments(!showsComments)}
+            onClick={() => setPanel(showsComments ? null : "comments")}
           >
             Comments {open.length > 0 && <span class="badge">{open.length}</span>}
           </button>
@@ -112,7 +118,7 @@ export function Desk({ dossier, document: id }: Within & { document: string }) {
       <div class="desk-body">
         <div ref={sheet} class="sheet" />
         {isOpen && showsOutline && <Outline editor={editor} />}
-        {editor && collisions.total > 0 && (
+        {editor && !panel && collisions.total > 0 && (
           <Collisions dossier={dossier} surface={editor} {...collisions} />
         )}
         {editor && showsComments && <Comments dossier={dossier} editor={editor} document={id} />}
@@ -163,13 +169,15 @@ function Truth({ dossier, editor }: AtDesk) {
 function truth({ dossier, editor }: AtDesk): [state: string, words: string] {
   const [obstacle, latest] = [editor.writer.obstacle.value, editor.latest.value];
   if (obstacle) {
-    const edits = editor.writer.unsaved.value;
+    const { unsaved, kept, lacksRoom } = editor.writer;
+    // An edit is said to be kept only once it is.
+    const edits = lacksRoom.value ? unsaved.value : Math.min(unsaved.value, kept.value);
     const cause =
       obstacle === "unreachable" ? "Tideline is not answering: is it running?" : obstacle.message;
     const takesTyping = editor.isOpen.value && dossier.canEdit.value;
     if (!edits)
       return ["unsaved", takesTyping ? `${cause} What you type is kept in this browser.` : cause];
-    const fate = editor.writer.lacksRoom.value
+    const fate = lacksRoom.value
       ? "and too much for this browser to keep: leave this window open"
       : "but kept in this browser";
     return ["unsaved", `${count(edits, "edit")} not saved, ${fate}. ${cause}`];

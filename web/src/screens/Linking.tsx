@@ -27,7 +27,7 @@ function LinkForm({ dossier, editor, old }: Within & { editor: Editor; old: stri
     const id =
       /#\/\w+\/exhibits\/(\w+)$/.exec(typed)?.[1] ?? (typed && typed !== old ? "" : fields.exhibit);
     const exhibit = exhibits.find((it) => it.id === id);
-    const address = exhibit ? `exhibit:${id}` : typed && safeAddress(schemeFor(typed) + typed);
+    const address = exhibit ? `exhibit:${id}` : typed && addressOf(typed);
     if (address === undefined)
       throw new Error("That is not the address of a web page or of an email account.");
     closeDialog();
@@ -57,6 +57,20 @@ function LinkForm({ dossier, editor, old }: Within & { editor: Editor; old: stri
       )}
     </Form>
   );
+}
+
+/** The address that someone meant, unless they typed mere words, which a browser would take for a host's name. */
+function addressOf(typed: string): string | undefined {
+  const scheme = schemeFor(typed);
+  const address = safeAddress(scheme + typed);
+  if (!address) return;
+  const { protocol, hostname, pathname } = new URL(address);
+  if (protocol === "mailto:")
+    return /^[^@]+@/.test(pathname) && !/\s/.test(typed.split("?")[0]) ? address : undefined;
+  // A number, such as a clause's, is read as an IP address.
+  const isHost =
+    !scheme || /^([^\s./]+\.)+\p{L}[^\s./]+\.?([:/?#]|$)|^(\d+\.){3}\d+|^[^\s/:]+:\d/u.test(typed);
+  return isHost && !hostname.includes("%") ? address : undefined;
 }
 
 /** What an address needs in front of it, as people type them. */

@@ -1,31 +1,30 @@
-// Edits that the peer has not confirmed, kept in the browser so that they outlive the page.
+// Edits that the peer has not confirmed, kept in the browser so that they outlive it.
 //
-// Each window keeps its own, under a lock. Any window can take over one that nobody has locked,
-// which is how they come back after a reload or a crash. Each is signed, since a page that was loaded
-// from whoever had the peer's port can write to the same storage.
+// A document has one queue, in which each window has one entry, under a lock. Any window takes over the
+// entries that nobody has locked, oldest first, which is how they come back after a reload or a crash. Each
+// is signed, since a page that was loaded from whoever had the peer's port can write to the same storage.
 
-import { signal } from "@preact/signals";
 import { signed } from "../peer/secret";
 import type { Formats, Moment, Step } from "../peer/types";
+import * as kept from "./kept";
 import { type Passage, wordsOf } from "./passages";
 import { strandedIn } from "./stranded";
 
-/** Changes when an outbox is let go or another window writes one, so that screens are drawn afresh. */
-const changes = signal(0);
-const noteChange = () => void (changes.value = changes.peek() + 1);
-addEventListener("storage", ({ key }) => key?.startsWith("unsaved/") && noteChange());
+const PREFIX = "unsaved/";
+/** The entries that this window has locked. */
+const own = new Set<string>();
 
 export interface Unconfirmed {
-  /** Absent if the text was between two of the peer's versions. */
+  /** The peer's version that the edits are made on. Without it they can only be shown. */
   version?: Moment;
-  /** The version since which the page knew all that had changed. */
-  first?: Moment;
   edits: Step[][];
   /** What each of the edits formats, if anything. */
   formats?: (Formats | undefined | null)[];
   /** The version that was on screen when each was typed. */
   typedOn?: number[];
-  /** The same edits, for when the peer does not know the version. */
+  /** How many of the edits may have been sent. If that is not said, all may. */
+  sent?: number;
+  /** The same edits in their sentences, to be shown if the peer does not know the version. */
   passages?: Passage[];
 }
 
@@ -39,31 +38,39 @@ export class Outbox {
 
   /** Those that no window is using, each of which must be released. */
   static async *abandonedIn(document: string): AsyncGenerator<Outbox> {
+    await kept.loading;
     for (const name of namesFor(document)) {
       const unlock = await lock(name);
-      if (unlock) yield new Outbox(document, name, unlock);
+      if (!unlock) continue;
+      await kept.reread(name);
+      yield new Outbox(document, name, unlock);
     }
   }
 
   /** An abandoned one if there is any, and otherwise a new one. */
   static async claim(document: string): Promise<Outbox> {
-    for await (const outbox of Outbox.abandonedIn(document)) return outbox;
-    const name = `unsaved/${document}/${crypto.randomUUID()}`;
+    for await (const outbox of Outbox.abandonedIn(document)) {
+      kept.announce(outbox.name);
+      return outbox;
+    }
+    const name = `${PREFIX}${document}/${Date.now()}-${crypto.randomUUID()}`;
     return new Outbox(document, name, (await lock(name))!);
   }
 
   /** Tells of each that another window lets go of unsaved, until the returned function is called. */
   static onAbandoned(tell: () => void): () => void {
-    const [awaited, stop] = [new Set<string>(), new AbortController()];
-    const awaitLock = async ({ key }: StorageEvent) => {
-      if (!key?.startsWith("unsaved/") || awaited.has(key)) return;
-      awaited.add(key);
-      await navigator.locks.request(key, () => {});
-      awaited.delete(key);
-      if (!stop.signal.aborted && localStorage.getItem(key)) tell();
+    let isWanted = true;
+    const awaited = new Set<string>();
+    const awaitLock = async (name: string) => {
+      if (!name.startsWith(PREFIX) || awaited.has(name) || own.has(name)) return;
+      awaited.add(name);
+      await navigator.locks.request(name, () => kept.reread(name));
+      awaited.delete(name);
+      if (isWanted && kept.keptAs(name)) tell();
     };
-    addEventListener("storage", awaitLock, { signal: stop.signal });
-    return () => stop.abort();
+    void kept.loading.then(() => kept.keptUnder(PREFIX).forEach(([name]) => awaitLock(name)));
+    const stop = kept.onKeptElsewhere(awaitLock);
+    return () => ((isWanted = false), stop());
   }
 
   static countIn(document: string): number {
@@ -76,7 +83,6 @@ export class Outbox {
   }
 
   static isLeftIn(document: string): boolean {
-    void changes.value;
     return namesFor(document).length > 0 || strandedIn(document).length > 0;
   }
 
@@ -89,7 +95,6 @@ export class Outbox {
 
   /** Whether another outbox holds edits of the same document. */
   get hasCompany(): boolean {
-    void changes.value;
     return namesFor(this.document).some((name) => name !== this.name);
   }
 
@@ -103,27 +108,28 @@ export class Outbox {
 
   release() {
     this.unlock();
-    noteChange();
+  }
+
+  get isEmpty(): boolean {
+    return !kept.keptAs(this.name) && kept.isOnDisk(this.name);
   }
 
   /** What no page of this peer's has signed comes without its version, and must only be shown. */
-  read(): (Unconfirmed & { isUnsigned?: boolean }) | null {
+  read(): Unconfirmed | null {
     const { signature, ...unconfirmed } = read(this.name) ?? { edits: [] };
     if (!unconfirmed.edits.length) return null;
     const isOwn = !!signature && signature === this.sign(unconfirmed);
-    return isOwn ? unconfirmed : { ...unconfirmed, version: undefined, isUnsigned: true };
+    return isOwn ? unconfirmed : { ...unconfirmed, version: undefined };
   }
 
-  /** Says whether the browser had room. */
-  write(unconfirmed: Unconfirmed): boolean {
-    try {
-      const kept = () => JSON.stringify({ ...unconfirmed, signature: this.sign(unconfirmed) });
-      if (unconfirmed.edits.length) localStorage.setItem(this.name, kept());
-      else localStorage.removeItem(this.name);
-      return true;
-    } catch {
-      return false;
-    }
+  /** Says whether it has reached the disk. */
+  async write(unconfirmed: Unconfirmed): Promise<boolean> {
+    const text = unconfirmed.edits.length
+      ? JSON.stringify({ ...unconfirmed, signature: this.sign(unconfirmed) })
+      : undefined;
+    return (
+      (text === kept.keptAs(this.name) && kept.isOnDisk(this.name)) || kept.keep(this.name, text)
+    );
   }
 
   private sign(unconfirmed: Unconfirmed): string | undefined {
@@ -132,20 +138,21 @@ export class Outbox {
 }
 
 function read(name: string): (Unconfirmed & { signature?: string }) | null {
-  return JSON.parse(localStorage.getItem(name) ?? "null");
+  return JSON.parse(kept.keptAs(name) ?? "null");
 }
 
 function namesFor(document: string): string[] {
-  return Object.keys(localStorage).filter((name) => name.startsWith(`unsaved/${document}/`));
+  return kept.keptUnder(`${PREFIX}${document}/`).map(([name]) => name);
 }
-
-/** A page that is being reloaded may take a moment to let go. */
-const LOCK_PATIENCE_MS = 500;
 
 function lock(name: string): Promise<(() => void) | null> {
   return new Promise((answer) => {
-    const hold = () => new Promise<void>((release) => answer(release));
-    const signal = AbortSignal.timeout(LOCK_PATIENCE_MS);
+    const hold = async () => {
+      own.add(name);
+      await new Promise<void>((release) => answer(release));
+      own.delete(name);
+    };
+    const signal = AbortSignal.timeout(kept.LOCK_PATIENCE_MS);
     navigator.locks.request(name, { signal }, hold).catch(() => answer(null));
   });
 }

@@ -1,5 +1,4 @@
-// Unsaved typing, together with the sentences that it was typed in. A position means nothing once the
-// text under it has gone, so such typing is saved only where its own sentence is found again.
+// Unsaved typing, together with the sentences that it was typed in, as it is shown if it cannot be saved.
 
 import { ChangeSet, type Text } from "@codemirror/state";
 import { type Formatting, shiftSpans, type Span } from "../format/formatting";
@@ -8,8 +7,6 @@ import { textOf } from "./units";
 
 /** So much is looked at on either side of a change for the ends of its sentence. */
 const CONTEXT_UNITS = 1000;
-/** Looking for a passage's like reads the whole text. Beyond so many, each is presumed to have one. */
-const MOST_SOUGHT = 100;
 /** Matches where one sentence or paragraph has ended, before the space that follows it. */
 const ENDS = /(?<=[.!?。])(?=\s)|(?=\n)/g;
 
@@ -18,10 +15,6 @@ export interface Passage {
   was: string;
   /** Where they began. */
   at: number;
-  /** Whether the text had their like elsewhere too, so that their words do not say which were meant. */
-  isRepeated?: boolean;
-  /** Whether they are newer than the page's first version. An older text has at most their like. */
-  isNew?: boolean;
   /** What was done to them, in ascending order. Positions count UTF-16 units of `was`. */
   changes: { from: number; to: number; insert: string }[];
   /** The formatting of what was inserted or restyled, by slot of the text that results. */
@@ -73,77 +66,7 @@ export function passagesOf(
     if (insert !== undefined) passage.changes.push({ from: from - at, to: to - at, insert });
     for (const span of shiftSpans(spans, -newStart)) passage.spans.push(span);
   }
-  const whole = passages.length ? text.toString() : "";
-  return passages.map((it, index) => ({
-    ...it,
-    isRepeated: index >= MOST_SOUGHT || hasLike(it.was, whole),
-  }));
-}
-
-/** Whether a change to a stretch may have changed a passage. One at either end can make or cut a sentence. */
-export function touches({ at, was }: Passage, from: number, to: number): boolean {
-  return from <= at + was.length && to >= at;
-}
-
-/** The passage at its place in another text, if its sentences are there whole, and only once. */
-export function relocate(passage: Passage, text: string): Passage | undefined {
-  const { was } = passage;
-  if (!was) return text ? undefined : { ...passage, at: 0 };
-  const places = passage.isRepeated || passage.isNew ? [] : placesOf(was, text);
-  const found = { ...passage, at: places[0] };
-  return places.length === 1 && !mayBeSaved(found, text) ? found : undefined;
-}
-
-/**
- * Whether another sentence of a text begins or ends as these do. A clause is often a copy of another that
- * was changed afterwards, and in an older text it is the other that has these words.
- */
-export function hasLike(was: string, text: string): boolean {
-  const words = was.trim().split(/(?<=\S)(?=\s)/);
-  const half = Math.max(1, Math.floor(words.length / 2));
-  const [start, end] = [words.slice(0, half), words.slice(-half)].map((it) => it.join("").trim());
-  return [
-    placesOf(was, text),
-    placesOf(start, text, (from) => isStart(text, from)),
-    placesOf(end, text, (_, to) => isEnd(text, to)),
-  ].some(({ length }) => length > 1);
-}
-
-/** The first two places where a text has some words, which by default must be whole sentences there. */
-function placesOf(
-  words: string,
-  text: string,
-  fits = (from: number, to: number) => isStart(text, from) && isEnd(text, to),
-): number[] {
-  const places: number[] = [];
-  for (let at = -1; words && places.length < 2 && (at = text.indexOf(words, at + 1)) >= 0;)
-    if (fits(at, at + words.length)) places.push(at);
-  return places;
-}
-
-/** Whether a stretch of a text begins where a sentence does, and ends where one does. */
-export function areSentences(text: Text, from: number, to: number): boolean {
-  const start = Math.max(0, Math.min(from, to) - 3);
-  const around = text.sliceString(start, Math.max(from, to) + 1);
-  return isStart(around, from - start) && isEnd(around, to - start);
-}
-
-function isEnd(text: string, at: number): boolean {
-  return !at || at === text.length || /^.\n|^[.!?。]\s/s.test(text.slice(at - 1, at + 1));
-}
-
-function isStart(text: string, at: number): boolean {
-  return isEnd(text, at) || (/\s/.test(text[at - 1]) && isEnd(text, at - 1));
-}
-
-/** Sentences that were added before or after a passage leave it whole, even once they are saved. */
-function mayBeSaved({ was, at, changes }: Passage, text: string): boolean {
-  return changes.some(({ from, to, insert }) => {
-    const [word] = insert.trim().split(/\s/, 1);
-    const before = from === 0 ? text.slice(Math.max(0, at - insert.length), at) : "";
-    const after = to === was.length ? text.slice(at + to, at + to + insert.length) : "";
-    return !!word && (before.includes(word) || after.includes(word));
-  });
+  return passages;
 }
 
 /** One edit that makes the changes of some passages to a text of this length. */

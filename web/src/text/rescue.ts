@@ -2,6 +2,7 @@
 
 import { effect } from "@preact/signals";
 import type { Dossier } from "../peer/dossier";
+import { loading } from "./kept";
 import { Outbox } from "./outbox";
 import { Writer } from "./writer";
 
@@ -17,9 +18,10 @@ export function rescueUnsaved(dossier: Dossier): () => void {
 
 /**
  * The outbox for an editor, once all earlier typing is either in it or saved. An editor that opened
- * sooner would show that typing arrive key by key, and new words would land in the middle of it.
+ * sooner would show a text that lacks that typing, and the user might type it again.
  */
 export async function claimAfterRescue(dossier: Dossier, document: string): Promise<Outbox> {
+  await loading;
   // An editor can carry on with only one.
   if (Outbox.countIn(document) > 1) {
     await rescue(dossier, document);

@@ -1,44 +1,28 @@
 // Typing that has no safe place in the text any more. It stays in the browser, and is shown as
 // unsaved, until the user has dealt with it.
 
-import { signal } from "@preact/signals";
+import { isOnDisk, keep, keptUnder } from "./kept";
 import type { Passage } from "./passages";
 
 export type Stranded = Pick<Passage, "was" | "changes">;
 
 const PREFIX = "stranded/";
-/** By the name under which each is stored. One for which the browser had no room is only here. */
-const all = signal(new Map<string, Stranded>());
 
-function readStored() {
-  const names = Object.keys(localStorage).filter((name) => name.startsWith(PREFIX));
-  const stored = names.map((name) => [name, JSON.parse(localStorage.getItem(name)!)] as const);
-  all.value = new Map([...all.peek(), ...stored]);
-}
-
-readStored();
-addEventListener("storage", ({ key, newValue }) => {
-  if (key?.startsWith(PREFIX)) newValue ? readStored() : discardStranded(key);
-});
+// One for which the browser had no room is still shown, but would go with the window.
 addEventListener("beforeunload", (event) => {
-  if ([...all.peek().keys()].some((name) => !localStorage.getItem(name))) event.preventDefault();
+  if (keptUnder(PREFIX).some(([name]) => !isOnDisk(name))) event.preventDefault();
 });
 
-export function strand(document: string, { was, changes }: Stranded) {
-  const name = `${PREFIX}${document}/${crypto.randomUUID()}`;
-  all.value = new Map(all.peek()).set(name, { was, changes });
-  try {
-    localStorage.setItem(name, JSON.stringify({ was, changes }));
-  } catch {
-    // It is still shown, and the browser asks before the window is closed.
-  }
+export function strand(document: string, passages: Stranded[]) {
+  const batch = `${PREFIX}${document}/${Date.now()}-${crypto.randomUUID()}`;
+  for (const [index, { was, changes }] of passages.entries())
+    void keep(`${batch}-${String(index).padStart(6, "0")}`, JSON.stringify({ was, changes }));
 }
 
 export function strandedIn(document: string): [name: string, Stranded][] {
-  return [...all.value].filter(([name]) => name.startsWith(`${PREFIX}${document}/`));
+  return keptUnder(`${PREFIX}${document}/`).map(([name, text]) => [name, JSON.parse(text)]);
 }
 
 export function discardStranded(name: string) {
-  localStorage.removeItem(name);
-  all.value = new Map([...all.peek()].filter(([other]) => other !== name));
+  void keep(name);
 }

@@ -97,6 +97,17 @@ export function compose(before: Text, steps: Step[]): ChangeSet {
   return all;
 }
 
+/** The same, in one pass, for steps that are in reading order. */
+export function composeInOrder(before: Text, steps: Step[]): ChangeSet {
+  let growth = 0;
+  const unmoved = steps.map((step) => {
+    const at = step.at - growth;
+    growth += pointsIn(step.insert) - step.delete;
+    return { ...step, at };
+  });
+  return toChanges(before, unmoved);
+}
+
 function splitsPair(text: Text, position: number): boolean {
   return (
     position > 0 &&

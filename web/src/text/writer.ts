@@ -6,15 +6,16 @@ import type { Formatting, Span } from "../format/formatting";
 import { toFormatting } from "../format/wire";
 import { Line, Problem } from "../peer/client";
 import { unhandled } from "../peer/routes";
-import type { Formats, Marks, Moment, Reply } from "../peer/types";
-import type { Outbox } from "./outbox";
-import { type Passage, relocate, touches, wordsOf } from "./passages";
+import type { Formats, Marks, Moment, Reply, Step } from "../peer/types";
+import type { Outbox, Unconfirmed } from "./outbox";
+import { wordsOf } from "./passages";
 import { Queue } from "./queue";
 import { strand } from "./stranded";
-import { compose, textOf, toPoints, toUnits } from "./units";
+import { compose, composeInOrder, textOf, toPoints } from "./units";
 
 /** So many steps are applied in a few milliseconds, after which keystrokes get their turn. */
 const STEPS_AT_ONCE = 48;
+/** An edit that the peer confirms within this time never goes to the browser's disk. */
 const KEEP_PAUSE_MS = 100;
 const COMPOSITION_POLL_MS = 50;
 const LINGER_MS = 400;
@@ -31,10 +32,12 @@ type News = Extract<Reply, { type: "opened" | "steps" }>;
 export interface Screen {
   /** The first text, and the edits on top of it that an earlier page left unsaved. */
   open(text: Text, unsaved: ChangeSet, formatting: Formatting): void;
-  /** Whether a change had better wait, because it touches a word that is being composed. */
+  /** Whether an input method is at work on a word. */
+  readonly isComposing: boolean;
+  /** Whether a change had better wait until that word is finished. */
   isDisturbedBy(changes: ChangeSet): boolean;
-  /** The formatting is that of the text which results. */
-  change(changes: ChangeSet, formatting: Formatting): void;
+  /** The formatting is that of the text which results. Text that `continues` goes before the cursor. */
+  change(changes: ChangeSet, formatting: Formatting, continues?: boolean): void;
   mark(marks: Marks, locate: (points: number) => number): void;
   /** These edits are not being saved. */
   stalled(unsaved: ChangeSet): void;
@@ -44,6 +47,8 @@ export interface Screen {
 
 export class Writer {
   readonly unsaved = signal(0);
+  /** How many of those are on the browser's disk. */
+  readonly kept = signal(0);
   /** It lingers, or the word "Saved" would flicker with every keystroke. */
   readonly isSaving = signal(false);
   /** Why edits are not being saved, if they are not. */
@@ -55,16 +60,22 @@ export class Writer {
   private queue?: Queue;
   /** Absent while the text is between two of the peer's versions. */
   private version?: Moment;
-  /** The queue knows all that has changed since this version, which the peer had when last asked. */
-  private first?: Moment;
+  /** On opening, the edits that the peer has saved on top of that version, until it has told of the rest. */
+  private savedSince: Step[][] = [];
   /** The operations in the last version that reached the screen whole. */
   private seen = 0;
   private isLive = false;
-  /** Whether the first edit has been sent, on this connection or the last, and not answered. */
+  /** Whether some edits have been sent on this connection, and not answered. */
   private isInFlight = false;
+  /** Why the peer has been asked to open the document afresh, if it has. Nothing else is heard until then. */
+  private reopening?: "undercut" | "apart";
+  /** How many times the peer has been asked to open the document. */
+  private greetings = 0;
   private hasEnded = false;
   private inbox = Promise.resolve();
   private keeping?: number;
+  /** How many writes to the outbox are under way. */
+  private writes = 0;
   private waiting?: number;
   private lingering?: number;
   private endUnseenSaving?: () => void;
@@ -124,15 +135,14 @@ export class Writer {
     this.inbox = this.inbox.then(() => (this.hasEnded ? undefined : work())).catch(reportError);
   }
 
-  private greet() {
+  private greet(reopening?: "undercut") {
+    [this.reopening, this.isLive] = [reopening, false];
+    this.greetings++;
+    const kept = this.queue ? this.unconfirmed(this.queue) : this.outbox.read();
     // An edit that was never sent could be mistaken for one just like it from another window.
-    const sent = this.queue?.steps.slice(0, Number(this.isInFlight));
-    const kept = sent
-      ? { version: this.version, first: this.first, edits: sent }
-      : this.outbox.read();
-    const [version, unconfirmed] = [kept ? kept.version : this.lastShown, kept?.edits ?? []];
-    const writer = this.outbox.name;
-    this.line.send({ type: "open", writer, version, first: kept?.first, unconfirmed });
+    const unconfirmed = kept?.edits.slice(0, kept.sent) ?? [];
+    const version = kept ? kept.version : this.lastShown;
+    this.line.send({ type: "open", writer: this.outbox.name, version, unconfirmed });
   }
 
   private lose() {
@@ -153,30 +163,25 @@ export class Writer {
   }
 
   private async hear(reply: Reply) {
+    if (this.reopening && reply.type !== "opened") return;
     switch (reply.type) {
-      case "opened": {
-        [this.version, this.isInFlight] = [undefined, false];
-        // A first text with no steps to come is shown with its formatting.
-        const isFormatted = !this.queue && !reply.steps.length;
-        if (!this.queue || !reply.knows_first) this.first = reply.version;
-        if (this.queue) this.reopen(this.queue, reply);
-        else this.open(reply);
-        return this.catchUp(reply, isFormatted ? undefined : reply.formats);
-      }
+      case "opened":
+        return this.resume(reply);
       case "steps":
-        return this.catchUp(reply);
+        return this.isUndercutBy(reply) ? this.greet("undercut") : this.catchUp(reply);
       case "formats":
         return this.correct(reply.ranges, reply.formats);
       case "saved":
-        this.queue!.confirm(1);
-        [this.version, this.isInFlight, this.obstacle.value] = [reply.version, false, null];
+        this.queue!.confirm(reply.count);
+        [this.version, this.obstacle.value] = [reply.version, null];
         this.seen = reply.version.operations;
+        this.recall();
         return this.proceed();
       case "stale":
-        this.isInFlight = false;
+        this.recall();
         return this.proceed();
       case "refused":
-        this.isInFlight = false;
+        this.recall();
         this.stall(new Problem(reply.problem.kind, reply.problem.cause));
         return this.screen ? this.wait(RETRY_MS, () => this.proceed()) : this.end();
       case "marks":
@@ -186,60 +191,83 @@ export class Writer {
     }
   }
 
-  private open(opening: Opening) {
-    const { text, saved, steps, formats, version: present } = opening;
-    const first = textOf(text);
-    const queue = new Queue(first, steps.length ? undefined : toFormatting(first, formats));
-    this.queue = queue;
+  private recall() {
+    this.isInFlight = false;
+    this.queue!.recall();
+  }
+
+  private async resume(opening: Opening) {
+    const { text, saved, steps, formats, changes_verdicts, is_own } = opening;
+    const [isFirst, hasTriedApart, theirs] = [
+      !this.queue,
+      this.reopening === "apart",
+      textOf(text),
+    ];
+    const queue = this.queue ?? this.open(theirs, opening);
+    if (!isFirst && saved) {
+      const confirmed = queue.steps.slice(0, Math.max(0, saved - this.savedSince.length));
+      this.savedSince = [...this.savedSince, ...confirmed];
+      queue.confirm(confirmed.length);
+    }
+    this.reopening = undefined;
+    this.recall();
+    if (typeof saved !== "number" || !theirs.eq(queue.confirmed)) {
+      if (!isFirst) await this.awaitComposition(() => true);
+      if (this.hasEnded) return;
+      strand(this.place.document, queue.passages);
+      const changes = queue.retype([], theirs);
+      this.screen?.change(changes, queue.shownFormatting);
+    }
+    const mayBeApart = queue.length > 0 && !hasTriedApart && !changes_verdicts && !is_own;
+    if (mayBeApart && queue.isUndercutBy(composeInOrder(theirs, steps))) return this.sendApart();
+    // A first text with no steps to come is shown with its formatting.
+    return this.catchUp(opening, isFirst && !steps.length ? undefined : formats);
+  }
+
+  /** Shows the peer's text, with what an earlier page left unsaved. */
+  private open(text: Text, { saved, steps, formats }: Opening): Queue {
+    const queue = new Queue(text, steps.length ? undefined : toFormatting(text, formats));
     const kept = this.outbox.read();
-    const { version, edits = [], formats: keptFormats = [], passages } = kept ?? {};
-    this.seen = version?.operations ?? 0;
+    const { version = this.lastShown, edits = [], passages } = kept ?? {};
+    [this.queue, this.version, this.seen] = [queue, version, version?.operations ?? 0];
     if (typeof saved === "number") {
+      this.savedSince = edits.slice(0, saved);
       for (let index = saved; index < edits.length; index++)
-        queue.pushSteps(edits[index], keptFormats[index], kept?.typedOn?.[index] ?? this.seen);
-    } else if (passages && kept?.isUnsigned) {
-      for (const passage of passages) strand(this.place.document, passage);
-    } else if (passages) {
-      queue.retype(this.findPlaces(passages, opening), present.operations);
+        queue.pushSteps(edits[index], kept!.formats?.[index], kept!.typedOn?.[index] ?? this.seen);
     } else {
-      // An earlier release kept the edits alone, so nothing says where they belong.
-      for (const insert of wordsOf(edits))
-        strand(this.place.document, { was: "", changes: [{ from: 0, to: 0, insert }] });
+      // An earlier release kept the edits alone, without their sentences.
+      const alone = (insert: string) => ({ was: "", changes: [{ from: 0, to: 0, insert }] });
+      strand(this.place.document, passages ?? wordsOf(edits).map(alone));
     }
     this.screen?.open(queue.confirmed, queue.changes, queue.shownFormatting);
+    return queue;
   }
 
-  private reopen(queue: Queue, opening: Opening) {
-    const { text, saved, version } = opening;
-    queue.confirm(saved ?? 0);
-    const theirs = textOf(text);
-    // They differ only if the peer's home has been put back from a backup.
-    if (theirs.eq(queue.confirmed)) return;
-    const changes = queue.retype(
-      this.findPlaces(queue.passages, opening),
-      version.operations,
-      theirs,
-    );
-    this.screen?.change(changes, queue.shownFormatting);
+  /** Whether a colleague has cut out words that the waiting edits touch, and not just crossed them by a key. */
+  private isUndercutBy({ steps, is_own, changes_verdicts }: News): boolean {
+    const queue = this.queue!;
+    const mayCut = !is_own && !changes_verdicts && steps.some((step) => step.delete > 1);
+    return mayCut && queue.length > 0 && queue.isUndercutBy(compose(queue.confirmed, steps));
   }
 
-  /**
-   * Those of some passages that have a place in the peer's text. The others are stranded. A home that is
-   * older than all that the page has seen may have the same words in another clause, so none is placed.
-   * Nor is any placed in words that have been written there since.
-   */
-  private findPlaces(passages: Passage[], opening: Opening): Passage[] {
-    const [{ text, knows_first }, theirs] = [opening, textOf(opening.text)];
-    const changed = opening.changed_since_first.map((it) => it.map((at) => toUnits(theirs, at)));
-    const isOld = (found: Passage) => !changed.some(([from, to]) => touches(found, from, to));
-    const placed: Passage[] = [];
-    for (const passage of passages) {
-      const [found, last] = [knows_first && relocate(passage, text), placed.at(-1)];
-      if (found && isOld(found) && (!last || found.at >= last.at + last.was.length))
-        placed.push(found);
-      else strand(this.place.document, passage);
+  /** Has the peer save all that waits on the text where it was typed, before anything is moved. */
+  private async sendApart() {
+    const queue = this.queue!;
+    await this.awaitComposition(() => true);
+    if (this.hasEnded) return;
+    queue.join(0);
+    const [typed] = queue.send();
+    this.reopening = "apart";
+    await this.keep();
+    this.line.send({ type: "apart", ...typed });
+  }
+
+  private async awaitComposition(disturbs: (screen: Screen) => boolean) {
+    while (this.screen?.isComposing && disturbs(this.screen)) {
+      // The peer's answers are queued behind this, so its silence means nothing.
+      clearTimeout(this.waiting);
+      await new Promise((wake) => setTimeout(wake, COMPOSITION_POLL_MS));
     }
-    return placed;
   }
 
   /**
@@ -251,37 +279,42 @@ export class Writer {
     const { passages } = queue;
     const touched = passages.filter(({ at, was }) => theirs.touchesRange(at, at + was.length));
     if (!touched.length) return;
-    for (const passage of touched) strand(this.place.document, passage);
+    strand(this.place.document, touched);
     const others = passages.filter((it) => !touched.includes(it));
-    const changes = queue.retype(others, queue.first!.typedOn);
+    const changes = queue.retype(others);
     this.screen?.change(changes, queue.shownFormatting);
   }
 
   /** Applies the steps, and then any formats, which are those of the whole document. */
-  private async catchUp({ version, steps, changes_verdicts }: News, formats?: Formats) {
+  private async catchUp({ version, steps, changes_verdicts, is_own }: News, formats?: Formats) {
     const queue = this.queue!;
-    if (changes_verdicts && queue.length) this.strandTouchedBy(compose(queue.confirmed, steps));
+    if (changes_verdicts && steps.length) {
+      await this.awaitComposition(() => true);
+      if (queue.length && !this.hasEnded) this.strandTouchedBy(compose(queue.confirmed, steps));
+    }
     for (let done = 0; done < steps.length; done += STEPS_AT_ONCE) {
       if (done) await nextTask();
       const theirs = compose(queue.confirmed, steps.slice(done, done + STEPS_AT_ONCE));
-      while (this.screen?.isDisturbedBy(theirs.map(queue.changes))) {
-        // The peer's answers are queued behind this, so its silence means nothing.
-        clearTimeout(this.waiting);
-        await new Promise((wake) => setTimeout(wake, COMPOSITION_POLL_MS));
-      }
+      // What is typed between two versions could not be saved after a crash, so no wait is left for there.
+      await this.awaitComposition(
+        (screen) => steps.length > STEPS_AT_ONCE || screen.isDisturbedBy(theirs.map(queue.changes)),
+      );
       if (this.hasEnded) return;
       this.version = undefined;
-      this.applyChanges(theirs);
+      this.applyChanges(theirs, is_own);
     }
     if (formats) this.correct([[0, Infinity]], formats);
-    [this.version, this.seen, this.isLive] = [version, version.operations, true];
+    [this.version, this.savedSince] = [version, []];
+    [this.seen, this.isLive] = [version.operations, true];
     if (this.obstacle.value === "unreachable" || !queue.length) this.obstacle.value = null;
     this.proceed();
   }
 
-  private applyChanges(theirs: ChangeSet) {
-    const changes = this.queue!.rebase(theirs);
-    this.screen?.change(changes, this.queue!.shownFormatting);
+  private applyChanges(theirs: ChangeSet, isOwn: boolean) {
+    const queue = this.queue!;
+    const continues = isOwn && queue.isContinuedBy(theirs, this.outbox.hasCompany);
+    const changes = queue.rebase(theirs, { isOwn, continues });
+    this.screen?.change(changes, queue.shownFormatting, continues);
   }
 
   private correct(ranges: number[][], formats: Formats) {
@@ -291,15 +324,24 @@ export class Writer {
   }
 
   private proceed() {
-    const edit = this.queue?.first;
-    this.countUnsaved(this.queue?.length ?? 0);
-    if (!this.screen && (!edit || !this.isLive)) return this.end();
-    this.keeping ??= window.setTimeout(this.keep, KEEP_PAUSE_MS);
-    if (!this.isLive || !this.version || this.isInFlight) return;
-    if (!edit) return this.screen?.settled();
+    const { queue, version } = this;
+    if (this.hasEnded) return;
+    this.countUnsaved(queue?.strokes ?? 0);
+    const isCatchingUp = !!queue && !version;
+    if (!this.screen && !isCatchingUp && (!queue?.length || !this.isLive)) this.end();
+    this.keepSoon();
+    if (!queue || !this.isLive || !version || this.isInFlight) return;
+    if (queue.length) void this.send(queue, version);
+    else this.screen?.settled();
+  }
+
+  private async send(queue: Queue, version: Moment) {
+    const [[first, ...later], greetings] = [queue.send(), this.greetings];
     this.isInFlight = true;
-    const { steps, formats, typedOn: typed_on } = edit;
-    this.line.send({ type: "edit", base: this.version.operations, steps, formats, typed_on });
+    // The peer knows a saved edit by what it does, so the disk must not have it in an earlier form.
+    if (!this.outbox.isEmpty) await this.keep();
+    if (greetings !== this.greetings) return;
+    this.line.send({ type: "edit", base: version.operations, ...first, later });
     this.wait(PATIENCE_MS, () => this.isInFlight && this.stall("unreachable"));
   }
 
@@ -311,31 +353,61 @@ export class Writer {
     else this.lingering = window.setTimeout(() => (this.isSaving.value = false), LINGER_MS);
   }
 
+  private unconfirmed(queue: Queue): Unconfirmed {
+    const { version, savedSince } = this;
+    return {
+      version,
+      edits: queue.length ? [...savedSince, ...queue.steps] : [],
+      formats: [...savedSince.map(() => null), ...queue.formats],
+      typedOn: [...savedSince.map(() => 0), ...queue.typedOn],
+      sent: savedSince.length + queue.sent,
+      passages: queue.passages,
+    };
+  }
+
+  /** With the peer away, each edit is written as soon as the disk has taken the last. */
+  private keepSoon() {
+    const isUrgent = !!this.obstacle.peek() || !this.queue?.length;
+    if (isUrgent && !this.writes) void this.keep();
+    else this.keeping ??= window.setTimeout(this.keep, KEEP_PAUSE_MS);
+  }
+
   /** What is kept may be a little out of date: the peer will say how much of it was saved. */
-  private readonly keep = (): boolean => {
+  private readonly keep = async (): Promise<boolean> => {
     clearTimeout(this.keeping);
     this.keeping = undefined;
-    const { queue, version, first } = this;
+    const { queue } = this;
     if (!queue) return true;
-    const { steps: edits, formats, typedOn, passages } = queue;
-    const isKept = this.outbox.write({ version, first, edits, formats, typedOn, passages });
+    const { strokes } = queue;
+    // Between two versions, what is on the disk is better than what could be written, unless it lacks typing.
+    if (!this.version && strokes === this.kept.peek()) return true;
+    this.writes++;
+    const isKept = await this.outbox.write(this.unconfirmed(queue));
+    this.writes--;
     this.lacksRoom.value = !isKept;
+    if (isKept) this.kept.value = strokes;
+    if (this.keeping) this.keepSoon();
     return isKept;
   };
 
+  /** The browser asks before it lets a window go whose typing it cannot keep. */
   private readonly warnOfLoss = (event: BeforeUnloadEvent) => {
-    if (!this.keep() && this.queue?.length) event.preventDefault();
+    void this.keep();
+    if (this.lacksRoom.peek() && this.queue?.length) event.preventDefault();
   };
 
   /** Unless there is unsaved text that could not be kept, in which case it goes on trying. */
   private end() {
-    this.endUnseenSaving?.();
-    if (!this.keep() && this.queue?.length) return;
-    [this.queue, this.hasEnded] = [undefined, true];
-    this.line.end();
-    this.outbox.release();
-    removeEventListener("beforeunload", this.warnOfLoss);
-    removeEventListener("pagehide", this.keep);
+    this.inTurn(async () => {
+      const isKept = await this.keep();
+      this.endUnseenSaving?.();
+      if (!isKept && this.queue?.length) return;
+      [this.queue, this.hasEnded] = [undefined, true];
+      this.line.end();
+      this.outbox.release();
+      removeEventListener("beforeunload", this.warnOfLoss);
+      removeEventListener("pagehide", this.keep);
+    });
   }
 }
 

@@ -54,34 +54,21 @@ impl Sent {
         }
     }
 
-    /// An edit of version `base` as an edit of the last, unless something has touched it.
-    /// Its formats are moved with it.
-    pub fn carry_edit(
+    /// Successive edits of version `base` as edits of the last, up to the first that something has
+    /// touched. Their formats are moved with them.
+    pub fn carry_edits(
         &self,
         base: u32,
-        mut edit: Vec<Step>,
-        formats: &mut Spans,
-    ) -> Option<Vec<Step>> {
-        for theirs in self.since(base)? {
-            let mut after_ours = theirs;
-            for ours in &mut edit {
-                // Of two insertions at one place, the editor puts its own first.
-                let is_tie = ours.at == theirs.at && ours.delete == 0 && theirs.delete == 0;
-                let is_before = ours.at.checked_add(ours.delete)? < theirs.at;
-                if !(is_tie || is_before || ours.at > theirs.at + theirs.delete) {
-                    return None;
-                }
-                if ours.at <= theirs.at {
-                    after_ours.at = (after_ours.at + ours.insert.chars().count() as u32)
-                        .checked_sub(ours.delete)?;
-                }
-                ours.at = theirs.carry(ours.at);
+        edits: impl IntoIterator<Item = (Vec<Step>, Spans)>,
+    ) -> Vec<(Vec<Step>, Spans)> {
+        let Some(mut shifts) = self.since(base).map(Vec::from_iter) else { return Vec::new() };
+        let carry = |(mut steps, mut formats): (Vec<Step>, Spans)| {
+            for shift in &mut shifts {
+                *shift = shift.cross(&mut steps, &mut formats)?;
             }
-            for span in &mut formats.spans {
-                span.slots = after_ours.carry_slots(&span.slots);
-            }
-        }
-        Some(edit)
+            Some((steps, formats))
+        };
+        edits.into_iter().map_while(carry).collect()
     }
 
     /// Positions in version `base` as positions in the last.
@@ -97,6 +84,28 @@ impl Sent {
 }
 
 impl Shift {
+    /// Moves an edit past this, unless they touch, and returns this as it is after that edit.
+    fn cross(self, edit: &mut [Step], formats: &mut Spans) -> Option<Self> {
+        let mut after_ours = self;
+        for ours in edit {
+            // Of two insertions at one place, the editor puts its own first.
+            let is_tie = ours.at == self.at && ours.delete == 0 && self.delete == 0;
+            let is_before = ours.at.checked_add(ours.delete)? < self.at;
+            if !(is_tie || is_before || ours.at > self.at + self.delete) {
+                return None;
+            }
+            if ours.at <= self.at {
+                after_ours.at = (after_ours.at + ours.insert.chars().count() as u32)
+                    .checked_sub(ours.delete)?;
+            }
+            ours.at = self.carry(ours.at);
+        }
+        for span in &mut formats.spans {
+            span.slots = after_ours.carry_slots(&span.slots);
+        }
+        Some(after_ours)
+    }
+
     fn carry(self, position: u32) -> u32 {
         if position <= self.at {
             return position;
@@ -129,7 +138,7 @@ mod tests {
     fn crossed(ours: Step, theirs: Step) -> Option<u32> {
         let mut sent = Sent::at(1);
         sent.add(&[theirs], 2);
-        sent.carry_edit(1, vec![ours], &mut Spans::default()).map(|edit| edit[0].at)
+        sent.carry_edits(1, [(vec![ours], Spans::default())]).pop().map(|edit| edit.0[0].at)
     }
 
     #[test]
@@ -140,15 +149,26 @@ mod tests {
     }
 
     #[test]
+    fn successive_edits_are_moved_up_to_the_first_that_was_touched() {
+        let mut sent = Sent::at(1);
+        sent.add(&[step(5, 2, "x")], 2);
+        let ours = [step(0, 0, "abc"), step(7, 0, "d"), step(12, 0, "e"), step(9, 1, "")];
+        let edits =
+            ours.into_iter().chain([step(0, 0, "f")]).map(|it| (vec![it], Spans::default()));
+        let carried = sent.carry_edits(1, edits);
+        assert_eq!(Vec::from_iter(carried.iter().map(|it| it.0[0].at)), [0, 7, 11]);
+    }
+
+    #[test]
     fn formats_stay_on_their_characters() {
         // Ours types two characters at 5, and formats them and the three that follow.
         let crossed = |theirs: Step| {
             let mut sent = Sent::at(1);
             sent.add(&[theirs], 2);
             let span = Span { attribute: Attribute::BOLD, slots: 6..11, value: 0 };
-            let mut formats = Spans { values: vec!["1".into()], spans: vec![span] };
-            sent.carry_edit(1, vec![step(5, 0, "ab")], &mut formats).unwrap();
-            formats.spans.remove(0).slots
+            let formats = Spans { values: vec!["1".into()], spans: vec![span] };
+            let mut carried = sent.carry_edits(1, [(vec![step(5, 0, "ab")], formats)]);
+            carried[0].1.spans.remove(0).slots
         };
         assert_eq!(crossed(step(1, 3, "x")), 4..9);
         assert_eq!(crossed(step(5, 0, "x")), 6..12);

@@ -114,8 +114,8 @@ impl Connection {
                     session = self.reply_aside(session, move |it| it.tell_news(&copy)).await?;
                     request = again;
                 }
-                Handled::Opening(copy, versions, edits) => {
-                    let open = move || (encode([session.open(&copy, versions, &edits)]), session);
+                Handled::Opening(copy, version, edits) => {
+                    let open = move || (encode([session.open(&copy, version, edits)]), session);
                     let (messages, mut session) = self.service.aside(open).await.ok()?;
                     let record = move |desk: &mut Desk| {
                         session.record_interruption(desk.dossier());

@@ -3,6 +3,7 @@
 //! The browser holds no operations and no keys. It holds one document's text and a queue of edits,
 //! and [`protocol`] says how the two are kept in step with the peer.
 
+mod apart;
 mod assets;
 mod bookmarks;
 pub(crate) mod claimed_times;

@@ -1,17 +1,19 @@
 //! What an editor and its peer say about one document. Positions count code points.
 //!
 //! 1. The peer is the authority. Every position is in the text as of the last version that it sent.
-//! 2. The editor has one edit in flight, which names that version. If the text has moved on, the
-//!    peer [moves the edit with it](super::crossing), or else asks for it again.
+//! 2. The editor has one message of edits in flight, which holds all that waits and names that
+//!    version. If the text has moved on, the peer [moves the edits with it](super::crossing), or else
+//!    asks for them again.
 //! 3. On connecting, the editor lists the edits that it may have sent and never saw confirmed, and
 //!    the peer [finds in the graph](super::resume) how many of them were saved.
 //! 4. So that it can, an edit is moved only past other people's edits: never past a change of
 //!    permissions, nor past what the same person typed in another window.
 //! 5. Formatting travels with the edit that it belongs to, and both are saved or neither. The peer
 //!    [corrects](super::formats) the editor's formatting before it says anything more about the text.
-//! 6. Typing that is not saved yet is never moved past an exclusion in its own sentence, nor onto a
-//!    version that it was not typed on, unless its sentence is there and is unchanged since a version
-//!    that both know. The editor shows it as unsaved.
+//! 6. Typing that is not saved yet is never moved past an exclusion in its own sentence, nor put on a
+//!    version that the peer does not know. The editor shows it as unsaved.
+//! 7. Typing that waited while a colleague deleted or moved its words is [saved on the version where
+//!    it was typed](super::apart), like any work that was done apart.
 
 use serde::{Deserialize, Serialize};
 use tideline_core::{Char, Op, View, graph::Graph};
@@ -36,6 +38,18 @@ pub(super) struct Moment {
     last: String,
 }
 
+/// One keystroke or command.
+#[derive(Deserialize, ToSchema)]
+pub(super) struct Typed {
+    /// They are in reading order and do not touch. The position of each is in the text before any of them.
+    pub steps: Vec<Step>,
+    /// What to format, in the text after the steps. Later spans prevail.
+    #[serde(default)]
+    pub formats: Formats,
+    /// The version that was on screen when it was typed, if that was before the one that it is sent on.
+    pub typed_on: Option<u32>,
+}
+
 #[derive(Deserialize, ToSchema)]
 #[serde(tag = "type", rename_all = "lowercase")]
 pub(super) enum Request {
@@ -45,22 +59,21 @@ pub(super) enum Request {
         writer: String,
         /// The version that the editor last had, if any.
         version: Option<Moment>,
-        /// An earlier version, since which the editor knows all that has changed.
-        first: Option<Moment>,
-        /// The edits on top of `version` that may have been saved, each as in [`Request::Edit`].
+        /// The steps of each edit on top of `version` that may have been saved.
         unconfirmed: Vec<Vec<Step>>,
     },
-    /// One keystroke or command. Its steps are in reading order and do not touch, and the position
-    /// of each is in the text before any of them.
+    /// The edits that wait. Nothing that another window types can come between them.
     Edit {
         base: u32,
-        steps: Vec<Step>,
-        /// What to format, in the text after the steps. Later spans prevail.
+        #[serde(flatten)]
+        first: Typed,
+        /// Each is made in the text that the one before leaves.
         #[serde(default)]
-        formats: Formats,
-        /// The version that was on screen when it was typed, if that was before `base`.
-        typed_on: Option<u32>,
+        later: Vec<Typed>,
     },
+    /// An edit of the text in the last [`Reply::Opened`], before its steps. The answer is another
+    /// such reply, which counts this edit too if it could be saved.
+    Apart(Typed),
     /// What is on screen, and what is selected.
     Look { base: u32, from: u32, to: u32, anchor: u32, head: u32 },
 }
@@ -74,15 +87,13 @@ pub(super) enum Reply {
     Opened {
         text: String,
         saved: Option<usize>,
-        /// Whether the editor's `first` version is known here.
-        knows_first: bool,
-        /// The start and end of each stretch that has changed since `first`, if there is no count.
-        changed_since_first: Vec<[u32; 2]>,
         version: Moment,
         steps: Vec<Step>,
         formats: Formats,
         /// Whether any edit that counted at the editor's version no longer does, or the reverse.
         changes_verdicts: bool,
+        /// Whether this person made some of the steps, in another window or by a command.
+        is_own: bool,
     },
     /// What others did. Each step applies to the result of the one before.
     Steps {
@@ -90,14 +101,16 @@ pub(super) enum Reply {
         steps: Vec<Step>,
         /// Whether some edits have ceased to count, or count again.
         changes_verdicts: bool,
+        /// Whether this person made some of them, in another window or by a command.
+        is_own: bool,
     },
     /// All the formatting within some ranges of slots, each given by its start and its end.
     Formats { ranges: Vec<[u32; 2]>, formats: Formats },
-    /// The edit is durable.
-    Saved { version: Moment },
-    /// The edit could not be moved past what it crossed with, and should be sent again as it now is.
+    /// The first `count` of the edits are durable. Any others should be sent again as they now are.
+    Saved { version: Moment, count: usize },
+    /// The first edit could not be moved past what it crossed with, and should be sent again as it now is.
     Stale,
-    /// The edit cannot be saved just now, and may be tried again.
+    /// The first edit cannot be saved just now, and may be tried again.
     Refused { problem: Problem },
     /// What to draw over the text.
     Marks(Marks),

@@ -16,6 +16,7 @@ use tideline_store::Records;
 use tokio::sync::broadcast::{Receiver, error::TryRecvError};
 
 use super::{
+    apart::Departure,
     char_before,
     crossing::Sent,
     find_document,
@@ -25,9 +26,9 @@ use super::{
     overtaken_rows,
     overtaken_sentences::{Interruptions, Overtaken},
     presence::Company,
-    protocol::{Moment, Reply, Request, Step, steps_between},
+    protocol::{Moment, Reply, Request, Step, Typed, steps_between},
     queue_history::{QueueHistory, next_seq},
-    resume, view_after,
+    resume,
     watching::Watching,
 };
 use crate::{Problem, service::Desk};
@@ -64,7 +65,7 @@ pub(super) enum Handled {
     /// There is too much news. It is for [`Session::tell_news`], and the request must come again.
     Behind(Box<Dossier>, Option<Request>),
     /// The rest is for [`Session::open`].
-    Opening(Box<Dossier>, [Option<Moment>; 2], Vec<Vec<Step>>),
+    Opening(Box<Dossier>, Option<Moment>, Vec<Vec<Step>>),
 }
 
 pub(super) struct Session {
@@ -87,6 +88,8 @@ pub(super) struct Session {
     events: Receiver<Event>,
     news: News,
     sent: Sent,
+    /// The earlier text that the editor was given on opening, for as long as it may be edited.
+    departure: Option<Departure>,
     /// There is none until the editor has been sent the text.
     told: Option<Told>,
     /// The character before what is on screen, and how many follow.
@@ -119,6 +122,7 @@ impl Session {
             events: desk.open.watch(),
             news: News::after(desk.dossier()),
             sent: Sent::default(),
+            departure: None,
             told: None,
             window: None,
             company: Company::default(),
@@ -145,15 +149,27 @@ impl Session {
             return Handled::Behind(desk.dossier().clone().into(), request);
         }
         match request {
-            Some(Request::Open { writer, version, first, unconfirmed }) => {
+            Some(Request::Open { writer, version, unconfirmed }) => {
                 self.turn = self.writers.take_turn(writer.clone());
                 self.queue = writer;
-                Handled::Opening(desk.dossier().clone().into(), [first, version], unconfirmed)
+                Handled::Opening(desk.dossier().clone().into(), version, unconfirmed)
             }
-            Some(Request::Edit { base, steps, formats, typed_on }) => {
+            Some(Request::Edit { base, first, later }) => {
                 let news = self.tell_news(desk.dossier());
-                let answer = self.edit(desk, base, steps, formats.into(), typed_on.unwrap_or(base));
+                let answer = self.edit(desk, base, [first].into_iter().chain(later));
                 Handled::Done(news.into_iter().chain(answer).collect(), None)
+            }
+            Some(Request::Apart(typed)) => {
+                let news = Vec::from_iter(self.tell_news(desk.dossier()));
+                let Some(mut departure) = self.departure.take() else {
+                    return Handled::Done(news, None);
+                };
+                if !departure.is_overtaken && self.turn.is_current() {
+                    // If it is refused, the editor will send it as an ordinary edit, and hear why.
+                    _ = self.save_apart(desk, &mut departure, typed);
+                }
+                let Departure { version, saved, .. } = departure;
+                Handled::Opening(desk.dossier().clone().into(), Some(version), saved)
             }
             Some(Request::Look { base, from, to, anchor, head }) => {
                 let news = self.tell_news(desk.dossier());
@@ -172,7 +188,7 @@ impl Session {
         if let Some(op) = from.and_then(|from| resume::own_ops(dossier, self.me, from).next()) {
             let seq = dossier.graph().position(op).1;
             QueueHistory::load(&self.records).end_stretch(&self.records, &self.queue, seq);
-            self.has_ended_stretch = true;
+            (self.has_ended_stretch, self.saved_up_to) = (true, None);
         }
     }
 
@@ -185,22 +201,23 @@ impl Session {
         let (steps, own) = (news.steps(dossier, &self.document), (self.me, self.document.root));
         self.told.iter_mut().for_each(|told| told.note_steps(steps.iter()));
         let changes_verdicts = news.changes_verdicts(dossier);
-        if changes_verdicts
-            || news.may_change_permissions()
-            || resume::has_typed(dossier, own, news.since)
-        {
-            return Some(Reply::Steps {
-                version: self.start_afresh(dossier),
-                steps,
-                changes_verdicts,
-            });
+        let is_own = resume::has_typed(dossier, own, news.since);
+        self.departure.iter_mut().for_each(|it| it.is_overtaken |= changes_verdicts || is_own);
+        if changes_verdicts || news.may_change_permissions() || is_own {
+            let version = self.start_afresh(dossier);
+            return Some(Reply::Steps { version, steps, changes_verdicts, is_own });
         }
         if steps.is_empty() {
             return None;
         }
         self.sent.add(&steps, dossier.graph().end().0);
         self.has_new_text = true;
-        Some(Reply::Steps { version: Moment::now(dossier.graph()), steps, changes_verdicts })
+        Some(Reply::Steps {
+            version: Moment::now(dossier.graph()),
+            steps,
+            changes_verdicts,
+            is_own,
+        })
     }
 
     /// A copy of the dossier for [`Session::tell_formats`], if the editor's formatting may be wrong.
@@ -218,20 +235,29 @@ impl Session {
     pub fn open(
         &mut self,
         dossier: &Dossier,
-        [first, from]: [Option<Moment>; 2],
-        unconfirmed: &[Vec<Step>],
+        from: Option<Moment>,
+        mut unconfirmed: Vec<Vec<Step>>,
     ) -> Reply {
         let (graph, root) = (dossier.graph(), self.document.root);
         self.interruptions.from = Some(graph.end());
-        let (saved, then) = match from.and_then(|it| it.locate(graph, self.set_aside)) {
+        self.departure = None;
+        let (saved, then) = match from.as_ref().and_then(|it| it.locate(graph, self.set_aside)) {
             Some(since) if since < graph.end() => {
                 let queues = QueueHistory::load(&self.records);
                 let may_be_ours = |op| queues.may_be_from(&self.queue, graph, op);
                 let (saved, version) =
-                    resume::recognize(dossier, (self.me, root), since, unconfirmed, may_be_ours);
+                    resume::recognize(dossier, (self.me, root), since, &unconfirmed, may_be_ours);
                 let own = resume::own_ops(dossier, self.me, since);
                 let last_saved = own.take_while(|&op| version.contains(graph, op)).last();
-                self.interruptions.from = Some(last_saved.map_or(since, |it| Op(it.0 + 1)));
+                let unseen = last_saved.map_or(since, |it| Op(it.0 + 1));
+                self.interruptions.from = Some(unseen);
+                unconfirmed.truncate(saved);
+                self.departure = from.map(|from| Departure {
+                    version: from,
+                    saved: unconfirmed,
+                    text: version.clone(),
+                    is_overtaken: resume::has_typed(dossier, (self.me, root), unseen),
+                });
                 (Some(saved), Some(dossier.at(version)))
             }
             present => (present.map(|_| 0), None),
@@ -240,22 +266,16 @@ impl Session {
         self.has_ended_stretch = false;
         let steps = then.as_ref().map(|then| steps_between(then, &dossier.now(), root));
         let changes_verdicts = then.as_ref().is_some_and(|then| verdicts_differ(dossier, then));
-        let first = first.and_then(|it| it.locate(graph, self.set_aside));
-        let changes = first
-            .filter(|_| saved.is_none())
-            .map(|first| steps_between(&view_after(dossier, first.0), &dossier.now(), root));
-        let stretch = |it: &Step| [it.at, it.at + it.insert.chars().count() as u32];
         let (told, formats) = Told::everything(dossier, root);
         self.told = Some(told);
         Reply::Opened {
             text: then.unwrap_or_else(|| dossier.now()).text(root),
             saved,
-            knows_first: first.is_some(),
-            changed_since_first: changes.iter().flatten().map(stretch).collect(),
             version: self.start_afresh(dossier),
             steps: steps.unwrap_or_default(),
             formats,
             changes_verdicts,
+            is_own: self.departure.as_ref().is_some_and(|it| it.is_overtaken),
         }
     }
 
@@ -265,24 +285,60 @@ impl Session {
         is_worth_sending.then(|| Reply::Marks(self.sent_marks.insert(marks).clone()))
     }
 
+    /// Saves as many of some successive edits as it can.
     fn edit(
         &mut self,
         desk: &mut Desk,
         base: u32,
-        steps: Vec<Step>,
-        mut formats: Spans,
-        typed_on: u32,
+        edits: impl Iterator<Item = Typed>,
     ) -> Option<Reply> {
         if !self.turn.is_current() {
             return None;
         }
-        let Some(steps) = self.sent.carry_edit(base, steps, &mut formats) else {
-            return Some(Reply::Stale);
-        };
-        Some(match self.save(desk, &steps, formats, typed_on) {
-            Ok(version) => Reply::Saved { version },
-            Err(problem) => Reply::Refused { problem },
-        })
+        self.departure = None;
+        let (edits, typed_on): (Vec<_>, Vec<_>) =
+            edits.map(|it| ((it.steps, it.formats.into()), it.typed_on.unwrap_or(base))).unzip();
+        let carried = self.sent.carry_edits(base, edits).into_iter().zip(typed_on);
+        let mut answer = Reply::Stale;
+        for (index, ((steps, formats), typed_on)) in carried.enumerate() {
+            match self.save(desk, &steps, formats, typed_on) {
+                Ok(version) => answer = Reply::Saved { version, count: index + 1 },
+                Err(problem) if index == 0 => return Some(Reply::Refused { problem }),
+                Err(_) => break,
+            }
+        }
+        Some(answer)
+    }
+
+    fn save_apart(
+        &mut self,
+        desk: &mut Desk,
+        departure: &mut Departure,
+        typed: Typed,
+    ) -> Result<(), Problem> {
+        desk.require(Role::Editor)?;
+        self.take_over_log(desk.dossier());
+        departure.save(desk, self.document.root, typed)?;
+        self.note_saved(desk.dossier());
+        self.read_events();
+        Ok(())
+    }
+
+    /// Records that this queue signs what comes next in its author's log, unless it signed the last.
+    fn take_over_log(&mut self, dossier: &Dossier) {
+        let graph = dossier.graph();
+        let seq = next_seq(graph, self.me);
+        if self.saved_up_to != Some(seq) {
+            QueueHistory::load(&self.records).begin_stretch(&self.records, &self.queue, seq);
+            self.resumed_at = graph.end();
+            self.interruptions.note(graph.end());
+        }
+    }
+
+    fn note_saved(&mut self, dossier: &Dossier) {
+        self.interruptions.from = Some(dossier.graph().end());
+        self.has_ended_stretch = false;
+        self.saved_up_to = Some(next_seq(dossier.graph(), self.me));
     }
 
     fn save(
@@ -314,12 +370,7 @@ impl Session {
             |length: u32, it: &Replaced| (length + it.inserted).saturating_sub(it.deleted);
         let slots = 1 + replaced.iter().fold(desk.dossier().length(root), lengthen);
         formats.spans.iter_mut().for_each(|span| span.slots.end = span.slots.end.min(slots));
-        let seq = next_seq(graph, self.me);
-        if self.saved_up_to != Some(seq) {
-            QueueHistory::load(&self.records).begin_stretch(&self.records, &self.queue, seq);
-            self.resumed_at = graph.end();
-            self.interruptions.note(graph.end());
-        }
+        self.take_over_log(desk.dossier());
         let (first, missed) = (graph.end(), Op(typed_on)..self.resumed_at);
         let overtaken = self.overtaken(desk.dossier(), steps, missed);
         desk.sign(|author| {
@@ -332,9 +383,7 @@ impl Session {
             }
             if overtaken.has_typing { overtaken_rows::mark_typing(author, first) } else { Ok(()) }
         })?;
-        self.interruptions.from = Some(desk.dossier().graph().end());
-        self.has_ended_stretch = false;
-        self.saved_up_to = Some(next_seq(desk.dossier().graph(), self.me));
+        self.note_saved(desk.dossier());
         if let Some(told) = &mut self.told {
             told.note_steps(steps.iter().rev());
             told.note_formats(&formats);

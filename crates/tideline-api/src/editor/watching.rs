@@ -8,8 +8,8 @@ use std::{
 
 use tideline_core::{Char, Dossier, Op, graph::Piece};
 
-/// Keystrokes that crossed within this time were typed together. A page sends one keystroke for each
-/// round trip, so on a slow link the last of a burst is saved seconds after it was typed.
+/// Keystrokes that crossed within this time were typed together. On a slow link, the last of a
+/// burst reaches a colleague seconds after it was typed.
 const TOGETHER: Duration = Duration::from_secs(8);
 /// More operations than this at one time are a catch-up, which nobody can follow.
 const WATCHED_OPS: u32 = 256;

@@ -52,7 +52,7 @@ impl Dossier {
     }
 
     /// Characters as the ranges that a deletion takes, each of which lies within one insertion.
-    pub(super) fn deletable(&self, chars: impl IntoIterator<Item = Char>) -> Vec<Range<Char>> {
+    pub fn deletable(&self, chars: impl IntoIterator<Item = Char>) -> Vec<Range<Char>> {
         let mut ranges = Vec::<Range<Char>>::new();
         for char in chars {
             match ranges.last_mut() {

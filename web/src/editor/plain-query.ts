@@ -1,0 +1,82 @@
+// A search for words as they read, whichever quotation marks, hyphens and spaces they were typed with.
+//
+// CodeMirror has no setting for which characters are alike. Its commands get their matches from a
+// query's `create`, which is not public. The tests of finding fail if that changes.
+
+import { SearchCursor, SearchQuery } from "@codemirror/search";
+import { CharCategory, type EditorState } from "@codemirror/state";
+
+/** CodeMirror takes these for their plain forms, so replacing 2 by 3 would make 103 of 10². */
+const RAISED_OR_LOWERED = /[\p{No}\p{Lm}\u2070-\u209fªº]/gu;
+/** It makes spaces, ligatures and accents alike by itself. */
+const ALIKE: [RegExp, string][] = [
+  [/[‘’‚‛]/g, "'"],
+  [/[“”„‟]/g, '"'],
+  [/\u2010/g, "-"],
+  [/[\u00ad\u200b\u2060]/g, ""],
+];
+
+type Match = SearchCursor["value"];
+
+export class PlainQuery extends SearchQuery {
+  constructor(query: SearchQuery) {
+    super({ ...query, literal: true });
+  }
+
+  *getCursor(state: EditorState, from = 0, to = state.doc.length): Generator<Match> {
+    const raised = (text: string) => text.match(RAISED_OR_LOWERED)?.join("");
+    const fold = (text: string) =>
+      ALIKE.reduce(
+        (text, [signs, plain]) => text.replace(signs, plain),
+        this.caseSensitive ? text : text.toLowerCase(),
+      );
+    const fits = (from: number, to: number) =>
+      raised(state.sliceDoc(from, to)) === raised(this.search) &&
+      !(this.wholeWord && (isInWord(state, from) || isInWord(state, to)));
+    const cursor = new SearchCursor(state.doc, this.search, from, to, fold, fits);
+    while (!cursor.next().done) {
+      const match = cursor.value;
+      // A letter is found without its accent, but is never replaced from under it.
+      const isAccented = /^\p{M}/u.test(state.sliceDoc(match.to, match.to + 2));
+      yield { ...match, precise: match.precise && !isAccented };
+    }
+  }
+
+  create() {
+    const matches = (state: EditorState, from?: number, to?: number) => [
+      ...this.getCursor(state, from, to),
+    ];
+    const first = (state: EditorState, from: number): Match | undefined =>
+      this.getCursor(state, from).next().value;
+    const unless = (match: Match | undefined, from: number, to: number) =>
+      match?.from === from && match.to === to ? undefined : match;
+    return {
+      spec: this,
+      nextMatch: (state: EditorState, from: number, to: number) =>
+        unless(first(state, to) ?? first(state, 0), from, to),
+      prevMatch: (state: EditorState, from: number, to: number) =>
+        unless(matches(state, 0, from).at(-1) ?? matches(state).at(-1), from, to),
+      getReplacement: () => this.replace,
+      matchAll(state: EditorState, limit: number) {
+        const all = matches(state);
+        return all.length > limit ? null : all;
+      },
+      highlight: (
+        state: EditorState,
+        from: number,
+        to: number,
+        add: (from: number, to: number) => void,
+      ) => {
+        const { length } = this.search;
+        const [start, end] = [Math.max(0, from - length), Math.min(state.doc.length, to + length)];
+        for (const match of matches(state, start, end)) add(match.from, match.to);
+      },
+    };
+  }
+}
+
+function isInWord(state: EditorState, at: number): boolean {
+  const before = [...state.sliceDoc(Math.max(0, at - 2), at)].at(-1);
+  const [after] = state.sliceDoc(at, at + 2);
+  return [before, after].every((it) => it && state.charCategorizer(at)(it) === CharCategory.Word);
+}

@@ -1,0 +1,219 @@
+// Typing that waits in the browser: it outlives a crash and an upgrade, and is saved once, as it was typed.
+
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import { chromium as launcher, expect, type Page } from "@playwright/test";
+import { chromium } from "./support/chromium";
+import { saved } from "./support/formatted";
+import { keptIn, putKept } from "./support/kept";
+import type { Laptop } from "./support/laptop";
+import { DOCUMENT, type Office, sheet, shown, test, truth } from "./support/office";
+
+async function keys(page: Page, ...all: string[]) {
+  for (const key of all) await page.keyboard.press(key);
+}
+
+/** Has `use` work in a browser with a profile on disk, and then kills all its processes. */
+async function untilCrash(office: Office, laptop: Laptop, use: (page: Page) => Promise<void>) {
+  const flags = ["--headless", "--no-sandbox", "--remote-debugging-port=0"];
+  const quiet = ["--no-first-run", "--disable-background-networking", "--disable-component-update"];
+  const profile = `--user-data-dir=${join(office.folder, "profile")}`;
+  const browser = spawn(chromium!, [...flags, ...quiet, profile, "about:blank"], {
+    detached: true,
+    stdio: ["ignore", "ignore", "pipe"],
+  });
+  try {
+    let address = "";
+    for await (const line of createInterface(browser.stderr))
+      if ((address = /ws:\S+/.exec(line)?.[0] ?? "")) break;
+    browser.stderr.resume();
+    const page = await (await launcher.connectOverCDP(address)).contexts()[0].newPage();
+    await page.goto(`${laptop.origin}/#token=${laptop.token}`);
+    await page.locator(".cards a").first().click();
+    await expect(truth(page)).toHaveText(/^Saved/);
+    await sheet(page).press("Control+End");
+    await use(page);
+  } finally {
+    process.kill(-browser.pid!, "SIGKILL");
+    await once(browser, "exit");
+  }
+}
+
+test("what is said to be kept outlives a browser that is killed at that moment", async ({
+  office,
+}) => {
+  const [ann] = await office.found("Notes:");
+  await untilCrash(office, ann, async (page) => {
+    await ann.kill();
+    await page.keyboard.type(" pay 400");
+    await expect(truth(page)).toContainText("8 edits not saved, but kept");
+  });
+  await ann.up();
+  await untilCrash(office, ann, async () => expect(await office.text(ann)).toBe("Notes: pay 400"));
+  await untilCrash(office, ann, async () => expect(await office.text(ann)).toBe("Notes: pay 400"));
+});
+
+test("all that waited goes in one message, with its formatting", async ({ office }) => {
+  const [ann] = await office.found("Notes:");
+  const page = await office.open(ann);
+  let messages = 0;
+  page.on("websocket", (socket) =>
+    socket.on("framesent", ({ payload }) => (messages += Number(payload.includes('"edit"')))),
+  );
+  await ann.kill();
+  const [plain, bold] = [" 100014".repeat(10), " due 🌊"];
+  await page.keyboard.type(plain);
+  await keys(page, "Control+b");
+  await page.keyboard.type(`${bold}x`);
+  await keys(page, "Backspace");
+  await expect(truth(page)).toContainText("78 edits not saved");
+  await ann.up();
+  await expect(truth(page)).toHaveText(/^Saved/);
+  expect([await saved(office, ann), messages]).toEqual([[`Notes:${plain}<bold>${bold}</>`], 1]);
+});
+
+/** Leaves typing where the last release kept it, and the page closed. Returns the way to put it there again. */
+async function keepAsBefore(page: Page, laptop: Laptop) {
+  await laptop.kill();
+  await page.keyboard.type(" Pay ");
+  await keys(page, "Control+b", "4", "0", "0");
+  await expect(truth(page)).toContainText("8 edits not saved, but kept");
+  await page.route("**/blank", (it) => it.fulfill({ contentType: "text/html", body: "" }));
+  await page.goto(`${laptop.origin}/blank`);
+  // The names, the texts and their signatures have not changed, only their place.
+  const [[name, text]] = await keptIn(page);
+  await putKept(page, name);
+  const stranded = { was: "We owe 40", changes: [{ from: 9, to: 9, insert: "5" }] };
+  const entries = { [name]: text, [name.replace("unsaved", "stranded")]: JSON.stringify(stranded) };
+  const put = () => page.evaluate((entries) => void Object.assign(localStorage, entries), entries);
+  await put();
+  return put;
+}
+
+const leftInLocalStorage = (page: Page) =>
+  page.evaluate(() => Object.keys(localStorage).filter((it) => /^(unsaved|stranded)\//.test(it)));
+
+test("typing that the last release kept in localStorage is taken over whole, and once", async ({
+  office,
+}) => {
+  const [ann] = await office.found("Signed.");
+  const page = await office.open(ann);
+  const address = page.url();
+  const putBack = await keepAsBefore(page, ann);
+  await ann.up();
+  await page.goto(address);
+  await expect.poll(() => saved(office, ann)).toEqual(["Signed. Pay <bold>400</>"]);
+  await expect(page.locator(".stranded blockquote")).toHaveText("We owe 405");
+  expect(await leftInLocalStorage(page)).toEqual([]);
+
+  // A crash can undo a removal from there.
+  await page.getByRole("button", { name: "Discard" }).click();
+  await expect(truth(page)).toHaveText(/^Saved/);
+  await putBack();
+  await page.reload();
+  await expect(truth(page)).toHaveText(/^Saved/);
+  expect([await office.text(ann), await leftInLocalStorage(page)]).toEqual(["Signed. Pay 400", []]);
+});
+
+test("a browser that refuses the database keeps the old copy until it is saved", async ({
+  office,
+}) => {
+  const [ann] = await office.found("Signed.");
+  const page = await office.open(ann);
+  const address = page.url();
+  await keepAsBefore(page, ann);
+  await page.addInitScript(() => {
+    const open = indexedDB.open.bind(indexedDB);
+    indexedDB.open = (name) => {
+      if (name === "tideline-typing") throw new DOMException("Not allowed", "SecurityError");
+      return open(name);
+    };
+  });
+  await ann.up();
+  await page.goto(address);
+  await expect.poll(() => office.text(ann)).toBe("Signed. Pay 400");
+  await expect(page.locator(".stranded blockquote")).toHaveText("We owe 405");
+  await expect.poll(() => leftInLocalStorage(page)).toEqual([expect.stringMatching(/^stranded/)]);
+});
+
+const CLAUSE = "The deposit is 50,000 pounds.\n";
+const LEASE = `Rent is due monthly.\n${CLAUSE}Ben gives notice.\nSigned today.`;
+
+/** Changes the figure to a bold 65,000, and adds a word to another clause. */
+async function raiseDeposit(page: Page) {
+  await keys(page, "Control+Home", "ArrowDown", "End", ...Array(12).fill("ArrowLeft"));
+  await keys(page, "Shift+ArrowLeft", "Shift+ArrowLeft", "Control+b", "6", "5", "Control+Home");
+  await page.keyboard.type("All ");
+}
+
+async function moveClause(office: Office, laptop: Laptop) {
+  const [document, at] = [DOCUMENT, LEASE.indexOf(CLAUSE)];
+  await office.ask(laptop, "edit", { document, at, delete: CLAUSE.length });
+  await office.insert(laptop, LEASE.indexOf("Signed") - CLAUSE.length, CLAUSE);
+}
+
+async function expectOffer(office: Office, laptop: Laptop, page: Page) {
+  await expect(truth(page)).toHaveText(/^Saved/);
+  await expect.poll(() => shown(page)).toBe(await office.text(laptop));
+  expect((await saved(office, laptop)).join("\n")).toMatch(/^All Rent[^]*<bold>65<\/>/);
+  expect((await office.text(laptop)).match(/65/g)).toHaveLength(1);
+  const { listed } = await office.ask(laptop, "collisions");
+  const wordings = listed.flatMap((it: { wordings: { text: string }[] }) => it.wordings);
+  expect(wordings).toContainEqual(
+    expect.objectContaining({ text: expect.stringContaining("The deposit is 65,000 pounds.") }),
+  );
+}
+
+for (const answer of ["heard", "missed"])
+  test(`a figure that was kept while its clause was moved is offered, if its saving is ${answer}`, async ({
+    office,
+  }) => {
+    const [ann, ben] = await office.found(LEASE, { Ben: "editor" });
+    const page = await office.open(ben);
+    const address = page.url();
+    await ben.kill();
+    await raiseDeposit(page);
+    await page.goto("about:blank");
+    await moveClause(office, ann);
+    await office.ask(ann, "grant", { who: (await office.laptop("Cy")).key, role: "reader" });
+    await ben.up();
+    await office.sync(ben, ann);
+
+    let [isDeaf, hasMissed] = [false, answer === "heard"];
+    await page.routeWebSocket(/\/live\//, (socket) => {
+      const peer = socket.connectToServer();
+      socket.onMessage((message) => {
+        if (!hasMissed && message.includes('"apart"')) isDeaf = hasMissed = true;
+        peer.send(message);
+      });
+      peer.onMessage((message) => isDeaf || socket.send(message));
+    });
+    await page.goto(address);
+    await expect.poll(() => office.text(ben)).toContain("65");
+    if (answer === "missed") {
+      await page.goto("about:blank");
+      isDeaf = false;
+      await page.goto(address);
+    }
+    await expectOffer(office, ben, page);
+  });
+
+test("so is one that was still on its way when the move arrived", async ({ office }) => {
+  const [ann, ben] = await office.found(LEASE, { Ben: "editor" });
+  const page = await office.open(ben);
+  let [passing, pass] = [Promise.resolve(), () => {}];
+  await page.routeWebSocket(/\/live\//, (socket) => {
+    const peer = socket.connectToServer();
+    socket.onMessage((message) => void passing.then(() => peer.send(message)));
+  });
+  await page.reload();
+  await expect(truth(page)).toHaveText(/^Saved/);
+  passing = new Promise((resolve) => (pass = resolve));
+  await raiseDeposit(page);
+  await moveClause(office, ann);
+  await office.sync(ben, ann);
+  pass();
+  await expectOffer(office, ben, page);
+});
