@@ -7,7 +7,9 @@ import { withSigns } from "../src/text/unseen";
 import { TIDELINE } from "./support/laptop";
 import { DOCUMENT, downloaded, press, sheet, test, visit } from "./support/office";
 
-const UNSEEN = [..."\0\b\v\f\r\x1b\x7f\x85\xad\u200b\u200d\u2028\u2029\u2060\ufe0f\ufeff\u{e0031}"];
+const UNSEEN = [
+  ..."\0\b\v\f\r\x1b\x7f\x85\xad\u200b\u200d\u2028\u2029\u2060\ufe0f\ufeff\ufff9\u{e0031}",
+];
 const FIGURES = `Pay ${UNSEEN.map((char) => `12${char}34`).join(" ")}.`;
 const SIGNED = new RegExp(`Pay(\\s12[\u2400-\u241f•\ufffd]34){${UNSEEN.length}}`);
 const HONEST =
@@ -65,4 +67,19 @@ test("a Windows line ending has no sign, and typing goes before it", async ({ of
   await page.keyboard.type("34");
   await expect.poll(() => office.text(ann)).toBe("Pay 1234\r\nnow");
   await expect(sheet(page)).not.toContainText("␍");
+});
+
+test("a comparison shows a character that is the whole of a change", async ({ office }) => {
+  const [ann] = await office.found("Terms\r\nPay 1234\r\nnow\r\n");
+  const page = await office.open(ann);
+  await office.ask(ann, "edit", { document: DOCUMENT, at: 13, insert: "\u200b" });
+  await expect(sheet(page)).toContainText("12•34");
+  await visit(page, "Search");
+  await page.getByRole("searchbox").fill("Pay");
+  await expect(page.locator(".hits li")).toContainText("12•34");
+  await expect(page.locator(".hits li")).not.toContainText("␍");
+  await page.goBack();
+  await visit(page, "History");
+  await page.getByText("Compare").first().click();
+  await expect(page.locator("ins")).toContainText("•");
 });

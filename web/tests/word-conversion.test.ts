@@ -220,3 +220,18 @@ test("a field that Word would keep up to date is reported where it becomes text"
   const symbol = sign("begin") + code('SYMBOL 163 \\f "Symbol" \\s 10') + sign("end");
   expect((await readWord(paragraph(symbol))).text).toBe("≤");
 });
+
+test("a paste from Word has the emphasis of its styles, and its clauses' further paragraphs", () => {
+  const sheet = "<style>span.Added{text-decoration:underline} p.Warning{font-weight:bold}</style>";
+  const label = "<span style='mso-list:Ignore'>1.</span>";
+  const read = fromHtml(
+    `${sheet}<p class=MsoListParagraph style='mso-list:l0 level1'>${label}Rent` +
+      "<p class=MsoListParagraphCxSpLast>may <span class=Added>not</span><p class=Warning>None",
+  );
+  expect(spelt(read)).toEqual(["number 0 #1: Rent", "may <underline>not</>", "<bold>None</>"]);
+  expect(stored(read)).toEqual(["number 0", "indent 1"]);
+});
+
+test("fields that are nested without end are refused", async () => {
+  await expect(readWord(paragraph(sign("begin").repeat(2000)))).rejects.toThrow("too deep");
+});

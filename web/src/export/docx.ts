@@ -15,11 +15,11 @@ const NAMESPACES = `xmlns:w="${SCHEMAS}/wordprocessingml/2006/main" xmlns:r="${R
 const WORD_TYPE = "application/vnd.openxmlformats-officedocument.wordprocessingml";
 const SIDE_PARTS = ["styles", "numbering", "footnotes"];
 
-/** In the order that the schema demands. */
+/** In the order that the schema demands. Arabic and Hebrew heed only the second of a pair. */
 const RUN_PROPERTIES: [Emphasis, string][] = [
   ["code", '<w:rFonts w:ascii="Courier New" w:hAnsi="Courier New"/>'],
-  ["bold", "<w:b/>"],
-  ["italic", "<w:i/>"],
+  ["bold", "<w:b/><w:bCs/>"],
+  ["italic", "<w:i/><w:iCs/>"],
   ["strike", "<w:strike/>"],
   ["underline", '<w:u w:val="single"/>'],
 ];

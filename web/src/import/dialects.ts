@@ -32,6 +32,11 @@ export function wordDepth(css: string): number | undefined {
   return level ? Number(level) - 1 : undefined;
 }
 
+/** Whether it has one of Word's styles for a further paragraph of an item, and no label of its own. */
+export function continuesWordItem({ class: name = "", style = "" }: Attributes): boolean {
+  return /^MsoList(Paragraph|Continue)/.test(name) && wordDepth(style) === undefined;
+}
+
 export function isWordLabel(css: string): boolean {
   return /mso-list:\s*ignore/.test(css);
 }

@@ -19,6 +19,8 @@ const CONSTANT = /^(HYPERLINK|FORMTEXT|FORMCHECKBOX|FORMDROPDOWN|SYMBOL|QUOTE)$/
 const TOKEN = /\\[^\s\\]|["“”]((?:\\.|[^"“”\\])*)["“”]?|[^\s"“”]+/g;
 /** The switches that are followed by an argument, in the fields whose arguments are read here. */
 const TAKES_ARGUMENT = /^\\[lotfs*@#]$/;
+/** Word nests twenty, and each that is open takes time at every word. */
+const DEEPEST = 256;
 /** Far longer than any address that can be kept. */
 const LONGEST_INSTRUCTION = 8192;
 
@@ -56,6 +58,7 @@ export class Fields {
   }
 
   begin(instruction: string, form = NOTHING) {
+    if (this.open.length >= DEEPEST) throw new RangeError("The fields are too deep.");
     this.open.push({ instruction, form, hasResult: false, begunAt: this.builder.progress });
   }
 

@@ -5,7 +5,7 @@ import { isLegible, lookOf, mayHide } from "./html-legibility";
 
 /** Only what can change the meaning of the text is heeded. */
 const TELLING =
-  /^(display|visibility|mso-hide|text-decoration|vertical-align|list-style|font(-family|-size|$)|margin|padding|float|position|color$|background(-color|-image)?$|overflow(-[xy])?$|(max-)?(width|height)$)/;
+  /^(display|visibility|mso-hide|text-decoration|vertical-align|list-style|font(-family|-size|-weight|-style|$)|margin|padding|float|position|color$|background(-color|-image)?$|overflow(-[xy])?$|(max-)?(width|height)$)/;
 /** A tag, a class or an id, or a tag with one of those. No other selector is ever looked up. */
 const SIMPLE = /^[\w-]*([.#][\w-]+)?$/;
 /** What must not be passed over in silence if it has any other selector, or a condition, or comes too late. */

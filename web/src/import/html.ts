@@ -19,6 +19,7 @@ import {
 import { Builder, type Imported, type Values } from "./builder";
 import {
   type Attributes,
+  continuesWordItem,
   declared,
   fontOf,
   isBacklink,
@@ -362,6 +363,7 @@ class Reader {
     const own = parseStyle(attributes["data-style"] ?? "");
     if (own.kind === "picture" || indentOf(own)) return own;
     if (/^h[1-6]$/.test(tag)) return { kind: "heading", level: Number(tag[1]) };
+    if (continuesWordItem(attributes)) return indented(this.wordDepth + 1);
     const isQuote = tag === "blockquote" || /Mso(Intense)?Quote/.test(attributes.class ?? "");
     return isQuote ? { kind: "quote" } : around;
   }

@@ -121,6 +121,6 @@ function leadUp(before: string): string {
 }
 
 function followOn(after: string): string {
-  const [line] = after.split("\n");
+  const [line] = after.split(/\r?\n/);
   return [...line].length < CONTEXT_CHARS ? line : toWholeWord(line);
 }

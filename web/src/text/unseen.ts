@@ -5,9 +5,9 @@ import { options } from "preact";
 import { withoutMarks } from "./direction";
 
 const IGNORABLE = String.raw`\p{Default_Ignorable_Code_Point}`;
-const ANY = String.raw`[\0-\x08\x0b-\x1f\x7f-\x9f\u2028\u2029\ufff9-\ufffc${IGNORABLE}]`;
-/** Hints at where a word may break or how its letters join, which many scripts and emoji need. */
-const HINT = String.raw`[\xad\u034f\u180b-\u180f\u200b-\u200d\u2060\p{Variation_Selector}]`;
+const ANY = String.raw`[\0-\x08\x0b-\x1f\x7f-\x9f\u200a\u2028\u2029\ufff9-\ufffc${IGNORABLE}]`;
+/** Hints at where a word may break or how its letters join or are spaced, which many scripts and emoji need. */
+const HINT = String.raw`[\xad\u034f\u180b-\u180f\u200a-\u200d\u2060\p{Variation_Selector}]`;
 const LETTER = String.raw`(?!${IGNORABLE})[\p{L}\p{M}\p{Extended_Pictographic}\p{Emoji_Modifier}]`;
 /** The flags of England, Scotland and Wales are spelt in tags, which can hide any other text too. */
 const FLAG = String.raw`🏴\u{e0067}\u{e0062}[\u{e0061}-\u{e007a}]`;
