@@ -112,6 +112,6 @@ for (const [how, [markdown, keys, wanted]] of Object.entries(LINE_PASTES))
     const [ann] = await office.found(fromMarkdown(markdown));
     const page = await office.open(ann);
     const lines = await savedAfter(office, ann, page, `Control+Home ArrowDown ${keys}`);
-    test.fail(); // Known bug.
+    test.fail(how !== "a clause counts on in an empty item"); // Known bugs.
     expect(lines.slice(0, wanted.length)).toEqual(wanted);
   });
