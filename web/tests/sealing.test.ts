@@ -11,10 +11,16 @@ test("a passphrase is offered, and is then needed after every start", async ({ o
   await page.getByLabel("The same again").fill(PASSPHRASE);
   await press(page, "Set it");
   await expect(page.locator(".recovery-phrase li")).toHaveCount(24, { timeout: 30_000 });
+  const phrase = await page.locator(".recovery-phrase").innerText();
+  await page.keyboard.press("Escape");
+  await press(page, "Show the recovery phrase again");
+  expect(await page.locator(".recovery-phrase").innerText()).toBe(phrase);
   await press(page, "I have written it down");
+  await expect(page.getByText("Show the recovery phrase again")).toHaveCount(0);
 
+  // A service is started like this, and has no terminal at which to ask.
   await ann.kill();
-  await ann.upLocked();
+  await ann.upLocked("--no-open");
   await expect(ann.ask("dossiers")).rejects.toThrow("sealed");
   // Knowing the passphrase is enough to be let in.
   await page.evaluate(() => localStorage.clear());

@@ -65,10 +65,16 @@ fn entry(home: &Home) -> Result<Option<Entry>, Problem> {
 }
 
 fn unavailable(error: keyring::Error) -> Problem {
-    let cause = match error {
-        keyring::Error::NoDefaultStore => "this computer has no keychain that answers".into(),
-        error => format!("the system's keychain cannot be used: {error}"),
+    let (cause, step) = match error {
+        // The library looks for a keychain only once in a process.
+        keyring::Error::NoDefaultStore => (
+            "this computer has no keychain that answers".into(),
+            "start the keychain's service, and then stop tideline and start it again",
+        ),
+        error => (
+            format!("the system's keychain cannot be used: {error}"),
+            "unlock the keychain and try again",
+        ),
     };
-    let hint = "unlock the keychain and try again, or use a passphrase or the recovery phrase";
-    Kind::Failed.because(cause, hint)
+    Kind::Failed.because(cause, format!("{step}, or use a passphrase or the recovery phrase"))
 }

@@ -189,11 +189,16 @@ impl From<tideline_store::Error> for Problem {
     fn from(error: tideline_store::Error) -> Self {
         use tideline_store::Error::{
             BlobDamaged, Damaged, DiskFull, FileTooLarge, ForeignLog, InUse, Input, Io, KeyDamaged,
-            NewerFormat, OlderFormat, OtherKey, Sealed, Undecided, WrongBlobKey, WrongKey,
-            WrongPassphrase,
+            NewerFormat, OlderFormat, OtherKey, Sealed, TooManyOpenFiles, Undecided, WrongBlobKey,
+            WrongKey, WrongPassphrase,
         };
         let (kind, hint) = match error {
             DiskFull(_) => (Kind::DiskFull, "free some space and try again; nothing saved is lost"),
+            TooManyOpenFiles(_) => (
+                Kind::Failed,
+                "raise the hard limit (`ulimit -Hn`, or LimitNOFILE for a service) to four for \
+                 each dossier, and start tideline again; nothing saved is lost",
+            ),
             InUse(_) => (Kind::Conflict, "wait for that process to end, or stop it"),
             KeyDamaged(_) => {
                 (Kind::Failed, "put back the key's files from a backup, or run `tideline recover`")

@@ -29,6 +29,9 @@ const BAD_USAGE: u8 = 2;
 
 fn main() -> ExitCode {
     allocator::tune();
+    // Each open dossier takes three files, and a Mac allows 256 until it is asked for more. If it
+    // refuses, running out of them is reported as that.
+    _ = rlimit::increase_nofile_limit(u64::MAX);
     let arguments = match Arguments::try_parse() {
         Ok(arguments) => arguments,
         Err(error) if error.kind() == ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand => {

@@ -1,9 +1,12 @@
 //! What can go wrong on a disk, told apart by what the user can do about it.
 
 use std::{
+    fs::File,
     io,
     path::{Path, PathBuf},
 };
+
+use rustix::io::Errno;
 
 /// Why a call failed. What was stored before it is still stored.
 #[derive(Debug, thiserror::Error)]
@@ -14,6 +17,9 @@ pub enum Error {
     /// There was no room. The same call can be made again once there is.
     #[error("the disk is full, so nothing could be saved to {0}")]
     DiskFull(PathBuf),
+    /// The process has as many files open as the system lets it. Nothing is wrong with the disk.
+    #[error("tideline has reached the system's limit on open files, so it could not open {0}")]
+    TooManyOpenFiles(PathBuf),
     /// Both copies of the key are unreadable. A new one would be another person, so none is made.
     #[error("both copies of the key in {0} are damaged or missing")]
     KeyDamaged(PathBuf),
@@ -125,9 +131,14 @@ impl<T> At<T> for io::Result<T> {
             io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => {
                 Error::DiskFull(path.to_owned())
             }
+            _ if is_out_of_files(&source) => Error::TooManyOpenFiles(path.to_owned()),
             _ => Error::Io { path: path.to_owned(), source },
         })
     }
+}
+
+fn is_out_of_files(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE))
 }
 
 impl<T> At<T> for rusqlite::Result<T> {
@@ -142,6 +153,10 @@ impl<T> At<T> for rusqlite::Result<T> {
             _ if is_failed_read(&error) => Damage::new(error).into(),
             Some(Code::DiskFull) => Error::DiskFull(path.to_owned()),
             Some(Code::DatabaseBusy | Code::DatabaseLocked) => Error::InUse(path.to_owned()),
+            // SQLite does not pass on why it could not open a file.
+            Some(Code::CannotOpen) if File::open(path).is_err_and(|it| is_out_of_files(&it)) => {
+                Error::TooManyOpenFiles(path.to_owned())
+            }
             Some(
                 Code::SystemIoFailure
                 | Code::CannotOpen

@@ -103,16 +103,22 @@ impl Home {
     }
 
     /// Puts a key into an empty home, or back into its own home, where it is damaged or its
-    /// passphrase is forgotten. It never replaces a key that has dossiers of its own there. The home is then not sealed, unless a passphrase is given.
-    pub fn recover(&self, seed: Seed, passphrase: Option<&str>) -> Result<(), Error> {
+    /// passphrase is forgotten. The home is then not sealed, unless a passphrase is given.
+    ///
+    /// It never replaces a key that has dossiers of its own there. Another key that has none is moved,
+    /// with its records, to a home of its own inside this one, whose path is returned.
+    pub fn recover(&self, seed: Seed, passphrase: Option<&str>) -> Result<Option<PathBuf>, Error> {
         let is_new = self.keyring.is_new()?;
         let displaces_a_key = || key::exists(&self.path) && ownership::is_shared(&self.path, &seed);
         let is_its_own = is_new
             || self.seed().is_ok_and(|present| present == seed)
             || ownership::is_proven(&self.path, &seed) && !displaces_a_key();
-        if !is_its_own {
+        let is_unused =
+            || Ok::<_, Error>(self.keyring.has_no_logs()? && self.dossiers()?.is_empty());
+        if !is_its_own && !is_unused()? {
             return Err(Error::OtherKey(self.path.clone()));
         }
+        let replaced = (!is_its_own).then(|| self.move_key_aside()).transpose()?;
         self.keyring.remember(seed);
         let has_lost_records = is_new || !ownership::opens_a_record(&self.path, &seed);
         match passphrase {
@@ -124,7 +130,17 @@ impl Home {
             self.dossiers()?.iter().try_for_each(|id| self.dossier_records(id).note_copied())?;
             self.records().put(RECOVERED_RECORD, &[], Durability::Durable)?;
         }
-        Ok(())
+        Ok(replaced)
+    }
+
+    /// The key is kept, since an admin may have let it in already.
+    fn move_key_aside(&self) -> Result<PathBuf, Error> {
+        let place = |number: usize| self.path.join(format!("replaced-key-{number}"));
+        let aside = place((1..).take_while(|&number| place(number).exists()).count() + 1);
+        files::make_private_directory(&aside).at(&aside)?;
+        fs::rename(self.path.join(RECORDS), aside.join(RECORDS)).at(&aside)?;
+        files::make_private_directory(&self.path.join(RECORDS)).at(&self.path)?;
+        key::move_to(&self.path, &aside).map(|()| aside)
     }
 
     /// Whether its key had another home before it was [recovered](Home::recover) into this one.

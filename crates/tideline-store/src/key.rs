@@ -93,6 +93,15 @@ pub(crate) fn keep(home: &Path, seed: &Seed, wrapped: Option<&[u8]>) -> Result<(
     leftovers.try_for_each(|file| files::shred(&file).at(&file))
 }
 
+/// Durably moves the files of the key in `home` to another folder.
+pub(crate) fn move_to(home: &Path, folder: &Path) -> Result<(), Error> {
+    let _turn = take_turn(home)?;
+    for name in COPIES.into_iter().chain(SEALED_COPIES) {
+        files::if_present(fs::rename(home.join(name), folder.join(name))).at(folder)?;
+    }
+    files::sync_parent(&folder.join(COPIES[0])).and_then(|()| files::sync_parent(folder)).at(folder)
+}
+
 /// Writes the key again from memory, in the form in which it was kept, if both its copies are lost.
 pub(crate) fn mend(home: &Path, seed: &Seed, wrapped: Option<&[u8]>) -> Result<(), Error> {
     let is_lost = match wrapped {

@@ -97,7 +97,7 @@ impl Keyring {
     }
 
     /// Logs would be lost to a new key.
-    fn has_no_logs(&self) -> Result<bool, Error> {
+    pub fn has_no_logs(&self) -> Result<bool, Error> {
         let logs = self.home.join(DOSSIERS);
         Ok(files::files_in(&logs).at(&logs)?.is_empty())
     }

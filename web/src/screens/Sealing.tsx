@@ -1,5 +1,6 @@
 // Putting this computer's copy under a passphrase or the system's keychain, and opening it again.
 
+import { signal } from "@preact/signals";
 import { useState } from "preact/hooks";
 import { closeDialog, openDialog } from "../parts/Dialog";
 import { Field, Form } from "../parts/Form";
@@ -36,6 +37,9 @@ export function Unlock({ unlocked }: { unlocked(): void }) {
   );
 }
 
+/** A recovery phrase that has been shown, until its owner says that it is written down. */
+const unwritten = signal("");
+
 export function Protection({ me, changed }: { me: Identity; changed(): void }) {
   const hasPassphrase = me.is_sealed && !me.uses_keychain;
   const label = hasPassphrase ? "Change the passphrase" : "Set a passphrase";
@@ -51,6 +55,20 @@ export function Protection({ me, changed }: { me: Identity; changed(): void }) {
           ? `Once Tideline has stopped, nobody can read your dossiers here without ${hasPassphrase ? "your passphrase" : "logging in to this computer as you"}.`
           : "Anyone who has this computer’s disk can read your dossiers and act as you. A passphrase or this computer’s keychain prevents that, and comes with a phrase that brings your key back on a new computer."}
       </p>
+      {unwritten.value && (
+        <p class="note warning">
+          You have not said that your recovery phrase is written down. Without it, nothing can bring
+          your key back.{" "}
+          <button
+            onClick={() =>
+              openDialog("Your recovery phrase", <RecoveryPhrase phrase={unwritten.value} />)
+            }
+          >
+            Show the recovery phrase again
+          </button>
+        </p>
+      )}
+      {me.is_sealed && <p class="soft">Setting a passphrase shows your recovery phrase again.</p>}
       {offer(label, false)} {!me.uses_keychain && offer("Use this computer’s keychain", true)}
     </section>
   );
@@ -66,7 +84,8 @@ function Seal({ hasPassphrase, keychain, sealed }: SealProps) {
   const [phrase, setPhrase] = useState("");
   async function submit({ current, passphrase, again }: Record<string, string>) {
     if (passphrase !== again) throw new Error("The two passphrases differ.");
-    setPhrase((await post("seal", { passphrase, keychain, current })).phrase);
+    unwritten.value = (await post("seal", { passphrase, keychain, current })).phrase;
+    setPhrase(unwritten.value);
     sealed();
   }
   if (phrase) return <RecoveryPhrase phrase={phrase} />;
@@ -107,8 +126,12 @@ function NewPassphrase() {
 }
 
 function RecoveryPhrase({ phrase }: { phrase: string }) {
+  async function confirm() {
+    closeDialog();
+    unwritten.value = "";
+  }
   return (
-    <Form action="I have written it down" submit={async () => closeDialog()}>
+    <Form action="I have written it down" submit={confirm}>
       <p>
         This computer’s copy is sealed. Now write this recovery phrase on paper, and keep it away
         from this computer. You need it if you forget the passphrase, or lose the keychain or the

@@ -63,16 +63,23 @@ pub fn recover(
     };
     let seed = RecoveryPhrase { phrase }.seed()?;
     passphrase.map(check_passphrase).transpose()?;
-    home.lock(Duration::ZERO)?.recover(seed, passphrase)?;
+    let replaced = home.lock(Duration::ZERO)?.recover(seed, passphrase)?;
     keychain::forget(home)?;
 
     let key = Signer::from_seed(seed).key().to_string();
     let mut lines = vec![format!("Your key is back: {key}")];
+    if let Some(aside) = &replaced {
+        lines.push(format!(
+            "It replaces this home's earlier key, which had no dossiers and is kept in {}. If you \
+             have sent that key to an admin, send this one instead.",
+            aside.display()
+        ));
+    }
     if home.dossiers()?.is_empty() {
         lines.push("For each dossier, `tideline join` a ticket from any colleague.".into());
     }
     if passphrase.is_none() {
         lines.push("This home has no passphrase now. `tideline seal` gives it one.".into());
     }
-    console.report(&json!({ "key": key }), |_| lines)
+    console.report(&json!({ "key": key, "replaced_key_in": replaced }), |_| lines)
 }

@@ -33,8 +33,10 @@ struct Ready {
 
 pub async fn run(home: &Home, passphrase: Option<&str>, up: Up, console: Console) -> Outcome {
     start_logging();
-    // Someone who is about to be shown the editor gives the passphrase there.
-    let asks_in_browser = passphrase.is_none() && !up.no_open && !console.json;
+    // Someone who is about to be shown the editor gives the passphrase there, and so does
+    // the owner of a service, which has no terminal to ask at.
+    let shows_editor = !up.no_open && !console.json;
+    let asks_in_browser = passphrase.is_none() && (shows_editor || !console.is_attended());
     if asks_in_browser {
         home::unlock_by_keychain(home, None).await?;
     } else {
@@ -54,7 +56,7 @@ pub async fn run(home: &Home, passphrase: Option<&str>, up: Up, console: Console
     let was_locked = asks_in_browser && home.needs_passphrase()?;
     let turn = if was_locked {
         drop(turn);
-        ask_in_browser(&server, home, console).await?;
+        ask_in_browser(&server, home, shows_editor, console).await?;
         take_turn(home).await?
     } else {
         turn
@@ -96,10 +98,13 @@ pub async fn run(home: &Home, passphrase: Option<&str>, up: Up, console: Console
     outcome.and(withdrawn)
 }
 
-async fn ask_in_browser(server: &Server, home: &Home, console: Console) -> Outcome {
+async fn ask_in_browser(server: &Server, home: &Home, opens_it: bool, console: Console) -> Outcome {
     let editor = format!("http://{}/", server.address());
-    console.warn(&format!("this home is sealed; give its passphrase at {editor}"));
-    if io::stdout().is_terminal() {
+    console.alarm(
+        "this home is sealed, so nothing syncs yet",
+        &format!("give its passphrase at {editor}"),
+    );
+    if opens_it && io::stdout().is_terminal() {
         // The address has been shown, so the user can go there by hand.
         _ = open::that_detached(editor);
     }

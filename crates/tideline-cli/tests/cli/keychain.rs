@@ -93,6 +93,7 @@ fn a_home_that_is_sealed_under_the_keychain_opens_for_that_login_alone() -> Resu
     let fails_with = |outcome: Result<_, String>, why| outcome.is_err_and(|it| it.contains(why));
     let no_bus = "unix:path=/nonexistent";
     assert!(fails_with(run_on(no_bus, &ann, "seal --keychain")?, "no keychain"));
+    assert!(fails_with(run_on(no_bus, &ann, "seal --keychain")?, "stop tideline and start it"));
     assert_eq!(run_on(no_bus, &ann, "cat d notes")?, text);
 
     let login = Login::start(&sandbox, "her login")?;

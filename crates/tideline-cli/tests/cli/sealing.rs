@@ -51,9 +51,13 @@ fn a_home_that_is_sealed_while_it_runs_holds_no_text_name_or_key() -> Result<()>
         assert!(!any_file_holds(ann.home(), secret)?, "{}", String::from_utf8_lossy(secret));
     }
 
-    for line in ["cat d notes", "id", "up --no-open --no-discovery"] {
+    for line in ["cat d notes", "id"] {
         assert!(refusal(&ann, line)?.contains("needs its passphrase"));
     }
+    assert!(
+        refusal(&ann, "--passphrase-file wrong up --no-open --no-discovery")?
+            .contains("not the passphrase")
+    );
     assert!(refusal(&ann, "--passphrase-file wrong cat d notes")?.contains("not the passphrase"));
     assert_eq!(ann.run(&format!("{RIGHT} cat d notes"))?, "The tide turned at noon");
     Ok(())
@@ -99,6 +103,7 @@ fn the_phrase_opens_its_own_home_and_replaces_nobody_elses_key() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let (ann, dee) = (founder(&sandbox)?, Laptop::new(&sandbox, "Dee")?);
     seal(&sandbox, &ann)?;
+    dee.run("new hers")?;
     assert!(refusal(&dee, "recover --phrase-file phrase")?.contains("another key"));
     assert_eq!(dee.field("id", "key")?, dee.key);
 
@@ -162,5 +167,21 @@ fn a_sealed_key_that_is_lost_under_a_running_peer_is_written_again_still_sealed(
     drop(ann.take_process());
     assert_eq!(ann.run(&format!("{RIGHT} cat d notes"))?, "The tide");
     assert!(!any_file_holds(ann.home(), &seed)?);
+    Ok(())
+}
+
+#[test]
+fn the_phrase_replaces_a_key_that_has_no_dossiers_and_keeps_it() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, mut new) = (founder(&sandbox)?, Laptop::new(&sandbox, "New")?);
+    seal(&sandbox, &ann)?;
+    new.run("id --name Nobody")?;
+    new.up()?;
+    new.down()?;
+    let unused = Home::open(new.home())?.seed()?;
+    assert!(new.run("recover --phrase-file phrase")?.contains("replaces this home's earlier key"));
+    new.run("new d")?;
+    assert_eq!(new.field("id", "key")?, ann.key);
+    assert_eq!(Home::open(new.home().join("replaced-key-1"))?.seed()?, unused);
     Ok(())
 }

@@ -11,6 +11,7 @@ use rusqlite::{Connection, OpenFlags, Params, Row, Transaction, config::DbConfig
 
 use super::{
     Block, MAX_BLOCK_BYTES, Position,
+    lock::FileLock,
     piece::{Header, PAGE_BYTES, Piece, Span, row_key},
     tail, wal,
 };
@@ -33,6 +34,8 @@ pub(super) struct Database {
     connection: Connection,
     path: PathBuf,
     pub cipher: Cipher,
+    /// It comes after the connection, which must close first.
+    _lock: Option<FileLock>,
 }
 
 impl Database {
@@ -77,11 +80,7 @@ impl Database {
         cipher: Cipher,
         acknowledged: Option<Position>,
     ) -> Result<Self, Error> {
-        let connect = |path: &Path, cipher| {
-            let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_NO_MUTEX;
-            let connection = Connection::open_with_flags_and_vfs(path, flags, "unix-none");
-            Self::configure(connection.at(path)?, path, cipher)
-        };
+        let connect = |path: &Path, cipher| Self::connect_with(path, cipher, None);
         Self::open_by(connect, path, cipher, acknowledged)
     }
 
@@ -111,14 +110,20 @@ impl Database {
     }
 
     fn connect(path: &Path, cipher: Cipher) -> Result<Self, Error> {
-        let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
-        Self::configure(Connection::open_with_flags(path, flags).at(path)?, path, cipher)
+        Self::connect_with(path, cipher, Some(FileLock::take(path)?))
     }
 
-    fn configure(connection: Connection, path: &Path, cipher: Cipher) -> Result<Self, Error> {
+    /// Only a connection that has the lock may write.
+    fn connect_with(path: &Path, cipher: Cipher, lock: Option<FileLock>) -> Result<Self, Error> {
+        let access = match lock {
+            Some(_) => OpenFlags::SQLITE_OPEN_READ_WRITE,
+            None => OpenFlags::SQLITE_OPEN_READ_ONLY,
+        };
+        let flags = access | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+        let connection = Connection::open_with_flags_and_vfs(path, flags, "unix-none").at(path)?;
         // Closing a damaged file must leave both it and its WAL as they are, for salvage.
         connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true).at(path)?;
-        let database = Self { connection, path: path.to_owned(), cipher };
+        let database = Self { connection, path: path.to_owned(), cipher, _lock: lock };
         // An exclusive connection needs no shared-memory file, which a full disk would refuse.
         database.execute(
             "PRAGMA busy_timeout = 0; PRAGMA locking_mode = EXCLUSIVE; PRAGMA cell_size_check = ON",

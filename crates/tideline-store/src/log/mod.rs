@@ -4,6 +4,7 @@ mod acknowledged;
 mod database;
 mod evidence;
 mod image;
+mod lock;
 mod mending;
 mod piece;
 mod repair;
