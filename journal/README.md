@@ -53,6 +53,8 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [Imports](imports.md) | Only the words that differ are replaced, and a change that has arrived in part says so |
 | [Unaltered evidence](unaltered-evidence.md) | No character is taken for formatting, and a file that cannot be read for sure is refused |
 | [Letting a browser in](browser-entry.md) | By the path of a private page, since even a one-time code in an address can be stolen first |
+| [Evidence of a named version](named-evidence.md) | The edit that names a version carries the signatures that prove it |
+| [Exported folders](exported-folders.md) | A folder remembers which characters its files held, and an import is an edit made apart |
 
 ## Speed
 

@@ -253,3 +253,11 @@ These close what the tables above found to be looser than the tests that were re
 |---|---|---|
 | `when_former_trustees_are_a_quorum_beyond_repair_nothing_is_called_final` | Its set-up gave the key of Dee as Ann's new one, which [is now refused](bugs/acts_that_did_not_do_as_they_said.md). It first gives that key Ann's name. The permission operations and the assertions are the same. | Not checked by anyone else |
 | The editor's "a duel goes to the senior" | It submitted *Remove as of a moment* with no moment, which is now asked for. It ticks *From now on*, which signs the same removal. | Not checked by anyone else |
+
+## Sealed homes and backups
+
+| The test | What changed | As strict? |
+|---|---|---|
+| `a_home_that_is_sealed_while_it_runs_holds_no_text_name_or_key` | It required `up --no-open` to exit on a sealed home, [which was the bug](bugs/a_home_that_could_not_be_got_back.md). It now requires that of a wrong passphrase. The editor's test of unlocking starts the peer with `--no-open`, and requires that it answers nothing until then. | Not checked by anyone else |
+| `the_phrase_opens_its_own_home_and_replaces_nobody_elses_key` | The other key had no dossiers, and such a home is now taken. It is given one, and the assertions are the same. | Not checked by anyone else |
+| Two tests in `exhibits.rs` that write a bundle which lacks an exhibit | They require that to fail, and then make their old assertions with `--allow-missing-exhibits`. `copy_of`, which reads only the history, passes `--no-exhibits`. | Not checked by anyone else |

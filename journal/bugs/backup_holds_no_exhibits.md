@@ -11,3 +11,6 @@
 **Test.** `exhibits::a_bundle_brings_back_the_exhibits_and_names_those_that_it_leaves_out`. The tests of the command line that are named here fail with the program of 27b17ac.
 
 **Attack.** A second engineer mended a moved dossier's exhibit from a bundle, and tried nothing else.
+
+**A backup that lacked files still succeeded,** so no script noticed. `bundle write` now fails then, unless `--allow-missing-exhibits` is given. It first wrote no file at all, but one exhibit
+that nobody holds would have ended every backup of the history too. So the file is kept.

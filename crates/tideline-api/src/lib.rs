@@ -52,7 +52,11 @@ mod terms;
 pub use content::{
     collisions::{Choose, Collision, Collisions, Unchoose, Wording},
     decoding::Decoded,
-    documents::{Character, Document, DocumentText, Edit, Import, Imported},
+    documents::{
+        Character, Document, DocumentText, Edit, Import, Imported,
+        basis::{Basis, FolderVersion},
+        folder::{Exported, FolderFile, FolderImport, FolderImported},
+    },
     excluded::{Excluded, Passage, PassageCount, PassageFilter, Restored},
     misplaced::Misplacement,
     stranded::{StrandedKind, StrandedPassage},
@@ -73,7 +77,7 @@ pub use guard::Access;
 pub use history::{
     bundle,
     transfer::BundleRead,
-    verify::{Contribution, LackedRevocation, ListedExhibit, Omissions, Verified},
+    verify::{Contribution, HeldVersion, LackedRevocation, ListedExhibit, Omissions, Verified},
     why::{Explanation, Ground},
 };
 pub use hubs::{ChangeHubs, Hubs, parse_hub};

@@ -21,7 +21,9 @@ pub(crate) fn dossier<'a>(
 ) -> Result<OpId, Problem> {
     let prefix = Prefix::read(typed);
     let has_prefix = |(id, _): &(OpId, _)| prefix.starts(&id.0);
-    let has_name = |(_, title): &(_, Option<&str>)| *title == Some(typed);
+    let has_name = |(_, title): &(_, Option<&str>)| {
+        title.is_some_and(|it| appearance::is_same_name(it, typed))
+    };
     let mut matches = Vec::from_iter(dossiers.filter(|it| has_prefix(it) || has_name(it)));
     if typed.parse::<OpId>().is_ok() {
         matches.retain(has_prefix);
@@ -56,7 +58,9 @@ pub(crate) fn person(view: &View, typed: &str) -> Result<Key, Problem> {
     let hint = "`tideline members` lists the dossier's people; for anyone new, \
         give all 64 digits that their `tideline id` prints";
     let who = sole(typed, matches, "person", describe, hint)?;
-    if !prefix.starts(&who.0) && view.person_name(who) != Some(typed) {
+    if !prefix.starts(&who.0)
+        && !view.person_name(who).is_some_and(|it| appearance::is_same_name(it, typed))
+    {
         let hint = format!("the nearest is {}", describe(&who));
         return Err(Kind::NotFound.because(format!("no person here matches {typed:?}"), hint));
     }

@@ -74,6 +74,7 @@ fn routes() -> OpenApiRouter<Service> {
         .routes(routes!(documents::document_text))
         .routes(routes!(documents::edit))
         .routes(routes!(documents::import))
+        .routes(routes!(documents::folder::export_folder, documents::folder::import_folder))
         .routes(routes!(unfinished::unfinished, unfinished::accept_unfinished))
         .routes(routes!(decoding::decode))
         .routes(routes!(excluded::excluded))

@@ -639,18 +639,27 @@ pub struct Passages {
 #[derive(Subcommand)]
 pub enum Bundle {
     /// Write a dossier's whole history and its exhibits to a new file, which anyone who holds it can read
-    Write {
-        dossier: String,
-        file: PathBuf,
-        // Makes a bundle smaller by the size of its exhibits. Off because a backup without them
-        // loses them. Turn it on to carry only text. The gain was not otherwise measured. See
-        // journal/bugs/backup_holds_no_exhibits.md.
-        /// Write only the history
-        #[arg(long)]
-        no_exhibits: bool,
-    },
+    Write(WriteBundle),
     /// Take in a bundle, checking it as if it came from a peer
     Read { file: PathBuf },
+}
+
+#[derive(Args)]
+pub struct WriteBundle {
+    pub dossier: String,
+    pub file: PathBuf,
+    // Makes a bundle smaller by the size of its exhibits. Off because a backup without them
+    // loses them. Turn it on to carry only text. The gain was not otherwise measured. See
+    // journal/bugs/backup_holds_no_exhibits.md.
+    /// Write only the history
+    #[arg(long)]
+    pub no_exhibits: bool,
+    // Lets a script carry on with a bundle that lacks some exhibits. Off because it would take that
+    // for a whole backup. Turn it on if those files are lost, or are backed up elsewhere. See the
+    // same page.
+    /// Succeed even if this laptop lacks some exhibits
+    #[arg(long, conflicts_with = "no_exhibits")]
+    pub allow_missing_exhibits: bool,
 }
 
 #[derive(Args)]

@@ -1,8 +1,109 @@
-//! What to tell someone whose file cannot be read or written.
+//! A user's own files: writing one whole or not at all, and what to say if one cannot be used.
 
-use std::{io, path::Path};
+use std::{
+    fs::{self, File, Permissions},
+    io::{self, Write},
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+};
 
+use tempfile::{NamedTempFile, TempPath};
 use tideline_api::{Kind, Problem};
+
+/// A file for a user, under a hidden name until it is whole. If it is dropped, nothing has changed.
+pub struct Draft {
+    file: NamedTempFile,
+    target: PathBuf,
+    may_replace: bool,
+}
+
+/// A [`Draft`] that is whole on the disk, and has only to be given its name.
+pub struct Finished {
+    path: TempPath,
+    target: PathBuf,
+    may_replace: bool,
+}
+
+impl Draft {
+    /// Begins a file that only this user may read, under a name that nothing has yet.
+    pub fn of_new(target: &Path) -> Result<Self, Problem> {
+        if target.symlink_metadata().is_ok() {
+            return Err(file_problem(target, &io::ErrorKind::AlreadyExists.into()));
+        }
+        Self::beside(target, Permissions::from_mode(0o600), false)
+    }
+
+    /// Begins a file that takes the place and the permissions of any that is there.
+    pub fn replacing(target: &Path) -> Result<Self, Problem> {
+        let draft = Self::beside(target, Permissions::from_mode(0o666), true)?;
+        if let Ok(old) = fs::metadata(target) {
+            // A stick's file system may have no permissions to set.
+            _ = draft.file.as_file().set_permissions(old.permissions());
+        }
+        Ok(draft)
+    }
+
+    fn beside(target: &Path, permissions: Permissions, may_replace: bool) -> Result<Self, Problem> {
+        let file = tempfile::Builder::new().permissions(permissions).tempfile_in(folder_of(target));
+        let file = file.map_err(|error| file_problem(target, &error))?;
+        Ok(Self { file, target: target.to_owned(), may_replace })
+    }
+
+    pub fn write(&mut self, bytes: &[u8]) -> Result<(), Problem> {
+        self.file.as_file().write_all(bytes).map_err(|error| file_problem(&self.target, &error))
+    }
+
+    /// Another handle, by which to read what has been written.
+    pub fn reopen(&self) -> Result<File, Problem> {
+        File::open(self.file.path()).map_err(|error| file_problem(&self.target, &error))
+    }
+
+    /// Waits for the disk, and closes the file.
+    pub fn finish(self) -> Result<Finished, Problem> {
+        let Self { file, target, may_replace } = self;
+        file.as_file().sync_all().map_err(|error| file_problem(&target, &error))?;
+        Ok(Finished { path: file.into_temp_path(), target, may_replace })
+    }
+}
+
+impl Finished {
+    /// Gives the file its name durably, since a stick may be pulled out the moment that a command ends.
+    pub fn publish(self) -> Result<(), Problem> {
+        let Self { path, target, may_replace } = self;
+        let named =
+            if may_replace { path.persist(&target) } else { path.persist_noclobber(&target) };
+        // The file systems of some sticks cannot rename exclusively.
+        let named = named.or_else(|refusal| match target.symlink_metadata() {
+            Ok(_) => Err(refusal),
+            Err(_) => refusal.path.persist(&target),
+        });
+        named.map_err(|refusal| file_problem(&target, &refusal.error))?;
+        sync_folder(folder_of(&target))
+    }
+}
+
+/// Makes a folder and those above it, durably.
+pub fn make_folder(folder: &Path) -> Result<(), Problem> {
+    let is_missing = |it: &&Path| !it.as_os_str().is_empty() && !it.is_dir();
+    let missing = Vec::from_iter(folder.ancestors().take_while(is_missing));
+    fs::create_dir_all(folder).map_err(|error| file_problem(folder, &error))?;
+    missing.into_iter().try_for_each(|made| sync_folder(folder_of(made)))
+}
+
+fn sync_folder(folder: &Path) -> Result<(), Problem> {
+    use io::ErrorKind::{InvalidInput, PermissionDenied, Unsupported};
+    match File::open(folder).and_then(|folder| folder.sync_all()) {
+        // Some file systems cannot sync a folder, and a drop box cannot be opened.
+        Err(error) if matches!(error.kind(), InvalidInput | PermissionDenied | Unsupported) => {
+            Ok(())
+        }
+        outcome => outcome.map_err(|error| file_problem(folder, &error)),
+    }
+}
+
+fn folder_of(path: &Path) -> &Path {
+    path.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(".".as_ref())
+}
 
 /// The cause of `error`, with what to try.
 pub fn file_problem(path: &Path, error: &io::Error) -> Problem {

@@ -13,6 +13,22 @@ const KEY_LIKE_CHARS: usize = 6;
 /// How many digits of a key are shown beside a name.
 pub const SHOWN_KEY_DIGITS: usize = 8;
 
+/// A name in the one form that all its Unicode normalizations share. A Mac or a sync tool may hand back
+/// a file's name with its accents composed otherwise.
+pub fn composed(name: &str) -> String {
+    name.nfc().collect()
+}
+
+/// A name with each accent apart from its letter.
+pub fn decomposed(name: &str) -> String {
+    name.nfd().collect()
+}
+
+/// Whether two names differ at most in their Unicode normalization.
+pub fn is_same_name(one: &str, other: &str) -> bool {
+    one == other || !(one.is_ascii() && other.is_ascii()) && one.nfc().eq(other.nfc())
+}
+
 /// What is left of a name without all that a reader overlooks: case, spacing, punctuation, accents,
 /// invisible characters, and the differences between confusable letters.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -95,7 +95,7 @@ pub use dossier::{
     View, Voter, Wording,
 };
 pub use dossier::{Formatting, Replaced, Span, Spans};
-pub use dossier::{Revision, Revival, RowEdit, UnfinishedChange};
+pub use dossier::{Naming, Revision, Revival, RowEdit, UnfinishedChange};
 pub use error::{Malformed, Refusal, Unprovable};
 pub use graph::{After, Links, Salt};
 pub use operation::{

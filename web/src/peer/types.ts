@@ -387,7 +387,7 @@ export interface paths {
         };
         /**
          * A bundle that `tideline verify` can check by itself: a version and all its history, excluded
-         *     work included. It is refused if it would have to hold later edits, unless those are asked for.
+         *     work included. A named version is given by its id. It is refused if it would have to hold later edits, unless those are asked for.
          */
         get: operations["evidence"];
         put?: never;
@@ -516,6 +516,24 @@ export interface paths {
          *     once it is open.
          */
         post: operations["focus"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/api/dossiers/{dossier}/folder": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** Every document with its text, and the version that they are of. */
+        get: operations["export_folder"];
+        put?: never;
+        /** Merges in what has been changed in an exported folder. A version that is not here is refused. */
+        post: operations["import_folder"];
         delete?: never;
         options?: never;
         head?: never;
@@ -1681,6 +1699,21 @@ export interface components {
             /** @description Whether all of them are saved and decided. */
             held: boolean;
         };
+        /** @description What a file held when it was last exported or imported. */
+        Basis: {
+            /** @description The id of its document. */
+            document: string;
+            /** @description Its characters in order, unless they are the document's in the folder's version. */
+            stretches?: components["schemas"]["BasisStretch"][] | null;
+        };
+        BasisStretch: {
+            /** Format: int32 */
+            at: number;
+            /** @description The name of the insertion that it is part of. Without one, it is part of the version's text. */
+            insertion?: string | null;
+            /** Format: int32 */
+            length: number;
+        };
         /** @description What came of reading a bundle. */
         BundleRead: {
             /**
@@ -2228,6 +2261,15 @@ export interface components {
             /** @description All the text that it inserts or says. */
             text?: string | null;
         };
+        /** @description Every document as at one instant, and what a folder of them is to remember. */
+        Exported: {
+            /** @description The documents. */
+            documents: components["schemas"]["DocumentText"][];
+            /** @description The dossier's id. */
+            dossier: string;
+            /** @description The version that the texts are of. */
+            version: components["schemas"]["FolderVersion"];
+        };
         /**
          * @description How much of a history a bundle says that it holds. This is its maker's word, and is not signed.
          * @enum {string}
@@ -2272,6 +2314,39 @@ export interface components {
         /** @description A key as words. */
         Fingerprint: {
             fingerprint: string;
+        };
+        /** @description One file of an exported folder. */
+        FolderFile: {
+            basis?: components["schemas"]["Basis"] | null;
+            /** @description The name that it gives a new document. */
+            name: string;
+            /** @description What it holds now. */
+            text: string;
+        };
+        /** @description Brings in the changes to some files of an exported folder, all or none. */
+        FolderImport: {
+            /** @description The files that may have changed. */
+            files: components["schemas"]["FolderFile"][];
+            /** @description What the export gave, or else the last import. */
+            version: components["schemas"]["FolderVersion"];
+        };
+        /** @description What an import did, and what the folder is to remember from now on. */
+        FolderImported: {
+            /** @description The basis of each file, in the order of the request. */
+            bases: components["schemas"]["Basis"][];
+            /** @description What was saved. */
+            imported: components["schemas"]["Imported"];
+            /** @description Whatever its user would not expect about where that went. */
+            notes: string[];
+            /** @description The folder's version. */
+            version: components["schemas"]["FolderVersion"];
+        };
+        /** @description The version that a folder was exported from, and the edits that its files have taken in since. */
+        FolderVersion: {
+            /** @description The names of the first and last edits of each stretch that it has taken in. */
+            imported?: string[][];
+            /** @description The names of the version's last operations. */
+            tips: string[];
         };
         /** @description Joins the dossier that this one has moved to. */
         Follow: {
@@ -2334,6 +2409,17 @@ export interface components {
             op?: string | null;
             /** @description The step, as a sentence. */
             sentence: string;
+        };
+        /** @description A named version in a history. Its name is signed, and is no mere label on the file. */
+        HeldVersion: {
+            /** @description Who named it. */
+            author: components["schemas"]["Person"];
+            /** @description The id of the edit that named it. */
+            id: string;
+            /** @description Its name. */
+            name: string;
+            /** @description How many operations of the history are not in that version. */
+            others: number;
         };
         Hit: {
             after: string;
@@ -3461,6 +3547,8 @@ export interface components {
             operations: number;
             /** @description What the check cannot prove, each to follow the words "This does not prove". */
             unproven: string[];
+            /** @description The named version that it is exactly. Failing that, if it is a part, the last few that it holds. */
+            versions: components["schemas"]["HeldVersion"][];
         };
         Version: {
             /** @description Who signed its last operation. */
@@ -3470,6 +3558,8 @@ export interface components {
              * @description A time that they claim it is no later than.
              */
             claimed_at_s?: number | null;
+            /** @description Whether the document had been made by then. */
+            exists: boolean;
             formats: components["schemas"]["Formats"];
             text: string;
         };
@@ -3560,6 +3650,8 @@ export type Attached = components['schemas']['Attached'];
 export type Attribute = components['schemas']['Attribute'];
 export type Await = components['schemas']['Await'];
 export type Awaited = components['schemas']['Awaited'];
+export type Basis = components['schemas']['Basis'];
+export type BasisStretch = components['schemas']['BasisStretch'];
 export type BundleRead = components['schemas']['BundleRead'];
 export type Challenge = components['schemas']['Challenge'];
 export type ChallengeAnswer = components['schemas']['ChallengeAnswer'];
@@ -3604,11 +3696,16 @@ export type ExhibitChange = components['schemas']['ExhibitChange'];
 export type Exhibits = components['schemas']['Exhibits'];
 export type ExhibitsRead = components['schemas']['ExhibitsRead'];
 export type Explanation = components['schemas']['Explanation'];
+export type Exported = components['schemas']['Exported'];
 export type Extent = components['schemas']['Extent'];
 export type Fate = components['schemas']['Fate'];
 export type Fetched = components['schemas']['Fetched'];
 export type Filing = components['schemas']['Filing'];
 export type Fingerprint = components['schemas']['Fingerprint'];
+export type FolderFile = components['schemas']['FolderFile'];
+export type FolderImport = components['schemas']['FolderImport'];
+export type FolderImported = components['schemas']['FolderImported'];
+export type FolderVersion = components['schemas']['FolderVersion'];
 export type Follow = components['schemas']['Follow'];
 export type FormatSpan = components['schemas']['FormatSpan'];
 export type Formats = components['schemas']['Formats'];
@@ -3616,6 +3713,7 @@ export type Formatted = components['schemas']['Formatted'];
 export type Grant = components['schemas']['Grant'];
 export type Granted = components['schemas']['Granted'];
 export type Ground = components['schemas']['Ground'];
+export type HeldVersion = components['schemas']['HeldVersion'];
 export type Hit = components['schemas']['Hit'];
 export type HubStatus = components['schemas']['HubStatus'];
 export type Hubs = components['schemas']['Hubs'];
@@ -4555,7 +4653,7 @@ export interface operations {
             header?: never;
             path: {
                 dossier: string;
-                version: number;
+                version: string;
             };
             cookie?: never;
         };
@@ -4859,6 +4957,70 @@ export interface operations {
                     [name: string]: unknown;
                 };
                 content?: never;
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    export_folder: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                dossier: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Exported"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    import_folder: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                dossier: string;
+            };
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["FolderImport"];
+            };
+        };
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FolderImported"];
+                };
             };
             /** @description Why it failed, and what to try */
             default: {

@@ -3,31 +3,65 @@
 import { useState } from "preact/hooks";
 import { download } from "../export/download";
 import { closeDialog, Done } from "../parts/Dialog";
-import { type Fields, Form } from "../parts/Form";
+import { Field, type Fields, Form } from "../parts/Form";
 import { Name } from "../parts/Name";
 import { post } from "../peer/client";
 import type { Verified } from "../peer/types";
 import { count } from "../words";
 import type { Within } from "./Shell";
+import type { Version } from "./Versions";
 
-export function Evidence({ dossier, version }: Within & { version: number }) {
+/** Most file systems allow 255 bytes, and a letter can take four. */
+const NAME_LETTERS = 50;
+
+/** Offers the versions that are on screen, beginning with one that has a name. */
+export function Evidence({ dossier, versions }: Within & { versions: Version[] }) {
+  const [choices] = useState(() =>
+    [...new Set(versions)].map((version) => {
+      const named = dossier.versions.value.find(({ id }) => id === version);
+      const title = named ? `“${named.name}”` : `edit ${version.toLocaleString("en")}`;
+      return { version, named, title };
+    }),
+  );
+  const [chosen, choose] = useState(choices.find(({ named }) => named) ?? choices[0]);
   const [verified, setVerified] = useState<Verified | null>(null);
-  const name = `evidence-${dossier.id.slice(0, 8)}-${version}.tideline`;
+  const { version, named, title } = chosen;
+  // The name is a colleague's, and goes into a command that the user may paste.
+  const words = named?.name.match(/[\p{L}\p{M}\p{N}]+/gu)?.join("-") ?? `${version}`.slice(0, 12);
+  const name = `evidence-${dossier.id.slice(0, 8)}-${[...words].slice(0, NAME_LETTERS).join("")}.tideline`;
   async function save({ later }: Fields) {
-    const file = await dossier.get("evidence/{version}", { version, with_later_edits: !!later });
+    const query = { version: `${version}`, with_later_edits: !!later };
+    const file = await dossier.get("evidence/{version}", query);
     setVerified(await post("verify", file));
     download(name, file);
   }
   if (!verified) {
     return (
       <Form action="Save the evidence file" submit={save} cancel={closeDialog}>
+        {choices.length > 1 && (
+          <Field label="Version">
+            <select onChange={({ currentTarget }) => choose(choices[currentTarget.selectedIndex])}>
+              {choices.map((choice) => (
+                <option selected={choice === chosen}>{choice.title}</option>
+              ))}
+            </select>
+          </Field>
+        )}
+        <p>
+          The file will be of {named ? "the version" : "an unnamed version, as at"}{" "}
+          <strong>
+            <bdi>{title}</bdi>
+          </strong>
+          .
+        </p>
         <p>
           Anyone with Tideline can check this file, and see who signed each edit, on a computer that
           has never seen the dossier.
         </p>
         <p class="note warning">
-          <strong>It contains the history of the whole dossier:</strong> every document and comment,
-          with deleted and excluded text included. Give it only to someone who may read all of that.
+          <strong>It contains the history of the whole dossier up to then:</strong> every document
+          and comment, with deleted and excluded text included. Give it only to someone who may read
+          all of that.
         </p>
         <label class="choice">
           <input type="checkbox" name="later" />
@@ -36,15 +70,19 @@ export function Evidence({ dossier, version }: Within & { version: number }) {
       </Form>
     );
   }
+  const others =
+    typeof version === "number"
+      ? verified.operations - version
+      : verified.versions.find(({ id }) => id === version)?.others;
   return (
     <>
       <p>
-        Saved and checked: {count(verified.operations, "edit")}, of which{" "}
+        Saved and checked: <bdi>{title}</bdi>, with {count(verified.operations, "edit")}, of which{" "}
         {verified.excluded.toLocaleString("en")} excluded.
       </p>
-      {verified.operations > version && (
+      {others !== 0 && (
         <p class="note warning">
-          That is {count(verified.operations - version, "edit")} beyond the version that you chose.
+          It holds {others ? count(others, "edit") : "edits"} beyond the version that you chose.
         </p>
       )}
       <ul class="consequences">

@@ -16,7 +16,13 @@ import { claimedTime, count, nameOf } from "../words";
 import { Evidence } from "./Evidence";
 import { Hunks } from "./Hunks";
 import type { Within } from "./Shell";
-import { NameVersion, RestoreVersion, type Version, VersionChoice } from "./Versions";
+import {
+  NameVersion,
+  RestoreVersion,
+  UnnameVersion,
+  type Version,
+  VersionChoice,
+} from "./Versions";
 
 interface Of extends Within {
   document: string;
@@ -84,9 +90,13 @@ function Versions({ dossier, document, latest }: Of & { latest: number }) {
                 !!named && [
                   "Remove its name",
                   () =>
-                    dossier.post("versions", { unname: named.id }).then(
-                      () => setVersion(latest),
-                      ({ message }) => (dossier.notices.message.value = message),
+                    openDialog(
+                      "Remove its name",
+                      <UnnameVersion
+                        dossier={dossier}
+                        named={named}
+                        done={() => setVersion(latest)}
+                      />,
                     ),
                 ],
               ]}
@@ -95,7 +105,10 @@ function Versions({ dossier, document, latest }: Of & { latest: number }) {
           <button
             class="quiet"
             onClick={() =>
-              openDialog("Export as evidence", <Evidence dossier={dossier} version={operations} />)
+              openDialog(
+                "Export as evidence",
+                <Evidence dossier={dossier} versions={[version, earlier ?? version]} />,
+              )
             }
           >
             Evidence…
@@ -165,6 +178,7 @@ function Past({ dossier, document, version }: Of & { version: Version }) {
   return (
     <>
       <Failure message={failure} />
+      {value?.exists === false && <p class="note">This document did not exist in this version.</p>}
       <div class="desk-body" aria-busy={isStale}>
         <div ref={sheet} class="sheet past" />
       </div>

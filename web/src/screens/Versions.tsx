@@ -2,6 +2,7 @@
 
 import { closeDialog } from "../parts/Dialog";
 import { Field, Form } from "../parts/Form";
+import type { NamedVersion } from "../peer/types";
 import { claimedTime, nameOf } from "../words";
 import type { Within } from "./Shell";
 
@@ -62,6 +63,23 @@ export function NameVersion({ dossier, operations }: Within & { operations: numb
       <Field label="Name" hint="Everyone can then read every document exactly as you see it now.">
         <input name="name" dir="auto" placeholder="As sent to counsel" required />
       </Field>
+    </Form>
+  );
+}
+
+interface Unnaming extends Within {
+  named: NamedVersion;
+  done(): void;
+}
+
+export function UnnameVersion({ dossier, named, done }: Unnaming) {
+  const submit = () => dossier.post("versions", { unname: named.id }).then(done).then(closeDialog);
+  return (
+    <Form action="Remove the name" submit={submit} cancel={closeDialog} isGrave>
+      <p>
+        Everyone will lose the name “<bdi>{named.name}</bdi>”, and with it the way to choose this
+        version as evidence. Files that were already saved still verify.
+      </p>
     </Form>
   );
 }

@@ -1,8 +1,9 @@
 //! A version as a file that a stranger can check.
 //!
-//! A signature proves all of its author's edits up to it, and a peer keeps only some. The user signs
-//! afresh where the version ends. A colleague's edits can be proved only with those up to the next
-//! signature, so these go into the file only if the user has asked for that.
+//! A signature proves all of its author's edits up to it, and a peer keeps only some. A named version
+//! carries those that it needs, unless an earlier release named it. Of any other, the user signs afresh
+//! where it ends. A colleague's edits can be proved only with those up to the next signature, so these
+//! go into the file only if the user has asked for that.
 
 use std::collections::BTreeSet;
 
@@ -11,9 +12,10 @@ use axum::{
     response::Response,
 };
 use serde::Deserialize;
-use tideline_core::{Dossier, Op, graph::Cut};
+use tideline_core::{Dossier, graph::Cut};
 use utoipa::IntoParams;
 
+use super::versions::operations_of;
 use crate::{Damage, Kind, Person, Problem, Service, bundle, count, service::Desk};
 
 #[derive(Deserialize, IntoParams)]
@@ -26,21 +28,20 @@ pub(super) struct Disclosure {
 }
 
 /// A bundle that `tideline verify` can check by itself: a version and all its history, excluded
-/// work included. It is refused if it would have to hold later edits, unless those are asked for.
+/// work included. A named version is given by its id. It is refused if it would have to hold later edits, unless those are asked for.
 #[utoipa::path(get, path = "/api/dossiers/{dossier}/evidence/{version}",
-    params(("dossier" = String, Path), ("version" = u32, Path), Disclosure),
+    params(("dossier" = String, Path), ("version" = String, Path), Disclosure),
     responses((status = OK, body = [u8], content_type = "application/octet-stream")))]
 pub(super) async fn evidence(
     State(service): State<Service>,
-    Path((dossier, version)): Path<(String, u32)>,
+    Path((dossier, version)): Path<(String, String)>,
     Query(disclosure): Query<Disclosure>,
 ) -> Result<Response, Problem> {
     let peer = service.peer.clone();
     let limit = |desk: &mut Desk| Ok(desk.open.shareable().zip(Damage::of(desk.open)));
     let limit = service.with(&dossier, limit).await?;
     let pack = move |dossier: &Dossier| {
-        let end = Op(version.clamp(1, dossier.graph().end().0));
-        let (version, mut copy) = (dossier.graph().before(end), dossier.clone());
+        let (version, mut copy) = (operations_of(dossier, &version)?, dossier.clone());
         copy.prove_own_ends(peer.signer(), &version);
         let mut provable = Cut::default();
         copy.graph().add_provable_history(&mut provable, version.tips(copy.graph()));
@@ -51,7 +52,7 @@ pub(super) async fn evidence(
         if !version.covers(&provable) && !disclosure.with_later_edits {
             return Err(refusal(&copy, &version, &provable));
         }
-        bundle::between(&copy, Cut::default(), &provable, bundle::Extent::Part)
+        bundle::of_version(&copy, &provable)
     };
     service.view(&dossier, pack).await
 }

@@ -26,6 +26,8 @@ const LISTED_CHARS: usize = 200_000;
 
 #[derive(Serialize, ToSchema)]
 pub(super) struct Version {
+    /// Whether the document had been made by then.
+    exists: bool,
     text: String,
     formats: Formats,
     /// Who signed its last operation.
@@ -76,9 +78,10 @@ pub(super) async fn version(
 ) -> Result<Response, Problem> {
     let read = move |dossier: &Dossier| {
         let graph = dossier.graph();
-        let root = find_document(&dossier.now(), &document)?.root;
+        let tideline_core::Document { id, root, .. } = find_document(&dossier.now(), &document)?;
         let (view, last) = find_version(dossier, &version)?;
         Ok(Json(Version {
+            exists: view.document_with_id(id).is_some(),
             text: view.text(root),
             formats: view.spans(root).into(),
             author: Person::of(&dossier.now(), graph.author(last)),

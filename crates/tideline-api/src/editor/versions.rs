@@ -10,9 +10,10 @@ use axum::{
 };
 use serde::{Deserialize, Serialize};
 use tideline_core::{
-    Author, Char, Dossier, Edit, Key, Log, Op, Refusal, Replaced, Revision, Revival, Setting,
-    Spans, View,
-    graph::{Effect, Piece},
+    Author, Char, Document, Dossier, Edit, Key, Naming, Op, Refusal, Replaced, Revision, Revival,
+    Setting, Spans, View,
+    appearance::is_same_name,
+    graph::{Cut, Effect, Piece},
 };
 use utoipa::ToSchema;
 
@@ -47,8 +48,8 @@ pub(super) enum Versioning {
 }
 
 enum Plan {
-    /// An edit, and the edits that it must have in its past.
-    Set(Edit, Vec<Op>),
+    Name(Naming),
+    Unname(Edit),
     Restore {
         root: Char,
         revision: Option<Revision>,
@@ -92,6 +93,9 @@ pub(super) async fn change(
     Json(request): Json<Versioning>,
 ) -> Answer<Signed> {
     let sign = |desk: &mut Desk, plan: Plan| {
+        if matches!(&plan, Plan::Name(it) if !it.is_current(desk.dossier(), desk.me())) {
+            return Err(Kind::Conflict.because("the dossier has just changed", "try again"));
+        }
         let first = desk.dossier().graph().end();
         desk.sign(|author| plan.sign(author))?;
         Ok(Json(desk.signed(first)))
@@ -103,10 +107,8 @@ pub(super) async fn change(
 impl Plan {
     fn sign(self, author: &mut Author) -> Result<(), Refusal> {
         match self {
-            Self::Set(edit, past) => {
-                author.put_after(past);
-                author.edit(&edit).map(drop)
-            }
+            Self::Name(naming) => author.name_version(&naming).map(drop),
+            Self::Unname(edit) => author.edit(&edit).map(drop),
             Self::Restore { root, revision, replaced, formats, revival } => {
                 author.revise(revision.as_slice())?;
                 author.note_revival(&revival)?;
@@ -124,8 +126,12 @@ impl Versioning {
             Self::Label { name, operations } => plan_naming(dossier, me, name, operations),
             Self::Unname(typed) => plan_unnaming(&view, &typed),
             Self::Restore { document, version } => {
-                let root = find_document(&view, &document)?.root;
+                let Document { id, root, .. } = find_document(&view, &document)?;
                 let (then, _) = find_version(dossier, &version)?;
+                if then.document_with_id(id).is_none() {
+                    let cause = "this document did not exist in that version";
+                    return Err(Kind::Invalid.because(cause, "choose a later version"));
+                }
                 let (revision, replaced) = revision_to(dossier, root, &then.text(root))?;
                 let formats = dossier.plan_formatting(root, &replaced, &then.spans(root));
                 if revision.is_none() && formats.spans.is_empty() {
@@ -144,25 +150,17 @@ impl Versioning {
 fn plan_naming(dossier: &Dossier, me: Key, name: String, operations: u32) -> Result<Plan, Problem> {
     let (graph, now, shown) = (dossier.graph(), dossier.now(), view_after(dossier, operations));
     lookup::new_name(&name)?;
-    if now.named_versions().any(|it| it.1 == name) {
+    if now.named_versions().any(|it| is_same_name(it.1, &name)) {
         return Err(Kind::Conflict.because("a version has that name already", "choose another"));
     }
-    let mut past = shown.essentials().tips(graph);
-    past.retain(|&op| graph.entry_of(op).is_none());
-    let edit = now.set(Setting::Version(name, true));
-    if operations < graph.end().0 {
-        // Every edit follows its author's own, the latest permissions, and the setting that it replaces.
-        let logs = graph.branches().filter(|(_, it)| it.log == Log::Permissions || it.author == me);
-        let replaced = if let Edit::Set { replaces, .. } = edit { replaces } else { None };
-        let tips = logs.map(|(_, branch)| branch.tip()).chain(replaced).chain(past.clone());
-        if shown.edits_that_differ(&dossier.at(graph.history(tips))).iter().any(is_visible) {
-            let cause = "the documents have changed since that version was shown";
-            return Err(
-                Kind::Conflict.because(cause, "open the history again, and name what it shows")
-            );
-        }
+    let naming = dossier.plan_naming(me, &shown, name);
+    if operations < graph.end().0
+        && shown.edits_that_differ(&dossier.at(naming.version().clone())).iter().any(is_visible)
+    {
+        let cause = "the documents have changed since that version was shown";
+        return Err(Kind::Conflict.because(cause, "open the history again, and name what it shows"));
     }
-    Ok(Plan::Set(edit, past))
+    Ok(Plan::Name(naming))
 }
 
 /// Whether a piece changes the text, formatting, name or listing of a document.
@@ -183,10 +181,19 @@ fn plan_unnaming(view: &View, typed: &str) -> Result<Plan, Problem> {
     match Vec::from_iter(view.named_versions().filter(is_meant))[..] {
         [(op, name)] => {
             let setting = Setting::Version(name.into(), false);
-            Ok(Plan::Set(Edit::Set { setting, replaces: Some(op) }, Vec::new()))
+            Ok(Plan::Unname(Edit::Set { setting, replaces: Some(op) }))
         }
         [] => Err(Kind::NotFound.because("no version has that name", "reload")),
         _ => Err(Kind::Invalid.because("several versions have that name", "give the id of one")),
+    }
+}
+
+/// The operations of the version that a request gives.
+pub(super) fn operations_of(dossier: &Dossier, typed: &str) -> Result<Cut, Problem> {
+    let graph = dossier.graph();
+    match typed.parse::<u32>() {
+        Ok(operations) => Ok(graph.before(Op(operations.clamp(1, graph.end().0)))),
+        Err(_) => Ok(graph.history([lookup::operation(graph, typed)?])),
     }
 }
 
@@ -205,7 +212,7 @@ pub(super) fn find_version<'a>(
 
 #[cfg(test)]
 mod tests {
-    use tideline_core::{Founding, Pack, Ruling, Signer, graph::Cut};
+    use tideline_core::{Founding, Pack, Ruling, Signer};
 
     use super::*;
 

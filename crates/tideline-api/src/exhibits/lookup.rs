@@ -1,6 +1,6 @@
 //! Finding an exhibit by what a person typed.
 
-use tideline_core::{Dossier, Exhibit, OpId};
+use tideline_core::{Dossier, Exhibit, OpId, appearance::is_same_name};
 
 use super::excluded;
 use crate::{Kind, Problem, Service, lookup};
@@ -26,7 +26,10 @@ pub(super) fn find(dossier: &Dossier, typed: &str, meant: Meant) -> Result<Exhib
         return Ok(exhibit);
     }
     let mut named = view.exhibits();
-    named.retain(|it| it.name == typed);
+    named.retain(|it| is_same_name(&it.name, typed));
+    if named.iter().any(|it| it.name == typed) {
+        named.retain(|it| it.name == typed);
+    }
     let is_meant = |it: &Exhibit| it.is_deleted == (meant == Meant::Deleted);
     if meant != Meant::Unknown && named.iter().any(is_meant) {
         named.retain(is_meant);
@@ -66,7 +69,7 @@ fn find_excluded(dossier: &Dossier, typed: &str) -> Option<Exhibit> {
 /// Fails unless an exhibit can be given this name.
 pub(super) fn require_free(dossier: &Dossier, name: &str) -> Result<(), Problem> {
     lookup::new_name(name)?;
-    if dossier.now().exhibits().iter().any(|it| it.name == name && !it.is_deleted) {
+    if dossier.now().exhibits().iter().any(|it| is_same_name(&it.name, name) && !it.is_deleted) {
         let cause = format!("there is already an exhibit called {name:?}");
         return Err(Kind::Conflict.because(cause, "choose another name"));
     }

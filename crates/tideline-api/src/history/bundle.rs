@@ -139,17 +139,31 @@ impl<'a> Bundle<'a> {
 /// A bundle of what is in `want` and not in `have`.
 pub(crate) fn between(
     dossier: &Dossier,
-    mut have: Cut,
+    have: Cut,
     want: &Cut,
     extent: Extent,
 ) -> Result<Vec<u8>, Problem> {
+    let is_present = want.covers(&dossier.graph().whole()) || extent == Extent::Damaged;
+    pack(dossier, have, want, extent, is_present)
+}
+
+/// A bundle of one version for outsiders. It has no word of any removal that the version lacks.
+pub(crate) fn of_version(dossier: &Dossier, version: &Cut) -> Result<Vec<u8>, Problem> {
+    pack(dossier, Cut::default(), version, Extent::Part, false)
+}
+
+fn pack(
+    dossier: &Dossier,
+    mut have: Cut,
+    want: &Cut,
+    extent: Extent,
+    has_all_notices: bool,
+) -> Result<Vec<u8>, Problem> {
     let (graph, permissions) = (dossier.graph(), dossier.permissions());
     let is_held = |entry| permissions.op_of(entry).is_some_and(|op| have.contains(graph, op));
-    // An earlier version is evidence for outsiders, and must show nothing that came later.
-    let is_present = want.covers(&graph.whole()) || extent == Extent::Damaged;
     let mut urgent = permissions.urgent();
     urgent.retain(|&it| {
-        is_present || permissions.op_of(it).is_some_and(|op| want.contains(graph, op))
+        has_all_notices || permissions.op_of(it).is_some_and(|op| want.contains(graph, op))
     });
     let entries = permissions.with_past(urgent, is_held);
     let notices = entries.into_iter().filter_map(|entry| permissions.notice(entry)).collect();

@@ -8,7 +8,7 @@ use axum::{
     extract::{Path, State},
 };
 use serde::{Deserialize, Serialize};
-use tideline_core::{Dossier, Exhibit, Key, Notice, Pack, Refusal, graph::Cut};
+use tideline_core::{Dossier, Exhibit, Key, Notice, Op, Pack, Refusal, View, graph::Cut};
 use tideline_node::blob_id;
 use utoipa::ToSchema;
 
@@ -16,6 +16,8 @@ use super::bundle::{self, Bundle, Extent};
 use crate::{Answer, Kind, Person, Problem, Service, Standing, service::Desk};
 
 const REVOCATIONS_LISTED: usize = 100;
+/// Each takes a walk through its history.
+const VERSIONS_LISTED: usize = 5;
 
 /// What no check of a history can show.
 const UNPROVEN: [&str; 3] = [
@@ -41,6 +43,8 @@ pub struct Verified {
     pub exhibits: Vec<ListedExhibit>,
     /// How much of the history it says that it is.
     pub extent: Extent,
+    /// The named version that it is exactly. Failing that, if it is a part, the last few that it holds.
+    pub versions: Vec<HeldVersion>,
     /// What the check cannot prove, each to follow the words "This does not prove".
     pub unproven: Vec<String>,
     /// For a file whose dossier is here too, what it lacks.
@@ -48,6 +52,19 @@ pub struct Verified {
     /// What was wrong with this peer's file of the dossier, which it has now written again from memory.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub mended: Option<String>,
+}
+
+/// A named version in a history. Its name is signed, and is no mere label on the file.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct HeldVersion {
+    /// The id of the edit that named it.
+    pub id: String,
+    /// Its name.
+    pub name: String,
+    /// Who named it.
+    pub author: Person,
+    /// How many operations of the history are not in that version.
+    pub others: usize,
 }
 
 /// An exhibit that a history lists.
@@ -209,8 +226,28 @@ fn describe(dossier: &Dossier, extent: Extent) -> Verified {
         excluded: view.excluded_count(),
         authors: signed.into_iter().map(contribution).collect(),
         extent,
+        versions: versions_in(&view, extent),
         unproven: UNPROVEN.map(String::from).into(),
         omissions: None,
         mended: None,
+    }
+}
+
+fn versions_in(view: &View, extent: Extent) -> Vec<HeldVersion> {
+    let (graph, mut named) = (view.graph(), Vec::from_iter(view.named_versions()));
+    named.sort_unstable();
+    let describe = |(op, name): (Op, &str)| HeldVersion {
+        id: graph.id(op).to_string(),
+        name: name.into(),
+        author: Person::of(view, graph.author(op)),
+        others: graph.whole().count_beyond(graph, &graph.history([op])),
+    };
+    // Only the very last operation can have all the rest in its past.
+    match named.last().filter(|it| it.0.0 + 1 == graph.end().0).copied().map(describe) {
+        Some(exact) if exact.others == 0 => vec![exact],
+        _ if extent == Extent::Part => {
+            named.into_iter().rev().take(VERSIONS_LISTED).map(describe).collect()
+        }
+        _ => Vec::new(),
     }
 }

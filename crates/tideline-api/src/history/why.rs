@@ -190,7 +190,9 @@ fn setting_summary(view: &View, setting: &Setting) -> String {
             let verb = if *is_deleted { "deleted" } else { "listed" };
             format!("{verb} the exhibit {}", excerpt(name.chars()))
         }
-        Setting::Version(name, true) => format!("named a version {}", excerpt(name.chars())),
+        Setting::Version(name, true) | Setting::ProvenVersion(name) => {
+            format!("named a version {}", excerpt(name.chars()))
+        }
         Setting::Version(name, false) => format!("unnamed the version {}", excerpt(name.chars())),
         Setting::Remark(_, text) => format!("reworded a comment to {}", excerpt(text.chars())),
         Setting::Resolved(_, true) => "resolved a comment".into(),

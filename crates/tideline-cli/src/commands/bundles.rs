@@ -3,16 +3,15 @@
 use std::{
     collections::BTreeSet,
     fs::File,
-    io::{self, Read, Seek, SeekFrom, Write},
+    io::{self, Read, Seek, SeekFrom},
     path::Path,
 };
 
 use axum::body::Body;
 use indicatif::HumanBytes;
 use serde_json::json;
-use tempfile::NamedTempFile;
 use tideline_api::{
-    BundleRead, Exhibits, ExhibitsRead, Problem, Summary,
+    BundleRead, Exhibit, Exhibits, ExhibitsRead, Kind, Problem, Summary,
     bundle::{Bundle, HEAD_BYTES},
     check_bundled_exhibits, count, list,
 };
@@ -21,17 +20,17 @@ use tokio_util::io::ReaderStream;
 
 use super::{Context, Outcome, exhibits::READ_BYTES};
 use crate::{
+    arguments::WriteBundle,
     client::{next_chunk, within},
-    files::file_problem,
+    files::{Draft, file_problem},
 };
 
 impl Context {
-    pub async fn write_bundle(&self, dossier: &str, path: &Path, no_exhibits: bool) -> Outcome {
-        let unusable = |error| file_problem(path, &error);
-        if path.symlink_metadata().is_ok() {
-            return Err(unusable(io::ErrorKind::AlreadyExists.into()));
-        }
-        let route = within(dossier, "bundle");
+    pub async fn write_bundle(&self, request: WriteBundle) -> Outcome {
+        let WriteBundle { dossier, file: path, no_exhibits, allow_missing_exhibits } = request;
+        // This is only a trial, so that a bad path is reported before a long wait.
+        Draft::of_new(&path)?;
+        let route = within(&dossier, "bundle");
         let history = self.client.with_progress("Packing", self.client.get_bytes(&route)).await?;
         let Bundle { dossier, extent, .. } = Bundle::decode(&history)?;
         let dossier = dossier.to_string();
@@ -39,22 +38,22 @@ impl Context {
         let all: Vec<Summary> = self.client.get("/api/dossiers").await?;
         let moved_to = all.into_iter().find(|it| it.id == dossier).and_then(|it| it.moved_to);
 
-        // The file gets its name only once it is whole, so that nobody takes a part for a backup.
-        let folder = path.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(".".as_ref());
-        let mut draft = NamedTempFile::new_in(folder).map_err(unusable)?;
-        draft.write_all(&history).map_err(unusable)?;
+        let mut draft = Draft::of_new(&path)?;
+        draft.write(&history)?;
+        let mut bytes = history.len() as u64;
         if !no_exhibits {
             let mut segments = self.client.stream(&within(&dossier, "bundled-exhibits")).await?;
             while let Some(part) = next_chunk(&mut segments).await? {
-                draft.write_all(&part).map_err(unusable)?;
+                draft.write(&part)?;
+                bytes += part.len() as u64;
             }
         }
-        let mut file = publish(draft, folder, path).map_err(unusable)?;
-
-        let bytes = file.stream_position().map_err(unusable)?;
-        file.seek(SeekFrom::Start(history.len() as u64)).map_err(unusable)?;
-        let listed = exhibits.into_iter().map(|it| (it.name, it.blob));
+        let mut file = draft.reopen()?;
+        file.seek(SeekFrom::Start(history.len() as u64)).map_err(|it| file_problem(&path, &it))?;
+        let listed = exhibits.iter().map(|it| (it.name.clone(), it.blob.clone()));
         let carried = Carried::find(file, listed).await?;
+        draft.finish()?.publish()?;
+
         let reply = json!({ "bytes": bytes, "extent": extent, "exhibits": carried.whole, "left_out": carried.left_out, "moved_to": moved_to });
         if let Some(new) = moved_to {
             self.console.warn(&format!(
@@ -68,14 +67,21 @@ impl Context {
                 format!("It holds {}.", extent.contents()),
             ];
             lines.extend(carried.describe());
-            if !no_exhibits && !carried.left_out.is_empty() {
-                let hint = "  This laptop lacks them, or part of them. Fetch them, or run `tideline \
-                            exhibits` with --keep-all true, and then write another bundle.";
-                lines.push(hint.into());
-            }
             lines.push("Excluded text is included, and nothing is encrypted.".into());
             lines
-        })
+        })?;
+        // The file is kept all the same. Otherwise one exhibit that nobody holds would end every backup.
+        let is_lacking = |it: &Exhibit| !it.deleted && !carried.blobs.contains(&it.blob);
+        let lacking = exhibits.iter().filter(|it| is_lacking(it)).count();
+        if lacking == 0 || no_exhibits || allow_missing_exhibits {
+            return Ok(());
+        }
+        let (path, lacking) = (path.display(), count(lacking, "exhibit"));
+        let cause =
+            format!("{path} was written, but is no whole backup: this laptop lacks {lacking}");
+        let hint = "fetch what it lacks, or run `tideline exhibits` with --keep-all true, and write \
+                    another; if that is not wanted, add --allow-missing-exhibits";
+        Err(Kind::Conflict.because(cause, hint))
     }
 
     pub async fn read_bundle(&mut self, path: &Path) -> Outcome {
@@ -108,18 +114,6 @@ impl Context {
     }
 }
 
-/// Gives a draft its name durably, since the stick may be pulled out the moment that the command ends.
-fn publish(draft: NamedTempFile, folder: &Path, path: &Path) -> io::Result<File> {
-    draft.as_file().sync_all()?;
-    // The file systems of some sticks can neither rename exclusively nor sync a folder.
-    let file = match draft.persist_noclobber(path) {
-        Err(refusal) if path.symlink_metadata().is_err() => refusal.file.persist(path)?,
-        named => named?,
-    };
-    _ = File::open(folder).and_then(|folder| folder.sync_all());
-    Ok(file)
-}
-
 /// Reads a bundle's history, and leaves the file where its exhibits begin.
 pub fn open(path: &Path) -> Result<(Vec<u8>, File), Problem> {
     let read = || -> io::Result<_> {
@@ -144,6 +138,8 @@ pub struct Carried {
     pub whole: usize,
     /// The names of the others.
     pub left_out: Vec<String>,
+    /// The blobs that it holds whole.
+    blobs: BTreeSet<String>,
 }
 
 impl Carried {
@@ -155,7 +151,11 @@ impl Carried {
         let rest = BufReader::with_capacity(READ_BYTES, tokio::fs::File::from(rest));
         let blobs: BTreeSet<String> = check_bundled_exhibits(rest).await?;
         let (whole, left_out): (Vec<_>, Vec<_>) = listed.partition(|(_, it)| blobs.contains(it));
-        Ok(Self { whole: whole.len(), left_out: left_out.into_iter().map(|it| it.0).collect() })
+        Ok(Self {
+            whole: whole.len(),
+            left_out: left_out.into_iter().map(|it| it.0).collect(),
+            blobs,
+        })
     }
 
     pub fn describe(&self) -> impl Iterator<Item = String> {

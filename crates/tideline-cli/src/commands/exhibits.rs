@@ -1,11 +1,10 @@
 //! Attaching files, listing them, and getting them back.
 
-use std::{convert::Infallible, io::Read as _, io::Write, path::Path, time::Duration};
+use std::{convert::Infallible, io::Read as _, path::Path, time::Duration};
 
 use axum::body::Body;
 use indicatif::{BinaryBytes, ProgressBar, ProgressStyle};
 use serde_json::Value;
-use tempfile::NamedTempFile;
 use tideline_api::{Attached, Exhibit, ExhibitChange, Exhibits, Fetched, Kind, Problem, list};
 use tideline_core::limits::ATTACHMENT_BYTES;
 use tokio_util::io::ReaderStream;
@@ -15,7 +14,7 @@ use crate::{
     arguments,
     client::{Client, next_chunk, segment, within},
     console::table,
-    files::file_problem,
+    files::{Draft, file_problem},
     piped::Piped,
 };
 
@@ -59,13 +58,8 @@ impl Context {
     }
 
     pub async fn fetch(&mut self, dossier: &str, name: &str, path: &Path) -> Outcome {
-        let unusable = |error| file_problem(path, &error);
-        if path.symlink_metadata().is_ok() {
-            return Err(unusable(std::io::ErrorKind::AlreadyExists.into()));
-        }
-        let folder = path.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(".".as_ref());
         // This is only a trial, so that a bad path is reported before a long download.
-        NamedTempFile::new_in(folder).map_err(unusable)?;
+        Draft::of_new(path)?;
         let route =
             |exhibit, verb| within(dossier, &format!("exhibits/{}/{verb}", segment(exhibit)));
         let (fetching, bar) = (route(name, "fetch"), ProgressBar::no_length());
@@ -79,14 +73,12 @@ impl Context {
         bar.finish_and_clear();
         let fetched = fetched?;
 
-        // The file gets its name only once it is whole, so that nobody takes a part for the exhibit.
-        let mut draft = NamedTempFile::new_in(folder).map_err(unusable)?;
+        let mut draft = Draft::of_new(path)?;
         let mut content = self.client.stream(&route(&fetched.exhibit, "content")).await?;
         while let Some(part) = next_chunk(&mut content).await? {
-            draft.write_all(&part).map_err(unusable)?;
+            draft.write(&part)?;
         }
-        draft.as_file().sync_all().map_err(unusable)?;
-        draft.persist_noclobber(path).map_err(|refusal| unusable(refusal.error))?;
+        draft.finish()?.publish()?;
         self.console.report(&fetched, |Fetched { bytes, .. }| {
             vec![format!("Verified {} and wrote it to {}.", BinaryBytes(*bytes), path.display())]
         })

@@ -9,6 +9,7 @@ mod damage;
 mod dossiers;
 mod editor_address;
 mod exhibits;
+mod folder_record;
 mod folders;
 mod history;
 mod hub;
@@ -194,9 +195,7 @@ impl Context {
             Request::Sync { dossier, with, force } => {
                 self.sync(&dossier, SyncWith { with, force }).await
             }
-            Request::Bundle(Bundle::Write { dossier, file, no_exhibits }) => {
-                self.write_bundle(&dossier, &file, no_exhibits).await
-            }
+            Request::Bundle(Bundle::Write(request)) => self.write_bundle(request).await,
             Request::Bundle(Bundle::Read { file }) => self.read_bundle(&file).await,
             Request::Status { dossier, review } => self.status(&dossier, review).await,
             Request::Log { dossier } => self.log(&dossier).await,

@@ -3,8 +3,8 @@
 use std::{fs, path::Path};
 
 use tideline_api::{
-    Contribution, Kind, LackedRevocation, Omissions, Problem, Status, Verified, bundle::Extent,
-    count,
+    Contribution, HeldVersion, Kind, LackedRevocation, Omissions, Problem, Status, Verified,
+    bundle::Extent, count,
 };
 
 use super::{
@@ -83,6 +83,13 @@ fn verdict(subject: &str, verified: &Verified, carried: Option<&Carried>) -> Vec
     lines.push(String::new());
     lines.extend(verified.mended.iter().map(|symptom| {
         format!("! Its file was damaged ({symptom}), and has been written again. Check the disk.")
+    }));
+    lines.extend(verified.versions.iter().map(|HeldVersion { name, author, others, .. }| {
+        let version = format!("the version {name:?}, which {author} named");
+        match others {
+            0 => format!("It is exactly {version}."),
+            _ => format!("It holds {version}, and {} besides.", count(*others, "operation")),
+        }
     }));
     if *extent != Extent::Whole {
         lines.push(format!("It holds {}.", extent.contents()));

@@ -421,7 +421,11 @@ fn verify_finds_a_rotten_exhibit_which_is_reported_until_a_backup_mends_it() -> 
             ann.run("status d")?.contains("damaged") && ann.run("exhibits d")?.contains("damaged")
         );
     }
-    assert_eq!(ann.json("bundle write d later")?["left_out"], json!(["deed"]));
+    assert!(refusal(&ann, "bundle write d rotten")?.contains("no whole backup"));
+    assert_eq!(
+        ann.json("bundle write d later --allow-missing-exhibits")?["left_out"],
+        json!(["deed"])
+    );
 
     ann.run("bundle read nightly")?;
     ann.run("verify d")?;
@@ -441,7 +445,10 @@ fn a_bundle_brings_back_the_exhibits_and_names_those_that_it_leaves_out() -> Res
     for line in ["attach d deed", "attach d draft", "exhibits d --delete draft"] {
         ann.run(line)?;
     }
-    for line in ["bundle write d nightly", "verify nightly"] {
+    assert!(refusal(&ann, "bundle write d unasked")?.contains("lacks 1 exhibit"));
+    for line in
+        ["bundle write d nightly --allow-missing-exhibits", "verify nightly", "verify unasked"]
+    {
         let said = ann.run(line)?;
         assert!(said.contains("2 exhibits whole") && said.contains("out 1 exhibit: \"bens\""));
     }

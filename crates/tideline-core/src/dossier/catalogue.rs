@@ -47,7 +47,9 @@ impl Subject {
             Setting::HubOnLink(who, ref address, _) => {
                 Self::HubOnLink(blake3::keyed_hash(&who.0, address.as_bytes()).into())
             }
-            Setting::Version(ref name, _) => Self::Version(blake3::hash(name.as_bytes()).into()),
+            Setting::Version(ref name, _) | Setting::ProvenVersion(ref name) => {
+                Self::Version(blake3::hash(name.as_bytes()).into())
+            }
             Setting::Remark(remark, _) => Self::Remark(remark),
             Setting::MovedTo(_) => Self::MovedTo,
             Setting::MovedFrom(_) => Self::MovedFrom,

@@ -6,7 +6,7 @@ use std::{
 };
 
 use super::{View, catalogue::Subject, directory::number_namesakes};
-use crate::{Char, Edit, Key, Op, OpId, Setting, bits::stretches, graph::Effect};
+use crate::{Char, Edit, Key, Op, OpId, Setting, appearance, bits::stretches, graph::Effect};
 
 /// A document that is shown.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -102,8 +102,15 @@ impl<'a> View<'a> {
         self.name(Subject::DocumentName(op)).unwrap_or(name)
     }
 
-    /// The document with this name.
+    /// The document with this name, or else with its accents composed or decomposed.
     pub fn document(&self, name: &str) -> Option<Document> {
+        let other_forms = || [appearance::composed(name), appearance::decomposed(name)];
+        self.document_called(name).or_else(|| {
+            other_forms().iter().filter(|it| *it != name).find_map(|it| self.document_called(it))
+        })
+    }
+
+    fn document_called(&self, name: &str) -> Option<Document> {
         if !self.is_present() {
             return self.documents().into_iter().find(|document| document.name == name);
         }
@@ -220,6 +227,9 @@ impl<'a> View<'a> {
             match self.graph().piece(op).effect() {
                 Effect::Edit(Edit::Set { setting: Setting::Version(name, names), replaces }) => {
                     Some((op, &**name, *names, *replaces))
+                }
+                Effect::Edit(Edit::Set { setting: Setting::ProvenVersion(name), replaces }) => {
+                    Some((op, &**name, true, *replaces))
                 }
                 _ => None,
             }

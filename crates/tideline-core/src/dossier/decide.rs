@@ -14,7 +14,6 @@ use super::{
 };
 use crate::{
     Key, Log, Op, Role,
-    bits::Bits,
     graph::{BranchId, Cut, Effect, Graph, Mark, Piece},
     rule::{Affected, Entry},
     storable::store_fields,
@@ -96,7 +95,7 @@ impl Dossier {
         let Self { graph, catalogue, notable, pinned, .. } = self;
         for piece in notable.iter().map(|&op| graph.piece(op)) {
             catalogue.take_in(graph, piece.first(), &piece.effect());
-            pin_signatures(graph, &piece, pinned);
+            piece.pins().for_each(|op| _ = pinned.insert(op.0));
         }
         Arc::make_mut(&mut self.roster).catch_up(self.graph.ledger());
         let end = self.graph.end();
@@ -168,7 +167,7 @@ impl Dossier {
             if is_notable(&piece) {
                 notable.push(piece.first());
                 update.catalogue |= catalogue.take_in(graph, piece.first(), &effect);
-                pin_signatures(graph, &piece, pinned);
+                piece.pins().for_each(|op| _ = pinned.insert(op.0));
             }
             if !piece.claims().is_empty() {
                 news.entry(piece.branch()).or_default().claims.extend(piece.claims());
@@ -243,16 +242,6 @@ fn upheavals(graph: &Graph, skipped: usize) -> BTreeMap<BranchId, News> {
 
 fn is_notable(piece: &Piece) -> bool {
     piece.chars().next().is_none() && !piece.is_note()
-}
-
-/// Pins the signature of a permission operation, and those of the edits that a revocation has seen.
-fn pin_signatures(graph: &Graph, piece: &Piece, pinned: &mut Bits) {
-    if let Effect::Permission { entry, .. } = piece.effect() {
-        let past = if graph.ledger().is_revocation(entry) { piece.after() } else { &[] };
-        for op in past.iter().chain([&piece.first()]) {
-            pinned.insert(op.0);
-        }
-    }
 }
 
 fn flip(piece: &Piece, counts: bool, loads: &mut [Load], visibility: &mut Visibility) {

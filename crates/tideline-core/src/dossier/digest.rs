@@ -79,7 +79,7 @@ impl View<'_> {
 fn adds_to_state(setting: &Setting) -> bool {
     match setting {
         Setting::Hub(_, is_set) | Setting::Version(_, is_set) => *is_set,
-        Setting::HubOnLink(..) => true,
+        Setting::HubOnLink(..) | Setting::ProvenVersion(_) => true,
         Setting::MovedTo(dossier) => dossier.is_some(),
         Setting::MovedFrom(_) | Setting::Waived(..) | Setting::Transcribed(_) => true,
         Setting::Unfinished(_, document) => document.is_some(),

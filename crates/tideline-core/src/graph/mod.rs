@@ -21,6 +21,7 @@ mod locator;
 mod name;
 mod past;
 mod piece;
+mod pins;
 mod size;
 mod snapshot;
 mod well_formed;

@@ -27,7 +27,7 @@ const LINK: u64 = 44;
 const SALT: u64 = 32;
 /// A claimed grant, which is also recorded for the rest of its log.
 const CLAIM: u64 = 256;
-/// A link in a revocation's `after`, with the signature that it pins in the block and the snapshot.
+/// A link in the `after` of a revocation or a named version, with the signature that it pins in the block and the snapshot.
 const SIGNED_LINK: u64 = 256;
 
 impl Piece<'_> {
@@ -60,18 +60,21 @@ impl Piece<'_> {
             }
         };
         let salt = if self.after().is_empty() { 0 } else { SALT };
-        content + salt + self.after().len() as u64 * LINK + self.claims().len() as u64 * CLAIM
+        content + salt + self.after_size() + self.claims().len() as u64 * CLAIM
+    }
+
+    fn after_size(&self) -> u64 {
+        match self.after().len() as u64 {
+            0 => 0,
+            links => links * if self.pins_its_past() { SIGNED_LINK } else { LINK },
+        }
     }
 
     fn permission_size(&self, entry: Entry, kept_edits: &[Op]) -> u64 {
         let ledger = self.graph.ledger();
         let mut encoding = Vec::new();
         ledger.get(entry).encode(&mut encoding);
-        let after_link = if ledger.is_revocation(entry) { SIGNED_LINK } else { LINK };
-        PERMISSION
-            + 2 * encoding.len() as u64
-            + self.after().len() as u64 * after_link
-            + kept_edits.len() as u64 * LINK
+        PERMISSION + 2 * encoding.len() as u64 + self.after_size() + kept_edits.len() as u64 * LINK
     }
 }
 

@@ -209,7 +209,7 @@ impl Graph {
                     matches!(self.piece(document).effect(), Effect::NewDocument { .. });
                 require(is_document, "expected a link to a document")
             }
-            Setting::Version(..) => Ok(()),
+            Setting::Version(..) | Setting::ProvenVersion(_) => Ok(()),
             Setting::Remark(remark, _) => self.check_remark(remark),
             Setting::Resolved(comment, _) => self.check_comment(comment),
         }

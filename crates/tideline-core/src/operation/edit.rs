@@ -80,6 +80,9 @@ pub enum Setting {
     Unfinished(Key, Option<Op>),
     /// Whether a version has this name. That version is the history of the edit that says so.
     Version(String, bool),
+    /// Gives a version a name likewise. The edit keeps its signature, and those of all in its `after`,
+    /// wherever it goes. So the version can always be proved without anything later.
+    ProvenVersion(String),
     /// The text of this comment or reply, which only its author can change.
     Remark(Op, String),
     /// The dossier that this one has moved to, if any, which only an admin can say.
@@ -323,6 +326,7 @@ impl Edit {
             }
             | Self::Set { setting: Setting::Exhibit { name: text, .. }, .. }
             | Self::Set { setting: Setting::Version(text, _) | Setting::Remark(_, text), .. }
+            | Self::Set { setting: Setting::ProvenVersion(text), .. }
             | Self::Set { setting: Setting::DocumentName(_, text), .. } => Some(text),
             Self::Delete { .. }
             | Self::Set { .. }
@@ -423,6 +427,10 @@ impl Setting {
                 out.put_bytes(name.as_bytes());
                 out.put_byte((*is_named).into());
             }
+            Self::ProvenVersion(name) => {
+                out.put_byte(16);
+                out.put_bytes(name.as_bytes());
+            }
             Self::Remark(remark, text) => {
                 out.put_byte(11);
                 links.op(*remark, out);
@@ -475,6 +483,7 @@ impl Setting {
             13 => Self::Waived(Key::decode(from)?, OpId::decode(from)?),
             14 => Self::Transcribed(Box::new(Transcription::decode(from)?)),
             15 => Self::HubOnLink(Key::decode(from)?, name(from)?, from.flag()?),
+            16 => Self::ProvenVersion(name(from)?),
             _ => return Err(Malformed::Unknown("setting").into()),
         })
     }

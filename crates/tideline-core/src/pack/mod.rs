@@ -44,7 +44,7 @@ pub(crate) use witness::Witness;
 use crate::{
     Digest, Key, Log, Malformed, Op, OpId, Proof, Refusal, Signature, Unprovable,
     codec::{Put, Reader},
-    graph::{Effect, Graph, Name, Piece, ShortName},
+    graph::{Graph, Name, Piece, ShortName},
     limits, verify_all,
 };
 
@@ -322,14 +322,7 @@ impl Graph {
         for (_, root) in pieces.iter().filter_map(|piece| self.fork_root(piece)) {
             needed.remove(&root);
         }
-        for piece in pieces {
-            if let Effect::Permission { entry, .. } = piece.effect() {
-                needed.insert(piece.first());
-                if self.ledger().is_revocation(entry) {
-                    needed.extend(piece.after());
-                }
-            }
-        }
+        needed.extend(pieces.iter().flat_map(Piece::pins));
         needed
     }
 

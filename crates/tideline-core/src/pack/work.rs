@@ -58,6 +58,7 @@ impl Piece<'_> {
             }
             // Its links are counted in its size, and the largest must still fit in a pack.
             Effect::Permission { .. } => PERMISSION + self.size(),
+            _ if self.pins_its_past() => PERMISSION + self.size(),
             _ => RECORD + self.size() * SIZE_BYTE,
         }
     }

@@ -89,6 +89,7 @@ fn the_digest_covers_hubs_versions_moves_and_unfinished_changes() -> Result<()> 
     for setting in [
         Setting::Hub("hub.example".into(), true),
         Setting::Version("As filed".into(), true),
+        Setting::ProvenVersion("As served".into()),
         Setting::MovedTo(Some(tideline_core::OpId([1; 32]))),
         Setting::Unfinished(ann.signer.key(), Some(ann.dossier.graph().origin(root).0)),
     ] {

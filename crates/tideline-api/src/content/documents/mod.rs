@@ -1,5 +1,9 @@
 //! Reading and changing text. Positions count Unicode code points.
 
+pub(crate) mod basis;
+pub(crate) mod folder;
+mod merge;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     iter,
@@ -14,7 +18,7 @@ use axum::{
 use serde::{Deserialize, Serialize};
 use tideline_core::{
     ActError, Attribute, Author, Char, Dossier, Op, Refusal, Replaced, Revision, Role, Spans, View,
-    appearance::lookalikes,
+    appearance::{composed, lookalikes},
 };
 use utoipa::ToSchema;
 
@@ -156,13 +160,14 @@ pub(crate) async fn texts(
     State(service): State<Service>,
     Path(dossier): Path<String>,
 ) -> Result<Response, Problem> {
-    let read = |dossier: &Dossier| {
-        let view = dossier.now();
-        let documents = view.documents();
-        let both = Document::list(dossier, &documents).into_iter().zip(&documents);
-        Ok(Json(Vec::from_iter(both.map(|(listed, it)| DocumentText::of(&view, it.root, listed)))))
-    };
-    service.view(&dossier, read).await
+    service.view(&dossier, |dossier| Ok(Json(all_texts(dossier)))).await
+}
+
+fn all_texts(dossier: &Dossier) -> Vec<DocumentText> {
+    let view = dossier.now();
+    let documents = view.documents();
+    let both = Document::list(dossier, &documents).into_iter().zip(&documents);
+    both.map(|(listed, it)| DocumentText::of(&view, it.root, listed)).collect()
 }
 
 /// One document with its text.
@@ -264,12 +269,14 @@ impl ImportPlan {
 impl Import {
     fn plan(self, dossier: &Dossier) -> Result<(ImportPlan, Imported), Problem> {
         let (view, total) = (dossier.now(), self.documents.len());
-        let roots = BTreeMap::from_iter(view.documents().into_iter().map(|it| (it.name, it.root)));
+        let mut claims = Claims::default();
         let (mut plan, mut changed) = (ImportPlan::default(), Vec::new());
         let ambiguous = self.ambiguous_names(&view);
         for (name, text) in self.documents {
-            let (revision, formats) = match roots.get(&name) {
-                Some(&root) => {
+            let found = view.document(&name);
+            claims.add(&name, found.as_ref().map(|it| it.root))?;
+            let (revision, formats) = match found {
+                Some(tideline_core::Document { root, .. }) => {
                     let old = view.text(root);
                     let text = diff::with_marks_of(&old, text);
                     let mut hunks = diff::hunks(&old, &text);
@@ -310,6 +317,27 @@ impl Import {
             }
         }
         names
+    }
+}
+
+/// The documents that one import changes or makes, each with the name under which it was given.
+#[derive(Default)]
+struct Claims {
+    changed: BTreeMap<Char, String>,
+    made: BTreeMap<String, String>,
+}
+
+impl Claims {
+    /// Fails if another text is for the same document, as it is if their names differ only in normalization.
+    fn add(&mut self, name: &str, root: Option<Char>) -> Result<(), Problem> {
+        let other = match root {
+            Some(root) => self.changed.insert(root, name.into()),
+            None => self.made.insert(composed(name), name.into()),
+        };
+        other.map_or(Ok(()), |other| {
+            let cause = format!("{name:?} and {other:?} would both become one document");
+            Err(Kind::Conflict.because(cause, "nothing was saved; rename one of them"))
+        })
     }
 }
 

@@ -41,6 +41,8 @@ pub struct Recorder {
     watched_since: Option<Op>,
     /// See [`Recorder::planned_on`].
     is_planned: bool,
+    /// See [`Recorder::planned_with`].
+    also_planned: Vec<[Op; 2]>,
     /// The tips that have been recorded since `prev`, by colleague.
     recorded: BTreeMap<Key, Vec<Op>>,
     /// The first character of each sentence that has been marked since `prev`.
@@ -58,6 +60,7 @@ impl Recorder {
             version,
             watched_since: None,
             is_planned: false,
+            also_planned: Vec::new(),
             recorded,
             marked,
             has_recorded_all: false,
@@ -74,6 +77,22 @@ impl Recorder {
     pub fn planned_on(&mut self, version: &Cut) {
         self.limit_to(version);
         self.is_planned = true;
+    }
+
+    /// Says that the plan also took in these stretches of a log, each from its first edit to its last,
+    /// though not what lies between them and its version.
+    pub fn planned_with(&mut self, stretches: Vec<[Op; 2]>) {
+        self.also_planned = stretches;
+    }
+
+    /// The end of what the author has seen of a branch, in a sentence which it last changed at `seq`.
+    fn end_seen(&self, dossier: &Dossier, branch: BranchId, seq: u32) -> u32 {
+        let graph = &dossier.graph;
+        let holds = |&[first, last]: &[Op; 2]| {
+            (graph.position(first).1..graph.end_reached(last, branch)).contains(&seq)
+        };
+        let end = self.version.end(branch);
+        if seq >= end && self.also_planned.iter().any(holds) { seq + 1 } else { end }
     }
 
     /// Says that the author has just watched everything from `op` on arrive. Keystrokes that merely
@@ -198,7 +217,7 @@ impl Recorder {
     fn is_overtaken(&self, dossier: &Dossier, changed: &[(BranchId, Contribution)]) -> bool {
         let is_unplanned = |&(branch, it): &(BranchId, Contribution)| {
             let planned = self.version.end(branch);
-            it.last_counted.is_some_and(|(seq, _)| seq >= planned)
+            it.last_counted.is_some_and(|(seq, _)| seq >= self.end_seen(dossier, branch, seq))
                 && self.horizon(dossier, branch) > planned
         };
         self.is_planned && changed.iter().any(is_unplanned)
@@ -296,7 +315,8 @@ impl Recorder {
         let mut due = BTreeSet::new();
         for (branch, Contribution { last_counted, first_excluded }) in contributions {
             let colleague = graph.branch(branch).author;
-            let end = last_counted.map_or(0, |(seq, _)| seq + 1).min(self.version.end(branch));
+            let end = last_counted
+                .map_or(0, |(seq, _)| (seq + 1).min(self.end_seen(dossier, branch, seq)));
             if !due.contains(&colleague) {
                 let horizon = self.horizon(dossier, branch);
                 if horizon < end || first_excluded.is_some_and(|it| (end..horizon).contains(&it)) {
@@ -347,7 +367,7 @@ impl Recorder {
 
     /// Whether the author has been shown the edit at a seq of a branch.
     fn has_shown(&self, dossier: &Dossier, branch: BranchId, seq: u32) -> bool {
-        seq < self.version.end(branch)
+        seq < self.end_seen(dossier, branch, seq)
             || self.prev.is_some_and(|prev| seq < dossier.graph.end_reached(prev, branch))
     }
 

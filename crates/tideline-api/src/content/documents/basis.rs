@@ -1,0 +1,136 @@
+//! What an exported folder remembers: which characters its files held, with none of their text.
+//!
+//! A file begins as its document in one version. Each import adds the user's changes to that, and not
+//! what colleagues have done meanwhile. So the result is no version, and is kept as stretches of
+//! that version's text and of later insertions. It reads the same on every member's computer.
+
+use std::collections::HashMap;
+
+use serde::{Deserialize, Serialize};
+use tideline_core::{
+    Char, Document, Op, View,
+    graph::{Cut, Graph},
+};
+use utoipa::ToSchema;
+
+use crate::{Kind, Problem, lookup, spell};
+
+/// The version that a folder was exported from, and the edits that its files have taken in since.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct FolderVersion {
+    /// The names of the version's last operations.
+    tips: Vec<String>,
+    /// The names of the first and last edits of each stretch that it has taken in.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    imported: Vec<[String; 2]>,
+}
+
+/// What a file held when it was last exported or imported.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Basis {
+    /// The id of its document.
+    document: String,
+    /// Its characters in order, unless they are the document's in the folder's version.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    stretches: Option<Vec<BasisStretch>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+struct BasisStretch {
+    /// The name of the insertion that it is part of. Without one, it is part of the version's text.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    insertion: Option<String>,
+    at: u32,
+    length: u32,
+}
+
+impl FolderVersion {
+    pub(super) fn of(view: &View) -> Self {
+        let graph = view.graph();
+        let tips = view.essentials().tips(graph).into_iter().map(|tip| spell(&graph.name(tip)));
+        Self { tips: tips.collect(), imported: Vec::new() }
+    }
+
+    pub(super) fn operations(&self, graph: &Graph) -> Result<Cut, Problem> {
+        let tips: Result<Vec<Op>, _> = self.tips.iter().map(|it| locate(graph, it)).collect();
+        Ok(graph.history(tips.and_then(|it| if it.is_empty() { Err(unknown()) } else { Ok(it) })?))
+    }
+
+    pub(super) fn imported(&self, graph: &Graph) -> Result<Vec<[Op; 2]>, Problem> {
+        let ends = |[first, last]: &[String; 2]| Ok([locate(graph, first)?, locate(graph, last)?]);
+        self.imported.iter().map(ends).collect()
+    }
+
+    pub(super) fn with_imported(self, graph: &Graph, stretches: &[[Op; 2]]) -> Self {
+        let imported = stretches.iter().map(|ends| ends.map(|op| spell(&graph.name(op))));
+        Self { imported: imported.collect(), ..self }
+    }
+}
+
+impl Basis {
+    /// That of a file which has just been exported from the document with this id.
+    pub fn exported(document: &str) -> Self {
+        Self { document: document.into(), stretches: None }
+    }
+
+    /// That of a file which holds these characters, in a folder that was exported from `then`.
+    pub(super) fn of(then: &View, root: Char, chars: &[Char]) -> Self {
+        let graph = then.graph();
+        let positions: HashMap<Char, u32> = then.shown_chars(root).flatten().zip(0..).collect();
+        let places = Vec::from_iter(chars.iter().map(|char| match positions.get(char) {
+            Some(&at) => (None, at),
+            None => {
+                let (op, inserted) = graph.origin(*char);
+                (Some(op), char - inserted.start)
+            }
+        }));
+        let runs = places.chunk_by(|one, next| (one.0, one.1 + 1) == *next);
+        let stretches = runs.map(|run| BasisStretch {
+            insertion: run[0].0.map(|op| spell(&graph.name(op))),
+            at: run[0].1,
+            length: run.len() as u32,
+        });
+        let document = graph.id(graph.origin(root).0).to_string();
+        Self { document, stretches: Some(stretches.collect()) }
+    }
+
+    /// Its document, which may have been deleted or excluded since `then`.
+    pub(super) fn document(&self, now: &View, then: &View) -> Result<Document, Problem> {
+        let id = self.document.parse().map_err(|_| unknown())?;
+        now.document_with_id(id).or_else(|| then.document_with_id(id)).ok_or_else(unknown)
+    }
+
+    /// Its characters, in reading order.
+    pub(super) fn chars(&self, then: &View, root: Char) -> Result<Vec<Char>, Problem> {
+        let (graph, exported) = (then.graph(), Vec::from_iter(then.shown_chars(root).flatten()));
+        let Some(stretches) = &self.stretches else { return Ok(exported) };
+        let mut chars = Vec::new();
+        for &BasisStretch { ref insertion, at, length } in stretches {
+            let (at, length, before) = (at as usize, length as usize, chars.len());
+            match insertion {
+                Some(name) => {
+                    chars.extend(graph.chars_of(locate(graph, name)?).skip(at).take(length))
+                }
+                None => chars.extend(exported.iter().skip(at).take(length)),
+            }
+            if chars.len() != before + length || chars.len() > graph.char_count() as usize {
+                return Err(unknown());
+            }
+        }
+        let mut in_order = then.all_chars(root).flatten();
+        let fits = chars.iter().all(|char| in_order.any(|it| it == *char));
+        if fits { Ok(chars) } else { Err(unknown()) }
+    }
+}
+
+fn locate(graph: &Graph, name: &str) -> Result<Op, Problem> {
+    lookup::name(name).ok().and_then(|name| graph.locate(&name)).ok_or_else(unknown)
+}
+
+fn unknown() -> Problem {
+    let cause =
+        "nothing was saved, since the folder is of a version that this computer does not hold";
+    let hint = "sync with whoever exported it, and try again; or delete the folder's \
+                .tideline-version, and its files will replace the present texts";
+    Kind::Conflict.because(cause, hint)
+}

@@ -1,0 +1,88 @@
+//! The hidden file in which an exported folder remembers its version. It holds no text.
+
+use std::{
+    collections::BTreeMap,
+    fs, io,
+    path::{Path, PathBuf},
+};
+
+use serde::{Deserialize, Serialize};
+use tideline_api::{Basis, FolderVersion, Kind, Problem};
+use tideline_core::appearance::composed;
+
+use crate::files::{Draft, Finished, file_problem};
+
+const FILE_NAME: &str = ".tideline-version";
+
+/// What a folder remembers of each dossier that has been exported to it.
+pub struct FolderRecord {
+    path: PathBuf,
+    /// By the dossier's id.
+    pub exports: BTreeMap<String, Export>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Export {
+    /// There is none while an export replaces the files, which may then be of either version.
+    pub version: Option<FolderVersion>,
+    /// By [`key_of`] each one's path.
+    pub files: BTreeMap<String, KnownFile>,
+}
+
+/// A file as it was last exported or imported.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct KnownFile {
+    hash: String,
+    /// There is none if an earlier export left the file, and its document has been renamed or deleted.
+    pub basis: Option<Basis>,
+}
+
+impl KnownFile {
+    pub fn new(text: &[u8], basis: Basis) -> Self {
+        Self { hash: blake3::hash(text).to_string(), basis: Some(basis) }
+    }
+
+    pub fn holds(&self, bytes: &[u8]) -> bool {
+        self.hash == blake3::hash(bytes).to_string()
+    }
+}
+
+impl FolderRecord {
+    pub fn empty(folder: &Path) -> Self {
+        Self { path: folder.join(FILE_NAME), exports: BTreeMap::new() }
+    }
+
+    /// That of a folder which was never exported to is empty.
+    pub fn read(folder: &Path) -> Result<Self, Problem> {
+        let mut record = Self::empty(folder);
+        match fs::read(&record.path) {
+            Ok(bytes) => {
+                record.exports =
+                    serde_json::from_slice(&bytes).map_err(|_| record.unusable("is damaged"))?
+            }
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            Err(error) => return Err(file_problem(&record.path, &error)),
+        }
+        Ok(record)
+    }
+
+    /// The refusal to import a folder whose record `is` as described.
+    pub fn unusable(&self, is: &str) -> Problem {
+        let cause = format!("nothing was saved, since {} {is}", self.path.display());
+        let hint = "export to a new folder, and make your changes there; or delete that file, and \
+                    the folder's files will replace the present texts";
+        Kind::Conflict.because(cause, hint)
+    }
+
+    /// The record as a file that is ready to take the old one's place.
+    pub fn draft(&self) -> Result<Finished, Problem> {
+        let mut draft = Draft::replacing(&self.path)?;
+        draft.write(&serde_json::to_vec(&self.exports).map_err(Problem::unexpected)?)?;
+        draft.finish()
+    }
+}
+
+/// The same for all the spellings that a file's path within the folder may come back with.
+pub fn key_of(relative: &Path) -> String {
+    composed(&relative.with_extension("").to_string_lossy())
+}

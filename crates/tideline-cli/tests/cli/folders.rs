@@ -1,0 +1,205 @@
+//! An exported folder remembers its version, and importing it changes only what its user changed.
+
+use std::{fs, path::PathBuf, process::Command};
+
+use anyhow::{Context, Result};
+use serde_json::{Value, json};
+use tideline_harness::{Laptop, Sandbox, process::program};
+
+use crate::{colleague, copy_folder, count, founder, refusal};
+
+const LEASE: &str = "The fee is 400 pounds.\nThe pier was sold.\nWe file on Monday.\n";
+
+/// Ann and Ben, who both have the document `lease`, and the file to which Ann has exported it.
+fn exported(sandbox: &Sandbox) -> Result<(Laptop<'_>, Laptop<'_>, PathBuf)> {
+    let ann = founder(sandbox)?;
+    ann.run(&format!("edit d lease --at 0 --insert '{LEASE}'"))?;
+    let ben = colleague(sandbox, &ann, "Ben", "editor")?;
+    ann.run("export d out")?;
+    Ok((ann, ben, sandbox.path().join("out/lease.md")))
+}
+
+fn change(laptop: &Laptop, old: &str, new: &str) -> Result<()> {
+    let at = laptop.run("cat d lease")?.find(old).context("no such words")?;
+    laptop.run(&format!("edit d lease --at {at} --delete {} --insert '{new}'", old.len())).map(drop)
+}
+
+fn change_file(file: &PathBuf, old: &str, new: &str) -> Result<()> {
+    Ok(fs::write(file, fs::read_to_string(file)?.replacen(old, new, 1))?)
+}
+
+fn marks(laptop: &Laptop) -> Result<Value> {
+    Ok(laptop.json("collisions d")?["total"].clone())
+}
+
+#[test]
+fn a_colleagues_edits_outlast_any_number_of_imports() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, ben, file) = exported(&sandbox)?;
+    change(&ben, "400", "900")?;
+    ben.run("edit d notes --at 8 --insert ' turned'")?;
+    ann.receive("d", &ben)?;
+
+    let mut day = "Monday";
+    for next in ["Tuesday", "Tuesday at noon", "Friday"] {
+        change_file(&file, day, next)?;
+        assert_eq!(ann.json("import d out")?["changed"], json!(["lease"]));
+        let operations = count(&ann, "operations")?;
+        assert_eq!(ann.json("import d out")?["unchanged"], 2);
+        assert_eq!(count(&ann, "operations")?, operations);
+        assert_eq!(ann.run("cat d lease")?, LEASE.replace("400", "900").replace("Monday", next));
+        day = next;
+    }
+    ben.receive("d", &ann)?;
+    assert_eq!((ben.run("cat d notes")?, marks(&ben)?), ("The tide turned".into(), json!(0)));
+
+    // Whoever is handed the folder carries on from there.
+    change_file(&file, "Friday", "Sunday")?;
+    ben.run("import d out")?;
+    assert_eq!(ben.run("cat d lease")?, LEASE.replace("400", "900").replace("Monday", "Sunday"));
+    assert_eq!(marks(&ben)?, 0);
+    let record = fs::read_to_string(file.with_file_name(".tideline-version"))?;
+    assert!(["pier", "Sunday", "tide"].iter().all(|it| !record.contains(it)), "{record}");
+    Ok(())
+}
+
+#[test]
+fn a_sentence_that_was_changed_in_the_file_and_in_the_dossier_is_marked() -> Result<()> {
+    for (is_own, old, new) in
+        [(false, "400", "900"), (true, "400", "900"), (false, "The fee is 400 pounds.", "")]
+    {
+        let sandbox = Sandbox::new()?;
+        let (ann, ben, file) = exported(&sandbox)?;
+        change(if is_own { &ann } else { &ben }, old, new)?;
+        ann.receive("d", &ben)?;
+        // An import in between must not make the folder claim to have seen that.
+        change_file(&file, "Monday", "Tuesday")?;
+        ann.run("import d out")?;
+        assert_eq!(marks(&ann)?, 0);
+        change_file(&file, "pounds", "euros")?;
+        ann.run("import d out")?;
+        ben.receive("d", &ann)?;
+        let text = ben.run("cat d lease")?;
+        assert!(text.contains("euros") && text.contains(new) && !text.contains("400"), "{text}");
+        assert_eq!(marks(&ben)?, 1, "{text}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_copy_of_a_folder_adds_only_what_the_original_did_not() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, ben, file) = exported(&sandbox)?;
+    change(&ben, "sold", "let")?;
+    ann.receive("d", &ben)?;
+    change_file(&file, " pounds", "")?;
+    change_file(&file, "Monday.\n", "Tuesday. Be early.\nCosts follow.\n")?;
+    fs::write(file.with_file_name("reply.md"), "Denied.")?;
+    copy_folder(&sandbox.path().join("out"), &sandbox.path().join("copy"))?;
+    ann.run("import d out")?;
+    ben.receive("d", &ann)?;
+    change(&ben, "early", "late")?;
+    ann.receive("d", &ben)?;
+    let operations = count(&ann, "operations")?;
+    ann.run("import d copy")?;
+    assert_eq!(count(&ann, "operations")?, operations);
+
+    change_file(&sandbox.path().join("copy/lease.md"), "Tuesday", "Friday")?;
+    change_file(&sandbox.path().join("copy/reply.md"), "Denied", "Admitted")?;
+    ann.run("import d copy")?;
+    let lease = "The fee is 400.\nThe pier was let.\nWe file on Friday. Be late.\nCosts follow.\n";
+    assert_eq!([ann.run("cat d lease")?, ann.run("cat d reply")?], [lease, "Admitted."]);
+    assert_eq!(marks(&ann)?, 0);
+    Ok(())
+}
+
+#[test]
+fn a_file_follows_its_document_through_a_renaming_and_replaces_no_later_one() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (mut ann, ben, file) = exported(&sandbox)?;
+    ben.run("edit d reply --at 0 --insert His")?;
+    ann.receive("d", &ben)?;
+    ann.up()?;
+    let api = ann.process()?.api();
+    let listed: Value = api.get("/dossiers/d/documents")?;
+    let rename = json!({ "rename": { "document": listed[0]["id"], "name": "deed" } });
+    for filing in [rename, json!({ "delete": { "document": listed[1]["id"] } })] {
+        api.post::<Value>("/dossiers/d/filing", &filing)?;
+    }
+    change_file(&file, "Monday", "Tuesday")?;
+    fs::write(file.with_file_name("reply.md"), "Hers")?;
+    ann.run("import d out")?;
+    assert_eq!(ann.run("cat d deed")?, LEASE.replace("Monday", "Tuesday"));
+    let mut replies = [ann.run("cat d reply")?, ann.run("cat d 'reply (2)'")?];
+    replies.sort();
+    assert_eq!(replies, ["Hers", "His"]);
+
+    // The files under the old names stay in the folder, and bring nothing back.
+    ann.run("export d out --force")?;
+    assert_eq!(ann.json("import d out")?["changed"], json!([]));
+    assert_eq!(api.get::<Vec<Value>>("/dossiers/d/documents")?.len(), 3);
+    Ok(())
+}
+
+#[test]
+fn an_unknown_version_is_refused_and_another_dossiers_is_ignored() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, ben, file) = exported(&sandbox)?;
+    change(&ann, "400", "900")?;
+    ann.run("export d out --force")?;
+    change_file(&file, "Monday", "Tuesday")?;
+    assert!(refusal(&ben, "import d out")?.contains("does not hold"));
+    assert_eq!(ben.run("cat d lease")?, LEASE);
+
+    ben.run("new other")?;
+    ben.run("import other out")?;
+    assert_eq!(ben.run("cat other lease")?, fs::read_to_string(&file)?);
+
+    let record = file.with_file_name(".tideline-version");
+    fs::write(&record, "{")?;
+    assert!(refusal(&ben, "import d out")?.contains("is damaged"));
+    fs::remove_file(record)?;
+    ben.run("import d out")?;
+    assert_eq!(ben.run("cat d lease")?, fs::read_to_string(&file)?);
+    Ok(())
+}
+
+#[test]
+fn names_that_differ_only_in_normalization_are_one_name() -> Result<()> {
+    let (composed, decomposed) = ("M\u{fc}ller", "Mu\u{308}ller");
+    let sandbox = Sandbox::new()?;
+    let (ann, folder) = (founder(&sandbox)?, sandbox.path().join("out"));
+    ann.run(&format!("edit d {composed} --at 0 --insert 400"))?;
+    ann.run(&format!("edit d {decomposed} --at 0 --insert 'Rent: '"))?;
+    ann.run("export d out")?;
+    fs::remove_file(folder.join(format!("{composed}.md")))?;
+    for rent in ["Rent: 900", "Rent: 950"] {
+        fs::write(folder.join(format!("{decomposed}.md")), rent)?;
+        ann.run("import d out")?;
+        assert_eq!(ann.run(&format!("cat d {composed}"))?, rent);
+        _ = fs::remove_file(folder.join(".tideline-version"));
+    }
+    assert_eq!(ann.json("export d out")?["documents"], 2);
+    assert_eq!(fs::read_dir(folder)?.count(), 3);
+    Ok(())
+}
+
+#[test]
+fn an_export_that_fails_leaves_the_last_one_as_it_was() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (mut ann, _, file) = exported(&sandbox)?;
+    change(&ann, "400", "900")?;
+    ann.run(&format!("edit d notes --at 0 --insert {}", "x".repeat(20_000)))?;
+    ann.up()?;
+    // A limit on the size of files stands in for a full stick.
+    let mut export = Command::new("sh");
+    export.args(["-c", "trap '' XFSZ; ulimit -f 8; exec \"$@\"", "sh"]).arg(program()?);
+    export.arg("--home").arg(ann.home()).args(["export", "d", "out", "--force"]);
+    let complaint = String::from_utf8(export.current_dir(sandbox.path()).output()?.stderr)?;
+    assert!(complaint.contains("notes.md"), "{complaint}");
+    assert_eq!(fs::read_to_string(&file)?, LEASE);
+    assert_eq!(fs::read_to_string(file.with_file_name("notes.md"))?, "The tide");
+    assert_eq!(fs::read_dir(sandbox.path().join("out"))?.count(), 3);
+    assert_eq!(ann.json("import d out")?["changed"], json!([]));
+    Ok(())
+}

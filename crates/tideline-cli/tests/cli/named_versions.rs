@@ -1,0 +1,104 @@
+//! A named version is the same on every member's computer, as evidence and when it is restored.
+
+use std::fs;
+
+use anyhow::{Context, Result};
+use serde_json::{Value, json};
+use tideline_core::Setting;
+use tideline_harness::{Laptop, Sandbox};
+
+use crate::{colleague, founder, write_unchecked};
+
+/// Names the present version on a running peer, and returns its id.
+fn name(laptop: &Laptop, name: &str) -> Result<String> {
+    let signed: Value =
+        laptop.process()?.api().post("/dossiers/d/versions", &json!({ "name": name }))?;
+    Ok(signed["op"].as_str().context("no id")?.into())
+}
+
+/// Leaves a running peer's evidence of a version in the file `evidence`.
+fn save_evidence(sandbox: &Sandbox, laptop: &Laptop, version: &str) -> Result<()> {
+    let bytes = laptop.process()?.api().get_bytes(&format!("/dossiers/d/evidence/{version}"))?;
+    Ok(fs::write(sandbox.path().join("evidence"), bytes)?)
+}
+
+#[test]
+fn evidence_is_just_the_named_version_whoever_makes_it_and_however_late() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (mut ann, judge) = (founder(&sandbox)?, Laptop::new(&sandbox, "Judge")?);
+    let mut ben = colleague(&sandbox, &ann, "Ben", "editor")?;
+    ann.run("edit d notes --at 0 --insert 'Privileged. '")?;
+    ben.run("edit d notes --at 8 --insert ' turned'")?;
+    ben.up()?;
+    let version = name(&ben, "As served")?;
+    let served = ben.json("status d")?;
+
+    // So much typing makes each let go of every signature that is not pinned.
+    ann.receive("d", &ben)?;
+    ann.up()?;
+    let keystroke = json!({ "document": "notes", "at": 0, "insert": "x" });
+    for laptop in [&ann, &ben].repeat(300) {
+        laptop.process()?.api().post::<Value>("/dossiers/d/edit", &keystroke)?;
+    }
+    ann.receive("d", &ben)?;
+    let mut cat = colleague(&sandbox, &ann, "Cat", "reader")?;
+    cat.up()?;
+    ann.run("revoke d Ben --yes")?;
+    ann.down()?;
+    ann.up()?;
+    for laptop in [&ann, &ben, &cat] {
+        save_evidence(&sandbox, laptop, &version)?;
+        let file = judge.json("verify evidence")?;
+        assert_eq!(
+            [&file["digest"], &file["operations"]],
+            [&served["digest"], &served["operations"]]
+        );
+        assert!(judge.run("verify evidence")?.contains("exactly the version \"As served\""));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_version_from_an_earlier_release_takes_later_edits_along_only_if_asked() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, judge) = (founder(&sandbox)?, Laptop::new(&sandbox, "Judge")?);
+    let mut ben = colleague(&sandbox, &ann, "Ben", "reader")?;
+    let version = write_unchecked(&sandbox, &ann, |dossier, signer| {
+        let naming = dossier.now().set(Setting::Version("As filed".into(), true));
+        let mut author = dossier.author(signer, 0);
+        let op = author.edit(&naming)?;
+        author.new_document("Privileged")?;
+        author.seal()?.commit();
+        Ok(dossier.graph().id(op))
+    })?;
+    ben.receive("d", &ann)?;
+    ben.up()?;
+    let complaint =
+        save_evidence(&sandbox, &ben, &version.to_string()).expect_err("it is unproven");
+    assert!(format!("{complaint:#}").contains("1 later edit"), "{complaint:#}");
+    save_evidence(&sandbox, &ben, &format!("{version}?with_later_edits=true"))?;
+    let said = judge.run("verify evidence")?;
+    assert!(said.contains("\"As filed\"") && said.contains("1 operation besides"), "{said}");
+    Ok(())
+}
+
+#[test]
+fn a_document_is_not_restored_to_a_version_from_before_it_existed() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    ann.up()?;
+    let (version, api) = (name(&ann, "As filed")?, ann.process()?.api());
+    ann.run("edit d reply --at 0 --insert Denied")?;
+    let reply: Value = api.get("/dossiers/d/texts/reply")?;
+    let document = reply["document"]["id"].as_str().context("no id")?;
+    let restore = json!({ "restore": { "document": document, "version": version } });
+    let complaint =
+        api.post::<Value>("/dossiers/d/versions", &restore).expect_err("it was emptied");
+    assert!(format!("{complaint:#}").contains("did not exist"), "{complaint:#}");
+    assert_eq!(ann.run("cat d reply")?, "Denied");
+    assert_eq!(
+        api.get::<Value>(&format!("/dossiers/d/history/{document}/{version}"))?["exists"],
+        false
+    );
+    Ok(())
+}

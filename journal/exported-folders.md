@@ -1,0 +1,32 @@
+# Exported folders
+
+**The problem.** Ann exported a folder, changed one word and imported it. Each file was compared with the present text, so all that Ben had written
+since looked like her deletion, in every document, and nothing was marked.
+
+| Option | Why not |
+|---|---|
+| Refuse if the dossier has changed | In a busy dossier it always has. |
+| Keep the exported text in the folder, and merge three texts | A hidden second copy of every document leaks what the user deleted. And the edits would claim to have seen Ben's, so no collision would be marked. |
+| Remember only the version | A second import repeats the first one's insertions. |
+| Move the version forward after each import | The files lack Ben's edits, so the next import deletes them. |
+| Remember the version and the import's last edit | That edit follows all that Ann typed in the editor meanwhile, which the files lack too. |
+| Record imports in the dossier | Two copies of one folder, edited apart, would undo each other. |
+| Rewrite the files with the merged text | An import would change files that the user may have open. |
+| **Remember the version, and each file's characters as stretches of it and of later insertions** | Chosen |
+
+Characters never leave a document's order, so a change to the file has an exact place even in a sentence that has since been deleted. The edits are signed as
+planned on the exported version, so the usual marks follow.
+
+**What that alone gets wrong.** A second import's edit beside the first one's would be marked, since the first is outside the version. Adding the first to the version would hide a
+real collision with what Ann typed in the editor before it. So the recorder is given those stretches of the log by themselves (`Recorder::planned_with`).
+
+**A record can be stale:** a copy of the folder, a read-only one, a crash after the import. So a change that the document already has, in the same gap, is adopted and not made again, even if a colleague has since changed it.
+Random edits by two people showed what the first attempt missed: hunks that touch are signed as one insertion, and others may write in the same gap. Matching such changes by
+comparing texts was rejected, because a line inserted before a line break and one inserted after it spell the same and are different characters.
+
+**Two insertions in one gap** would be ordered by id. An import sees both, so it places its own: words that end a line go first, and a new line goes last.
+
+**An export** writes and syncs every file under a hidden name before it renames any. While it renames, the record has no version, so a folder that a crash left half old is refused
+and not merged wrongly. A hash of each file lets an import pass over those that are untouched, such as the file of a document that has since been renamed or deleted.
+
+**Tests.** `folders.rs`.
