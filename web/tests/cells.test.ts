@@ -3,7 +3,7 @@
 import { expect, type Page } from "@playwright/test";
 import { fromMarkdown } from "../src/import/markdown";
 import { saved } from "./support/formatted";
-import { inputMethod, press, test } from "./support/office";
+import { inputMethod, press, test, transfer } from "./support/office";
 
 const PRICES = "Prices\n\n|Item|Year|Price|\n|-|-|-|\n|Gravel|2027|25|\n|Sand|2028|50|\n\nSigned";
 const right = (times: number) => Array(times).fill("Shift+ArrowRight");
@@ -54,6 +54,12 @@ test("keys and selections stop at the ends of a cell, and leave every column in 
     for (const key of keys) await page.keyboard.press(key);
     await expectAndUndo(outcome, keys.join());
   }
+  for (const key of ["Home", ...right(6)]) await page.keyboard.press(key);
+  await transfer(page, "paste", { text: "9" });
+  await expect.poll(lines).toBe(before.replace("2027|25", "9|5"));
+  await page.keyboard.press("Control+z");
+  await expectAndUndo(before.replace("2027|25", "|5"), "the clearing for a paste");
+
   for (const key of ["Home", ...right(6)]) await page.keyboard.press(key);
   const method = await inputMethod(page);
   for (const text of ["に", "にほ"]) await method.compose(text);

@@ -108,7 +108,7 @@ test("a paste over several cells gives the rest of their row to no other party",
   const page = await office.open(ann);
   const rows = () => expect.poll(async () => (await saved(office, ann)).slice(1));
   const pasteOverTwoCells = async (text: string) => {
-    await type(page, `Control+Home End ArrowRight${" Shift+ArrowRight".repeat(8)}`);
+    await type(page, `Control+Home ArrowDown Home${" Shift+ArrowRight".repeat(8)}`);
     await transfer(page, "paste", { text });
   };
   await pasteOverTwoCells("Dock\t555\n");

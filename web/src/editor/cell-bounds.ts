@@ -31,7 +31,7 @@ function toEdge(edge: keyof Stretch, isSelecting: boolean): StateCommand {
 }
 
 /** What to delete of a range that cuts through a row: only words there, and all else that it covers. */
-function withinCells(state: EditorState, { from, to }: Stretch): Stretch[] | undefined {
+export function withinCells(state: EditorState, { from, to }: Stretch): Stretch[] | undefined {
   const { doc } = state;
   const [first, last] = [doc.lineAt(from), doc.lineAt(to)];
   const cellsIn = (line: Line) =>
@@ -70,6 +70,12 @@ const clearingCells = EditorState.transactionFilter.of((typed) => {
   return { changes, selection: { anchor }, effects, scrollIntoView, userEvent };
 });
 
+function clearSelectedCells(view: EditorView) {
+  const { state } = view;
+  if (!state.readOnly && withinCells(state, state.selection.main))
+    view.dispatch(state.replaceSelection(""), { userEvent: "delete" });
+}
+
 export const cellBounds: Extension = [
   keymap.of([
     { key: "Home", run: toEdge("from", false), shift: toEdge("from", true) },
@@ -80,9 +86,10 @@ export const cellBounds: Extension = [
   clearingCells,
   EditorView.domEventObservers({
     // An input method would otherwise begin by having the browser delete the selection in its own way.
-    compositionstart(_event, view) {
-      if (!view.state.readOnly && withinCells(view.state, view.state.selection.main))
-        view.dispatch(view.state.replaceSelection(""), { userEvent: "delete" });
+    compositionstart: (_event, view) => clearSelectedCells(view),
+    // Cells that are pasted take the place of those that are selected. Mere words go in the first.
+    paste({ clipboardData }, view) {
+      if (/^[^\t]+$/.test(clipboardData?.getData("text/plain") ?? "")) clearSelectedCells(view);
     },
   }),
 ];

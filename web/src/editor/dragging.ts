@@ -3,13 +3,16 @@
 import type { EditorState, TransactionSpec } from "@codemirror/state";
 import { type RichText, shiftSpans } from "../format/formatting";
 import { styledLines } from "../format/numbering";
+import { withinCells } from "./cell-bounds";
 import { insertion } from "./insertion";
 import { formattingOf, numbering, styleSpan } from "./state";
 
 /** One change that moves or copies the selection to a place outside it, and what the user should be told. */
 export function dragging(state: EditorState, at: number, isCopy: boolean) {
   const { from, to } = state.selection.main;
-  const removal: TransactionSpec = { changes: isCopy ? [] : { from, to } };
+  const removal: TransactionSpec = {
+    changes: isCopy ? [] : (withinCells(state, { from, to }) ?? { from, to }),
+  };
   const removed = state.update(removal);
   const place = removed.changes.mapPos(at);
   const { spec, cautions } = insertion(removed.state, place, place, selected(state));
