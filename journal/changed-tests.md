@@ -261,3 +261,17 @@ These close what the tables above found to be looser than the tests that were re
 | `a_home_that_is_sealed_while_it_runs_holds_no_text_name_or_key` | It required `up --no-open` to exit on a sealed home, [which was the bug](bugs/a_home_that_could_not_be_got_back.md). It now requires that of a wrong passphrase. The editor's test of unlocking starts the peer with `--no-open`, and requires that it answers nothing until then. | Not checked by anyone else |
 | `the_phrase_opens_its_own_home_and_replaces_nobody_elses_key` | The other key had no dossiers, and such a home is now taken. It is given one, and the assertions are the same. | Not checked by anyone else |
 | Two tests in `exhibits.rs` that write a bundle which lacks an exhibit | They require that to fail, and then make their old assertions with `--allow-missing-exhibits`. `copy_of`, which reads only the history, passes `--no-exhibits`. | Not checked by anyone else |
+
+## Kept typing
+
+[The design](kept-typing.md) no longer places typing by its words, keeps it in IndexedDB, and sends all that waits at once.
+
+| The test | What changed | As strict? |
+|---|---|---|
+| In `faults.test.ts`, two tests of a home put back from a backup. In `stranded.test.ts`, "over a restored home" and "the striking of a word". | They required typing to be saved where its sentence was found again. They now require the exact typing to be shown as unsaved, and the text to be unchanged. | Not checked by anyone else |
+| Two unit tests of the search for a sentence, in `stranded.test.ts` | Deleted with that search. The tests of twins and copies in the browser stay. | Not checked by anyone else |
+| Two tests in which each keystroke crosses with another edit | They count seven crossings, one for each message. Each key now waits for the last to be saved, so there are still seven. | Not checked by anyone else |
+| "typing does not land inside what another window is still saving" | No longer expected to fail. It waited to see half of what now arrives at once. It asserts the whole text, and two new tests have both windows waiting. | Not checked by anyone else |
+| "so is what it typed before the other was opened", "has no room for", "typing that his page has altered" | They watch, refuse or alter IndexedDB where they did `localStorage`. The first is no longer expected to fail. | Not checked by anyone else |
+| "a paste over several cells" | It reached the second row by End and the right arrow, and End now stays in its cell. It goes down instead. The selection and the assertions are the same. | Not checked by anyone else |
+| "however edits cross", in `queue.test.ts` | It now also lets the peer's insertion go first, in about half of its crossings. The dice are the same. | Not checked by anyone else |

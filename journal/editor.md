@@ -5,7 +5,7 @@
 The page has no keys and no operations: only one document's text, and a queue of edits that the peer has not confirmed.
 The engine could have run in the page too, which would have meant a second copy of two million operations and a key in
 the browser. We did not build that. The plan named `@codemirror/collab`; the editor has a queue of its own instead
-(`web/src/text`), which counts code points, sends one edit at a time, and can be kept in the browser's storage.
+(`web/src/text`), which counts code points, and is [kept in the browser's storage](kept-typing.md).
 
 **Crossing.** At first an edit was saved only if the text had not moved since the page last heard, and was otherwise
 sent back. That needs no rule for overlaps, but a typist starves if every keystroke crosses with someone's. Now the peer
@@ -69,10 +69,10 @@ layout, painting and CodeMirror. Skipping the parse for edits off screen made no
 
 ## Known limits
 
-- Unsaved text is written to the browser's storage every 100 ms. A browser that crashes loses what it had not written.
+- While the peer answers, an edit goes to the browser's disk only once it has waited 100 ms. If both crash within that time, it is lost.
 - An edit that crosses with one of the same person's in that document is sent back and tried again. If a program of theirs edits
   between every try, the typing stays unsaved, and red, until it stops.
-- If the home is put back from a backup under unsaved text, the text is saved only [if its sentence is still there](bugs/typing_over_a_restored_home_alters_a_figure.md).
+- If the home is put back from a backup under unsaved text, the text is [shown as unsaved](kept-typing.md).
 - Cursors come only from the peers that one is connected to. An admin who is not among them is known to have seen an
   edit only once they sign something after it, so in a large dossier edits look provisional for longer than they are.
 - Evidence of an earlier version runs on to the next stored signatures, and so may hold later edits. The editor says

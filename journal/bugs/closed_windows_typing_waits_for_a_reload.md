@@ -8,11 +8,11 @@
 
 **Fix.** A window that sees another write an outbox waits for its lock, and then saves whatever is left (`Outbox.onAbandoned`).
 
-**Cost.** One waiting lock for each such outbox. A window that was opened after the other's last keystroke still waits for one of those events.
+**Cost.** One waiting lock for each such outbox.
 
 **Test.** "when it is closed is saved by another", in `web/tests/misplaced.test.ts`, which failed before the fix.
 
-**Still open.** "so is what it typed before the other was opened", in the same file, shows the wait of a window that was opened later, and is expected to fail. The likely fix is for a window also to wait for the locks
-of the outboxes that it finds when it opens. That was not tried, for lack of time.
+**Later.** A window that was opened after the other's last keystroke had seen no write, and so waited for nothing. It now also waits for the locks of the entries that it finds when it opens.
+"so is what it typed before the other was opened", in the same file, failed before that.
 
 **A tester's attack.** A window was closed 16 times just after typing, and reloaded 16 times, while a second window was open. It held, since every key was saved once and both windows ended by saying so.

@@ -15,8 +15,7 @@ stays open to typing while another saves, since to refuse keys in mid-word would
 **Test.** In `faults.test.ts`: "a document does not open while this window saves earlier typing out of sight", the same for another window, and "a window does not say Saved while
 another has typing that is not". All three failed before the fix.
 
-**Still open.** A window that is already open can still type inside what another is saving, which gives "1000 Total 7715". Text that arrives at the caret goes after it, as a colleague's should, and the peer does
-not say that a change is the user's own. The likely fix is to say so, and to move the caret past such text. That changes the editor's protocol, and was not tried, for lack of time.
-"typing does not land inside what another window is still saving" shows it, and is expected to fail.
+**Later.** A window that was already open could still type inside what another was saving, which gave "1000 Total 7715". Now [all that waits goes in one message](../kept-typing.md), and the peer says when a change is the user's own.
+Text that carries on from another window's last goes before the cursor, and before anything that waits there. "typing does not land inside what another window is still saving", and the two tests after it, show that.
 
 **A tester's attack.** The first script passes, and no window said Saved untruly. But if a second window is closed in mid-typing, the first still says 15 seconds later that its typing is not all saved, and has not saved it.

@@ -9,7 +9,7 @@ import { chromium } from "./support/chromium";
 import { saved } from "./support/formatted";
 import { keptIn, putKept } from "./support/kept";
 import type { Laptop } from "./support/laptop";
-import { DOCUMENT, type Office, sheet, shown, test, truth } from "./support/office";
+import { DOCUMENT, inputMethod, type Office, sheet, shown, test, truth } from "./support/office";
 
 async function keys(page: Page, ...all: string[]) {
   for (const key of all) await page.keyboard.press(key);
@@ -135,6 +135,7 @@ test("a browser that refuses the database keeps the old copy until it is saved",
   await page.goto(address);
   await expect.poll(() => office.text(ann)).toBe("Signed. Pay 400");
   await expect(page.locator(".stranded blockquote")).toHaveText("We owe 405");
+  await expect(page.locator(".stranded")).toContainText("This browser cannot keep it");
   await expect.poll(() => leftInLocalStorage(page)).toEqual([expect.stringMatching(/^stranded/)]);
 });
 
@@ -215,5 +216,25 @@ test("so is one that was still on its way when the move arrived", async ({ offic
   await moveClause(office, ann);
   await office.sync(ben, ann);
   pass();
+  await expectOffer(office, ben, page);
+});
+
+test("so is one that an input method was composing", async ({ office }) => {
+  const [ann, ben] = await office.found(LEASE, { Ben: "editor" });
+  const page = await office.open(ben);
+  await keys(page, "Control+Home", ..."All ", "ArrowDown", "End", ...Array(12).fill("ArrowLeft"));
+  await keys(page, "Backspace", "Backspace", "Control+b");
+  const method = await inputMethod(page);
+  await method.compose("7");
+  await expect.poll(() => office.text(ann)).toContain("is 7,000");
+  const [clause, text] = [CLAUSE.replace("50", "7"), await office.text(ann)];
+  await office.ask(ann, "edit", {
+    document: DOCUMENT,
+    at: text.indexOf(clause),
+    delete: clause.length,
+  });
+  await office.insert(ann, text.indexOf("Signed") - clause.length, clause);
+  await expect.poll(() => office.text(ben)).toContain(`notice.\n${clause}`);
+  await method.commit("65");
   await expectOffer(office, ben, page);
 });

@@ -1,5 +1,6 @@
 // Typing that could not be saved where it was typed, shown in its sentence as that then read.
 
+import { isRefused } from "../text/kept";
 import { discardStranded, type Stranded as Typing, strandedIn } from "../text/stranded";
 
 export function Stranded({ document }: { document: string }) {
@@ -9,8 +10,10 @@ export function Stranded({ document }: { document: string }) {
     <section class="banner stacked stranded" aria-label="Typing that is not saved">
       <p role="alert">
         <strong>This typing is not saved.</strong> The text that you typed it in has changed since,
-        and there it could have read as nobody meant. It is kept in this browser: copy what you
-        still want.
+        and there it could have read as nobody meant.{" "}
+        {all.some(([name]) => isRefused(name))
+          ? "This browser cannot keep it: copy what you still want before you close this window."
+          : "It is kept in this browser: copy what you still want."}
       </p>
       {all.map(([name, typing]) => (
         <div key={name}>

@@ -13,6 +13,8 @@ const otherWindows = new BroadcastChannel("tideline-typing");
 const all = signal(new Map<string, string>());
 /** For each name whose latest text from this window is not on the disk, the write that was to put it there. */
 const unwritten = new Map<string, symbol>();
+/** The names whose latest text the browser would not take. */
+const refused = signal(new Set<string>());
 const listeners = new Set<(name: string) => void>();
 let hasAskedToPersist = false;
 
@@ -40,6 +42,10 @@ export function keptAs(name: string): string | undefined {
 
 export function isOnDisk(name: string): boolean {
   return !unwritten.has(name);
+}
+
+export function isRefused(name: string): boolean {
+  return refused.value.has(name) && !isOnDisk(name);
 }
 
 /** Keeps a text, or with none forgets it. Says whether that has reached the disk. */
@@ -99,6 +105,7 @@ async function write(name: string, text?: string): Promise<boolean> {
   } catch {
     // What has been saved or discarded must not come back, even if there is no database.
     if (!text) localStorage.removeItem(name);
+    refused.value = new Set(refused.peek()).add(name);
     return false;
   }
   localStorage.removeItem(name);

@@ -168,6 +168,7 @@ export class Writer {
       case "opened":
         return this.resume(reply);
       case "steps":
+        await this.awaitComposition((screen) => this.disturbs(screen, reply));
         return this.isUndercutBy(reply) ? this.greet("undercut") : this.catchUp(reply);
       case "formats":
         return this.correct(reply.ranges, reply.formats);
@@ -213,11 +214,11 @@ export class Writer {
     this.recall();
     if (typeof saved !== "number" || !theirs.eq(queue.confirmed)) {
       if (!isFirst) await this.awaitComposition(() => true);
-      if (this.hasEnded) return;
       strand(this.place.document, queue.passages);
       const changes = queue.retype([], theirs);
       this.screen?.change(changes, queue.shownFormatting);
     }
+    await this.awaitComposition((screen) => this.disturbs(screen, opening));
     const mayBeApart = queue.length > 0 && !hasTriedApart && !changes_verdicts && !is_own;
     if (mayBeApart && queue.isUndercutBy(composeInOrder(theirs, steps))) return this.sendApart();
     // A first text with no steps to come is shown with its formatting.
@@ -253,13 +254,18 @@ export class Writer {
   /** Has the peer save all that waits on the text where it was typed, before anything is moved. */
   private async sendApart() {
     const queue = this.queue!;
-    await this.awaitComposition(() => true);
-    if (this.hasEnded) return;
     queue.join(0);
     const [typed] = queue.send();
     this.reopening = "apart";
     await this.keep();
     this.line.send({ type: "apart", ...typed });
+  }
+
+  /** Much news waits too, since it is applied in parts, and nothing can be kept between them. */
+  private disturbs(screen: Screen, { steps, changes_verdicts }: News): boolean {
+    const { confirmed, changes } = this.queue!;
+    if (steps.length > STEPS_AT_ONCE || (changes_verdicts && steps.length)) return true;
+    return screen.isDisturbedBy(compose(confirmed, steps).map(changes));
   }
 
   private async awaitComposition(disturbs: (screen: Screen) => boolean) {
@@ -288,18 +294,10 @@ export class Writer {
   /** Applies the steps, and then any formats, which are those of the whole document. */
   private async catchUp({ version, steps, changes_verdicts, is_own }: News, formats?: Formats) {
     const queue = this.queue!;
-    if (changes_verdicts && steps.length) {
-      await this.awaitComposition(() => true);
-      if (queue.length && !this.hasEnded) this.strandTouchedBy(compose(queue.confirmed, steps));
-    }
+    if (changes_verdicts && queue.length) this.strandTouchedBy(compose(queue.confirmed, steps));
     for (let done = 0; done < steps.length; done += STEPS_AT_ONCE) {
-      if (done) await nextTask();
+      if (done) await nextTask().then(() => this.awaitComposition(() => true));
       const theirs = compose(queue.confirmed, steps.slice(done, done + STEPS_AT_ONCE));
-      // What is typed between two versions could not be saved after a crash, so no wait is left for there.
-      await this.awaitComposition(
-        (screen) => steps.length > STEPS_AT_ONCE || screen.isDisturbedBy(theirs.map(queue.changes)),
-      );
-      if (this.hasEnded) return;
       this.version = undefined;
       this.applyChanges(theirs, is_own);
     }
