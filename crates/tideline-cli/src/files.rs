@@ -1,6 +1,7 @@
 //! A user's own files: writing one whole or not at all, and what to say if one cannot be used.
 
 use std::{
+    collections::BTreeSet,
     fs::{self, File, Permissions},
     io::{self, Write},
     os::unix::fs::PermissionsExt,
@@ -35,6 +36,9 @@ impl Draft {
 
     /// Begins a file that takes the place and the permissions of any that is there.
     pub fn replacing(target: &Path) -> Result<Self, Problem> {
+        if target.is_dir() {
+            return Err(file_problem(target, &io::ErrorKind::IsADirectory.into()));
+        }
         let draft = Self::beside(target, Permissions::from_mode(0o666), true)?;
         if let Ok(old) = fs::metadata(target) {
             // A stick's file system may have no permissions to set.
@@ -69,6 +73,17 @@ impl Draft {
 impl Finished {
     /// Gives the file its name durably, since a stick may be pulled out the moment that a command ends.
     pub fn publish(self) -> Result<(), Problem> {
+        Self::publish_all(vec![self])
+    }
+
+    /// The same for many, with one wait for each folder.
+    pub fn publish_all(files: Vec<Self>) -> Result<(), Problem> {
+        let folders = BTreeSet::from_iter(files.iter().map(|it| folder_of(&it.target).to_owned()));
+        files.into_iter().try_for_each(Self::rename)?;
+        folders.iter().try_for_each(|folder| sync_folder(folder))
+    }
+
+    fn rename(self) -> Result<(), Problem> {
         let Self { path, target, may_replace } = self;
         let named =
             if may_replace { path.persist(&target) } else { path.persist_noclobber(&target) };
@@ -77,8 +92,7 @@ impl Finished {
             Ok(_) => Err(refusal),
             Err(_) => refusal.path.persist(&target),
         });
-        named.map_err(|refusal| file_problem(&target, &refusal.error))?;
-        sync_folder(folder_of(&target))
+        named.map_err(|refusal| file_problem(&target, &refusal.error))
     }
 }
 

@@ -38,9 +38,9 @@ impl Context {
     }
 
     /// Warns someone who is taking the text elsewhere, where no mark will go with it.
-    pub async fn warn_of_collisions(&self, dossier: &str) -> Outcome {
+    pub async fn warn_of_collisions(&self, dossier: &str, reads: &str) -> Outcome {
         let collisions = self.client.get(&within(dossier, "collisions")).await?;
-        let lines = summary(&collisions, "will be exported reading");
+        let lines = summary(&collisions, reads);
         lines.iter().for_each(|line| self.console.warn(line));
         Ok(())
     }

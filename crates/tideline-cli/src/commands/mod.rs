@@ -9,7 +9,6 @@ mod damage;
 mod dossiers;
 mod editor_address;
 mod exhibits;
-mod folder_record;
 mod folders;
 mod history;
 mod hub;

@@ -203,3 +203,57 @@ fn an_export_that_fails_leaves_the_last_one_as_it_was() -> Result<()> {
     assert_eq!(ann.json("import d out")?["changed"], json!([]));
     Ok(())
 }
+
+#[test]
+fn a_change_in_the_file_is_offered_where_a_colleague_has_moved_its_sentence() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, ben, file) = exported(&sandbox)?;
+    change(&ben, "The fee is 400 pounds.\n", "")?;
+    change(&ben, "We file", "The fee is 400 pounds.\nWe file")?;
+    ann.receive("d", &ben)?;
+    change_file(&file, "400", "900")?;
+    ann.run("import d out")?;
+    let collisions = ann.json("collisions d")?.to_string();
+    assert!(collisions.contains("The fee is 900 pounds."), "{collisions}");
+    Ok(())
+}
+
+#[test]
+fn formatting_stays_on_its_words_when_an_import_meets_a_colleagues_edit() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    ann.up()?;
+    let (api, text) = (ann.process()?.api(), "Terms\nRent is due.\nKeys are kept.");
+    // A paragraph's style is in the slot of the line break before it.
+    let span = |attribute: &str, from, to, value| json!({ "attribute": attribute, "from": from, "to": to, "value": value });
+    let spans = [span("paragraph", 6, 7, 0), span("paragraph", 19, 20, 0), span("bold", 20, 24, 1)];
+    let formats = json!({ "values": ["number 0", "1"], "spans": spans });
+    let make = json!({ "make": { "name": "lease", "text": text, "formats": formats } });
+    api.post::<Value>("/dossiers/d/filing", &make)?;
+    ann.run("export d out")?;
+    change(&ann, "Terms", "The terms")?;
+    change_file(&sandbox.path().join("out/lease.md"), "Keys", "Pets stay out.\nKeys")?;
+    ann.run("import d out")?;
+
+    let id = api.get::<Value>("/dossiers/d/texts/lease")?["document"]["id"].clone();
+    let now: Value =
+        api.get(&format!("/dossiers/d/history/{}/99", id.as_str().context("no id")?))?;
+    assert_eq!(now["text"], "The terms\nRent is due.\nPets stay out.\nKeys are kept.");
+    let spans = now["formats"]["spans"].as_array().context("no spans")?;
+    let has = |attribute: &str, slot: u64| {
+        let covers =
+            |it: &Value| it["from"].as_u64() <= Some(slot) && Some(slot) < it["to"].as_u64();
+        spans.iter().any(|it| it["attribute"] == attribute && covers(it))
+    };
+    assert_eq!(
+        [0, 10, 23, 38].map(|slot| has("paragraph", slot)),
+        [false, true, true, true],
+        "{now}"
+    );
+    assert_eq!(
+        Vec::from_iter((0..53).filter(|&slot| has("bold", slot))),
+        [39, 40, 41, 42],
+        "{now}"
+    );
+    Ok(())
+}

@@ -12,7 +12,7 @@ use std::{
 use iroh_base::PublicKey;
 use iroh_relay::protos::relay::RelayToClientMsg;
 use prometheus_client::metrics::counter::Counter;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::process::{Resource, getrlimit};
 use tideline_net::{Account, Budget, Charge, Key, Origin};
 use tokio::sync::Notify;
 
@@ -64,8 +64,7 @@ pub(super) struct Registration {
 impl Clients {
     /// Raises this process's limit on open files as far as it may, since each client takes one.
     pub fn new(own_key: Key, budget: Budget) -> Self {
-        let maximum = getrlimit(Resource::Nofile).maximum;
-        _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+        _ = rlimit::increase_nofile_limit(u64::MAX);
         let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
         let capacity = files.saturating_sub(limits::RESERVED_FILES).max(files / 2);
         Self {

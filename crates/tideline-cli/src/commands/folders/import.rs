@@ -1,4 +1,4 @@
-//! Folders of Markdown files, in and out.
+//! `tideline import`: the changes in an exported folder, or the whole texts of any other.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -6,27 +6,21 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use serde_json::json;
 use tideline_api::{
-    Basis, Decoded, Document, Exported, FolderFile, FolderImport, FolderImported, FolderVersion,
-    Import, Imported, Kind, Problem, Status, count, steers_direction,
+    Decoded, Document, FolderFile, FolderImport, FolderImported, FolderVersion, Import, Imported,
+    Kind, Problem, Status, count,
 };
-use tideline_core::appearance::{composed, decomposed};
+use tideline_core::appearance::composed;
 
 use super::{
-    Context, Outcome,
-    folder_record::{Export, FolderRecord, KnownFile, key_of},
-    text::LOOKALIKE,
+    EXTENSION, files_for,
+    record::{Export, FolderRecord, KnownFile, key_of},
 };
 use crate::{
     client::within,
-    files::{Draft, Finished, file_problem, make_folder},
-    unseen::is_deceptive,
+    commands::{Context, Outcome},
+    files::{Finished, file_problem},
 };
-
-const EXTENSION: &str = ".md";
-/// File systems allow 255, and the extension and perhaps an id must fit too.
-const FILE_NAME_BYTES: usize = 200;
 
 /// A Markdown file that is to be imported.
 struct Source {
@@ -46,7 +40,14 @@ impl Context {
         let sources = self.read_sources(folder)?;
         let mut record = FolderRecord::read(folder)?;
         let imported = match record.exports.get(&id).cloned() {
-            None => self.replace_texts(&id, sources).await?,
+            None => {
+                if !record.exports.is_empty() {
+                    self.console.warn(
+                        "the folder is of another dossier, so its files replace the present texts",
+                    );
+                }
+                self.replace_texts(&id, sources).await?
+            }
             Some(Export { version: None, .. }) => {
                 return Err(record.unusable("says that an export was interrupted"));
             }
@@ -122,7 +123,7 @@ impl Context {
             known.insert(key, KnownFile::new(&bytes, basis));
         }
         if !imported.changed.is_empty() {
-            self.warn_of_collisions(dossier).await?;
+            self.warn_of_collisions(dossier, "left reading").await?;
         }
         Ok((Imported { unchanged: total - imported.changed.len(), ..imported }, version))
     }
@@ -168,92 +169,12 @@ impl Context {
         }
         Ok(sources)
     }
-
-    pub async fn export(&self, dossier: &str, folder: &Path, force: bool) -> Outcome {
-        self.warn_of_unfinished(dossier).await?;
-        self.warn_of_collisions(dossier).await?;
-        let Exported { dossier, version, documents } =
-            self.client.get(&within(dossier, "folder")).await?;
-        let paths = files_for(documents.iter().map(|it| &it.document));
-        let (mut files, mut known) = (Vec::new(), BTreeMap::new());
-        for (read, path) in documents.into_iter().zip(paths) {
-            let path = as_spelt_in(folder, &path);
-            refuse_links(folder, &path)?;
-            let file = folder.join(&path);
-            // Whatever program opens the file would obey marks of direction.
-            let text = read.text.replace(steers_direction, "");
-            if !force && fs::read(&file).is_ok_and(|present| present != text.as_bytes()) {
-                let cause = format!("{} holds something else", file.display());
-                return Err(Kind::Conflict.because(cause, "choose another folder, or add --force"));
-            }
-            let basis = Basis::exported(&read.document.id);
-            known.insert(key_of(&path), KnownFile::new(text.as_bytes(), basis));
-            files.push((file, text, read));
-        }
-        let texts = files.iter().map(|(file, text, _)| (file.as_path(), text.as_str()));
-        write_folder(folder, texts, dossier, Export { version: Some(version), files: known })?;
-        for (file, _, read) in &files {
-            self.warn_of_misreadings(&file.display().to_string(), read);
-            if read.document.has_lookalike {
-                self.console.warn(&format!("{}: {LOOKALIKE}", file.display()));
-            }
-        }
-        let mut report = json!({ "documents": files.len() });
-        // A program is given none of the warnings above, and must know which files differ from their texts.
-        let altered = files.iter().filter(|(_, text, read)| *text != read.text);
-        let altered = Vec::from_iter(altered.map(|(file, ..)| file.display().to_string()));
-        if !altered.is_empty() {
-            report["marks_left_out_of"] = json!(altered);
-        }
-        self.console.report(&report, |_| {
-            vec![format!("Wrote {} to {}.", count(files.len(), "document"), folder.display())]
-        })
-    }
 }
 
 fn rivals(one: &Path, other: &Path, name: &str) -> Problem {
     let (one, other) = (one.display(), other.display());
     let cause = format!("{one} and {other} would both become the document {name:?}");
     Kind::Conflict.because(cause, "nothing was saved; rename one of them")
-}
-
-/// Writes the files of an export, and its record. Nothing is replaced until all is on the disk, so a
-/// full stick is left with the last export as it was.
-fn write_folder<'a>(
-    folder: &Path,
-    texts: impl Iterator<Item = (&'a Path, &'a str)>,
-    dossier: String,
-    mut export: Export,
-) -> Outcome {
-    make_folder(folder)?;
-    let mut drafts = Vec::new();
-    for (file, text) in texts {
-        make_folder(file.parent().unwrap_or(folder))?;
-        let mut draft = Draft::replacing(file)?;
-        draft.write(text.as_bytes())?;
-        drafts.push(draft.finish()?);
-    }
-    let mut record = FolderRecord::read(folder).unwrap_or_else(|_| FolderRecord::empty(folder));
-    // The file of a document that has been renamed or deleted stays, and must not pass for a new one.
-    for (key, mut left) in record.exports.remove(&dossier).into_iter().flat_map(|it| it.files) {
-        left.basis = None;
-        export.files.entry(key).or_insert(left);
-    }
-    record.exports.insert(dossier.clone(), Export { version: None, ..export.clone() });
-    let interrupted = record.draft()?;
-    record.exports.insert(dossier, export);
-    let finished = record.draft()?;
-    [interrupted].into_iter().chain(drafts).chain([finished]).try_for_each(Finished::publish)
-}
-
-/// A relative path with its accents composed as they are in the files and folders that exist.
-fn as_spelt_in(folder: &Path, relative: &Path) -> PathBuf {
-    relative.iter().fold(PathBuf::new(), |done, step| {
-        let (parent, name) = (folder.join(&done), step.to_string_lossy());
-        let spellings = [name.to_string(), composed(&name), decomposed(&name)];
-        let found = spellings.iter().find(|it| parent.join(it).symlink_metadata().is_ok());
-        done.join(found.unwrap_or(&spellings[0]))
-    })
 }
 
 fn is_markdown(file: &Path) -> bool {
@@ -287,44 +208,4 @@ fn files_in(folder: &Path) -> Result<(Vec<PathBuf>, Vec<PathBuf>), Problem> {
         }
     }
     Ok((files, hidden))
-}
-
-/// A document could be named after a symbolic link in the folder, and so be written wherever that
-/// leads.
-fn refuse_links(folder: &Path, relative: &Path) -> Outcome {
-    let steps = relative.ancestors().filter(|step| !step.as_os_str().is_empty());
-    match steps.map(|step| folder.join(step)).find(|step| step.is_symlink()) {
-        Some(link) => {
-            let cause = format!("a document would be written through the link {}", link.display());
-            Err(Kind::Conflict.because(cause, "choose an empty folder"))
-        }
-        None => Ok(()),
-    }
-}
-
-/// A relative path for each document. Names are other people's, so none may lead out of the folder
-/// or onto another's file, even where case and normalization make no difference.
-fn files_for<'a>(documents: impl Iterator<Item = &'a Document>) -> Vec<PathBuf> {
-    let mut taken = BTreeSet::new();
-    let file_for = |document: &Document| {
-        let stem = document.name.strip_suffix(EXTENSION).unwrap_or(&document.name);
-        let plain = Vec::from_iter(stem.split('/').map(harmless_component)).join("/");
-        let (mut path, mut attempt) = (plain.clone(), 0);
-        while !taken.insert(composed(&path.to_lowercase())) {
-            attempt += 1;
-            let number = if attempt > 1 { format!(" {attempt}") } else { String::new() };
-            path = format!("{plain} ({:.8}{number})", document.id);
-        }
-        PathBuf::from(path + EXTENSION)
-    };
-    documents.map(file_for).collect()
-}
-
-fn harmless_component(name: &str) -> String {
-    let name = name[..name.floor_char_boundary(FILE_NAME_BYTES)]
-        .replace(|char: char| is_deceptive(char) || char == '\\', "_");
-    let prefix = if name.is_empty() || name.starts_with('.') { "_" } else { "" };
-    // A folder must not take the name of a file.
-    let suffix = if name.ends_with(EXTENSION) { "_" } else { "" };
-    format!("{prefix}{name}{suffix}")
 }

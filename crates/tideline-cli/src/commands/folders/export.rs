@@ -1,0 +1,118 @@
+//! `tideline export`: a file for each document, and a record of the version that they are of.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::{Path, PathBuf},
+};
+
+use serde_json::json;
+use tideline_api::{Basis, Exported, Kind, count, steers_direction};
+use tideline_core::appearance::{composed, decomposed};
+
+use super::{
+    files_for,
+    record::{Export, FolderRecord, KnownFile, key_of},
+};
+use crate::{
+    client::within,
+    commands::{Context, Outcome, text::LOOKALIKE},
+    files::{Draft, Finished, make_folder},
+};
+
+impl Context {
+    pub async fn export(&self, dossier: &str, folder: &Path, force: bool) -> Outcome {
+        self.warn_of_unfinished(dossier).await?;
+        self.warn_of_collisions(dossier, "will be exported reading").await?;
+        let Exported { dossier, version, documents } =
+            self.client.get(&within(dossier, "folder")).await?;
+        let paths = files_for(documents.iter().map(|it| &it.document));
+        let (mut files, mut known) = (Vec::new(), BTreeMap::new());
+        for (read, path) in documents.into_iter().zip(paths) {
+            let path = as_spelt_in(folder, &path);
+            refuse_links(folder, &path)?;
+            let file = folder.join(&path);
+            // Whatever program opens the file would obey marks of direction.
+            let text = read.text.replace(steers_direction, "");
+            if !force && fs::read(&file).is_ok_and(|present| present != text.as_bytes()) {
+                let cause = format!("{} holds something else", file.display());
+                return Err(Kind::Conflict.because(cause, "choose another folder, or add --force"));
+            }
+            let basis = Basis::exported(&read.document.id);
+            known.insert(key_of(&path), KnownFile::new(text.as_bytes(), basis));
+            files.push((file, text, read));
+        }
+        let texts = files.iter().map(|(file, text, _)| (file.as_path(), text.as_str()));
+        write_folder(folder, texts, dossier, Export { version: Some(version), files: known })?;
+        for (file, _, read) in &files {
+            self.warn_of_misreadings(&file.display().to_string(), read);
+            if read.document.has_lookalike {
+                self.console.warn(&format!("{}: {LOOKALIKE}", file.display()));
+            }
+        }
+        let mut report = json!({ "documents": files.len() });
+        // A program is given none of the warnings above, and must know which files differ from their texts.
+        let altered = files.iter().filter(|(_, text, read)| *text != read.text);
+        let altered = Vec::from_iter(altered.map(|(file, ..)| file.display().to_string()));
+        if !altered.is_empty() {
+            report["marks_left_out_of"] = json!(altered);
+        }
+        self.console.report(&report, |_| {
+            vec![format!("Wrote {} to {}.", count(files.len(), "document"), folder.display())]
+        })
+    }
+}
+
+/// Writes the files of an export, and its record. Nothing is replaced until all is on the disk, so a
+/// full stick is left with the last export as it was.
+fn write_folder<'a>(
+    folder: &Path,
+    texts: impl Iterator<Item = (&'a Path, &'a str)>,
+    dossier: String,
+    mut export: Export,
+) -> Outcome {
+    make_folder(folder)?;
+    let mut drafts = Vec::new();
+    for (file, text) in texts {
+        make_folder(file.parent().unwrap_or(folder))?;
+        let mut draft = Draft::replacing(file)?;
+        draft.write(text.as_bytes())?;
+        drafts.push(draft.finish()?);
+    }
+    let mut record = FolderRecord::read(folder).unwrap_or_else(|_| FolderRecord::empty(folder));
+    // The file of a document that has been renamed or deleted stays, and must not pass for a new one.
+    for (key, mut left) in record.exports.remove(&dossier).into_iter().flat_map(|it| it.files) {
+        left.basis = None;
+        export.files.entry(key).or_insert(left);
+    }
+    record.exports.insert(dossier.clone(), Export { version: None, ..export.clone() });
+    let interrupted = record.draft()?;
+    record.exports.insert(dossier, export);
+    let finished = record.draft()?;
+    interrupted.publish()?;
+    Finished::publish_all(drafts)?;
+    finished.publish()
+}
+
+/// A relative path with its accents composed as they are in the files and folders that exist.
+fn as_spelt_in(folder: &Path, relative: &Path) -> PathBuf {
+    relative.iter().fold(PathBuf::new(), |done, step| {
+        let (parent, name) = (folder.join(&done), step.to_string_lossy());
+        let spellings = [name.to_string(), composed(&name), decomposed(&name)];
+        let found = spellings.iter().find(|it| parent.join(it).symlink_metadata().is_ok());
+        done.join(found.unwrap_or(&spellings[0]))
+    })
+}
+
+/// A document could be named after a symbolic link in the folder, and so be written wherever that
+/// leads.
+fn refuse_links(folder: &Path, relative: &Path) -> Outcome {
+    let steps = relative.ancestors().filter(|step| !step.as_os_str().is_empty());
+    match steps.map(|step| folder.join(step)).find(|step| step.is_symlink()) {
+        Some(link) => {
+            let cause = format!("a document would be written through the link {}", link.display());
+            Err(Kind::Conflict.because(cause, "choose an empty folder"))
+        }
+        None => Ok(()),
+    }
+}

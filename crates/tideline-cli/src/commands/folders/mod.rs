@@ -1,0 +1,43 @@
+//! Folders of Markdown files, in and out, and the file that each document has there.
+
+mod export;
+mod import;
+mod record;
+
+use std::{collections::BTreeSet, path::PathBuf};
+
+use tideline_api::Document;
+use tideline_core::appearance::composed;
+
+use crate::unseen::is_deceptive;
+
+const EXTENSION: &str = ".md";
+/// File systems allow 255, and the extension and perhaps an id must fit too.
+const FILE_NAME_BYTES: usize = 200;
+
+/// A relative path for each document. Names are other people's, so none may lead out of the folder
+/// or onto another's file, even where case and normalization make no difference.
+fn files_for<'a>(documents: impl Iterator<Item = &'a Document>) -> Vec<PathBuf> {
+    let mut taken = BTreeSet::new();
+    let file_for = |document: &Document| {
+        let stem = document.name.strip_suffix(EXTENSION).unwrap_or(&document.name);
+        let plain = Vec::from_iter(stem.split('/').map(harmless_component)).join("/");
+        let (mut path, mut attempt) = (plain.clone(), 0);
+        while !taken.insert(composed(&path.to_lowercase())) {
+            attempt += 1;
+            let number = if attempt > 1 { format!(" {attempt}") } else { String::new() };
+            path = format!("{plain} ({:.8}{number})", document.id);
+        }
+        PathBuf::from(path + EXTENSION)
+    };
+    documents.map(file_for).collect()
+}
+
+fn harmless_component(name: &str) -> String {
+    let name = name[..name.floor_char_boundary(FILE_NAME_BYTES)]
+        .replace(|char: char| is_deceptive(char) || char == '\\', "_");
+    let prefix = if name.is_empty() || name.starts_with('.') { "_" } else { "" };
+    // A folder must not take the name of a file.
+    let suffix = if name.ends_with(EXTENSION) { "_" } else { "" };
+    format!("{prefix}{name}{suffix}")
+}
