@@ -90,8 +90,9 @@ impl Bars {
         }
     }
 
-    /// Denies text to whoever is barred while a removal is lost, and to whoever has a further seat only
-    /// through those, since that seat and its closing may come at once.
+    /// Denies text to whoever is barred while a removal is lost, and to whoever has a seat only through
+    /// those, since that seat and its closing may come at once. A first seat from a barred admin himself
+    /// may be older than his removal, and its holder is barred anyway if it is not.
     fn review_denials(&mut self, permissions: Permissions) {
         let Permissions { ledger, roster, .. } = permissions;
         let listed = self.awaited.values().chain(self.given_up.values());
@@ -100,11 +101,12 @@ impl Bars {
         );
         if !lost.is_empty() {
             for (who, _) in roster.people() {
-                let mut further = ledger.seats_of(who).iter().skip(1);
+                let mut grants = ledger.seats_of(who).iter().map(|seat| seat.grant);
+                let is_unfounded = grants.next().is_some_and(|it| self.is_unfounded(ledger, it));
                 // Someone whose own removal is whole is listed only while other permissions are missing.
                 let own = self.given_up.get(&who).or(self.awaited.get(&who));
                 let is_barred = own.map_or(self.bars(who), |ids| !holds_all(permissions, ids));
-                if is_barred || further.any(|seat| !self.is_trusted(ledger, seat.grant)) {
+                if is_barred || is_unfounded || grants.any(|it| !self.is_trusted(ledger, it)) {
                     self.denied_text.entry(who).or_default().extend(&lost);
                 }
             }
@@ -244,7 +246,11 @@ impl Bars {
 
     /// Whether the author of `entry` is not barred, and could have signed it without those who are.
     fn is_trusted(&self, ledger: &Ledger, entry: Entry) -> bool {
-        !self.bars(ledger.get(entry).author) && !self.unfounded.contains(&ledger.id(entry))
+        !self.bars(ledger.get(entry).author) && !self.is_unfounded(ledger, entry)
+    }
+
+    fn is_unfounded(&self, ledger: &Ledger, entry: Entry) -> bool {
+        self.unfounded.contains(&ledger.id(entry))
     }
 
     /// Those who have revoked `who` afresh, and are trusted or are `me`. An inventory of format 3 names
