@@ -31,6 +31,7 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [Phases](phases.md) | A conversation is an enum; tips summarise crowded logs; a sync is done only if digests say so |
 | [Outsiders](outsiders.md) | A removed peer is answered from a view of what it may read, and its packs are confined to that |
 | [The lane](lane.md) | A revocation is enforced before its content comes |
+| [A colleague makes a bare pack too](relaying-bare.md) | Whoever passes on word of a removal sends the operation with it, until a third member holds that |
 | [One roster for access](access-roster.md) | A notice means what its operation means, and a person settles one whose content never comes |
 | [Setting junk aside](setting-aside.md) | After a removal the log is rewritten without the junk; memory is left alone until the next load |
 | [Hubs](hubs.md) | A peer keeps its own link to every hub, and asks who is present before it dials; a hub shares itself out by host |

@@ -15,4 +15,4 @@ so such a grant links the backlog again, and no longer goes ahead as a notice.
 
 **Attack.** A second engineer lost the disk at a random moment in 1,500 simulated readmissions: to each role, online or not, behind any backlog or a colleague's long work, sometimes removed again, and heard by a member, the person, or both.
 In 882 she was back, and nobody was stranded. Two other paths did strand an operation: [from a copy that withholds its work](damaged_copy_announces_a_removal_alone.md), which is fixed, and
-[the loss of two disks](removal_lost_with_its_authors_disk.md), which is open.
+[the loss of two disks](removal_lost_with_its_authors_disk.md), which has since been fixed.

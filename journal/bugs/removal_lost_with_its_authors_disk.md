@@ -25,17 +25,20 @@ out work that they have. `revoke --since` such an operation keeps its author's b
 **What remains.** A removal is still stranded if it needs more than a frame that nobody else will supply. That is long work which it keeps, if the person removed withholds it or is the one who lost the disk; a colleague's
 long work, if that is lost too; a backlog behind an appointment that its author has voted for or written into a charter; or some 450 unsent permission operations. It also waits for whoever holds the rest, and for a hearer who was told in haste and passed the notice on before the signed pack came.
 
-Two more cases need no long work. One is [word that could reach only a removed person](word_by_the_removed_outruns_its_operation.md). In the other a colleague applies the removal, passes on its notice ahead of the rest,
-and loses his disk too. Only an author makes a bare pack, and he has kept none. One of STORMS storms of CI's size ended with such word: two disks were set back within 0.7 s of a removal, and the record does not show by whom it came.
+Two more cases need no long work. One is [word that could reach only a removed person](word_by_the_removed_outruns_its_operation.md). In the other a colleague applied the removal, passed on its notice ahead of the rest,
+and lost his disk too. A storm of CI's size ended so now and then. That is fixed: [the colleague now makes a bare pack himself](../relaying-bare.md).
 
 For long work that the removal keeps, no cure exists while `keep` is never thinned and word never waits. `keep` must name all that stays, and an operation cannot be applied without all that it names, so a removal may need any number of bytes from one disk. Its word must not wait for them, or the removed would read on
 meanwhile. So there is a moment at which a colleague has the word and not the rest, and if the disk dies then, nothing tells him that the rest is not merely slow. He can neither apply the removal nor forget it. Only a new operation
 settles it, and software signs none unasked. The alert and [its one step](repeated_removal_keeps_later_edits.md) are that cure.
 
-That argument covers nothing else, and no fix of the rest was built. A colleague's work is linked because the rule asks that of an honest revocation, and leaving it out would have the costs of leaving out a backlog. The 450 operations are a limit on
-a hearer's memory. A colleague could keep the author's pack after applying it, if the author always sent one. And that the step may keep later edits comes from the notice, which has only a digest of the last that stay.
+Three ways round that were weighed again, and each breaks the rule or a promise. A second, lighter revocation that keeps only what colleagues hold would stand too, and so exclude the report for good. Word that waits for its past
+lets the removed read on for as long as he can make that past. And another admin's computer could repeat the removal unasked, but it cannot tell a dead disk from a closed lid, and would then exclude honest work.
 
-**Test.** `lost_disk::` in the tests of the sync crate and of the mailbox. `nobody_is_stranded_by_a_lost_removal_that_keeps_work_which_nobody_else_supplies` and `nobody_is_stranded_when_whoever_passed_the_word_on_loses_a_disk_too` show what remains, and are expected to fail.
+The same argument covers whatever else the rule puts in a removal's past, since none of it has a bound and a frame must have one: a colleague's long work, an appointment that a vote or a charter names, and its author's own earlier
+permission operations. So these are limits. That the step may keep later edits comes from the notice, which has only a digest of the last that stay; the preview shows what it keeps, and `--since` keeps less.
+
+**Test.** `lost_disk::` in the tests of the sync crate and of the mailbox. `a_lost_removal_that_keeps_work_which_nobody_else_supplies_cuts_off_until_it_is_repeated` holds what is promised at the limit.
 Older tests that made a notice out of the admin's own import now have her first sign a grant as if a colleague held that, which links it.
 
 **Attack.** A second engineer read which operations are thinned, against contests, demotions and `--since`, and found no verdict that changes beyond the cost above.

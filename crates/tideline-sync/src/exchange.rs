@@ -127,6 +127,7 @@ impl<D: Disk> Replica<D> {
             me: self.signer.key(),
             signer: &self.signer,
             bare: &self.bare,
+            witnessed: &self.witnessed,
             graph: self.dossier.graph(),
             essentials: &self.essentials,
             permissions: self.dossier.permissions(),

@@ -197,6 +197,8 @@ pub(crate) const BARE_EDITS: u32 = (OWN_BACKLOG_SIZE / SERVED_OPERATION_BYTES as
 pub(crate) const BARE_EDITS_SIZE: u64 = 2 * OWN_BACKLOG_SIZE + 1024;
 /// The most such backlogs in one pack, where each of several operations links one.
 pub(crate) const BARE_BACKLOGS: usize = 64;
+/// The most colleagues whose operations one frame of notices passes on bare.
+pub(crate) const BARE_COLLEAGUES: usize = 4;
 /// The most packs of bare operations in one frame.
 pub(crate) const BARE_A_FRAME: usize = 64;
 /// The most bytes of those, and the most of one author's that wait for their past.

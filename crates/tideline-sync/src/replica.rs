@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tideline_core::{
-    Author, Batch, Digest, Dossier, Fate, Key, Op, OrphanBuffer, Pack, Permissions, Refusal,
+    Author, Batch, Digest, Dossier, Fate, Key, Op, OpId, OrphanBuffer, Pack, Permissions, Refusal,
     Signer, Update, VerifiedPack, graph::Cut,
 };
 
@@ -140,6 +140,8 @@ pub struct Replica<D> {
     pub(crate) forced: BTreeSet<Key>,
     imported: OrphanBuffer,
     pub(crate) bare: Vec<WaitingBare>,
+    /// The permission operations that a member other than their author has sent since the start.
+    pub(crate) witnessed: BTreeSet<OpId>,
     pub(crate) events: VecDeque<Event>,
 }
 
@@ -175,6 +177,7 @@ impl<D: Disk> Replica<D> {
             forced: BTreeSet::new(),
             imported: OrphanBuffer::new(limits::IMPORTED_ORPHANS),
             bare: Vec::new(),
+            witnessed: BTreeSet::new(),
             events: VecDeque::new(),
         };
         replica.release_held(now);
@@ -418,6 +421,9 @@ impl<D: Disk> Replica<D> {
         self.index.store(&mut self.disk, &batch).map_err(NotTaken::Disk)?;
         let update = commit(batch, self.lists_changes);
         charges.iter().for_each(|charge| self.charge(charge));
+        if let (Origin::Peer { sender, .. }, true) = (origin, update.permissions) {
+            self.note_witness(sender, update.added.clone());
+        }
         self.updated(update, from.map_or(Source::Elsewhere, Source::Peer), now);
         Ok(count)
     }

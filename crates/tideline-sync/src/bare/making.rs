@@ -1,14 +1,17 @@
 //! Choosing what goes bare with a frame of notices.
 
-use std::collections::BTreeSet;
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use tideline_core::{
-    Log, Notice, Op, OpId, PackOptions,
+    Key, Log, Notice, Op, OpId, PackOptions,
     graph::{Cut, Graph},
     rule::Entry,
 };
 
-use super::{Bare, UNSIGNED};
+use super::{Bare, UNSIGNED, witnesses::retain_unwitnessed};
 use crate::{Message, limits, session::Local};
 
 /// Whom a frame of notices is for.
@@ -24,8 +27,9 @@ pub(crate) enum Hearer<'a> {
     },
 }
 
-/// The frame that tells `notices` to someone who holds `held`. The user's own among them go bare, and a
-/// member is also passed those that have come bare and still wait here.
+/// The frame that tells `notices` to someone who holds `held`. The user's own among them go bare, and
+/// so do those that may be on only one other disk. A member is also passed those that have come bare and
+/// still wait here.
 pub(crate) fn word(local: Local, notices: Vec<Notice>, hearer: Hearer, held: &Cut) -> Message {
     let ledger = local.permissions.ledger;
     let ids = BTreeSet::from_iter(notices.iter().map(|it| it.permission.id(ledger.dossier())));
@@ -37,11 +41,13 @@ pub(crate) fn word(local: Local, notices: Vec<Notice>, hearer: Hearer, held: &Cu
         bytes += bare.size_bytes();
         bytes <= limits::BARE_FRAME_BYTES
     };
-    let mut own = own(local, &ids, hearer, held);
+    let mut applied = applied_by_author(local, &ids, hearer);
+    let mut own = applied.remove(&local.me).and_then(|ops| pack(local, &ops, hearer, held));
     if let (Some(own), Hearer::InHaste) = (&mut own, hearer) {
         own.blank_ids(ledger.dossier(), &notices);
     }
-    let all = own.into_iter().chain(passed_on.cloned());
+    let all =
+        own.into_iter().chain(passed_on.cloned()).chain(relayed(local, applied, hearer, held));
     let bare = Vec::from_iter(all.take_while(fits).take(limits::BARE_A_FRAME));
     if bare.is_empty() {
         Message::Notices(notices)
@@ -55,26 +61,52 @@ fn may_send_edits(local: Local) -> bool {
     local.sendable.is_none()
 }
 
-/// The user's own operations among `ids`, each with the backlog that it links. If those are too much
-/// for one pack, the earlier ones are probably elsewhere too, and only the latest go.
-fn own(local: Local, ids: &BTreeSet<OpId>, hearer: Hearer, held: &Cut) -> Option<Bare> {
-    let Local { graph, permissions, me, .. } = local;
-    let ledger = permissions.ledger;
-    let told = ids.iter().filter_map(|&id| permissions.op_of(ledger.find(id)?));
-    let own = BTreeSet::from_iter(
-        told.filter(|&op| graph.author(op) == me && hearer.may_read(graph, op)),
-    );
-    let mut size = 0;
-    let latest = BTreeSet::from_iter(own.iter().copied().rev().take_while(|&op| {
+/// The operations among `ids` that are in the graph, and that the hearer may be sent.
+fn applied_by_author(
+    Local { graph, permissions, .. }: Local,
+    ids: &BTreeSet<OpId>,
+    hearer: Hearer,
+) -> BTreeMap<Key, BTreeSet<Op>> {
+    let mut applied = BTreeMap::<Key, BTreeSet<Op>>::new();
+    let told = ids.iter().filter_map(|&id| permissions.op_of(permissions.ledger.find(id)?));
+    for op in told.filter(|&op| hearer.may_read(graph, op)) {
+        applied.entry(graph.author(op)).or_default().insert(op);
+    }
+    applied
+}
+
+/// A pack for each of the few colleagues whose operations came last. An outsider must not learn who else
+/// holds those or has written since, so he is sent them regardless.
+fn relayed(
+    local: Local,
+    applied: BTreeMap<Key, BTreeSet<Op>>,
+    hearer: Hearer,
+    held: &Cut,
+) -> impl Iterator<Item = Bare> {
+    let mut applied = Vec::from_iter(applied);
+    applied.sort_by_key(|(_, ops)| Reverse(ops.last().copied()));
+    applied.into_iter().take(limits::BARE_COLLEAGUES).filter_map(move |(author, mut ops)| {
+        if !matches!(hearer, Hearer::Outsider { .. }) {
+            retain_unwitnessed(local, author, &mut ops);
+        }
+        pack(local, &ops, hearer, held)
+    })
+}
+
+/// One admin's `ops`, each with the backlog that it links. If those are too much for one pack, the
+/// earlier ones are probably elsewhere too, and only the latest go.
+fn pack(local: Local, ops: &BTreeSet<Op>, hearer: Hearer, held: &Cut) -> Option<Bare> {
+    let (graph, mut size) = (local.graph, 0);
+    let latest = BTreeSet::from_iter(ops.iter().copied().rev().take_while(|&op| {
         let has_room = size < limits::OWN_REMOVALS_SIZE;
         size += graph.piece(op).size();
         has_room
     }));
-    signed(local, &own, limits::BARE_BACKLOGS, hearer, held)
+    signed(local, ops, limits::BARE_BACKLOGS, hearer, held)
         .or_else(|| signed(local, &latest, 1, hearer, held))
 }
 
-/// The user's `ops` with at most so many of the `backlogs` that they link, if that fits one pack.
+/// One admin's `ops` with at most so many of the `backlogs` that they link, if that fits one pack.
 fn signed(
     local: Local,
     ops: &BTreeSet<Op>,
@@ -83,7 +115,7 @@ fn signed(
     held: &Cut,
 ) -> Option<Bare> {
     let Local { graph, me, signer, .. } = local;
-    let id = graph.id(*ops.last()?);
+    let (id, admin) = ops.last().map(|&op| (graph.id(op), graph.author(op)))?;
     let links = BTreeSet::from_iter(ops.iter().flat_map(|&op| graph.piece(op).links()));
     let needs = links.difference(ops).filter(|&&link| graph.entry_of(link).is_some());
     let needs = Vec::from_iter(needs.map(|&link| graph.id(link)));
@@ -99,8 +131,8 @@ fn signed(
         heeded = hearer.removals(local);
         heeded.extend((!heeded.contains(&id)).then_some(id));
     }
-    let (is_hasty, own_tips) = (matches!(hearer, Hearer::InHaste), own_part(local, held));
-    // If the user's disk is lost, their last edits stay the last, and so keep their signatures.
+    let (is_hasty, own_tips) = (matches!(hearer, Hearer::InHaste), part_by(graph, admin, held));
+    // If the admin's disk is lost, their last edits stay the last, and so keep their signatures.
     let signed = is_hasty.then_some(&own_tips);
     let options = PackOptions { signed, short_witnesses_from: 0, ..PackOptions::default() };
     let pack = graph.next_pack_with(&mut have, &want, options).ok()??;
@@ -114,9 +146,9 @@ fn signed(
     is_whole.then_some(bare)
 }
 
-/// The user's own operations in `held`.
-fn own_part(Local { graph, me, .. }: Local, held: &Cut) -> Cut {
-    let own = held.branches().filter(|&branch| graph.branch(branch).author == me);
+/// The operations in `held` that `author` signed.
+fn part_by(graph: &Graph, author: Key, held: &Cut) -> Cut {
+    let own = held.branches().filter(|&branch| graph.branch(branch).author == author);
     graph.cut_of(own.filter_map(|branch| held.last(graph, branch)))
 }
 
@@ -126,7 +158,7 @@ struct Backlog {
     last: Op,
 }
 
-/// The user's latest edits that `ops` link and that are not `held`. Each operation links little that no
+/// Their author's latest edits that `ops` link and that are not `held`. Each operation links little that no
 /// colleague is known to have, so those before are probably elsewhere too.
 fn linked_backlog(
     local: Local,
@@ -136,6 +168,7 @@ fn linked_backlog(
     held: &Cut,
 ) -> Option<Backlog> {
     let graph = local.graph;
+    let admin = graph.author(*ops.last()?);
     // Only a revocation pins signatures. Which others are still kept shows what has been written since.
     let is_pinning =
         |&op: &Op| graph.entry_of(op).is_some_and(|it| graph.ledger().is_revocation(it));
@@ -143,7 +176,7 @@ fn linked_backlog(
         ops.iter().filter(|op| !matches!(hearer, Hearer::Outsider { .. }) || is_pinning(op));
     let is_own_edit = |&op: &Op| {
         let branch = graph.branch(graph.position(op).0);
-        (branch.author, branch.log) == (local.me, Log::Edits)
+        (branch.author, branch.log) == (admin, Log::Edits)
     };
     let linked = linking.flat_map(|&op| graph.piece(op).after()).copied().filter(is_own_edit);
     let ends = BTreeSet::from_iter(linked.filter(|&op| hearer.may_read(graph, op)));

@@ -2,11 +2,12 @@
 //!
 //! A notice does not say which edits its operation links, so it can never be applied by itself, and is
 //! stranded if its author's disk is then lost. So every frame of notices carries whatever of them may be
-//! only on that disk. The two arrive together or not at all, by a stream or by a mailbox.
+//! only on that disk, or on that and the sender's. The two arrive together or not at all, by a stream or by a mailbox.
 
 mod haste;
 mod making;
 mod waiting;
+mod witnesses;
 
 pub(crate) use making::{Hearer, word};
 use tideline_core::{
@@ -24,11 +25,11 @@ const UNSIGNED: Signature = [0; 64];
 
 /// Some of one admin's permission operations, with the last of their own edits that those link.
 ///
-/// A pack cannot be checked without what it links, so the admin signs this one. Anyone can then pass it
-/// on, even the person removed, and nobody can put another in its place. Only one that is sent in haste is unsigned.
+/// A pack cannot be checked without what it links, so whoever makes this one signs it. Anyone can then pass
+/// it on, even the person removed, and nobody can put another in its place. Only one that is sent in haste is unsigned.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Bare {
-    /// Whose operations they are.
+    /// Who made the pack: that admin, or a member who has applied the operations.
     pub author: Key,
     /// The latest of them.
     pub id: OpId,

@@ -3,7 +3,7 @@
 use tideline_core::{
     Dossier, Key, Malformed, OpId, Pack, Permissions, Signed, VerifiedPack,
     codec::{Put, Reader},
-    rule::Ledger,
+    rule::{Entry, Ledger},
 };
 
 use super::{Bare, UNSIGNED};
@@ -141,8 +141,9 @@ impl<D: Disk> Replica<D> {
             all_bytes += if is_junior { 0 } else { other.size_bytes() };
         }
         let ledger = self.dossier.permissions().ledger;
-        let is_own = || ledger.find(bare.id).is_some_and(|it| ledger.get(it).author == bare.author);
-        let is_wanted = self.is_bare_of_use(bare, is_own)
+        let is_announced =
+            || ledger.find(bare.id).is_some_and(|it| self.may_bring(bare.author, it));
+        let is_wanted = self.is_bare_of_use(bare, is_announced)
             && authors_bytes <= limits::BARE_FRAME_BYTES
             && all_bytes <= limits::WAITING_BARE_BYTES
             && !self.bare.iter().any(|it| is_same(it) && worth(&it.bare) >= worth(bare));
@@ -193,12 +194,18 @@ impl<D: Disk> Replica<D> {
         permissions.graph.ledger().find(bare.id).is_none() && (is_member || is_awaited())
     }
 
-    /// Whether any of these operations is by `author`, stands, and is held only as a notice. Anyone can
-    /// sign another's pack, with any number of keys, and would then have a share of the room for each.
-    fn awaits_any(&self, author: Key, ids: &[OpId]) -> bool {
+    /// Whether any of these operations stands, is held only as a notice, and may be brought by `maker`.
+    fn awaits_any(&self, maker: Key, ids: &[OpId]) -> bool {
         let Permissions { graph, ledger, roster, .. } = self.dossier.permissions();
         let notices = ids.iter().filter(|&&id| graph.ledger().find(id).is_none());
         let mut notices = notices.filter_map(|&id| ledger.find(id));
-        notices.any(|it| ledger.get(it).author == author && roster.stands(it))
+        notices.any(|it| self.may_bring(maker, it) && roster.stands(it))
+    }
+
+    /// Only a member may bring another's operation. Anyone can sign a pack with any number of keys, and
+    /// would otherwise have a share of the room for each.
+    fn may_bring(&self, maker: Key, entry: Entry) -> bool {
+        self.dossier.permissions().ledger.get(entry).author == maker
+            || self.access(maker) == Access::Member
     }
 }

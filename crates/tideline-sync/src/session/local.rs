@@ -3,7 +3,7 @@
 use std::{cell::OnceCell, collections::BTreeSet};
 
 use tideline_core::{
-    Digest, Key, Permissions, Signer,
+    Digest, Key, OpId, Permissions, Signer,
     codec::Put,
     graph::{Cut, Graph, Name},
 };
@@ -23,6 +23,8 @@ pub(crate) struct Local<'a> {
     pub permissions: Permissions<'a>,
     /// The operations that have come bare, and wait for what they link.
     pub bare: &'a [WaitingBare],
+    /// The permission operations that a member other than their author has sent here.
+    pub witnessed: &'a BTreeSet<OpId>,
     /// Whose work waits for a removal that is only a notice.
     pub announced: &'a Announced,
     pub copy: CopyState,

@@ -924,18 +924,29 @@ fn nobody_is_stranded_by_a_lost_removal_that_stands_though_its_author_is_out() -
     Ok(())
 }
 
-/// Dee has given her report to Cy alone, and gives it to nobody else. No `keep` may leave it out.
+/// Bob can never apply the removal of `who`, but serves them no longer. Ann's repetition settles it.
+fn assert_is_cut_off_until_repeated(mut office: Office, who: &str) -> Result<()> {
+    office.sync("ann", "bob")?;
+    ensure!(!is_settled(&office), "Bob has not heard, or has all that he needs");
+    office.write("bob", "A secret.")?;
+    office.sync(who, "bob")?;
+    office.remove("ann", who)?;
+    office.sync("ann", "bob")?;
+    assert_is_out(&office, who);
+    assert!(office.agree(&["ann", "bob"]) && !office.text(who).contains("A secret."));
+    Ok(())
+}
+
+/// Dee's report was on her disk and Cy's alone, and both are lost. No `keep` may leave it out.
 #[test]
-#[should_panic(expected = "dee is neither in nor out")] // Known bug.
-fn nobody_is_stranded_by_a_lost_removal_that_keeps_work_which_nobody_else_supplies() {
-    let story = || -> Result<Office> {
-        let mut office = with_a_report("dee")?;
-        office.remove("cy", "dee")?;
-        lose_disk_at_word(&mut office, "bob", "dee")?;
-        office.sync("ann", "bob")?;
-        Ok(office)
-    };
-    assert_is_out(&story().expect("the story is played"), "dee");
+fn a_lost_removal_that_keeps_work_which_nobody_else_supplies_cuts_off_until_it_is_repeated()
+-> Result<()> {
+    let mut office = with_a_report("dee")?;
+    office.remove("cy", "dee")?;
+    lose_disk_at_word(&mut office, "bob", "dee")?;
+    office.fleet.stop(key("dee"));
+    office.start("dee", office.peer("eve").home());
+    assert_is_cut_off_until_repeated(office, "dee")
 }
 
 /// Cy shares a thin line among five colleagues. She removes Dee and then herself, and her disk is lost
@@ -1026,18 +1037,16 @@ fn a_silent_member_keeps_word_from_the_removed_for_only_a_few_seconds() -> Resul
     Ok(())
 }
 
-/// Cy can reach no member, and Dee must not be left to pass her text on to Eve.
+/// Cy can reach no member. Dee must be told, so as not to pass her own text on to Eve, but may not be
+/// sent the text that the removal follows.
 #[test]
-#[should_panic(expected = "eve is neither in nor out")] // Known bug.
-fn nobody_is_stranded_by_word_that_could_reach_only_a_removed_person() {
-    let story = || -> Result<Office> {
-        let mut office = remove_another_beside_dee()?;
-        office.sync("dee", "cy")?;
-        office.fleet.stop(key("cy"));
-        office.sync("dee", "bob")?;
-        Ok(office)
-    };
-    assert_is_out(&story().expect("the story is played"), "eve");
+fn word_that_could_reach_only_a_removed_person_cuts_off_until_it_is_repeated() -> Result<()> {
+    let mut office = remove_another_beside_dee()?;
+    office.sync("dee", "cy")?;
+    office.fleet.stop(key("cy"));
+    office.sync("dee", "bob")?;
+    assert!(!office.text("dee").contains("Not for Dee."));
+    assert_is_cut_off_until_repeated(office, "eve")
 }
 
 /// Cy's disk has lost word of some removal, so she sends no new text. Then it is lost altogether.
@@ -1056,7 +1065,6 @@ fn nobody_is_stranded_by_a_removal_from_a_copy_that_withholds_its_work() -> Resu
 
 /// Ann has applied Cy's removal, and tells Bob of it ahead of the rest. Then both their disks are lost.
 #[test]
-#[should_panic(expected = "dee is neither in nor out")] // Known bug.
 fn nobody_is_stranded_when_whoever_passed_the_word_on_loses_a_disk_too() {
     let story = || -> Result<Office> {
         let mut office = with_a_report("dee")?;
@@ -1070,4 +1078,53 @@ fn nobody_is_stranded_when_whoever_passed_the_word_on_loses_a_disk_too() {
         Ok(office)
     };
     assert_is_out(&story().expect("the story is played"), "dee");
+}
+
+/// The same over a real line, whatever the colleague's role, though she has restarted, and though the
+/// removal links a line that only the two lost disks had. The hearer may be the person removed.
+#[test]
+fn nor_if_she_is_a_reader_who_has_restarted_and_the_removal_links_unsent_words() -> Result<()> {
+    for (role, hearer) in [(Role::Reader, "bob"), (Role::Editor, "dee"), (Role::Admin, "bob")] {
+        let editors = ["bob", "dee", "eve"].map(|name| (name, Role::Editor));
+        let people = [&[("cy", Role::Admin), ("fay", role)][..], &editors].concat();
+        let mut office = Office::with(&people)?;
+        office.type_keys("eve", 'a', 100_000)?;
+        office.sync("eve", "cy")?;
+        office.write("cy", "A line that nobody else has. ")?;
+        office.remove("cy", "dee")?;
+        office.sync("cy", "fay")?;
+        let home = office.peer("fay").home();
+        ["cy", "fay"].into_iter().for_each(|name| _ = office.fleet.stop(key(name)));
+        office.start("fay", home);
+        let link = Link { bytes_per_ms: 3, ..Link::OFFICE };
+        office.fleet.connect(key(hearer), key("fay"), Opening::Requested, link)?;
+        office.fleet.run_until(30_000, |fleet| {
+            fleet.laptops()[&key(hearer)].dossier().permissions().roster.role(key("dee")).is_none()
+        })?;
+        office.fleet.stop(key("fay"));
+        office.sync("dee", "bob")?;
+        ensure!(!is_settled(&office), "Bob has not heard, or has all that he needs");
+        office.sync("eve", "bob")?;
+        assert_is_out(&office, "dee");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_removal_that_a_third_member_is_known_to_hold_is_passed_on_as_a_mere_notice() -> Result<()> {
+    let mut office =
+        Office::with(&[("cy", Role::Admin), ("bob", Role::Editor), ("dee", Role::Editor)])?;
+    office.remove("cy", "dee")?;
+    office.sync("cy", "ann")?;
+    let goes_bare = |office: &Office, from| {
+        let removal = office.peer(from).replica.latest_removals()[0];
+        word_of(office, from).bare().iter().any(|it| it.id == removal)
+    };
+    assert!(goes_bare(&office, "ann"));
+    office.sync("ann", "bob")?;
+    assert!(!goes_bare(&office, "bob"), "Ann sent it to him");
+    office.write("bob", "A word.")?;
+    office.sync("ann", "bob")?;
+    assert!(!goes_bare(&office, "ann"), "Bob has built on it");
+    Ok(())
 }

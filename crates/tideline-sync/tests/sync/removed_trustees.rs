@@ -268,13 +268,17 @@ fn a_founder_who_removes_all_four_other_trustees_can_still_be_voted_out() -> Res
     Ok(())
 }
 
-/// The motion keeps Ann's work, and Cat cannot vote for it without that.
+/// The motion keeps Ann's work, and Cat cannot vote for it without that. So the API signs Ben's vote
+/// only if he agrees to this by her name.
 #[test]
-#[should_panic(expected = "Cat has read on")] // Known bug.
-fn a_removed_trustee_whose_vote_is_needed_reads_nothing_new_before_she_votes() {
-    let mut office = board().expect("the dossier is founded");
-    contest_after_a_secret(&mut office, "ann").expect("the story is played");
-    assert!(office.text("cat") == "Before. ", "Cat has read on");
+fn a_removed_trustee_whose_vote_is_needed_is_shown_what_the_motion_keeps_and_no_more() -> Result<()>
+{
+    let mut office = board()?;
+    contest_after_a_secret(&mut office, "ann")?;
+    office.write("ben", " Later.")?;
+    office.sync("cat", "ben")?;
+    assert_eq!(office.text("cat"), "Before. A secret.");
+    Ok(())
 }
 
 /// Ben's motion keeps only Ann's first word, which its notice does not show.

@@ -464,7 +464,7 @@ impl Member {
         Some((conversation.next_overtaking()?, 0))
     }
 
-    /// What goes now of a frame for the lane. News of the user's own removal stops a leak that may be
+    /// What goes now of a frame for the lane. News of a removal stops a leak that may be
     /// going on, so it goes first in a form that is less than half as long, but cannot be passed on.
     pub fn hasten(&mut self, local: Local, message: Message) -> Message {
         match message {
