@@ -1,4 +1,4 @@
-# A contest shows a removed trustee the text (open)
+# A contest shows a removed trustee the text
 
 **How it showed.** In the check of the promises, with seed 13003. Ann removed the trustee Bob, Cat let him back in as an editor, and Ann removed Cat. Everyone wrote on, and then Bob contested his removal.
 That would have voided Cat's too, so his laptop sent her all that had been written since. He had not been told that it would.
@@ -13,7 +13,7 @@ That would have voided Cat's too, so his laptop sent her all that had been writt
 
 **Cost.** She may have to vote last. The motion's subject is sent less, so their own contest may exclude work of its author's that had not reached them, until someone restores it. `revoke --since` such a motion goes by the order of arrival.
 
-**What remains.** The motion keeps her remover's work, with all that this builds on. Where everyone writes in the same text that is nearly all of it: the first story, played again, showed her 256 words without these changes and 258 with them.
+**What that left.** The motion keeps her remover's work, with all that this builds on. Where everyone writes in the same text that is nearly all of it: the first story, played again, showed her 256 words without these changes and 258 with them.
 Where hers is the one vote missing, she could have had that text by casting it. But she gets it without casting it.
 
 To keep less would exclude honest work for good if the motion were carried. So she would have to vote on the notice alone.
@@ -28,6 +28,10 @@ The story above then held, the motion was carried, and a founder who had removed
 This is no proof that no fix exists. A motion could also name in its `keep` the last edits that she holds, and come with the ids behind its digest, and her own motion could be refused while his is open. That needs a new frame,
 and a preview and an alert for a vote on a notice, and was not built.
 
-**Test.** In `removed_trustees::`, `a_contest_shows_another_removed_trustee_no_text_that_it_does_not_keep` and `nor_what_it_keeps_until_her_vote_could_carry_it`, which were seen to fail, and the two that follow them;
-and `consent::a_contest_says_which_removed_trustee_it_will_show_the_text`. `a_removed_trustee_whose_vote_is_needed_reads_nothing_new_before_she_votes` shows what remains, and is expected to fail.
-The two tests after it hold what the experiments lost.
+**So the voter decides.** A trustee who votes for such a motion says that she should not have been removed, and may share the text with her as any member could. What was wrong is that a plain yes did it.
+The act is now refused unless it names her, by `--show-to` or a tick (`permissions/showing.rs`). It asks about each removed trustee one of whose removals the motion would void, since the others may fall later. It does not ask about
+the motion's author or its voters, who hold its past. Nor can it ask about a removal that arrives after the vote.
+
+**Test.** In `removed_trustees::`, `a_contest_shows_another_removed_trustee_no_text_that_it_does_not_keep` and `nor_what_it_keeps_until_her_vote_could_carry_it`, which were seen to fail, and the two that follow them.
+`a_removed_trustee_whose_vote_is_needed_is_shown_what_the_motion_keeps_and_no_more` holds what she is sent, and the two after it what the experiments lost.
+`consent::a_contest_shows_a_removed_trustee_the_text_only_if_she_is_named` and one of the editor's tests hold the refusal.

@@ -9,7 +9,7 @@ And two trustees each voted for the other's charter, which dropped a lapsed remo
 **Fix.** `grant` takes `--drop` and `--uphold`, as every other vote does, and its refusal says which to add. The editor asks likewise.
 A trustee whose latest vote drops a lapsed removal is not offered a charter that adopts it, though `confirm` still signs one (`permissions/alerts.rs`).
 
-**Cost.** The appointment is offered without its drops, which are known only once it is planned. So it may be refused once, with the words to add.
+At first the appointment was offered without its drops, which are known only once it is planned, and so was refused once. `status` now plans it on a copy (`permissions/dead_ends.rs`).
 
 **Test.** `dead_ends::a_trustee_who_appoints_an_admin_can_name_the_decision_that_she_drops`, and `a_trustee_who_has_voted_to_drop_a_lapsed_removal_is_not_asked_to_adopt_it_again` in the API's crate. Both failed before the fix.
 

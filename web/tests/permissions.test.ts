@@ -273,6 +273,8 @@ test("someone who is warned of their removal cannot go on typing unaware", async
   await sheet(page).press("Control+End");
   await page.keyboard.type(" Aware.");
   await expect.poll(() => office.text(dee)).toBe("Draft. Aware.");
+  // Her choice covers what the page asks of the peer besides typing.
+  await office.insert(dee, 0, "A ");
   await expect(truth(page)).toContainText("likely to be excluded");
   await expect(page.getByRole("alert")).toContainText("It looks as if you have been removed");
 });

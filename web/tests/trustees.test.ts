@@ -79,6 +79,23 @@ test("a founder who contests in mid-vote is voted out all the same", async ({ of
   await expect(people(cats).locator(".removed")).toHaveText([/Ann.*Removed, final/]);
 });
 
+test("a contest that shows a removed trustee the text needs a tick beside her name", async ({
+  office,
+}) => {
+  const [ann, ben, cat] = await threeTrustees(office);
+  await office.ask(ann, "revoke", { who: cat.key });
+  await office.ask(ann, "revoke", { who: ben.key });
+  await office.sync(ben, ann);
+  await ann.disconnect();
+  const page = await office.browse(ben);
+  await page.locator(".cards a").first().click();
+  await press(page, "Contest…");
+  await expect(dialog(page)).toContainText("your computer will show Cat");
+  await expect(dialog(page).getByRole("button", { name: "Contest" })).toBeDisabled();
+  await dialog(page).getByRole("checkbox", { name: "Show the text to Cat" }).check();
+  await agree(page, "Contest");
+});
+
 test("a trustee who lost a duel is told whose vote is awaited, and offered no contest", async ({
   office,
 }) => {

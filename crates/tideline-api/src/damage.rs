@@ -133,7 +133,7 @@ pub(crate) async fn accept_loss(
             return Err(Kind::Conflict.because("this copy is not damaged", "nothing need be done"));
         };
         // An admin can do better than a bar, which binds no colleague.
-        let can_remove = desk.require(Role::Admin).is_ok() && !readmit;
+        let can_remove = desk.require_applied(Role::Admin).is_ok() && !readmit;
         let view = desk.dossier().now();
         let is_member = |&who: &Key| view.permissions().roster.role(who).is_some();
         let barred = desk.open.damage().map(|it| it.barred).unwrap_or_default();

@@ -100,6 +100,7 @@ pub use permissions::{
     next_step::{NextStep, StepKind},
     people::{Members, People, Profile},
     risks::Risks,
+    writing_anyway::WritingAnyway,
 };
 pub use problem::{Kind, Problem};
 pub use reachability::{HubStatus, Isolation, IsolationCause};

@@ -37,7 +37,7 @@ use crate::{
     hubs,
     lobby::{Lobby, Place},
     metrics, moving, network,
-    permissions::{acts, charters, dismissal, history, invitations, names, people},
+    permissions::{acts, charters, dismissal, history, invitations, names, people, writing_anyway},
     problem, reentry,
     sealing::{self, Unlocking},
     service::random_bytes,
@@ -103,6 +103,7 @@ fn routes() -> OpenApiRouter<Service> {
         .routes(routes!(acts::propose))
         .routes(routes!(acts::vote))
         .routes(routes!(acts::repair))
+        .routes(routes!(writing_anyway::write_anyway))
         .routes(routes!(charters::trustees))
         .routes(routes!(charters::charters))
         .routes(routes!(history::permissions))

@@ -248,6 +248,13 @@ impl Desk<'_> {
 
     /// Fails unless what this person signs with that role would count.
     pub fn require(&self, role: Role) -> Result<(), Problem> {
+        self.require_applied(role)?;
+        self.require_no_announced_removal()
+    }
+
+    /// Fails unless it would count here. Typing that the editor has taken is saved on those terms, since
+    /// it may be older than word of a removal.
+    pub fn require_applied(&self, role: Role) -> Result<(), Problem> {
         self.require_complete()?;
         Ok(self.dossier().now().require(self.me, role)?)
     }

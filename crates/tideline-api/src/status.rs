@@ -11,13 +11,13 @@ use tideline_store::Records;
 use utoipa::{IntoParams, ToSchema};
 
 use crate::{
-    Alert, Answer, Damage, HubStatus, Isolation, Moved, Person, Service, Standing, Unfinished,
-    caveats,
+    Alert, Answer, Damage, HubStatus, Isolation, Moved, Person, Role, Service, Standing,
+    Unfinished, caveats,
     content::misplaced::Layout,
     content::rival_formats::FormatDispute,
     content::{cut_short, dismissed::Dismissed, excluded, surveys::Surveys},
     exhibits,
-    permissions::{alerts::Alerts, quotas, waivers},
+    permissions::{alerts::Alerts, dead_ends, quotas, waivers},
     reachability::Reachability,
     service::Desk,
 };
@@ -47,6 +47,8 @@ pub struct Status {
     pub moved: Option<Moved>,
     /// Where this person stands in it.
     pub standing: Option<Standing>,
+    /// Their role in the text here, which outlasts a removal that is only announced.
+    pub role: Option<Role>,
     /// Whether the first copy is complete. Until it is, nothing can be signed.
     pub complete: bool,
     /// What its file has lost, until that is back or the loss is accepted.
@@ -197,6 +199,7 @@ fn survey(
     let view = dossier.now();
     let describe = Alerts { view: &view, me };
     let mut alerts = describe.of_permissions();
+    dead_ends::name_drops(&mut alerts, dossier, peer.signer());
     alerts.extend(describe.of_notices());
     alerts.extend(waivers::alerts(dossier, me, || Dismissed::load(&records)));
     alerts.extend(cut_short::alerts(&view, me, &records));
@@ -220,7 +223,8 @@ fn survey(
         dossier: dossier.id().to_string(),
         name: view.title().map(String::from),
         moved: Moved::of(dossier, &peer),
-        standing: describe.standing().map(Standing::from),
+        standing: describe.shown_standing(),
+        role: view.roster().role(me).map(Role::from),
         complete: report.complete,
         caveats: caveats::of_copy(&view, me, &report),
         damage: report.damage.map(|damage| Damage::describe(dossier, &damage)),

@@ -140,6 +140,8 @@ pub enum Request {
         #[command(flatten)]
         consent: Signing,
     },
+    /// Go on writing though word of your removal has come, if you believe that it will not stand
+    WriteAnyway { dossier: String },
     /// Show the trustees, and the charters that await their votes
     Trustees { dossier: String },
     /// Remove someone, even a trustee, for good; each trustee runs this once
@@ -580,7 +582,7 @@ pub struct Consent {
 }
 
 /// Consent to a change of permissions, and to the risks that a yes alone never runs.
-#[derive(Args, Clone, Copy)]
+#[derive(Args)]
 pub struct Signing {
     #[command(flatten)]
     pub plain: Consent,
@@ -596,12 +598,23 @@ pub struct Signing {
     /// Vote although this copy was restored and a trustee is unheard, which may undo a final removal
     #[arg(long)]
     pub despite_restore: bool,
+    /// Agree that a vote shows the text to this removed trustee, so that they can vote too
+    #[arg(long, value_name = "KEY")]
+    pub show_to: Vec<String>,
+    /// In removing a barred admin, keep this person whom only the barred have let in
+    #[arg(long, value_name = "KEY")]
+    pub keep: Vec<String>,
 }
 
 impl Signing {
     /// The same, as the end of a path.
-    pub fn query(self) -> String {
-        format!("?despite_damage={}&despite_restore={}", self.despite_damage, self.despite_restore)
+    pub fn query(&self) -> String {
+        let Self { despite_damage, despite_restore, .. } = self;
+        let [show_to, keep] =
+            [&self.show_to, &self.keep].map(|it| crate::client::segment(&it.join(",")));
+        format!(
+            "?despite_damage={despite_damage}&despite_restore={despite_restore}&show_to={show_to}&keep={keep}"
+        )
     }
 }
 

@@ -91,6 +91,7 @@ mod network;
 mod peer;
 
 pub use dossier::left_behind::work_left_behind;
+pub use dossier::origin::Barred;
 pub use dossier::{
     mailboxes::Deposit,
     open::{Event, OpenDossier, Report},

@@ -271,6 +271,8 @@ pub struct Status {
     pub held: usize,
     /// Whether the first copy is complete.
     pub complete: bool,
+    /// The user's role, or how far their removal has come.
+    pub standing: Option<String>,
     /// What the user is warned of.
     pub alerts: Vec<Alert>,
     /// What the peer says that its disk has lost.

@@ -61,7 +61,9 @@ export class Dossier {
   readonly notices = new Notices();
 
   readonly standing = computed(() => this.status.value?.standing);
-  readonly isAdmin = computed(() => this.standing.value === "admin");
+  /** It outlasts a removal that is only announced, and may never stand. */
+  private readonly role = computed(() => this.status.value?.role);
+  readonly isAdmin = computed(() => this.role.value === "admin");
   readonly isRemoved = computed(() => ["final", "contestable"].includes(this.standing.value ?? ""));
   readonly isRemovalExpected = computed(
     () => !!this.status.value?.alerts.some(({ concern }) => concern === "removal_expected"),
@@ -80,7 +82,7 @@ export class Dossier {
     () =>
       !!this.status.value?.complete &&
       !this.isWritingPaused.value &&
-      (this.isAdmin.value || this.standing.value === "editor"),
+      (this.isAdmin.value || this.role.value === "editor"),
   );
 
   /** Whether there may be more documents or comments than have been fetched. */
@@ -135,6 +137,14 @@ export class Dossier {
     ...[parameters]: Others<"post", R>
   ): Promise<Answer<"post", Full<R>>> {
     return request("POST", address(PREFIX + route, { dossier: this.id, ...parameters }), body);
+  }
+
+  /** The peer is told first, since it refuses anything but typing after word of a removal. */
+  async writeAnyway() {
+    await this.post("write-anyway", undefined).catch(
+      (problem) => (this.notices.message.value = problem.message),
+    );
+    this.writesAnyway.value = true;
   }
 
   link(page: Page, place: Route = {}): string {
@@ -214,7 +224,9 @@ export class Dossier {
     if (this.status.value.operations !== before?.operations) this.refreshReview();
     // Word of a grant or removal changes the list of people, though nothing has been applied.
     if (before && this.status.value.held !== before.held) this.refreshCatalogue();
-    if (!this.isWritingInVain.value) this.writesAnyway.value = false;
+    // A choice to write in a dossier that has moved is no answer to a removal.
+    const isNews = this.isRemovalExpected.value && before?.standing !== "announced";
+    if (isNews || !this.isWritingInVain.value) this.writesAnyway.value = false;
   };
 
   readonly refreshStatus = coalesce(this.readStatus, STATUS_PAUSE_MS);

@@ -1364,6 +1364,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/api/dossiers/{dossier}/write-anyway": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** Lets this person write though their removal has been announced, for as long as that removal is. */
+        post: operations["write_anyway"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/api/enter": {
         parameters: {
             query?: never;
@@ -1917,6 +1934,8 @@ export interface components {
             deciders_now: string;
             /** @description The motions that the charter could drop by name, and those that the signer must name. */
             droppable: components["schemas"]["Droppable"][];
+            /** @description The members whose bars it would end. It removes each whom `keep` does not name. */
+            freed: components["schemas"]["Person"][];
             /** @description Whose steps would still be missing, in sentences. */
             missing_steps: string[];
             /** @description Risks that come with any act of this kind, in sentences. */
@@ -1930,6 +1949,8 @@ export interface components {
             revoked: components["schemas"]["LastSeen"][];
             /** @description Whether that is a new charter, written because the rule forbids a vote for the motion itself. */
             rewrites: boolean;
+            /** @description The removed trustees to whom it would show the text. It is signed only if `show_to` names each. */
+            shown_to: components["schemas"]["Person"][];
             step?: components["schemas"]["NextStep"] | null;
             /** @description Whom it names, so that the signer can make sure of them. */
             subjects: components["schemas"]["IdentityCheck"][];
@@ -3309,6 +3330,7 @@ export interface components {
             /** @description The peers with which it is being synced. */
             peers: components["schemas"]["Partner"][];
             review?: components["schemas"]["Review"] | null;
+            role?: components["schemas"]["Role"] | null;
             /** @description How many of the excluded are set aside on the disk, and cost nothing else until they are read. */
             set_aside: number;
             standing?: components["schemas"]["Standing"] | null;
@@ -3633,6 +3655,11 @@ export interface components {
              */
             words: number;
         };
+        /** @description The user's choice to go on writing. */
+        WritingAnyway: {
+            /** @description Whether a removal of them has been announced. If not, nothing was changed. */
+            was_needed: boolean;
+        };
     };
     responses: never;
     parameters: never;
@@ -3818,6 +3845,7 @@ export type VoteOut = components['schemas']['VoteOut'];
 export type Whereabouts = components['schemas']['Whereabouts'];
 export type Wording = components['schemas']['Wording'];
 export type Work = components['schemas']['Work'];
+export type WritingAnyway = components['schemas']['WritingAnyway'];
 export type $defs = Record<string, never>;
 export interface operations {
     list_damage: {
@@ -4443,6 +4471,10 @@ export interface operations {
                 despite_damage?: boolean;
                 /** @description Vote on a restored copy, though it may have forgotten a vote that only a silent trustee holds. */
                 despite_restore?: boolean;
+                /** @description The removed trustees to whom a vote may show the text, with commas between them. */
+                show_to?: string;
+                /** @description The members who are to stay though only a barred admin has let them in, with commas between them. */
+                keep?: string;
             };
             header?: never;
             path: {
@@ -4484,6 +4516,10 @@ export interface operations {
                 despite_damage?: boolean;
                 /** @description Vote on a restored copy, though it may have forgotten a vote that only a silent trustee holds. */
                 despite_restore?: boolean;
+                /** @description The removed trustees to whom a vote may show the text, with commas between them. */
+                show_to?: string;
+                /** @description The members who are to stay though only a barred admin has let them in, with commas between them. */
+                keep?: string;
             };
             header?: never;
             path: {
@@ -5076,6 +5112,10 @@ export interface operations {
                 despite_damage?: boolean;
                 /** @description Vote on a restored copy, though it may have forgotten a vote that only a silent trustee holds. */
                 despite_restore?: boolean;
+                /** @description The removed trustees to whom a vote may show the text, with commas between them. */
+                show_to?: string;
+                /** @description The members who are to stay though only a barred admin has let them in, with commas between them. */
+                keep?: string;
             };
             header?: never;
             path: {
@@ -5637,6 +5677,10 @@ export interface operations {
                 despite_damage?: boolean;
                 /** @description Vote on a restored copy, though it may have forgotten a vote that only a silent trustee holds. */
                 despite_restore?: boolean;
+                /** @description The removed trustees to whom a vote may show the text, with commas between them. */
+                show_to?: string;
+                /** @description The members who are to stay though only a barred admin has let them in, with commas between them. */
+                keep?: string;
             };
             header?: never;
             path: {
@@ -5746,6 +5790,10 @@ export interface operations {
                 despite_damage?: boolean;
                 /** @description Vote on a restored copy, though it may have forgotten a vote that only a silent trustee holds. */
                 despite_restore?: boolean;
+                /** @description The removed trustees to whom a vote may show the text, with commas between them. */
+                show_to?: string;
+                /** @description The members who are to stay though only a barred admin has let them in, with commas between them. */
+                keep?: string;
             };
             header?: never;
             path: {
@@ -5817,6 +5865,10 @@ export interface operations {
                 despite_damage?: boolean;
                 /** @description Vote on a restored copy, though it may have forgotten a vote that only a silent trustee holds. */
                 despite_restore?: boolean;
+                /** @description The removed trustees to whom a vote may show the text, with commas between them. */
+                show_to?: string;
+                /** @description The members who are to stay though only a barred admin has let them in, with commas between them. */
+                keep?: string;
             };
             header?: never;
             path: {
@@ -5858,6 +5910,10 @@ export interface operations {
                 despite_damage?: boolean;
                 /** @description Vote on a restored copy, though it may have forgotten a vote that only a silent trustee holds. */
                 despite_restore?: boolean;
+                /** @description The removed trustees to whom a vote may show the text, with commas between them. */
+                show_to?: string;
+                /** @description The members who are to stay though only a barred admin has let them in, with commas between them. */
+                keep?: string;
             };
             header?: never;
             path: {
@@ -5963,6 +6019,10 @@ export interface operations {
                 despite_damage?: boolean;
                 /** @description Vote on a restored copy, though it may have forgotten a vote that only a silent trustee holds. */
                 despite_restore?: boolean;
+                /** @description The removed trustees to whom a vote may show the text, with commas between them. */
+                show_to?: string;
+                /** @description The members who are to stay though only a barred admin has let them in, with commas between them. */
+                keep?: string;
             };
             header?: never;
             path: {
@@ -6070,6 +6130,10 @@ export interface operations {
                 despite_damage?: boolean;
                 /** @description Vote on a restored copy, though it may have forgotten a vote that only a silent trustee holds. */
                 despite_restore?: boolean;
+                /** @description The removed trustees to whom a vote may show the text, with commas between them. */
+                show_to?: string;
+                /** @description The members who are to stay though only a barred admin has let them in, with commas between them. */
+                keep?: string;
             };
             header?: never;
             path: {
@@ -6693,6 +6757,10 @@ export interface operations {
                 despite_damage?: boolean;
                 /** @description Vote on a restored copy, though it may have forgotten a vote that only a silent trustee holds. */
                 despite_restore?: boolean;
+                /** @description The removed trustees to whom a vote may show the text, with commas between them. */
+                show_to?: string;
+                /** @description The members who are to stay though only a barred admin has let them in, with commas between them. */
+                keep?: string;
             };
             header?: never;
             path: {
@@ -6734,6 +6802,10 @@ export interface operations {
                 despite_damage?: boolean;
                 /** @description Vote on a restored copy, though it may have forgotten a vote that only a silent trustee holds. */
                 despite_restore?: boolean;
+                /** @description The removed trustees to whom a vote may show the text, with commas between them. */
+                show_to?: string;
+                /** @description The members who are to stay though only a barred admin has let them in, with commas between them. */
+                keep?: string;
             };
             header?: never;
             path: {
@@ -6753,6 +6825,36 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Acted"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    write_anyway: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                dossier: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["WritingAnyway"];
                 };
             };
             /** @description Why it failed, and what to try */
@@ -7047,6 +7149,10 @@ export interface operations {
                 despite_damage?: boolean;
                 /** @description Vote on a restored copy, though it may have forgotten a vote that only a silent trustee holds. */
                 despite_restore?: boolean;
+                /** @description The removed trustees to whom a vote may show the text, with commas between them. */
+                show_to?: string;
+                /** @description The members who are to stay though only a barred admin has let them in, with commas between them. */
+                keep?: string;
             };
             header?: never;
             path?: never;

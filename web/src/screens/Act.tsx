@@ -16,6 +16,7 @@ import { Voice } from "../trustees/sentences";
 import { Particulars, Warnings } from "./Consequences";
 import { DropChoices, useDrops } from "./Drops";
 import type { Within } from "./Shell";
+import { Ticks, useTicked } from "./Ticks";
 import { ArrivedSince, UnseenWork } from "./UnseenWork";
 
 interface ActProps extends Within {
@@ -34,8 +35,8 @@ export function refresh(dossier: string): Promise<unknown> {
 }
 
 /** Signs the very operations of the preview with this outline, and tells what happened meanwhile. */
-async function sign(dossier: Dossier, act: Intention, shown: string) {
-  const { meanwhile } = await dossier.post("sign", { act, shown });
+async function sign(dossier: Dossier, act: Intention, shown: string, showTo?: string) {
+  const { meanwhile } = await dossier.post("sign", { act, shown }, { show_to: showTo });
   if (meanwhile) dossier.notices.message.value = withoutKeys(meanwhile.join(" "));
 }
 
@@ -60,7 +61,8 @@ export function Act(props: ActProps) {
   const [attempts, setAttempts] = useState(0);
   const [voice, drops] = [new Voice(dossier), useDrops()];
   const act = props.act && drops.named(props.act);
-  const chosen = JSON.stringify(act);
+  const [shownTo, kept] = [useTicked(), useTicked()];
+  const chosen = JSON.stringify([act, kept.keys]);
   const is = (kind: "grant" | "propose") => typeof act === "object" && kind in act;
   const refreshing = useMemo(
     () => (is("grant") || act === "contest" ? undefined : refresh(dossier.id)),
@@ -68,11 +70,13 @@ export function Act(props: ActProps) {
   );
   const preview = useAnswer(async () => {
     await refreshing;
-    const foreseen = act && (await dossier.post("preview", act));
+    const foreseen = act && (await dossier.post("preview", act, { keep: kept.list }));
     return { chosen, foreseen, operations: dossier.status.value!.operations };
   }, [chosen, attempts]);
   const foreseen = preview.value?.foreseen;
-  const isUndecided = foreseen?.droppable.some(({ must_name }) => must_name);
+  const isUndecided =
+    foreseen?.droppable.some(({ must_name }) => must_name) ||
+    foreseen?.shown_to.some(({ key }) => !shownTo.keys.includes(key));
   const toCheck = foreseen?.subjects.filter((subject) => needsChecking(subject, foreseen)) ?? [];
   return (
     <Form
@@ -80,7 +84,7 @@ export function Act(props: ActProps) {
       isGrave={!!foreseen?.revoked.length}
       isDisabled={!foreseen || preview.value?.chosen !== chosen || isUndecided}
       submit={() =>
-        sign(dossier, act!, foreseen!.outline)
+        sign(dossier, act!, foreseen!.outline, shownTo.list)
           .then(signed)
           .finally(() => setAttempts(attempts + 1))
       }
@@ -99,6 +103,8 @@ export function Act(props: ActProps) {
         <p class="note soft">Working out what this would change…</p>
       )}
       {foreseen && <Warnings voice={voice} foreseen={foreseen} />}
+      <Ticks people={foreseen?.shown_to ?? []} ticked={shownTo} verb="Show the text to" />
+      <Ticks people={foreseen?.freed ?? []} ticked={kept} verb="Keep" />
       {toCheck.map((subject) => (
         <Identity {...subject} />
       ))}

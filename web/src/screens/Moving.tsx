@@ -155,7 +155,7 @@ export function MovedAway({ dossier, moved }: Within & { moved: Moved }) {
         </p>
         <div class="buttons start">
           {dossier.isWritingPaused.value && (
-            <button onClick={() => (dossier.writesAnyway.value = true)}>Write here anyway</button>
+            <button onClick={() => dossier.writeAnyway()}>Write here anyway</button>
           )}
           {dossier.isAdmin.value && (
             <button onClick={() => run(() => dossier.post("call-off-move", undefined))}>

@@ -98,7 +98,7 @@ export function RemovalExpected({ dossier }: Within) {
           <button onClick={() => contest(dossier)}>Contest…</button>
         )}
         {dossier.isWritingPaused.value && (
-          <button onClick={() => (dossier.writesAnyway.value = true)}>Write anyway</button>
+          <button onClick={() => dossier.writeAnyway()}>Write anyway</button>
         )}
       </div>
     </section>

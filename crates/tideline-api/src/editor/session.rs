@@ -348,7 +348,7 @@ impl Session {
         mut formats: Spans,
         typed_on: u32,
     ) -> Result<Moment, Problem> {
-        desk.require(Role::Editor)?;
+        desk.require_applied(Role::Editor)?;
         let root = self.document.root;
         let replacement = |step: &Step| {
             desk.dossier().splice(root, step.at, step.delete).map(|it| (it, step.insert.clone()))
@@ -418,7 +418,7 @@ impl Session {
         let Some(since) = self.watching.since() else { return };
         for place in self.watching.paused_at(Instant::now()) {
             let edits = desk.dossier().plan_pause(self.me, place, since);
-            if !edits.is_empty() && desk.require(Role::Editor).is_ok() {
+            if !edits.is_empty() && desk.require_applied(Role::Editor).is_ok() {
                 // If this cannot be saved, the sentence stays marked, which is safe.
                 _ = desk.sign(|author| edits.iter().try_for_each(|it| author.edit(it).map(drop)));
             }

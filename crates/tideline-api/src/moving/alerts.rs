@@ -252,7 +252,8 @@ fn of_missed_removals(new: &Dossier, old: &Dossier, inheritance: &Inheritance) -
         );
         if !appointees.is_empty() {
             let names = people(&view, appointees.iter().copied());
-            hint += &format!(" First remove {names}, whom only the barred have let in.");
+            hint +=
+                &format!(" To repeat it also removes {names}, whom only the barred have let in.");
         }
         alert(Concern::Barred, who, message, hint)
     };

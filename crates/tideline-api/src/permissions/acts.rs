@@ -6,6 +6,7 @@ use axum::{
 };
 use serde::{Deserialize, Serialize};
 use tideline_core::{Dossier, Key, Signer, graph::Cut};
+use tideline_node::Barred;
 use utoipa::{IntoParams, ToSchema};
 
 use super::{
@@ -16,6 +17,7 @@ use super::{
     outline::Outline,
     plan::Plan,
     risks::Risks,
+    showing,
 };
 use crate::{Answer, Kind, Problem, Removal, Service, Signed, service::Desk};
 
@@ -233,12 +235,12 @@ impl Service {
         let copies = |desk: &mut Desk| {
             let report = desk.open.report();
             let whole_copy = (report.set_aside > 0).then(|| desk.open.whole_copy());
-            Ok((copy_to_plan_on(desk)?, whole_copy, report))
+            Ok((Basis::of(desk)?, whole_copy, report))
         };
-        let (((copy, holdings), whole_copy, report), peer) =
+        let ((basis, whole_copy, report), peer) =
             (self.with(dossier, copies).await?, self.peer.clone());
         let foresee = move || {
-            let plan = Plan::make(&intention, &copy, &holdings, peer.signer())?;
+            let plan = basis.plan(&intention, &risks, peer.signer())?;
             risks.check(&plan, &report)?;
             let outline = Outline::of(&intention, &plan)?;
             // Work that is set aside comes back if the revocation behind it falls.
@@ -264,12 +266,13 @@ impl Service {
         let outline = agreement.shown.as_deref().map(Outline::parse).transpose()?;
         let peer = self.peer.clone();
         let carry_out = move |desk: &mut Desk| {
-            let (before, holdings) = copy_to_plan_on(desk)?;
+            let basis = Basis::of(desk)?;
             let plan = match &outline {
-                Some(outline) => outline.plan(&intention, &before, peer.signer())?,
-                None => plan_unshown(&intention, &before, &holdings, peer.signer())?,
+                Some(outline) => outline.plan(&intention, &basis.copy, peer.signer())?,
+                None => checked_unshown(basis.plan(&intention, &risks, peer.signer())?)?,
             };
             risks.check(&plan, &desk.open.report())?;
+            showing::require_named(&plan, &Risks::named(&risks.show_to, &basis.copy.now())?)?;
             desk.sign(|author| plan.sign(author))?;
             let view = desk.dossier().now();
             let acted = Acted {
@@ -278,7 +281,7 @@ impl Service {
                 missing_steps: plan.missing_steps(),
                 meanwhile: Vec::new(),
             };
-            Ok((acted, outline.map(|outline| (outline, before))))
+            Ok((acted, outline.map(|outline| (outline, basis.copy))))
         };
         let (mut acted, shown) = self.with(dossier, carry_out).await?;
         if let Some((outline, before)) = shown {
@@ -311,21 +314,35 @@ impl Service {
     }
 }
 
-/// A copy of the dossier, and what each connected peer is known to hold of it.
-fn copy_to_plan_on(desk: &mut Desk) -> Result<(Dossier, Vec<(Key, Cut)>), Problem> {
-    desk.require_complete()?;
-    let holdings = desk.open.holdings().map(|(peer, held)| (peer, held.clone()));
-    Ok((desk.dossier().clone(), holdings.collect()))
+/// All that an act is planned on.
+struct Basis {
+    copy: Dossier,
+    /// What each connected peer is known to hold.
+    holdings: Vec<(Key, Cut)>,
+    barred: Barred,
 }
 
-/// Plans an act that nobody has previewed, unless it is one that must be checked first.
-fn plan_unshown<'a>(
-    intention: &Intention,
-    dossier: &'a Dossier,
-    holdings: &'a [(Key, Cut)],
-    signer: &'a Signer,
-) -> Result<Plan<'a>, Problem> {
-    let plan = Plan::make(intention, dossier, holdings, signer)?;
+impl Basis {
+    fn of(desk: &Desk) -> Result<Self, Problem> {
+        desk.require_complete()?;
+        let holdings = desk.open.holdings().map(|(peer, held)| (peer, held.clone())).collect();
+        Ok(Self { copy: desk.dossier().clone(), holdings, barred: desk.open.barred() })
+    }
+
+    fn plan<'a>(
+        &'a self,
+        intention: &Intention,
+        risks: &Risks,
+        signer: &'a Signer,
+    ) -> Result<Plan<'a>, Problem> {
+        let mut plan = Plan::make(intention, &self.copy, &self.holdings, signer)?;
+        plan.remove_the_freed(&self.barred, &Risks::named(&risks.keep, &self.copy.now())?)?;
+        Ok(plan)
+    }
+}
+
+/// A plan that nobody has previewed, unless it is one that must be checked first.
+fn checked_unshown(plan: Plan) -> Result<Plan, Problem> {
     Droppable::refusal(&Droppable::all_of(&plan)).map_or(Ok(()), Err)?;
     match &plan.unchecked_promotion {
         None => Ok(plan),

@@ -12,12 +12,12 @@ pub(crate) fn cautions(plan: &Plan, outcome: &Roster) -> Vec<String> {
     let cautions = [
         lost_quorum(plan),
         lapsing_motions(plan, outcome),
-        shown_to_removed_trustees(plan, outcome),
+        super::showing::caution(plan),
         outsiders_charter(plan),
         unfinished_repair(plan),
         super::waivers::caution(plan),
     ];
-    cautions.into_iter().flatten().collect()
+    cautions.into_iter().flatten().chain(super::appointees::cautions(plan)).collect()
 }
 
 /// The risks that come with any act of its kind.
@@ -55,23 +55,6 @@ fn lapsing_motions(plan: &Plan, outcome: &Roster) -> Option<String> {
     let lapsing = motions_in_words(&view, &Vec::from_iter(view.ledger().entries().filter(lapses)));
     (!lapsing.is_empty())
         .then(|| format!("The trustees would no longer stand by {}.", list(&lapsing, "and")))
-}
-
-/// A trustee cannot vote for a revocation without its past, so one whom it would restore is sent that.
-fn shown_to_removed_trustees(plan: &Plan, outcome: &Roster) -> Option<String> {
-    let (view, roster) = (plan.before.now(), plan.after.roster());
-    plan.backed().find(|&motion| plan.after.graph().ledger().is_revocation(motion))?;
-    let is_restored =
-        |&who: &Key| who != plan.me() && roster.role(who).is_none() && outcome.role(who).is_some();
-    let restored = roster.trustees().iter().copied().filter(is_restored);
-    let names = Vec::from_iter(restored.map(|who| Person::of(&view, who).to_string()));
-    (!names.is_empty()).then(|| {
-        format!(
-            "So that they can vote too, your computer will show {} the text that this motion keeps \
-             or follows, even if it was written after their removal.",
-            list(&names, "and")
-        )
-    })
 }
 
 /// Whoever writes a charter has chosen its trustees. A voter must make sure of them.

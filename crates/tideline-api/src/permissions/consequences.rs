@@ -17,6 +17,7 @@ use super::{
     next_step::NextStep,
     outline::Outline,
     plan::Plan,
+    showing::people,
 };
 use crate::{
     Collisions, Person, Problem, Standing, content::misplaced::Layout,
@@ -43,6 +44,10 @@ pub struct Consequences {
     pub after_votes: Option<Effects>,
     /// Whom it revokes. Any work of theirs that has not reached this peer will be excluded too.
     pub revoked: Vec<LastSeen>,
+    /// The removed trustees to whom it would show the text. It is signed only if `show_to` names each.
+    pub shown_to: Vec<Person>,
+    /// The members whose bars it would end. It removes each whom `keep` does not name.
+    pub freed: Vec<Person>,
     /// The sentences that it would at once leave as nobody who changed them ever saw them.
     pub collisions: Collisions,
     /// Whose steps would still be missing, in sentences.
@@ -148,6 +153,8 @@ impl Consequences {
         Ok(Self {
             subjects: identities(plan),
             revoked: revoked.filter(|&who| who != me).map(|who| last_seen(&view, who)).collect(),
+            shown_to: people(plan, plan.shown_to()),
+            freed: people(plan, plan.freed.iter().copied()),
             collisions: Collisions::default(),
             missing_steps: plan.missing_steps(),
             step: plan.next_step(),

@@ -1,11 +1,12 @@
 //! Alerts for states that nobody chose, which sound acts made apart add up to, each with its way out.
 
-use tideline_core::{Key, Role};
+use tideline_core::{Dossier, Key, Role, Signer};
 
 use super::{
     alerts::{Alert, Alerts, Concern},
     finality,
     intention::{Grant, Intention},
+    plan::Plan,
 };
 use crate::Person;
 
@@ -55,6 +56,20 @@ impl Alerts<'_> {
             }
         };
         Some(Alert { remedy, ..self.alert(Concern::NoAdmin, self.me, |_| message.into(), hint) })
+    }
+}
+
+/// Adds to an offered appointment the motions that it must name. It is also a vote, perhaps by a charter
+/// that upholds it, so those are known only once it has been signed on a copy.
+pub(crate) fn name_drops(alerts: &mut [Alert], dossier: &Dossier, signer: &Signer) {
+    let offers = alerts.iter_mut().filter(|it| it.concern == Concern::NoAdmin);
+    for offer in offers.filter_map(|it| it.remedy.as_mut()) {
+        if let Intention::Grant(grant) = offer
+            && let Ok(plan) = Plan::make(&Intention::Grant(grant.clone()), dossier, &[], signer)
+        {
+            grant.drop =
+                plan.unnamed.iter().map(|it| dossier.graph().id(it.motion).to_string()).collect();
+        }
     }
 }
 

@@ -67,7 +67,7 @@ pub(crate) async fn preview_dismissal(
             (dossier.operations, peers) =
                 service.with(&dossier.id, observe).await.unwrap_or((dossier.operations, vec![]));
             let removal = Intention::Revoke(Revoke { who: key.to_string(), since: None });
-            let outcome = service.foresee(&dossier.id, removal, risks).await;
+            let outcome = service.foresee(&dossier.id, removal, risks.clone()).await;
             let (consequences, problem) = (outcome.clone().ok(), outcome.err());
             dossiers.push(Prospect { dossier, peers, consequences, problem });
         } else if let Err(problem) = service.with(&dossier.id, knows_its_members).await {

@@ -5,6 +5,7 @@
 
 pub(crate) mod acts;
 pub(crate) mod alerts;
+pub(crate) mod appointees;
 pub(crate) mod cautions;
 pub(crate) mod charters;
 pub(crate) mod consequences;
@@ -24,5 +25,7 @@ pub(crate) mod quotas;
 pub(crate) mod remedies;
 pub(crate) mod replacement;
 pub(crate) mod risks;
+pub(crate) mod showing;
 pub(crate) mod unsettled;
 pub(crate) mod waivers;
+pub(crate) mod writing_anyway;

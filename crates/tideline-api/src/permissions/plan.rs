@@ -41,6 +41,8 @@ pub(crate) struct Plan<'a> {
     pub unnamed: Vec<Unnamed>,
     /// Whether it was asked to vote for a motion, and writes a charter that does the same instead.
     pub rewrites: bool,
+    /// The members whose bars it ends, and whom it therefore removes unless they were kept by name.
+    pub freed: Vec<Key>,
     drops: Vec<Op>,
     upholds: Vec<Op>,
     /// What each connected peer is known to hold.
@@ -136,6 +138,7 @@ impl<'a> Plan<'a> {
             unchecked_promotion: None,
             unnamed: Vec::new(),
             rewrites: false,
+            freed: Vec::new(),
             drops: Vec::new(),
             upholds: Vec::new(),
             holdings: &[],
@@ -269,12 +272,12 @@ impl<'a> Plan<'a> {
         self.entries().chain(self.motions()).chain(newly_upheld)
     }
 
-    fn motions(&self) -> impl Iterator<Item = Entry> {
+    pub(super) fn motions(&self) -> impl Iterator<Item = Entry> {
         self.entries().filter_map(|entry| self.after.graph().ledger().motion(entry))
     }
 
     /// Plans an act on the result of those so far, and returns its first operation.
-    fn add(
+    pub(super) fn add(
         &mut self,
         plan: impl FnOnce(&View, Key) -> Result<Act, ActError>,
     ) -> Result<Op, Problem> {

@@ -7,15 +7,15 @@
 //! The editor has neither, and hides any hint with a backquote, so the hints that name them have none.
 
 use serde::{Deserialize, Serialize};
-use tideline_core::{Action, Role, rule::Entry};
+use tideline_core::{Action, Key, Role, View, rule::Entry};
 use tideline_node::Report;
 use utoipa::IntoParams;
 
 use super::plan::Plan;
-use crate::{Damage, Kind, Person, Problem};
+use crate::{Damage, Kind, Person, Problem, lookup};
 
 /// The risks that the person has chosen to run. A plain yes runs none.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 #[serde(default)]
 pub struct Risks {
@@ -25,11 +25,22 @@ pub struct Risks {
     /// Vote on a restored copy, though it may have forgotten a vote that only a silent trustee holds.
     #[param(required = false)]
     pub despite_restore: bool,
+    /// The removed trustees to whom a vote may show the text, with commas between them.
+    #[param(required = false)]
+    pub show_to: String,
+    /// The members who are to stay though only a barred admin has let them in, with commas between them.
+    #[param(required = false)]
+    pub keep: String,
 }
 
 impl Risks {
+    /// The people whom one of these lists names.
+    pub(crate) fn named(list: &str, view: &View) -> Result<Vec<Key>, Problem> {
+        list.split(',').filter(|it| !it.is_empty()).map(|it| lookup::person(view, it)).collect()
+    }
+
     /// Fails if `plan` runs any other risk, on the copy of which this is the `report`.
-    pub(crate) fn check(self, plan: &Plan, report: &Report) -> Result<(), Problem> {
+    pub(crate) fn check(&self, plan: &Plan, report: &Report) -> Result<(), Problem> {
         let ledger = plan.after.graph().ledger();
         let votes = plan.entries().any(|it| !ledger.is_grant(it) && !ledger.is_revocation(it));
         if let Some(damage) = &report.damage {
@@ -55,7 +66,7 @@ impl Risks {
     }
 
     fn check_damage(
-        self,
+        &self,
         plan: &Plan,
         damage: &tideline_node::Damage,
         votes: bool,

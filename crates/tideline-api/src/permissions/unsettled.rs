@@ -9,7 +9,7 @@ use super::{
     finality,
     intention::{Grant, Intention, Revoke},
 };
-use crate::Person;
+use crate::{Person, Removal, Standing};
 
 impl Alerts<'_> {
     /// The alerts that follow from the notices that are held.
@@ -36,6 +36,16 @@ impl Alerts<'_> {
         let served = served.into_iter().map(|who| self.served_on_notice(who));
         let suspended = suspended.into_iter().map(|who| self.suspended(who));
         served.chain(suspended).chain(self.lost_charter()).collect()
+    }
+
+    /// Where the user is told that they stand. Even a removal that they could contest is only
+    /// announced while their edits still count here.
+    pub fn shown_standing(&self) -> Option<Standing> {
+        let Permissions { roster, applied_roster, .. } = self.view.permissions();
+        match (roster.role(self.me), applied_roster.role(self.me)) {
+            (None, Some(_)) => Some(Standing::Removed(Removal::Announced)),
+            _ => self.standing().map(Standing::from),
+        }
     }
 
     fn removal_expected(&self) -> Alert {

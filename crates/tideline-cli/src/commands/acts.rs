@@ -4,7 +4,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use serde_json::json;
 use tideline_api::{
     self as api, Acted, Consequences, Dismissal, Droppable, Granted, Intention, Kind, Problem,
-    Prospect, Refreshed, Signed, Standing,
+    Prospect, Refreshed, Signed, Standing, WritingAnyway,
 };
 use tideline_core::Key;
 
@@ -24,7 +24,7 @@ impl Context {
         let act = Intention::Grant(api::Grant { who: key, role: role.into(), name, drop, uphold });
         let mut shown = None;
         if !self.console.json || (consent.plain.yes && !is_whole_key) {
-            let consequences = self.preview(&dossier, &act, consent).await?;
+            let consequences = self.preview(&dossier, &act, &consent).await?;
             Droppable::refusal(&consequences.droppable).map_or(Ok(()), Err)?;
             self.console.say(describe(&consequences))?;
             let is_routine = is_whole_key && is_plain_invitation(&consequences);
@@ -35,7 +35,7 @@ impl Context {
             // With nobody to ask, the peer refuses a promotion unless it is given the whole key.
             shown = (consent.plain.yes || must_ask || is_whole_key).then_some(consequences.outline);
         }
-        self.report_grant(&self.carry_out(&dossier, act, shown, consent).await?)
+        self.report_grant(&self.carry_out(&dossier, act, shown, &consent).await?)
     }
 
     pub async fn revoke(&mut self, revoke: Revoke) -> Outcome {
@@ -53,7 +53,7 @@ impl Context {
         }
         let mut shown = None;
         if !self.console.json {
-            let consequences = self.preview(dossier, &act, consent).await?;
+            let consequences = self.preview(dossier, &act, &consent).await?;
             Droppable::refusal(&consequences.droppable).map_or(Ok(()), Err)?;
             self.console.say(describe(&consequences))?;
             if matches!(act, Intention::ReplaceKey(api::ReplaceKey { since: None, .. })) {
@@ -63,9 +63,9 @@ impl Context {
             shown = Some(consequences.outline);
         }
         if matches!(act, Intention::Grant(_) | Intention::ReplaceKey(_)) {
-            return self.report_grant(&self.carry_out(dossier, act, shown, consent).await?);
+            return self.report_grant(&self.carry_out(dossier, act, shown, &consent).await?);
         }
-        self.console.report(&self.carry_out(dossier, act, shown, consent).await?, outcome)
+        self.console.report(&self.carry_out(dossier, act, shown, &consent).await?, outcome)
     }
 
     /// Has the peer sign what was shown. If nothing was, it does what the act means now.
@@ -74,7 +74,7 @@ impl Context {
         dossier: &str,
         act: Intention,
         shown: Option<String>,
-        consent: Signing,
+        consent: &Signing,
     ) -> Result<T, Problem> {
         let (verb, request) = match shown {
             Some(shown) => ("sign", json!(api::Consent { act, shown })),
@@ -113,7 +113,7 @@ impl Context {
             let shown = consequences.filter(|_| !self.console.json).map(|it| it.outline);
             let revoked = match problem {
                 Some(problem) => Err(problem),
-                None => self.carry_out::<Acted>(&dossier.id, act.clone(), shown, consent).await,
+                None => self.carry_out::<Acted>(&dossier.id, act.clone(), shown, &consent).await,
             };
             match revoked {
                 Ok(revoked) => {
@@ -132,6 +132,19 @@ impl Context {
         Err(Kind::Conflict.because(cause, "ask an admin of each to remove them"))
     }
 
+    pub async fn write_anyway(&self, dossier: &str) -> Outcome {
+        let choice = self.client.post(&within(dossier, "write-anyway"), &()).await?;
+        self.console.report(&choice, |&WritingAnyway { was_needed }| {
+            let outcome = match was_needed {
+                true => {
+                    "You can write again. If that removal stands, what you write will not count."
+                }
+                false => "No removal of you is waiting to be applied, so nothing was changed.",
+            };
+            vec![outcome.into()]
+        })
+    }
+
     /// Work that has not arrived is about to be excluded, so whoever is at hand is asked for theirs.
     pub async fn refresh(&self, dossier: &str) -> Outcome {
         self.client.post::<Refreshed>(&within(dossier, "refresh"), &()).await.map(drop)
@@ -146,7 +159,7 @@ impl Context {
         &self,
         dossier: &str,
         act: &Intention,
-        consent: Signing,
+        consent: &Signing,
     ) -> Result<Consequences, Problem> {
         self.client.post(&(within(dossier, "preview") + &consent.query()), act).await
     }

@@ -10,7 +10,9 @@ use tideline_api::{
 
 /// What is true now, what saying yes will do, whose step is next, and what follows from that step.
 pub fn describe(consequences: &Consequences) -> Vec<String> {
-    let Consequences { subjects, after_votes, missing_steps, cautions, notes, .. } = consequences;
+    let Consequences {
+        subjects, after_votes, missing_steps, cautions, notes, shown_to, freed, ..
+    } = consequences;
     let mut lines = Vec::from_iter(subjects.iter().flat_map(identify));
     for (heading, sentences) in [
         ("Now:", present_state(consequences)),
@@ -22,6 +24,11 @@ pub fn describe(consequences: &Consequences) -> Vec<String> {
         lines.extend(sentences.iter().map(|sentence| format!("  {sentence}")));
     }
     lines.extend(notes.iter().chain(cautions).map(|caution| format!("Beware: {caution}")));
+    let options = [("To agree to that", "show-to", shown_to), ("To keep one", "keep", freed)];
+    for (purpose, option, people) in options.into_iter().filter(|it| !it.2.is_empty()) {
+        let options = Vec::from_iter(people.iter().map(|it| format!("--{option} {:.16}", it.key)));
+        lines.push(format!("{purpose}, the command needs: {}", options.join(" ")));
+    }
     lines
 }
 

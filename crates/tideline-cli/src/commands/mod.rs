@@ -125,6 +125,7 @@ impl Context {
             Request::Contest { dossier, consent } => {
                 self.act(&dossier, Intention::Contest, consent).await
             }
+            Request::WriteAnyway { dossier } => self.write_anyway(&dossier).await,
             Request::Trustees { dossier } => self.trustees(&dossier).await,
             Request::VoteOut {
                 dossier,

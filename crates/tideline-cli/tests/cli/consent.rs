@@ -142,16 +142,30 @@ fn confirming_endorses_the_revocation_that_was_shown_and_no_other() -> Result<()
 }
 
 #[test]
-fn a_contest_says_which_removed_trustee_it_will_show_the_text() -> Result<()> {
+fn a_contest_shows_a_removed_trustee_the_text_only_if_she_is_named() -> Result<()> {
     let sandbox = Sandbox::new()?;
-    let [ann, ben, cat, _] = board(&sandbox)?;
+    let [ann, mut ben, cat, _] = board(&sandbox)?;
     ann.run("revoke d Ben --yes")?;
     cat.receive("d", &ann)?;
     cat.run("grant d Ben --role editor --yes")?;
     ann.receive("d", &cat)?;
     ann.run("revoke d Cat --yes")?;
     ben.receive("d", &ann)?;
-    let shown = ben.run("contest d --yes")?;
+    let operations = crate::count(&ben, "operations")?;
+    for unnamed in ["contest d --yes", "contest d --json", "contest d --yes --show-to Ann"] {
+        let refused = ben.run(unnamed).expect_err(unnamed).to_string();
+        assert!(refused.contains(&format!("--show-to {}", cat.key)), "{refused}");
+    }
+    ben.up()?;
+    let api = ben.process()?.api();
+    let preview: Value = api.post("/dossiers/d/preview", &json!("contest"))?;
+    assert_eq!(preview["shown_to"][0]["key"], cat.key);
+    let consent = json!({ "act": "contest", "shown": preview["outline"] });
+    assert!(api.post::<Value>("/dossiers/d/sign", &consent).is_err());
+    assert!(api.post::<Value>("/dossiers/d/contest", &json!(null)).is_err());
+    assert_eq!(crate::count(&ben, "operations")?, operations);
+
+    let shown = ben.run(&format!("contest d --yes --show-to {}", cat.key))?;
     assert!(shown.contains("your computer will show Cat"), "{shown}");
     Ok(())
 }

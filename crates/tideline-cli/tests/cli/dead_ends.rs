@@ -188,10 +188,11 @@ fn steps_left_after_a_ring_of_removals() -> Result<Vec<String>> {
         signer.run(&format!("{verb} d {} --yes", subject.key))?;
     }
     meet(&[dan, ann, cat, eve])?;
-    dan.run(&format!("vote-out d {} --yes", ann.key))?;
+    let shown = String::from_iter(people.iter().map(|it| format!(" --show-to {}", it.key)));
+    dan.run(&format!("vote-out d {} --yes{shown}", ann.key))?;
     ben.receive("d", dan)?;
     for _ in 0..4 {
-        steps(ben)?.first().map(|step| ben.run(step)).transpose()?;
+        steps(ben)?.first().map(|step| ben.run(&format!("{step}{shown}"))).transpose()?;
     }
     steps(ben)
 }
@@ -212,9 +213,9 @@ fn a_trustee_who_appoints_an_admin_can_name_the_decision_that_she_drops() -> Res
     }
     let offered = steps(&cy)?.into_iter().find(|it| it.starts_with("grant"));
     let step = offered.context("no appointment is offered")?;
-    let refusal = refusal(&cy, &step)?;
-    let motion = refusal.split_once("--drop ").and_then(|(_, rest)| rest.get(..12));
-    cy.run(&format!("{step} --drop {}", motion.context(refusal.clone())?))?;
+    let (plain, motion) = step.split_once(" --drop ").context("the offer names no drop")?;
+    assert!(refusal(&cy, &format!("{plain} --yes"))?.contains(&format!("--drop {motion:.12}")));
+    cy.run(&step)?;
     assert!(cy.run("status d")?.contains("The trustees are voting to appoint"));
     Ok(())
 }

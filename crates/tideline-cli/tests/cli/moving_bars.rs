@@ -186,7 +186,7 @@ fn to_remove_his_appointee_and_let_it_back_in_is_to_vouch_for_it() -> Result<()>
 fn nor_does_his_appointees_waiver_come_into_force_when_he_alone_is_removed() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let (new, [ann, dee, pup]) = after_a_waiver_by_mals_appointee(&sandbox, None)?;
-    ann.run(&format!("revoke {new} Mal --yes"))?;
+    ann.run(&format!("revoke {new} Mal --yes --keep {}", pup.key))?;
     assert!(!gets_news(&dee, &ann, &new)?);
     pup.receive(&new, &ann)?;
     assert!(refusal(&pup, &format!("move {new} --waive Dee"))?.contains("made you an admin"));
@@ -399,5 +399,65 @@ fn an_admin_who_has_heard_of_her_removal_cannot_move_but_can_take_the_text_along
         ann.run(line)?;
     }
     assert!(ann.run("cat refuge notes")?.contains("The tide"));
+    Ok(())
+}
+
+#[test]
+fn repeating_a_missed_removal_removes_its_subjects_puppets_but_for_those_kept_by_name() -> Result<()>
+{
+    for consent in ["--yes", "--json"] {
+        let sandbox = Sandbox::new()?;
+        let mut ann = founder(&sandbox)?;
+        let ben = colleague(&sandbox, &ann, "Ben", "admin")?;
+        let mal = colleague(&sandbox, &ann, "Mal", "admin")?;
+        ben.receive("d", &ann)?;
+        let (old, new) = (id_of(&ann)?, ann.field("move d --yes", "dossier")?);
+        mal.receive(&new, &ann)?;
+        ben.run("revoke d Mal --yes")?;
+        let [puppet, second, guest] =
+            ["Puppet", "Second", "Guest"].map(|it| Laptop::new(&sandbox, it));
+        let [puppet, second, guest] = [puppet?, second?, guest?];
+        for (by, who, role) in
+            [(&mal, &puppet, "admin"), (&puppet, &second, "reader"), (&mal, &guest, "reader")]
+        {
+            by.run(&format!("grant {new} {} --role {role} --yes", who.key))?;
+            who.receive(&new, by)?;
+            ann.receive(&new, by)?;
+        }
+        ann.receive(&old, &ben)?;
+        let shown = ann.run(&format!("revoke {new} Mal {consent} --keep {}", guest.key))?;
+        assert!(consent == "--json" || shown.contains("This also removes"), "{shown}");
+        ann.up()?;
+        for who in [&mal, &puppet, &second] {
+            assert!(!gets_news(who, &ann, &new)?);
+        }
+        assert!(gets_news(&guest, &ann, &new)?);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_crowd_of_puppets_is_left_out_by_the_command_that_the_refusal_gives() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let ben = colleague(&sandbox, &ann, "Ben", "admin")?;
+    let mut mal = colleague(&sandbox, &ann, "Mal", "admin")?;
+    ben.receive("d", &ann)?;
+    let (old, new) = (id_of(&ann)?, ann.field("move d --yes", "dossier")?);
+    mal.receive(&new, &ann)?;
+    ben.run("revoke d Mal --yes")?;
+    mal.up()?;
+    for nth in 0..65 {
+        let puppet = tideline_core::Signer::from_seed([nth; 32]).key();
+        mal.run(&format!("grant {new} {puppet} --role reader --json"))?;
+    }
+    ann.receive(&new, &mal)?;
+    ann.receive(&old, &ben)?;
+    let repetition = format!("revoke {new} Mal --yes");
+    let refused = refusal(&ann, &repetition)?;
+    let since = refused.split_once("--since ").map_or("", |(_, op)| op.trim());
+    ann.run(&format!("{repetition} --since {since}"))?;
+    let members = &ann.json(&format!("members {new}"))?["members"];
+    assert_eq!(members.as_object().map(|it| it.len()), Some(2));
     Ok(())
 }

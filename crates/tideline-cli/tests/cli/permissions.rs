@@ -234,6 +234,38 @@ fn a_warning_of_removal_outlasts_a_crash() -> Result<()> {
 }
 
 #[test]
+fn someone_whose_removal_crosses_her_demotion_is_told_and_saves_nothing_until_she_is_back()
+-> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let cat = colleague(&sandbox, &ann, "Cat", "admin")?;
+    let eve = colleague(&sandbox, &ann, "Eve", "admin")?;
+    cat.receive("d", &ann)?;
+    cat.run("grant d Eve --role editor --yes")?;
+    ann.run("edit d notes --at 0 --insert Before:")?;
+    ann.run("revoke d Eve --yes")?;
+    ann.receive("d", &cat)?;
+    ann.up()?;
+    _ = eve.sync("d", &ann);
+    assert_eq!(eve.field("status d", "standing")?, "announced");
+    assert!(eve.run("status d")?.contains("removed (announced)"));
+    let file = sandbox.path().join("notes.txt");
+    std::fs::write(&file, "In vain")?;
+    for command in
+        ["edit d notes --at 0 --insert Vain".into(), format!("attach d {}", file.display())]
+    {
+        assert!(crate::refusal(&eve, &command)?.contains("write-anyway"), "{command}");
+    }
+
+    ann.run("grant d Eve --role editor --yes")?;
+    eve.sync("d", &ann)?;
+    eve.run("edit d notes --at 0 --insert Back:")?;
+    eve.sync("d", &ann)?;
+    assert_eq!(ann.run("cat d notes")?, "Back:Before:The tide");
+    Ok(())
+}
+
+#[test]
 fn a_removal_that_can_never_be_applied_is_remembered_as_a_warning() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let [ann, dee] = removed_twice(&sandbox)?;

@@ -15,6 +15,17 @@ use tideline_core::{Author, Dossier, Inheritance, Key, LostRemovals, OpId, Role}
 use super::footing::Footings;
 use crate::{OpenDossier, Peer, peer::Slot, unix_seconds};
 
+/// The people who are sent nothing new, though no removal of them is applied.
+#[derive(Clone, Debug)]
+pub struct Barred {
+    /// The members among those two sets, and the members who are in only through them.
+    pub everyone: BTreeSet<Key>,
+    /// Those whose removal this disk has lost.
+    pub lost: BTreeSet<Key>,
+    /// Those whose removal is, or may be hidden, in a dossier from which this one was moved.
+    pub missed: BTreeSet<Key>,
+}
+
 /// A copy of the dossier from which one was moved, with what it knows of its own origin.
 #[derive(Clone)]
 struct Predecessor {
@@ -74,6 +85,26 @@ impl OpenDossier {
     pub fn bars(&self, who: Key) -> bool {
         self.inheritance.as_ref().is_some_and(|it| it.barred.contains(&who))
             || self.replica.barred().contains(&who)
+    }
+
+    /// The members who are barred, and why.
+    pub fn barred(&self) -> Barred {
+        let (view, mut everyone) =
+            (self.dossier().now(), BTreeSet::from_iter(self.replica.barred()));
+        let mut missed = BTreeSet::new();
+        if let Some(inheritance) = &self.inheritance {
+            let binding = inheritance.missed.iter().filter(|it| view.is_binding(it));
+            missed
+                .extend(binding.filter(|it| inheritance.is_unsettled(&view, it)).map(|it| it.who));
+            missed.extend(view.barred_by_fork().get(&inheritance.origin.mover));
+            everyone.extend(&inheritance.barred);
+            for loss in inheritance.losses.values() {
+                let barred = inheritance.barred_by(&view, loss);
+                missed.extend(barred.intersection(&loss.subjects));
+                everyone.extend(barred);
+            }
+        }
+        Barred { everyone, lost: self.replica.lost_removals(), missed }
     }
 
     /// Forgets what it has inherited, because it has just been tied to its origin.

@@ -1,7 +1,8 @@
 //! Everyone who is removed in the end, and has a copy, knows it.
 //!
 //! A former member may read only the past that the revocations of a seat share. What removes them
-//! may follow an edit that is not in it, and so can never be applied. Only then is a warning enough.
+//! may follow an edit that is not in it, and so can never be applied. Only then may their status call the
+//! removal announced. It never calls them a member.
 
 use std::collections::BTreeSet;
 
@@ -28,7 +29,11 @@ pub fn check(evidence: &Evidence) -> Verdict {
                 let state = evidence.model(&within_reach(&graph, &decision, peer, &reading.log));
                 state.is_ok_and(|state| state.roster.members.contains_key(peer))
             };
-            let knows = alerts("removed") || alerts("removal_expected") && can_only_be_warned();
+            let knows = match reading.status.standing.as_deref() {
+                Some("final" | "contestable") => alerts("removed"),
+                Some("announced") => alerts("removal_expected") && can_only_be_warned(),
+                _ => false,
+            };
             verdict.require(knows, || format!("{} does not know", evidence.who(entry)));
         }
     }

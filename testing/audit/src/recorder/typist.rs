@@ -5,12 +5,12 @@ use std::{thread::sleep, time::Duration};
 use anyhow::{Context, Result};
 use rand::{Rng, seq::IndexedRandom};
 use serde::Deserialize;
-use serde_json::json;
+use serde_json::{Value, json};
 use tideline_model::scenario::{Removal, Role};
 
 use super::{
     Cast,
-    api::{Answer, Api},
+    api::{Answer, Api, Failure},
     cast::Part,
     charters,
     exhibits::contents,
@@ -78,7 +78,15 @@ impl Laptop<'_> {
     pub fn sign(&self, api: &Api, request: Request) -> Result<bool> {
         self.note(Event::Asked(request.clone()))?;
         let from = now();
-        match send(api, &request) {
+        // Everyone agrees to whatever a plain yes does not cover, so that it is tested too.
+        let show_to = Vec::from_iter(self.cast.people.iter().map(|it| it.key.as_str())).join(",");
+        let insist = |failure: Failure| match failure.status {
+            Some(403) if api.post::<Value>("write-anyway", &json!({}))?["was_needed"] == true => {
+                send(api, &request, &show_to)
+            }
+            _ => Err(failure),
+        };
+        match send(api, &request, &show_to).or_else(insist) {
             Ok(signed) => self.span(from, Event::Signed(request, signed.op)).map(|()| true),
             Err(failure) => {
                 if failure.status.is_none() {
@@ -156,7 +164,7 @@ pub fn last_token(index: usize) -> Result<char> {
     char::from_u32(FIRST_TOKEN + (index as u32 + 1) * TOKENS_EACH - 1).context("out of tokens")
 }
 
-fn send(api: &Api, request: &Request) -> Answer<Signed> {
+fn send(api: &Api, request: &Request, show_to: &str) -> Answer<Signed> {
     let (path, body) = match request {
         Request::Attach(File { name, size, .. }) => {
             return api.post_bytes(&format!("attach?name={name}"), &contents(name, *size));
@@ -182,5 +190,10 @@ fn send(api: &Api, request: &Request) -> Answer<Signed> {
         Request::Propose(trustees) => ("propose", json!({"trustees": trustees})),
         Request::Vote(charter) => ("vote", json!({"op": charter})),
     };
-    api.post(path, &body)
+    match request {
+        Request::Contest | Request::Confirm(_) | Request::Vote(_) => {
+            api.post(&format!("{path}?show_to={show_to}"), &body)
+        }
+        _ => api.post(path, &body),
+    }
 }

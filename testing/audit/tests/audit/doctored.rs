@@ -399,6 +399,7 @@ fn show_a_warning(stage: &mut Stage, log: &[String]) {
     stage.show("ann", &[&log[0]]);
     if let Some(Event::Read(reading)) = stage.0.last_mut().map(|entry| &mut entry.event) {
         reading.status.alerts = vec![alert("removal_expected", "ann")];
+        reading.status.standing = Some("announced".into());
     }
     stage.show("bob", &Vec::from_iter(log));
     stage.leave_only_inventions();
@@ -414,6 +415,18 @@ fn a_mere_warning_of_a_removal_that_could_have_been_applied_is_caught() {
 #[test]
 fn a_warning_is_enough_where_each_revocation_follows_text_that_may_not_be_read() {
     assert_eq!(breaches(Promise::Told, |it| merely_warn(it, &[true, true])), 0);
+}
+
+#[test]
+fn but_not_if_her_status_goes_on_calling_her_a_member() {
+    let mislead = |stage: &mut Stage| {
+        merely_warn(stage, &[true, true]);
+        let announced = stage.readings().map(|(_, it)| &mut it.status.standing);
+        announced
+            .filter(|it| it.as_deref() == Some("announced"))
+            .for_each(|it| *it = Some("editor".into()));
+    };
+    assert!(breaches(Promise::Told, mislead) > 0);
 }
 
 #[test]

@@ -196,6 +196,30 @@ fn a_seniors_planted_notice_is_shown_and_ends_when_his_removal_is_confirmed() ->
     Ok(())
 }
 
+#[test]
+fn what_its_victim_writes_anyway_counts_once_it_has_fallen() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let mal = colleague(&sandbox, &ann, "Mal", "admin")?;
+    let mut bob = colleague(&sandbox, &ann, "Bob", "admin")?;
+    assert_eq!(bob.json("write-anyway d")?["was_needed"], false);
+    bob.run(&format!("revoke d {} --yes", mal.key))?;
+    bob.up()?;
+    Intruder::on(&sandbox, &mal)?.send_word([revocation_of(&bob)?], &bob)?;
+    let edit = "edit d notes --at 0 --insert Still:";
+    assert!(crate::refusal(&bob, edit)?.contains("write-anyway"));
+    bob.run("write-anyway d")?;
+    bob.down()?;
+    assert!(bob.run(edit)?.contains("may be excluded"));
+
+    ann.receive("d", &bob)?;
+    ann.run(&format!("confirm d {} --yes", mal.key))?;
+    bob.receive("d", &ann)?;
+    assert_eq!(bob.field("status d", "standing")?, "admin");
+    assert_eq!(ann.run("cat d notes")?, "Still:The tide");
+    Ok(())
+}
+
 /// The text goes by the applied roster. Refusing such work would block the trustees' votes.
 #[test]
 fn an_admin_whom_a_notice_removes_changes_the_text_until_he_is_removed_afresh() -> Result<()> {
@@ -350,8 +374,9 @@ fn vote_out_the_founder(is_only_word: bool) -> Result<()> {
 
     for (voter, other) in [(&bob, &cy), (&cy, &bob), (&bob, &cy), (&cy, &bob)] {
         if standing(voter, &ann)? != "final" {
+            voter.run("write-anyway d")?;
             _ = voter.run("edit d notes --at 0 --insert Typing.");
-            voter.run(&format!("vote-out d {} --yes", ann.key))?;
+            voter.run(&format!("vote-out d {} --yes --show-to {}", ann.key, other.key))?;
             _ = voter.sync("d", other);
         }
     }

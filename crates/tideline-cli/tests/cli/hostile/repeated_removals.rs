@@ -83,6 +83,67 @@ fn nor_someone_whom_his_promotee_has_let_back_in() -> Result<()> {
     Ok(())
 }
 
+/// The keys are let in one by another. Bob first hears of them together with their removal, and perhaps
+/// with a repetition of Sam's.
+#[test]
+fn nor_a_new_key_that_his_promotee_has_let_in() -> Result<()> {
+    for is_repeated in [false, true] {
+        let sandbox = Sandbox::new()?;
+        let [mut bob, sam, cat, _, ed] = after_a_loss(&sandbox)?;
+        sam.run(&format!("grant d {} --role admin --yes", ed.key))?;
+        ed.receive("d", &sam)?;
+        let first = colleague(&sandbox, &ed, "First", "admin")?;
+        let second = colleague(&sandbox, &first, "Second", "editor")?;
+        [&first, &bob].iter().try_for_each(|it| cat.receive("d", it))?;
+        for who in [&second, &first].into_iter().chain(is_repeated.then_some(&sam)) {
+            cat.run(&format!("revoke d {} --yes", who.key))?;
+        }
+        bob.receive("d", &cat)?;
+        assert!(!reads_the_secret(&first, &mut bob)? && !reads_the_secret(&second, &mut bob)?);
+    }
+    Ok(())
+}
+
+#[test]
+fn repeating_a_lost_removal_removes_the_key_that_its_subject_has_let_in_since() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let mut bob = colleague(&sandbox, &ann, "Bob", "admin")?;
+    let sam = colleague(&sandbox, &ann, "Sam", "admin")?;
+    let ivy = colleague(&sandbox, &sam, "Ivy", "editor")?;
+    [&ann, &bob].iter().try_for_each(|it| it.receive("d", &sam))?;
+    let before = Intruder::on(&sandbox, &ann)?;
+    ann.run("revoke d Sam --yes")?;
+    lose_word(&sandbox, &before, &ann, &mut bob)?;
+    let puppet = colleague(&sandbox, &sam, "Puppet", "reader")?;
+    bob.receive("d", &sam)?;
+    bob.run("revoke d Sam --yes --despite-damage")?;
+    bob.run("edit d notes --at 0 --insert SECRET")?;
+    assert!(!reads_the_secret(&puppet, &mut bob)? && reads_the_secret(&ivy, &mut bob)?);
+    Ok(())
+}
+
+#[test]
+fn but_someone_whom_he_had_let_in_before_is_sent_the_past_of_her_removal() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let sam = colleague(&sandbox, &ann, "Sam", "admin")?;
+    let cat = colleague(&sandbox, &ann, "Cat", "admin")?;
+    let ivy = colleague(&sandbox, &sam, "Ivy", "editor")?;
+    ann.receive("d", &sam)?;
+    let mut bob = colleague(&sandbox, &ann, "Bob", "editor")?;
+    let before = Intruder::on(&sandbox, &ann)?;
+    ann.run("revoke d Sam --yes")?;
+    lose_word(&sandbox, &before, &ann, &mut bob)?;
+    bob.run("accept-loss d --yes")?;
+    bob.run("edit d notes --at 0 --insert SECRET")?;
+    cat.receive("d", &bob)?;
+    cat.run(&format!("revoke d {} --yes", ivy.key))?;
+    bob.receive("d", &cat)?;
+    assert!(reads_the_secret(&ivy, &mut bob)?);
+    Ok(())
+}
+
 #[test]
 fn a_reader_whom_only_he_has_promoted_cannot_lift_his_bar() -> Result<()> {
     let sandbox = Sandbox::new()?;
