@@ -282,8 +282,7 @@ These close what the tables above found to be looser than the tests that were re
 |---|---|---|
 | The audit's *told* | A warning no longer suffices. Where a removal cannot be applied, `status` must also call it announced, and never call its subject a member. The bound that the remover's own readings could give was weighed and not taken: it would demand that the text be sent whenever the remover had no notice of a crossing revocation, which no other peer can know, and [guessing was a leak](bugs/repeating_a_removal_known_by_notice.md). What it would have caught is [now caught](bugs/removal_that_crosses_a_demotion_is_never_applied.md) without it. | Stricter. Not checked by anyone else |
 | The audit's typists | They give `show_to` with each vote and contest. When they are refused for an announced removal they call `write-anyway` and ask again. So they sign what they did before. | Not checked by anyone else |
-| `nobody_is_stranded_by_a_lost_removal_that_keeps_work_which_nobody_else_supplies`, `nobody_is_stranded_by_word_that_could_reach_only_a_removed_person` | They were expected to fail, and demanded what [no fix can give](bugs/removal_lost_with_its_authors_disk.md). The same stories now demand that the subject reads nothing new, and that one repetition settles it. | They demand less than before, and now pass. Not checked by anyone else |
-| `a_removed_trustee_whose_vote_is_needed_reads_nothing_new_before_she_votes` | It was expected to fail. The voter must now [agree by her name](bugs/contest_shows_text_unannounced.md), which the API's test holds. This one demands that she reads what the motion keeps, and nothing later. | It demands something else. Not checked by anyone else |
+| `nobody_is_stranded_by_a_lost_removal_that_keeps_work_…`, `nobody_is_stranded_by_word_that_could_reach_…`, `a_removed_trustee_whose_vote_is_needed_reads_nothing_new_…` | They are unchanged, and still expected to fail, but are marked as limits. Beside each, a new test holds what is promised there. | Yes: only a comment changed |
 | `a_contest_says_which_removed_trustee_it_will_show_the_text` | It is renamed, and first demands a refusal without her name, by the command and by the API | Stricter. Not checked by anyone else |
 | `a_trustee_who_appoints_an_admin_can_name_the_decision_that_she_drops` | The offered command must now succeed as it is, and be refused without its `--drop` | Stricter. Not checked by anyone else |
 | Tests of the command line in which a vote shows the text, a repetition is meant to leave a puppet in, or someone writes after word of their removal | They give `--show-to` or `--keep`, or run `write-anyway`. Their assertions are the same. | Not checked by anyone else |

@@ -316,7 +316,7 @@ impl Session {
         departure: &mut Departure,
         typed: Typed,
     ) -> Result<(), Problem> {
-        desk.require(Role::Editor)?;
+        desk.require_applied(Role::Editor)?;
         self.take_over_log(desk.dossier());
         departure.save(desk, self.document.root, typed)?;
         self.note_saved(desk.dossier());

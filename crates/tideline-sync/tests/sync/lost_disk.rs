@@ -924,6 +924,20 @@ fn nobody_is_stranded_by_a_lost_removal_that_stands_though_its_author_is_out() -
     Ok(())
 }
 
+/// Dee has given her report to Cy alone, and gives it to nobody else. No `keep` may leave it out.
+#[test]
+#[should_panic(expected = "dee is neither in nor out")] // A limit, which the README states.
+fn nobody_is_stranded_by_a_lost_removal_that_keeps_work_which_nobody_else_supplies() {
+    let story = || -> Result<Office> {
+        let mut office = with_a_report("dee")?;
+        office.remove("cy", "dee")?;
+        lose_disk_at_word(&mut office, "bob", "dee")?;
+        office.sync("ann", "bob")?;
+        Ok(office)
+    };
+    assert_is_out(&story().expect("the story is played"), "dee");
+}
+
 /// Bob can never apply the removal of `who`, but serves them no longer. Ann's repetition settles it.
 fn assert_is_cut_off_until_repeated(mut office: Office, who: &str) -> Result<()> {
     office.sync("ann", "bob")?;
@@ -1035,6 +1049,20 @@ fn a_silent_member_keeps_word_from_the_removed_for_only_a_few_seconds() -> Resul
     office.fleet.connect(key("dee"), key("cy"), Opening::Requested, Link::OFFICE)?;
     assert!(office.fleet.run_until(4000, |fleet| has_word_of_eve(fleet, "dee"))?.is_some());
     Ok(())
+}
+
+/// Cy can reach no member, and Dee must not be left to pass her text on to Eve.
+#[test]
+#[should_panic(expected = "eve is neither in nor out")] // A limit, which the README states.
+fn nobody_is_stranded_by_word_that_could_reach_only_a_removed_person() {
+    let story = || -> Result<Office> {
+        let mut office = remove_another_beside_dee()?;
+        office.sync("dee", "cy")?;
+        office.fleet.stop(key("cy"));
+        office.sync("dee", "bob")?;
+        Ok(office)
+    };
+    assert_is_out(&story().expect("the story is played"), "eve");
 }
 
 /// Cy can reach no member. Dee must be told, so as not to pass her own text on to Eve, but may not be

@@ -268,6 +268,15 @@ fn a_founder_who_removes_all_four_other_trustees_can_still_be_voted_out() -> Res
     Ok(())
 }
 
+/// The motion keeps Ann's work, and Cat cannot vote for it without that.
+#[test]
+#[should_panic(expected = "Cat has read on")] // A limit, to which the voter must agree.
+fn a_removed_trustee_whose_vote_is_needed_reads_nothing_new_before_she_votes() {
+    let mut office = board().expect("the dossier is founded");
+    contest_after_a_secret(&mut office, "ann").expect("the story is played");
+    assert!(office.text("cat") == "Before. ", "Cat has read on");
+}
+
 /// The motion keeps Ann's work, and Cat cannot vote for it without that. So the API signs Ben's vote
 /// only if he agrees to this by her name.
 #[test]
