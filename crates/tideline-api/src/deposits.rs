@@ -28,34 +28,50 @@ pub(crate) fn shortfall(view: &View, deposit: &Deposit) -> Option<String> {
     by_cause.into_iter().map(clause).reduce(|all, one| format!("{all}; {one}"))
 }
 
+/// A clause on the work that one hub has failed to bring, if there is any. A visit that is under way is no failure.
+pub(crate) fn lack(deposit: &Deposit) -> Option<&'static str> {
+    match deposit.uncollected {
+        Some(Uncollected::NoSpace) => {
+            Some("work is waiting there, and this disk has no room for it")
+        }
+        Some(Uncollected::Unusable) => Some(
+            "some work that was left there could not be collected, so your copy lacks it until a \
+             colleague leaves it again",
+        ),
+        Some(Uncollected::Missed) => Some(
+            "some of what was left there has expired or cannot be read, so your copy may lack work \
+             until a colleague who missed none of it has visited that hub",
+        ),
+        Some(Uncollected::Unread) | None => deposit
+            .needs_repair
+            .then_some("some work that was left there is lost, and will be asked for again"),
+    }
+}
+
 impl Service {
     /// Some sentences on what visits to the hubs have not brought. It fails if this disk is the reason.
     pub(crate) async fn lack_after_visits(
         &self,
         id: OpId,
     ) -> Result<Option<&'static str>, Problem> {
-        let find = |open: &mut OpenDossier| {
-            let why = open.uncollected();
-            // A loss is told only once, so it waits while there is something else to say.
-            (why, why.is_none() && open.take_untold_loss())
-        };
-        match self.peer.with(id, find).await? {
-            (Some(Uncollected::NoSpace), _) => Err(Kind::DiskFull.because(
+        match self.peer.with(id, |open| open.uncollected()).await? {
+            Some(Uncollected::NoSpace) => Err(Kind::DiskFull.because(
                 "work is waiting at a hub, and this disk has no room for it",
                 "make room on this disk, and sync again",
             )),
-            (Some(Uncollected::Unusable), _) => Ok(Some(
+            Some(Uncollected::Unusable) => Ok(Some(
                 "Some work that was left at a hub could not be collected, so your copy lacks it. It is \
                  spoilt, follows work that is missing, or is beyond a quota. It comes when a colleague \
                  leaves it again, or with `tideline sync --with`.",
             )),
-            (Some(Uncollected::Unread), _) => {
+            Some(Uncollected::Unread) => {
                 Ok(Some("More may be waiting at a hub than has been collected, so sync again."))
             }
-            (None, has_loss) => Ok(has_loss.then_some(
+            Some(Uncollected::Missed) => Ok(Some(
                 "Some of what was left at a hub has expired or cannot be read, so your copy may lack \
-                 work until a colleague leaves it again.",
+                 work until a colleague who missed none of it has visited that hub.",
             )),
+            None => Ok(None),
         }
     }
 

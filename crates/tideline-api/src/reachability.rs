@@ -14,7 +14,7 @@ pub struct HubStatus {
     pub place: String,
     /// Whether this peer is connected to it now.
     pub connected: bool,
-    /// Why it cannot be reached, or why its mailbox could not be used.
+    /// Why it cannot be reached, why its mailbox could not be used, or what may have been missed there.
     pub problem: Option<String>,
     /// How many of the operations that count are not yet there for every other member to collect.
     /// Nothing is said of a plain relay, or of a dossier with nobody else in it.
@@ -84,10 +84,7 @@ impl Reachability<'_> {
         let problem = match (&state, visit.and_then(|it| it.failure)) {
             (Some(HubState::Unreachable(why)), _) => Some(format!("it cannot be reached: {why}")),
             (_, Some(why)) => Some(format!("work cannot be exchanged there, because {why}")),
-            _ if deposit.is_some_and(|it| it.has_gap) => {
-                Some("some work that was left there is lost, and will be asked for again".into())
-            }
-            _ => None,
+            _ => deposit.and_then(deposits::lack).map(String::from),
         };
         let left = deposit.and_then(|it| it.left.as_ref());
         let unposted =

@@ -66,6 +66,10 @@ pub const MAILBOX_CAPACITY_BYTES: u64 = 8 << 30;
 pub const PARCEL_LIFETIME_S: u32 = 30 * 24 * 3600;
 /// For this long it is not removed even to make room for its poster's newer parcels.
 pub const PARCEL_TENURE_S: u32 = 24 * 3600;
+/// The most mailboxes of which the hub remembers that they have lost all their parcels.
+pub const EMPTIED_MAILBOXES: u64 = 16_384;
+/// A small hub remembers one for each so many bytes of its capacity, which is about a hundredth of it.
+pub const BYTES_FOR_AN_EMPTIED_MAILBOX: u64 = 16 << 10;
 /// How often expired parcels are looked for.
 pub const EXPIRY_PERIOD: Duration = Duration::from_secs(3600);
 /// What a parcel is charged besides its label and body, for its row and its indexes.

@@ -9,7 +9,8 @@ use tideline_sync::{Access, Disk, Millis, Rejection, Replica};
 
 use crate::{
     Mailbox, VisitError,
-    coverage::{Addition, Recipient},
+    coverage::{Addition, Question, Recipient},
+    gap::Answer,
     label::{Label, Report, Served},
     limits, removals,
     sealer::{Body, BodyKey, Received, Unsealed},
@@ -111,7 +112,7 @@ impl<D: Disk> Collector<'_, D> {
     pub fn take(&mut self, parcel: &Received) -> Result<bool, VisitError> {
         let poster = parcel.poster;
         let Some(contents) = &parcel.contents else {
-            self.note_failure(poster, None);
+            self.note_unreadable(parcel);
             return Ok(false);
         };
         if poster == self.replica.owner() && !self.mailbox.posted_keys.contains(&contents.key) {
@@ -121,7 +122,7 @@ impl<D: Disk> Collector<'_, D> {
         let mut is_whole = false;
         match &contents.label {
             Label::Notices { .. } if matches!(contents.body, Body::Bad) => {
-                self.note_failure(poster, None)
+                self.note_unreadable(parcel)
             }
             // Colleagues believe a member who says that they have told the user, and so do not.
             Label::Notices { removals, .. } if !self.knows(removals) && self.is_member(poster) => {
@@ -134,15 +135,18 @@ impl<D: Disk> Collector<'_, D> {
                 let is_needed = *is_needed || is_served && self.replica.has_lost_work_like(ends);
                 self.take_pack(parcel, body, ends, (is_needed, is_served))?;
             }
-            Label::Copy { served, tips } if self.serves_user(poster, served, contents) => {
-                let lacking = self.lacking(tips);
-                is_whole =
-                    lacking.is_empty() && self.is_member(poster) && poster != self.replica.owner();
-                if !lacking.is_empty() && poster != self.replica.owner() {
-                    self.note_failure(poster, Some(lacking));
+            Label::Copy { served, tips, is_gapless } => {
+                let (lacking, read_through) = (self.lacking(tips), contents.grounds.read_through);
+                let is_for_user =
+                    poster != self.replica.owner() && self.serves_user(poster, served, contents);
+                if lacking.is_empty() && self.is_member(poster) {
+                    is_whole = is_for_user;
+                    let answer = Answer { poster, read_through, is_gapless: *is_gapless };
+                    self.mailbox.gap.note_answer(answer);
+                } else if is_for_user && !lacking.is_empty() {
+                    self.note_failure(poster, lacking);
                 }
             }
-            Label::Copy { .. } => {}
             Label::Report(report) => self.take_report(parcel, report),
         }
         self.credit(poster, parcel.serial, contents);
@@ -182,7 +186,7 @@ impl<D: Disk> Collector<'_, D> {
             Err(Rejection::Disk) => return Err(VisitError::Disk),
             Ok(()) if lacking.is_empty() => self.mailbox.sources.extend(is_start.then_some(poster)),
             _ if !is_served => {}
-            _ if is_needed || matches!(body, Body::Bad) => self.note_failure(poster, Some(lacking)),
+            _ if is_needed || matches!(body, Body::Bad) => self.note_failure(poster, lacking),
             // Only the poster says that it is not needed, so the next report doubts them all the same.
             _ => {
                 let ledger = self.replica.dossier().permissions().ledger;
@@ -228,12 +232,18 @@ impl<D: Disk> Collector<'_, D> {
         let (served, ends, told) = match label {
             Label::Notices { served, removals } => (served, &[][..], Some(removals)),
             Label::Pack { served, ends, .. } => (served, &ends[..], None),
-            Label::Copy { served, tips } => (served, &tips[..], None),
+            Label::Copy { served, tips, .. } => (served, &tips[..], None),
             Label::Report(_) => return,
         };
         let mut addition = Addition {
             ends: ends.iter().filter_map(|name| graph.locate(name)).collect(),
             has_copy: matches!(label, Label::Copy { .. }),
+            question: match *label {
+                Label::Copy { is_gapless, .. } if is_gapless || poster == me => {
+                    Question::after_answer(is_gapless)
+                }
+                _ => Question::Open,
+            },
             told: told.map(|removals| Digest::of_set(removals.iter().copied()).0),
         };
         let is_other = |key: &Key| *key != me && roster.standing(*key).is_some();
@@ -272,21 +282,22 @@ impl<D: Disk> Collector<'_, D> {
         }
     }
 
-    /// A parcel did not bring what it should have: these operations, or ones that are not known.
-    /// The fault may be the hub's, but a doubt costs an honest poster nothing.
-    fn note_failure(&mut self, poster: Key, lacking: Option<Vec<Name>>) {
-        let Mailbox { repair, awaited, has_untold_loss, .. } = &mut *self.mailbox;
-        repair.doubt(poster);
-        match lacking {
-            _ if !self.replica.is_worth_dialling(poster) => {}
-            Some(names) => {
-                awaited.note(poster, &names);
-                repair.note_missing(names);
-            }
-            None => {
-                *has_untold_loss = true;
-                repair.note_unknown_gap();
-            }
+    /// A parcel did not bring these operations, as it should have. The fault may be the hub's, but a
+    /// doubt costs an honest poster nothing.
+    fn note_failure(&mut self, poster: Key, lacking: Vec<Name>) {
+        self.mailbox.repair.doubt(poster);
+        if self.replica.is_worth_dialling(poster) {
+            self.mailbox.awaited.note(poster, &lacking);
+            self.mailbox.repair.note_missing(lacking);
+        }
+    }
+
+    /// The same for a parcel of which it is not even known what it should have brought.
+    fn note_unreadable(&mut self, &Received { poster, serial, .. }: &Received) {
+        self.mailbox.repair.doubt(poster);
+        if self.replica.is_worth_dialling(poster) {
+            self.mailbox.gap.note_unreadable(poster, serial);
+            self.mailbox.repair.note_unknown_loss();
         }
     }
 

@@ -36,6 +36,25 @@ pub(crate) struct Holding {
     pub has_copy: bool,
     /// The digest of the latest permission operations that came ahead of their content.
     pub told: [u8; 32],
+    pub question: Question,
+}
+
+/// How far someone's report of a [gap](crate::gap) still awaits an answer, from least to most.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Question {
+    /// They have no gap, or someone who has none has answered.
+    #[default]
+    Settled,
+    /// The user has answered, and had a gap too.
+    HalfAnswered,
+    Open,
+}
+
+impl Question {
+    /// What an answer of the user's leaves of it.
+    pub fn after_answer(is_gapless: bool) -> Self {
+        if is_gapless { Self::Settled } else { Self::HalfAnswered }
+    }
 }
 
 /// What one parcel adds to a [`Holding`].
@@ -43,6 +62,8 @@ pub(crate) struct Addition {
     pub ends: Vec<Op>,
     pub has_copy: bool,
     pub told: Option<[u8; 32]>,
+    /// The most that it leaves of their question.
+    pub question: Question,
 }
 
 impl Holding {
@@ -50,6 +71,7 @@ impl Holding {
         addition.ends.iter().for_each(|&end| self.operations.insert(graph, end));
         self.has_copy |= addition.has_copy;
         self.told = addition.told.unwrap_or(self.told);
+        self.question = self.question.min(addition.question);
     }
 }
 
@@ -111,8 +133,9 @@ impl Coverage {
                 operations.insert(graph, last);
             }
         }
+        let question = if report.has_gap { Question::Open } else { Question::Settled };
         *recipient = Recipient {
-            reported: Holding { operations, has_copy: report.is_complete, told: [0; 32] },
+            reported: Holding { operations, has_copy: report.is_complete, told: [0; 32], question },
             reported_at: serial,
             has_addressed_user: true,
             has_had_copy: recipient.has_had_copy || report.is_complete,
@@ -156,12 +179,6 @@ impl Coverage {
         self.relied_on.extend(colleague.map(|key| (key, serial)));
     }
 
-    /// The latest report from someone, or later parcel of theirs that was relied on, or 0.
-    pub fn last_from(&self, poster: Key) -> Serial {
-        let reported_at = self.recipients.get(&poster).map(|it| it.reported_at);
-        reported_at.max(self.relied_on.get(&poster).copied()).unwrap_or(0)
-    }
-
     /// The latest parcel that was relied on and whose poster is no longer a member, or 0.
     pub fn last_from_former_member(&self, is_member: impl Fn(Key) -> bool) -> Serial {
         let former = self.relied_on.iter().filter(|&(&key, _)| !is_member(key));
@@ -189,7 +206,7 @@ impl Coverage {
                     cuts.push(own);
                     out.put_list(&own.tips(graph), |&tip, out| graph.name(tip).encode(out));
                 }
-                out.put_byte(holding.has_copy.into());
+                out.put_byte(u8::from(holding.has_copy) | (holding.question as u8) << 1);
                 out.put(&holding.told);
             }
             out.put_number(recipient.reported_at);
@@ -216,7 +233,13 @@ impl Coverage {
                 cuts.push(graph.cut_of(names.iter().filter_map(|name| graph.locate(name))));
             }
             let operations = cuts[index].clone();
-            Ok::<_, Malformed>(Holding { operations, has_copy: from.flag()?, told: from.array()? })
+            let (flags, told) = (from.byte()?, from.array()?);
+            let question = match flags >> 1 {
+                0 => Question::Settled,
+                1 => Question::HalfAnswered,
+                _ => Question::Open,
+            };
+            Ok::<_, Malformed>(Holding { operations, has_copy: flags & 1 == 1, told, question })
         };
         let recipients = from.list(usize::MAX, WHAT, |from| {
             let key = Key::decode(from)?;

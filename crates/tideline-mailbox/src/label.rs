@@ -35,7 +35,8 @@ pub(crate) enum Label {
     /// It may be taken only by someone who knows of the `removals`, which its poster has heeded.
     Pack { served: Served, ends: Vec<Name>, removals: Vec<OpId>, is_needed: bool },
     /// There is no body. Whoever holds these tips has a complete copy, and those served should.
-    Copy { served: Served, tips: Vec<Name> },
+    /// It also answers whoever has a [gap](crate::gap), and says if its poster has missed nothing.
+    Copy { served: Served, tips: Vec<Name>, is_gapless: bool },
     /// There is no body. The poster says what they hold, so that others can leave the rest.
     Report(Report),
 }
@@ -44,6 +45,8 @@ pub(crate) enum Label {
 pub(crate) struct Report {
     pub tips: Vec<Name>,
     pub is_complete: bool,
+    /// Whether the poster has a [gap](crate::gap), and asks for an answer.
+    pub has_gap: bool,
     /// The posters whose parcels did not bring what they claimed to.
     pub doubts: Vec<Key>,
     /// Some of the tips that the poster's disk has lost.
@@ -103,13 +106,13 @@ impl Label {
                 out.put_list(removals, |id, out| out.put(&id.0));
                 out.put_byte((*is_needed).into());
             }
-            Self::Copy { served, tips } => {
-                out.put_byte(2);
+            Self::Copy { served, tips, is_gapless } => {
+                out.put_byte(if *is_gapless { 7 } else { 2 });
                 out.put_bytes(&served.0);
                 out.put_list(tips, Name::encode);
             }
-            Self::Report(Report { tips, is_complete, doubts, lost }) => {
-                out.put_byte(3);
+            Self::Report(Report { tips, is_complete, has_gap, doubts, lost }) => {
+                out.put_byte(if *has_gap { 8 } else { 3 });
                 out.put_list(tips, Name::encode);
                 out.put_byte((*is_complete).into());
                 encode_keys(doubts, out);
@@ -142,10 +145,15 @@ impl Label {
                 removals: removals(from)?,
                 is_needed: from.flag()?,
             },
-            2 => Self::Copy { served: served(from)?, tips: decode_names(from)? },
-            3 => Self::Report(Report {
+            kind @ (2 | 7) => Self::Copy {
+                served: served(from)?,
+                tips: decode_names(from)?,
+                is_gapless: kind == 7,
+            },
+            kind @ (3 | 8) => Self::Report(Report {
                 tips: decode_names(from)?,
                 is_complete: from.flag()?,
+                has_gap: kind == 8,
                 doubts: from.list(limits::DOUBTS, "a report", Key::decode)?,
                 lost: decode_lost_tips(from)?,
             }),

@@ -14,12 +14,12 @@
 //!
 //! The hub itself uses only [`wire`], and holds no key that opens anything.
 
-mod absence;
 mod announcing;
 mod backoff;
 mod cipher;
 mod collecting;
 mod coverage;
+mod gap;
 mod key;
 mod label;
 pub mod limits;

@@ -110,7 +110,7 @@ pub(crate) const REPORT_PERIOD_LONGEST_S: u32 = 7 * 24 * 3600;
 pub(crate) const UNPAUSED_SIZE: u64 = 16 * KIB as u64;
 /// What a visit found is believed for this long. The hub may lose parcels meanwhile.
 pub const VISIT_BELIEVED_S: u32 = 24 * 3600;
-/// The longest that a hub is used once it is no longer listed, which is a parcel's lifetime.
+/// A hub that is no longer listed is tried for the last time after this long, which is a parcel's lifetime.
 pub const FORMER_HUB_S: u32 = 30 * 24 * 3600;
 
 /// The longest note about an invitation: two keys and a signature, with room to spare.

@@ -3,16 +3,16 @@
 use std::collections::BTreeSet;
 
 use tideline_core::{
-    Digest, Key, Malformed, OpId,
+    Digest, Key, Malformed, OpId, Role,
     codec::{Put, Reader},
 };
 use tideline_sync::{Access, Disk, Replica};
 
 use crate::{
     Shortfall,
-    absence::Absence,
     backoff::Backoff,
     coverage::Coverage,
+    gap::Gap,
     label::encode_keys,
     limits,
     lost_work::LostWork,
@@ -28,7 +28,9 @@ use crate::{
 };
 
 const WHAT: &str = "a mailbox's record";
-const RECORD_VERSION: &[u8; 8] = b"mailbox4";
+const RECORD_VERSION: &[u8; 8] = b"mailbox5";
+/// A record of this version has, in place of the gap, a judgement by the clock and a flag at its end.
+const CLOCKED_RECORD_VERSION: &[u8; 8] = b"mailbox4";
 
 /// What one laptop knows of one dossier's parcels at one hub. It belongs with one loaded replica,
 /// and a host saves it after each visit. Losing it costs only a longer visit.
@@ -53,7 +55,7 @@ pub struct Mailbox {
     pub(crate) exposed: Serial,
     /// When everything was last collected, in Unix seconds.
     pub(crate) visited_at_s: u32,
-    pub(crate) absence: Absence,
+    pub(crate) gap: Gap,
     /// Counts the times that the user's parcel keys were replaced because someone doubted them.
     pub(crate) generation: u32,
     /// The user's latest parcel keys that the hub was seen to hold.
@@ -70,8 +72,6 @@ pub struct Mailbox {
     pub(crate) awaited: Awaited,
     /// Whether a page has been begun since everything was last collected. It is not saved.
     pub(crate) is_partly_read: bool,
-    /// Whether parcels have been found to be lost or unreadable since the user was last told so.
-    pub(crate) has_untold_loss: bool,
     /// The size of the ledger when no former member was owed anything. It is not saved.
     pub(crate) outsiders_served_at: Option<usize>,
     /// The digest of the replica's tips when a visit last found nothing to post.
@@ -94,7 +94,7 @@ impl Mailbox {
 
     /// Has the next visit ask colleagues for whatever the disk has lost.
     pub fn note_damage(&mut self) {
-        self.repair.note_unknown_gap();
+        self.repair.note_unknown_loss();
     }
 
     /// Has the user report at once, though only once, so that colleagues see that they hold this edit,
@@ -103,6 +103,12 @@ impl Mailbox {
         if self.reported_listing.replace(listing) != Some(listing) {
             self.repair.make_report_due();
         }
+    }
+
+    /// Says that the hub was still listed a moment ago, or was listed on this very disk. It is then no
+    /// cause for doubt if the first visit finds that nobody has used it.
+    pub fn presume_in_use(&mut self) {
+        self.gap.has_begun = true;
     }
 
     /// Says who is on the ticket with which the user is joining.
@@ -121,9 +127,9 @@ impl Mailbox {
     }
 
     /// Whether some parcels were lost or spoilt, so that colleagues must leave their work again.
-    pub fn has_gap<D: Disk>(&self, replica: &Replica<D>) -> bool {
+    pub fn needs_repair<D: Disk>(&self, replica: &Replica<D>) -> bool {
         let ledger = replica.dossier().permissions().ledger;
-        self.repair.has_gap(replica.dossier().graph())
+        self.repair.is_needed(replica.dossier().graph())
             || self.passed_over_at.is_some_and(|size| size as usize != ledger.len())
     }
 
@@ -136,28 +142,52 @@ impl Mailbox {
         let serial = page.cursor.serial.max(self.furthest.serial);
         self.furthest = Cursor { serial, ..page.cursor };
         self.exposed = page.exposed;
+        let is_behind = self.cursor.serial < page.lost_through;
+        if is_behind && page.has_lost {
+            self.gap.note_lost(page.lost_through);
+        }
+        // The report that asked for an answer may be among what is gone.
+        let may_lack_report = page.is_restart || page.lost_through > self.coverage.lost_through;
         let has_lapsed = self.coverage.note_loss(page.lost_through);
         self.is_partly_read = true;
-        if page.has_lost {
-            self.has_untold_loss = true;
-            self.repair.note_unknown_gap();
+        if is_behind || may_lack_report && self.gap.is_open(|_| true) {
+            self.repair.note_unknown_loss();
         }
         self.asked = asked;
         self.strangers.note(&page.skipped);
         has_lapsed || (page.is_restart && had_parcels)
     }
 
+    /// Judges the first page that is ever read. A copy that came by other means may be of any age, and if
+    /// the hub knows nothing of the dossier, another admin may have dropped it long ago. So may the user,
+    /// on a disk that she has lost.
+    pub(crate) fn begin<D: Disk>(&mut self, replica: &Replica<D>, is_mailbox_unknown: bool) {
+        let is_first = !std::mem::replace(&mut self.gap.has_begun, true);
+        let roster = replica.dossier().permissions().roster;
+        let could_drop = |key| replica.must_listen() || roster.role(key) == Some(Role::Admin);
+        if is_first
+            && is_mailbox_unknown
+            && replica.is_complete()
+            && colleagues(replica).any(could_drop)
+        {
+            self.gap.note_unused();
+            self.repair.note_unknown_loss();
+        }
+    }
+
     /// Notes that everything has been collected, at this time in Unix seconds.
     pub(crate) fn note_collected<D: Disk>(&mut self, replica: &Replica<D>, now_s: u32) {
-        let latest = colleagues(replica).map(|key| self.coverage.last_from(key)).max();
-        self.absence.note_read(self.furthest.serial, latest.unwrap_or(0), now_s);
+        if replica.is_complete() {
+            self.gap.end_if_answered_by(colleagues(replica));
+        }
         (self.visited_at_s, self.is_partly_read) = (now_s, false);
     }
 
     /// Forgets all that was believed to be at the hub, which has lost some of it.
     fn forget_contents(&mut self) {
         self.coverage.forget();
-        self.furthest = Cursor::default();
+        (self.cursor, self.furthest) = Default::default();
+        self.gap.note_restart();
         self.strangers = Strangers::default();
         self.posted_keys.clear();
         self.spared.forget();
@@ -174,7 +204,8 @@ impl Mailbox {
     /// When the user's tips are next to be reported, in Unix seconds.
     pub(crate) fn report_due_at_s<D: Disk>(&self, replica: &Replica<D>) -> u32 {
         let awaits_copy = !replica.is_complete() && !self.repair.has_reported();
-        self.repair.due_at_s(awaits_copy || self.has_gap(replica), colleagues(replica).count() + 1)
+        self.repair
+            .due_at_s(awaits_copy || self.needs_repair(replica), colleagues(replica).count() + 1)
     }
 
     /// Whose parcels to collect. Half a first copy cannot tell, and collects anyone's.
@@ -237,10 +268,9 @@ impl Mailbox {
         self.furthest.encode(out);
         self.lost_work.encode(out);
         out.put_option(self.reported_listing, |id, out| out.put(&id.0));
-        self.absence.encode(out);
+        self.gap.encode(out);
         self.awaited.encode(replica, out);
         self.spared.encode(out);
-        out.put_byte(self.has_untold_loss.into());
         bytes
     }
 
@@ -275,11 +305,29 @@ impl Mailbox {
             },
             ..Self::default()
         };
-        mailbox.absence = Absence::decode(from, mailbox.visited_at_s)?;
-        mailbox.awaited = Awaited::decode(from)?;
-        mailbox.spared = Spared::decode(from)?;
-        mailbox.has_untold_loss = !from.rest().is_empty() && from.flag()?;
+        if saved.starts_with(CLOCKED_RECORD_VERSION) {
+            mailbox.decode_clocked_end(from)?;
+        } else {
+            mailbox.gap = Gap::decode(from)?;
+            (mailbox.awaited, mailbox.spared) = (Awaited::decode(from)?, Spared::decode(from)?);
+        }
         Ok(mailbox)
+    }
+
+    /// Reads the end of a record of [`CLOCKED_RECORD_VERSION`], which may stop short anywhere. Its doubt
+    /// of the hub, or a loss of which the user was yet to be told, becomes a gap.
+    fn decode_clocked_end(&mut self, from: &mut Reader) -> Result<(), Malformed> {
+        let mut number = || -> Result<Option<u32>, Malformed> {
+            if from.rest().is_empty() { Ok(None) } else { from.option(Reader::number) }
+        };
+        let (_read_at_s, returned_after) = (number()?, number()?);
+        (self.awaited, self.spared) = (Awaited::decode(from)?, Spared::decode(from)?);
+        self.gap.has_begun = true;
+        if returned_after.is_some() || from.rest() == [1] {
+            self.gap.note_lost(self.furthest.serial);
+            self.repair.note_unknown_loss();
+        }
+        Ok(())
     }
 }
 
@@ -322,7 +370,7 @@ impl Bookmark {
     }
 
     fn read(from: &mut Reader) -> Result<Self, Malformed> {
-        if from.array()? != *RECORD_VERSION {
+        if ![RECORD_VERSION, CLOCKED_RECORD_VERSION].contains(&&from.array()?) {
             return Err(Malformed::Unknown(WHAT));
         }
         let hints = |from: &mut Reader| from.list(limits::RECIPIENTS, WHAT, Reader::array);

@@ -12,7 +12,7 @@ use tideline_sync::{Access, Bare, Disk, Message, Replica};
 use crate::{
     Mailbox, Shortfall,
     announcing::Announcements,
-    coverage::{Holding, Recipient},
+    coverage::{Holding, Question, Recipient},
     label::{Grounds, Label, Report, Served, ends_beyond},
     limits, lost_work,
     mailbox::{audience, colleagues},
@@ -166,7 +166,7 @@ impl<'a, D: Disk> Post<'a, D> {
         if rationed.iter().any(|&key| !self.is_covered(key, self.replica.essentials())) {
             self.held_back.get_or_insert(Shortfall::Rationed);
         }
-        self.add_copy();
+        self.add_copy(mailbox.is_gapless(self.replica), may_repair);
         if self.parcels.is_empty() && !self.has_deferred {
             self.add_lost_work(mailbox, room_bytes);
         }
@@ -341,18 +341,22 @@ impl<'a, D: Disk> Post<'a, D> {
         self.covered.get(&key).is_some_and(|covered| covered.operations.covers(cut))
     }
 
-    /// Tells those who have now been left a whole copy for the first time that it is whole.
-    fn add_copy(&mut self) {
+    /// Tells those who have now been left a whole copy for the first time that it is whole. If
+    /// the user `may_repair`, the same label answers those who have a [gap](crate::gap).
+    fn add_copy(&mut self, is_gapless: bool, may_repair: bool) {
         let essentials = self.replica.essentials();
-        let has_copy = |key| self.covered.get(&key).is_some_and(|it| it.has_copy);
-        let served =
-            Served::new(&self.members, |key| !has_copy(key) && self.is_covered(key, essentials));
+        let awaits_answer = |it: &Holding| it.question > Question::after_answer(is_gapless);
+        let is_due = |it: &Holding| {
+            (!it.has_copy || may_repair && awaits_answer(it)) && it.operations.covers(essentials)
+        };
+        let served = Served::new(&self.members, |key| self.covered.get(&key).is_some_and(is_due));
         let can_vouch =
             self.replica.can_vouch() && self.replica.access(self.replica.owner()) == Access::Member;
         if can_vouch && !self.is_full() && served.keys(&self.members).next().is_some() {
             let label = Label::Copy {
                 served,
                 tips: ends_beyond(self.graph(), essentials, &Cut::default()),
+                is_gapless,
             };
             self.push(self.members.clone(), label, None);
         }
@@ -431,7 +435,8 @@ impl<'a, D: Disk> Post<'a, D> {
             let mut doubts = mailbox.repair.doubts.clone();
             doubts.sort_by_key(|&key| self.members.position(key).is_none());
             doubts.truncate(limits::DOUBTS);
-            let report = Report { tips, is_complete, doubts, lost: self.replica.lost_tips() };
+            let (has_gap, lost) = (mailbox.has_gap(self.replica), self.replica.lost_tips());
+            let report = Report { tips, is_complete, has_gap, doubts, lost };
             self.push(audience, Label::Report(report), None);
         }
     }

@@ -41,7 +41,7 @@ pub enum Shortfall {
         "they may not have heard of this hub, until they meet a colleague or join with a fresh ticket"
     )]
     UnknownHub,
-    /// The user may have missed a change of hubs, and no colleague has posted here since.
+    /// The user may have missed a change of hubs, and nobody who can speak for them has answered since.
     #[error(
         "you may have missed a change of hubs, and nothing shows yet that they still use this one; if that lasts, ask for a fresh ticket"
     )]
@@ -76,7 +76,7 @@ impl Mailbox {
         // Half a first copy cannot tell who the members are, or check what labels say of the rest.
         for key in colleagues(replica).filter(|_| replica.is_complete()) {
             let doubt = match is_current {
-                true if self.absence.is_in_doubt() => Some(Shortfall::Deserted),
+                true if self.gap.doubts(key) => Some(Shortfall::Deserted),
                 true => (!will_come(key)).then_some(Shortfall::UnknownHub),
                 false => Some(Shortfall::Unconfirmed),
             };

@@ -17,7 +17,7 @@ pub(crate) struct Repair {
     /// Operations that parcels promised and did not bring. A later parcel or a peer may yet.
     missing: Vec<Name>,
     /// Whether something was lost of which not even the names are known.
-    has_unknown_gap: bool,
+    has_unknown_loss: bool,
     /// The posters whose parcels could not be used.
     pub doubts: Vec<Key>,
     /// The reports that were posted. Before the first, its time is that of the first visit.
@@ -29,12 +29,12 @@ impl Repair {
         self.missing.extend(names);
         if self.missing.len() > limits::NAMES {
             self.missing.clear();
-            self.note_unknown_gap();
+            self.note_unknown_loss();
         }
     }
 
-    pub fn note_unknown_gap(&mut self) {
-        self.has_unknown_gap = true;
+    pub fn note_unknown_loss(&mut self) {
+        self.has_unknown_loss = true;
     }
 
     pub fn doubt(&mut self, poster: Key) {
@@ -44,8 +44,8 @@ impl Repair {
     }
 
     /// Whether parcels were lost or spoilt, and no report has said so yet.
-    pub fn has_gap(&self, graph: &Graph) -> bool {
-        self.has_unknown_gap || self.missing.iter().any(|name| graph.locate(name).is_none())
+    pub fn is_needed(&self, graph: &Graph) -> bool {
+        self.has_unknown_loss || self.missing.iter().any(|name| graph.locate(name).is_none())
     }
 
     pub fn has_reported(&self) -> bool {
@@ -63,9 +63,9 @@ impl Repair {
     }
 
     /// When the next report is due, in a dossier with so many members.
-    pub fn due_at_s(&self, has_gap: bool, members: usize) -> u32 {
+    pub fn due_at_s(&self, is_needed: bool, members: usize) -> u32 {
         let period_s = limits::REPORT_PERIOD_S.saturating_mul(members.max(1) as u32);
-        match has_gap {
+        match is_needed {
             true => self.reports.ends_at_s(limits::PROMPT_REQUESTS),
             false => {
                 self.reports.last_at_s.saturating_add(period_s.min(limits::REPORT_PERIOD_LONGEST_S))
@@ -90,7 +90,7 @@ impl Repair {
 
     pub fn encode(&self, out: &mut Vec<u8>) {
         out.put_list(&self.missing, Name::encode);
-        out.put_byte(self.has_unknown_gap.into());
+        out.put_byte(self.has_unknown_loss.into());
         encode_keys(&self.doubts, out);
         self.reports.encode(out);
     }
@@ -98,7 +98,7 @@ impl Repair {
     pub fn decode(from: &mut Reader) -> Result<Self, Malformed> {
         Ok(Self {
             missing: decode_names(from)?,
-            has_unknown_gap: from.flag()?,
+            has_unknown_loss: from.flag()?,
             doubts: from.list(limits::RECIPIENTS, "a list of posters", Key::decode)?,
             reports: Backoff::decode(from)?,
         })

@@ -1,6 +1,6 @@
 //! What the visits to a mailbox have failed to bring, so that the user is not told that they have it all.
 //!
-//! A gap is forgotten as soon as colleagues have been asked to fill it. This is kept until the work comes.
+//! A [repair](crate::repair) is forgotten as soon as colleagues have been asked for it. This is kept until the work comes.
 
 use tideline_core::{
     Key, Malformed,
@@ -16,6 +16,8 @@ use crate::{Mailbox, limits};
 pub enum Uncollected {
     /// The last visit ended before the last parcel.
     Unread,
+    /// Parcels have expired or cannot be read, and nobody has answered for them. They may have held nothing new.
+    Missed,
     /// A member's parcel named work that it did not bring, or that could not be taken.
     Unusable,
     /// The disk has no space for it.
@@ -59,20 +61,26 @@ impl Awaited {
 }
 
 impl Mailbox {
-    /// Why the replica lacks work that is known to have been left here, if it does.
+    /// Why the replica lacks work that was left here, if it does or may.
     pub fn uncollected<D: Disk>(&self, replica: &Replica<D>) -> Option<Uncollected> {
         if self.shortage.is_some_and(|it| !it.is_over(replica)) {
             Some(Uncollected::NoSpace)
         } else if self.awaited.lacking(replica).next().is_some() {
             Some(Uncollected::Unusable)
+        } else if self.gap.may_lack_work(|key| replica.access(key) == Access::Member) {
+            Some(Uncollected::Missed)
         } else {
             self.is_partly_read.then_some(Uncollected::Unread)
         }
     }
 
-    /// Whether parcels have been found to be lost or unreadable since this was last asked. Nothing says
-    /// what those held, so nothing can show later that it has come, and the user is told once.
-    pub fn take_untold_loss(&mut self) -> bool {
-        std::mem::take(&mut self.has_untold_loss)
+    /// Whether the user is to ask colleagues for an answer.
+    pub(crate) fn has_gap<D: Disk>(&self, replica: &Replica<D>) -> bool {
+        self.gap.is_open(|key| replica.access(key) == Access::Member)
+    }
+
+    /// Whether the replica has all that members have ever left here, as far as can be known.
+    pub(crate) fn is_gapless<D: Disk>(&self, replica: &Replica<D>) -> bool {
+        !self.has_gap(replica) && self.uncollected(replica).is_none()
     }
 }

@@ -102,8 +102,8 @@ pub struct Visit {
     asked: Asked,
     /// Whether the last page showed a loss of parcels that were relied on, and that is not yet counted.
     has_new_loss: bool,
-    /// Whether it showed that parcels are gone which were never read, and that is not yet noted.
-    has_missed: bool,
+    /// Whether it showed that the hub has no such mailbox.
+    is_mailbox_unknown: bool,
     /// Whether the host has been told to wait for the dossier's other hubs, since the last post.
     has_awaited_hubs: bool,
     /// When the latest page began to be taken.
@@ -165,7 +165,7 @@ impl Visit {
             }
             (Contents::Page(page, parcels), Phase::Listing | Phase::Posting) => {
                 self.has_new_loss |= mailbox.begin_page(&page, std::mem::take(&mut self.asked));
-                self.has_missed |= page.has_lost || page.is_restart;
+                self.is_mailbox_unknown = page.cursor == Cursor::default();
                 self.awaits_receipt &= !page.is_restart;
                 self.listed_at = None;
                 self.room_bytes = page.room_bytes.into();
@@ -200,8 +200,8 @@ impl Visit {
         if std::mem::take(&mut self.has_new_loss) {
             mailbox.losses.note(now_s);
         }
-        if std::mem::take(&mut self.has_missed) {
-            mailbox.absence.note_missed(now_s);
+        if matches!(self.phase, Phase::Taking { .. }) {
+            mailbox.begin(replica, self.is_mailbox_unknown);
         }
         // A colleague may have brought word of a new member, whose parcels have gone by.
         if !matches!(self.phase, Phase::Taking { .. }) && mailbox.rewind(replica) {
@@ -380,7 +380,7 @@ impl Visit {
         let spared = mailbox.spared.take_wanted();
         let serial = spared.map_or(serial, |first| first.min(serial));
         let is_worth_it = (end != replica.dossier().graph().end() || spared.is_some())
-            && mailbox.has_gap(replica)
+            && mailbox.needs_repair(replica)
             && self.retries < limits::VISIT_RETRIES;
         if is_worth_it {
             self.retries += 1;

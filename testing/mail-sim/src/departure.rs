@@ -11,10 +11,10 @@ use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use tideline_core::{Role, graph::Name};
 use tideline_hub::Store;
-use tideline_mailbox::{Mailbox, wire::MailboxId};
+use tideline_mailbox::Mailbox;
 use tideline_sim::laptop::Home;
 
-use crate::{DAY_S, HostileHub, Lie, Office, Sabotage, junk, key};
+use crate::{DAY_S, HostileHub, Lie, Office, Sabotage, key};
 
 const CAPACITY_BYTES: u64 = 600_000;
 const FOUNDED_WITH: [(&str, Role); 4] =
@@ -50,10 +50,6 @@ impl Weeks {
         Ok(Self { office, other: (other, BTreeMap::new()), place, backups, lost, random, steps })
     }
 
-    fn names(&self) -> Vec<&'static str> {
-        self.office.people.keys().copied().collect()
-    }
-
     fn turn_to_other_hub(&mut self) {
         std::mem::swap(&mut self.office.hub, &mut self.other.0);
         for (&name, person) in &mut self.office.people {
@@ -65,7 +61,7 @@ impl Weeks {
 
     /// Plays a step, and returns who has visited the office's hub in it, if anyone has.
     fn step(&mut self) -> Result<Option<&'static str>> {
-        let names = self.names();
+        let names = self.office.names();
         let [name, other] = [(); 2].map(|()| names[self.random.random_range(0..names.len())]);
         let (number, kind) = (self.steps.len(), self.random.random_range(0..100));
         self.steps.push(format!("{number}: kind {kind}, {name} and {other} at hub {}", self.place));
@@ -79,11 +75,11 @@ impl Weeks {
                     .remove("ann", ["mal", "cy", "eve"].choose(&mut self.random).context("nobody")?)
             }
             73..77 => self.welcome(if number.is_multiple_of(2) { "ann" } else { "ben" })?,
-            77..81 if self.serves(name, other) => self.office.hand_over(name, other)?,
+            77..81 if self.office.serves(name, other) => self.office.hand_over(name, other)?,
             81..85 => _ = self.backups.insert(name, self.back_up(name)),
             85..88 => self.restore(name, self.backups.get(name).cloned().unwrap_or_default())?,
             88..90 => self.office.hub.store = Store::open(None, CAPACITY_BYTES)?,
-            90..93 => self.flood(),
+            90..93 => self.office.flood(&mut self.random, self.steps.len()),
             93..100 => {
                 self.office.now_s += self.random.random_range(1..20) * DAY_S;
                 self.office.hub.store.expire(self.office.now_s);
@@ -94,17 +90,14 @@ impl Weeks {
         Ok(None)
     }
 
-    fn serves(&self, name: &str, other: &str) -> bool {
-        self.office.people[name].laptop.replica.is_complete() && self.is_member(name, other)
-    }
-
     fn is_member(&self, by: &str, name: &str) -> bool {
         self.office.people[by].laptop.dossier().permissions().roster.role(key(name)).is_some()
     }
 
     /// Lets in a newcomer, who may be given their copy across the desk.
     fn welcome(&mut self, admin: &str) -> Result<()> {
-        let newcomer = ["eve", "fay", "gus"].into_iter().find(|it| !self.names().contains(it));
+        let newcomer =
+            ["eve", "fay", "gus"].into_iter().find(|it| !self.office.names().contains(it));
         if let Some(newcomer) = newcomer
             && self.office.invite(admin, newcomer, Role::Editor).is_ok()
             && self.random.random()
@@ -125,7 +118,7 @@ impl Weeks {
 
     /// Puts a laptop back to a backup, which may be empty, and has it visit both hubs.
     fn restore(&mut self, name: &'static str, Backup(home, records): Backup) -> Result<()> {
-        let held = self.essentials(name);
+        let held = self.office.essentials(name);
         self.lost.entry(name).or_default().extend(held);
         self.office.restore(name, home, &records[self.place])?;
         let replica = &self.office.people[name].laptop.replica;
@@ -137,33 +130,10 @@ impl Weeks {
         Ok(())
     }
 
-    /// Fills the hub from made-up keys, some of whose posts are urgent or in the dossier's own mailbox.
-    fn flood(&mut self) {
-        for nth in 0..200 {
-            let own = MailboxId::of(self.office.dossier);
-            let mailbox = if nth % 50 == 7 { own } else { MailboxId(self.random.random()) };
-            let request = junk(mailbox, &[], 2000, nth % 50 == 0);
-            let puppet = key(&format!("puppet {} {nth}", self.steps.len()));
-            self.office.hub.store.answer(puppet, &request, self.office.now_s);
-        }
-    }
-
-    fn essentials(&self, name: &str) -> Vec<Name> {
-        let laptop = &self.office.people[name].laptop;
-        let graph = laptop.dossier().graph();
-        laptop.replica.essentials().tips(graph).into_iter().map(|tip| graph.name(tip)).collect()
-    }
-
-    fn holds(&self, name: &str, operations: &[Name]) -> bool {
-        let laptop = &self.office.people[name].laptop;
-        laptop.replica.is_complete()
-            && operations.iter().all(|it| laptop.dossier().graph().locate(it).is_some())
-    }
-
     /// Whether someone is told that all is left, and has no cause to be wrong: a member who spoils
     /// his posts is believed until he is removed, and an unheard removal may exclude her work.
     fn is_assured(&self, author: &str) -> bool {
-        let names = self.names();
+        let names = self.office.names();
         let removed_for = |by| {
             names.iter().filter(move |it| {
                 let ledger = self.office.people[by].laptop.dossier().permissions().ledger;
@@ -181,11 +151,13 @@ impl Weeks {
 
     /// Has each member collect what `author` held, and returns how many had anything to collect.
     fn collect_without(&mut self, author: &str) -> Result<usize> {
-        let (promised, mut collectors) = (self.essentials(author), 0);
+        let (promised, mut collectors) = (self.office.essentials(author), 0);
         self.office.hub.lie = Some(Lie::Drops);
-        for name in self.names() {
-            let has_recovered = self.lost.get(name).is_none_or(|lost| self.holds(name, lost));
-            if self.is_member(author, name) && has_recovered && !self.holds(name, &promised) {
+        for name in self.office.names() {
+            let has_recovered =
+                self.lost.get(name).is_none_or(|lost| self.office.holds(name, lost));
+            if self.is_member(author, name) && has_recovered && !self.office.holds(name, &promised)
+            {
                 _ = self.office.visit(name);
                 let steps = self.steps.join("\n");
                 let laptop = &self.office.people[name].laptop;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
 use rand::Rng;
-use tideline_core::{Founding, Key, Notice, OpId, Role, Signer, codec::Put};
+use tideline_core::{Founding, Key, Notice, OpId, Role, Signer, codec::Put, graph::Name};
 use tideline_mailbox::{
     Mailbox, Sealer, Step, Visit, VisitError, limits::BODY_BYTES, wire::MailboxId,
 };
@@ -34,6 +34,14 @@ pub struct Person {
     pub mailbox: Mailbox,
     /// How they spoil their posts, if they do.
     pub sabotage: Option<Sabotage>,
+    /// How far their clock is ahead of the hub's when they visit it.
+    pub clock_error_s: i32,
+}
+
+impl Person {
+    fn new(laptop: Laptop, mailbox: Mailbox) -> Self {
+        Self { laptop, mailbox, sabotage: None, clock_error_s: 0 }
+    }
 }
 
 /// One dossier's people, and its hub.
@@ -57,12 +65,12 @@ impl Office {
             Laptop::found(Founding::sole(key("ann"), [7; 32]), Signer::from_seed(seed("ann")))?;
         let mut office = Self {
             dossier: laptop.dossier().id(),
-            people: [("ann", Person { laptop, mailbox: Mailbox::default(), sabotage: None })]
-                .into(),
+            people: [("ann", Person::new(laptop, Mailbox::default()))].into(),
             hub: HostileHub::new(random_seed)?,
             volunteers: true,
             now_s: 1000 * DAY_S,
         };
+        office.person("ann")?.mailbox.presume_in_use();
         people.iter().try_for_each(|&(name, role)| office.invite("ann", name, role))?;
         office.visits(&["ann"])?;
         office.visits(&Vec::from_iter(people.iter().map(|&(name, _)| name)))?;
@@ -90,7 +98,7 @@ impl Office {
         let laptop = Laptop::start(Signer::from_seed(seed(name)), self.dossier, Home::default(), 0);
         let mut mailbox = Mailbox::default();
         mailbox.trust_for_first_copy([key(by), key("ann")]);
-        self.people.insert(name, Person { laptop, mailbox, sabotage: None });
+        self.people.insert(name, Person::new(laptop, mailbox));
         Ok(())
     }
 
@@ -146,6 +154,53 @@ impl Office {
         mailbox.left(&laptop.replica).is_some_and(|left| left.covers(laptop.replica.essentials()))
     }
 
+    /// Whether someone's `sync` says that they have collected what was waiting.
+    pub fn says_all_is_collected(&self, name: &str) -> bool {
+        let Person { laptop, mailbox, .. } = &self.people[name];
+        mailbox.uncollected(&laptop.replica).is_none()
+    }
+
+    /// Everyone who was ever invited.
+    pub fn names(&self) -> Vec<&'static str> {
+        self.people.keys().copied().collect()
+    }
+
+    /// Whether one person has a whole copy, and takes another for a member.
+    pub fn serves(&self, name: &str, other: &str) -> bool {
+        self.holds(name, &[]) && !self.knows_of_removal(name, other)
+    }
+
+    /// The tips of what someone holds and every member must.
+    pub fn essentials(&self, name: &str) -> Vec<Name> {
+        let laptop = &self.people[name].laptop;
+        let graph = laptop.dossier().graph();
+        laptop.replica.essentials().tips(graph).into_iter().map(|tip| graph.name(tip)).collect()
+    }
+
+    /// Whether someone has a whole copy, with these operations in it.
+    pub fn holds(&self, name: &str, operations: &[Name]) -> bool {
+        let laptop = &self.people[name].laptop;
+        laptop.replica.is_complete()
+            && operations.iter().all(|it| laptop.dossier().graph().locate(it).is_some())
+    }
+
+    /// Moves the time on, and has the hub remove what has expired.
+    pub fn days_pass(&mut self, days: u32) {
+        self.now_s += days * DAY_S;
+        self.hub.store.expire(self.now_s);
+    }
+
+    /// Fills the hub from keys that are made up for this `step`. Some of their posts are urgent, or in
+    /// the dossier's own mailbox.
+    pub fn flood(&mut self, random: &mut impl Rng, step: usize) {
+        for nth in 0..200 {
+            let own = MailboxId::of(self.dossier);
+            let mailbox = if nth % 50 == 7 { own } else { MailboxId(random.random()) };
+            let request = junk(mailbox, &[], 2000, nth % 50 == 0);
+            self.hub.store.answer(key(&format!("puppet {step} {nth}")), &request, self.now_s);
+        }
+    }
+
     /// Whether one person takes another for no member.
     pub fn knows_of_removal(&self, name: &str, of: &str) -> bool {
         self.people[name].laptop.dossier().permissions().roster.role(key(of)).is_none()
@@ -173,8 +228,9 @@ impl Office {
         let (name, mut person) = self.people.remove_entry(name).expect("the visitor has a laptop");
         self.now_s += 60;
         let mut converse = || loop {
-            let Person { laptop, mailbox, sabotage } = &mut person;
-            let step = visit.poll(mailbox, &mut laptop.replica, 0, self.now_s)?;
+            let Person { laptop, mailbox, sabotage, clock_error_s } = &mut person;
+            let clock_s = self.now_s.saturating_add_signed(*clock_error_s);
+            let step = visit.poll(mailbox, &mut laptop.replica, 0, clock_s)?;
             bring_back_what_is_wanted(laptop);
             match step {
                 Step::Again | Step::SaveNotices | Step::AwaitOtherHubs => {}

@@ -30,13 +30,9 @@ pub struct Played {
 }
 
 impl Story {
-    fn names(&self) -> Vec<&'static str> {
-        self.office.people.keys().copied().collect()
-    }
-
     /// Whatever a person may not do, or a hub will not, simply does not happen.
     fn step(&mut self, number: u32) -> Result<()> {
-        let names = self.names();
+        let names = self.office.names();
         let random = &mut self.office.hub.random;
         let [name, other] = [(); 2].map(|()| names[random.random_range(0..names.len())]);
         let admin = if random.random() { "ann" } else { "ben" };
@@ -56,7 +52,7 @@ impl Story {
                     _ = self.office.invite(admin, newcomer, Role::Editor);
                 }
             }
-            87..91 if self.serves(name, other) => self.office.hand_over(name, other)?,
+            87..91 if self.office.serves(name, other) => self.office.hand_over(name, other)?,
             91..96 => self.office.restart(name)?,
             96 => self.office.hub.store = Store::open(None, u64::MAX)?,
             97 => {
@@ -68,17 +64,12 @@ impl Story {
         Ok(())
     }
 
-    fn serves(&self, name: &str, other: &str) -> bool {
-        let replica = &self.office.people[name].laptop.replica;
-        replica.is_complete() && replica.dossier().permissions().roster.role(key(other)).is_some()
-    }
-
     fn write(&mut self, name: &str, text: String) {
         let ledger = self.office.people[name].laptop.dossier().permissions().ledger;
         let is_removed = |other: &&str| {
             ledger.revocations_of(key(other)).iter().any(|&it| ledger.get(it).author == key("ann"))
         };
-        let removed = Vec::from_iter(self.names().into_iter().filter(is_removed));
+        let removed = Vec::from_iter(self.office.names().into_iter().filter(is_removed));
         if !removed.contains(&name) && self.office.write(name, &text).is_ok() {
             self.secrets.extend(removed.into_iter().map(|other| (text.clone(), other)));
         }
@@ -89,7 +80,7 @@ impl Story {
         self.office.hub.lie = None;
         for round in 0..9 {
             self.office.now_s += if round % 3 == 0 { 3 * DAY_S } else { 0 };
-            for name in ["mal"].into_iter().chain(self.names()) {
+            for name in ["mal"].into_iter().chain(self.office.names()) {
                 _ = self.office.visit(name);
             }
         }
@@ -100,7 +91,7 @@ impl Story {
         let people = &self.office.people;
         let roster = people["ann"].laptop.dossier().roster();
         let is_honest_member = |name: &&str| *name != "mal" && roster.role(key(name)).is_some();
-        let members = Vec::from_iter(self.names().into_iter().filter(is_honest_member));
+        let members = Vec::from_iter(self.office.names().into_iter().filter(is_honest_member));
         let mut pooled = Dossier::new(people["ann"].laptop.dossier().id());
         for graph in members.iter().map(|name| people[name].laptop.dossier().graph()) {
             for pack in graph.packs(&mut Default::default(), &graph.whole())? {
@@ -112,8 +103,11 @@ impl Story {
             ensure!(laptop.replica.is_complete(), "{name} has no whole copy");
             ensure!(laptop.dossier().now().digest() == pooled.now().digest(), "{name} differs");
         }
-        for name in
-            self.names().into_iter().filter(|name| self.secrets.iter().any(|it| it.1 == *name))
+        for name in self
+            .office
+            .names()
+            .into_iter()
+            .filter(|name| self.secrets.iter().any(|it| it.1 == *name))
         {
             let stolen = self.office.hub.loot.read_with(&seed(name));
             let leaked =

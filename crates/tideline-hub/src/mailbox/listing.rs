@@ -34,14 +34,15 @@ pub(super) fn page(
     let serial = if is_restart { 0 } else { collect.cursor.serial };
     let cursor =
         Cursor { timeline: timelines.last().map(|&(id, _)| id).unwrap_or_default(), serial };
-    let (has_lost, exposed) = (serial < lost_through, shelter::exposed(database, id, caller)?);
-    let of_members = losses::of_members(database, mailbox, caller, collect.known_audience)?;
+    let (posted_through, lost_through) =
+        losses::of_members(database, mailbox, caller, collect.known_audience)?
+            .unwrap_or((lost_through, lost_through));
     let page = Page {
         cursor,
         is_restart,
-        has_lost,
-        lost_through: of_members.unwrap_or(lost_through),
-        exposed,
+        has_lost: serial < posted_through,
+        lost_through,
+        exposed: shelter::exposed(database, id, caller)?,
         room_bytes,
         ..Page::default()
     };
@@ -51,8 +52,9 @@ pub(super) fn page(
     listing.add_parcels(mailbox, collect)?;
     listing.add_bodies(id)?;
     let mut page = listing.page;
+    // It passes the parcels that are for others too, or their expiry would look like a loss of the caller's.
     if !page.has_more {
-        page.cursor.serial = page.cursor.serial.max(lost_through);
+        page.cursor.serial = last_serial;
     }
     Ok(page)
 }

@@ -4,10 +4,14 @@
 //! work. A mark for each poster would outlive what pays for it. So the marks are kept with the parcel
 //! keys that remain: each says how far parcels have been lost whose posters are in that key's audience.
 //! A visitor whose audience has no key here is given the mark of the whole mailbox.
+//!
+//! That mark outlives the mailbox's last parcel, so that an absentee can tell expiry from a wiped hub.
 
 use rusqlite::{Connection, OptionalExtension, Result, params};
 use tideline_core::Key;
 use tideline_mailbox::wire::Serial;
+
+use crate::limits;
 
 /// Gives a new key the mark of its audience, or if that has none, the mailbox's.
 pub(super) fn inherit(database: &Connection, key: i64) -> Result<()> {
@@ -39,14 +43,27 @@ pub(super) fn note(
     raise.execute(params![serial, mailbox, poster.map(|it| it.0)]).map(drop)
 }
 
-/// How far parcels have been lost that the members of `audience` posted, or that theirs may build on,
-/// if the hub can tell. An audience of zeros stands for the one that the `caller` last named.
+/// Forgets the emptied mailboxes for which there is no room. Those that have had fewest parcels go
+/// first, since a flood makes such ones most cheaply.
+pub(super) fn forget_emptied(database: &Connection, capacity_bytes: u64) -> Result<()> {
+    let most = limits::EMPTIED_MAILBOXES.min(capacity_bytes / limits::BYTES_FOR_AN_EMPTIED_MAILBOX);
+    let mut forget = database.prepare_cached(
+        "DELETE FROM mailboxes WHERE row IN (
+             SELECT row FROM mailboxes WHERE lost_through = last_serial
+             AND NOT EXISTS (SELECT 1 FROM keys WHERE mailbox = mailboxes.row)
+             ORDER BY last_serial DESC, row LIMIT -1 OFFSET ?)",
+    )?;
+    forget.execute([most as i64]).map(drop)
+}
+
+/// How far parcels have been lost that the members of `audience` posted, and how far those or any that
+/// theirs may build on, if the hub can tell. An audience of zeros stands for the one that the `caller` last named.
 pub(super) fn of_members(
     database: &Connection,
     mailbox: i64,
     caller: Key,
     audience: [u8; 32],
-) -> Result<Option<Serial>> {
+) -> Result<Option<(Serial, Serial)>> {
     let own: Option<(i64, Serial)> = database
         .prepare_cached(
             "SELECT row, through FROM keys CROSS JOIN losses ON losses.key = keys.row
@@ -65,5 +82,5 @@ pub(super) fn of_members(
          WHERE mailboxes.row = ?1 AND wraps.key = ?2 AND keys.mailbox = ?1
          AND keys.poster = wraps.recipient AND coalesce(through, lost_through) > ?3",
     )?;
-    of_colleagues.query_row(params![mailbox, key, through], |row| row.get(0))
+    of_colleagues.query_row(params![mailbox, key, through], |row| Ok(Some((through, row.get(0)?))))
 }

@@ -96,6 +96,9 @@ pub(super) fn make_room(
     capacity_bytes: u64,
     now_s: u32,
 ) -> Result<bool> {
+    if used_bytes(database)? >= capacity_bytes {
+        losses::forget_emptied(database, capacity_bytes)?;
+    }
     while used_bytes(database)? >= capacity_bytes {
         match greediest(database, capacity_bytes, now_s)? {
             Some(poster) if Some(poster) != spared => evict(database, poster)?,
@@ -156,10 +159,6 @@ fn evict(database: &Connection, poster: Key) -> Result<()> {
     database.execute(
         "DELETE FROM keys WHERE row = ?1 AND NOT EXISTS (SELECT 1 FROM parcels WHERE key = ?1)",
         [key],
-    )?;
-    database.execute(
-        "DELETE FROM mailboxes WHERE row = ?1 AND NOT EXISTS (SELECT 1 FROM keys WHERE mailbox = ?1)",
-        [mailbox],
     )?;
     let refund = format!(
         "UPDATE posters SET bytes = max(0, bytes - ?1 + coalesce((SELECT {held} FROM keys WHERE row = ?2), 0))

@@ -146,9 +146,10 @@ impl Store {
         alarms::all(&self.database, recipient).ok()
     }
 
-    /// Removes the parcels and notes that have expired by this time, and the keys and mailboxes that have none left.
+    /// Removes the parcels and notes that have expired by this time, and the keys that have none left.
     pub fn expire(&mut self, now_s: u32) {
         let before_s = now_s.saturating_sub(limits::PARCEL_LIFETIME_S);
+        let capacity_bytes = self.capacity_bytes;
         _ = self.transact(|database| {
             let mut expired = database.prepare(
                 "SELECT mailbox, max(serial) FROM parcels WHERE posted_at_s < ? GROUP BY mailbox",
@@ -159,10 +160,11 @@ impl Store {
             }
             database.execute("DELETE FROM parcels WHERE posted_at_s < ?1", [before_s])?;
             database.execute("DELETE FROM slots WHERE posted_at_s < ?1", [before_s])?;
-            database.execute_batch(
-                "DELETE FROM keys WHERE NOT EXISTS (SELECT 1 FROM parcels WHERE key = keys.row);
-                 DELETE FROM mailboxes WHERE NOT EXISTS (SELECT 1 FROM keys WHERE mailbox = mailboxes.row);",
+            database.execute(
+                "DELETE FROM keys WHERE NOT EXISTS (SELECT 1 FROM parcels WHERE key = keys.row)",
+                [],
             )?;
+            losses::forget_emptied(database, capacity_bytes)?;
             shares::recount(database).map(Ok)
         });
     }

@@ -46,7 +46,7 @@ pub struct Page {
     pub cursor: Cursor,
     /// The hub did not know the caller's cursor, so it stored nothing, and this page begins at the beginning.
     pub is_restart: bool,
-    /// Some parcels after the caller's cursor have expired.
+    /// Some parcels after the caller's cursor are gone, which the caller's members may have posted.
     pub has_lost: bool,
     /// Any parcel up to this one may have expired or been pushed out, whoever has read it. None after
     /// it has that the caller's members posted or built on.

@@ -4,9 +4,12 @@
 //! hear of the change, and a removal that she left there would reach nobody. So a laptop that has used a
 //! hub goes on until every colleague is known to hold the drop and the new list, or for as long as a parcel lasts.
 //! So too if a removal takes the hub off the list, since those who lack the removal still meet there.
+//!
+//! The clock alone never ends that: the hub is first tried once more, so that the drop is left there. Whoever
+//! comes later then collects it, or finds that she has missed a parcel.
 
 use tideline_core::{
-    Malformed, Op, View,
+    Key, Malformed, Op, View,
     codec::{Put, Reader},
 };
 use tideline_mailbox::limits::FORMER_HUB_S;
@@ -30,7 +33,7 @@ struct InUse {
 }
 
 impl InUse {
-    fn is_expired(&self, now_s: u32) -> bool {
+    fn is_overdue(&self, now_s: u32) -> bool {
         self.dropped_at_s.is_some_and(|at_s| at_s.abs_diff(now_s) > FORMER_HUB_S)
     }
 }
@@ -66,8 +69,7 @@ impl HubsInUse {
             hub.dropped_at_s.get_or_insert(now_s);
             let reversals = view.reversals_of_hub(&hub.address, false);
             let mut ends = view.setting_of_hub(&hub.address).into_iter().chain(reversals);
-            let is_awaited = ends.any(|op| !(is_shared(op) && is_list_shared));
-            is_awaited && !hub.is_expired(now_s)
+            ends.any(|op| !(is_shared(op) && is_list_shared))
         });
         // Those that the most senior admins listed are kept, and of those the oldest, so that an admin
         // cannot push out his remover's by adding and dropping others.
@@ -89,9 +91,18 @@ impl HubsInUse {
         reviewed
     }
 
+    /// Takes the hub with this key, which has just been tried, off the saved ones if its time is up. Says whether it did.
+    pub fn leave_if_overdue(records: &Records, key: Key, now_s: u32) -> bool {
+        let mut hubs = Self::load(records);
+        let has_key =
+            |hub: &InUse| hub.address.parse().is_ok_and(|it: Hub| it.key() == Some(key.0));
+        hubs.0.extract_if(.., |hub| hub.is_overdue(now_s) && has_key(hub)).count() > 0
+            && records.put(RECORD, &hubs.encode(), Durability::Durable).is_ok()
+    }
+
     /// Those that are no longer listed, and are still used.
-    pub fn former(&self, now_s: u32) -> impl Iterator<Item = Hub> {
-        let is_former = move |hub: &&InUse| hub.dropped_at_s.is_some() && !hub.is_expired(now_s);
+    pub fn former(&self) -> impl Iterator<Item = Hub> {
+        let is_former = |hub: &&InUse| hub.dropped_at_s.is_some();
         self.0.iter().filter(is_former).filter_map(|hub| hub.address.parse().ok())
     }
 
@@ -129,7 +140,7 @@ mod tests {
         HubsInUse::review(&records, &dossier.now(), |_| true, 0);
         (1..200).for_each(|nth| list(&mut dossier, nth));
         let former =
-            |end| HubsInUse::review(&records, &dossier.now(), |op| op < end, 0).former(0).count();
+            |end| HubsInUse::review(&records, &dossier.now(), |op| op < end, 0).former().count();
         assert_eq!([known_to_all, dossier.graph().end()].map(former), [1, 0]);
     }
 
@@ -151,17 +162,17 @@ mod tests {
                 HubsInUse::review(&records, &dossier.now(), |_| false, 0);
             }
         }
-        let former = Vec::from_iter(HubsInUse::load(&records).former(0));
+        let former = Vec::from_iter(HubsInUse::load(&records).former());
         assert_eq!(former.len(), limits::HUBS);
         assert!(former.contains(&address(limits::HUBS).parse().unwrap()));
     }
 
     #[test]
-    fn a_former_hub_is_left_after_thirty_days_or_if_the_clock_is_set_that_far_back() {
+    fn a_former_hub_is_overdue_after_thirty_days_or_if_the_clock_is_set_that_far_back() {
         let at_s = 100 * FORMER_HUB_S;
         let hub = InUse { address: "https://relay.example.org".into(), dropped_at_s: Some(at_s) };
-        let (hubs, beyond_s) = (HubsInUse(vec![hub]), FORMER_HUB_S + 1);
+        let beyond_s = FORMER_HUB_S + 1;
         let times = [at_s - beyond_s, at_s + FORMER_HUB_S, at_s + beyond_s];
-        assert_eq!(times.map(|now_s| hubs.former(now_s).count()), [0, 1, 0]);
+        assert_eq!(times.map(|now_s| hub.is_overdue(now_s)), [true, false, true]);
     }
 }

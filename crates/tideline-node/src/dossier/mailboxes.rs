@@ -25,7 +25,9 @@ pub struct Deposit {
     /// Those who cannot collect all that counts there, and why.
     pub unreached: Vec<(Key, Shortfall)>,
     /// Whether parcels there were lost or spoilt, and colleagues have yet to be asked for them again.
-    pub has_gap: bool,
+    pub needs_repair: bool,
+    /// Why work that was left there is not here, if any is not or may not be.
+    pub uncollected: Option<Uncollected>,
 }
 
 /// The mailboxes that have been read from their records, by the key of their hub.
@@ -70,7 +72,9 @@ impl OpenDossier {
         let deposit = |((_, hub), at): ((Key, Hub), &VisitedHub)| {
             let Reach { left, unreached } =
                 at.mailbox.reach(&self.replica, at.is_current, |who| known.will_find(who, at));
-            Deposit { hub, left, unreached, has_gap: at.mailbox.has_gap(&self.replica) }
+            let needs_repair = at.mailbox.needs_repair(&self.replica);
+            let uncollected = at.mailbox.uncollected(&self.replica);
+            Deposit { hub, left, unreached, needs_repair, uncollected }
         };
         let listed = self.peer.state().mailbox_hubs(id);
         let all = hubs.iter().cloned().zip(&visited);
@@ -79,18 +83,16 @@ impl OpenDossier {
 
     /// The gravest reason why work that was left at a hub in use is not here, if any is not.
     pub fn uncollected(&self) -> Option<Uncollected> {
-        let hubs = self.peer.visited_hubs(self.dossier().id());
-        let mailboxes = hubs.iter().filter_map(|hub| self.mailboxes.0.get(&Key(hub.key()?)));
-        mailboxes.filter_map(|it| it.uncollected(&self.replica)).max()
-    }
-
-    /// Whether any visit has found parcels to be lost or unreadable since this was last asked. The caller
-    /// must tell the user.
-    pub fn take_untold_loss(&mut self) -> bool {
-        let take = |(&hub, it): (&Key, &mut Mailbox)| it.take_untold_loss().then_some(hub);
-        let hubs = Vec::from_iter(self.mailboxes.0.iter_mut().filter_map(take));
-        hubs.iter().for_each(|&hub| self.save_mailbox(hub));
-        !hubs.is_empty()
+        let (hubs, id) = (self.peer.visited_hubs(self.dossier().id()), self.dossier().id());
+        let listed = self.peer.state().mailbox_hubs(id);
+        let at_hub = |hub: &Hub| {
+            let key = Key(hub.key()?);
+            let why = self.mailboxes.0.get(&key)?.uncollected(&self.replica)?;
+            // Colleagues answer for a gap at the hubs that are listed, and may never visit a former one again.
+            let is_left_behind = !listed.is_empty() && listed.iter().all(|&(it, _)| it != key);
+            (why != Uncollected::Missed || !is_left_behind).then_some(why)
+        };
+        hubs.iter().filter_map(at_hub).max()
     }
 
     pub(crate) fn trust_for_first_copy(&mut self, hub: Key, peers: Vec<Key>) {
@@ -110,7 +112,7 @@ impl OpenDossier {
         if visit.has_found_loss() {
             self.save_mailbox(hub);
         }
-        self.report_listing(hub);
+        self.note_listing(hub);
         // The peers that wait for the removals to be heard are let in before the packs are taken.
         let had_heard = visit.has_heard_removals();
         loop {
@@ -127,12 +129,20 @@ impl OpenDossier {
     }
 
     /// Has the user report at a listed hub, unless colleagues can tell without that that they know of it.
-    fn report_listing(&mut self, key: Key) {
+    /// Whoever listed it speaks for its being in use, if that is the user or is connected.
+    fn note_listing(&mut self, key: Key) {
         let (dossier, records) = (self.replica.dossier(), self.records());
         let hubs = self.peer.state().mailbox_hubs(dossier.id());
         let listed = hubs.iter().filter(|(it, _)| *it == key);
         let listings = listed.filter_map(|(_, hub)| Listing::of(&dossier.now(), hub));
         let latest = listings.map(|it| it.listed_by).max();
+        let is_at_hand = |who| match who == self.peer.key() {
+            true => !self.replica.must_listen(),
+            false => self.replica.holdings().any(|(it, _)| it == who),
+        };
+        if latest.is_some_and(|op| is_at_hand(dossier.graph().author(op))) {
+            self.mailboxes.get(key, &records, &self.replica).presume_in_use();
+        }
         let is_unshown = |&op: &Op| !is_shown_by_history(&self.replica, self.peer.key(), op);
         if let Some(op) = latest.filter(is_unshown).filter(|_| self.replica.is_complete()) {
             self.mailboxes.get(key, &records, &self.replica).report_listing(dossier.graph().id(op));
@@ -146,10 +156,24 @@ impl OpenDossier {
         }
         self.save_mailbox(hub);
         if self.summary_with_former_hubs().is_some() {
+            self.leave_if_overdue(hub, has_listed);
             let mailbox = self.mailboxes.get(hub, &self.records(), &self.replica);
             if let Some(reported) = mailbox.reach(&self.replica, false, |_| true).left {
                 self.leave_former_hubs(|op| reported.contains(self.dossier().graph(), op));
             }
+        }
+    }
+
+    /// Leaves a former hub whose time is up, now that it has been tried once more. A try that has failed
+    /// counts only if a listed hub has lately been heard, since the laptop may be on no network.
+    fn leave_if_overdue(&self, hub: Key, has_listed: bool) {
+        let (listed, now_s) = (self.peer.state().mailbox_hubs(self.dossier().id()), unix_seconds());
+        let is_heard = |(key, _): &(Key, Hub)| {
+            self.mailboxes.0.get(key).is_some_and(|mailbox| mailbox.is_recent(now_s))
+        };
+        let was_online = has_listed || listed.is_empty() || listed.iter().any(is_heard);
+        if was_online && HubsInUse::leave_if_overdue(&self.records(), hub, now_s) {
+            self.peer.set_summary(self.summary());
         }
     }
 
@@ -167,7 +191,7 @@ impl OpenDossier {
 
     fn summary_with_former_hubs(&self) -> Option<Arc<Summary>> {
         let summary = self.peer.state().summary(self.dossier().id());
-        summary.filter(|it| it.hubs_in_use.former(unix_seconds()).next().is_some())
+        summary.filter(|it| it.hubs_in_use.former().next().is_some())
     }
 
     fn leave_former_hubs(&self, is_shared: impl Fn(Op) -> bool) {

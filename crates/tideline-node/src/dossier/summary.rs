@@ -140,7 +140,7 @@ impl Summary {
 
     /// The hubs that are no longer listed, but are still used. So is the old address of one that is said to have moved.
     pub(crate) fn former_hubs(&self) -> impl Iterator<Item = Hub> {
-        self.hubs_in_use.former(unix_seconds())
+        self.hubs_in_use.former()
     }
 
     pub(crate) fn names(&self, key: Key) -> bool {

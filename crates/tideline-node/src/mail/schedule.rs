@@ -53,7 +53,7 @@ pub(crate) async fn keep_routes(peer: Peer, endpoint: Endpoint) {
 
 async fn keep_visiting(peer: Peer, route: Arc<Route>) {
     let (mut pause, mut volunteer_at) = (limits::MAIL_PAUSE, None::<Instant>);
-    // The time for a former hub runs out with no change to say so.
+    // A visit to a former hub may be the last.
     while peer.routes(route.dossier).iter().any(|it| it.hub == route.hub) {
         let is_volunteer = volunteer_at.is_some_and(|at| at <= Instant::now());
         let outcome = match peer.is_copying_from_a_peer(route.dossier) {

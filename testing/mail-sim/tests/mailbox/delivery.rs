@@ -94,7 +94,7 @@ fn a_laptop_that_is_restored_from_an_old_backup_asks_for_what_has_expired() -> R
     office.restore("ben", home, &record)?;
     keep_visiting(&mut office, &["ben", "ann"])?;
     let ben = &office.people["ben"];
-    let has_gap = ben.mailbox.has_gap(&ben.laptop.replica);
+    let has_gap = ben.mailbox.needs_repair(&ben.laptop.replica);
     assert_eq!(office.text("ben"), "The tide", "he is told of a gap: {has_gap}");
     Ok(())
 }

@@ -55,7 +55,6 @@ fn someone_who_has_been_away_for_over_a_month_is_not_told_so_until_a_colleague_c
 }
 
 #[test]
-#[should_panic(expected = "Deserted")] // Known bug.
 fn a_colleague_who_has_been_away_as_long_shows_nothing_about_the_others() {
     let story = || -> Result<()> {
         let mut office = Office::of_editors(&["ben", "dee"])?;
@@ -77,7 +76,6 @@ fn a_colleague_who_has_been_away_as_long_shows_nothing_about_the_others() {
 }
 
 #[test]
-#[should_panic(expected = "Deserted")] // Known bug.
 fn nor_is_a_copy_that_came_by_hand_and_first_reads_the_mailbox_after_parcels_have_expired() {
     let story = || -> Result<()> {
         for earlier_visitors in [&[][..], &["ben"], &["dee"]] {
@@ -102,7 +100,6 @@ fn nor_is_a_copy_that_came_by_hand_and_first_reads_the_mailbox_after_parcels_hav
 }
 
 #[test]
-#[should_panic(expected = "Deserted")] // Known bug.
 fn nor_is_a_founders_old_copy_in_which_nobody_else_has_signed() {
     let story = || -> Result<()> {
         let mut office = Office::of_editors(&[])?;
@@ -119,7 +116,6 @@ fn nor_is_a_founders_old_copy_in_which_nobody_else_has_signed() {
 }
 
 #[test]
-#[should_panic(expected = "Deserted")] // Known bug.
 fn a_fellow_absentees_new_work_does_not_hide_the_age_of_a_copy() {
     let story = || -> Result<()> {
         let mut office = Office::of_editors(&["dee"])?;
@@ -152,7 +148,6 @@ fn the_only_admin_has_missed_no_change_of_hubs_at_her_first_visit() -> Result<()
 }
 
 #[test]
-#[should_panic(expected = "Deserted")] // Known bug.
 fn unless_her_copy_is_restored_from_before_a_change_that_she_may_have_made() {
     let story = || -> Result<()> {
         let mut office = Office::of_editors(&[])?;

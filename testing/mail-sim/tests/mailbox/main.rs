@@ -3,6 +3,7 @@
 mod alarms;
 mod damaged;
 mod delivery;
+mod gaps;
 mod hostile;
 mod keeping;
 mod left;
