@@ -29,7 +29,7 @@ pub(crate) struct Collector<'a, D> {
 impl<D: Disk> Collector<'_, D> {
     /// The body of a parcel, if that must be fetched before the parcel can be taken.
     pub fn wanted_body(&self, Received { poster, contents, .. }: &Received) -> Option<BodyKey> {
-        let contents = contents.as_ref().filter(|_| !self.mailbox.shuns(self.replica, *poster))?;
+        let contents = contents.as_ref().filter(|_| !self.passes_over(*poster))?;
         let Body::Absent(key) = contents.body else { return None };
         let is_wanted = match &contents.label {
             Label::Notices { removals, .. } => !self.knows(removals),
@@ -52,10 +52,19 @@ impl<D: Disk> Collector<'_, D> {
         }
     }
 
-    /// Whether a parcel is a pack that brings anything new, and is not shunned.
-    pub fn needs_pack(&self, Received { poster, contents, .. }: &Received) -> bool {
+    /// Whether a parcel is a pack that brings anything new, and is not passed over.
+    pub fn needs_pack(&self, parcel: &Received) -> bool {
+        !self.passes_over(parcel.poster) && self.brings_news(parcel)
+    }
+
+    /// Whether a parcel is a pack whose label names an operation that is not here.
+    pub fn brings_news(&self, Received { contents, .. }: &Received) -> bool {
         matches!(contents, Some(Unsealed { label: Label::Pack { ends, .. }, .. })
-            if !self.mailbox.shuns(self.replica, *poster) && !self.lacking(ends).is_empty())
+            if !self.lacking(ends).is_empty())
+    }
+
+    fn passes_over(&self, poster: Key) -> bool {
+        self.mailbox.shuns(self.replica, poster) && !self.mailbox.spared.wants_disowned()
     }
 
     /// Holds the notices in some parcels, as far as their past is here, and says whether any was new.
@@ -134,6 +143,10 @@ impl<D: Disk> Collector<'_, D> {
                 let body = if self.knows(removals) { &contents.body } else { &Body::Bad };
                 let is_needed = *is_needed || is_served && self.replica.has_lost_work_like(ends);
                 self.take_pack(parcel, body, ends, (is_needed, is_served))?;
+                // A member who has not heard of the removal may count on a former member's parcel.
+                if is_served && !self.is_member(poster) && self.brings_news(parcel) {
+                    self.mailbox.spared.note(parcel.serial);
+                }
             }
             Label::Copy { served, tips, is_gapless } => {
                 let (lacking, read_through) = (self.lacking(tips), contents.grounds.read_through);

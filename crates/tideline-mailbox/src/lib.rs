@@ -19,6 +19,7 @@ mod backoff;
 mod cipher;
 mod collecting;
 mod coverage;
+mod disowned;
 mod gap;
 mod key;
 mod label;

@@ -1,6 +1,6 @@
 //! Every limit of the mailbox's protocol. Those of a hub's disk are in `tideline-hub`.
 
-use tideline_core::limits::PACK_BYTES;
+use tideline_core::limits::{PACK_BYTES, PACK_WORK};
 
 const KIB: usize = 1024;
 const MIB: usize = 1024 * KIB;
@@ -65,6 +65,10 @@ pub(crate) const LATEST_REMOVED: usize = 8;
 /// A finally removed poster is shunned once a visit has collected this much from them that was of no
 /// use. That is two fetches, so that the first is always taken.
 pub(crate) const REMOVED_POSTER_BYTES: usize = 2 * PAGE_BYTES;
+/// How much of former members' packs a visit keeps at hand, in case a member's builds on them.
+pub(crate) const DISOWNED_WORK: u64 = 4 * PACK_WORK;
+/// How much work it spends on reading those, for one member's pack after another.
+pub(crate) const DISOWNED_SEARCH_WORK: u64 = 32 * PACK_WORK;
 /// The most round trips in a visit, so that a hub with endless pages cannot keep a laptop busy.
 pub(crate) const VISIT_ROUNDS: u32 = 256;
 /// How many keys a laptop keeps unwrapped for one mailbox.

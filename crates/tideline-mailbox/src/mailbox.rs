@@ -237,7 +237,13 @@ impl Mailbox {
     /// Whom a request would name now.
     pub(crate) fn to_ask<D: Disk>(&self, replica: &Replica<D>) -> Asked {
         let members = audience(replica).keys().iter().copied().map(poster_hint).collect();
-        Asked { posters: self.posters(replica).into_iter().collect(), members }
+        let mut posters = self.posters(replica);
+        if self.spared.wants_disowned() && replica.is_complete() {
+            let shunned = self.repair.doubts.iter().filter(|&&key| self.shuns(replica, key));
+            let room = limits::RECIPIENTS - posters.len();
+            posters.extend(shunned.copied().map(poster_hint).take(room));
+        }
+        Asked { posters: posters.into_iter().collect(), members }
     }
 
     /// The bytes for [`Mailbox::restore`] and [`Bookmark::decode`]. They hold no secret.

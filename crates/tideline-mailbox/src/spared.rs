@@ -11,18 +11,30 @@ use tideline_core::{
 
 use crate::wire::Serial;
 
-/// The members' parcels of excluded work that were left for the user and not taken.
+/// The members' parcels of excluded work, and the former members' packs, that were left for the user and not taken.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Spared {
     /// The first of them since the user's last report, after which nobody counts on them.
     first: Option<Serial>,
     /// Whether they are to be taken as needed, until the mailbox is read to its end. It is not saved.
     pub is_wanted: bool,
+    /// Whether this visit has fetched as much as it will of [former members' packs](crate::disowned).
+    pub has_enough_disowned: bool,
 }
 
 impl Spared {
     pub fn note(&mut self, serial: Serial) {
         self.first = Some(self.first.map_or(serial, |first| first.min(serial)));
+    }
+
+    /// Whether even a shunned poster's packs are to be fetched.
+    pub fn wants_disowned(&self) -> bool {
+        self.is_wanted && !self.has_enough_disowned
+    }
+
+    /// Notes that the mailbox has been read to its end.
+    pub fn end_search(&mut self) {
+        (self.is_wanted, self.has_enough_disowned) = (false, false);
     }
 
     pub fn forget(&mut self) {
@@ -41,6 +53,6 @@ impl Spared {
     /// Reads what [`Spared::encode`] wrote. The record of an older build ends before it.
     pub fn decode(from: &mut Reader) -> Result<Self, Malformed> {
         let first = if from.rest().is_empty() { None } else { from.option(Reader::number)? };
-        Ok(Self { first, is_wanted: false })
+        Ok(Self { first, ..Self::default() })
     }
 }

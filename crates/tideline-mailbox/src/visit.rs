@@ -9,6 +9,7 @@ use tideline_sync::{Access, Disk, Millis, Replica};
 use crate::{
     Draft, KeyDraft, Mailbox, Opened, Shortfall,
     collecting::Collector,
+    disowned::Disowned,
     limits,
     mailbox::{Asked, audience},
     posting::{Outgoing, Post},
@@ -92,6 +93,7 @@ pub struct Visit {
     phase: Phase,
     /// The parcels of notices, which are tried again once the packs that they build on have come.
     notices: Vec<Received>,
+    disowned: Disowned,
     /// How much has come from each poster that was of no use.
     wasted_bytes: BTreeMap<Key, usize>,
     /// The first sound pack that could not be taken, and the end of the graph then. A later parcel
@@ -340,12 +342,15 @@ impl Visit {
         };
         let was_needed = is_at_pack && (self.tried_packs > 0 || collector.needs_pack(&parcel));
         self.tried_packs = self.tried_packs.saturating_sub(is_at_pack.into());
+        self.disowned.take_past_of(&mut collector, &parcel);
         self.has_whole_copy |= collector.take(&parcel)?;
         self.awaits_receipt &= !parcel.is_receipt();
         self.account_for(&mut collector, &parcel, was_needed);
         let is_pending = parcel.holds_notices() && collector.lacks_removals(&parcel);
         if is_pending && self.notices.len() < limits::RETRIED_NOTICES {
             self.notices.push(parcel);
+        } else {
+            self.disowned.keep(&mut collector, parcel);
         }
         Ok(Step::Again)
     }
@@ -405,7 +410,8 @@ impl Visit {
             return Ok(());
         }
         (self.phase, self.has_heard, mailbox.alarm) = (Phase::Posting, true, alarm);
-        mailbox.spared.is_wanted = false;
+        mailbox.spared.end_search();
+        self.disowned = Disowned::default();
         replica.note_listened(now);
         mailbox.note_collected(replica, now_s);
         self.notices.clear();

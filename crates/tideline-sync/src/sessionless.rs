@@ -160,6 +160,31 @@ impl<D: Disk> Replica<D> {
         packs.len()
     }
 
+    /// Takes those of the packs on `offer` that a member's needed pack builds on, as if he had relayed them,
+    /// whoever posted them. If it needs more than them, none is taken.
+    pub fn take_posted_past<'a>(
+        &mut self,
+        poster: Key,
+        frame: &'a Incoming,
+        offer: impl IntoIterator<Item = &'a Incoming>,
+        now: Millis,
+    ) {
+        let pack_of = |frame: &'a Incoming| match &frame.content {
+            Content::Pack { pack, .. } => Some(pack),
+            Content::Other(_) => None,
+        };
+        let Some(pack) = pack_of(frame).filter(|_| self.access(poster) == Access::Member) else {
+            return;
+        };
+        let offer = Vec::from_iter(offer.into_iter().filter_map(pack_of));
+        let delivery = Origin::Peer { sender: poster, needed: true }.into();
+        for needed in self.dossier.prerequisites(pack, &offer) {
+            if self.take(needed, delivery, &|| false, now).is_ok() {
+                self.release_held(now);
+            }
+        }
+    }
+
     /// Holds and enforces those of the notices in some frames that live keys signed or that are
     /// `required`, with their past. Says whether any was new.
     pub fn take_posted_notices<'a>(

@@ -33,6 +33,7 @@ mod notices;
 mod ouster;
 mod own_backlog;
 mod passage;
+mod prerequisites;
 mod reason;
 mod recorded;
 mod rehearsal;

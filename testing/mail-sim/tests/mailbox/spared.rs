@@ -2,9 +2,11 @@
 
 use anyhow::{Result, ensure};
 use tideline_core::{Op, Role};
-use tideline_mail_sim::{Office, key};
+use tideline_mail_sim::{Lie, Office, key};
 use tideline_sim::set_aside::STEPS;
 use tideline_sync::limits::LOADED_EXCLUDED_BYTES;
+
+use crate::noise;
 
 /// Dee has written "Kept. ", which all hold, and then a great deal that only Ann has not collected.
 fn with_much_of_dees_work() -> Result<Office> {
@@ -90,7 +92,6 @@ fn with_an_edit_inside_a_removed_posters() -> Result<Office> {
 }
 
 #[test]
-#[should_panic(expected = "Cy lacks Ben's edit")] // Known bug.
 fn an_edit_that_builds_on_a_removed_posters_parcel_is_collected_with_that() {
     let mut office = with_an_edit_inside_a_removed_posters().unwrap();
     office.visits(&["ben"]).unwrap();
@@ -116,5 +117,27 @@ fn a_removed_poster_has_no_more_taken_than_a_members_edit_needs() -> Result<()> 
     office.visits(&["dee", "cy"])?;
     let taken = office.people["cy"].laptop.dossier().graph().locate(&unneeded);
     ensure!(taken.is_none(), "Cy has taken what nobody needs");
+    Ok(())
+}
+
+/// Cy passed over Dee's parcels at an earlier visit, and her report of that was lost on the way.
+#[test]
+fn a_chain_of_a_shunned_posters_parcels_is_fetched_again_as_far_as_it_is_needed() -> Result<()> {
+    let mut office = with_an_edit_inside_a_removed_posters()?;
+    for text in ["One. ", &noise(700_000), "Three. "] {
+        office.write("dee", text)?;
+        office.visits(&["dee"])?;
+    }
+    office.hub.lie = Some(Lie::Drops);
+    _ = office.visit("cy");
+    office.hub.lie = None;
+    office.restart("cy")?;
+    office.hand_over("dee", "ben")?;
+    office.person("ben")?.laptop.splice(2, 0, "More. ", 0)?;
+    office.write("dee", "Unneeded. ")?;
+    office.visits(&["dee"])?;
+    let unneeded = office.essentials("dee");
+    cy_collects_from(&mut office, "ben")?;
+    ensure!(office.text("cy").contains("More. ") && !office.holds("cy", &unneeded));
     Ok(())
 }
