@@ -5,11 +5,10 @@ use std::net::UdpSocket;
 use anyhow::{Context, Result};
 use tideline_harness::{HubProcess, Laptop, Sandbox};
 
-use crate::{colleague, founder, mailbox::office};
-
-fn visit(laptops: &[&Laptop]) -> Result<()> {
-    laptops.iter().try_for_each(|laptop| laptop.run("sync d").map(drop))
-}
+use crate::{
+    colleague, founder,
+    mailbox::{office, visit},
+};
 
 fn two_hubs(sandbox: &Sandbox) -> Result<[HubProcess; 2]> {
     Ok([HubProcess::start(sandbox, "old")?, HubProcess::start(sandbox, "new")?])

@@ -87,8 +87,8 @@ fn sync_says_that_it_met_a_parcel_which_cannot_be_read() -> Result<()> {
 }
 
 #[test]
-fn sync_says_so_again_until_what_that_parcel_held_comes() {
-    spoil_and_mend("label", "your copy may lack", 2).unwrap();
+fn sync_says_so_again_until_what_that_parcel_held_comes() -> Result<()> {
+    spoil_and_mend("label", "your copy may lack", 2)
 }
 
 #[test]

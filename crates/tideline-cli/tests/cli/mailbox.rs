@@ -36,7 +36,7 @@ pub fn office<'a>(
 }
 
 /// Someone whom `admin` grants by key, and who joins after `admin` has left.
-fn newcomer<'a>(
+pub fn newcomer<'a>(
     sandbox: &'a Sandbox,
     admin: &Laptop,
     name: &str,
@@ -50,7 +50,7 @@ fn newcomer<'a>(
     Ok(guest)
 }
 
-fn visit(laptops: &[&Laptop]) -> Result<()> {
+pub fn visit(laptops: &[&Laptop]) -> Result<()> {
     laptops.iter().try_for_each(|laptop| laptop.run("sync d").map(drop))
 }
 

@@ -18,7 +18,6 @@ use crate::{
         addresses::{AddressBook, decode_hub, encode_hub},
         introductions::{Clearing, OwnIntroduction},
     },
-    peer::unix_seconds,
 };
 
 const RECORD: &str = "summary";

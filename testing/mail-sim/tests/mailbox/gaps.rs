@@ -1,7 +1,13 @@
 //! A laptop that has missed parcels says so, until someone who missed none has answered it.
 
 use anyhow::{Context, Result, ensure};
-use tideline_mail_sim::desertion::{self, Tally};
+use tideline_hub::Store;
+use tideline_mail_sim::{
+    Office, Sabotage,
+    desertion::{self, Tally},
+    junk, key,
+};
+use tideline_mailbox::{Reply, wire::MailboxId};
 
 /// `SEEDS=100` tries a hundred times as many.
 #[test]
@@ -16,4 +22,120 @@ fn left_and_collected_are_true_through_expiry_dropped_hubs_and_false_clocks() ->
     println!("{counts:?} {tally:?}");
     ensure!(counts == [0; 3] && tally.warnings > 0 && tally.claims > tally.warnings);
     Ok(())
+}
+
+/// Ann's edit has expired before any of these editors came for it.
+fn after_expiry(editors: &[&'static str]) -> Result<Office> {
+    let mut office = Office::of_editors(editors)?;
+    office.write("ann", "Missed. ")?;
+    office.visits(&["ann"])?;
+    office.days_pass(31);
+    Ok(office)
+}
+
+#[test]
+fn one_answer_serves_everyone_and_then_the_mailbox_is_quiet() -> Result<()> {
+    let editors = ["ben", "cy", "dee"];
+    let mut office = after_expiry(&editors)?;
+    office.visits(&["ben", "cy", "dee", "ben", "cy"])?;
+    let parcels = office.hub.last_serial();
+    for name in editors {
+        office.restart(name)?;
+        office.visits(&[name])?;
+        assert!(!office.says_all_is_collected(name));
+    }
+    assert_eq!(office.hub.last_serial(), parcels, "absentees go on answering each other");
+    office.visits(&["ann"])?;
+    let parcels = office.hub.last_serial();
+    office.visits(&["ben", "cy", "dee", "ann"])?;
+    assert!(
+        editors.iter().all(|it| office.says_all_is_collected(it) && office.says_all_is_left(it))
+    );
+    assert_eq!(office.hub.last_serial(), parcels);
+    Ok(())
+}
+
+#[test]
+fn a_gap_that_everyone_has_ends_when_all_have_answered() -> Result<()> {
+    let mut office = after_expiry(&["ben"])?;
+    let home = office.person("ann")?.laptop.home();
+    office.restore("ann", home, &[])?;
+    office.visits(&["ann"])?;
+    assert!(!office.says_all_is_collected("ann"));
+    office.visits(&["ben", "ann", "ben"])?;
+    assert!(office.says_all_is_collected("ann") && office.says_all_is_collected("ben"));
+    assert_eq!(office.text("ben"), "Missed. ");
+    Ok(())
+}
+
+#[test]
+fn a_wipe_neither_ends_a_gap_nor_opens_one() -> Result<()> {
+    let mut office = after_expiry(&["ben"])?;
+    office.visits(&["ben"])?;
+    office.hub.store = Store::open(None, u64::MAX)?;
+    office.visits(&["ben"])?;
+    assert!(!office.says_all_is_collected("ben"));
+    office.visits(&["ann", "ben"])?;
+    assert!(office.says_all_is_collected("ann") && office.says_all_is_collected("ben"));
+    Ok(())
+}
+
+#[test]
+fn a_strangers_parcel_that_expires_opens_no_gap_for_whoever_has_visited_since() -> Result<()> {
+    let mut office = Office::of_editors(&["ben"])?;
+    let request = junk(MailboxId::of(office.dossier), &[], 0, false);
+    office.hub.store.answer(key("stranger"), &request, office.now_s);
+    office.visits(&["ben"])?;
+    office.days_pass(31);
+    office.visits(&["ben"])?;
+    assert!(office.says_all_is_collected("ben") && office.says_all_is_left("ben"));
+    Ok(())
+}
+
+#[test]
+fn a_members_unreadable_parcel_cancels_nobodys_left_and_is_forgotten_when_he_is_removed()
+-> Result<()> {
+    let mut office = Office::of_editors(&["mal"])?;
+    office.person("mal")?.sabotage = Some(Sabotage::BadWraps(key("ann")));
+    for name in ["mal", "ann"] {
+        office.write(name, "Mine. ")?;
+        office.visits(&[name])?;
+    }
+    assert!(office.says_all_is_left("ann") && !office.says_all_is_collected("ann"));
+    office.remove("ann", "mal")?;
+    assert!(office.says_all_is_collected("ann"));
+    Ok(())
+}
+
+#[test]
+fn a_hub_remembers_only_so_many_emptied_mailboxes_and_the_busiest_longest() -> Result<()> {
+    let mut office = Office::of_editors(&["ben"])?;
+    office.hub.store = Store::open(None, 1_000_000)?;
+    office.write("ann", "Missed. ")?;
+    office.visits(&["ann"])?;
+    let requests = Vec::from_iter((0..200).map(|nth| junk(MailboxId([nth; 32]), &[], 0, false)));
+    requests.iter().for_each(|it| _ = office.hub.store.answer(key("mal"), it, office.now_s));
+    office.days_pass(31);
+    let is_remembered = |request| {
+        let reply = office.hub.store.answer(key("mal"), request, office.now_s);
+        matches!(reply, Reply::Page(page) if page.has_lost)
+    };
+    assert_eq!(requests.iter().map(is_remembered).filter(|&it| it).count(), 60);
+    office.visits(&["ben"])?;
+    assert!(!office.says_all_is_collected("ben"));
+    Ok(())
+}
+
+/// A wiped hub must cost only time, so it raises no doubt, and nothing there tells of the drop.
+#[test]
+#[should_panic(expected = "Ben is told that his work is left")] // Known bug.
+fn a_hub_that_was_dropped_and_then_wiped_is_not_trusted() {
+    let mut office = Office::of_editors(&["ben"]).unwrap();
+    office.write("ann", "This stands for the drop. ").unwrap();
+    office.visits(&["ann"]).unwrap();
+    office.days_pass(31);
+    office.hub.store = Store::open(None, u64::MAX).unwrap();
+    office.write("ben", "Back. ").unwrap();
+    office.visits(&["ben"]).unwrap();
+    assert!(!office.says_all_is_left("ben"), "Ben is told that his work is left");
 }
