@@ -156,6 +156,7 @@ impl<D: Disk> Collector<'_, D> {
                     is_whole = is_for_user;
                     let answer = Answer { poster, read_through, is_gapless: *is_gapless };
                     self.mailbox.gap.note_answer(answer);
+                    self.mailbox.awaited.forget(poster);
                 } else if is_for_user && !lacking.is_empty() {
                     self.note_failure(poster, lacking);
                 }
@@ -217,6 +218,9 @@ impl<D: Disk> Collector<'_, D> {
         let (me, poster, lacking) =
             (self.replica.owner(), parcel.poster, self.lacking(&report.tips));
         let mailbox = &mut *self.mailbox;
+        if report.is_complete && lacking.is_empty() && poster != me {
+            mailbox.awaited.forget(poster);
+        }
         if poster == me && parcel.is_receipt() {
             mailbox.repair.note_reported(self.now_s);
             mailbox.passed_over_at = None;

@@ -30,9 +30,14 @@ pub(crate) struct Awaited(Vec<(Key, Name)>);
 
 impl Awaited {
     pub fn note(&mut self, poster: Key, names: &[Name]) {
-        self.0.retain(|&(key, _)| key != poster);
+        self.forget(poster);
         self.0.splice(..0, names.iter().map(|&name| (poster, name)));
         self.0.truncate(limits::NAMES);
+    }
+
+    /// Stops waiting for a poster who holds nothing that is not here. She has lost that work with a disk.
+    pub fn forget(&mut self, poster: Key) {
+        self.0.retain(|&(key, _)| key != poster);
     }
 
     /// A member can name work that does not exist, so their word counts only until they are removed.

@@ -141,7 +141,9 @@ impl Months<'_> {
             self.office.now_s += 3600;
             self.office.visits(&names)?;
         }
-        for name in names {
+        // A grant may have been lost with its author's disk.
+        let members = Vec::from_iter(names.into_iter().filter(|it| self.office.serves("ann", it)));
+        for name in members {
             self.office.visit(name)?;
             if !(self.office.says_all_is_collected(name) && self.office.says_all_is_left(name)) {
                 self.tally.needlessly_warned.insert(self.seed);

@@ -139,3 +139,12 @@ fn a_hub_that_was_dropped_and_then_wiped_is_not_trusted() {
     office.visits(&["ben"]).unwrap();
     assert!(!office.says_all_is_left("ben"), "Ben is told that his work is left");
 }
+
+/// A parcel names work that it cannot bring, and which its author has lost with her disk.
+#[test]
+fn work_that_exists_nowhere_is_not_awaited_for_ever() -> Result<()> {
+    let mut tally = Tally::default();
+    desertion::play(282, &mut tally)?;
+    assert!(tally.needlessly_warned.is_empty());
+    Ok(())
+}

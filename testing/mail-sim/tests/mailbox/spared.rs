@@ -137,7 +137,8 @@ fn a_chain_of_a_shunned_posters_parcels_is_fetched_again_as_far_as_it_is_needed(
     office.write("dee", "Unneeded. ")?;
     office.visits(&["dee"])?;
     let unneeded = office.essentials("dee");
-    cy_collects_from(&mut office, "ben")?;
-    ensure!(office.text("cy").contains("More. ") && !office.holds("cy", &unneeded));
+    office.visits(&["ben", "cy"])?;
+    assert_eq!(office.text("cy"), "More. Ben's. Kept. ");
+    ensure!(!office.holds("cy", &unneeded), "Cy has taken what nobody needs");
     Ok(())
 }
