@@ -252,15 +252,16 @@ impl<D: Disk> Collector<'_, D> {
             Label::Copy { served, tips, .. } => (served, &tips[..], None),
             Label::Report(_) => return,
         };
+        let question = match *label {
+            Label::Copy { is_gapless, .. } if is_gapless || poster == me => {
+                Question::after_answer(is_gapless)
+            }
+            _ => Question::Open,
+        };
         let mut addition = Addition {
             ends: ends.iter().filter_map(|name| graph.locate(name)).collect(),
             has_copy: matches!(label, Label::Copy { .. }),
-            question: match *label {
-                Label::Copy { is_gapless, .. } if is_gapless || poster == me => {
-                    Question::after_answer(is_gapless)
-                }
-                _ => Question::Open,
-            },
+            question,
             told: told.map(|removals| Digest::of_set(removals.iter().copied()).0),
         };
         let is_other = |key: &Key| *key != me && roster.standing(*key).is_some();
@@ -277,6 +278,9 @@ impl<D: Disk> Collector<'_, D> {
                 if poster != me {
                     lost_work.note_left(key, ends);
                 }
+                // Only the user can answer for a parcel of hers that has failed them.
+                let is_for_user = poster != me && recipient.doubts.contains(&me);
+                addition.question = if is_for_user { Question::Open } else { question };
                 recipient.addressed.add(graph, &addition);
                 recipient.has_had_copy |= addition.has_copy;
                 if reached.binary_search(&key).is_ok() {
@@ -294,6 +298,7 @@ impl<D: Disk> Collector<'_, D> {
             // A former member who posts must be told their standing, however long ago they left.
             outsiders_served_at.take_if(|_| !recipient.has_addressed_user);
             (recipient.has_addressed_user, addition.has_copy) = (true, true);
+            addition.question = question;
             let Recipient { reported, reachable, addressed, .. } = recipient;
             [reported, reachable, addressed].into_iter().for_each(|it| it.add(graph, &addition));
         }

@@ -3,7 +3,7 @@
 //! Nothing says what a missed parcel held. It may have been anyone's work, or the news that an admin has
 //! dropped the hub and that nobody comes there any more. So a laptop with a gap asks in its reports, and
 //! colleagues leave what it lacks and then a [copy](crate::label::Label::Copy). Whoever holds the tips of
-//! that copy knows all that its poster knew. No clock has a part in this.
+//! that copy knows all that its poster knew. No laptop's clock has a part in this.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,7 +12,11 @@ use tideline_core::{
     codec::{Put, Reader},
 };
 
-use crate::{label::encode_keys, limits, wire::Serial};
+use crate::{
+    label::encode_keys,
+    limits,
+    wire::{Page, Serial},
+};
 
 const WHAT: &str = "a mailbox's gap";
 
@@ -21,6 +25,8 @@ const WHAT: &str = "a mailbox's gap";
 pub(crate) struct Gap {
     /// Whether a page has ever been read, or the hub is otherwise known to have been in use.
     pub has_begun: bool,
+    /// The hub's own time on the last page, in Unix seconds, or 0 if that is not known.
+    listed_at_s: u32,
     doubt: Option<Doubt>,
     /// The latest parcel of each poster whose label could not be read. These raise no doubt that the hub
     /// is in use, or one member could stop everyone's work from counting as left.
@@ -66,7 +72,7 @@ impl Gap {
 
     /// Notes that parcels up to this one are gone, and that some were never read.
     pub fn note_lost(&mut self, through: Serial) {
-        if self.doubt.as_ref().is_none_or(|it| it.through < through) {
+        if self.doubt.as_ref().is_none_or(|it| it.through < through || !it.has_lost) {
             self.doubt = Some(Doubt { has_lost: true, through, answered: BTreeSet::new() });
         }
     }
@@ -83,8 +89,18 @@ impl Gap {
         }
     }
 
-    /// Notes that the hub numbers its parcels afresh, so that any answer which it has may count.
-    pub fn note_restart(&mut self) {
+    /// Notes the hub's time, and whether it has lost its disk and numbers its parcels afresh. That alone is
+    /// no gap, since colleagues leave their work again. But they do not come back to a hub that they dropped
+    /// over a month ago, and the hub can no longer tell what has expired since then.
+    pub fn note_page(&mut self, page: &Page) {
+        let away_s =
+            page.now_s.saturating_sub(std::mem::replace(&mut self.listed_at_s, page.now_s));
+        if !page.is_restart {
+            return;
+        }
+        if away_s > limits::FORMER_HUB_S {
+            self.doubt = Some(Doubt { has_lost: true, ..Doubt::default() });
+        }
         let doubted = self.doubt.iter_mut().map(|it| &mut it.through);
         doubted.chain(self.unreadable.values_mut()).for_each(|serial| *serial = 0);
     }
@@ -106,6 +122,7 @@ impl Gap {
 
     pub fn encode(&self, out: &mut Vec<u8>) {
         out.put_byte(self.has_begun.into());
+        out.put_number(self.listed_at_s);
         out.put_option(self.doubt.as_ref(), |doubt, out| {
             out.put_byte(doubt.has_lost.into());
             out.put_number(doubt.through);
@@ -126,6 +143,7 @@ impl Gap {
         let parcel = |from: &mut Reader| Ok::<_, Malformed>((Key::decode(from)?, from.number()?));
         Ok(Self {
             has_begun: from.flag()?,
+            listed_at_s: from.number()?,
             doubt: from.option(doubt)?,
             unreadable: from.list(limits::RECIPIENTS, WHAT, parcel)?.into_iter().collect(),
         })

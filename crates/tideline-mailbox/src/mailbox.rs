@@ -142,6 +142,7 @@ impl Mailbox {
         let serial = page.cursor.serial.max(self.furthest.serial);
         self.furthest = Cursor { serial, ..page.cursor };
         self.exposed = page.exposed;
+        self.gap.note_page(page);
         let is_behind = self.cursor.serial < page.lost_through;
         if is_behind && page.has_lost {
             self.gap.note_lost(page.lost_through);
@@ -187,7 +188,6 @@ impl Mailbox {
     fn forget_contents(&mut self) {
         self.coverage.forget();
         (self.cursor, self.furthest) = Default::default();
-        self.gap.note_restart();
         self.strangers = Strangers::default();
         self.posted_keys.clear();
         self.spared.forget();

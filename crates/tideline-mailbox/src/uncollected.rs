@@ -82,6 +82,7 @@ impl Mailbox {
     /// Whether the user is to ask colleagues for an answer.
     pub(crate) fn has_gap<D: Disk>(&self, replica: &Replica<D>) -> bool {
         self.gap.is_open(|key| replica.access(key) == Access::Member)
+            || self.awaited.lacking(replica).next().is_some()
     }
 
     /// Whether the replica has all that members have ever left here, as far as can be known.

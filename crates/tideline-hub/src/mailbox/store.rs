@@ -10,7 +10,7 @@ use std::{
 
 use rusqlite::{Connection, ErrorCode, Transaction};
 use tideline_core::Key;
-use tideline_mailbox::wire::{Alarms, Refusal, Reply, Request};
+use tideline_mailbox::wire::{Alarms, Page, Refusal, Reply, Request};
 
 use super::{Caller, alarms, listing, losses, posting::Post, shares, slots};
 use crate::limits;
@@ -121,7 +121,7 @@ impl Store {
                     return Ok(Err(refusal));
                 }
                 listing::page(database, *mailbox, caller.key, collect, post.room_bytes()?)
-                    .map(|page| Ok(Reply::Page(page)))
+                    .map(|page| Ok(Reply::Page(Page { now_s, ..page })))
             }
         });
         let mut reply = answered.unwrap_or_else(|refusal| match refusal {

@@ -54,6 +54,8 @@ pub struct Page {
     /// The caller's latest urgent parcel, if that found no room among those that cannot be pushed
     /// out. Otherwise it is 0.
     pub exposed: Serial,
+    /// The hub's own time, in Unix seconds, by which its parcels expire.
+    pub now_s: u32,
     /// There is a next page already.
     pub has_more: bool,
     /// The caller's alarm in this mailbox, when the page was made.
@@ -141,6 +143,7 @@ impl Page {
         out.put(&[self.is_restart, self.has_lost, self.has_more].map(u8::from));
         out.put_number(self.lost_through);
         out.put_number(self.exposed);
+        out.put_number(self.now_s);
         out.put(&self.alarm);
         out.put_number(self.room_bytes);
         out.put_list(&self.skipped, |(hint, serial), out| {
@@ -181,6 +184,7 @@ impl Page {
             has_more: from.flag()?,
             lost_through: from.number()?,
             exposed: from.number()?,
+            now_s: from.number()?,
             alarm: from.array()?,
             room_bytes: from.number()?,
             skipped: from.list(limits::SKIPPED_POSTERS, "a page", skipped)?,

@@ -71,7 +71,7 @@ fn a_gap_that_everyone_has_ends_when_all_have_answered() -> Result<()> {
 #[test]
 fn a_wipe_neither_ends_a_gap_nor_opens_one() -> Result<()> {
     let mut office = after_expiry(&["ben"])?;
-    office.visits(&["ben"])?;
+    office.visits(&["ann", "ben"])?;
     office.hub.store = Store::open(None, u64::MAX)?;
     office.visits(&["ben"])?;
     assert!(!office.says_all_is_collected("ben"));
@@ -126,18 +126,49 @@ fn a_hub_remembers_only_so_many_emptied_mailboxes_and_the_busiest_longest() -> R
     Ok(())
 }
 
-/// A wiped hub must cost only time, so it raises no doubt, and nothing there tells of the drop.
+/// Ann has dropped the hub, and a month later it has lost its disk. Ben comes back.
+fn after_drop_and_wipe() -> Result<Office> {
+    let mut office = after_expiry(&["ben", "cy"])?;
+    office.hub.store = Store::open(None, u64::MAX)?;
+    office.write("ben", "Back. ")?;
+    office.visits(&["ben"])?;
+    Ok(office)
+}
+
+#[test]
+fn a_wipe_does_open_one_after_a_month_away_by_the_hubs_own_clock() -> Result<()> {
+    let mut office = after_drop_and_wipe()?;
+    office.visits(&["cy", "ben"])?;
+    assert!(!office.says_all_is_left("ben") && !office.says_all_is_collected("ben"));
+    Ok(())
+}
+
+/// Cy has no record of the mailbox, and finds one in use from which nothing has been lost.
 #[test]
 #[should_panic(expected = "Ben is told that his work is left")] // Known bug.
-fn a_hub_that_was_dropped_and_then_wiped_is_not_trusted() {
-    let mut office = Office::of_editors(&["ben"]).unwrap();
-    office.write("ann", "This stands for the drop. ").unwrap();
-    office.visits(&["ann"]).unwrap();
-    office.days_pass(31);
-    office.hub.store = Store::open(None, u64::MAX).unwrap();
-    office.write("ben", "Back. ").unwrap();
-    office.visits(&["ben"]).unwrap();
+fn an_absentees_first_visit_does_not_vouch_for_a_hub_that_was_dropped_and_wiped() {
+    let mut office = after_drop_and_wipe().unwrap();
+    let home = office.people["cy"].laptop.home();
+    office.restore("cy", home, &[]).unwrap();
+    office.visits(&["cy", "ben"]).unwrap();
     assert!(!office.says_all_is_left("ben"), "Ben is told that his work is left");
+}
+
+#[test]
+fn a_poster_who_has_lost_what_her_parcel_named_says_so_at_her_next_visit() -> Result<()> {
+    let mut office = Office::of_editors(&["ben", "cy"])?;
+    let ann = &office.people["ann"];
+    let (home, record) = (ann.laptop.home(), ann.mailbox.encode(&ann.laptop.replica));
+    office.write("ann", "Doomed. ")?;
+    office.person("ann")?.sabotage = Some(Sabotage::Garbage);
+    office.visits(&["ann", "ben"])?;
+    assert!(!office.says_all_is_collected("ben"));
+    office.hub.hidden.insert(office.hub.last_serial() - 1);
+    office.person("ann")?.sabotage = None;
+    office.restore("ann", home, &record)?;
+    office.visits(&["cy", "ann", "ben"])?;
+    assert!(office.says_all_is_collected("ben"));
+    Ok(())
 }
 
 /// A parcel names work that it cannot bring, and which its author has lost with her disk.
