@@ -39,6 +39,7 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [Congestion](congestion.md) | The library's CUBIC, shielded from random loss, in place of a controller that starved it |
 | [Lost packets](lost-packets.md) | What each lost packet costs a catch-up; the handshake's last costs most |
 | [Discovery](discovery.md) | A laptop calls for its colleagues under a throwaway key, and never announces itself |
+| [Gaps](gaps.md) | A laptop that has missed parcels says so until someone who missed none has answered, and reads no clock for it |
 | [The mailbox](mailbox.md) | Each poster has their own keys, and one rule says what to post: whatever some member has not been left |
 | [Invitations](invitations.md) | A link carries a secret and grants nothing; the admin's own peer makes it expire and work once |
 | [Names](names.md) | A name is content that only an admin seat can set; likenesses warn and never decide |

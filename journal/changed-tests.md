@@ -247,6 +247,15 @@ These close what the tables above found to be looser than the tests that were re
 | Three tests in the mailbox's `spared.rs` | Their set-up is split into functions, which new tests share. Its steps and their checks are the same. | Yes, by a tester's reading. |
 | Five tests of a deserted hub in the mailbox's `left.rs` | They are now expected to fail, since [their fix was undone](bugs/absentees_vouch_for_a_deserted_hub.md). Their steps and assertions are the same. A story of one more such case was deleted, since its control no longer holds. | Not checked by anyone else |
 
+## Gaps at a hub
+
+| The test | What changed | As strict? |
+|---|---|---|
+| Five tests in the mailbox's `left.rs`, one in `spared.rs`, and `sync_says_so_again_until_what_that_parcel_held_comes` | They are no longer expected to fail. Their steps and assertions are the same. | Not checked by anyone else |
+| `a_former_hub_is_left_after_thirty_days_or_if_the_clock_is_set_that_far_back` | Such a hub is now [tried once more](gaps.md), so the same three times are checked for being overdue. `a_dropped_hub_is_told_so_however_late_and_then_left` checks the leaving, on real programs. | Not checked by anyone else |
+| The mailbox simulator's `Office::with` | Its founder speaks for the hub that she has listed, as a real peer does. Some helpers of the random stories moved into `Office`, and draw the same numbers. | Not checked by anyone else |
+| The stories of a whole mailbox that expires, and of a newcomer's warning | They are now ordinary tests in `expiry.rs`, which age the parcels in the hub's file and leave the clocks alone | Not checked by anyone else |
+
 ## Replacing a key
 
 | The test | What changed | As strict? |

@@ -11,4 +11,4 @@ Ben came back, and was told that his work was left. Nobody ever came for it.
 
 **Test.** `left::someone_who_has_been_away_for_over_a_month_is_not_told_so_until_a_colleague_comes`. The story above failed on real programs before the fix, with their clocks put forward.
 
-**A tester's attack.** It broke twice. A second returner's post ends the doubt, and a laptop that never read the mailbox has none (3 of 3 each).
+**A tester's attack.** It broke twice. A second returner's post ends the doubt, and a laptop that never read the mailbox has none (3 of 3 each). [A gap](../gaps.md) has since replaced this fix.

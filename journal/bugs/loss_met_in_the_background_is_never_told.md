@@ -9,9 +9,8 @@ The engineer who made [`sync` say what it had not collected](sync_says_collected
 
 **Cost.** The record has one more byte at its end, and an earlier record is read as before. The warning may come after a colleague has already left the work again, since nothing can show that.
 
-**Still open.** Later runs of `sync` say that they have collected what was waiting, though the work may not have come. An expired or unreadable parcel names no work to wait for. To warn until every
-colleague had answered would keep the warning up for as long as any was away. That was considered and not built, and nothing else was tried.
+**Replaced.** Later runs of `sync` still said that they had collected what was waiting. The flag has given way to [a gap](../gaps.md), which lasts until it is answered.
 
-**Test.** `sync_says_that_a_visit_in_the_background_met_such_a_parcel`, which failed before the fix. `sync_says_so_again_until_what_that_parcel_held_comes` is expected to fail. Both spoil a label, and neither lets a parcel expire.
+**Test.** `sync_says_that_a_visit_in_the_background_met_such_a_parcel`, which failed before the fix. `sync_says_so_again_until_what_that_parcel_held_comes` failed until the gap. Both spoil a label, and neither lets a parcel expire.
 
 **A tester's attack.** A tester let parcels expire at a real hub. When later work followed the expired parcel, `sync` said that work was lacking. When the whole mailbox had expired, no `sync` said so. The fix also made one case worse: a newcomer who has everything is told once that she may lack work, if older parcels have expired at the hub.

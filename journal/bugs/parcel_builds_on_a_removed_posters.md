@@ -1,4 +1,4 @@
-# Work that is "left at the hub" cannot be collected if it builds on a removed poster's parcel (open)
+# Work that is "left at the hub" cannot be collected if it builds on a removed poster's parcel
 
 **How it showed.** An engineer who attacked [the fix for parcels that build on work set aside](parcel_builds_on_work_set_aside.md) found it on real peers, three times in three. Ann removed Dee and told only Cy, who set
 3 MB of Dee's excluded work aside. Dee, unaware, left one more edit at the hub. Ben, unaware too, collected it, typed inside it, and was told that his work was left. Cy visited twice and did not get his edit.
@@ -10,7 +10,10 @@ When Ben's pack then lacks an ancestor, the visit brings back what is set aside,
 **What was tried.** The visit went back to every parcel that it had not taken, nobody was shunned on that second try, and Dee's parcels were taken as if Ben had relayed them. Cy then had his edit in one visit. But she also took a later parcel of Dee's that nobody needed, so a removed person
 would get past both the shun and her allowance whenever a member's pack lacked an ancestor, which a hub can arrange. That is worse than the delay, and was not kept.
 
-**A likely fix.** Stage the removed poster's packs together with the member's, and admit them, as relayed by that member, only as far as they lie in the past of his pack. They may be on different pages of the mailbox.
+**Fix.** When a member's pack lacks an ancestor, the second try also fetches former members' packs, shunned or not, and keeps them at hand (`disowned.rs`). They are read into a draft with the member's
+pack, and only those that hold some of its past are admitted, whole, as relayed by him. Their labels have no say in that. Admitting them with his pack in one batch was tried first, but a batch is limited to
+one pack's work, which 700 kB of typed text exceeded.
 
-**Test.** `an_edit_that_builds_on_a_removed_posters_parcel_is_collected_with_that`, in `testing/mail-sim/tests/mailbox/spared.rs`, is expected to fail. The one after it shows that the edit comes when its author returns.
-`a_removed_poster_has_no_more_taken_than_a_members_edit_needs` fails with what was tried, and any fix must pass it.
+**Cost.** A member's pack that lacks an ancestor can make a visit fetch 4 MiB more, and read it up to 32 packs' work. Beyond those limits the work comes when its author returns, and the recipient is told that she lacks it.
+
+**Test.** All of `testing/mail-sim/tests/mailbox/spared.rs`. `a_removed_poster_has_no_more_taken_than_a_members_edit_needs` fails with what was first tried.

@@ -14,7 +14,7 @@ goes back for the members' excluded work that it had declined, and tries the pac
 the excluded work that members have left for it since its last report. A member could already cause both. The record of a mailbox is a few bytes longer, and earlier ones are read.
 If the visit is cut off before its second try, the work comes as it did before, after a report.
 
-**What remains.** The visit does not go back for [a parcel whose poster has been removed](parcel_builds_on_a_removed_posters.md).
+**What remained.** The visit did not go back for [a parcel whose poster has been removed](parcel_builds_on_a_removed_posters.md).
 
 **Test.** The first three in `testing/mail-sim/tests/mailbox/spared.rs`.
 

@@ -17,3 +17,5 @@ A parcel that has expired, or whose label cannot be read, names no work to wait 
 The warning also stays if the work that was named has died with its author's disk. It is then true, since the copy does lack that work, but nothing short of her removal ends it.
 
 **A tester's attack.** A tester tried six full disks, expired parcels, a newcomer, a readmission, excluded work and 190 syncs beside a busy colleague, and those held. But after an honest member's disk died with work that a parcel had named, the warning was still given 70 days later, with nothing to end it.
+
+**Since then** the Report asks that member for [an answer](../gaps.md), and the warning ends when she shows that she holds nothing which is lacking: `gaps::a_poster_who_has_lost_what_her_parcel_named_says_so_at_her_next_visit`.

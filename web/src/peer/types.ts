@@ -2456,7 +2456,7 @@ export interface components {
             connected: boolean;
             /** @description Where it is. */
             place: string;
-            /** @description Why it cannot be reached, or why its mailbox could not be used. */
+            /** @description Why it cannot be reached, why its mailbox could not be used, or what may have been missed there. */
             problem?: string | null;
             /** @description Who cannot collect those, and why. */
             shortfall?: string | null;

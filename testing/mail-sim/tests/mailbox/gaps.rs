@@ -70,8 +70,13 @@ fn a_gap_that_everyone_has_ends_when_all_have_answered() -> Result<()> {
 
 #[test]
 fn a_wipe_neither_ends_a_gap_nor_opens_one() -> Result<()> {
-    let mut office = after_expiry(&["ben"])?;
-    office.visits(&["ann", "ben"])?;
+    let mut office = Office::of_editors(&["ben"])?;
+    office.write("ann", "Missed. ")?;
+    for days in [20, 11] {
+        office.visits(&["ann"])?;
+        office.days_pass(days);
+    }
+    office.visits(&["ben"])?;
     office.hub.store = Store::open(None, u64::MAX)?;
     office.visits(&["ben"])?;
     assert!(!office.says_all_is_collected("ben"));
@@ -161,9 +166,11 @@ fn a_poster_who_has_lost_what_her_parcel_named_says_so_at_her_next_visit() -> Re
     let (home, record) = (ann.laptop.home(), ann.mailbox.encode(&ann.laptop.replica));
     office.write("ann", "Doomed. ")?;
     office.person("ann")?.sabotage = Some(Sabotage::Garbage);
-    office.visits(&["ann", "ben"])?;
+    _ = office.visit("ann");
+    let spoilt = office.hub.last_serial();
+    office.visits(&["ben"])?;
     assert!(!office.says_all_is_collected("ben"));
-    office.hub.hidden.insert(office.hub.last_serial() - 1);
+    office.hub.hidden.insert(spoilt);
     office.person("ann")?.sabotage = None;
     office.restore("ann", home, &record)?;
     office.visits(&["cy", "ann", "ben"])?;
