@@ -1,14 +1,14 @@
-# Work can be said to be left at a hub that was dropped and has also lost its disk (open)
+# Work can be said to be left at a dropped hub that was left early and then wiped (open)
 
-**How it showed.** In the design of [gaps](../gaps.md), and then in the simulator. Everyone has left a dropped hub, and its disk is wiped. Ben comes back, and doubts it. Cy comes with a copy that has no
-record of that mailbox, finds one in use from which nothing is lost, and answers Ben as someone who has missed nothing. Both are told that their work is left. Nothing is lost from their laptops.
-The same follows if false clocks made the others leave early, and the hub is wiped within a month of Ben's last visit.
+**How it showed.** In the design of [gaps](../gaps.md). Ann drops a hub, and leaves word of that there. Her clock jumps by a month, so she tries it once more and leaves. The hub then loses its disk.
+Ben comes within a month of his last visit, takes it for an ordinary wipe, and is told that his work is left. Nothing is lost from his laptop. Any colleague who still uses the hub puts the word back.
 
 **Cause.** The only record that a parcel was missed is the hub's, and a wipe takes it.
 
-**What was tried.** A returning laptop judges a wipe by the hub's own clock, and a first visit doubts a hub that has no mailbox. Those leave only the cases above. Two more were considered and not built.
-If every wipe opened a gap, then after each one nobody's work would be left until every member had visited. If a first visit took on any doubt that it read, one member could cancel each newcomer's "left".
+**What was tried.** A laptop that has been away for a month, by the hub's own clock, doubts a wiped hub. So does a first visit that finds no mailbox, or a colleague's unanswered doubt. Those leave only this case.
+Two more were considered and not built. If every wipe opened a gap, then after each one nobody's work would be left until every member had visited. If a dropped hub's own clock said when to leave it, a hostile one
+could keep its members for ever.
 
-**A likely fix.** A Report could say that its gap is a doubt of the hub, and a first visit with a copy from elsewhere could withhold its word without doubting for itself.
+**A likely fix.** Leave a dropped hub that answers only when both clocks say so, up to some number of visits.
 
-**Test.** `gaps::an_absentees_first_visit_does_not_vouch_for_a_hub_that_was_dropped_and_wiped`, which is expected to fail.
+**Test.** `gaps::a_dropped_hub_that_was_left_early_and_then_wiped_is_not_trusted`, which is expected to fail.

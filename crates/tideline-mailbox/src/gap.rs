@@ -23,7 +23,7 @@ const WHAT: &str = "a mailbox's gap";
 /// What a laptop has missed in one mailbox.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Gap {
-    /// Whether a page has ever been read, or the hub is otherwise known to have been in use.
+    /// Whether a whole copy has ever read the mailbox, or the hub is otherwise known to have been in use.
     pub has_begun: bool,
     /// The hub's own time on the last page, in Unix seconds, or 0 if that is not known.
     listed_at_s: u32,
@@ -36,7 +36,7 @@ pub(crate) struct Gap {
 /// Why colleagues may have left the hub unnoticed.
 #[derive(Clone, Debug, Default)]
 struct Doubt {
-    /// Whether parcels are gone that were never read. If not, the hub knew nothing of the dossier.
+    /// Whether parcels are gone that were never read.
     has_lost: bool,
     /// An answer counts only if its poster had read through this parcel.
     through: Serial,
@@ -77,8 +77,8 @@ impl Gap {
         }
     }
 
-    /// Notes that nothing shows that any colleague has ever used the hub.
-    pub fn note_unused(&mut self) {
+    /// Notes that nothing shows that colleagues still use the hub, though no parcel is known to be lost.
+    pub fn note_suspect(&mut self) {
         self.doubt.get_or_insert_default();
     }
 
@@ -106,6 +106,7 @@ impl Gap {
     }
 
     pub fn note_answer(&mut self, Answer { poster, read_through, is_gapless }: Answer) {
+        self.has_begun |= is_gapless;
         self.unreadable
             .retain(|&key, serial| read_through < *serial || !(is_gapless || key == poster));
         match self.doubt.as_mut().filter(|it| it.through <= read_through) {

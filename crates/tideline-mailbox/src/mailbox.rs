@@ -11,7 +11,7 @@ use tideline_sync::{Access, Disk, Replica};
 use crate::{
     Shortfall,
     backoff::Backoff,
-    coverage::Coverage,
+    coverage::{Coverage, Question},
     gap::Gap,
     label::encode_keys,
     limits,
@@ -159,19 +159,20 @@ impl Mailbox {
         has_lapsed || (page.is_restart && had_parcels)
     }
 
-    /// Judges the first page that is ever read. A copy that came by other means may be of any age, and if
-    /// the hub knows nothing of the dossier, another admin may have dropped it long ago. So may the user,
-    /// on a disk that she has lost.
-    pub(crate) fn begin<D: Disk>(&mut self, replica: &Replica<D>, is_mailbox_unknown: bool) {
-        let is_first = !std::mem::replace(&mut self.gap.has_begun, true);
+    /// Judges the first reading by a whole copy, which may be of any age. If the hub knows nothing of the
+    /// dossier, or a colleague's doubt is unanswered there, another admin may have dropped it long ago. So may
+    /// the user, on a disk that she has lost.
+    fn judge_first_visit<D: Disk>(&mut self, replica: &Replica<D>) {
+        if std::mem::replace(&mut self.gap.has_begun, true) {
+            return;
+        }
         let roster = replica.dossier().permissions().roster;
         let could_drop = |key| replica.must_listen() || roster.role(key) == Some(Role::Admin);
-        if is_first
-            && is_mailbox_unknown
-            && replica.is_complete()
-            && colleagues(replica).any(could_drop)
-        {
-            self.gap.note_unused();
+        let mut recipients = colleagues(replica).filter_map(|it| self.coverage.recipients.get(&it));
+        let is_suspect = self.furthest == Cursor::default()
+            || recipients.any(|it| it.addressed.question != Question::Settled);
+        if is_suspect && colleagues(replica).any(could_drop) {
+            self.gap.note_suspect();
             self.repair.note_unknown_loss();
         }
     }
@@ -179,6 +180,7 @@ impl Mailbox {
     /// Notes that everything has been collected, at this time in Unix seconds.
     pub(crate) fn note_collected<D: Disk>(&mut self, replica: &Replica<D>, now_s: u32) {
         if replica.is_complete() {
+            self.judge_first_visit(replica);
             self.gap.end_if_answered_by(colleagues(replica));
         }
         (self.visited_at_s, self.is_partly_read) = (now_s, false);

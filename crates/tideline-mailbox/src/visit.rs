@@ -104,8 +104,6 @@ pub struct Visit {
     asked: Asked,
     /// Whether the last page showed a loss of parcels that were relied on, and that is not yet counted.
     has_new_loss: bool,
-    /// Whether it showed that the hub has no such mailbox.
-    is_mailbox_unknown: bool,
     /// Whether the host has been told to wait for the dossier's other hubs, since the last post.
     has_awaited_hubs: bool,
     /// When the latest page began to be taken.
@@ -167,7 +165,6 @@ impl Visit {
             }
             (Contents::Page(page, parcels), Phase::Listing | Phase::Posting) => {
                 self.has_new_loss |= mailbox.begin_page(&page, std::mem::take(&mut self.asked));
-                self.is_mailbox_unknown = page.cursor == Cursor::default();
                 self.awaits_receipt &= !page.is_restart;
                 self.listed_at = None;
                 self.room_bytes = page.room_bytes.into();
@@ -201,9 +198,6 @@ impl Visit {
         let listed_at = *self.listed_at.get_or_insert(now);
         if std::mem::take(&mut self.has_new_loss) {
             mailbox.losses.note(now_s);
-        }
-        if matches!(self.phase, Phase::Taking { .. }) {
-            mailbox.begin(replica, self.is_mailbox_unknown);
         }
         // A colleague may have brought word of a new member, whose parcels have gone by.
         if !matches!(self.phase, Phase::Taking { .. }) && mailbox.rewind(replica) {
@@ -412,8 +406,8 @@ impl Visit {
         (self.phase, self.has_heard, mailbox.alarm) = (Phase::Posting, true, alarm);
         mailbox.spared.end_search();
         self.disowned = Disowned::default();
-        replica.note_listened(now);
         mailbox.note_collected(replica, now_s);
+        replica.note_listened(now);
         self.notices.clear();
         if self.awaits_receipt { Err(VisitError::Dropped) } else { Ok(()) }
     }

@@ -150,12 +150,26 @@ fn a_wipe_does_open_one_after_a_month_away_by_the_hubs_own_clock() -> Result<()>
 
 /// Cy has no record of the mailbox, and finds one in use from which nothing has been lost.
 #[test]
-#[should_panic(expected = "Ben is told that his work is left")] // Known bug.
-fn an_absentees_first_visit_does_not_vouch_for_a_hub_that_was_dropped_and_wiped() {
-    let mut office = after_drop_and_wipe().unwrap();
+fn an_absentees_first_visit_does_not_vouch_for_a_hub_that_was_dropped_and_wiped() -> Result<()> {
+    let mut office = after_drop_and_wipe()?;
     let home = office.people["cy"].laptop.home();
-    office.restore("cy", home, &[]).unwrap();
-    office.visits(&["cy", "ben"]).unwrap();
+    office.restore("cy", home, &[])?;
+    office.visits(&["cy", "ben"])?;
+    assert!(!office.says_all_is_left("ben") && !office.says_all_is_left("cy"));
+    Ok(())
+}
+
+/// Ann's clock jumps by a month, so her visit is her last. Ben has been away for only a day.
+#[test]
+#[should_panic(expected = "Ben is told that his work is left")] // Known bug.
+fn a_dropped_hub_that_was_left_early_and_then_wiped_is_not_trusted() {
+    let mut office = Office::of_editors(&["ben"]).unwrap();
+    office.write("ann", "This stands for the drop. ").unwrap();
+    office.visits(&["ann"]).unwrap();
+    office.days_pass(1);
+    office.hub.store = Store::open(None, u64::MAX).unwrap();
+    office.write("ben", "Back. ").unwrap();
+    office.visits(&["ben"]).unwrap();
     assert!(!office.says_all_is_left("ben"), "Ben is told that his work is left");
 }
 
