@@ -193,3 +193,38 @@ test("an exhibit whose attaching is excluded is restored from the excluded work"
   await expect(card).toBeHidden();
   expect((await office.ask(ann, "exhibits")).exhibits).toMatchObject([{ name: "photo" }]);
 });
+
+for (const way of ["Cancel", "Escape"])
+  test(`${way} stops the adding of files, and says which were in already`, async ({ office }) => {
+    const [ann] = await office.found("Text.");
+    const page = await office.open(ann);
+    const held = page.waitForRequest("**/attach?name=two");
+    await page.route("**/attach?name=two", () => {});
+    await visit(page, "Exhibits");
+    await press(page, "Add files…");
+    const files = ["one", "two", "three"].map((name) => ({
+      name,
+      mimeType: "",
+      buffer: Buffer.from(name),
+    }));
+    await dialog(page).getByLabel("Files of any kind").setInputFiles(files);
+    await press(page, "Add");
+    await held;
+    await expect(dialog(page).getByRole("progressbar")).toBeVisible();
+    await (way === "Cancel" ? press(page, way) : page.keyboard.press(way));
+    await expect(page.getByRole("status", { name: "Notices" })).toContainText(
+      /shared: “one”. “two” was on its way.*Not added: 1 other file/,
+    );
+    expect((await office.ask(ann, "exhibits")).exhibits).toMatchObject([{ name: "one" }]);
+  });
+
+test("keeping all files says so when nothing can arrive", async ({ office }) => {
+  const [ann, ben] = await office.found("Text.", { Ben: "editor" });
+  await office.ask(ben, "attach?name=deed", new Blob(["Deed"]));
+  await office.sync(ben, ann);
+  await ben.kill();
+  const page = await office.open(ann);
+  await visit(page, "Exhibits");
+  await page.getByLabel("Keep all of this dossier’s files").check();
+  await expect(page.getByText("0 of 1 file here. Nothing is arriving")).toBeVisible();
+});

@@ -1,4 +1,5 @@
 import { expect, type Page } from "@playwright/test";
+import { fromHtml } from "../src/import/html";
 import { DOCUMENT, press, test, visit } from "./support/office";
 
 const card = (page: Page, name: string) => page.getByRole("article", { name });
@@ -39,8 +40,8 @@ test("a returning laptop is shown each change, by whom and in context, until it 
   await expect(dots(page)).toHaveCount(2);
   await press(page, "Show it");
   const story = card(page, DOCUMENT);
-  await expect(story.locator("ins")).toHaveText(["2.4"]);
-  await expect(story.locator("del")).toHaveText(["4.2", " The mayor knew."]);
+  await expect(story.locator("ins")).toHaveText(["2.4m"]);
+  await expect(story.locator("del")).toHaveText(["4.2m", " The mayor knew."]);
   await expect(story).toContainText("Some work by Dee no longer counts.");
   await expect(story).toContainText(`Ann mentioned you: ${text}`);
 
@@ -52,4 +53,97 @@ test("a returning laptop is shown each change, by whom and in context, until it 
   await expect(card(page, "Timeline")).toContainText("It is new to you.");
   await press(page, "Mark all as read");
   await expect(dots(page)).toHaveCount(0);
+});
+
+test("a change to someone's own words is shown, though they never marked the document as read", async ({
+  office,
+}) => {
+  const [ann, ben] = await office.found("Notes. ", { Ben: "editor" });
+  await office.insert(ben, 7, "The fee is 14,500 pounds.");
+  await office.sync(ben, ann);
+  await office.ask(ann, "edit", { document: DOCUMENT, at: 19, delete: 1, insert: "7" });
+  await office.sync(ben, ann);
+  const page = await office.open(ben);
+  await visit(page, "What changed");
+  await expect(card(page, DOCUMENT)).toContainText("14,500deleted by Ann17,500written by Ann");
+
+  const [{ id }] = await office.ask(ann, "documents");
+  await office.ask(ann, "filing", { delete: id });
+  await office.sync(ben, ann);
+  await press(page, "Show it");
+  await expect(card(page, DOCUMENT)).toContainText("Ann deleted it.");
+});
+
+test("exhibits and changes of role are news, each until it is marked as read", async ({
+  office,
+}) => {
+  const [ann, ben, dee] = await office.found("Text.", { Ben: "admin", Dee: "editor" });
+  const { exhibit } = await office.ask(ben, "attach?name=Deed.txt", new Blob(["Deed"]));
+  await office.ask(ben, "grant", { who: dee.key, role: "reader" });
+  await office.sync(ben, ann);
+  const page = await office.open(ann);
+  await visit(page, "What changed");
+  const [exhibits, others] = [card(page, "Exhibits"), card(page, "People and other changes")];
+  await expect(exhibits).toContainText("Ben added “Deed.txt”.");
+  await exhibits.getByRole("button", { name: "Mark as read" }).click();
+  await expect(exhibits).toBeHidden();
+  await expect(others).toContainText(/Ben changed the role of Dee.* from editor to reader/);
+
+  await office.ask(ben, "exhibits", { rename: { exhibit, name: "Lease.txt" } });
+  await office.sync(ben, ann);
+  await press(page, "Show it");
+  await expect(exhibits).toContainText("Ben renamed “Deed.txt” to “Lease.txt”.");
+  await press(page, "Mark all as read");
+  await expect(page.getByText("Nothing has changed")).toBeVisible();
+  await visit(page, "People");
+  const history = page.getByRole("list", { name: "Permission history" });
+  await expect(history).toContainText("Ben changed the role of Dee to reader");
+  await expect(history).not.toContainText("removed");
+});
+
+test("a laptop that has heard nobody does not say that nothing has changed", async ({ office }) => {
+  const [ann, ben] = await office.found("Text.", { Ben: "editor" });
+  await ben.kill();
+  await ann.kill();
+  await ann.up();
+  const page = await office.open(ann);
+  await visit(page, "What changed");
+  await expect(page.getByText("Nobody has been heard")).toBeVisible();
+  await expect(page.getByText("Nothing has changed")).toBeHidden();
+  await visit(page, "See why");
+  await expect(page.getByRole("list", { name: "Other colleagues" })).toContainText("Ben");
+  await visit(page, "What changed");
+  await ben.up();
+  await office.sync(ben, ann);
+  await expect(page.getByText("Nothing has changed")).toBeVisible();
+});
+
+test("words that were typed again alike are no change, unless their formatting is", async ({
+  office,
+}) => {
+  const [ann] = await office.found(fromHtml("<p>We <s>never</s> owed 400.</p>"));
+  const [{ id }] = await office.ask(ann, "documents");
+  const { operations } = await office.ask(ann, "status");
+  const compare = () => office.ask(ann, `history/${id}/${operations}/1000000000`);
+  await office.ask(ann, "edit", { document: DOCUMENT, at: 14, delete: 3, insert: "900" });
+  await office.ask(ann, "edit", { document: DOCUMENT, at: 14, delete: 3, insert: "400" });
+  expect(await compare()).toMatchObject({ added: 0, removed: 0, hunks: [], reformatted: [] });
+  await office.ask(ann, "edit", { document: DOCUMENT, at: 2, delete: 7 });
+  await office.insert(ann, 2, " never ");
+  const reformatted = [{ text: "never", attribute: "strike", value: "" }];
+  expect(await compare()).toMatchObject({ hunks: [], reformatted });
+  expect((await office.ask(ann, `history/${id}/${operations}/${operations}`)).reformatted).toEqual(
+    [],
+  );
+});
+
+test("a striking is shown with its author", async ({ office }) => {
+  const [ann, ben] = await office.found("We never owed it.", { Ben: "editor" });
+  const bens = await office.open(ben);
+  await bens.keyboard.press("Control+a");
+  await press(bens, /^Strike/);
+  const page = await office.open(ann);
+  await expect(dots(page)).toHaveCount(1);
+  await visit(page, "What changed");
+  await expect(card(page, DOCUMENT)).toContainText("now struck through, by Ben");
 });

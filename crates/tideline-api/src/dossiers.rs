@@ -179,7 +179,7 @@ impl Service {
         let (readable, unreadable) = self.peer.listing().await;
         let mut summaries = Vec::from_iter(readable.into_iter().map(describe));
         summaries.extend(unreadable.into_iter().map(describe_unreadable));
-        summaries.sort_by(|one, other| one.name.cmp(&other.name));
+        summaries.sort_by_cached_key(|it| it.name.as_deref().map(natural_order));
         Ok(summaries)
     }
 
@@ -187,6 +187,19 @@ impl Service {
     fn own_name(&self) -> Option<String> {
         String::from_utf8(self.peer.home().records().get(NAME_RECORD).ok()??).ok()
     }
+}
+
+/// A key that puts "Matter 2" before "matter 10": each run of digits by its length, and then by itself.
+fn natural_order(name: &str) -> Vec<(usize, String)> {
+    let chars = Vec::from_iter(name.to_lowercase().chars());
+    let part = |run: &[char]| match run[0].is_ascii_digit() {
+        true => {
+            let digits = String::from_iter(run.iter().skip_while(|&&it| it == '0'));
+            (digits.len(), digits)
+        }
+        false => (usize::MAX, String::from_iter(run)),
+    };
+    chars.chunk_by(|one, next| one.is_ascii_digit() == next.is_ascii_digit()).map(part).collect()
 }
 
 impl NewDossier {

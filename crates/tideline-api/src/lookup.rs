@@ -89,7 +89,7 @@ pub(crate) fn operations(graph: &Graph, typed: &[impl AsRef<str>]) -> Result<Vec
     let scanned = if sought.is_empty() { Op(0) } else { graph.end() };
     for (id, index) in graph.ids_of(Op(0)..scanned).zip(0..) {
         for (prefix, found) in &mut sought {
-            if prefix.starts(&id.0) && found.len() < CANDIDATES_LISTED {
+            if prefix.starts(&id.0) && found.len() <= CANDIDATES_LISTED {
                 found.push(Op(index));
             }
         }
@@ -156,7 +156,8 @@ fn sole<T>(
     hint: &str,
 ) -> Result<T, Problem> {
     if matches.len() > 1 {
-        let candidates = Vec::from_iter(matches.iter().take(CANDIDATES_LISTED).map(describe));
+        let mut candidates = Vec::from_iter(matches.iter().take(CANDIDATES_LISTED).map(describe));
+        candidates.extend((matches.len() > CANDIDATES_LISTED).then(|| "or another".into()));
         let cause = format!("{typed:?} could be more than one {what}");
         return Err(Kind::Invalid.because(cause, format!("say which: {}", candidates.join("; "))));
     }

@@ -16,6 +16,11 @@ pub struct HubStatus {
     pub connected: bool,
     /// Why it cannot be reached, why its mailbox could not be used, or what may have been missed there.
     pub problem: Option<String>,
+    /// The system's own words for why it cannot be reached, for whoever runs it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub detail: Option<String>,
+    /// Whether this peer has looked there, and taken all that colleagues had left.
+    pub is_collected: bool,
     /// How many of the operations that count are not yet there for every other member to collect.
     /// Nothing is said of a plain relay, or of a dossier with nobody else in it.
     pub unposted: Option<usize>,
@@ -82,7 +87,11 @@ impl Reachability<'_> {
         let deposit = self.deposits.iter().find(|it| it.hub == *hub);
         let visit = self.peer.last_visit(self.view.graph().ledger().dossier(), hub);
         let problem = match (&state, visit.and_then(|it| it.failure)) {
-            (Some(HubState::Unreachable(why)), _) => Some(format!("it cannot be reached: {why}")),
+            (Some(HubState::Unreachable(_)), _) => Some(
+                "it cannot be reached, so work waits until it is back or a colleague is connected. \
+                 If other sites work from here, tell whoever runs it"
+                    .into(),
+            ),
             (_, Some(why)) => Some(format!("work cannot be exchanged there, because {why}")),
             _ => deposit.and_then(deposits::lack).map(String::from),
         };
@@ -92,7 +101,11 @@ impl Reachability<'_> {
         HubStatus {
             place: hub.place(),
             connected: state == Some(HubState::Connected),
+            is_collected: state == Some(HubState::Connected)
+                && visit.is_some()
+                && problem.is_none(),
             problem,
+            detail: if let Some(HubState::Unreachable(why)) = state { Some(why) } else { None },
             unposted,
             shortfall: deposit.and_then(|it| deposits::shortfall(self.view, it)),
         }

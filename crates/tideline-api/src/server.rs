@@ -86,6 +86,7 @@ fn routes() -> OpenApiRouter<Service> {
         .routes(routes!(collisions::unchoose))
         .routes(routes!(people::members))
         .routes(routes!(people::people))
+        .routes(routes!(people::last_seen))
         .routes(routes!(names::name))
         .routes(routes!(names::preview_name))
         .routes(routes!(names::fingerprint_of))

@@ -68,6 +68,9 @@ pub struct Status {
     pub hubs: Vec<HubStatus>,
     /// What needs attention.
     pub alerts: Vec<Alert>,
+    /// Whether some kind of alert fills its share of that list. Any more appear as those are settled.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_have_more_alerts: bool,
 }
 
 /// What in the text is waiting for a person.
@@ -173,6 +176,7 @@ pub(crate) async fn status(
     let describe = move || {
         let mut status = survey(&copy, &surveys, circumstances, detail, reviewing);
         status.alerts.extend(moves.iter().flat_map(|it| it.list(&copy)));
+        status.may_have_more_alerts = crate::permissions::alerts::fills_a_share(&status.alerts);
         Json(status)
     };
     service.queues.of(id).run(describe).await
@@ -234,6 +238,7 @@ fn survey(
         isolation: report.peers.is_empty().then(|| network.isolation()),
         hubs: network.hubs(),
         alerts,
+        may_have_more_alerts: false,
     }
 }
 

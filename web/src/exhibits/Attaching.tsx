@@ -1,10 +1,11 @@
 // Adding files as exhibits, from a dialog or by dropping them on the page.
 
-import { useState } from "preact/hooks";
+import { useLayoutEffect, useMemo, useState } from "preact/hooks";
 import { closeDialog, openDialog } from "../parts/Dialog";
 import { Field, Form } from "../parts/Form";
 import type { Dossier } from "../peer/dossier";
 import { go } from "../route";
+import { count, listOf } from "../words";
 import { attachFile, sizeOf } from "./files";
 
 /** Asks first, since every member may read an exhibit, and one that they have fetched stays theirs. */
@@ -14,12 +15,40 @@ export function addExhibits(dossier: Dossier, dropped: File[] = []) {
 
 function AddExhibits({ dossier, dropped }: { dossier: Dossier; dropped: File[] }) {
   const [waiting, setWaiting] = useState(dropped);
+  const [sending, setSending] = useState<File>();
+  // The dialog can be left by Cancel, by Escape, or for another dialog.
+  const stopping = useMemo(() => new AbortController(), []);
+  useLayoutEffect(() => () => stopping.abort(), []);
+  const added = useMemo<string[]>(() => [], []);
   async function add() {
+    const { signal } = stopping;
+    const left = [...waiting];
+    let failure: Error | undefined;
     // Each leaves the list once it is saved, so that trying again after a failure adds none twice.
-    for (const [index, file] of waiting.entries()) {
-      await attachFile(dossier, file);
-      setWaiting(waiting.slice(index + 1));
+    while (left.length && !signal.aborted && !failure) {
+      setSending(left[0]);
+      await attachFile(dossier, left[0], signal).then(
+        () => added.push(`“${left.shift()!.name}”`),
+        (error) => (failure = error),
+      );
+      setWaiting([...left]);
     }
+    setSending(undefined);
+    if (signal.aborted) {
+      const shared = added.length ? `Added before that, and shared: ${listOf(added)}.` : "";
+      const unsent = left.length - (failure ? 1 : 0);
+      const rest = unsent ? `Not added: ${count(unsent, "other file")}.` : "";
+      dossier.notices.message.value = [
+        "You cancelled adding files.",
+        shared,
+        failure?.message,
+        rest,
+      ]
+        .filter(Boolean)
+        .join(" ");
+      return;
+    }
+    if (failure) throw failure;
     closeDialog();
     go({ dossier: dossier.id, page: "exhibits" });
   }
@@ -30,6 +59,7 @@ function AddExhibits({ dossier, dropped }: { dossier: Dossier; dropped: File[] }
           <input
             type="file"
             multiple
+            disabled={!!sending}
             onChange={({ currentTarget }) => setWaiting([...currentTarget.files!])}
           />
         </Field>
@@ -44,6 +74,13 @@ function AddExhibits({ dossier, dropped }: { dossier: Dossier; dropped: File[] }
           </li>
         ))}
       </ul>
+      {sending && (
+        <p role="status">
+          Adding “<bdi>{sending.name}</bdi>”, with{" "}
+          {sizeOf(waiting.reduce((sum, { size }) => sum + size, 0))} to go…{" "}
+          <progress aria-label="Adding" />
+        </p>
+      )}
       <p class="soft">
         Everyone in this dossier will be able to read them, exactly as they are: with the place in a
         photograph, or the author of a PDF.

@@ -1,17 +1,42 @@
 // Showing a picture or a PDF that a colleague has attached.
 
 import { useEffect, useMemo, useRef, useState } from "preact/hooks";
+import { Failure } from "../parts/Form";
 import { useAnswer } from "../parts/hooks";
+import { shorten } from "../words";
 import type { Pdf } from "./pdf";
 
+const SHOWN_CHARS = 200_000;
 const UNREADABLE = "This file cannot be shown. It may be damaged, or protected by a password.";
 
 /** A PDF opens at `page`. */
 export function Preview({ content, name, page }: { content: Blob; name: string; page?: number }) {
   if (content.type === "application/pdf") return <Pages content={content} first={page ?? 1} />;
   if (content.type.startsWith("image/")) return <Picture content={content} name={name} />;
+  return <Words content={content} />;
+}
+
+/** What a search finds in a Word document, an e-mail or a text. */
+function Words({ content }: { content: Blob }) {
+  const [isOpen, setOpen] = useState(false);
+  const { value, failure } = useAnswer(
+    async () => (isOpen ? (await import("./reading")).read(content) : undefined),
+    [content, isOpen],
+  );
+  const words = value?.parts.filter(Boolean).join("\n\n") ?? "";
   return (
-    <p class="soft">Only PDFs and photographs are shown here. Save a copy to open this one.</p>
+    <>
+      <p class="soft">Only PDFs and photographs are shown here. Save a copy to open this one.</p>
+      <details onToggle={() => setOpen(true)}>
+        <summary>The words in it</summary>
+        <Failure message={failure} />
+        {value?.gap && <p class="note">It {value.gap}.</p>}
+        <p class="page-words" dir="auto">
+          {shorten(words, SHOWN_CHARS)}
+        </p>
+        {words.length > SHOWN_CHARS && <p class="note">Save a copy to read the rest.</p>}
+      </details>
+    </>
   );
 }
 

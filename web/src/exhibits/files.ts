@@ -1,8 +1,9 @@
 // Getting an exhibit's bytes, and telling what they are.
 
-import { startOf } from "../peer/client";
+import { request, startOf } from "../peer/client";
 import type { Dossier } from "../peer/dossier";
 import { address } from "../peer/routes";
+import type { Attached } from "../peer/types";
 
 /** The peer refuses more. */
 export const LARGEST_BYTES = 16 * 2 ** 30;
@@ -41,8 +42,15 @@ export async function typeOf(content: Blob): Promise<string> {
   return type ?? "application/octet-stream";
 }
 
-/** Attaches a file under its own name, or the nearest that is free. Returns the exhibit's id. */
-export async function attachFile(dossier: Dossier, file: File): Promise<string> {
+/**
+ * Attaches a file under its own name, or the nearest that is free. Returns the exhibit's id. If it is
+ * called off, it fails with a message that says whether the file may have gone all the same.
+ */
+export async function attachFile(
+  dossier: Dossier,
+  file: File,
+  signal?: AbortSignal,
+): Promise<string> {
   const failure = (reason: string) => new Error(`“${file.name}” was not added. ${reason}`);
   if (file.size > LARGEST_BYTES) throw failure(`It is larger than ${sizeOf(LARGEST_BYTES)}.`);
   // A folder that is dropped looks like a file until it is read.
@@ -55,9 +63,14 @@ export async function attachFile(dossier: Dossier, file: File): Promise<string> 
   let name = file.name;
   for (let number = 2; taken.has(name); number++)
     name = file.name.replace(/(?<=.)(\.\w+)?$/, (extension) => ` (${number})${extension}`);
-  const { exhibit } = await dossier
-    .post("attach", file, { name })
-    .catch(({ message }) => Promise.reject(failure(message)));
+  if (signal?.aborted) throw failure("");
+  const path = address("dossiers/{dossier}/attach", { dossier: dossier.id, name });
+  const { exhibit } = await request<Attached>("POST", path, file, signal).catch(({ message }) => {
+    if (!signal?.aborted) throw failure(message);
+    throw new Error(
+      `“${file.name}” was on its way, so look under Exhibits to see whether it was added.`,
+    );
+  });
   return exhibit;
 }
 

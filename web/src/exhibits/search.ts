@@ -1,51 +1,68 @@
-// Finding words in the names of exhibits, and in the PDFs that are on this laptop. A search fetches
+// Finding words in the names of exhibits, and in those that are on this laptop. A search fetches
 // nothing from colleagues, and what it reads is kept only in this page's memory.
 
 import { useMemo } from "preact/hooks";
-import { useAnswer } from "../parts/hooks";
+import { useAnswer, useTicks } from "../parts/hooks";
 import type { Dossier } from "../peer/dossier";
 import type { Exhibit } from "../peer/types";
-import { contains, fold, fromWholeWord, toWholeWord } from "../words";
+import { hasAll } from "../text/query";
+import { fold, fromWholeWord, toWholeWord } from "../words";
 import { contentOf, PREVIEW_BYTES, typeOfHeld } from "./files";
+import type { Reading } from "./reading";
 
-/** A file that takes longer to read is passed over. */
-const PATIENCE_MS = 20_000;
 const CONTEXT_CHARS = 70;
+/** How often the list is read again, for files that have arrived since. */
+const REFRESH_MS = 1000;
 
-/** One page's words, on one line. Folding seldom moves a letter far from its place. */
-type PageText = { text: string; folded: string };
+/** The words of a page or a paragraph, on one line. Folding seldom moves a letter far from its place. */
+type Line = { text: string; folded: string };
+type Contents = Omit<Reading, "parts"> & { lines: Line[] };
 
-/** A passage on a page, or with no page the exhibit's name. */
-type Hit = { exhibit: Exhibit; page?: number; passage: string };
+/** A passage of an exhibit, on a page if it is a PDF; or else its name. */
+export type Hit = { exhibit: Exhibit; page?: number; passage: string; isName?: boolean };
 
-/** By the id of the exhibit, whose bytes never change. One that is no PDF has null. */
-const texts = new Map<string, PageText[] | null>();
+/** An exhibit that was searched only in part or not at all, and why. */
+export type Gap = { exhibit: Exhibit; isPdf: boolean; reason: string };
 
-export function useExhibitSearch(dossier: Dossier, words: string, mostHits: number) {
-  const isWanted = words !== "";
-  const listed = useAnswer(async () => {
-    const { exhibits } = await dossier.get("exhibits");
-    return exhibits.filter(({ deleted }) => !deleted);
-  }, []);
-  const exhibits = listed.value ?? [];
-  const next = exhibits.find(({ id, here }) => here && !texts.has(id));
-  useAnswer(async () => {
-    if (isWanted && next) texts.set(next.id, await readPages(dossier, next).catch(() => []));
-  }, [isWanted, next?.id]);
+/** By the id of the exhibit, whose bytes never change. */
+const contents = new Map<string, Contents>();
+
+export function useExhibitSearch(dossier: Dossier, terms: string[]) {
+  const isWanted = terms.length > 0;
+  const ticks = useTicks(REFRESH_MS);
+  const { value, failure } = useAnswer(() => dossier.get("exhibits"), [isWanted && ticks]);
+  const exhibits = (isWanted && value?.exhibits) || [];
+  const next = exhibits.find(({ id, here }) => here && !contents.has(id));
+  const reading = useAnswer(async () => {
+    if (next) contents.set(next.id, await contentsOf(dossier, next));
+  }, [next?.id]);
+  const listing = exhibits.map(({ id, name, deleted }) => `${id} ${deleted} ${name}`).join();
   const hits = useMemo(
-    () => (isWanted ? exhibits.flatMap((it) => hitsIn(it, words)).slice(0, mostHits) : []),
-    [words, listed.value, next?.id],
+    () => exhibits.flatMap((it) => hitsIn(it, terms)),
+    [JSON.stringify(terms), listing, next?.id],
   );
-  // Anyone can rename an exhibit, so a name is trusted only to say that a file may be a PDF.
-  const isPdf = ({ id, name }: Exhibit) => texts.get(id) || /\.pdf( \(\d+\))?$/i.test(name);
-  const unread = exhibits.filter((it) => isPdf(it) && !isReadWhole(texts.get(it.id)));
-  const unknown = exhibits.filter((it) => !isPdf(it) && !it.here).length;
-  return { hits, unread: unread.length, unknown, isReading: listed.isStale || !!next };
+  const isReading = (!value && !failure) || !!next;
+  return { hits, gaps: exhibits.flatMap(gapIn), isReading, failure: failure ?? reading.failure };
 }
 
-/** A page with no text may be a scan among pages that were typed. */
-function isReadWhole(pages?: PageText[] | null): boolean {
-  return !!pages?.length && pages.every(({ text }) => text);
+async function contentsOf(dossier: Dossier, { id, bytes }: Exhibit): Promise<Contents> {
+  const readAll = async (): Promise<Reading> => {
+    const type = await typeOfHeld(dossier, id);
+    if (type.startsWith("image/")) return { parts: [], gap: "is a picture" };
+    if (bytes > PREVIEW_BYTES)
+      return { parts: [], isPdf: type === "application/pdf", gap: "is too large" };
+    return (await import("./reading")).read(await contentOf(dossier, id));
+  };
+  const { parts, ...rest } = await readAll().catch(() => ({ parts: [], gap: "could not be read" }));
+  const texts = parts.map((it) => it.normalize("NFKC").replace(/\s+/g, " ").trim());
+  return { ...rest, lines: texts.map((text) => ({ text, folded: fold(text) })) };
+}
+
+function gapIn(exhibit: Exhibit): Gap[] {
+  const found = contents.get(exhibit.id);
+  const reason = found ? found.gap : "is not on this laptop";
+  const isPdf = found ? !!found.isPdf : /\.pdf( \(\d+\))?$/i.test(exhibit.name);
+  return reason ? [{ exhibit, isPdf, reason }] : [];
 }
 
 /** Where some words begin on a page. They may run on to the next, or have been hyphenated at a line's end. */
@@ -59,30 +76,33 @@ function placeOf(wanted: string, page: string, next = ""): number {
   return places.find((at, index) => at >= 0 && at < pages[index].length) ?? -1;
 }
 
-function hitsIn(exhibit: Exhibit, words: string): Hit[] {
-  const wanted = fold(words);
-  const onPages = (texts.get(exhibit.id) ?? []).flatMap(({ text, folded }, index, all) => {
-    const at = placeOf(wanted, folded, all[index + 1]?.folded);
-    if (at < 0) return [];
-    const [from, to] = [Math.max(0, at - CONTEXT_CHARS), at + wanted.length + CONTEXT_CHARS];
-    const start = from ? fromWholeWord(text.slice(from, to)) : text.slice(0, to);
-    return { exhibit, page: index + 1, passage: to < text.length ? toWholeWord(start) : start };
-  });
-  return contains(exhibit.name, words) ? [{ exhibit, passage: exhibit.name }, ...onPages] : onPages;
-}
-
-async function readPages(dossier: Dossier, { id, bytes }: Exhibit): Promise<PageText[] | null> {
-  if ((await typeOfHeld(dossier, id)) !== "application/pdf") return null;
-  if (bytes > PREVIEW_BYTES) return [];
-  const pdf = new (await import("./pdf")).Pdf(await contentOf(dossier, id));
-  const read = async () => {
-    const pages = [];
-    for (let number = 1; number <= (await pdf.pages()); number++) {
-      const text = (await pdf.text(number)).normalize("NFKC").replace(/\s+/g, " ").trim();
-      pages.push({ text, folded: fold(text) });
-    }
-    return pages;
+/**
+ * Each page or paragraph that has all the terms. If none has, though the file as a whole does, then
+ * each that has the rarest.
+ */
+function hitsIn(exhibit: Exhibit, terms: string[]): Hit[] {
+  const { lines = [], isPdf } = contents.get(exhibit.id) ?? {};
+  const find = (wanted: string) => {
+    const places = lines.map(({ folded }, nth) => placeOf(wanted, folded, lines[nth + 1]?.folded));
+    return { wanted, places, count: places.filter((at) => at >= 0).length };
   };
-  const giveUp = new Promise<never>((_, reject) => setTimeout(reject, PATIENCE_MS));
-  return Promise.race([read(), giveUp]).finally(() => pdf.close());
+  const found = terms.map(find).sort((one, other) => one.count - other.count);
+  const [rarest] = found;
+  const together = terms.length > 1 && rarest.count ? find(terms.join(" ")) : rarest;
+  const hasEvery = (nth: number) =>
+    together.places[nth] >= 0 || found.every(({ places }) => places[nth] >= 0);
+  const isDispersed = !lines.some((_, nth) => hasEvery(nth));
+  const within = lines.flatMap(({ text }, nth): Hit[] => {
+    const { wanted, places } = together.places[nth] >= 0 ? together : rarest;
+    if (places[nth] < 0 || !(isDispersed || hasEvery(nth))) return [];
+    const [from, to] = [
+      Math.max(0, places[nth] - CONTEXT_CHARS),
+      places[nth] + wanted.length + CONTEXT_CHARS,
+    ];
+    const start = from ? fromWholeWord(text.slice(from, to)) : text.slice(0, to);
+    const passage = to < text.length ? toWholeWord(start) : start;
+    return [{ exhibit, page: isPdf ? nth + 1 : undefined, passage }];
+  });
+  const name = { exhibit, passage: exhibit.name, isName: true };
+  return hasAll(exhibit.name, terms) ? [name, ...within] : within;
 }

@@ -92,10 +92,15 @@ export class Problem extends Error {
 }
 
 /** Answers with JSON, a file or nothing, as the route's description says. */
-export async function request<T>(method: "GET" | "POST", path: string, body?: unknown): Promise<T> {
+export async function request<T>(
+  method: "GET" | "POST",
+  path: string,
+  body?: unknown,
+  signal?: AbortSignal,
+): Promise<T> {
   const isSearch = new URL(path, location.href).searchParams.has("words");
   if (body !== undefined || isSearch) await requireOwnPeer();
-  const response = await sendWithToken(method, path, body);
+  const response = await sendWithToken(method, path, body, signal);
   const isJson = response.headers.get("content-type") === "application/json";
   return isJson ? parseWithDottedNames(await response.text()) : (response.blob() as Promise<T>);
 }
@@ -111,21 +116,33 @@ export async function startOf(path: string, bytes: number): Promise<Blob> {
 }
 
 /** A token lasts only as long as the peer runs, so a refusal of it is worth one more try. */
-async function sendWithToken(method: string, path: string, body?: unknown): Promise<Response> {
+async function sendWithToken(
+  method: string,
+  path: string,
+  body?: unknown,
+  signal?: AbortSignal,
+): Promise<Response> {
   try {
-    return await send(method, path, body, token);
+    return await send(method, path, body, token, signal);
   } catch (problem) {
     const isRefused = problem instanceof Problem && problem.kind === "unauthenticated";
     if (!isRefused || !(await reenter().catch(() => false))) throw problem;
-    return send(method, path, body, token);
+    return send(method, path, body, token, signal);
   }
 }
 
-async function send(method: string, path: string, body?: unknown, bearer = ""): Promise<Response> {
+async function send(
+  method: string,
+  path: string,
+  body?: unknown,
+  bearer = "",
+  signal?: AbortSignal,
+): Promise<Response> {
   if (navigator.serviceWorker?.controller) await dismissWorkers();
   const isFile = body instanceof Blob;
   const response = await fetch(path, {
     method,
+    signal,
     // Whoever had the port could have left answers of his own in the cache.
     cache: "no-store",
     body: isFile ? body : JSON.stringify(body),

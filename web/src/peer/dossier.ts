@@ -3,7 +3,7 @@
 import { batch, computed, signal } from "@preact/signals";
 import { link, type Page, type Route } from "../route";
 import { dealTints, naturally } from "../words";
-import { coalesce, Line, request } from "./client";
+import { coalesce, Line, Problem, request } from "./client";
 import { Notices } from "./notices";
 import {
   address,
@@ -35,6 +35,9 @@ const REVIEW_PAUSE_MS = 1000;
 const LISTED_AT_FIRST = 3000;
 /** The peer counts a remark once more for each so many units of its text. */
 const COUNTED_UNITS = 1000;
+
+/** An attacker can sign any number. The permission history fetches earlier ones on request. */
+export const RECENT_DEEDS = 1000;
 
 const PREFIX = "dossiers/{dossier}/";
 type Full<R extends string> = `${typeof PREFIX}${R}`;
@@ -85,14 +88,19 @@ export class Dossier {
       (this.isAdmin.value || this.role.value === "editor"),
   );
 
-  /** Whether there may be more documents or comments than have been fetched. */
+  /** Whether there may be more documents, comments or named versions than have been fetched. */
   readonly isCutShort = computed(() => {
     const remarks = this.threads.value.flatMap((thread) => thread.remarks);
     const said = remarks.reduce(
       (sum, { text }) => sum + 1 + Math.floor(text.length / COUNTED_UNITS),
       0,
     );
-    const lengths = [this.documents.value?.length ?? 0, this.deleted.value.length, said];
+    const lengths = [
+      this.documents.value?.length ?? 0,
+      this.deleted.value.length,
+      this.versions.value.length,
+      said,
+    ];
     return lengths.some((length) => length >= this.limit.value);
   });
 
@@ -193,6 +201,16 @@ export class Dossier {
     });
   }
 
+  /** A list that could not be read must not pass for an empty one. A stopped peer is told of elsewhere. */
+  private refreshing(read: () => Promise<unknown>, pauseMs?: number): () => void {
+    const tell = (problem: Error) => {
+      if (!(problem instanceof Problem) || ["stopped", "unauthenticated"].includes(problem.kind))
+        throw problem;
+      this.failure.value = `Some of what is listed here may be out of date. ${problem.message}`;
+    };
+    return coalesce(() => read().catch(tell), pauseMs);
+  }
+
   private hear(news: Notice) {
     batch(() => {
       this.isReachable.value = true;
@@ -231,9 +249,9 @@ export class Dossier {
 
   readonly refreshStatus = coalesce(this.readStatus, STATUS_PAUSE_MS);
 
-  private readonly refreshReview = coalesce(() => this.readReview(), REVIEW_PAUSE_MS);
+  private readonly refreshReview = this.refreshing(() => this.readReview(), REVIEW_PAUSE_MS);
 
-  private readonly refreshCatalogue = coalesce(async () => {
+  private readonly refreshCatalogue = this.refreshing(async () => {
     // The people come first, so that no document is drawn before their colours are dealt.
     const [before, now] = [this.people.value, await this.get("people")];
     dealTints(now.people.map(({ person }) => person.key));
@@ -245,9 +263,12 @@ export class Dossier {
     this.versions.value = await this.get("versions", { limit: this.limit.value });
   });
 
-  private readonly refreshPermissions = coalesce(async () => {
+  private readonly refreshPermissions = this.refreshing(async () => {
     await this.readStatus();
-    const [before, now] = [this.deeds.value, await this.get("permissions")];
+    const [before, now] = [
+      this.deeds.value,
+      await this.get("permissions", { limit: RECENT_DEEDS }),
+    ];
     this.deeds.value = now;
     await this.notices.announce(before, now, (who) =>
       this.get("stints/{who}/last-excluded", { who }),

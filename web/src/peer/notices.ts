@@ -41,7 +41,7 @@ export class Notices {
     );
     if (!flipped.length && !excluded.size && !restored.size) return;
 
-    const removals = flipped.filter((deed) => deed.stands).map((deed) => removal(deed, now));
+    const removals = flipped.filter((deed) => deed.stands).map(removal);
     const overturned = flipped.filter((deed) => !deed.stands);
     const [author] = excluded.keys();
     const sample = author && (await sampleOf(author));
@@ -70,15 +70,6 @@ function withoutUndone(earlier: Notice, later: Notice): Notice | undefined {
   return { removals, overturned, excluded, restored, sample };
 }
 
-/** A demotion is a revocation followed by a grant. */
-function removal(revocation: Deed, deeds: Deed[]) {
-  const who = revocation.who!;
-  const grant = deeds.find(
-    (deed) =>
-      deed.kind === "grant" &&
-      deed.stands &&
-      deed.who?.key === who.key &&
-      deed.follows.includes(revocation.id),
-  );
-  return { id: revocation.id, by: revocation.author, who, role: grant?.role ?? null };
+function removal({ id, author, who, demotes_to }: Deed) {
+  return { id, by: author, who: who!, role: demotes_to ?? null };
 }

@@ -660,6 +660,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/api/dossiers/{dossier}/last-seen": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** The other members, each with the time claimed for their latest edit here. */
+        get: operations["last_seen"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/api/dossiers/{dossier}/live/{document}": {
         parameters: {
             query?: never;
@@ -826,7 +843,7 @@ export interface paths {
             path?: never;
             cookie?: never;
         };
-        /** The last thousand permission operations and the last thousand changes of name, ancestors first. */
+        /** The permission operations and the changes of name, ancestors first. */
         get: operations["permissions"];
         put?: never;
         post?: never;
@@ -1016,7 +1033,10 @@ export interface paths {
             path?: never;
             cookie?: never;
         };
-        /** The first two hundred places where some words appear. */
+        /**
+         * The places where some words appear: first where they are together, and then where they are apart.
+         *     In each of those, deleted documents come last.
+         */
         get: operations["search"];
         put?: never;
         post?: never;
@@ -1264,7 +1284,7 @@ export interface paths {
             path?: never;
             cookie?: never;
         };
-        /** The documents that have changed since they were last marked as read. */
+        /** What has changed since it was last marked as read. */
         get: operations["unread"];
         put?: never;
         /** Marks one document, or all, as read up to a version. */
@@ -1818,8 +1838,10 @@ export interface components {
         Charters: {
             /** @description The one in force. */
             in_force: components["schemas"]["Charter"];
-            /** @description Those that await votes, the latest first. */
+            /** @description Ten at most of those that await votes, the latest first. */
             proposals: components["schemas"]["Proposal"][];
+            /** @description How many earlier ones await votes too. */
+            unlisted: number;
         };
         /** @description How a collision is to read. With neither a wording nor a text, it stays as it is. */
         Choose: {
@@ -1899,7 +1921,7 @@ export interface components {
             to: number;
         };
         Comparison: {
-            /** @description How many characters only the second version has. */
+            /** @description How many characters are in the words that only the second version has. */
             added: number;
             /** @description The changes, in groups that are near one another, with some text around each. */
             hunks: components["schemas"]["Run"][][];
@@ -1907,7 +1929,7 @@ export interface components {
             is_cut_short: boolean;
             /** @description The changes of formatting to text that both have. */
             reformatted: components["schemas"]["Reformatted"][];
-            /** @description How many only the first has. */
+            /** @description How many are in those that only the first has. */
             removed: number;
         };
         /**
@@ -2038,6 +2060,7 @@ export interface components {
              * @description The time claimed for it, in Unix seconds. It is for display only.
              */
             claimed_at_s?: number | null;
+            demotes_to?: components["schemas"]["Role"] | null;
             /** @description The ids of the permission operations that it follows directly. A change of name has none. */
             follows: string[];
             /** @description The name that it replaces. */
@@ -2150,6 +2173,21 @@ export interface components {
         EntryCode: {
             code: string;
         };
+        Event: {
+            author: components["schemas"]["Person"];
+            /** @description The id of the exhibit that it is about, if that can be opened. */
+            exhibit?: string | null;
+            /** @description Whether the news is that this no longer counts. */
+            is_excluded: boolean;
+            /** @description What they did, in words that follow their name. */
+            summary: string;
+        };
+        Events: {
+            /** @description Two hundred of them at most, shared out among their authors, in order of arrival. */
+            listed: components["schemas"]["Event"][];
+            /** @description How many there are. */
+            total: number;
+        };
         /** @description All that does not count. */
         Excluded: {
             /** @description A warning, if only part of someone's work is here. */
@@ -2171,6 +2209,8 @@ export interface components {
             passages: components["schemas"]["Passage"][];
             /** @description What a damaged disk still holds of this person's work, or of that of `by`, and cannot apply. */
             stranded?: components["schemas"]["StrandedPassage"][];
+            /** @description How many more exhibits and others there are than are listed. The log has them. */
+            unlisted?: number;
             /** @description How many of all the passages and exhibits are neither restored nor dismissed. */
             waiting: number;
         };
@@ -2448,12 +2488,24 @@ export interface components {
             before: string;
             /** @description The id of its document. */
             document: string;
+            /** @description Whether that has been deleted. */
+            is_deleted: boolean;
+            /** @description Whether the words are apart there, so that `text` is only the rarest of them. */
+            is_scattered: boolean;
+            /** @description The name of that. */
+            name: string;
+            /** @description Whether this is the last that is listed, and there are more for a higher limit to find. */
+            precedes_unlisted: boolean;
             text: string;
         };
         /** @description One of a dossier's hubs. */
         HubStatus: {
             /** @description Whether this peer is connected to it now. */
             connected: boolean;
+            /** @description The system's own words for why it cannot be reached, for whoever runs it. */
+            detail?: string | null;
+            /** @description Whether this peer has looked there, and taken all that colleagues had left. */
+            is_collected: boolean;
             /** @description Where it is. */
             place: string;
             /** @description Why it cannot be reached, why its mailbox could not be used, or what may have been missed there. */
@@ -2676,7 +2728,7 @@ export interface components {
             prev?: string | null;
         };
         MarkRead: {
-            /** @description The id of the one document that was. By default, all. */
+            /** @description The id of the one document that was, or `exhibits`, or `others`. By default, all. */
             document?: string | null;
             /** @description The `version` that was read. */
             version: string;
@@ -3095,6 +3147,8 @@ export interface components {
         /** @description Words that two versions both have, and format differently. */
         Reformatted: {
             attribute: components["schemas"]["Attribute"];
+            /** @description The key of whoever gave it that value, unless that is what an exclusion has uncovered. */
+            author?: string | null;
             /** @description The words, or their two ends if they are many. For a paragraph's style they are the paragraph. */
             text: string;
             /** @description The value in the second version, which is empty if the attribute has gone. */
@@ -3249,8 +3303,13 @@ export interface components {
          */
         Role: "reader" | "editor" | "admin";
         Run: {
-            /** @description The key of whoever wrote it, unless it is the same in both. */
+            /**
+             * @description The key of whoever wrote it. There is none if it is the same in both, or is only the rest of a
+             *     word that the other version lengthens or shortens.
+             */
             author?: string | null;
+            /** @description The keys of any others who wrote a part of the same word. */
+            coauthors: string[];
             /**
              * @description The keys of those whose deletion hides it in the version that lacks it. There are none if it
              *     is not yet written there, or is excluded.
@@ -3317,6 +3376,8 @@ export interface components {
             /** @description The hubs that its admins have listed. */
             hubs: components["schemas"]["HubStatus"][];
             isolation?: components["schemas"]["Isolation"] | null;
+            /** @description Whether some kind of alert fills its share of that list. Any more appear as those are settled. */
+            may_have_more_alerts?: boolean;
             moved?: components["schemas"]["Moved"] | null;
             /** @description Its name. */
             name?: string | null;
@@ -3514,12 +3575,18 @@ export interface components {
         Unread: {
             /** @description By name. */
             documents: components["schemas"]["UnreadDocument"][];
+            /** @description What colleagues have done to the exhibits. */
+            exhibits: components["schemas"]["Events"];
+            /** @description What else they have done: to people, names, versions, hubs and the state of comments. */
+            others: components["schemas"]["Events"];
             /** @description Names the version that this describes, so that nothing later is marked as read unseen. */
             version: string;
         };
         UnreadDocument: {
             /** @description Those whose work in it has begun to count. */
             authors: components["schemas"]["Person"][];
+            /** @description Those who have deleted it. */
+            deleted_by: components["schemas"]["Person"][];
             /** @description Those whose work in it has ceased to count. */
             excluded: components["schemas"]["Person"][];
             /** @description What it was called, if that has changed. */
@@ -3527,7 +3594,7 @@ export interface components {
             id: string;
             /** @description Whether it is no longer listed. */
             is_deleted: boolean;
-            /** @description Whether this person has never marked it as read while it was listed, and did not make it. */
+            /** @description Whether this person has never marked it as read while it was listed, and has not worked on it. */
             is_new: boolean;
             name: string;
             /** @description The new or reworded comments and replies, with those that mention this person first. */
@@ -3716,6 +3783,8 @@ export type Edit = components['schemas']['Edit'];
 export type Effects = components['schemas']['Effects'];
 export type Entry = components['schemas']['Entry'];
 export type EntryCode = components['schemas']['EntryCode'];
+export type Event = components['schemas']['Event'];
+export type Events = components['schemas']['Events'];
 export type Excluded = components['schemas']['Excluded'];
 export type ExcludedExhibit = components['schemas']['ExcludedExhibit'];
 export type Exhibit = components['schemas']['Exhibit'];
@@ -5345,6 +5414,36 @@ export interface operations {
             };
         };
     };
+    last_seen: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                dossier: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["LastSeen"][];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
     live: {
         parameters: {
             query?: never;
@@ -5642,7 +5741,10 @@ export interface operations {
     };
     permissions: {
         parameters: {
-            query?: never;
+            query?: {
+                /** @description Only the last so many permission operations, and as many changes of name. By default, all. */
+                limit?: number;
+            };
             header?: never;
             path: {
                 dossier: string;
@@ -6058,7 +6160,10 @@ export interface operations {
     search: {
         parameters: {
             query: {
+                /** @description All of them must be in a document, and those in quotation marks must be together. */
                 words: string;
+                /** @description At most so many places. By default, two hundred. */
+                limit?: number;
             };
             header?: never;
             path: {

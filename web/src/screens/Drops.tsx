@@ -6,6 +6,9 @@ import type { Droppable, Intention } from "../peer/types";
 
 type Fate = "drop" | "uphold";
 
+/** The peer offers no more. */
+const MOST_OFFERED = 10;
+
 export interface Drops {
   /** The act, naming exactly the decisions that the user has chosen to drop or to keep. */
   named(act: Intention): Intention;
@@ -55,6 +58,9 @@ export function DropChoices({ drops, droppable, offersAll }: Props) {
             {optional.map((decision) => (
               <Box key={decision.op} drops={drops} decision={decision} />
             ))}
+            {optional.length >= MOST_OFFERED && (
+              <p>For any other, use “tideline propose --drop”.</p>
+            )}
           </div>
         </details>
       )}

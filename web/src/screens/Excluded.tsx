@@ -21,7 +21,14 @@ export function Excluded({ dossier }: Within) {
     () => dossier.get("excluded", { by, skip }),
     [dossier.status.value?.excluded, dossier.excludedPassages.value, restorations, by, skip],
   );
-  const { passages = [], exhibits = [], others = [], more = 0, left_out = [] } = survey.value ?? {};
+  const {
+    passages = [],
+    exhibits = [],
+    others = [],
+    more = 0,
+    left_out = [],
+    unlisted = 0,
+  } = survey.value ?? {};
   const waiting = passages.filter(({ is_dismissed }) => !is_dismissed);
   const dismissed = passages.filter(({ is_dismissed }) => is_dismissed);
   const { isBusy, failure, run } = useAction();
@@ -91,8 +98,13 @@ export function Excluded({ dossier }: Within) {
           <Grounds grounds={grounds} />
         </article>
       ))}
-      {Math.max(passages.length, exhibits.length, others.length) > shown && (
+      {Math.max(passages.length, exhibits.length, others.length, left_out.length) > shown && (
         <button onClick={() => setShown(shown * 3)}>Show more</button>
+      )}
+      {unlisted > 0 && (
+        <p class="note">
+          Not listed: {count(unlisted, "more excluded thing")}. “tideline log” has them all.
+        </p>
       )}
       {more > 0 && passages.length <= shown && (
         <button onClick={() => setPage({ by, skip: skip + passages.length })}>

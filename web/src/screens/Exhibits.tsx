@@ -13,7 +13,7 @@ import { Name } from "../parts/Name";
 import type { Dossier } from "../peer/dossier";
 import type { Exhibit } from "../peer/types";
 import { route } from "../route";
-import { listOf, nameOf, naturally } from "../words";
+import { count, listOf, nameOf, naturally } from "../words";
 import type { Within } from "./Shell";
 
 /** How often the list is read again, for the progress of a fetch. */
@@ -54,7 +54,14 @@ export function Exhibits({ dossier, id }: Within & { id?: string }) {
       )}
       <Rows dossier={dossier} exhibits={listed} label="Exhibits" />
       {all.length >= limit && <button onClick={() => setLimit(3 * limit)}>Show more</button>}
-      {value && <KeepAll dossier={dossier} isOn={value.keeps_all} exhibits={listed} />}
+      {value && (
+        <KeepAll
+          dossier={dossier}
+          isOn={value.keeps_all}
+          exhibits={listed}
+          isPartial={all.length >= limit}
+        />
+      )}
       {deleted.length > 0 && (
         <details>
           <summary>{deleted.length} deleted</summary>
@@ -106,11 +113,25 @@ function Particulars({ exhibit }: { exhibit: Exhibit }) {
   );
 }
 
-function KeepAll({ dossier, isOn, exhibits }: Within & { isOn: boolean; exhibits: Exhibit[] }) {
+function KeepAll({
+  dossier,
+  isOn,
+  exhibits,
+  isPartial,
+}: Within & { isOn: boolean; exhibits: Exhibit[]; isPartial: boolean }) {
   const { failure, run } = useAction();
   const [isChecked, setChecked] = useState(isOn);
   useEffect(() => setChecked(isOn), [isOn, failure]);
   const missing = exhibits.reduce((sum, { here, bytes }) => sum + (here ? 0 : bytes), 0);
+  const absent = exhibits.filter(({ here }) => !here);
+  const total = exhibits.reduce((sum, { bytes }) => sum + bytes, 0);
+  const fetched = absent.reduce((sum, it) => sum + (it.fetched_bytes ?? 0), total - missing);
+  const isArriving =
+    absent.some((it) => it.fetched_bytes || it.holders.length) &&
+    !!dossier.status.value?.peers.length;
+  const progress = !absent.length
+    ? `All ${isPartial ? "of those listed are" : "are"} here.`
+    : `${exhibits.length - absent.length} of ${count(exhibits.length, "file")} here. ${isArriving ? "The rest are being fetched." : "Nothing is arriving, since nobody who has the rest is connected."}`;
   function choose(keep_all: boolean) {
     setChecked(keep_all);
     run(() => dossier.post("exhibits", { keep_all }));
@@ -120,8 +141,20 @@ function KeepAll({ dossier, isOn, exhibits }: Within & { isOn: boolean; exhibits
       <label>
         <input type="checkbox" checked={isChecked} onChange={() => choose(!isChecked)} /> Keep all
         of this dossier’s files on this laptop, for use offline
-        {missing > 0 && <span class="soft"> ({sizeOf(missing)} more)</span>}
+        {missing > 0 && (
+          <span class="soft">
+            {" "}
+            ({isPartial && "at least "}
+            {sizeOf(missing)} more)
+          </span>
+        )}
       </label>
+      {isOn && exhibits.length > 0 && (
+        <p class="soft">
+          {progress}{" "}
+          {absent.length > 0 && <progress aria-label="Kept so far" value={fetched} max={total} />}
+        </p>
+      )}
       <Failure message={failure} />
     </div>
   );

@@ -4,7 +4,7 @@ import { useEffect } from "preact/hooks";
 import { openDialog } from "../parts/Dialog";
 import { Fingerprint } from "../parts/Fingerprint";
 import { Failure, Field, Form } from "../parts/Form";
-import { useAnswer } from "../parts/hooks";
+import { useAnswer, useTicks } from "../parts/hooks";
 import { Shareable } from "../parts/Shareable";
 import { get, post } from "../peer/client";
 import type { Identity, Summary } from "../peer/types";
@@ -12,6 +12,9 @@ import { link } from "../route";
 import { count, STANDINGS } from "../words";
 import { Join, NewDossier } from "./Founding";
 import { Protection } from "./Sealing";
+
+/** Dossiers arrive, grow and are renamed while the list is on screen. */
+const REFRESH_MS = 3000;
 
 const Brand = () => (
   <p class="brand">
@@ -44,7 +47,7 @@ export function Welcome({ named }: { named(): void }) {
 }
 
 export function Home({ me, changed }: { me: Identity; changed(): void }) {
-  const { value: dossiers, failure } = useAnswer(() => get("dossiers"), []);
+  const { value: dossiers, failure } = useAnswer(() => get("dossiers"), [useTicks(REFRESH_MS)]);
   useEffect(() => void (document.title = "Tideline"), []);
   return (
     <main class="front">
@@ -92,7 +95,7 @@ export function Home({ me, changed }: { me: Identity; changed(): void }) {
   );
 }
 
-function Card({ id, name, role, operations, complete, moved_to }: Summary) {
+function Card({ id, name, role, operations, complete, moved_to, damaged, unreadable }: Summary) {
   const standing = !complete ? "Still arriving" : role ? STANDINGS[role] : "Removed";
   return (
     <li>
@@ -100,7 +103,9 @@ function Card({ id, name, role, operations, complete, moved_to }: Summary) {
         <bdi>{name ?? "Untitled dossier"}</bdi>
         <small>
           {moved_to && "Moved to a new dossier · "}
-          {standing} · {count(operations, "edit")}
+          {unreadable
+            ? `Cannot be opened: ${unreadable}`
+            : `${damaged ? "Damaged · " : ""}${standing} · ${count(operations, "edit")}`}
         </small>
       </a>
     </li>

@@ -23,7 +23,10 @@ export function Hunks({
       {reformatted.map((change) => (
         <blockquote class="excerpt" dir="auto">
           {change.text}
-          <small class="credit">{describe(change)}</small>
+          <small class="credit">
+            {describe(change)}
+            {change.author && `, by ${nameOf(dossier.person(change.author))}`}
+          </small>
         </blockquote>
       ))}
     </>
@@ -68,10 +71,15 @@ function describeStyle(style: Style): string {
 
 /** Some text, with who is behind its being in only one of the two versions. */
 function Change({ dossier, run, isBackward }: Within & { run: Run; isBackward: boolean }) {
-  const [{ fate, author, deleted_by }, text] = [run, run.text];
+  const { fate, author, coauthors, deleted_by, text } = run;
   if (fate === "same") return <>{text}</>;
+  const Tag = fate === "added" ? "ins" : "del";
+  // The other form of a word that was only lengthened or shortened has the credit.
+  if (!author) return <Tag>{text}</Tag>;
   const name = (key: string) => nameOf(dossier.person(key));
-  const [writer, deleters] = [name(author!), listOf(deleted_by.map(name))];
+  const [writer, deleters] = [[author, ...coauthors], deleted_by].map((keys) =>
+    listOf(keys.map(name)),
+  );
   const isInLater = (fate === "added") !== isBackward;
   const cause = isInLater
     ? deleters
@@ -80,7 +88,6 @@ function Change({ dossier, run, isBackward }: Within & { run: Run; isBackward: b
     : deleters
       ? `deleted by ${deleters}`
       : `by ${writer}, excluded`;
-  const Tag = fate === "added" ? "ins" : "del";
   return (
     <>
       <Tag title={`${writer} wrote this`}>{text}</Tag>

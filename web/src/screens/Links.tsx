@@ -46,7 +46,10 @@ export function SendLink({ dossier }: Within) {
 
 export function JoinRequests({ dossier }: Within) {
   const [round, setRound] = useState(0);
-  const { value } = useAnswer(() => dossier.get("requests"), [round, dossier.people.value]);
+  const { value, failure } = useAnswer(
+    () => dossier.get("requests"),
+    [round, dossier.people.value],
+  );
   useEffect(() => {
     const timer = setInterval(() => setRound((round) => round + 1), REQUESTS_PAUSE_MS);
     return () => clearInterval(timer);
@@ -55,6 +58,7 @@ export function JoinRequests({ dossier }: Within) {
     openDialog(`Is this ${request.name}?`, <Approve dossier={dossier} request={request} />);
   return (
     <>
+      {failure && <p class="note">Whether anyone is waiting to join is not known. {failure}</p>}
       {value?.requests.map((request) => (
         <div key={request.key} class="note attention">
           <p>

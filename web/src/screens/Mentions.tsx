@@ -45,6 +45,9 @@ export function MentionChoices({
           <Name person={person} />
         </button>
       ))}
+      {fitting.length > MOST_CHOICES && (
+        <small>and {fitting.length - MOST_CHOICES} more: go on typing</small>
+      )}
     </div>
   );
 }

@@ -10,9 +10,12 @@ import type { Dossier } from "../peer/dossier";
 import type { Notice } from "../peer/notices";
 import { withoutMarks } from "../text/direction";
 import { Outbox } from "../text/outbox";
-import { shorten } from "../words";
+import { count, shorten } from "../words";
 import { contest } from "./Removals";
 import type { Within } from "./Shell";
+
+/** How many of each kind of change a notice names. */
+const NAMED = 5;
 
 /** They never take the focus, since the user may be in the middle of a word. */
 export function Notices({ dossier }: Within) {
@@ -39,24 +42,31 @@ export function Notices({ dossier }: Within) {
 function Card({ dossier, notice }: Within & { notice: Notice }) {
   const dismiss = () => dossier.notices.dismiss(notice);
   const left = dossier.collisions.value.filter((it) => it.follows_exclusion);
+  const sizes = [
+    notice.removals.length,
+    notice.overturned.length,
+    notice.excluded.size,
+    notice.restored.size,
+  ];
+  const unnamed = sizes.reduce((sum, size) => sum + Math.max(0, size - NAMED), 0);
   const tally = (authors: Set<string>, fate: string) =>
-    [...authors].slice(0, 5).map((key) => (
+    [...authors].slice(0, NAMED).map((key) => (
       <p>
         Work by <Name person={dossier.person(key)} /> {fate}.
       </p>
     ));
   return (
     <div class="notice">
-      {notice.removals.slice(-5).map(({ by, who, role }) => (
+      {notice.removals.slice(-NAMED).map(({ by, who, role }) => (
         <p class="headline">
           <Name person={by} /> {role ? "demoted" : "removed"} <Name person={who} />
           {role && ` to ${role}`}.
         </p>
       ))}
-      {notice.overturned.slice(-5).map(({ author, who }) => (
+      {notice.overturned.slice(-NAMED).map(({ author, who, demotes_to }) => (
         <p>
           <Name person={author} />
-          ’s removal of <Name person={who!} /> no longer stands.
+          ’s {demotes_to ? "demotion" : "removal"} of <Name person={who!} /> no longer stands.
         </p>
       ))}
       {tally(notice.excluded, "is now excluded")}
@@ -66,6 +76,7 @@ function Card({ dossier, notice }: Within & { notice: Notice }) {
         </p>
       )}
       {tally(notice.restored, "counts again")}
+      {unnamed > 0 && <p>For {count(unnamed, "more change")}, see People and Excluded work.</p>}
       {notice.excluded.size > 0 && (
         <Unsettled total={left.length} listed={left} predicate="came out as nobody wrote" />
       )}

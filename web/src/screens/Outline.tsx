@@ -2,7 +2,7 @@
 
 import { useEffect, useState } from "preact/hooks";
 import type { Editor } from "../editor/editor";
-import { shorten } from "../words";
+import { count, shorten } from "../words";
 
 /** Finding the headings reads every line, so it is not done at every keystroke. */
 const REFRESH_MS = 700;
@@ -27,6 +27,9 @@ export function Outline({ editor }: { editor: Editor }) {
           {shorten(text, 120)}
         </button>
       ))}
+      {headings.length > LISTED && (
+        <p class="soft">Not listed: {count(headings.length - LISTED, "more heading")}.</p>
+      )}
     </aside>
   );
 }

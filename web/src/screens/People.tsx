@@ -51,6 +51,9 @@ export function People({ dossier }: Within) {
       {dossier.status.value?.alerts.map((alert) => (
         <Attention dossier={dossier} alert={alert} />
       ))}
+      {dossier.status.value?.may_have_more_alerts && (
+        <p class="note">There may be more like these, which are listed as these are settled.</p>
+      )}
       <p class="soft">
         Any admin can remove anyone. If two admins remove each other, the senior stays.
       </p>

@@ -1,7 +1,10 @@
 // A picture of who did what to whom. Where the line splits, neither side knew of the other.
 
 import { useState } from "preact/hooks";
+import { Failure } from "../parts/Form";
+import { useAnswer } from "../parts/hooks";
 import { Name, Sentence } from "../parts/Name";
+import { RECENT_DEEDS } from "../peer/dossier";
 import type { CharterFate, Deed } from "../peer/types";
 import { claimedTime, shownKey, tint } from "../words";
 import { Duel } from "./Duel";
@@ -86,9 +89,15 @@ function isIntroduction(deed: Deed, previous?: Deed): boolean {
 
 export function PermissionHistory({ dossier }: Within) {
   const [shown, setShown] = useState(SHOWN_AT_FIRST);
-  const all = dossier.deeds.value.filter(
-    (deed, index, deeds) => !isIntroduction(deed, deeds[index - 1]),
+  // Names that come with invitations take no row, so twice as many deeds as rows are needed.
+  const [recent, limit] = [dossier.deeds.value, Math.max(RECENT_DEEDS, 2 * shown)];
+  const earlier = useAnswer(
+    async () => (limit > RECENT_DEEDS ? dossier.get("permissions", { limit }) : undefined),
+    [limit, recent],
   );
+  const deeds = earlier.value ?? recent;
+  const mayHaveEarlier = deeds.length >= limit;
+  const all = deeds.filter((deed, index) => !isIntroduction(deed, deeds[index - 1]));
   const [rows, duels] = [layOut(all.slice(-shown)), duelsIn(all.slice(-shown))];
   const lanes = Math.min(
     LANES_DRAWN,
@@ -113,7 +122,10 @@ export function PermissionHistory({ dossier }: Within) {
           </li>
         ))}
       </ol>
-      {all.length > shown && <button onClick={() => setShown(shown * 3)}>Show earlier</button>}
+      <Failure message={earlier.failure} />
+      {(all.length > shown || mayHaveEarlier) && (
+        <button onClick={() => setShown(shown * 3)}>Show earlier</button>
+      )}
     </section>
   );
 }
@@ -145,7 +157,7 @@ function Lines({
 }
 
 function Caption({ deed, isInDuel }: { deed: Deed; isInDuel: boolean }) {
-  const { kind, author, who, role, stands, grounds } = deed;
+  const { kind, author, who, role, demotes_to, stands, grounds } = deed;
   const subject = who && <Name person={who} />;
   const act = {
     create: "made the dossier",
@@ -154,11 +166,17 @@ function Caption({ deed, isInDuel }: { deed: Deed; isInDuel: boolean }) {
         made {subject} {role === "reader" ? "a" : "an"} {role}
       </>
     ),
-    revoke: <>removed {subject}</>,
+    revoke: demotes_to ? (
+      <>
+        changed the role of {subject} to {demotes_to}
+      </>
+    ) : (
+      <>removed {subject}</>
+    ),
     charter: <Sentence text={deed.summary} />,
     endorse: subject ? (
       <>
-        confirmed the {role ? "appointment" : "removal"} of {subject}
+        confirmed the {role ? "appointment" : demotes_to ? "demotion" : "removal"} of {subject}
       </>
     ) : deed.charter?.is_acknowledgement ? (
       "saw the result of the vote"

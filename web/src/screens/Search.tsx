@@ -1,41 +1,73 @@
+// Finding words in one dossier, and saying where they were not looked for.
+
+import type { ComponentChildren } from "preact";
 import { useEffect, useRef, useState } from "preact/hooks";
-import { useExhibitSearch } from "../exhibits/search";
+import { type Gap, type Hit as ExhibitHit, useExhibitSearch } from "../exhibits/search";
 import { REMARK_CHARS } from "../parts/Abridged";
 import { Failure } from "../parts/Form";
 import { useAnswer } from "../parts/hooks";
 import { Name } from "../parts/Name";
-import { contains, count, fromWholeWord, shorten, toWholeWord } from "../words";
+import type { Hit } from "../peer/types";
+import { hasAll, termsOf } from "../text/query";
+import { count, fromWholeWord, listOf, shorten, toWholeWord } from "../words";
 import type { Within } from "./Shell";
 
-/** The peer lists no more, and gives no more on either side of each. */
-const MOST_HITS = 200;
+const AT_A_TIME = 200;
+/** The peer gives no more on either side of a hit. */
 const CONTEXT_CHARS = 70;
 
+/** The last search in each dossier. It is kept out of the address, which the browser would remember. */
+const searches = new Map<string, { words: string; shown: number }>();
+
 export function Search({ dossier }: Within) {
-  const [words, setWords] = useState("");
+  const [search, setSearch] = useState(searches.get(dossier.id) ?? { words: "", shown: AT_A_TIME });
+  searches.set(dossier.id, search);
+  const { words, shown } = search;
+  const terms = termsOf(words);
   const box = useRef<HTMLInputElement>(null);
-  useEffect(() => box.current?.focus(), []);
+  useEffect(() => {
+    box.current?.focus();
+    box.current?.select();
+  }, []);
   const {
     value: hits = [],
     failure,
     isStale,
-  } = useAnswer(async () => (words ? dossier.get("search", { words }) : []), [words]);
-  const remarks = dossier.threads.value
-    .flatMap((thread) =>
-      thread.remarks
-        .filter(({ text }) => words && contains(text, words))
-        .map((remark) => ({ ...thread, ...remark })),
-    )
-    .slice(0, MOST_HITS);
-  const titles = (dossier.documents.value ?? [])
-    .filter(({ name }) => words && contains(name, words))
-    .slice(0, MOST_HITS);
-  const exhibits = useExhibitSearch(dossier, words, MOST_HITS);
-  const nameOf = (document: string) => <bdi>{dossier.document(document)?.name}</bdi>;
-  const total =
-    Math.max(hits.length, titles.length, remarks.length, exhibits.hits.length) < MOST_HITS
-      ? count(titles.length + hits.length + remarks.length + exhibits.hits.length, "result")
-      : `The first ${MOST_HITS} results`;
+  } = useAnswer(
+    async () => (terms.length ? dossier.get("search", { words, limit: shown }) : []),
+    [search],
+  );
+  const exhibits = useExhibitSearch(dossier, terms);
+  const titles = dossier.everyDocument.value.filter(({ name }) => hasAll(name, terms));
+  const remarks = dossier.threads.value.flatMap((thread) =>
+    thread.remarks
+      .filter(({ text }) => hasAll(text, terms))
+      .map((remark) => ({ ...thread, ...remark })),
+  );
+  const deleted = new Set(dossier.deleted.value.map(({ id }) => id));
+  // Only those that are shown are drawn.
+  const results: (() => ComponentChildren)[] = [
+    ...titles.map(({ id, name }) => () => (
+      <a href={dossier.link("write", { document: id })}>
+        <small>Title{deleted.has(id) && " of a deleted document"}</small>
+        <span dir="auto">{name}</span>
+      </a>
+    )),
+    ...hits.map((hit) => () => <InDocument dossier={dossier} hit={hit} />),
+    ...remarks.map(({ document, at, author, text }) => () => (
+      <a href={dossier.link("write", { document, at })}>
+        <small>
+          Comment by <Name person={author} /> in <bdi>{dossier.document(document)?.name}</bdi>
+        </small>
+        <span dir="auto">{shorten(text, REMARK_CHARS)}</span>
+      </a>
+    )),
+    ...exhibits.hits.map((hit) => () => <InExhibit dossier={dossier} hit={hit} />),
+  ];
+  const hasMore = results.length > shown || !!hits.at(-1)?.precedes_unlisted;
+  const isBusy = isStale || exhibits.isReading;
+  const problem = failure ?? exhibits.failure;
+  const total = hasMore ? `The first ${count(shown, "result")}` : count(results.length, "result");
   return (
     <div class="page">
       <h1>Search</h1>
@@ -43,75 +75,101 @@ export function Search({ dossier }: Within) {
         ref={box}
         type="search"
         dir="auto"
+        value={words}
         aria-label="Search the dossier"
-        placeholder="Words in any title, document, comment or PDF"
-        onInput={({ currentTarget }) => setWords(currentTarget.value)}
+        placeholder="Words, or a “phrase”, in any title, document, comment or exhibit"
+        onInput={({ currentTarget }) => setSearch({ words: currentTarget.value, shown: AT_A_TIME })}
       />
-      <Failure message={failure} />
+      <Failure message={problem} />
       <p class="soft" role="status">
-        {words && (isStale || exhibits.isReading ? "Searching…" : total)}
+        {terms.length > 0 &&
+          (isBusy ? "Searching…" : problem ? "The search did not finish." : total)}
       </p>
-      {words && exhibits.unread > 0 && !exhibits.isReading && (
-        <p class="soft">
-          Not searched: {count(exhibits.unread, "PDF")}, for being only on other laptops, too large,
-          or without text on some or all pages.
-        </p>
-      )}
-      {words && exhibits.unknown > 0 && !exhibits.isReading && (
-        <p class="soft">
-          Not searched, though it may be a PDF under another name:{" "}
-          {count(exhibits.unknown, "exhibit")} that this laptop does not hold.
-        </p>
+      {terms.length > 0 && !exhibits.isReading && (
+        <LeftOut dossier={dossier} gaps={exhibits.gaps} />
       )}
       <ul class="cards hits">
-        {titles.map(({ id, name }) => (
-          <li>
-            <a href={dossier.link("write", { document: id })}>
-              <small>Title</small>
-              <span dir="auto">{name}</span>
-            </a>
-          </li>
-        ))}
-        {hits.map(({ document, at, before, text, after }) => (
-          <li>
-            <a href={dossier.link("write", { document, at, length: [...text].length })}>
-              <small>{nameOf(document)}</small>
-              <span dir="auto">
-                {leadUp(before)}
-                <mark>{text}</mark>
-                {followOn(after)}
-              </span>
-            </a>
-          </li>
-        ))}
-        {remarks.map(({ document, at, author, text }) => (
-          <li>
-            <a href={dossier.link("write", { document, at })}>
-              <small>
-                Comment by <Name person={author} /> in {nameOf(document)}
-              </small>
-              <span dir="auto">{shorten(text, REMARK_CHARS)}</span>
-            </a>
-          </li>
-        ))}
-        {exhibits.hits.map(({ exhibit, page, passage }) => (
-          <li>
-            <a href={dossier.link("exhibits", { document: exhibit.id, at: page })}>
-              <small>
-                {page ? (
-                  <>
-                    Page {page} of <bdi>{exhibit.name}</bdi>
-                  </>
-                ) : (
-                  "Exhibit"
-                )}
-              </small>
-              <span dir="auto">{passage}</span>
-            </a>
-          </li>
+        {results.slice(0, shown).map((draw) => (
+          <li>{draw()}</li>
         ))}
       </ul>
+      {hasMore && (
+        <button onClick={() => setSearch({ words, shown: shown + AT_A_TIME })}>
+          Show more results
+        </button>
+      )}
     </div>
+  );
+}
+
+function InDocument({ dossier, hit }: Within & { hit: Hit }) {
+  const { document, name, is_deleted, is_scattered, at, before, text, after } = hit;
+  return (
+    <a href={dossier.link("write", { document, at, length: [...text].length })}>
+      <small>
+        <bdi>{name}</bdi>
+        {is_deleted && " · deleted"}
+        {is_scattered && " · the words are apart"}
+      </small>
+      <span dir="auto">
+        {leadUp(before)}
+        <mark>{text}</mark>
+        {followOn(after)}
+      </span>
+    </a>
+  );
+}
+
+function InExhibit({
+  dossier,
+  hit: { exhibit, page, passage, isName },
+}: Within & { hit: ExhibitHit }) {
+  return (
+    <a href={dossier.link("exhibits", { document: exhibit.id, at: page })}>
+      <small>
+        {page && `Page ${page} of `}
+        {isName ? "Exhibit" : <bdi>{exhibit.name}</bdi>}
+        {exhibit.deleted && " · deleted"}
+      </small>
+      <span dir="auto">{passage}</span>
+    </a>
+  );
+}
+
+/** Everything in the dossier that a search does not reach. */
+function LeftOut({ dossier, gaps }: Within & { gaps: Gap[] }) {
+  const status = dossier.status.value;
+  const pdfs = gaps.filter(({ isPdf }) => isPdf).length;
+  const kinds = [
+    pdfs > 0 && count(pdfs, "PDF"),
+    gaps.length > pdfs && count(gaps.length - pdfs, pdfs ? "other exhibit" : "exhibit"),
+  ];
+  const others = [
+    status && (!status.complete || status.damage) && "the part of the dossier that your copy lacks",
+    !!status?.excluded && "excluded work",
+    dossier.isCutShort.value && "the titles and comments beyond “Show more” at the side",
+  ];
+  const inWords = (items: unknown[]) => listOf(items.filter((it) => typeof it === "string"));
+  return (
+    <>
+      {gaps.length > 0 && (
+        <details>
+          <summary>Not searched: {inWords(kinds)}, in whole or in part</summary>
+          <ul aria-label="Exhibits that were not searched">
+            {gaps.slice(0, AT_A_TIME).map(({ exhibit: { id, name }, reason }) => (
+              <li>
+                <a href={dossier.link("exhibits", { document: id })}>
+                  <bdi>{name}</bdi>
+                </a>{" "}
+                {reason}.
+              </li>
+            ))}
+            {gaps.length > AT_A_TIME && <li>And {gaps.length - AT_A_TIME} more.</li>}
+          </ul>
+        </details>
+      )}
+      {inWords(others) && <p class="soft">This search leaves out {inWords(others)}.</p>}
+    </>
   );
 }
 

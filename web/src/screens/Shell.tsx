@@ -22,7 +22,7 @@ import { Search } from "./Search";
 import { listenForSwitcher, openSwitcher } from "./Switcher";
 import { Sync } from "./Sync";
 import { UnfinishedChanges } from "./Unfinished";
-import { Unread } from "./Unread";
+import { amountOf, Unread } from "./Unread";
 
 /** So many are taken in at a glance. */
 const FEW_DOCUMENTS = 10;
@@ -98,7 +98,7 @@ function Documents({ dossier }: Within) {
       <DocumentList dossier={dossier} documents={dossier.documents.value ?? []} label="Documents" />
       {dossier.isCutShort.value && (
         <p class="soft">
-          Some documents or comments are not shown.{" "}
+          Some documents, comments or named versions are not shown.{" "}
           <button onClick={() => dossier.listMore()}>Show more</button>
         </p>
       )}
@@ -136,7 +136,7 @@ function Pages({ dossier }: Within) {
       : peers.length
         ? `${peers.length} connected`
         : "offline";
-  const unread = dossier.unread.value?.documents.length ?? 0;
+  const unread = amountOf(dossier.unread.value);
   const excluded = dossier.excludedPassages.value;
   const pages: [Page, string, string | false, boolean?][] = [
     ["changes", "What changed", unread > 0 && `${unread}`],

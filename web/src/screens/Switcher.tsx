@@ -2,10 +2,11 @@
 
 import { useMemo, useState } from "preact/hooks";
 import { closeDialog, openDialog } from "../parts/Dialog";
+import { Failure } from "../parts/Form";
 import { useAnswer } from "../parts/hooks";
 import type { Dossier } from "../peer/dossier";
 import { go, type Page } from "../route";
-import { fold } from "../words";
+import { fold, naturally } from "../words";
 
 const LISTED = 12;
 
@@ -33,18 +34,23 @@ export function listenForSwitcher(dossier: Dossier): () => void {
 
 function Switcher({ dossier }: { dossier: Dossier }) {
   const [{ typed, chosen }, setState] = useState({ typed: "", chosen: 0 });
-  const exhibits = useAnswer(() => dossier.get("exhibits"), []).value?.exhibits;
-  const documents = dossier.documents.value;
+  // The list at the side may be cut short, so all the names are fetched.
+  const all = useAnswer(() => Promise.all([dossier.get("documents"), dossier.get("exhibits")]), []);
+  const [documents, exhibits] = [
+    all.value?.[0] ?? dossier.documents.value,
+    all.value?.[1].exhibits,
+  ];
   const places = useMemo(() => {
     const on = (page: Page, things: { id: string; name: string }[] = []) =>
-      things.map(({ id, name }) => ({ page, id, name, folded: fold(name) }));
+      things
+        .map(({ id, name }) => ({ page, id, name, folded: fold(name) }))
+        .sort((one, other) => naturally(one.name, other.name));
     const listed = exhibits?.filter(({ deleted }) => !deleted);
     return [...on("write", documents ?? []), ...on("exhibits", listed)];
   }, [documents, exhibits]);
   const words = fold(typed).split(/\s+/);
-  const found = places
-    .filter(({ folded }) => words.every((it) => folded.includes(it)))
-    .slice(0, LISTED);
+  const fitting = places.filter(({ folded }) => words.every((it) => folded.includes(it)));
+  const found = fitting.slice(0, LISTED);
   function visit({ page, id }: Place) {
     closeDialog();
     go({ dossier: dossier.id, page, document: id });
@@ -82,7 +88,11 @@ function Switcher({ dossier }: { dossier: Dossier }) {
           </li>
         ))}
       </ul>
-      {!found.length && <p class="soft">Nothing has such a name.</p>}
+      {fitting.length > LISTED && (
+        <p class="soft">And {fitting.length - LISTED} more: go on typing.</p>
+      )}
+      <Failure message={all.failure} />
+      {all.value && !found.length && <p class="soft">Nothing has such a name.</p>}
     </div>
   );
 }

@@ -1,16 +1,18 @@
 // Who is connected, how far along each is, and why anything is stuck.
 
 import { useEffect } from "preact/hooks";
-import { Field, Form } from "../parts/Form";
+import { Failure, Field, Form } from "../parts/Form";
+import { useAnswer, useTicks } from "../parts/hooks";
 import { Avatar, Name } from "../parts/Name";
 import { post } from "../peer/client";
 import type { HubStatus, Partner, Status } from "../peer/types";
-import { count } from "../words";
+import { claimedTime, count } from "../words";
 import { Hubs } from "./Hubs";
 import type { Within } from "./Shell";
 
 /** A hub that comes or goes, or a path that becomes direct, changes nothing in the dossier. */
 const NETWORK_REVIEW_MS = 2000;
+const FEW_COLLEAGUES = 10;
 
 export function Sync({ dossier }: Within) {
   useEffect(() => {
@@ -59,6 +61,7 @@ export function Sync({ dossier }: Within) {
           You connect to a few colleagues at a time, and they pass your work on to the rest.
         </p>
       )}
+      {isReachable && <Absent dossier={dossier} peers={peers} />}
       {isReachable && status.hubs.map((hub) => <AtHub key={hub.place} {...hub} />)}
       {isReachable && <Hubs dossier={dossier} />}
       <details>
@@ -92,10 +95,41 @@ function obstacles(status: Status, isReachable: boolean): string[] {
   ].filter((obstacle) => typeof obstacle === "string");
 }
 
-function AtHub({ place, problem, unposted, shortfall }: HubStatus) {
+/** Only a few colleagues are connected at a time, so the others are not called offline. */
+function Absent({ dossier, peers }: Within & { peers: Partner[] }) {
+  const { value = [], failure } = useAnswer(
+    () => dossier.get("last-seen"),
+    [useTicks(NETWORK_REVIEW_MS)],
+  );
+  const absent = value
+    .filter(({ person }) => !peers.some((it) => it.person.key === person.key))
+    .sort((one, other) => (other.last_edit_at_s ?? 0) - (one.last_edit_at_s ?? 0));
+  if (!absent.length) return <Failure message={failure} />;
+  return (
+    <details open={absent.length <= FEW_COLLEAGUES}>
+      <summary>{count(absent.length, "colleague")} not connected to you</summary>
+      <ul class="rows" aria-label="Other colleagues">
+        {absent.map(({ person, last_edit_at_s }) => (
+          <li key={person.key}>
+            <div>
+              <Name person={person} />
+              <small>
+                {last_edit_at_s
+                  ? `Last heard from in an edit dated ${claimedTime(last_edit_at_s)}`
+                  : "No edit of theirs has reached you"}
+              </small>
+            </div>
+          </li>
+        ))}
+      </ul>
+    </details>
+  );
+}
+
+function AtHub({ place, problem, detail, unposted, shortfall }: HubStatus) {
   if (problem)
     return (
-      <p class="note warning">
+      <p class="note warning" title={detail ?? undefined}>
         There is trouble with the hub at {place}: {problem}.
       </p>
     );

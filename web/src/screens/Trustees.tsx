@@ -2,7 +2,7 @@
 
 import { useState } from "preact/hooks";
 import { openDialog } from "../parts/Dialog";
-import { Field } from "../parts/Form";
+import { Failure, Field } from "../parts/Form";
 import { Card } from "../parts/Gist";
 import { useAnswer } from "../parts/hooks";
 import { PeopleChoice } from "../parts/PeopleChoice";
@@ -10,7 +10,7 @@ import type { Dossier } from "../peer/dossier";
 import type { Charter, Person } from "../peer/types";
 import { isOut, sentence, Voice } from "../trustees/sentences";
 import { proposed } from "./situations";
-import { isKey, nameOf } from "../words";
+import { count, isKey, nameOf } from "../words";
 import { Act } from "./Act";
 import { Terms } from "./Consequences";
 import { showInvitation } from "./Invite";
@@ -20,8 +20,8 @@ import type { Within } from "./Shell";
 
 export function Trustees({ dossier }: Within) {
   const { deeds, people, status } = dossier;
-  const { value } = useAnswer(() => dossier.get("charters"), [deeds.value, people.value]);
-  if (!value) return null;
+  const { value, failure } = useAnswer(() => dossier.get("charters"), [deeds.value, people.value]);
+  if (!value) return <Failure message={failure} />;
   const voice = new Voice(dossier);
   const change = () => openDialog("Change the trustees", <ChangeTrustees dossier={dossier} />);
   const lockedOut = people.value.people.filter((it) => it.is_trustee && isOut(it.standing));
@@ -50,6 +50,9 @@ export function Trustees({ dossier }: Within) {
             <Terms voice={voice} charter={charter} />
           </Card>
         ))}
+      {value.unlisted > 0 && (
+        <p class="note">The history below has {count(value.unlisted, "earlier proposal")} too.</p>
+      )}
       {dossier.isAdmin.value && (
         <div class="buttons start">
           <button onClick={change}>Change the trustees…</button>

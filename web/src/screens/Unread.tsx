@@ -1,18 +1,41 @@
 // What has changed since the user last looked. Nothing counts as read until they say so: opening a
 // long document is no sign that they saw a figure change in the middle of it.
 
-import { useState } from "preact/hooks";
+import { useEffect, useState } from "preact/hooks";
 import { Abridged } from "../parts/Abridged";
 import { Failure } from "../parts/Form";
-import { useAction, useAnswer } from "../parts/hooks";
-import { Name } from "../parts/Name";
-import type { UnreadDocument } from "../peer/types";
+import { useAction, useAnswer, useTicks } from "../parts/hooks";
+import { Name, Sentence } from "../parts/Name";
+import type { Events, Status, Unread as News, UnreadDocument } from "../peer/types";
 import { count, listOf, nameOf } from "../words";
 import { Hunks } from "./Hunks";
 import type { Within } from "./Shell";
 
 /** Each comparison reads the whole history, so only so many are fetched at a time. */
 const DOCUMENTS_AT_A_TIME = 10;
+/** A visit to a hub that brings nothing is no event, so the page has to ask. */
+const NETWORK_REVIEW_MS = 2000;
+
+const LISTS = [
+  ["exhibits", "Exhibits"],
+  ["others", "People and other changes"],
+] as const;
+
+/** How many cards the page has for some news. */
+export function amountOf(news?: News | null): number {
+  return news ? news.documents.length + LISTS.filter(([list]) => news[list].total).length : 0;
+}
+
+/** Why colleagues may have done more than this computer knows of, unless it has caught up with one. */
+function doubtOf(status: Status | null): string | undefined {
+  if (!status) return "This computer has not yet checked with your colleagues.";
+  const { complete, damage, held, peers, hubs, isolation } = status;
+  if (!complete || damage) return "Your copy of this dossier is not complete.";
+  if (held > 0 || peers.some(({ expected }) => expected > 0)) return "More work is still arriving.";
+  if (isolation?.cause === "alone" || peers.some(({ state }) => state === "in_sync")) return;
+  if (hubs.some(({ is_collected }) => is_collected)) return;
+  return "Nobody has been heard from just now, neither a colleague nor a hub.";
+}
 
 export function Unread({ dossier }: Within) {
   const [readings, setReadings] = useState(0);
@@ -27,14 +50,17 @@ export function Unread({ dossier }: Within) {
       await dossier.readReview();
     });
   const documents = value?.documents ?? [];
+  useEffect(() => void dossier.refreshStatus(), [useTicks(NETWORK_REVIEW_MS)]);
+  const doubt = dossier.isReachable.value
+    ? doubtOf(dossier.status.value)
+    : "Tideline is not running on this computer.";
   const latest = dossier.unread.value;
-  const hasNews =
-    value && latest && latest.version !== value.version && latest.documents.length > 0;
+  const hasNews = value && latest && latest.version !== value.version && amountOf(latest) > 0;
   return (
     <div class="page">
       <header>
         <h1>What changed</h1>
-        {documents.length > 1 && (
+        {amountOf(value) > 1 && (
           <button disabled={marking.isBusy} onClick={() => markRead()}>
             Mark all as read
           </button>
@@ -47,7 +73,18 @@ export function Unread({ dossier }: Within) {
           <button onClick={() => setReadings(readings + 1)}>Show it</button>
         </p>
       )}
-      {value && !documents.length && <p>Nothing has changed since you last looked.</p>}
+      {value && doubt && (
+        <p class="note">
+          {doubt}{" "}
+          {amountOf(value)
+            ? "There may be more changes than these."
+            : "Whether anything has changed is not known."}{" "}
+          <a href={dossier.link("sync")}>See why</a>
+        </p>
+      )}
+      {value && !amountOf(value) && !doubt && !hasNews && (
+        <p>Nothing has changed since you last looked.</p>
+      )}
       {documents.slice(0, shown).map((document) => (
         <article key={document.id} class="card" aria-label={document.name}>
           <Heading dossier={dossier} document={document} />
@@ -69,16 +106,56 @@ export function Unread({ dossier }: Within) {
           </button>
         </div>
       )}
+      {LISTS.map(
+        ([list, title]) =>
+          !!value?.[list].total && (
+            <article key={list} class="card" aria-label={title}>
+              <h2>{title}</h2>
+              <Happenings dossier={dossier} {...value[list]} />
+              <div class="buttons start">
+                <button disabled={marking.isBusy} onClick={() => markRead(list)}>
+                  Mark as read
+                </button>
+              </div>
+            </article>
+          ),
+      )}
     </div>
   );
 }
 
+function Happenings({ dossier, total, listed }: Within & Events) {
+  return (
+    <>
+      {listed.map(({ author, summary, is_excluded, exhibit }) => (
+        <p>
+          <Name person={author} />{" "}
+          {exhibit ? (
+            <a href={dossier.link("exhibits", { document: exhibit })}>
+              <bdi>{summary}</bdi>
+            </a>
+          ) : (
+            <Sentence text={summary} />
+          )}
+          {is_excluded && ", which no longer counts"}.
+        </p>
+      ))}
+      {total > listed.length && (
+        <p class="note">Not listed: {count(total - listed.length, "more change")}.</p>
+      )}
+    </>
+  );
+}
+
 function Heading({ dossier, document }: Within & { document: UnreadDocument }) {
-  const { id, name, is_new, is_deleted, former_name, authors, excluded } = document;
+  const { id, name, is_new, is_deleted, deleted_by, former_name, authors, excluded } = document;
   const unsettled = dossier.collisions.value.filter((place) => place.document === id).length;
   const facts = [
     is_new && "It is new to you.",
-    is_deleted && "It is no longer listed.",
+    is_deleted &&
+      (deleted_by.length
+        ? `${listOf(deleted_by.map(nameOf))} deleted it.`
+        : "It is no longer listed."),
     former_name && `It was called “${former_name}”.`,
     authors.length > 0 && `${listOf(authors.map(nameOf))} worked on it.`,
     excluded.length > 0 && `Some work by ${listOf(excluded.map(nameOf))} no longer counts.`,

@@ -220,7 +220,7 @@ fn wrapped_sentences(text: &str) -> Vec<&str> {
 }
 
 /// Cuts a text into words, figures such as 1,200.50 or 12/03/2024, and single other characters.
-fn words(text: &str) -> Vec<&str> {
+pub(crate) fn words(text: &str) -> Vec<&str> {
     let (mut words, mut start) = (Vec::new(), 0);
     let mut chars = text.char_indices().peekable();
     let mut previous = ' ';

@@ -63,6 +63,9 @@ pub struct Excluded {
     pub left_out: Vec<Person>,
     /// A thousand at most of those that are not text: grants, revocations, comments and names.
     pub others: Vec<Explanation>,
+    /// How many more exhibits and others there are than are listed. The log has them.
+    #[serde(default)]
+    pub unlisted: usize,
     /// What a damaged disk still holds of this person's work, or of that of `by`, and cannot apply.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub stranded: Vec<StrandedPassage>,
@@ -331,7 +334,11 @@ impl Listing {
         let (unread, put_aside): (Vec<_>, Vec<_>) = exhibits::excluded::select(dossier, by, &[])
             .into_iter()
             .partition(|it| is_waiting(it, &dismissed));
+        let others = others(dossier, by);
+        let unlisted = (unread.len() + put_aside.len()).saturating_sub(PASSAGES_LISTED)
+            + others.len().saturating_sub(OTHERS_LISTED);
         Ok(Excluded {
+            unlisted,
             operations: view.excluded_count(),
             passages: listed.map(|(it, is_read)| in_context(dossier, &view, it, is_read)).collect(),
             more: rest.count(),
@@ -340,7 +347,7 @@ impl Listing {
                 .map(|it| ExcludedExhibit::of(dossier, it, &dismissed))
                 .collect(),
             left_out: authors.left_out.iter().map(|&key| Person::of(&view, key)).collect(),
-            others: others(dossier, by)
+            others: share_out(others, OTHERS_LISTED, |&op| (view.graph().author(op), op))
                 .into_iter()
                 .map(|op| why::explain(dossier, &view, op))
                 .collect(),
@@ -350,7 +357,7 @@ impl Listing {
     }
 }
 
-/// Some of the excluded operations that are not text.
+/// The excluded operations that are not text.
 fn others(dossier: &Dossier, by: Option<Key>) -> Vec<Op> {
     let (view, graph) = (dossier.now(), dossier.graph());
     let permissions = view.ledger().entries().map(|entry| graph.op_of(entry));
@@ -359,8 +366,7 @@ fn others(dossier: &Dossier, by: Option<Key>) -> Vec<Op> {
             && matches!(piece.effect(), Effect::Edit(edit) if !matches!(edit, Edit::Delete { .. }))
     });
     let all = permissions.filter(|&op| view.is_excluded(op)).chain(edits.map(|it| it.first()));
-    let wanted = all.filter(|&op| by.is_none_or(|by| by == graph.author(op)));
-    share_out(wanted.collect(), OTHERS_LISTED, |&op| (graph.author(op), op))
+    all.filter(|&op| by.is_none_or(|by| by == graph.author(op))).collect()
 }
 
 fn in_context(

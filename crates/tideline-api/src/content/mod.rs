@@ -5,7 +5,7 @@ pub(crate) mod changes;
 pub(crate) mod collisions;
 pub(crate) mod cut_short;
 pub(crate) mod decoding;
-mod diff;
+pub(crate) mod diff;
 pub(crate) mod dismissed;
 pub(crate) mod documents;
 pub(crate) mod excluded;

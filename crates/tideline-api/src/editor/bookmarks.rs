@@ -31,6 +31,11 @@ impl Bookmark {
         Self(version.tips(graph).into_iter().map(|tip| spell(&graph.name(tip))).collect())
     }
 
+    /// Whether nothing had been marked as read yet.
+    pub fn is_blank(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// What `reader` has no need to be shown of `version`: what it had at this bookmark, and their
     /// own edits. A tip that has been lost only makes more of it unread.
     pub fn known_to(&self, reader: Key, graph: &Graph, version: &Cut) -> Cut {

@@ -94,10 +94,29 @@ pub(super) struct Reformatted {
     attribute: Attribute,
     /// The value in the second version, which is empty if the attribute has gone.
     value: String,
+    /// The key of whoever gave it that value, unless that is what an exclusion has uncovered.
+    author: Option<String>,
 }
 
-/// How the formatting changed from one version to another, whose characters are `text`.
-pub(super) fn reformatted([old, new]: [&View; 2], root: Char, text: &[char]) -> Vec<Reformatted> {
+/// How the formatting changed from one version to another, which has `replaced` some stretches and
+/// so shows these `chars`, spelling `text`.
+pub(super) fn reformatted(
+    dossier: &core::Dossier,
+    [old, new]: [&View; 2],
+    root: Char,
+    replaced: &[core::Replaced],
+    (text, chars): (&[char], &[Char]),
+) -> Vec<Reformatted> {
+    let formats = std::cell::LazyCell::new(|| new_formats(dossier, [old, new], root));
+    // Places are compared in the present text, since a format can begin or end on a hidden character.
+    let author_of = |attribute, value: &str, slot: usize| {
+        let char = slot.checked_sub(1).and_then(|at| chars.get(at)).unwrap_or(&root);
+        let at = dossier.position_of(*char);
+        let covering = formats.iter().filter(|(format, reach, _)| {
+            format.attribute == attribute && format.value == value && reach.contains(&at)
+        });
+        covering.map(|it| it.2).max().map(|op| dossier.graph().author(op).to_string())
+    };
     let describe = |(attribute, slots, value): (core::Attribute, Range<u32>, &str)| {
         let Range { start, end } = slots.start as usize..slots.end as usize;
         let quotations = if attribute == core::Attribute::PARAGRAPH {
@@ -108,12 +127,42 @@ pub(super) fn reformatted([old, new]: [&View; 2], root: Char, text: &[char]) -> 
             let words = &text[start.saturating_sub(1)..end - 1];
             Vec::from_iter(words.iter().any(|it| !it.is_whitespace()).then(|| quote(words)))
         };
+        let author = quotations.first().and_then(|_| author_of(attribute, value, start));
         let (attribute, value) = (Attribute::named(attribute), value.to_owned());
-        let describe =
-            move |text| Some(Reformatted { text, attribute: attribute?, value: value.clone() });
+        let describe = move |text| {
+            Some(Reformatted {
+                text,
+                attribute: attribute?,
+                value: value.clone(),
+                author: author.clone(),
+            })
+        };
         quotations.into_iter().filter_map(describe)
     };
-    old.reformatted(new, root).iter().flat_map(describe).take(LISTED_REFORMATTINGS + 1).collect()
+    old.reformatted(new, root, replaced)
+        .iter()
+        .flat_map(describe)
+        .take(LISTED_REFORMATTINGS + 1)
+        .collect()
+}
+
+/// The formats of one document that count only in the second version, each with the positions that it
+/// spans now.
+fn new_formats<'a>(
+    dossier: &core::Dossier,
+    [old, new]: [&'a View; 2],
+    root: Char,
+) -> Vec<(&'a core::Format, Range<u32>, core::Op)> {
+    let described = |piece: core::graph::Piece<'a>| match piece.effect() {
+        core::graph::Effect::Edit(core::Edit::Format(format))
+            if new.counts(piece.first()) && dossier.root_of(format.first) == root =>
+        {
+            let [first, last] = [format.first, format.last].map(|it| dossier.position_of(it));
+            Some((format, first.saturating_sub(1)..last + 1, piece.first()))
+        }
+        _ => None,
+    };
+    old.edits_that_differ(new).into_iter().filter_map(described).collect()
 }
 
 /// A long stretch is given by both of its ends, or its start would pass for the whole.

@@ -1,6 +1,9 @@
 //! What has changed since this person last looked: by colleagues' edits, and by removals.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cell::LazyCell,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use axum::{
     Json,
@@ -10,15 +13,16 @@ use axum::{
 };
 use serde::{Deserialize, Serialize};
 use tideline_core::{
-    Char, Dossier, Edit, Key, Op, Setting, View,
+    Char, Dossier, Edit, Key, Log, Op, Setting, View,
     graph::{Cut, Effect, Graph, Piece},
 };
 use utoipa::ToSchema;
 
 use super::{
     bookmarks::{Bookmark, Bookmarks},
+    comparison::{Comparison, compare},
     find_document,
-    history::{self, Comparison},
+    unread_events::{self, Events},
     view_after,
 };
 use crate::{Kind, Person, Problem, Service, lookup, service::spell};
@@ -32,16 +36,22 @@ pub(super) struct Unread {
     version: String,
     /// By name.
     documents: Vec<UnreadDocument>,
+    /// What colleagues have done to the exhibits.
+    exhibits: Events,
+    /// What else they have done: to people, names, versions, hubs and the state of comments.
+    others: Events,
 }
 
 #[derive(Serialize, ToSchema)]
 struct UnreadDocument {
     id: String,
     name: String,
-    /// Whether this person has never marked it as read while it was listed, and did not make it.
+    /// Whether this person has never marked it as read while it was listed, and has not worked on it.
     is_new: bool,
     /// Whether it is no longer listed.
     is_deleted: bool,
+    /// Those who have deleted it.
+    deleted_by: Vec<Person>,
     /// What it was called, if that has changed.
     former_name: Option<String>,
     /// Those whose work in it has begun to count.
@@ -68,7 +78,7 @@ struct UnreadRemark {
 pub(super) struct MarkRead {
     /// The `version` that was read.
     version: String,
-    /// The id of the one document that was. By default, all.
+    /// The id of the one document that was, or `exhibits`, or `others`. By default, all.
     document: Option<String>,
 }
 
@@ -77,11 +87,12 @@ pub(super) struct MarkRead {
 struct Activity {
     authors: BTreeSet<Key>,
     excluded: BTreeSet<Key>,
+    deleters: BTreeSet<Key>,
     /// The new and the reworded remarks, each with the character at which its thread begins.
     remarks: BTreeSet<(Op, Char)>,
 }
 
-/// The documents that have changed since they were last marked as read.
+/// What has changed since it was last marked as read.
 #[utoipa::path(get, path = "/api/dossiers/{dossier}/unread",
     responses((status = OK, body = Unread)))]
 pub(super) async fn unread(
@@ -92,9 +103,13 @@ pub(super) async fn unread(
     let list = move |dossier: &Dossier| {
         let graph = dossier.graph();
         let last = graph.end().0.checked_sub(1).map(Op);
+        let bookmarks = Bookmarks::load(&records);
+        let [exhibits, others] = unread_events::survey(dossier, me, &bookmarks, graph.end());
         Ok(Json(Unread {
             version: last.map(|op| spell(&graph.name(op))).unwrap_or_default(),
-            documents: survey(dossier, me, &Bookmarks::load(&records), graph.end()),
+            documents: survey(dossier, me, &bookmarks, graph.end()),
+            exhibits,
+            others,
         }))
     };
     service.view(&dossier, list).await
@@ -108,13 +123,13 @@ pub(super) async fn unread_changes(
     Path((dossier, document, until)): Path<(String, String, String)>,
 ) -> Result<Response, Problem> {
     let (me, records) = (service.peer.key(), service.records(&dossier).await?);
-    let compare = move |dossier: &Dossier| {
+    let read = move |dossier: &Dossier| {
         let (graph, end) = (dossier.graph(), end_of(dossier.graph(), &until)?);
         let root = find_document(&dossier.now(), &document)?.root;
         let known = Bookmarks::load(&records).of(&document).known_to(me, graph, &graph.before(end));
-        Ok(Json(history::compare(&dossier.at(known), &view_after(dossier, end.0), root)))
+        Ok(Json(compare(dossier, &dossier.at(known), &view_after(dossier, end.0), root)))
     };
-    service.view(&dossier, compare).await
+    service.view(&dossier, read).await
 }
 
 /// Marks one document, or all, as read up to a version.
@@ -130,6 +145,9 @@ pub(super) async fn mark_read(
         let (graph, end) = (dossier.graph(), end_of(dossier.graph(), &version)?);
         let bookmarks = Bookmarks::load(&records);
         let unread = survey(dossier, me, &bookmarks, end).into_iter().map(|it| it.id);
+        let events = unread_events::survey(dossier, me, &bookmarks, end);
+        let lists = unread_events::LISTS.into_iter().zip(events).filter(|(_, it)| it.total > 0);
+        let unread = unread.chain(lists.map(|(name, _)| name.to_owned()));
         let still_unread = unread.filter(|id| document.as_ref().is_some_and(|read| read != id));
         bookmarks.advance(Bookmark::at(graph, &graph.before(end)), still_unread).save(&records)?;
         Ok(StatusCode::NO_CONTENT)
@@ -150,10 +168,14 @@ fn survey(dossier: &Dossier, me: Key, bookmarks: &Bookmarks, end: Op) -> Vec<Unr
     }
     let (graph, now) = (dossier.graph(), view_after(dossier, end.0));
     let (version, mut unread): (Cut, _) = (graph.before(end), Vec::new());
+    let worked_on = LazyCell::new(|| documents_worked_on(dossier, me, &now));
     for (index, bookmark) in bookmarks.all().enumerate() {
         let then = dossier.at(bookmark.known_to(me, graph, &version));
         for (root, activity) in activities(dossier, me, &then, &now) {
-            let document = describe(dossier, me, [&then, &now], root, activity);
+            // Someone who has written in a document knows it, though they never marked it as read.
+            let made = graph.origin(root).0;
+            let was_known = then.lists(made) || !then.holds(made) && worked_on.contains(&root);
+            let document = describe(dossier, me, [&then, &now], root, was_known, activity);
             unread.extend(document.filter(|it| bookmarks.index_of(&it.id) == index));
         }
     }
@@ -183,10 +205,24 @@ fn activities(dossier: &Dossier, me: Key, then: &View, now: &View) -> BTreeMap<C
         for char in chars_touched(graph, &piece).into_iter().chain(thread) {
             let activity = activities.entry(dossier.root_of(char)).or_default();
             if counts { &mut activity.authors } else { &mut activity.excluded }.insert(author);
+            if let Effect::Edit(Edit::Set { setting: Setting::DocumentDeleted(_, true), .. }) =
+                piece.effect()
+            {
+                activity.deleters.extend(counts.then_some(author));
+            }
             activity.remarks.extend(thread.map(|first| (remark, first)));
         }
     }
     activities
+}
+
+/// The roots of the documents in which some edit by `me` counts.
+fn documents_worked_on(dossier: &Dossier, me: Key, view: &View) -> BTreeSet<Char> {
+    let graph = dossier.graph();
+    let pieces = graph.branches_of(me, Log::Edits).iter().flat_map(|&branch| {
+        view.counted(branch).flat_map(move |seqs| graph.pieces_on(branch, seqs))
+    });
+    pieces.flat_map(|piece| chars_touched(graph, &piece)).map(|it| dossier.root_of(it)).collect()
 }
 
 /// A character from each document whose text, formatting, name or listing a piece changes.
@@ -202,18 +238,19 @@ fn chars_touched(graph: &Graph, piece: &Piece) -> Vec<Char> {
     }
 }
 
-/// There is nothing to say of a document that is listed in neither version.
+/// There is nothing to say of a document that the reader did not know, and that is not listed.
 fn describe(
     dossier: &Dossier,
     me: Key,
     [then, now]: [&View; 2],
     root: Char,
+    was_known: bool,
     activity: Activity,
 ) -> Option<UnreadDocument> {
     let graph = dossier.graph();
     let made = graph.origin(root).0;
     let [was_listed, is_listed] = [then, now].map(|view| view.lists(made));
-    if !was_listed && !is_listed {
+    if !was_known && !is_listed {
         return None;
     }
     let (name, former_name) = (now.document_name(root), then.document_name(root));
@@ -233,8 +270,9 @@ fn describe(
     Some(UnreadDocument {
         id: graph.id(made).to_string(),
         name: name.into(),
-        is_new: !was_listed,
+        is_new: !was_known,
         is_deleted: !is_listed,
+        deleted_by: people(if is_listed { BTreeSet::new() } else { activity.deleters }),
         former_name: (was_listed && former_name != name).then(|| former_name.into()),
         authors: people(activity.authors),
         excluded: people(activity.excluded),

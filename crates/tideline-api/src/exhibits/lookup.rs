@@ -44,7 +44,9 @@ pub(super) fn find(dossier: &Dossier, typed: &str, meant: Meant) -> Result<Exhib
         let ops = excluded.filter(|it| it.name == typed).map(|it| dossier.graph().id(it.attached));
         handles.extend(ops.map(|op| format!("{op:.HANDLE_DIGITS$}, which is excluded")));
     }
-    handles.truncate(HANDLES_LISTED);
+    if handles.len() > HANDLES_LISTED {
+        handles.splice(HANDLES_LISTED.., ["or another".into()]);
+    }
     let (cause, hint) = match (named.pop(), &handles[..]) {
         (Some(exhibit), [_]) => return Ok(exhibit),
         (Some(_), _) => {

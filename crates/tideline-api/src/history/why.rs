@@ -122,7 +122,7 @@ fn ground(view: &View, op: Op, reason: Reason) -> Ground {
     Ground { sentence, op: cause.map(|op| graph.id(op).to_string()) }
 }
 
-fn summary(dossier: &Dossier, op: Op) -> String {
+pub(crate) fn summary(dossier: &Dossier, op: Op) -> String {
     let (view, graph) = (dossier.now(), dossier.graph());
     let document = |char: Char| excerpt(view.document_name(dossier.root_of(char)).chars());
     let quote = |chars| excerpt(graph.chars(chars));

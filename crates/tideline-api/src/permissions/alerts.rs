@@ -102,6 +102,11 @@ pub enum Concern {
     WithdrawnWork,
 }
 
+/// Whether there are as many alerts of one kind as are ever listed.
+pub(crate) fn fills_a_share(alerts: &[Alert]) -> bool {
+    alerts.chunk_by(|one, next| one.concern == next.concern).any(|kind| kind.len() >= LISTED)
+}
+
 /// Works out the alerts for one reader.
 pub(crate) struct Alerts<'a> {
     pub view: &'a View<'a>,

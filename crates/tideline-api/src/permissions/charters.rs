@@ -33,8 +33,10 @@ pub struct Trustees {
 pub struct Charters {
     /// The one in force.
     pub in_force: Charter,
-    /// Those that await votes, the latest first.
+    /// Ten at most of those that await votes, the latest first.
     pub proposals: Vec<Proposal>,
+    /// How many earlier ones await votes too.
+    pub unlisted: usize,
 }
 
 /// What a charter says.
@@ -114,9 +116,10 @@ pub(crate) async fn charters(
                     .filter(|_| !it.ballot.voted.contains(&me)),
             })
         };
-        let proposals =
-            latest_proposals(&view).into_iter().take(LISTED).filter_map(proposal).collect();
-        Ok(Json(Charters { in_force: Charter::of(&view, in_force(dossier)?), proposals }))
+        let waiting = latest_proposals(&view);
+        let unlisted = waiting.len().saturating_sub(LISTED);
+        let proposals = waiting.into_iter().take(LISTED).filter_map(proposal).collect();
+        Ok(Json(Charters { in_force: Charter::of(&view, in_force(dossier)?), proposals, unlisted }))
     };
     service.view(&dossier, describe).await
 }

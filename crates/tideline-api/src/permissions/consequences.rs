@@ -226,7 +226,7 @@ fn identities(plan: &Plan) -> Vec<IdentityCheck> {
     people.into_iter().map(|who| IdentityCheck::of(&view, who, &plan.names)).collect()
 }
 
-fn last_seen(view: &View, who: Key) -> LastSeen {
+pub(super) fn last_seen(view: &View, who: Key) -> LastSeen {
     let graph = view.graph();
     let tips = graph.branches_of(who, Log::Edits).iter().map(|&branch| graph.branch(branch).tip());
     let times = tips.filter_map(|tip| graph.proof(tip)).map(|proof| proof.claimed_at_s);

@@ -7,12 +7,12 @@ use std::{
 
 use axum::{
     Json,
-    extract::{Path, State},
+    extract::{Path, Query, State},
     response::Response,
 };
 use serde::{Deserialize, Serialize};
-use tideline_core::{Action, Dossier, NameChange, Op, View, rule::Entry};
-use utoipa::ToSchema;
+use tideline_core::{self as core, Action, Dossier, NameChange, Op, View, rule::Entry};
+use utoipa::{IntoParams, ToSchema};
 
 use super::charters::{deciders, motion_in_words};
 use crate::{
@@ -20,8 +20,12 @@ use crate::{
     history::why,
 };
 
-/// An attacker can sign any number. The log has the rest.
-const LISTED: usize = 1000;
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct Latest {
+    /// Only the last so many permission operations, and as many changes of name. By default, all.
+    limit: Option<usize>,
+}
 
 /// A permission operation, or a change of someone's name.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -38,6 +42,9 @@ pub struct Deed {
     pub who: Option<Person>,
     /// The role that it, or that motion, grants.
     pub role: Option<Role>,
+    /// If it, or that motion, is the revocation with which a role is lowered, the new role.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub demotes_to: Option<Role>,
     /// The charter that it is, or endorses.
     pub charter: Option<CharterMention>,
     /// The name that it gives.
@@ -64,7 +71,7 @@ pub enum DeedKind {
     Create,
     /// It gave someone a role.
     Grant,
-    /// It removed someone.
+    /// It removed someone, or ended their role so as to give them a lower one.
     Revoke,
     /// It proposed trustees.
     Charter,
@@ -108,21 +115,24 @@ impl fmt::Display for CharterFate {
     }
 }
 
-/// The last thousand permission operations and the last thousand changes of name, ancestors first.
+/// The permission operations and the changes of name, ancestors first.
 #[utoipa::path(get, path = "/api/dossiers/{dossier}/permissions",
+    params(("dossier" = String, Path), Latest),
     responses((status = OK, body = Vec<Deed>)))]
 pub(crate) async fn permissions(
     State(service): State<Service>,
     Path(dossier): Path<String>,
+    Query(Latest { limit }): Query<Latest>,
 ) -> Result<Response, Problem> {
-    let list = |dossier: &Dossier| {
+    let limit = limit.unwrap_or(usize::MAX);
+    let list = move |dossier: &Dossier| {
         let (view, times) = (dossier.now(), ClaimedTimes::in_graph(dossier.graph()));
-        let entries = view.ledger().entries().skip(view.ledger().len().saturating_sub(LISTED));
+        let entries = view.ledger().entries().skip(view.ledger().len().saturating_sub(limit));
         let mut proposed = BTreeSet::from_iter(view.proposals().into_iter().map(|it| it.op));
         proposed.extend(view.disputes().into_iter().flat_map(|it| it.motions));
         let acts =
             entries.map(|it| (view.graph().op_of(it), describe(&view, &times, it, &proposed)));
-        let names = view.name_changes().rev().take(LISTED);
+        let names = view.name_changes().rev().take(limit);
         let names = names.map(|change| (change.op, describe_name(&view, &times, change)));
         Ok(Json(Vec::from_iter(BTreeMap::from_iter(acts.chain(names)).into_values())))
     };
@@ -132,7 +142,8 @@ pub(crate) async fn permissions(
 fn describe(view: &View, times: &ClaimedTimes, entry: Entry, proposed: &BTreeSet<Op>) -> Deed {
     let (ledger, op) = (view.ledger(), view.graph().op_of(entry));
     let permission = ledger.get(entry);
-    let subject = ledger.get(ledger.motion(entry).unwrap_or(entry));
+    let motion = ledger.motion(entry).unwrap_or(entry);
+    let subject = ledger.get(motion);
     Deed {
         id: ledger.id(entry).to_string(),
         kind: match permission.action {
@@ -143,7 +154,8 @@ fn describe(view: &View, times: &ClaimedTimes, entry: Entry, proposed: &BTreeSet
             Action::Endorse { .. } => DeedKind::Endorse,
         },
         author: Person::of(view, permission.author),
-        summary: summary(view, entry),
+        summary: summary(view, times, entry),
+        demotes_to: demotion(view, times, motion).map(|[_, role]| role.into()),
         charter: mention(view, entry, proposed),
         who: subject.who().map(|who| Person::of(view, who)),
         role: if let Action::Grant { role, .. } = subject.action {
@@ -161,7 +173,30 @@ fn describe(view: &View, times: &ClaimedTimes, entry: Entry, proposed: &BTreeSet
     }
 }
 
-fn summary(view: &View, entry: Entry) -> String {
+/// The roles from and to which a revocation lowers its subject. A demotion is signed together with its
+/// grant, so a grant that claims another time has let back in someone who really was removed.
+fn demotion(view: &View, times: &ClaimedTimes, entry: Entry) -> Option<[core::Role; 2]> {
+    let (ledger, graph) = (view.ledger(), view.graph());
+    let who = ledger.get(entry).who().filter(|_| ledger.is_revocation(entry))?;
+    let signed = ledger.authored_by(ledger.get(entry).author);
+    let next = *signed.get(signed.partition_point(|&it| it <= entry))?;
+    let seats = ledger.seats_of(who);
+    let given =
+        seats.get(seats.partition_point(|it| it.grant < next)).filter(|it| it.grant == next)?;
+    let former = seats[..seats.partition_point(|it| it.grant < entry)].last()?;
+    let is_one_act = times.of(graph.op_of(entry)) == times.of(graph.op_of(next));
+    (is_one_act && former.role > given.role).then_some([former.role, given.role])
+}
+
+/// What a permission operation does, in words that follow its author's name.
+pub(crate) fn summary(view: &View, times: &ClaimedTimes, entry: Entry) -> String {
+    let motion = view.ledger().motion(entry).unwrap_or(entry);
+    if let Some(([from, to], who)) =
+        demotion(view, times, motion).zip(view.ledger().get(motion).who())
+    {
+        let verb = if motion == entry { "changed" } else { "endorsed changing" };
+        return format!("{verb} the role of {} from {from} to {to}", Person::of(view, who));
+    }
     match view.ledger().get(entry).action {
         Action::Create(_) => {
             format!("made the dossier, and gave the last word to {}", deciders(view, entry))
@@ -174,10 +209,7 @@ fn summary(view: &View, entry: Entry) -> String {
         Action::Endorse { .. } => {
             let verb =
                 if is_acknowledgement(view, entry) { "saw the adoption of" } else { "endorsed" };
-            format!(
-                "{verb} {}",
-                motion_in_words(view, view.ledger().motion(entry).unwrap_or(entry))
-            )
+            format!("{verb} {}", motion_in_words(view, motion))
         }
     }
 }
@@ -200,13 +232,21 @@ fn mention(view: &View, entry: Entry, proposed: &BTreeSet<Op>) -> Option<Charter
 /// Whether this endorses a charter on the line for which its author had voted before.
 fn is_acknowledgement(view: &View, entry: Entry) -> bool {
     let ledger = view.ledger();
-    let is_own_earlier = |&it: &Entry| {
-        ledger.get(it).author == ledger.get(entry).author && ledger.in_past(it, entry)
+    let (author, Some(charter)) = (ledger.get(entry).author, ledger.motion(entry)) else {
+        return false;
     };
-    ledger.motion(entry).is_some_and(|charter| {
-        view.roster().line().binary_search(&charter).is_ok()
-            && ledger.endorsements_of(charter).iter().any(is_own_earlier)
-    })
+    let is_own_earlier = |&it: &Entry| {
+        ledger.get(it).author == author
+            && ledger.motion(it) == Some(charter)
+            && ledger.in_past(it, entry)
+    };
+    // An attacker can make either list long, so the shorter is read.
+    let lists = [ledger.endorsements_of(charter), ledger.authored_by(author)];
+    view.roster().line().binary_search(&charter).is_ok()
+        && lists
+            .into_iter()
+            .min_by_key(|it| it.len())
+            .is_some_and(|it| it.iter().any(is_own_earlier))
 }
 
 fn describe_name(
@@ -225,6 +265,7 @@ fn describe_name(
         who: Some(Person::of(view, who)),
         summary: format!("named {who:.8} {}{}", quoted(name), replaced.unwrap_or_default()),
         role: None,
+        demotes_to: None,
         charter: None,
         name: shown(Some(name)),
         former_name: shown(former),

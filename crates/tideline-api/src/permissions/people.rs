@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use tideline_core::{Dossier, Key, Permissions, View};
 use utoipa::{IntoParams, ToSchema};
 
+use super::consequences::{self, LastSeen};
 use crate::{Person, Problem, Removal, Role, Service, Standing, fingerprint::fingerprint};
 
 /// The access roster, by key. It is the same on every peer that holds the same operations and notices.
@@ -90,6 +91,22 @@ pub(crate) async fn people(
 ) -> Result<Response, Problem> {
     let me = service.peer.key();
     service.view(&dossier, move |dossier| Ok(Json(profiles(&dossier.now(), me)))).await
+}
+
+/// The other members, each with the time claimed for their latest edit here.
+#[utoipa::path(get, path = "/api/dossiers/{dossier}/last-seen",
+    responses((status = OK, body = Vec<LastSeen>)))]
+pub(crate) async fn last_seen(
+    State(service): State<Service>,
+    Path(dossier): Path<String>,
+) -> Result<Response, Problem> {
+    let me = service.peer.key();
+    let list = move |dossier: &Dossier| {
+        let view = dossier.now();
+        let others = view.permissions().roster.members().filter(|&(who, _)| who != me);
+        Ok(Json(Vec::from_iter(others.map(|(who, _)| consequences::last_seen(&view, who)))))
+    };
+    service.view(&dossier, list).await
 }
 
 fn profiles(view: &View, me: Key) -> People {

@@ -15,6 +15,10 @@ impl Context {
         self.console.report(&collisions, |Collisions { total, listed }| {
             let mut lines = Vec::from_iter(listed.iter().flat_map(with_wordings));
             lines.push(format!("Waiting for a choice: {}.", count(*total, "collision")));
+            if *total > listed.len() {
+                let shown = listed.len();
+                lines.push(format!("Only {shown} are listed. The rest appear as those are settled."));
+            }
             if *total > 0 {
                 lines.push(
                     "An editor can settle one with `tideline choose DOSSIER ID NUMBER`, `--as-it-is` or `--text`.".into(),
@@ -57,10 +61,12 @@ pub fn summary(Collisions { total, listed }: &Collisions, reads: &str) -> Vec<St
         count(*total, "sentence")
     );
     let place = |it: &Collision| format!("  In {:?}: {}", it.document_name, it.text);
+    let unquoted = total - listed.len().min(SUMMARIZED);
     (*total > 0)
         .then_some(heading)
         .into_iter()
         .chain(listed.iter().take(SUMMARIZED).map(place))
+        .chain((unquoted > 0).then(|| format!("  and {unquoted} more")))
         .collect()
 }
 

@@ -11,7 +11,12 @@ use crate::{
 impl Context {
     /// Adds the damage that is known to a command's outcome, which it may well explain.
     pub async fn warn_of_damage(&self, outcome: Outcome) -> Outcome {
-        let all: Vec<Damage> = self.client.get("/api/damage").await.unwrap_or_default();
+        let all: Vec<Damage> = self.client.get("/api/damage").await.unwrap_or_else(|problem| {
+            if outcome.is_ok() {
+                self.console.warn(&format!("damage could not be checked for: {}", problem.cause));
+            }
+            Vec::new()
+        });
         let Err(mut problem) = outcome else {
             all.iter().for_each(|damage| self.console.alarm(&damage.message, &damage.hint));
             return Ok(());

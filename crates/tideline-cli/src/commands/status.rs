@@ -77,7 +77,9 @@ fn peers(status: &Status) -> Vec<String> {
     lines
 }
 
-fn hub(HubStatus { place, connected, problem, unposted, shortfall }: &HubStatus) -> String {
+fn hub(
+    HubStatus { place, connected, problem, detail, unposted, shortfall, .. }: &HubStatus,
+) -> String {
     let link = if *connected { "is connected" } else { "is not connected" };
     let mailbox = match unposted {
         None => String::new(),
@@ -86,7 +88,8 @@ fn hub(HubStatus { place, connected, problem, unposted, shortfall }: &HubStatus)
     };
     let problem = problem.as_ref().map(|why| format!("; {why}")).unwrap_or_default();
     let shortfall = shortfall.as_ref().map(|who| format!(": {who}")).unwrap_or_default();
-    format!("{place} {link}{mailbox}{shortfall}{problem}")
+    let detail = detail.as_ref().map(|why| format!(" ({why})")).unwrap_or_default();
+    format!("{place} {link}{mailbox}{shortfall}{problem}{detail}")
 }
 
 fn partner(Partner { person, state, relayed, lacks, expected, stuck, .. }: &Partner) -> String {
@@ -114,5 +117,7 @@ fn alerts(status: &Status) -> Vec<String> {
         });
         [String::new(), format!("! {message}"), format!("  {hint}")].into_iter().chain(step)
     };
-    status.alerts.iter().flat_map(lines).collect()
+    let more = "There may be more like these, which are listed as these are settled.";
+    let more = status.may_have_more_alerts.then(|| [String::new(), more.into()]);
+    status.alerts.iter().flat_map(lines).chain(more.into_iter().flatten()).collect()
 }

@@ -98,6 +98,10 @@ impl Context {
             lines.extend(
                 others.iter().map(|it| format!("{:.12}  {} {}", it.op, it.author, it.summary)),
             );
+            if excluded.unlisted > 0 {
+                let rest = count(excluded.unlisted, "more excluded operation");
+                lines.push(format!("For {rest}, add --by WHO or see `tideline log`."));
+            }
             if *more > 0 {
                 let (more, next) = (count(*more, "more passage"), skip + passages.len());
                 lines.push(format!("For {more}, add --skip {next}."));

@@ -1,6 +1,6 @@
 //! Commands that show who the trustees are, and how permissions came to be as they are.
 
-use tideline_api::{Charters, Deed, DeedKind, Proposal, Trustees};
+use tideline_api::{Charters, Deed, DeedKind, Proposal, Trustees, count};
 
 use super::{Context, Outcome, acts::command_for, consequences::terms};
 use crate::{client::within, console::table};
@@ -11,7 +11,7 @@ impl Context {
             let trustees: Trustees = self.client.get(&within(dossier, "trustees")).await?;
             return self.console.report(&trustees, |_| Vec::new());
         }
-        let Charters { in_force, proposals } =
+        let Charters { in_force, proposals, unlisted } =
             self.client.get(&within(dossier, "charters")).await?;
         self.console.say([format!(
             "The trustees are named by a charter. The one in force is {:.12}.",
@@ -27,7 +27,8 @@ impl Context {
             let vote = remedy.map(|vote| command_for(dossier, &vote));
             self.console.say(vote.map(|it| format!("  `{it}` shows what it would change.")))?;
         }
-        Ok(())
+        let rest = count(unlisted, "earlier proposal");
+        self.console.say((unlisted > 0).then(|| format!("For {rest}, see `tideline permissions`.")))
     }
 
     pub async fn permission_history(&self, dossier: &str) -> Outcome {

@@ -114,6 +114,8 @@ fn differences(omissions: &Omissions) -> Vec<String> {
         ),
     }];
     lines.extend(omissions.revocations.iter().map(row));
+    let unlisted = omissions.lacked_revocations - omissions.revocations.len();
+    lines.extend((unlisted > 0).then(|| format!("  and {unlisted} more")));
     if omissions.lacked_others > 0 {
         let others = count(omissions.lacked_others, "other permission operation");
         lines.push(format!("! It lacks {others} that your own copy has."));

@@ -190,8 +190,15 @@ fn an_earlier_formatting_is_brought_back_with_its_text() -> Result<()> {
     ann.splice(3, 9, "")?;
     format(&mut ann, "sold", Attribute::BOLD, "1")?;
     let (then, now) = (ann.dossier.at(version), ann.dossier.now());
-    assert_eq!(then.reformatted(&now, root), one_span(Attribute::BOLD, 9..13, "1"));
-    assert_eq!(now.reformatted(&then, root), one_span(Attribute::BOLD, 18..22, ""));
+    let replaced = |deleted, inserted| [tideline_core::Replaced { at: 3, deleted, inserted }];
+    assert_eq!(
+        then.reformatted(&now, root, &replaced(9, 0)),
+        one_span(Attribute::BOLD, 9..13, "1")
+    );
+    assert_eq!(
+        now.reformatted(&then, root, &replaced(0, 9)),
+        one_span(Attribute::BOLD, 18..22, "")
+    );
 
     let (splice, replaced) =
         (ann.dossier.splice(root, 3, 0)?, [Replaced { at: 3, deleted: 0, inserted: 9 }]);

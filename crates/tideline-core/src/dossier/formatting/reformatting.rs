@@ -21,20 +21,13 @@ impl Dossier {
 }
 
 impl View<'_> {
-    /// The values in `other`, some of them empty, of the characters that both versions show and
-    /// format differently. The slots are those of `other`.
-    pub fn reformatted(&self, other: &View, root: Char) -> Spans {
+    /// The values in `other`, some of them empty, of the characters that the two versions format
+    /// differently, apart from the stretches that `other` has `replaced`. The slots are those of `other`.
+    pub fn reformatted(&self, other: &View, root: Char, replaced: &[Replaced]) -> Spans {
         if !self.has_formats(root) && !other.has_formats(root) {
             return Spans::default();
         }
-        let (mut replaced, mut added, mut removed) = (Vec::new(), 0, 0);
-        for difference in self.differences(other, root) {
-            let length = difference.chars.len() as u32;
-            let (deleted, inserted) = if difference.is_added { (0, length) } else { (length, 0) };
-            replaced.push(Replaced { at: difference.at + removed - added, deleted, inserted });
-            (added, removed) = (added + inserted, removed + deleted);
-        }
-        differing(self, root, &replaced, &other.spans(root), NewText::Ignore)
+        differing(self, root, replaced, &other.spans(root), NewText::Ignore)
     }
 }
 
