@@ -14,6 +14,7 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [Making a final removal last](lasting-removals.md) | One gate for every vote, and how two rival changes of trustees both get done |
 | [Text](text.md) | Every character has its place in a Fugue tree whether or not it counts, so a verdict flips only a bit |
 | [What Word shows](word-shows.md) | A label that no list here can show stays text, set in to its level, and the user is told |
+| [Comparisons](comparisons.md) | Edits are widened to whole words, and spelling decides only where it gives a shorter answer |
 | [Signatures](signatures.md) | One for each author in a pack, not one for each keystroke |
 | [Packs](packs.md) | A pack is limited by work, which never grows as operations are passed on; authors are charged by size |
 | [One change of format](format-3.md) | Every part has the same version, and the one before is refused |

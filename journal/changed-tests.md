@@ -295,3 +295,10 @@ These close what the tables above found to be looser than the tests that were re
 | `a_contest_says_which_removed_trustee_it_will_show_the_text` | It is renamed, and first demands a refusal without her name, by the command and by the API | Stricter. Not checked by anyone else |
 | `a_trustee_who_appoints_an_admin_can_name_the_decision_that_she_drops` | The offered command must now succeed as it is, and be refused without its `--drop` | Stricter. Not checked by anyone else |
 | Tests of the command line in which a vote shows the text, a repetition is meant to leave a puppet in, or someone writes after word of their removal | They give `--show-to` or `--keep`, or run `write-anyway`. Their assertions are the same. | Not checked by anyone else |
+
+## Whole words in comparisons
+
+| The test | What changed | As strict? |
+|---|---|---|
+| The editor's "a returning laptop is shown each change" and "a named version reads alike on every laptop" | They expected "4.2" to become "2.4" in "$4.2m". Comparisons now give [whole words](comparisons.md), so they expect exactly "4.2m" and "2.4m". | Not checked by anyone else |
+| `an_earlier_formatting_is_brought_back_with_its_text` | `View::reformatted` is now told which stretches were replaced, so the test passes its one deletion. The expected spans are the same. | Not checked by anyone else |

@@ -8,7 +8,7 @@ test("words are found apart, in quotation marks and in deleted documents", async
   const [ann] = await office.found("The purple heron clause is void.");
   await office.ask(ann, "filing", { make: { name: "Old", text: "A heron, once purple." } });
   const { id } = (await office.ask(ann, "documents"))[1];
-  await office.ask(ann, "filing", { delete: id });
+  await office.ask(ann, "filing", { delete: { document: id } });
   const page = await office.open(ann);
   await visit(page, "Search");
   for (const [words, found] of Object.entries({

@@ -68,7 +68,7 @@ test("a change to someone's own words is shown, though they never marked the doc
   await expect(card(page, DOCUMENT)).toContainText("14,500deleted by Ann17,500written by Ann");
 
   const [{ id }] = await office.ask(ann, "documents");
-  await office.ask(ann, "filing", { delete: id });
+  await office.ask(ann, "filing", { delete: { document: id } });
   await office.sync(ben, ann);
   await press(page, "Show it");
   await expect(card(page, DOCUMENT)).toContainText("Ann deleted it.");

@@ -36,13 +36,26 @@ impl Bookmark {
         self.0.is_empty()
     }
 
-    /// What `reader` has no need to be shown of `version`: what it had at this bookmark, and their
-    /// own edits. A tip that has been lost only makes more of it unread.
-    pub fn known_to(&self, reader: Key, graph: &Graph, version: &Cut) -> Cut {
+    /// What there was at this bookmark. A tip that has been lost only makes more unread.
+    pub fn read(&self, graph: &Graph) -> Cut {
         let tips = self.0.iter().filter_map(|name| graph.locate(&lookup::name(name).ok()?));
+        graph.cut_of(tips.chain([Op(0)]))
+    }
+
+    /// What `reader` has no need to be shown of `version`: what they have read, and their own edits
+    /// with the grants by which those count.
+    pub fn known_to(&self, reader: Key, graph: &Graph, version: &Cut) -> Cut {
+        let (ledger, mut known) = (graph.ledger(), self.read(graph));
         let own = graph.branches_of(reader, Log::Edits).iter();
-        let own = own.filter_map(|&branch| version.last(graph, branch));
-        let mut known = graph.cut_of(tips.chain(own).chain([Op(0)]));
+        let own = Vec::from_iter(own.filter_map(|&branch| version.last(graph, branch)));
+        let grants = ledger.seats_of(reader).iter().map(|seat| seat.grant);
+        let grant = grants.rev().find(|&it| own.iter().any(|&edit| graph.op_of(it) < edit));
+        let past = ledger.entries().filter(|&it| {
+            grant.is_some_and(|grant| it == grant || it < grant && ledger.in_past(it, grant))
+        });
+        past.map(|it| graph.op_of(it))
+            .chain(own.iter().copied())
+            .for_each(|op| known.insert(graph, op));
         known.intersect(version);
         known
     }

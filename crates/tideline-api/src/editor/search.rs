@@ -212,7 +212,7 @@ mod tests {
         };
         assert_eq!(find(" purple  heron "), [vec![2], vec![29]]);
         assert_eq!(find("heron pier"), [vec![], vec![48]]);
-        assert_eq!(find("heron egret"), [vec![], vec![]]);
+        assert_eq!(find("heron egret"), [[0; 0]; 2]);
         for quoted in ["\"purple heron\"", "“purple heron” ", "« purple heron »", "\"purple heron"]
         {
             assert_eq!(find(quoted), [vec![2], vec![]], "{quoted}");

@@ -54,8 +54,9 @@ pub(super) fn survey(dossier: &Dossier, me: Key, bookmarks: &Bookmarks, end: Op)
         own.into_iter().flatten().map(|&it| graph.branch(it)).map(|it| it.op_at(it.seqs.start));
     let start = if others_read.is_blank() { own.min().unwrap_or(end) } else { Op(0) };
     let then = dossier.at(others_read.known_to(me, graph, &graph.before(end)));
+    let read = dossier.at(others_read.read(graph));
     let acts = now.ledger().entries().map(|entry| graph.op_of(entry));
-    let acts = acts.filter(|&op| op < end && !then.holds(op) && graph.author(op) != me);
+    let acts = acts.filter(|&op| op < end && !read.holds(op) && graph.author(op) != me);
     let is_news = |piece: &Piece| match setting(piece) {
         Some(Setting::PersonName(who, _)) => then.person_name(*who).is_some(),
         Some(Setting::Title(_) | Setting::Resolved(..) | Setting::Version(..)) => true,

@@ -1,0 +1,27 @@
+# Lists that stopped in silence
+
+Most lists have a limit, since a hostile colleague can make any of them long. Each limit was added alone, and many did not say that they had been reached.
+Several screens also took "I have no news" for "there is none". Stories showed the first six rows. The rest were found by reading every `take`, `truncate`,
+`slice` and discarded error in the API, the commands and the screens. All are fixed.
+
+| Where | What was left out | Now |
+|---|---|---|
+| `permissions` | All but the last 1,000 acts | Whole by default. The editor asks for the latest, and for more on request. |
+| The same | That a revocation was half of a demotion | A change of role, if a lower grant follows with the same claimed time |
+| What changed | A change to the reader's own words, in a document never marked as read | Shown |
+| The same | Exhibits, people, names, versions, hubs and resolved comments | Two lists, each with its own bookmark |
+| Search | Quoted phrases, words apart, deleted documents, all results after 200 | Found, and paged |
+| The same | Every exhibit but a PDF, and files that arrived meanwhile | Word, e-mail and text are read in the browser. Any other is named, with the reason. |
+| What changed | That nobody had been heard | The all-clear needs a colleague in sync, a finished visit to a hub, or no colleague at all |
+| Alerts, proposals, decisions to drop, excluded exhibits and other operations, collisions, a file's missing revocations, ambiguous names, notices, the outline, *Go to*, mentions, named versions | Whatever was past the limit | Each says that there is more |
+| The editor's lists, requests to join, the trustees, the check for damage after a command | A failure to read them | It is said |
+| The list of dossiers | That one is damaged or cannot be opened, which read "Still arriving" | It is said |
+
+The cause of the third row was first guessed to be only that the document was called new. With that mended, the comparison still credited the reader with
+adding his own words. The version that he was taken to know had his edits, but not the grant by which they count.
+
+Cancel in *Add exhibits* only closed the dialog, and the files were shared all the same. It now stops the loop and the upload. The peer may already have the whole of
+the file that was on its way, so the notice names that one.
+
+A removal and a lower grant that one admin signs within one second are called a change of role, which is also their effect.
+E-mail is parsed by `postal-mime`, which has no dependencies and is loaded only when one is met. Parsing it in the peer was rejected: that process holds the key.
