@@ -159,7 +159,10 @@ mod tests {
 
     #[test]
     fn words_that_were_deleted_and_typed_again_are_no_change() {
-        assert_eq!(redline("The fee. The fee. Due 45", "---------    +++++    -+").len(), 1);
+        assert_eq!(
+            redline("The fee. The fee. The sum 45", "---------    +++++++++    -+"),
+            [["4", "5"]]
+        );
         assert_eq!(redline("A 400400 fee, 12", "  ---+++      -+"), [["1", "2"]]);
     }
 
