@@ -261,7 +261,7 @@ These close what the tables above found to be looser than the tests that were re
 | The test | What changed | As strict? |
 |---|---|---|
 | `when_former_trustees_are_a_quorum_beyond_repair_nothing_is_called_final` | Its set-up gave the key of Dee as Ann's new one, which [is now refused](bugs/acts_that_did_not_do_as_they_said.md). It first gives that key Ann's name. The permission operations and the assertions are the same. | Not checked by anyone else |
-| The editor's "a duel goes to the senior" | It submitted *Remove as of a moment* with no moment, which is now asked for. It ticks *From now on*, which signs the same removal. | Not checked by anyone else |
+| The editor's "a duel goes to the senior" | It submitted *Remove as of a moment* with no moment, which is now asked for. It ticks *From now on*, which signs the same removal. So does the tour of the screens. | Not checked by anyone else |
 
 ## Sealed homes and backups
 
@@ -301,4 +301,5 @@ These close what the tables above found to be looser than the tests that were re
 | The test | What changed | As strict? |
 |---|---|---|
 | The editor's "a returning laptop is shown each change" and "a named version reads alike on every laptop" | They expected "4.2" to become "2.4" in "$4.2m". Comparisons now give [whole words](comparisons.md), so they expect exactly "4.2m" and "2.4m". | Not checked by anyone else |
+| The editor's "a comparison says who deleted" | The old word now always comes before the new, where the order was that of their characters. The words and credits are the same. | Not checked by anyone else |
 | `an_earlier_formatting_is_brought_back_with_its_text` | `View::reformatted` is now told which stretches were replaced, so the test passes its one deletion. The expected spans are the same. | Not checked by anyone else |

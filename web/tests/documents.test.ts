@@ -232,6 +232,6 @@ test("a comparison says who deleted, and tells that from an exclusion", async ({
   await press(page, "Compare");
   await page.getByRole("slider", { name: "From" }).fill(String(first));
   await expect(page.getByRole("region", { name: "Changes" })).toHaveText(
-    "Sadly. by Dee, excludedThe pier was lentwritten by Bensolddeleted by Ben.",
+    "Sadly. by Dee, excludedThe pier was solddeleted by Benlentwritten by Ben.",
   );
 });

@@ -180,6 +180,7 @@ export async function tour(
     ["remove-everywhere", "Remove from all dossiers…"],
   ]) {
     await manage(page, `Cat${tail}`, choice);
+    if (name === "remove-since") await page.getByLabel("From now on").check();
     await within(name);
   }
 
