@@ -168,7 +168,7 @@ export class Writer {
       case "opened":
         return this.resume(reply);
       case "steps":
-        await this.awaitComposition((screen) => this.disturbs(screen, reply));
+        await this.makeWayFor(reply);
         return this.isUndercutBy(reply) ? this.greet("undercut") : this.catchUp(reply);
       case "formats":
         return this.correct(reply.ranges, reply.formats);
@@ -218,7 +218,7 @@ export class Writer {
       const changes = queue.retype([], theirs);
       this.screen?.change(changes, queue.shownFormatting);
     }
-    await this.awaitComposition((screen) => this.disturbs(screen, opening));
+    await this.makeWayFor(opening);
     const mayBeApart = queue.length > 0 && !hasTriedApart && !changes_verdicts && !is_own;
     if (mayBeApart && queue.isUndercutBy(composeInOrder(theirs, steps))) return this.sendApart();
     // A first text with no steps to come is shown with its formatting.
@@ -261,11 +261,15 @@ export class Writer {
     this.line.send({ type: "apart", ...typed });
   }
 
-  /** Much news waits too, since it is applied in parts, and nothing can be kept between them. */
-  private disturbs(screen: Screen, { steps, changes_verdicts }: News): boolean {
-    const { confirmed, changes } = this.queue!;
-    if (steps.length > STEPS_AT_ONCE || (changes_verdicts && steps.length)) return true;
-    return screen.isDisturbedBy(compose(confirmed, steps).map(changes));
+  /** Strands the typing that some news overturns, and lets an input method finish a word that it would disturb. */
+  private async makeWayFor({ steps, changes_verdicts }: News) {
+    const queue = this.queue!;
+    const theirs = () => compose(queue.confirmed, steps);
+    if (changes_verdicts && queue.length) this.strandTouchedBy(theirs());
+    // Much news is applied in parts, between which nothing could be kept, so it always waits.
+    await this.awaitComposition(
+      (screen) => steps.length > STEPS_AT_ONCE || screen.isDisturbedBy(theirs().map(queue.changes)),
+    );
   }
 
   private async awaitComposition(disturbs: (screen: Screen) => boolean) {
@@ -292,9 +296,8 @@ export class Writer {
   }
 
   /** Applies the steps, and then any formats, which are those of the whole document. */
-  private async catchUp({ version, steps, changes_verdicts, is_own }: News, formats?: Formats) {
+  private async catchUp({ version, steps, is_own }: News, formats?: Formats) {
     const queue = this.queue!;
-    if (changes_verdicts && queue.length) this.strandTouchedBy(compose(queue.confirmed, steps));
     for (let done = 0; done < steps.length; done += STEPS_AT_ONCE) {
       if (done) await nextTask().then(() => this.awaitComposition(() => true));
       const theirs = compose(queue.confirmed, steps.slice(done, done + STEPS_AT_ONCE));
