@@ -71,6 +71,5 @@ const DELETIONS: Record<string, [string, Deletion]> = {
 for (const [how, [above, deletion]] of Object.entries(DELETIONS))
   test(`a line that ${how} hands on no style`, async ({ office }) => {
     const hasPassed = await passesUnmarked(office, above, deletion);
-    test.fail(); // Known bug.
     expect(hasPassed, "the next line is a quotation, and unmarked").toBe(false);
   });

@@ -629,6 +629,5 @@ for (const [how, choice] of Object.entries({ keep: {}, rehouse: { wording: 0 } }
     await office.sync(ben, ann);
     const copies = (await office.text(ann)).split(added).length - 1;
     expect(copies, "the words are lost").toBeGreaterThan(0);
-    test.fail(); // Known bug.
     expect(copies, "the words come twice").toBe(1);
   });

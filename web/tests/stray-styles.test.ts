@@ -84,7 +84,6 @@ for (const [name, [markdown, keys, words, style]] of Object.entries(MEETINGS))
     const { lines, marked } = await editApart(office, markdown, keys);
     const line = lines.find((it) => it.endsWith(words));
     expect(line, "the line is lost").toBeDefined();
-    test.fail(); // Known bug.
     if (!marked.includes(words)) expect(line).toMatch(style);
   });
 
@@ -113,6 +112,5 @@ test("undo does not bring back a row under middle columns that a colleague has c
   await typeAndSave(office, ann, anns, "Control+z");
   const lines = await saved(office, ann);
   const { total } = await office.ask(ann, "collisions");
-  test.fail(); // Known bug.
   expect(lines.includes(`row: ${ROW}`) && !total, "the rent is a deposit").toBe(false);
 });

@@ -39,7 +39,6 @@ test("an import that drops a line leaves a colleague's new line above it whole",
     "Lease\nPay 400\n20 days of notice.\nAnn repairs.\nEnd",
   ]);
   const text = await office.text(ann);
-  test.fail(); // Known bug.
   expect(text).toBe("Lease\nPay 400\n20 days of notice.\nEnd");
 });
 
@@ -84,7 +83,6 @@ test("undo does not double a clause that a colleague has typed again above the n
   await expect(sheet(page)).toContainText("Term");
   await type(page, "Control+z");
   const text = await shown(page);
-  test.fail(); // Known bug.
   expect(text).toBe("Rent\nTerm\nLaw");
 });
 

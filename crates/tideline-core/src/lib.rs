@@ -94,7 +94,7 @@ pub use dossier::{
     Restoration, Restore, Reversal, RivalFormats, Ruling, Source, Splice, Survey, Thread, Update,
     View, Voter, Wording,
 };
-pub use dossier::{Formatting, Replaced, Span, Spans};
+pub use dossier::{Change, Formatting, Replaced, Rewrite, Span, Spans, Styling, style_between};
 pub use dossier::{Naming, Revision, Revival, RowEdit, UnfinishedChange};
 pub use error::{Malformed, Refusal, Unprovable};
 pub use graph::{After, Links, Salt};

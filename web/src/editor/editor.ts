@@ -39,7 +39,6 @@ import { reading } from "./reader";
 import { shortcuts } from "./shortcuts";
 import { explain, formatted, formattingOf, showFormatting, unedited } from "./state";
 import { addPictures, transfers } from "./transfers";
-import { wholeLines } from "./whole-lines";
 
 /** The line being typed is kept clear of a notice. */
 const NOTICE_HEIGHT_PX = 200;
@@ -291,7 +290,6 @@ export class Editor implements Screen {
         const { selection, effects } = typed;
         return changes ? { changes, selection, effects, scrollIntoView: true } : typed;
       }),
-      wholeLines,
       EditorState.transactionExtender.of((typed) =>
         typed.docChanged && !typed.annotation(fromPeer) && this.writer.obstacle.peek()
           ? { effects: markUnsaved(typed.startState.field(unsaved.field), typed.changes) }

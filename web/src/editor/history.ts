@@ -7,8 +7,10 @@ import {
   Annotation,
   type ChangeDesc,
   ChangeSet,
+  type ChangeSpec,
   type EditorSelection,
   type EditorState,
+  type Line,
   type Text,
   type Transaction,
 } from "@codemirror/state";
@@ -42,6 +44,8 @@ interface Entry {
   owed?: ChangeDesc;
   /** What it would change, with the words on either side. */
   places: Place[];
+  /** If it brings back a row, the headings that its table had. */
+  headings?: string[];
   /** Whether someone else has changed the text in one of those places. */
   isBuiltOn?: boolean;
 }
@@ -72,6 +76,7 @@ export class History {
       top.set = [...mapSpans(top.set, transaction.changes), ...entry.set];
       top.changes = entry.changes.compose(top.changes);
       top.places = placesOf(top.changes, transaction.newDoc);
+      top.headings = headingsAbove(transaction.state, top.changes);
     } else if (stack.push(entry) > DEPTH) stack.shift();
   }
 
@@ -86,15 +91,20 @@ export class History {
     for (const stack of Object.values(this.stacks)) mapTop(stack, theirs);
   }
 
-  /** Says whether it could be done, which it cannot if that would garble what a colleague wrote. */
+  /** Says whether it could be done, which it cannot if that would garble what a colleague wrote.
+   * The next call then goes on to the edit before. */
   replay(direction: Direction, state: EditorState, dispatch: (it: Transaction) => void): boolean {
     const stack = this.stacks[direction];
     const entry = state.readOnly ? undefined : stack.at(-1);
     if (!entry) return true;
-    if (entry.isBuiltOn && mayGarble(state, entry)) return false;
     stack.pop();
     const { changes, spans, selection, takeBack, owed } = entry;
     if (owed) mapTop(stack, owed);
+    if ((entry.isBuiltOn && mayGarble(state, entry)) || haveColumnsChanged(state, entry)) {
+      // The edit stays, as if a colleague had made it, so that those before it can still be undone.
+      mapTop(stack, changes.invertedDesc);
+      return false;
+    }
     if (takeBack) takeBack();
     else if (changes.empty && !spans.length) return this.replay(direction, state, dispatch);
     else {
@@ -110,7 +120,8 @@ export class History {
   }
 }
 
-function inverseOf({ changes, startState, state }: Transaction): Entry {
+function inverseOf({ changes: typed, startState, state }: Transaction): Entry {
+  const changes = withHeads(typed, startState.doc);
   const [before, inverse] = [formattingOf(startState), changes.invert(startState.doc)];
   const { set } = state.field(formatted);
   const overwritten = mapSpans(set, inverse);
@@ -121,7 +132,44 @@ function inverseOf({ changes, startState, state }: Transaction): Entry {
     for (const span of before.spans(from + 1, to + 1)) spans.push(span);
   });
   const places = placesOf(inverse, state.doc);
-  return { changes: inverse, spans, set, places, selection: startState.selection };
+  const headings = headingsAbove(state, inverse);
+  return { changes: inverse, spans, set, places, headings, selection: startState.selection };
+}
+
+/**
+ * The same changes, but that deleted lines go with the line feed before them. The peer reports a colleague's
+ * new lines in that form, so only then can the two be told to be in one place.
+ */
+function withHeads(changes: ChangeSet, doc: Text): ChangeSet {
+  const moved: ChangeSpec[] = [];
+  let done = 0;
+  changes.iterChanges((from, to, _start, _end, insert) => {
+    const areLines = [from, to].every((it) => doc.sliceString(it - 1, it) === "\n");
+    const back = Number(!insert.length && from > done && areLines && from < doc.lineAt(from).to);
+    moved.push({ from: from - back, to: to - back, insert });
+    done = to;
+  });
+  return ChangeSet.of(moved, doc.length);
+}
+
+/** The headings of the table to which some changes would add a row, if they would. */
+function headingsAbove(state: EditorState, changes: ChangeSet): string[] | undefined {
+  let first: Line | undefined;
+  const isRow = (number: number) => styleOf(state, state.doc.line(number)).kind === "row";
+  changes.iterChanges((from, _to, _start, _end, restored) => {
+    if (!/\n.*\t/.test(restored.toString())) return;
+    for (let { number } = state.doc.lineAt(from); number && isRow(number); number--)
+      first = state.doc.line(number);
+  });
+  return first?.text.split("\t");
+}
+
+/** Whether a row that an entry brings back would have its figures under other headings. One may have been reworded. */
+function haveColumnsChanged(state: EditorState, { headings, changes }: Entry): boolean {
+  const now = headings && headingsAbove(state, changes);
+  if (!now) return false;
+  const hasMoved = (it: string, index: number) => it && it !== now[index] && now.includes(it);
+  return now.length !== headings.length || headings.some(hasMoved);
 }
 
 function placesOf(changes: ChangeDesc, doc: Text): Place[] {

@@ -142,7 +142,7 @@ function replacement(state: EditorState, from: number, to: number, rich: RichTex
   const around = styleOf(state, line);
   const isAbove = goesAbove(state, from, to, rich.text);
   const isInNote = around.kind === "note" && !isAbove;
-  const placed = isAbove ? forList(state, from, rich) : rich;
+  const placed = isAbove || isInList(state, from, to) ? forList(state, from, rich) : rich;
   const fitted = isInNote ? forNote(placed, around) : forBody(state, from, to, placed);
   const { text, spans } = setApart(fitted, from > line.from || isInNote, to < last.to);
   const end = from + text.length;
@@ -186,11 +186,20 @@ function givesItsStart(below: Style, first: Style): boolean {
   );
 }
 
+/** Whether a range is within a numbered item, and leaves some other words of its list standing. */
+function isInList(state: EditorState, from: number, to: number): boolean {
+  const line = state.doc.lineAt(from);
+  if (to > line.to || styleOf(state, line).kind !== "number") return false;
+  const beside = [line.from - 1, line.to + 1].filter((it) => it >= 0 && it <= state.doc.length);
+  return to - from < line.length || beside.some((it) => isItem(styleOf(state, state.doc.lineAt(it))));
+}
+
 /** Items that join a list count on in it, or two clauses would have one number. */
 function forList(state: EditorState, at: number, rich: RichText): RichText {
   const [first, [above, below]] = [firstStyleOf(rich), stylesAround(state, at)];
   if (first.kind !== "number" || ![above, below].some((it) => it.kind === "number")) return rich;
-  const style = givesItsStart(below, first) ? below : { ...first, start: undefined };
+  const takesStart = at === state.doc.lineAt(at).from && givesItsStart(below, first);
+  const style = takesStart ? below : { ...first, start: undefined };
   const others = rich.spans.filter((it) => it.attribute !== "paragraph" || it.from > 0);
   return { text: rich.text, spans: [styleSpan(0, style), ...others] };
 }

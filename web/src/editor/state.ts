@@ -110,6 +110,12 @@ function spansToSet(transaction: Transaction, guessed: Formatting, wanted: Span[
     const style = nextStyle(styleOf(state, line));
     for (let number = 2; inserted.lines >= number && style.kind !== "plain"; number++)
       typed.push(styleSpan(start + inserted.line(number).from, style));
+    // Lines that go in at the start of a heading or a caption push it down, and are not that themselves.
+    const isPushedDown = from === line.from && inserted.lines > 1 && to < line.to;
+    if (isPushedDown && style.kind === "plain") {
+      const rest = start + inserted.line(inserted.lines).from;
+      typed.push(styleSpan(start, style), styleSpan(rest, styleOf(state, line)));
+    }
 
     // These may end at a hidden character, in which case the peer would let new text inherit them.
     const endsHere = (attribute: "link" | "paragraph") =>

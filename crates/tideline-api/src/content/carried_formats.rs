@@ -5,9 +5,7 @@
 
 use std::{cmp::Reverse, collections::BTreeMap, ops::Range};
 
-use tideline_core::{Attribute, Char, Dossier, Replaced, Span, Spans};
-
-use super::diff::Hunk;
+use tideline_core::{Attribute, Change, Replaced, Span, Spans, style_between};
 
 /// What may follow the stop that ends a sentence. The dagger stands for a footnote.
 const CLOSERS: &str = "†\"'”’»)]";
@@ -20,28 +18,13 @@ struct Lineage {
     sources: Vec<Option<usize>>,
 }
 
-/// Has each deletion of whole lines take the line break before them, and not the one after. If that stayed
-/// and were restyled for the next paragraph, a colleague's change to either could get the other's style.
-pub(super) fn delete_lines_with_their_styles(old: &str, hunks: &mut [Hunk]) {
-    let mut done = 0;
-    for hunk in hunks {
-        // A blank line above is known only by its line break, so it keeps that.
-        let above = old[done..hunk.old.start].strip_suffix('\n');
-        let follows_words = above.is_some_and(|it| !it.is_empty() && !it.ends_with('\n'));
-        done = hunk.old.end;
-        if follows_words && hunk.new.is_empty() && old[hunk.old.clone()].ends_with('\n') {
-            [hunk.old, hunk.new] = [&hunk.old, &hunk.new].map(|it| it.start - 1..it.end - 1);
-        }
-    }
-}
-
-/// What to format once some stretches have been replaced, so that a document reads as `new`.
-pub(super) fn plan(dossier: &Dossier, root: Char, new: &str, replaced: &[Replaced]) -> Spans {
-    let view = dossier.now();
-    if !view.has_formats(root) {
+/// What to format along with some changes to a text that has the `present` formatting, so that it reads as `new`.
+pub(super) fn plan(present: &Spans, [old, new]: [&str; 2], changes: &[Change]) -> Spans {
+    if present.spans.is_empty() {
         return Spans::default();
     }
-    let (present, lineage) = (view.spans(root), Lineage::of(&view.text(root), new, replaced));
+    let replaced = &Vec::from_iter(changes.iter().map(Replaced::from));
+    let lineage = Lineage::of(old, new, replaced);
     let (mut wanted, mut indexes) = (Spans::default(), BTreeMap::new());
     for spans in present.spans.chunk_by(|one, next| one.attribute == next.attribute) {
         let (attribute, mut old) = (spans[0].attribute, vec![""; lineage.old.len() + 1]);
@@ -62,13 +45,7 @@ pub(super) fn plan(dossier: &Dossier, root: Char, new: &str, replaced: &[Replace
             wanted.spans.push(Span { attribute, slots: end - run.len() as u32..end, value });
         }
     }
-    let mut formats = dossier.plan_formatting(root, replaced, &wanted);
-    // A style is read only from the slot before a paragraph.
-    let begins_paragraph = |slot: u32| slot == 0 || lineage.new[slot as usize - 1] == '\n';
-    let matters =
-        |it: &Span| it.attribute != Attribute::PARAGRAPH || it.slots.clone().any(begins_paragraph);
-    formats.spans.retain(matters);
-    formats
+    present.changed_to(lineage.old.len() as u32, changes, &wanted)
 }
 
 impl Lineage {
@@ -156,19 +133,6 @@ impl Lineage {
         let mut origins = vec![None; new_lines.len()];
         heirs.into_iter().for_each(|(origin, (_, index))| origins[index] = Some(origin));
         origins
-    }
-}
-
-/// A new line is plain, unless it has cells and adjoins a table, or is within a list or a quotation.
-fn style_between<'a>(above: &'a str, line: &[char], below: &'a str) -> &'a str {
-    let kind = |style: &'a str| style.split(' ').next().unwrap_or_default();
-    match kind(above) {
-        _ if line.contains(&'\t') && [above, below].contains(&"row") => "row",
-        // What follows the depth is the number at which a list starts.
-        "number" | "bullet" | "quote" if kind(below) == kind(above) && !line.is_empty() => {
-            above.match_indices(' ').nth(1).map_or(above, |(end, _)| &above[..end])
-        }
-        _ => "",
     }
 }
 

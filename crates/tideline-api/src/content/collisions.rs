@@ -6,12 +6,12 @@ use axum::{
     response::Response,
 };
 use serde::{Deserialize, Serialize};
-use tideline_core::{self as core, Char, Choice, Dossier, Reversal, Ruling, Spans};
+use tideline_core::{self as core, Choice, Dossier, Reversal, Revision, Rewrite, Ruling};
 use utoipa::{IntoParams, ToSchema};
 
 use super::{
     diff,
-    misplaced::{Layout, Mending, Misplacement},
+    misplaced::{Layout, Misplacement},
     rival_formats::FormatDispute,
     surveys::Place,
 };
@@ -97,9 +97,8 @@ pub struct Unchoose {
 
 enum Settling {
     Choice(Box<Choice>),
-    Mending(Mending),
-    /// A format, in the document with this root.
-    Format((Char, Spans)),
+    /// An edit of the text or its formatting.
+    Rewrite(Rewrite),
 }
 
 /// The collisions in the documents that are not deleted.
@@ -136,10 +135,10 @@ pub(crate) async fn choose(
         let is_named = request.collision.len() >= PLACE_DIGITS;
         let disputes = FormatDispute::all(dossier, request.document.as_deref());
         if let Some(format) = FormatDispute::plan(&disputes, &request).filter(|_| is_named) {
-            return format.map(Settling::Format);
+            return format.map(Settling::Rewrite);
         }
         match is_named.then(|| layouts.find_map(|it| it.plan(&request))).flatten() {
-            Some(mending) => mending.map(Settling::Mending),
+            Some(mending) => mending.map(Settling::Rewrite),
             None => {
                 request.plan(dossier, surveys.places(dossier)).map(Box::new).map(Settling::Choice)
             }
@@ -149,11 +148,7 @@ pub(crate) async fn choose(
         let first = desk.dossier().graph().end();
         let op = desk.sign(|author| match settling {
             Settling::Choice(choice) => author.choose(&choice),
-            Settling::Format((root, spans)) => author.format(root, &[], &spans).map(|()| first),
-            Settling::Mending(Mending { root, revision, replaced, formats }) => {
-                author.revise(&[revision])?;
-                author.format(root, &replaced, &formats).map(|()| first)
-            }
+            Settling::Rewrite(it) => author.revise(&[Revision::Rewrite(it)]).map(|()| first),
         })?;
         Ok(Json(desk.signed(op)))
     };

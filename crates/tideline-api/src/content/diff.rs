@@ -6,6 +6,7 @@
 use std::{hash::Hash, ops::Range};
 
 use imara_diff::{Algorithm, Diff, InternedInput, Interner};
+use tideline_core::Change;
 
 use crate::steers_direction;
 
@@ -45,6 +46,18 @@ pub(crate) fn hunks(old: &str, new: &str) -> Vec<Hunk> {
         join_at_spaces(old, gaps.flat_map(|gap| compare(old, new, &gap, words)).collect())
     };
     parts.flat_map(hunks_of).collect()
+}
+
+/// The same by position, as they are signed.
+pub(crate) fn changes_between(old: &str, new: &str) -> Vec<Change> {
+    let length = |text: &str| text.chars().count() as u32;
+    let (mut byte, mut at) = (0, 0);
+    let change = |hunk: Hunk| {
+        at += length(&old[byte..hunk.old.start]);
+        byte = hunk.old.start;
+        Change { at, delete: length(&old[hunk.old]), insert: new[hunk.new].into() }
+    };
+    hunks(old, new).into_iter().map(change).collect()
 }
 
 fn if_worded(token: &str) -> Option<&str> {

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tideline_core::{Attribute, Char, Document, Dossier, Op, RivalFormats, Spans};
+use tideline_core::{Attribute, Char, Document, Dossier, Op, Rewrite, RivalFormats, Styling};
 
 use super::{
     collisions::{Choose, Collision, Wording},
@@ -94,15 +94,18 @@ impl<'a> FormatDispute<'a> {
         }
     }
 
-    /// The document and the format that a choice asks for, if it is a choice for one of these.
-    pub(super) fn plan(all: &[Self], choice: &Choose) -> Option<Result<(Char, Spans), Problem>> {
+    /// The format that a choice asks for, if it is a choice for one of these.
+    pub(super) fn plan(all: &[Self], choice: &Choose) -> Option<Result<Rewrite, Problem>> {
         let mut meant = all.iter().filter(|it| it.id().starts_with(&choice.collision));
         let dispute = meant.next().filter(|_| meant.next().is_none())?;
         let spans = dispute.rivals.choice(choice.wording.unwrap_or(0));
         let unoffered =
             || Kind::Invalid.because("that is not on offer here", "format the words instead");
         let spans = spans.filter(|_| choice.text.is_none()).ok_or_else(unoffered);
-        Some(spans.map(|spans| (dispute.document.root, spans)))
+        let plan = |it| {
+            Ok(dispute.dossier.plan_rewrite(dispute.document.root, &[], &it, Styling::Exact)?)
+        };
+        Some(spans.and_then(plan))
     }
 
     fn key(&self) -> (Attribute, Option<Char>) {

@@ -4,10 +4,9 @@
 //! would land where the clause was, and replace nothing. So it is signed for the very characters that
 //! it was typed among, shown or not, and collides with their work as anything done apart does.
 
-use tideline_core::{ActError, Char, Dossier, Op, Replaced, Revision, Spans, Splice, graph::Cut};
+use tideline_core::{Change, Char, Op, Revision, Styling, graph::Cut};
 
 use super::{
-    position_after,
     protocol::{Moment, Step, Typed},
     resume,
 };
@@ -30,28 +29,14 @@ impl Departure {
     /// Signs an edit of that text, and adds it to those that are saved.
     pub fn save(&mut self, desk: &mut Desk, root: Char, typed: Typed) -> Result<(), Problem> {
         let (dossier, graph) = (desk.dossier(), desk.dossier().graph());
-        let then = dossier.at(self.text.clone());
-        // By slot, so the root comes first.
-        let chars = Vec::from_iter([root].into_iter().chain(then.shown_chars(root).flatten()));
-        let (mut replacements, mut insertions) = (Vec::new(), Vec::new());
-        for &Step { at, delete, ref insert } in &typed.steps {
-            let (start, length) = (at as usize, chars.len() as u32 - 1);
-            let Some([left, deleted @ ..]) = chars.get(start..=start + delete as usize) else {
-                return Err(ActError::OutOfRange { at, delete, length }.into());
-            };
-            let mut following = then.all_chars(*left).flatten().filter(|it| it != left);
-            let right = following.find(|&it| then.counts(graph.origin(it).0));
-            let anchor = dossier.anchor_between(*left, right);
-            let deleted = dossier.deletable(deleted.iter().copied());
-            replacements.push((Splice { deleted, anchor }, insert.clone()));
-            let (at, inserted) = (slot_of(dossier, *left), insert.chars().count() as u32);
-            insertions.push(Replaced { at, deleted: 0, inserted });
-        }
-        let mut formats = Spans::from(typed.formats);
-        let slots = Slots { dossier, chars: &chars, steps: &typed.steps, insertions: &insertions };
-        for span in formats.spans.iter_mut().filter(|it| !it.slots.is_empty()) {
-            span.slots = slots.now(span.slots.start).start..slots.now(span.slots.end - 1).end;
-        }
+        let (changes, formats) =
+            (Vec::from_iter(typed.steps.iter().map(Change::from)), typed.formats.into());
+        let rewrite = dossier.at(self.text.clone()).plan_rewrite(
+            root,
+            &changes,
+            &formats,
+            Styling::BySlot,
+        )?;
 
         let mut seen = self.text.clone();
         if let Some(typed_on) = typed.typed_on.map(Op) {
@@ -61,44 +46,9 @@ impl Departure {
         }
         desk.sign(|author| {
             author.recorder().planned_on(&seen);
-            author.revise(&[Revision::Replace { root, replacements }])?;
-            author.format(root, &insertions, &formats)
+            author.revise(&[Revision::Rewrite(rewrite)])
         })?;
         self.saved.push(typed.steps);
         Ok(())
-    }
-}
-
-/// The slot of a character in the present text, or of the last shown one before it.
-fn slot_of(dossier: &Dossier, char: Char) -> u32 {
-    if dossier.root_of(char) == char { 0 } else { position_after(dossier, char) }
-}
-
-/// Finds the slots of an earlier text with some steps in the present text with their insertions.
-struct Slots<'a> {
-    dossier: &'a Dossier,
-    /// The earlier text, by slot.
-    chars: &'a [Char],
-    steps: &'a [Step],
-    /// Where each step inserts in the present text.
-    insertions: &'a [Replaced],
-}
-
-impl Slots<'_> {
-    /// The slot that one has become, which is none if its character is no longer shown.
-    fn now(&self, slot: u32) -> std::ops::Range<u32> {
-        let (mut slot, mut added) = (slot, 0);
-        for (step, insertion) in self.steps.iter().zip(self.insertions) {
-            let Some(into) = slot.checked_sub(step.at + 1) else { break };
-            if into < insertion.inserted {
-                let slot = insertion.at + 1 + added + into;
-                return slot..slot + 1;
-            }
-            slot = (slot - insertion.inserted).saturating_add(step.delete);
-            added += insertion.inserted;
-        }
-        let index = (slot as usize).min(self.chars.len() - 1);
-        let start = if index == 0 { 0 } else { self.dossier.position_of(self.chars[index]) + 1 };
-        start + added..slot_of(self.dossier, self.chars[index]) + 1 + added
     }
 }

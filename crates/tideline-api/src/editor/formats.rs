@@ -202,6 +202,10 @@ impl Told {
             };
             self.guessed.iter_mut().for_each(|it| *it = carry(it.start)..carry(it.end));
             self.guess(start..start + inserted);
+            // The line may now have another head: the first line's is hidden, and lines move with theirs.
+            if step.at == 0 || step.delete > 0 || step.insert.contains('\n') {
+                self.guess(step.at..start);
+            }
         }
     }
 

@@ -16,7 +16,7 @@
 //!    it was typed](super::apart), like any work that was done apart.
 
 use serde::{Deserialize, Serialize};
-use tideline_core::{Char, Op, View, graph::Graph};
+use tideline_core::{Change, Char, Op, View, graph::Graph};
 use utoipa::ToSchema;
 
 use super::{formats::Formats, marks::Marks};
@@ -114,6 +114,12 @@ pub(super) enum Reply {
     Refused { problem: Problem },
     /// What to draw over the text.
     Marks(Marks),
+}
+
+impl From<&Step> for Change {
+    fn from(step: &Step) -> Self {
+        Self { at: step.at, delete: step.delete, insert: step.insert.clone() }
+    }
 }
 
 impl Moment {

@@ -3,7 +3,7 @@
 //! from two windows are told apart by [the history of queues](super::queue_history).
 
 use tideline_core::{
-    Char, Dossier, Edit, Key, Log, Op,
+    Change, Char, Dossier, Edit, Key, Log, Op, Spans, Styling,
     graph::{Cut, Effect},
 };
 
@@ -29,16 +29,34 @@ pub(super) fn recognize(
     let mut saved = 0;
     let mut version = graph.before(since);
     let strokes = own_ops(dossier, me, since).filter_map(|op| Stroke::of(dossier, root, op));
-    let mut signed = strokes.take_while(|stroke| may_be_ours(stroke.op));
+    let signed = Vec::from_iter(strokes.take_while(|stroke| may_be_ours(stroke.op)));
+    let mut signed = &signed[..];
     // An edit that only formats is known to be saved if a later one is. Otherwise it is sent again.
     for (index, steps) in unconfirmed.iter().enumerate().filter(|(_, steps)| !steps.is_empty()) {
-        let Some(last) = take_edit(&mut signed, steps) else { break };
+        let typed = String::from_iter(steps.iter().map(|step| step.insert.as_str()));
+        let deleted = steps.iter().map(|step| step.delete as usize).sum();
+        // Whole lines are signed with other newlines than were typed, as they were not before format 6.
+        let as_lines = typed.contains('\n').then(|| {
+            let changes = Vec::from_iter(steps.iter().map(Change::from));
+            let plan = dossier
+                .at(version.clone())
+                .plan_rewrite(root, &changes, &Spans::default(), Styling::Exact)
+                .ok()?;
+            take_edit(&mut signed, &String::from_iter(plan.inserted()), plan.deleted())
+        });
+        let Some(last) = as_lines.flatten().or_else(|| take_edit(&mut signed, &typed, deleted))
+        else {
+            break;
+        };
         let mut next = version.clone();
         next.insert(graph, last);
         // The same key, pressed somewhere else in another window, is not this edit.
         if saved == 0 {
-            let made = steps_between(&dossier.at(version.clone()), &dossier.at(next.clone()), root);
-            if made.first().map(|step| step.at) != steps.first().map(|step| step.at) {
+            let (old, new) = (dossier.at(version.clone()), dossier.at(next.clone()));
+            let made = steps_between(&old, &new, root);
+            if made.first().map(|step| step.at) != steps.first().map(|step| step.at)
+                && applied(&old.text(root), steps) != new.text(root)
+            {
                 break;
             }
         }
@@ -83,24 +101,36 @@ impl Stroke {
     }
 }
 
-/// Consumes the strokes that add up to one edit and returns the last, unless they are another's.
-fn take_edit(strokes: &mut impl Iterator<Item = Stroke>, steps: &[Step]) -> Option<Op> {
-    let text = Vec::from_iter(steps.iter().flat_map(|step| step.insert.chars()));
+/// Consumes the strokes that insert some text and delete so much, and returns the last, unless they do otherwise.
+fn take_edit(strokes: &mut &[Stroke], text: &str, mut to_delete: usize) -> Option<Op> {
+    let text = Vec::from_iter(text.chars());
     let mut to_insert = &text[..];
-    let mut to_delete: usize = steps.iter().map(|step| step.delete as usize).sum();
-    loop {
-        let stroke = strokes.next()?;
+    for (index, stroke) in strokes.iter().enumerate() {
         to_insert = to_insert.strip_prefix(&stroke.inserted[..])?;
         to_delete = to_delete.checked_sub(stroke.deleted)?;
         if to_insert.is_empty() && to_delete == 0 {
+            *strokes = &strokes[index + 1..];
             return Some(stroke.op);
         }
     }
+    None
+}
+
+/// A text after the steps of one edit.
+fn applied(text: &str, steps: &[Step]) -> String {
+    let (mut letters, mut result, mut done) = (text.chars(), String::new(), 0);
+    for step in steps {
+        result.extend(letters.by_ref().take(step.at.saturating_sub(done) as usize));
+        result += &step.insert;
+        letters.by_ref().take(step.delete as usize).for_each(drop);
+        done = step.at.saturating_add(step.delete);
+    }
+    result + letters.as_str()
 }
 
 #[cfg(test)]
 mod tests {
-    use tideline_core::{Anchor, Founding, Signer};
+    use tideline_core::{Anchor, Founding, Revision, Signer};
 
     use super::*;
 
@@ -117,9 +147,10 @@ mod tests {
         author.insert(Anchor::after(root), "tide").unwrap();
         let since = author.seal().unwrap().commit().added.end;
         for step in signed.iter().flatten() {
-            let splice = dossier.splice(root, step.at, step.delete).unwrap();
+            let plan =
+                dossier.plan_rewrite(root, &[step.into()], &Spans::default(), Styling::BySlot);
             let mut author = dossier.author(&ann, 0);
-            author.replace(&splice, &step.insert).unwrap();
+            author.revise(&[Revision::Rewrite(plan.unwrap())]).unwrap();
             author.seal().unwrap().commit();
         }
         let (saved, version) = recognize(&dossier, (ann.key(), root), since, unconfirmed, |_| true);
@@ -130,6 +161,15 @@ mod tests {
     fn only_the_edits_that_were_signed_are_recognized() {
         let typed = [edit(4, 0, "s"), edit(0, 2, "🌊"), edit(4, 0, "s")];
         for (signed, text) in ["tide", "tides", "🌊des", "🌊dess"].into_iter().enumerate() {
+            assert_eq!(resume(&typed[..signed], &typed), (signed, text.into()));
+        }
+    }
+
+    #[test]
+    fn so_are_lines_that_were_signed_with_other_newlines() {
+        let typed = [edit(0, 0, "\n"), edit(1, 0, "a\nb"), edit(1, 3, "c\n"), edit(1, 2, "")];
+        let texts = ["tide", "\ntide", "\na\nbtide", "\nc\ntide", "\ntide"];
+        for (signed, text) in texts.into_iter().enumerate() {
             assert_eq!(resume(&typed[..signed], &typed), (signed, text.into()));
         }
     }

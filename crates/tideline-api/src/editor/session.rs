@@ -10,7 +10,9 @@ use std::{
     time::Instant,
 };
 
-use tideline_core::{Char, Document, Dossier, Edit, Key, Op, Replaced, Revision, Role, Spans};
+use tideline_core::{
+    Change, Char, Document, Dossier, Edit, Key, Op, Revision, Role, Spans, Styling,
+};
 use tideline_node::{Event, unix_seconds};
 use tideline_store::Records;
 use tokio::sync::broadcast::{Receiver, error::TryRecvError};
@@ -345,39 +347,27 @@ impl Session {
         &mut self,
         desk: &mut Desk,
         steps: &[Step],
-        mut formats: Spans,
+        formats: Spans,
         typed_on: u32,
     ) -> Result<Moment, Problem> {
         desk.require_applied(Role::Editor)?;
         let root = self.document.root;
-        let replacement = |step: &Step| {
-            desk.dossier().splice(root, step.at, step.delete).map(|it| (it, step.insert.clone()))
-        };
-        let replacements = steps.iter().map(replacement).collect::<Result<Vec<_>, _>>()?;
+        let changes = Vec::from_iter(steps.iter().map(Change::from));
+        let rewrite = desk.dossier().plan_rewrite(root, &changes, &formats, Styling::BySlot)?;
         let graph = desk.dossier().graph();
-        if let Some((splice, _)) = replacements.last() {
-            self.watching.note_keystroke(Instant::now(), desk.dossier(), splice.anchor.char);
+        if let Some(step) = steps.last() {
+            let place = desk.dossier().splice(root, step.at, 0)?.anchor.char;
+            self.watching.note_keystroke(Instant::now(), desk.dossier(), place);
         }
         let watched_since = self.watching.since();
         let seen = (!self.sent.is_last(typed_on)).then(|| graph.before(Op(typed_on)));
-        let replaced = Vec::from_iter(steps.iter().map(|step| Replaced {
-            at: step.at,
-            deleted: step.delete,
-            inserted: step.insert.chars().count() as u32,
-        }));
-        // A span that has strayed beyond the text must not keep the typing from being saved.
-        let lengthen =
-            |length: u32, it: &Replaced| (length + it.inserted).saturating_sub(it.deleted);
-        let slots = 1 + replaced.iter().fold(desk.dossier().length(root), lengthen);
-        formats.spans.iter_mut().for_each(|span| span.slots.end = span.slots.end.min(slots));
         self.take_over_log(desk.dossier());
         let (first, missed) = (graph.end(), Op(typed_on)..self.resumed_at);
         let overtaken = self.overtaken(desk.dossier(), steps, missed);
         desk.sign(|author| {
             watched_since.iter().for_each(|&op| author.recorder().watched_since(op));
             seen.iter().for_each(|seen| author.recorder().limit_to(seen));
-            author.revise(&[Revision::Replace { root, replacements }])?;
-            author.format(root, &replaced, &formats)?;
+            author.revise(&[Revision::Rewrite(rewrite)])?;
             for &at in &overtaken.letters {
                 author.edit(&Edit::Mark { at, sides: vec![author.graph().origin(at).0] })?;
             }

@@ -10,8 +10,8 @@ use axum::{
 };
 use serde::{Deserialize, Serialize};
 use tideline_core::{
-    Author, Char, Document, Dossier, Edit, Key, Naming, Op, Refusal, Replaced, Revision, Revival,
-    Setting, Spans, View,
+    Author, Document, Dossier, Edit, Key, Naming, Op, Refusal, Revision, Revival, Rewrite, Setting,
+    Styling, View,
     appearance::is_same_name,
     graph::{Cut, Effect, Piece},
 };
@@ -19,7 +19,7 @@ use utoipa::ToSchema;
 
 use super::{claimed_times::ClaimedTimes, find_document, view_after};
 use crate::{
-    Answer, Kind, Person, Problem, Service, Signed, content::documents::revision_to, lookup,
+    Answer, Kind, Person, Problem, Service, Signed, content::diff::changes_between, lookup,
     service::Desk, sharing::Limit,
 };
 
@@ -50,13 +50,7 @@ pub(super) enum Versioning {
 enum Plan {
     Name(Naming),
     Unname(Edit),
-    Restore {
-        root: Char,
-        revision: Option<Revision>,
-        replaced: Vec<Replaced>,
-        formats: Spans,
-        revival: Revival,
-    },
+    Restore(Rewrite, Revival),
 }
 
 /// The named versions, the last to have arrived first.
@@ -109,10 +103,9 @@ impl Plan {
         match self {
             Self::Name(naming) => author.name_version(&naming).map(drop),
             Self::Unname(edit) => author.edit(&edit).map(drop),
-            Self::Restore { root, revision, replaced, formats, revival } => {
-                author.revise(revision.as_slice())?;
-                author.note_revival(&revival)?;
-                author.format(root, &replaced, &formats)
+            Self::Restore(rewrite, revival) => {
+                author.revise(&[Revision::Rewrite(rewrite)])?;
+                author.note_revival(&revival)
             }
         }
     }
@@ -132,15 +125,16 @@ impl Versioning {
                     let cause = "this document did not exist in that version";
                     return Err(Kind::Invalid.because(cause, "choose a later version"));
                 }
-                let (revision, replaced) = revision_to(dossier, root, &then.text(root))?;
-                let formats = dossier.plan_formatting(root, &replaced, &then.spans(root));
-                if revision.is_none() && formats.spans.is_empty() {
+                let changes = changes_between(&view.text(root), &then.text(root));
+                let formats = dossier.plan_formatting(root, &changes, &then.spans(root));
+                let rewrite = dossier.plan_rewrite(root, &changes, &formats, Styling::Exact)?;
+                if rewrite.is_empty() {
                     return Err(
                         Kind::Invalid.because("it reads so already", "choose another version")
                     );
                 }
-                let revival = dossier.plan_revival(&then, root, &replaced);
-                Ok(Plan::Restore { root, revision, replaced, formats, revival })
+                let revival = dossier.plan_revival(&then, &rewrite);
+                Ok(Plan::Restore(rewrite, revival))
             }
         }
     }

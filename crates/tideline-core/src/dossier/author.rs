@@ -216,13 +216,8 @@ impl<'a> Author<'a> {
 
     /// The last so many characters that were [inserted](Author::insert).
     pub(super) fn last_inserted(&self, count: u32) -> Vec<Char> {
-        self.inserted_before(0, count)
-    }
-
-    /// The same, but for the very last so many.
-    pub(super) fn inserted_before(&self, later: u32, count: u32) -> Vec<Char> {
         let backward = self.inserted.iter().rev().flat_map(|chars| chars.clone().rev());
-        let mut chars = Vec::from_iter(backward.skip(later as usize).take(count as usize));
+        let mut chars = Vec::from_iter(backward.take(count as usize));
         chars.reverse();
         chars
     }

@@ -7,7 +7,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{Author, Splice, View, catalogue::Subject};
+use super::{Author, Rewrite, Splice, View, catalogue::Subject};
 use crate::{Anchor, Char, Edit, Key, Refusal, Setting, graph::Effect, limits};
 
 /// A change of at most this many bytes and [`ATOMIC_EDITS`] is signed once, and fits in one pack
@@ -26,7 +26,9 @@ pub enum Revision {
         /// Its text, which may be empty.
         text: String,
     },
-    /// Replaces stretches of a document.
+    /// Changes a document's text and formatting, and records what becomes of its lines.
+    Rewrite(Rewrite),
+    /// Replaces given characters, shown or not, and treats a newline like any other.
     Replace {
         /// The document's root.
         root: Char,
@@ -48,6 +50,7 @@ impl Revision {
     fn bytes(&self) -> usize {
         match self {
             Self::Make { name, text } => name.len() + text.len(),
+            Self::Rewrite(rewrite) => rewrite.inserted().map(str::len).sum(),
             Self::Replace { replacements, .. } => replacements.iter().map(|it| it.1.len()).sum(),
         }
     }
@@ -55,6 +58,7 @@ impl Revision {
     fn edits(&self) -> usize {
         match self {
             Self::Make { .. } => 2,
+            Self::Rewrite(rewrite) => rewrite.edits(),
             Self::Replace { replacements, .. } => {
                 replacements.iter().map(|(splice, _)| 1 + splice.deleted.len()).sum()
             }
@@ -79,6 +83,7 @@ impl Author<'_> {
                     let root = self.new_document(name)?;
                     self.insert_any(Anchor::after(root), text)?;
                 }
+                Revision::Rewrite(rewrite) => self.rewrite(rewrite)?,
                 Revision::Replace { replacements, .. } => {
                     for (splice, text) in joined(replacements) {
                         self.overwrite(&splice, &text)?;
@@ -103,6 +108,10 @@ impl Author<'_> {
                     let root = self.new_document(name)?;
                     note_progress(self, Some(root))?;
                     self.insert_any(Anchor::after(root), text)?;
+                }
+                Revision::Rewrite(rewrite) => {
+                    note_progress(self, Some(rewrite.root()))?;
+                    self.rewrite_deleting_last(rewrite)?;
                 }
                 Revision::Replace { root, replacements } => {
                     note_progress(self, Some(*root))?;

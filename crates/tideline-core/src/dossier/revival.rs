@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use super::{Author, Dossier, Replaced, View, collision::RestoredPart};
+use super::{Author, Dossier, Rewrite, View, collision::RestoredPart};
 use crate::{Char, Edit, Refusal, limits};
 
 /// A plan from [`Dossier::plan_revival`].
@@ -26,32 +26,32 @@ struct Passage {
 }
 
 impl Dossier {
-    /// What to [note](Author::note_revival) once some stretches are replaced, so that a document reads as it did `then`.
-    pub fn plan_revival(&self, then: &View, root: Char, replaced: &[Replaced]) -> Revival {
-        let (chars, now) = (Vec::from_iter(then.shown_chars(root).flatten()), self.now());
-        let (mut revival, mut removed) = (Revival::default(), 0);
+    /// What to [note](Author::note_revival) after a rewrite that makes a document read as it did `then`.
+    pub fn plan_revival(&self, then: &View, rewrite: &Rewrite) -> Revival {
+        let (chars, now) = (Vec::from_iter(then.shown_chars(rewrite.root()).flatten()), self.now());
+        let inserted = rewrite.inserted().map(|it| it.chars().count() as u32).sum();
+        let mut revival = Revival { inserted, passages: Vec::new() };
         // A sentence may be typed again with the space after it, though it was deleted with the one before.
         let is_kept = |char| now.shows(char) && !self.spell(&[char]).trim().is_empty();
-        for it in replaced {
-            let copied =
-                &chars[(it.at + revival.inserted - removed) as usize..][..it.inserted as usize];
+        for (position, offsets) in &rewrite.insertions {
+            let (copied, mut offset) =
+                (&chars[*position as usize..][..offsets.len()], offsets.start);
             for run in copied.chunk_by(|&one, &next| is_kept(one) == is_kept(next)) {
                 let parts = if is_kept(run[0]) { Vec::new() } else { self.restored_parts(run) };
                 if !parts.is_empty() {
                     let originals =
                         self.deletable(run.iter().copied().filter(|&it| !now.shows(it)));
-                    revival.passages.push(Passage { offset: revival.inserted, originals, parts });
+                    revival.passages.push(Passage { offset, originals, parts });
                 }
-                revival.inserted += run.len() as u32;
+                offset += run.len() as u32;
             }
-            removed += it.deleted;
         }
         revival
     }
 }
 
 impl Author<'_> {
-    /// Signs those notes. The replacements must be the last text that this author signed.
+    /// Signs those notes. The rewrite must be the last text that this author signed.
     pub fn note_revival(&mut self, revival: &Revival) -> Result<(), Refusal> {
         if revival.passages.is_empty() {
             return Ok(());

@@ -25,6 +25,12 @@ impl Dossier {
         self.text.char_at(root, position)
     }
 
+    /// The character before a position, which at the start is the [first line's head](crate::View::first_head).
+    pub fn char_in_slot(&self, root: Char, slot: u32) -> Option<Char> {
+        slot.checked_sub(1)
+            .map_or_else(|| Some(self.now().first_head(root)), |at| self.char_at(root, at))
+    }
+
     /// As much of the text at some positions as there is.
     pub fn text_at(&self, root: Char, positions: Range<u32>) -> String {
         self.graph.spell(self.text.chars_at(root, positions))
@@ -53,30 +59,29 @@ impl Dossier {
 
     /// Characters as the ranges that a deletion takes, each of which lies within one insertion.
     pub fn deletable(&self, chars: impl IntoIterator<Item = Char>) -> Vec<Range<Char>> {
-        let mut ranges = Vec::<Range<Char>>::new();
-        for char in chars {
-            match ranges.last_mut() {
-                Some(last) if last.end == char && self.graph.origin(char).1.start < char => {
-                    last.end += 1
-                }
-                _ => ranges.push(char..char + 1),
-            }
-        }
-        ranges
+        self.within_insertions(chars.into_iter().map(|char| char..char + 1))
     }
 
     /// Finds the `delete` characters from position `at`.
     pub fn splice(&self, root: Char, at: u32, delete: u32) -> Result<Splice, ActError> {
         let length = self.length(root);
         let fits = at.checked_add(delete).is_some_and(|end| end <= length);
-        let anchor = self
-            .text
-            .anchor_at(root, at)
-            .filter(|_| fits)
-            .ok_or(ActError::OutOfRange { at, delete, length })?;
+        let left = self.char_in_slot(root, at).filter(|_| fits);
+        let anchor =
+            self.text.anchor_after(left.ok_or(ActError::OutOfRange { at, delete, length })?);
+        Ok(Splice {
+            deleted: self.within_insertions(self.text.chars_at(root, at..at + delete)),
+            anchor,
+        })
+    }
 
+    /// Stretches of characters as the ranges that a deletion takes.
+    pub(super) fn within_insertions(
+        &self,
+        stretches: impl Iterator<Item = Range<Char>>,
+    ) -> Vec<Range<Char>> {
         let mut deleted = Vec::<Range<Char>>::new();
-        for mut chars in self.text.chars_at(root, at..at + delete) {
+        for mut chars in stretches {
             while !chars.is_empty() {
                 let origin = self.graph.origin(chars.start).1;
                 let part = chars.start..chars.end.min(origin.end);
@@ -89,7 +94,7 @@ impl Dossier {
                 }
             }
         }
-        Ok(Splice { deleted, anchor })
+        deleted
     }
 }
 

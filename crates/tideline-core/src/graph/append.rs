@@ -128,7 +128,9 @@ impl Graph {
             Edit::Insert { anchor, text } => {
                 self.chars.extend_from_text(text);
                 match first..self.chars.len() as Char {
-                    chars if chars.len() == 1 => Body::Typing { anchor: *anchor, first },
+                    chars if chars.len() == 1 && !anchor.is_line => {
+                        Body::Typing { anchor: *anchor, first }
+                    }
                     chars => self.single(Single::Paste { anchor: *anchor, chars }),
                 }
             }

@@ -24,7 +24,7 @@ pub enum Effect<'a> {
         /// The characters.
         chars: Range<Char>,
     },
-    /// It inserts several characters.
+    /// It inserts several characters, or whole lines.
     Pasted {
         /// Where the first hangs.
         anchor: Anchor,
@@ -157,15 +157,20 @@ impl<'a> Piece<'a> {
     }
 
     /// Whether it is something that a peer signs unasked, and that changes no text: a record, a
-    /// mark, the note of a move, or a choice that settles no mark.
+    /// mark, the note of a move or of a line's fate, or a choice that settles no mark.
     pub fn is_note(&self) -> bool {
         match self.effect() {
             Effect::Edit(
                 Edit::Seen { .. } | Edit::Mark { .. } | Edit::Moved(_) | Edit::Restored(_),
             ) => true,
             Effect::Edit(Edit::Choose { marks, .. }) => marks.is_empty(),
-            _ => false,
+            _ => self.is_line_record(),
         }
+    }
+
+    /// Whether it records what became of a line whose newline is deleted.
+    pub fn is_line_record(&self) -> bool {
+        matches!(self.effect(), Effect::Edit(Edit::Format(it)) if it.attribute.is_line_record())
     }
 
     /// Its first operation as an edit, unless it is a permission operation.
@@ -232,6 +237,16 @@ impl Graph {
     /// The piece that is exactly one operation.
     pub fn piece(&self, op: Op) -> Piece<'_> {
         Piece { graph: self, run: &self.runs[self.run_of_op.of(op.0)], first: op.0, end: op.0 + 1 }
+    }
+
+    /// Whether a character was made by an insertion of whole lines.
+    pub fn is_in_lines(&self, char: Char) -> bool {
+        matches!(self.piece(self.origin(char).0).effect(), Effect::Pasted { anchor, .. } if anchor.is_line)
+    }
+
+    /// Whether it is the first of such an insertion.
+    pub fn begins_lines(&self, char: Char) -> bool {
+        self.origin(char).1.start == char && self.is_in_lines(char)
     }
 
     /// The operations that arrived in `ops`, in order.

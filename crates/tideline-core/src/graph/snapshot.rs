@@ -177,7 +177,7 @@ impl Graph {
             let (body, count, chars) = match tag & tag::KIND {
                 tag::TYPING => {
                     let side = if direction { Side::After } else { Side::Before };
-                    let anchor = Anchor { char: from.number()?, side };
+                    let anchor = Anchor { char: from.number()?, side, is_line: false };
                     (Body::Typing { anchor, first: next_char }, number, number)
                 }
                 tag::ERASING => {
@@ -257,7 +257,7 @@ impl Storable for Single {
     fn store(&self, out: &mut Vec<u8>) {
         match self {
             Self::Paste { anchor, chars } => {
-                out.put_byte(0);
+                out.put_byte(if anchor.is_line { 4 } else { 0 });
                 anchor.encode(&mut ByHandle, out);
                 chars.store(out);
             }
@@ -280,8 +280,8 @@ impl Storable for Single {
 
     fn load(from: &mut Reader) -> Result<Self, Refusal> {
         Ok(match from.byte()? {
-            0 => Self::Paste {
-                anchor: Anchor::decode(&mut ByHandle, from)?,
+            kind @ (0 | 4) => Self::Paste {
+                anchor: Anchor { is_line: kind == 4, ..Anchor::decode(&mut ByHandle, from)? },
                 chars: Storable::load(from)?,
             },
             1 => Self::Document { name: from.text(usize::MAX, WHAT)?.into(), root: from.number()? },

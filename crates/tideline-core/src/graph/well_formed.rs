@@ -139,6 +139,8 @@ impl Graph {
         match edit {
             Edit::Insert { anchor, text } => {
                 require(!text.is_empty(), "an insertion must insert something")?;
+                let has_head = !anchor.is_line || text.starts_with('\n');
+                require(has_head, "an insertion of lines must begin with a newline")?;
                 let inside = anchor.side == Side::After || self.is_text(anchor.char);
                 require(inside, "nothing comes before the start of a document")
             }

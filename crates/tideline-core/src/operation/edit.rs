@@ -34,17 +34,25 @@ pub struct Anchor {
     pub char: Char,
     /// Its side of that parent.
     pub side: Side,
+    /// Whether it adds whole lines. Those sort after all the ordinary insertions at their anchor, so
+    /// words that a colleague adds to the line above stay in that line.
+    pub is_line: bool,
 }
 
 impl Anchor {
     /// As a left child of `char`.
     pub fn before(char: Char) -> Self {
-        Self { char, side: Side::Before }
+        Self { char, side: Side::Before, is_line: false }
     }
 
     /// As a right child of `char`.
     pub fn after(char: Char) -> Self {
-        Self { char, side: Side::After }
+        Self { char, side: Side::After, is_line: false }
+    }
+
+    /// The same place, for whole lines. Their text must begin with a newline.
+    pub fn for_lines(self) -> Self {
+        Self { is_line: true, ..self }
     }
 
     pub(crate) fn encode(self, links: &mut impl LinkWriter, out: &mut Vec<u8>) {
@@ -214,7 +222,7 @@ impl Edit {
     pub(crate) fn encode(&self, links: &mut impl LinkWriter, out: &mut Vec<u8>) {
         match self {
             Self::Insert { anchor, text } => {
-                out.put_byte(0);
+                out.put_byte(if anchor.is_line { 11 } else { 0 });
                 anchor.encode(links, out);
                 out.put_bytes(text.as_bytes());
             }
@@ -270,8 +278,8 @@ impl Edit {
 
     pub(crate) fn decode(links: &mut impl LinkReader, from: &mut Reader) -> Result<Self, Refusal> {
         Ok(match from.byte()? {
-            0 => Self::Insert {
-                anchor: Anchor::decode(links, from)?,
+            kind @ (0 | 11) => Self::Insert {
+                anchor: Anchor { is_line: kind == 11, ..Anchor::decode(links, from)? },
                 text: from.text(limits::INSERT_BYTES, "an insertion")?.into(),
             },
             1 => Self::Delete {

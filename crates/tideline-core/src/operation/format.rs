@@ -28,6 +28,15 @@ impl Attribute {
     pub const LINK: Self = Self(6);
     /// The label of the footnote that a placeholder refers to.
     pub const NOTE: Self = Self(7);
+    /// Records that lines were dropped whole, or that words which outlived their line are to stay.
+    pub const GONE: Self = Self(8);
+    /// Records why a newline was hidden while the words of its line stayed.
+    pub const SEAM: Self = Self(9);
+
+    /// Whether it records what became of a line, and so is no part of how a document looks.
+    pub fn is_line_record(self) -> bool {
+        self == Self::GONE || self == Self::SEAM
+    }
 
     /// Every attribute that is well formed, including those that have no meaning yet.
     pub fn all() -> impl Iterator<Item = Self> {
@@ -42,7 +51,7 @@ impl Attribute {
     /// Whether an honest author lets this value [grow](Growth) over text that is typed after it.
     pub fn grows_with(self, value: &str) -> bool {
         match self {
-            Self::PARAGRAPH | Self::NOTE => false,
+            Self::PARAGRAPH | Self::NOTE | Self::GONE | Self::SEAM => false,
             // A removal grows, or typing at its end would bring the old link back.
             Self::LINK => value.is_empty(),
             _ => true,
@@ -62,6 +71,9 @@ pub enum Growth {
     Until(Char),
     /// The format covers all the descendants.
     Unbounded,
+    /// The format ends at its last character, and gives its value only to the root and the newlines
+    /// that it covers.
+    Heads,
 }
 
 /// Sets an attribute over a range. Where formats overlap, the one with the longest chain of
@@ -89,6 +101,7 @@ impl Format {
         match self.growth {
             Growth::None => out.put_byte(0),
             Growth::Unbounded => out.put_byte(1),
+            Growth::Heads => out.put_byte(3),
             Growth::Until(next) => {
                 out.put_byte(2);
                 links.char(next, out);
@@ -107,6 +120,7 @@ impl Format {
                 0 => Growth::None,
                 1 => Growth::Unbounded,
                 2 => Growth::Until(links.char(from)?),
+                3 => Growth::Heads,
                 _ => return Err(Malformed::Unknown("growth of a format").into()),
             },
             attribute: match from.byte()? {

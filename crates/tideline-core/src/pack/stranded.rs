@@ -143,7 +143,7 @@ impl Sheet {
 
     /// The letter after which an insertion goes. One author's insertions are never concurrent, so
     /// each goes right beside its anchor.
-    fn left_of(&mut self, Anchor { char, side }: Anchor) -> usize {
+    fn left_of(&mut self, Anchor { char, side, .. }: Anchor) -> usize {
         match (self.letter_of(char), side) {
             (Some(letter), Side::After) => letter,
             (Some(letter), Side::Before) => self.letters[letter].before,

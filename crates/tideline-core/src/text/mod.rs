@@ -1,7 +1,7 @@
 //! The text of all documents: a Fugue tree whose characters can be hidden and shown again.
 //!
 //! Every character is a left or right child of another, siblings sort by the ids of their
-//! operations, and the text is the in-order walk. *Where* a character goes depends on its ancestors
+//! operations, with insertions of whole lines last, and the text is the in-order walk. *Where* a character goes depends on its ancestors
 //! and siblings, never on a verdict, so an excluded operation cannot reorder anything.
 //!
 //! The tree itself is not stored. With `right(c)` and `left(c)` for the edges of each kind above
@@ -41,11 +41,21 @@ pub struct TextChange {
     pub insert: String,
 }
 
+/// A child's parent and side, whether it begins an insertion of lines, and its operation's id.
+type SiblingKey = (Char, Side, bool, OpId);
+
+/// How many stretches of excluded text are passed in search of a counted character to hang from.
+const EXCLUDED_STRETCHES: usize = 256;
+
+fn sibling_key(graph: &Graph, anchor: Anchor, child: Char) -> SiblingKey {
+    (anchor.char, anchor.side, graph.begins_lines(child), graph.id(graph.origin(child).0))
+}
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Text {
     order: Order,
     /// The children at each anchor that has more than one, which only concurrency brings about.
-    siblings: OrdMap<(Char, Side, OpId), Char>,
+    siblings: OrdMap<SiblingKey, Char>,
     pub visibility: Visibility,
 }
 
@@ -85,8 +95,7 @@ impl Text {
             Side::After => Gap::After(anchor.char),
         };
         let Some(child) = self.some_child(anchor, depth) else { return beside_parent };
-        let id_of = |char| graph.id(graph.origin(char).0);
-        let key_of = |char| (anchor.char, anchor.side, id_of(char));
+        let key_of = |char| sibling_key(graph, anchor, char);
         self.siblings.insert(key_of(child), child);
         let key = key_of(new);
         let inner_neighbour = match anchor.side {
@@ -94,7 +103,7 @@ impl Text {
             Side::After => self.siblings.get_prev(&key),
         };
         let inner_neighbour = inner_neighbour
-            .filter(|&(&(parent, side, _), _)| (parent, side) == (anchor.char, anchor.side))
+            .filter(|&(&(parent, side, ..), _)| (parent, side) == (anchor.char, anchor.side))
             .map(|(_, &char)| char);
         self.siblings.insert(key, new);
         match (inner_neighbour, anchor.side) {
@@ -210,7 +219,7 @@ impl Text {
     pub fn write_snapshot(&self, out: &mut Vec<u8>) {
         self.visibility.store(out);
         self.order.write_snapshot(out);
-        out.put_list(&Vec::from_iter(&self.siblings), |&(&(parent, side, _), &child), out| {
+        out.put_list(&Vec::from_iter(&self.siblings), |&(&(parent, side, ..), &child), out| {
             out.put_number(parent);
             out.put_byte(side as u8);
             out.put_number(child);
@@ -224,7 +233,7 @@ impl Text {
         let siblings = from.list(usize::MAX, "a snapshot", |from| {
             let char = from.number()?;
             let side = if from.flag()? { Side::After } else { Side::Before };
-            Ok::<_, Refusal>((Anchor { char, side }, from.number()?))
+            Ok::<_, Refusal>((Anchor { char, side, is_line: false }, from.number()?))
         })?;
         Ok((Self { order, siblings: OrdMap::new(), visibility }, siblings))
     }
@@ -232,8 +241,7 @@ impl Text {
     /// Finishes reading a snapshot, once the graph has its ids.
     pub fn index_siblings(&mut self, graph: &Graph, siblings: Vec<(Anchor, Char)>) {
         for (anchor, child) in siblings {
-            self.siblings
-                .insert((anchor.char, anchor.side, graph.id(graph.origin(child).0)), child);
+            self.siblings.insert(sibling_key(graph, anchor, child), child);
         }
     }
 }
@@ -319,15 +327,30 @@ impl Text {
         self.order.rank(char) - self.order.rank(self.root_of(char))
     }
 
-    /// Where to hang text that is typed at a position.
-    pub fn anchor_at(&self, root: Char, position: u32) -> Option<Anchor> {
-        let left = if position == 0 { root } else { self.char_at(root, position - 1)? };
-        Some(match self.first_of_right_subtree(left) {
+    /// The child at an anchor that comes last in reading order, if there is any.
+    pub fn last_child(&self, anchor: Anchor) -> Option<Char> {
+        let last = self.siblings.get_prev(&(anchor.char, anchor.side, true, OpId([u8::MAX; 32])));
+        let last =
+            last.filter(|&(&(parent, side, ..), _)| (parent, side) == (anchor.char, anchor.side));
+        last.map(|it| *it.1).or_else(|| self.some_child(anchor, self.order.depth(anchor.char)))
+    }
+
+    /// Where to hang text that is typed straight after a character.
+    pub fn anchor_after(&self, left: Char) -> Anchor {
+        match self.first_of_right_subtree(left) {
             None => Anchor::after(left),
             Some(next) if self.visibility.is_inserted(next) => Anchor::before(next),
             // To hang it from excluded text would oblige every peer to fetch that.
-            Some(_) => self.anchor_between(left, self.char_at(root, position)),
-        })
+            Some(_) => {
+                let mut near = self.following(left).take(EXCLUDED_STRETCHES).flatten();
+                let next_shown = || {
+                    let position = self.position_of(left) + u32::from(self.shown().contains(left));
+                    self.char_at(self.root_of(left), position)
+                };
+                let counted = near.find(|&it| self.visibility.is_inserted(it));
+                self.anchor_between(left, counted.or_else(next_shown))
+            }
+        }
     }
 
     /// The character before which text at this anchor was typed, as its author saw the document.

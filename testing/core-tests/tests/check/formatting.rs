@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use anyhow::{Context, Result};
-use tideline_core::{Attribute, Op, Replaced, Restore, Span, Spans};
+use tideline_core::{Attribute, Change, Op, Replaced, Restore, Span, Spans};
 use tideline_core_tests::{delivery::copy, office::Office, oracle};
 
 use crate::{seeds, writer::Writer};
@@ -202,7 +202,12 @@ fn an_earlier_formatting_is_brought_back_with_its_text() -> Result<()> {
 
     let (splice, replaced) =
         (ann.dossier.splice(root, 3, 0)?, [Replaced { at: 3, deleted: 0, inserted: 9 }]);
-    let plan = ann.dossier.plan_formatting(root, &replaced, &earlier);
+    let as_change = |it: Replaced| Change {
+        at: it.at,
+        delete: it.deleted,
+        insert: "x".repeat(it.inserted as usize),
+    };
+    let plan = ann.dossier.plan_formatting(root, &replaced.map(as_change), &earlier);
     let mut author = ann.dossier.author(&ann.signer, 0);
     author.replace(&splice, " old pier")?;
     author.format(root, &replaced, &plan)?;

@@ -2,7 +2,8 @@
 
 use anyhow::{Context, Result};
 use tideline_core::{
-    Act, Collision, Dossier, Edit, Founding, Op, Role, Ruling, Signer, graph::Cut,
+    Act, Attribute, Change, Char, Collision, Dossier, Edit, Founding, Op, Revision, RivalFormats,
+    Role, Ruling, Signer, Spans, Styling, graph::Cut,
 };
 use tideline_core_tests::{
     delivery::{deliver, packs},
@@ -51,6 +52,41 @@ impl Writer {
         author.replace(&splice, insert)?;
         author.seal()?.commit();
         Ok(())
+    }
+
+    pub fn root(&self) -> Char {
+        self.dossier.now().documents()[0].root
+    }
+
+    /// Edits as the program does, which treats whole lines as such.
+    pub fn change(&mut self, changes: &[Change], formats: &Spans, styling: Styling) -> Result<()> {
+        let rewrite = self.dossier.plan_rewrite(self.root(), changes, formats, styling)?;
+        let mut author = self.dossier.author(&self.signer, 0);
+        author.revise(&[Revision::Rewrite(rewrite)])?;
+        author.seal()?.commit();
+        Ok(())
+    }
+
+    /// Each line of an ASCII text, after its style.
+    pub fn lines(&self) -> Vec<String> {
+        let (spans, mut slot) = (self.dossier.now().spans(self.root()), 0);
+        let line = |text: &str| {
+            let style =
+                spans.iter().find(|it| it.0 == Attribute::PARAGRAPH && it.1.contains(&slot));
+            slot += text.len() as u32 + 1;
+            format!("{}: {text}", style.map_or("", |it| it.2))
+        };
+        self.text().split('\n').map(line).collect()
+    }
+
+    /// Whether there is a collision, an orphan, or a dispute over some line's style.
+    pub fn is_marked(&self) -> bool {
+        let (dossier, root, text) = (&self.dossier, self.root(), format!("\n{}", self.text()));
+        let has_line =
+            |it: &RivalFormats| text[it.slots.start as usize..it.slots.end as usize].contains('\n');
+        !dossier.orphans(root).is_empty()
+            || dossier.rival_formats(root).iter().any(has_line)
+            || !dossier.collisions().is_empty()
     }
 
     /// Types a word a letter at a time, each after the last or each before it.

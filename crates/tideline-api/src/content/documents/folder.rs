@@ -16,12 +16,12 @@ use tideline_core::{
 use utoipa::ToSchema;
 
 use super::{
-    Claims, DocumentText, ImportPlan, Imported, all_texts,
+    Claims, DocumentText, Imported, all_texts,
     basis::{Basis, FolderVersion},
     merge::Merge,
     new_document,
 };
-use crate::{Answer, Problem, Service, content::carried_formats, service::Desk};
+use crate::{Answer, Problem, Service, service::Desk};
 
 /// Every document as at one instant, and what a folder of them is to remember.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -111,7 +111,7 @@ struct FolderPlan {
     operations: Cut,
     /// The stretches of later edits that the files have taken in.
     taken_in: Vec<[Op; 2]>,
-    edits: ImportPlan,
+    edits: Vec<Revision>,
     /// For each file, its document's root and the characters that it keeps, unless it makes a document.
     kept: Vec<Option<(Char, Vec<Char>)>>,
     changed: Vec<String>,
@@ -156,8 +156,7 @@ impl FolderPlan {
                 self.notes.extend(namesake.map(|_| {
                     format!("another document has been called {name:?} since the export, so there are now two")
                 }));
-                self.edits.revisions.push(new_document(name.clone(), text)?);
-                self.edits.formats.push(Default::default());
+                self.edits.push(new_document(name.clone(), text)?);
                 self.kept.push(None);
                 self.changed.push(name);
                 return Ok(());
@@ -165,22 +164,18 @@ impl FolderPlan {
         };
         let root = document.root;
         claims.add(&name, Some(root))?;
-        let Merge { replacements, replaced, text, held, adopted } =
-            Merge::plan(dossier, root, &basis, text, |char| self.may_be_imported(&now, char));
+        let Merge { rewrite, held, adopted } =
+            Merge::plan(dossier, root, &basis, text, |char| self.may_be_imported(&now, char))?;
         self.taken_in.extend(insertions_of(dossier, &adopted));
         self.kept.push(Some((root, held)));
-        if replacements.is_empty() {
-            return Ok(());
-        }
+        let Some(rewrite) = rewrite else { return Ok(()) };
         if !now.lists(document.op) {
             self.notes.push(format!(
                 "{:?} has been deleted since the export; your changes are in it, and the editor can bring it back",
                 document.name
             ));
         }
-        let spans = carried_formats::plan(dossier, root, &text, &replaced);
-        self.edits.revisions.push(Revision::Replace { root, replacements });
-        self.edits.formats.push((replaced, spans));
+        self.edits.push(Revision::Rewrite(rewrite));
         self.changed.push(document.name);
         Ok(())
     }
@@ -199,7 +194,7 @@ impl FolderPlan {
     fn sign(&self, author: &mut Author) -> Result<(), Refusal> {
         author.recorder().planned_on(&self.operations);
         author.recorder().planned_with(self.taken_in.clone());
-        self.edits.sign(author)
+        author.revise(&self.edits)
     }
 
     /// What is to be said and remembered once it has been `signed`.
@@ -209,7 +204,7 @@ impl FolderPlan {
         signed: Range<Op>,
         caveat: Option<String>,
     ) -> FolderImported {
-        let (graph, then) = (dossier.graph(), dossier.at(self.operations));
+        let (graph, now, then) = (dossier.graph(), dossier.now(), dossier.at(self.operations));
         let mut made = Vec::new();
         for piece in graph.pieces(signed.clone()) {
             if matches!(piece.effect(), Effect::NewDocument { .. }) {
@@ -220,10 +215,9 @@ impl FolderPlan {
         let bases = self.kept.into_iter().filter_map(|it| it.or_else(|| made.next())).map(
             |(root, kept)| {
                 let kept = HashSet::<Char>::from_iter(kept);
-                let chars = then
-                    .all_chars(root)
-                    .flatten()
-                    .filter(|it| kept.contains(it) || signed.contains(&graph.origin(*it).0));
+                let chars = then.all_chars(root).flatten().filter(|it| {
+                    kept.contains(it) || signed.contains(&graph.origin(*it).0) && now.shows(*it)
+                });
                 Basis::of(&then, root, &Vec::from_iter(chars))
             },
         );

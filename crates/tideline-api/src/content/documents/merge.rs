@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeSet, ops::Range};
 
-use tideline_core::{Char, Dossier, Replaced, Splice};
+use tideline_core::{ActError, Change, Char, Dossier, Rewrite, Styling};
 
 use crate::content::{carried_formats, diff};
 
@@ -16,12 +16,8 @@ const TELLING_BYTES: usize = 16;
 /// What a file's changes come to in the present text.
 #[derive(Default)]
 pub(super) struct Merge {
-    /// What to sign, in reading order.
-    pub replacements: Vec<(Splice, String)>,
-    /// The same, by present position.
-    pub replaced: Vec<Replaced>,
-    /// The text that results.
-    pub text: String,
+    /// What to sign, if anything.
+    pub rewrite: Option<Rewrite>,
     /// The characters that the file holds, besides those that will be inserted.
     pub held: Vec<Char>,
     /// Those of them that are others' insertions, which spell what the user wrote too.
@@ -34,14 +30,11 @@ struct Cell {
     char: Char,
     is_in_basis: bool,
     is_shown: bool,
-    /// How many shown characters come before it.
-    position: u32,
 }
 
 /// One document, with a file's basis and the present text laid side by side.
 struct Alignment<'a> {
     dossier: &'a Dossier,
-    root: Char,
     cells: Vec<Cell>,
     /// The indexes of the cells that are in the basis.
     basis: Vec<usize>,
@@ -60,7 +53,7 @@ impl Merge {
         basis: &[Char],
         text: String,
         may_be_imported: impl Fn(Char) -> bool,
-    ) -> Self {
+    ) -> Result<Self, ActError> {
         let (view, old) = (dossier.now(), dossier.spell(basis));
         let (new, present) = (diff::with_marks_of(&old, text), view.text(root));
         let alignment = Alignment::of(dossier, root, basis, &new, may_be_imported);
@@ -68,29 +61,70 @@ impl Merge {
         if new == present && new != old {
             merge.held = view.shown_chars(root).flatten().collect();
             merge.adopted = alignment.newcomers(0..alignment.cells.len());
-            return merge;
+            return Ok(merge);
         }
-        let mut hunks = diff::hunks(&old, &new);
-        if view.has_formats(root) {
-            carried_formats::delete_lines_with_their_styles(&old, &mut hunks);
+        // The text that is changed is the basis, with those of the file's changes that were made already.
+        let (mut chars, mut changes, mut done) = (Vec::new(), Vec::new(), 0);
+        for Change { at, delete, insert } in with_heads(&old, diff::changes_between(&old, &new)) {
+            let stretch = at as usize..(at + delete) as usize;
+            chars.extend(&basis[done..stretch.start]);
+            done = stretch.end;
+            match alignment.made_already(stretch.clone(), &insert) {
+                None => {
+                    changes.push(Change { at: chars.len() as u32, delete, insert });
+                    chars.extend(&basis[stretch]);
+                }
+                Some(inserted) => {
+                    let rest = Vec::from_iter(basis[stretch].iter().filter(|&&it| view.shows(it)));
+                    changes.push(Change {
+                        at: chars.len() as u32,
+                        delete: rest.len() as u32,
+                        insert: String::new(),
+                    });
+                    chars.extend(rest.into_iter().chain(&inserted));
+                    merge.adopted.extend(inserted);
+                }
+            }
         }
-        let (mut byte, mut done, mut inserted) = (0, 0, String::new());
-        for touching in hunks.chunk_by(|one, next| one.old.end == next.old.start) {
-            let (first, last) = (&touching[0], &touching[touching.len() - 1]);
-            let hunk = diff::Hunk {
-                old: first.old.start..last.old.end,
-                new: first.new.start..last.new.end,
-            };
-            let start = done + old[byte..hunk.old.start].chars().count();
-            merge.held.extend(&basis[done..start]);
-            (byte, done) = (hunk.old.end, start + old[hunk.old].chars().count());
-            inserted += alignment.replace(start..done, &new[hunk.new], &mut merge);
+        chars.extend(&basis[done..]);
+        changes.retain(|it| it.delete > 0 || !it.insert.is_empty());
+        merge.held.clone_from(&chars);
+        if !changes.is_empty() {
+            let formats = carried_formats::plan(
+                &view.spans_of(root, &chars),
+                [&dossier.spell(&chars), &new],
+                &changes,
+            );
+            let rewrite =
+                view.plan_rewrite_of((root, chars), &changes, &formats, Styling::BySlot)?;
+            let deleted = BTreeSet::from_iter(rewrite.deleted_chars());
+            merge.held.retain(|it| !deleted.contains(it));
+            merge.rewrite = Some(rewrite);
         }
-        merge.held.extend(&basis[done..]);
-        merge.held.extend(&merge.adopted);
-        merge.text = apply(&present, &merge.replaced, &inserted);
-        merge
+        Ok(merge)
     }
+}
+
+/// Some changes to a text, with those that touch as one, and with whole lines taking the newline before them.
+/// That is how they are signed, and so how they are found if they have been made already.
+fn with_heads(old: &str, changes: Vec<Change>) -> Vec<Change> {
+    let (letters, mut done) = (Vec::from_iter(old.chars()), 0);
+    let as_signed = |touching: &[Change]| {
+        let (mut at, delete) = (touching[0].at, touching.iter().map(|it| it.delete).sum());
+        let mut insert = String::from_iter(touching.iter().map(|it| it.insert.as_str()));
+        let follows_newline = |at: u32| letters[at as usize - 1] == '\n';
+        if at > done
+            && follows_newline(at)
+            && follows_newline(at + delete)
+            && (insert.is_empty() || insert.ends_with('\n'))
+        {
+            at -= 1;
+            insert = insert.strip_suffix('\n').map_or(String::new(), |lines| format!("\n{lines}"));
+        }
+        done = at + delete;
+        Change { at, delete, insert }
+    };
+    changes.chunk_by(|one, next| one.at + one.delete == next.at).map(as_signed).collect()
 }
 
 impl<'a> Alignment<'a> {
@@ -102,16 +136,15 @@ impl<'a> Alignment<'a> {
         may_be_imported: impl Fn(Char) -> bool,
     ) -> Self {
         let (view, mut rest) = (dossier.now(), basis.iter().peekable());
-        let (mut cells, mut position) = (Vec::new(), 0);
+        let mut cells = Vec::new();
         for char in view.all_chars(root).flatten() {
             let (is_in_basis, is_shown) = (rest.next_if_eq(&&char).is_some(), view.shows(char));
             if is_in_basis || is_shown || may_be_imported(char) {
-                cells.push(Cell { char, is_in_basis, is_shown, position });
-                position += u32::from(is_shown);
+                cells.push(Cell { char, is_in_basis, is_shown });
             }
         }
         let basis = (0..cells.len()).filter(|&index| cells[index].is_in_basis).collect();
-        let mut alignment = Self { dossier, root, cells, basis, written_since: String::new(), new };
+        let mut alignment = Self { dossier, cells, basis, written_since: String::new(), new };
         alignment.written_since = dossier.spell(&alignment.newcomers(0..alignment.cells.len()));
         alignment
     }
@@ -125,8 +158,11 @@ impl<'a> Alignment<'a> {
             .collect()
     }
 
-    /// If the `gap` between two characters of the basis has had this change already, its inserted characters.
-    fn made_already(&self, gap: &Range<usize>, deleted: &[Cell], text: &str) -> Option<Vec<Char>> {
+    /// If a stretch of the basis has been replaced by this text already, the characters that were inserted.
+    fn made_already(&self, stretch: Range<usize>, text: &str) -> Option<Vec<Char>> {
+        let start = stretch.start.checked_sub(1).map_or(0, |left| self.basis[left] + 1);
+        let gap = &(start..self.basis.get(stretch.end).copied().unwrap_or(self.cells.len()));
+        let deleted = &Vec::from_iter(self.basis[stretch].iter().map(|&it| self.cells[it]));
         let (graph, newcomers) = (self.dossier.graph(), self.newcomers(gap.clone()));
         if self.dossier.spell(&newcomers) == text {
             return (!text.is_empty() || self.is_gone(gap, deleted)).then_some(newcomers);
@@ -146,47 +182,6 @@ impl<'a> Alignment<'a> {
         insertions.find(|it| length > 1 && is_same(it)).map(Vec::from_iter)
     }
 
-    /// Adds the replacement of a stretch of the basis by `text`, and returns what it will insert.
-    fn replace<'t>(&self, stretch: Range<usize>, text: &'t str, merge: &mut Merge) -> &'t str {
-        let start = stretch.start.checked_sub(1).map_or(0, |left| self.basis[left] + 1);
-        let gap = start..self.basis.get(stretch.end).copied().unwrap_or(self.cells.len());
-        let mut deleted =
-            Vec::from_iter(self.basis[stretch.clone()].iter().map(|&it| self.cells[it]));
-        let mut text = text;
-        if let Some(inserted) = self.made_already(&gap, &deleted, text) {
-            merge.adopted.extend(inserted);
-            deleted.retain(|it| it.is_shown);
-            text = "";
-        }
-        if deleted.is_empty() && text.is_empty() {
-            return text;
-        }
-        let place = match stretch.is_empty() {
-            true if self.goes_last(gap.start, text) => gap.end,
-            true => gap.start,
-            false => self.basis[stretch.start],
-        };
-        let (left, right) = (place.checked_sub(1).map(|it| self.cells[it]), self.cells.get(place));
-        let at = left.map_or(0, |it| it.position + u32::from(it.is_shown));
-        let is_intact = left.iter().chain(right).all(|it| it.is_shown);
-        let anchor = match self.dossier.splice(self.root, at, 0) {
-            Ok(usual) if is_intact => usual.anchor,
-            _ => {
-                let left = left.map_or(self.root, |it| it.char);
-                self.dossier.anchor_between(left, right.map(|it| it.char))
-            }
-        };
-        let splice =
-            Splice { deleted: self.dossier.deletable(deleted.iter().map(|it| it.char)), anchor };
-        merge.replacements.push((splice, text.into()));
-        merge.note_replaced(at, 0, text.chars().count() as u32);
-        deleted
-            .iter()
-            .filter(|it| it.is_shown)
-            .for_each(|it| merge.note_replaced(it.position, 1, 0));
-        text
-    }
-
     /// Whether some cells were simply deleted, and not moved, by themselves or with what is around them.
     fn is_gone(&self, gap: &Range<usize>, deleted: &[Cell]) -> bool {
         let beside = gap.start.checked_sub(1).into_iter().chain([gap.end]);
@@ -201,39 +196,4 @@ impl<'a> Alignment<'a> {
             && beside.filter_map(|it| self.cells.get(it)).all(|it| it.is_shown)
             && !is_moved()
     }
-
-    /// Whether an insertion goes after what others have put at the same place, so that words stay in the
-    /// line to which they were added: a new line below, or words that begin a line.
-    fn goes_last(&self, place: usize, text: &str) -> bool {
-        let left = place.checked_sub(1).map(|it| self.dossier.spell(&[self.cells[it].char]));
-        let begins_line = left.is_none_or(|it| it == "\n");
-        if begins_line { !text.ends_with('\n') } else { text.starts_with('\n') }
-    }
-}
-
-impl Merge {
-    /// Adds to the last stretch that is replaced, if this touches it.
-    fn note_replaced(&mut self, at: u32, deleted: u32, inserted: u32) {
-        match self.replaced.last_mut() {
-            _ if deleted + inserted == 0 => {}
-            Some(last) if last.at + last.deleted == at => {
-                last.deleted += deleted;
-                last.inserted += inserted;
-            }
-            _ => self.replaced.push(Replaced { at, deleted, inserted }),
-        }
-    }
-}
-
-/// A text once some stretches have been replaced, each by the next part of `inserted`.
-fn apply(text: &str, replaced: &[Replaced], inserted: &str) -> String {
-    let (mut old, mut new, mut result, mut done) =
-        (text.chars(), inserted.chars(), String::new(), 0);
-    for &Replaced { at, deleted, inserted } in replaced {
-        result.extend(old.by_ref().take((at - done) as usize));
-        old.by_ref().take(deleted as usize).for_each(drop);
-        result.extend(new.by_ref().take(inserted as usize));
-        done = at + deleted;
-    }
-    result + old.as_str()
 }

@@ -17,7 +17,7 @@ use axum::{
 };
 use serde::{Deserialize, Serialize};
 use tideline_core::{
-    ActError, Attribute, Author, Char, Dossier, Op, Refusal, Replaced, Revision, Role, Spans, View,
+    ActError, Attribute, Change, Char, Dossier, Op, Revision, Role, Spans, Styling, View,
     appearance::{composed, lookalikes},
 };
 use utoipa::ToSchema;
@@ -234,60 +234,30 @@ pub(crate) async fn import(
     Path(dossier): Path<String>,
     Json(request): Json<Import>,
 ) -> Answer<Imported> {
-    let sign = |desk: &mut Desk, (plan, imported): (ImportPlan, Imported)| {
-        desk.sign(|author| plan.sign(author))?;
+    let sign = |desk: &mut Desk, (revisions, imported): (Vec<Revision>, Imported)| {
+        desk.sign(|author| author.revise(&revisions))?;
         Ok(Json(Imported { caveat: desk.caveat(), ..imported }))
     };
     service.plan_and_sign(&dossier, move |dossier| request.plan(dossier), sign).await
 }
 
-/// What an import signs.
-#[derive(Default)]
-struct ImportPlan {
-    revisions: Vec<Revision>,
-    /// For each of those: what it replaces, and what must then be formatted.
-    formats: Vec<(Vec<Replaced>, Spans)>,
-}
-
-impl ImportPlan {
-    fn sign(&self, author: &mut Author) -> Result<(), Refusal> {
-        author.revise(&self.revisions)?;
-        let mut later = 0;
-        for (revision, (replaced, spans)) in self.revisions.iter().zip(&self.formats).rev() {
-            later += match revision {
-                Revision::Make { text, .. } => text.chars().count() as u32,
-                Revision::Replace { root, .. } => {
-                    author.format_earlier(*root, replaced, later, spans)?;
-                    replaced.iter().map(|it| it.inserted).sum()
-                }
-            };
-        }
-        Ok(())
-    }
-}
-
 impl Import {
-    fn plan(self, dossier: &Dossier) -> Result<(ImportPlan, Imported), Problem> {
+    fn plan(self, dossier: &Dossier) -> Result<(Vec<Revision>, Imported), Problem> {
         let (view, total) = (dossier.now(), self.documents.len());
         let mut claims = Claims::default();
-        let (mut plan, mut changed) = (ImportPlan::default(), Vec::new());
+        let (mut revisions, mut changed) = (Vec::new(), Vec::new());
         let ambiguous = self.ambiguous_names(&view);
         for (name, text) in self.documents {
             let found = view.document(&name);
             claims.add(&name, found.as_ref().map(|it| it.root))?;
-            let (revision, formats) = match found {
+            let revision = match found {
                 Some(tideline_core::Document { root, .. }) => {
                     let old = view.text(root);
                     let text = diff::with_marks_of(&old, text);
-                    let mut hunks = diff::hunks(&old, &text);
-                    if view.has_formats(root) {
-                        carried_formats::delete_lines_with_their_styles(&old, &mut hunks);
-                    }
-                    let (Some(revision), replaced) =
-                        revision_by(dossier, root, [&old, &text], hunks)?
-                    else {
+                    let changes = diff::changes_between(&old, &text);
+                    if changes.is_empty() {
                         continue;
-                    };
+                    }
                     if let Some(other) = ambiguous.get(&name) {
                         let cause = format!(
                             "{name:?} and {other:?} were given the same name, so the file may be for either"
@@ -295,16 +265,20 @@ impl Import {
                         let hint = "nothing was saved; rename one of them, or import a file for each, as `export` writes them";
                         return Err(Kind::Conflict.because(cause, hint));
                     }
-                    let spans = carried_formats::plan(dossier, root, &text, &replaced);
-                    (revision, (replaced, spans))
+                    let spans = carried_formats::plan(&view.spans(root), [&old, &text], &changes);
+                    Revision::Rewrite(dossier.plan_rewrite(
+                        root,
+                        &changes,
+                        &spans,
+                        Styling::BySlot,
+                    )?)
                 }
-                None => (new_document(name.clone(), text)?, Default::default()),
+                None => new_document(name.clone(), text)?,
             };
-            plan.revisions.push(revision);
-            plan.formats.push(formats);
+            revisions.push(revision);
             changed.push(name);
         }
-        Ok((plan, Imported { unchanged: total - changed.len(), changed, caveat: None }))
+        Ok((revisions, Imported { unchanged: total - changed.len(), changed, caveat: None }))
     }
 
     /// The names of the documents that have a namesake which this leaves out, each with the name of that.
@@ -346,34 +320,6 @@ fn new_document(name: String, text: String) -> Result<Revision, Problem> {
     Ok(Revision::Make { name, text })
 }
 
-/// The revision that gives a document this text, unless it has it already, and what that replaces.
-pub(crate) fn revision_to(
-    dossier: &Dossier,
-    root: Char,
-    new: &str,
-) -> Result<(Option<Revision>, Vec<Replaced>), Problem> {
-    let old = dossier.now().text(root);
-    revision_by(dossier, root, [&old, new], diff::hunks(&old, new))
-}
-
-fn revision_by(
-    dossier: &Dossier,
-    root: Char,
-    [old, new]: [&str; 2],
-    hunks: Vec<diff::Hunk>,
-) -> Result<(Option<Revision>, Vec<Replaced>), Problem> {
-    let length = |text: &str| text.chars().count() as u32;
-    let (mut replacements, mut replaced, mut byte, mut at) = (Vec::new(), Vec::new(), 0, 0);
-    for hunk in hunks {
-        at += length(&old[byte..hunk.old.start]);
-        byte = hunk.old.start;
-        let (deleted, text) = (length(&old[hunk.old]), &new[hunk.new]);
-        replacements.push((dossier.splice(root, at, deleted)?, text.to_owned()));
-        replaced.push(Replaced { at, deleted, inserted: length(text) });
-    }
-    Ok(((!replaced.is_empty()).then_some(Revision::Replace { root, replacements }), replaced))
-}
-
 impl Character {
     /// The position `at` characters on from this one; if it is hidden, the place where it was.
     fn position(&self, dossier: &Dossier, root: Char, at: u32) -> Result<u32, Problem> {
@@ -401,9 +347,9 @@ impl Edit {
             return new_document(document, insert).map(Some);
         };
         let at = from.map_or(Ok(at), |from| from.position(dossier, root, at))?;
-        let splice = dossier.splice(root, at, delete)?;
-        let is_change = delete > 0 || !insert.is_empty();
-        Ok(is_change.then(|| Revision::Replace { root, replacements: vec![(splice, insert)] }))
+        let changes = [Change { at, delete, insert }];
+        let rewrite = dossier.plan_rewrite(root, &changes, &Spans::default(), Styling::ByLine)?;
+        Ok((!rewrite.is_empty()).then_some(Revision::Rewrite(rewrite)))
     }
 }
 

@@ -16,7 +16,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tideline_core::{
-    Attribute, Char, Document, Dossier, Op, Orphans, Replaced, Revision, Span, Spans,
+    Attribute, Change, Document, Dossier, Op, Orphans, Rewrite, Span, Spans, Styling,
 };
 use utoipa::ToSchema;
 
@@ -91,6 +91,10 @@ enum Insert {
     Copy(Range<usize>),
     /// The same after a newline, as a paragraph of this style.
     Paragraph(String, Range<usize>),
+    /// A newline, which gives the words after it a paragraph of this style.
+    Head(String),
+    /// No text, but a value for so many slots, of which the first is that of the character before.
+    Value(Attribute, String, u32),
 }
 
 /// One document's text and formatting.
@@ -100,14 +104,6 @@ pub(crate) struct Layout<'a> {
     text: Vec<char>,
     spans: Spans,
     paragraphs: Vec<Paragraph<'a>>,
-}
-
-/// The edit that settles a finding.
-pub(super) struct Mending {
-    pub root: Char,
-    pub revision: Revision,
-    pub replaced: Vec<Replaced>,
-    pub formats: Spans,
 }
 
 impl<'a> Layout<'a> {
@@ -120,7 +116,7 @@ impl<'a> Layout<'a> {
 
     fn of(dossier: &'a Dossier, document: Document) -> Option<Self> {
         let (view, root) = (dossier.now(), document.root);
-        let spans = view.has_formats(root).then(|| view.spans(root))?;
+        let spans = view.spans(root);
         let styles = BTreeMap::from_iter(spans.iter().filter_map(|(attribute, slots, value)| {
             let is_wanted = value == "row" || value.starts_with("note ");
             let style = (slots.start as usize, (slots.end as usize, value == "row"));
@@ -142,7 +138,9 @@ impl<'a> Layout<'a> {
                     && cells > 1
             });
             let is_row = style.map(|(_, &(_, is_row))| is_row).or(is_like_above.then_some(true));
-            let orphans = all_orphans.next_if(|it| it.positions.end as usize <= positions.end);
+            let is_within = |it: &Orphans| it.positions.end as usize <= positions.end;
+            let orphans =
+                std::iter::from_fn(|| all_orphans.next_if(is_within)).reduce(|first, _| first);
             if is_row.is_some() || orphans.is_some() {
                 let cells = (is_row == Some(true) && cells <= MOST_CELLS).then_some(cells);
                 let is_row_or_note = is_row.is_some();
@@ -180,11 +178,13 @@ impl<'a> Layout<'a> {
     pub fn faults_of_history(&self) -> impl Iterator<Item = (Op, u32)> {
         let unseen =
             self.findings().into_iter().filter(|it| !matches!(it.fault, Fault::Ragged { .. }));
-        unseen.map(|it| (self.document.op, self.paragraphs[it.paragraph].positions.end as u32 - 1))
+        unseen.map(|it| {
+            (self.document.op, self.paragraphs[it.paragraph].positions.end.saturating_sub(1) as u32)
+        })
     }
 
     /// The edit that a choice asks for, if it is a choice for one of this document's marks.
-    pub(super) fn plan(&self, choice: &Choose) -> Option<Result<Mending, Problem>> {
+    pub(super) fn plan(&self, choice: &Choose) -> Option<Result<Rewrite, Problem>> {
         let is_meant = |it: &Finding| self.id_of(it).starts_with(&choice.collision);
         let mut meant = self.findings().into_iter().filter(is_meant);
         let finding = meant.next().filter(|_| meant.next().is_none())?;
@@ -258,31 +258,32 @@ impl<'a> Layout<'a> {
         }
     }
 
-    fn mend(&self, splices: &[Splice]) -> Result<Mending, Problem> {
-        let root = self.document.root;
-        let (mut replacements, mut replaced) = (Vec::new(), Vec::new());
+    fn mend(&self, splices: &[Splice]) -> Result<Rewrite, Problem> {
         let mut formats = Spans { values: self.spans.values.clone(), spans: Vec::new() };
-        let (mut added, mut removed) = (0, 0);
+        let (mut changes, mut added, mut removed) = (Vec::new(), 0, 0);
         for splice in splices {
-            let (at, deleted) = (splice.deleted.start as u32, splice.deleted.len() as u32);
-            let text = self.spell_insert(&splice.inserted);
-            let inserted = text.chars().count() as u32;
-            let position = at + added - removed;
+            let (at, delete) = (splice.deleted.start as u32, splice.deleted.len() as u32);
+            let (insert, position) = (self.spell_insert(&splice.inserted), at + added - removed);
+            let head = position + 1..position + 2;
             match &splice.inserted {
                 Insert::Tabs(_) => {}
                 Insert::Copy(source) => formats.spans.extend(self.spans_of_copy(source, position)),
                 Insert::Paragraph(style, source) => {
-                    let (slots, value) = (position + 1..position + 2, formats.values.len());
-                    formats.values.push(style.clone());
-                    formats.spans.push(Span { attribute: Attribute::PARAGRAPH, slots, value });
+                    formats.set(Attribute::PARAGRAPH, head, style);
                     formats.spans.extend(self.spans_of_copy(source, position + 1));
                 }
+                Insert::Head(style) => {
+                    formats.set(Attribute::PARAGRAPH, head.clone(), style);
+                    formats.set(Attribute::GONE, head, Orphans::HOUSED);
+                }
+                Insert::Value(attribute, value, slots) => {
+                    formats.set(*attribute, position..position + slots, value)
+                }
             }
-            replacements.push((self.dossier.splice(root, at, deleted)?, text));
-            replaced.push(Replaced { at, deleted, inserted });
-            (added, removed) = (added + inserted, removed + deleted);
+            (added, removed) = (added + insert.chars().count() as u32, removed + delete);
+            changes.push(Change { at, delete, insert });
         }
-        Ok(Mending { root, revision: Revision::Replace { root, replacements }, replaced, formats })
+        Ok(self.dossier.plan_rewrite(self.document.root, &changes, &formats, Styling::ByLine)?)
     }
 
     /// The formatting of some text, for a copy of it at position `at`.
@@ -304,6 +305,8 @@ impl<'a> Layout<'a> {
             Insert::Tabs(count) => "\t".repeat(*count),
             Insert::Copy(source) => self.spell(source.clone()),
             Insert::Paragraph(_, source) => format!("\n{}", self.spell(source.clone())),
+            Insert::Head(_) => "\n".into(),
+            Insert::Value(..) => String::new(),
         }
     }
 

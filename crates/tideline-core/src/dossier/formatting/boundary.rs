@@ -1,8 +1,8 @@
 //! Where a format begins and ends. Two boundaries never change places, whatever is typed later.
 
-use std::cmp::Reverse;
+use std::{cell::OnceCell, cmp::Reverse, ops::Range};
 
-use crate::{Anchor, Char, Dossier, Format, Growth, View};
+use crate::{Anchor, Char, Dossier, Format, Growth, Side, View};
 
 /// A place between two characters, shown or not.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,8 +29,16 @@ impl Boundary {
                 let by_order = |boundary: &Self| boundary.order(dossier);
                 std::cmp::min_by_key(Self::AfterSubtree(last), Self::Before(next), by_order)
             }
-            Growth::Until(_) | Growth::None => Self::After(last),
+            Growth::Until(_) | Growth::None | Growth::Heads => Self::After(last),
         })
+    }
+
+    /// The boundary that text which is hung at an anchor would come just before.
+    pub fn at(anchor: Anchor) -> Self {
+        match anchor.side {
+            Side::Before => Self::Before(anchor.char),
+            Side::After => Self::AfterSubtree(anchor.char),
+        }
     }
 
     pub fn order(self, dossier: &Dossier) -> Order {
@@ -54,12 +62,15 @@ pub(super) struct Slots<'a> {
     /// For a past version, whose positions the text does not keep: the address and the first
     /// character of each stretch of adjacent characters, and how many are shown before it.
     past: Vec<(u64, Char, u32)>,
+    /// The slots of its newlines.
+    past_heads: OnceCell<Vec<u32>>,
     length: u32,
 }
 
 impl<'a> Slots<'a> {
     pub fn new(view: &'a View<'a>, root: Char) -> Self {
-        let mut slots = Self { view, root, past: Vec::new(), length: 0 };
+        let mut slots =
+            Self { view, root, past: Vec::new(), past_heads: OnceCell::new(), length: 0 };
         if view.is_present() {
             return Self { length: view.dossier.length(root), ..slots };
         }
@@ -82,6 +93,35 @@ impl<'a> Slots<'a> {
                 next.map_or(self.length, |next| self.position_of(next)) + 1
             }
         }
+    }
+
+    /// The same for the style of a paragraph, whose slot 0 stands for the head of the first line.
+    pub fn of_style(&self, boundary: Boundary, first_head: Char) -> u32 {
+        let dossier = self.view.dossier;
+        let is_early = || boundary.order(dossier) <= Boundary::Before(first_head).order(dossier);
+        if first_head != self.root && is_early() { 0 } else { self.at(boundary) }
+    }
+
+    /// Those of some slots at which a line begins.
+    pub fn heads(&self, slots: Range<u32>) -> Vec<u32> {
+        let newlines = |letters: String, from: u32| {
+            Vec::from_iter(
+                (from + 1..).zip(letters.chars()).filter(|it| it.1 == '\n').map(|it| it.0),
+            )
+        };
+        let mut heads = Vec::from_iter(slots.contains(&0).then_some(0));
+        if self.view.is_present() {
+            let positions = slots.start.saturating_sub(1)..slots.end.saturating_sub(1);
+            heads.extend(newlines(
+                self.view.dossier.text_at(self.root, positions.clone()),
+                positions.start,
+            ));
+        } else {
+            let all = self.past_heads.get_or_init(|| newlines(self.view.text(self.root), 0));
+            let later = &all[all.partition_point(|&it| it < slots.start)..];
+            heads.extend(later.iter().take_while(|&&it| it < slots.end));
+        }
+        heads
     }
 
     fn position_of(&self, char: Char) -> u32 {

@@ -105,8 +105,4 @@ impl Dossier {
     fn all_newlines(&self, root: Char) -> Vec<Char> {
         self.now().all_chars(root).flatten().filter(|&it| self.is_newline(it)).collect()
     }
-
-    fn is_newline(&self, char: Char) -> bool {
-        self.graph.chars(char..char + 1).eq(['\n'])
-    }
 }

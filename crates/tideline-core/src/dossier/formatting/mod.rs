@@ -8,7 +8,9 @@
 
 mod boundary;
 mod excluded;
+mod first_head;
 mod index;
+mod layer;
 mod left_behind;
 mod missed_numbers;
 mod moved_styles;
@@ -25,10 +27,11 @@ mod unseen_text;
 
 use std::{collections::BTreeMap, ops::Range};
 
-use boundary::{Boundary, Slots};
+use boundary::Slots;
 pub use excluded::Reformatting;
 pub(super) use index::Formats;
 use index::Ranked;
+pub(super) use layer::Layer;
 pub use orphans::Orphans;
 pub(super) use restoration::CopyFormatting;
 pub use rivals::RivalFormats;
@@ -37,7 +40,7 @@ pub use spans::{Span, Spans};
 use sweep::{Segment, sweep};
 
 use super::{Dossier, View};
-use crate::{Attribute, Char, Edit, Format, Op, graph::Effect};
+use crate::{Attribute, Char, Edit, Format, Growth, Op, graph::Effect};
 
 /// The formatting of one document. It is tied to characters and not to positions, so it stays right
 /// however the text changes, until a format is added or excluded.
@@ -61,15 +64,36 @@ impl View<'_> {
         self.formatting(root).spans(self, std::slice::from_ref(&(0..u32::MAX)))
     }
 
-    /// Whether any format counts in the document with this root.
+    /// What it gives a text that has these characters in reading order, shown or not, by that text's slots.
+    pub fn spans_of(&self, root: Char, chars: &[Char]) -> Spans {
+        let (formatting, mut spans) = (self.formatting(root), spans::Builder::default());
+        for (&attribute, _) in formatting.segments.iter().filter(|it| !it.1.is_empty()) {
+            let first = if attribute == Attribute::PARAGRAPH {
+                self.head_before(root, chars.first().copied())
+            } else {
+                root
+            };
+            for (slot, &char) in (0..).zip([&first].into_iter().chain(chars)) {
+                if let Some(format) = formatting.in_force(self.dossier, attribute, char) {
+                    spans.push(self.dossier, attribute, slot..slot + 1, format);
+                }
+            }
+        }
+        spans.finish()
+    }
+
+    /// Whether any format counts in the document with this root, besides records of its lines.
     pub fn has_formats(&self, root: Char) -> bool {
-        !self.formats().of(root).is_empty()
+        let formats = self.formats().of(root);
+        let mut looks = Attribute::all().filter(|it| !it.is_line_record());
+        !formats.is_empty() && looks.any(|it| formats.ascending(it).next().is_some())
     }
 }
 
 impl Formatting {
     fn from_formats(dossier: &Dossier, root: Char, formats: Ranked) -> Self {
-        let segments = Attribute::all().map(|it| (it, sweep(dossier, root, formats.ascending(it))));
+        let looks = Attribute::all().filter(|it| !it.is_line_record());
+        let segments = looks.map(|it| (it, sweep(dossier, root, formats.ascending(it))));
         Self { root, segments: segments.collect(), formats }
     }
 
@@ -80,16 +104,27 @@ impl Formatting {
             return spans.finish();
         }
         let slots = Slots::new(view, self.root);
+        let needs_head = ranges.first().is_some_and(|it| it.start == 0);
+        let head = if needs_head { self.formats.first_head(view, self.root) } else { self.root };
         for (&attribute, segments) in &self.segments {
+            let slot_at = |boundary| match attribute {
+                Attribute::PARAGRAPH => slots.of_style(boundary, head),
+                _ => slots.at(boundary),
+            };
             for range in ranges {
-                let first = segments.partition_point(|it| slots.at(it.end) <= range.start);
+                let first = segments.partition_point(|it| slot_at(it.end) <= range.start);
                 for segment in &segments[first..] {
-                    let start = slots.at(segment.start);
+                    let start = slot_at(segment.start);
                     if start >= range.end {
                         break;
                     }
-                    let shown = start.max(range.start)..slots.at(segment.end).min(range.end);
-                    spans.push(view.dossier, attribute, shown, segment.format);
+                    let shown = start.max(range.start)..slot_at(segment.end).min(range.end);
+                    let mut push =
+                        |slots| spans.push(view.dossier, attribute, slots, segment.format);
+                    match view.dossier.is_for_heads(segment.format) {
+                        true => slots.heads(shown).into_iter().for_each(|it| push(it..it + 1)),
+                        false => push(shown),
+                    }
                 }
             }
         }
@@ -118,27 +153,41 @@ impl Formatting {
             [old, new].map(|segments| &segments[..segments.len() - same_end])
         });
         let extent = |it: &[Segment]| Some(slots.at(it.first()?.start)..slots.at(it.last()?.end));
-        changed.filter_map(extent).collect()
+        // The first line's style may be on a hidden character, which has no slot of its own.
+        let has_lead = |it: &Self| it.formats.ascending(Attribute::SEAM).next().is_some();
+        let first_line = (has_lead(&old) || has_lead(self)).then_some(0..1);
+        changed.filter_map(extent).chain(first_line).collect()
     }
 
     /// The format that gives a character, shown or not, its value for an attribute.
     fn in_force(&self, dossier: &Dossier, attribute: Attribute, char: Char) -> Option<Op> {
-        let (segments, place) = (self.segments.get(&attribute)?, Boundary::Before(char));
-        let is_reached = |boundary: Boundary| boundary.order(dossier) <= place.order(dossier);
-        let segment = segments.get(segments.partition_point(|it| is_reached(it.end)))?;
-        is_reached(segment.start).then_some(segment.format)
+        let format = layer::in_force(dossier, self.segments.get(&attribute)?, char)?;
+        (!dossier.is_for_heads(format) || dossier.is_head(char)).then_some(format)
     }
 }
 
 impl Dossier {
-    fn format_of(&self, op: Op) -> Option<&Format> {
+    /// Whether a character is a root or a newline, and so holds the style of the line after it.
+    pub(super) fn is_head(&self, char: Char) -> bool {
+        self.is_newline(char) || self.root_of(char) == char
+    }
+
+    pub(super) fn is_newline(&self, char: Char) -> bool {
+        self.graph.chars(char..char + 1).eq(['\n'])
+    }
+
+    pub(super) fn is_for_heads(&self, format: Op) -> bool {
+        self.format_of(format).is_some_and(|it| it.growth == Growth::Heads)
+    }
+
+    pub(super) fn format_of(&self, op: Op) -> Option<&Format> {
         match self.graph.piece(op).effect() {
             Effect::Edit(Edit::Format(format)) => Some(format),
             _ => None,
         }
     }
 
-    fn value_of(&self, format: Op) -> &str {
+    pub(super) fn value_of(&self, format: Op) -> &str {
         self.format_of(format).map_or("", |format| &format.value)
     }
 }

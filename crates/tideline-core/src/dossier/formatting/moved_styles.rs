@@ -93,8 +93,7 @@ impl<'a, Deletions: FnMut(Char) -> Option<Vec<Op>>> Search<'a, Deletions> {
         Some(!counts || (self.deletions_of)(char)?.into_iter().any(is_earlier))
     }
 
-    /// Whether a character is one that keeps the style of the text after it.
     fn is_head(&self, char: Char) -> bool {
-        char == self.dossier.root_of(char) || self.dossier.graph.chars(char..char + 1).eq(['\n'])
+        self.dossier.is_head(char)
     }
 }

@@ -2,19 +2,33 @@
 //!
 //! A paragraph's style is on a newline. If one person deletes a whole paragraph while another adds a
 //! sentence to it, that sentence is left in the neighbouring paragraph, and reads as part of it.
+//!
+//! Where the deletion [recorded](crate::dossier::lines) what became of the newline, that says so. This file works it
+//! out for the deletions that have no record, such as all of those in formats 3 to 5.
 
 use std::ops::Range;
 
-use super::Formatting;
+use super::{Formatting, Layer};
 use crate::{Attribute, Char, Dossier, Op, limits};
 
 /// Words that are all that is left of a paragraph, and now stand in another.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Orphans<'a> {
     /// Where they are.
     pub positions: Range<u32>,
     /// The style of the paragraph that they were typed in, unless its newline now serves the next.
     pub style: Option<&'a str>,
+    /// The style of the words that follow them in the line, if those began a paragraph.
+    pub style_of_rest: Option<&'a str>,
+    /// Whether they are a whole line, perhaps a blank one, that nobody meant to leave.
+    pub is_line: bool,
+}
+
+impl Orphans<'_> {
+    /// The value of [`Attribute::GONE`] that keeps them where they are: over the words, or on such a line's head.
+    pub const KEPT: &'static str = "kept";
+    /// Its value on a head that is inserted to give them a line of their own.
+    pub const HOUSED: &'static str = "housed";
 }
 
 /// The counted characters from one newline, shown or not, up to the next.
@@ -35,15 +49,24 @@ struct Joining {
 struct Search<'a, Deletions> {
     dossier: &'a Dossier,
     formatting: Formatting,
+    /// The layers of [`Attribute::GONE`] and [`Attribute::SEAM`].
+    records: [Layer<'a>; 2],
     deletions_of: Deletions,
     /// How many more may be passed over for being in a collision, which is costly to ask.
     inquiries: usize,
 }
 
 impl Dossier {
-    /// The first orphans of each paragraph in the document with this root, in reading order. Words that
-    /// pass from one plain paragraph to another are none, since they mean there what they meant before.
+    /// The first orphans of each paragraph in the document with this root, in reading order.
     pub fn orphans(&self, root: Char) -> Vec<Orphans<'_>> {
+        let mut found = self.homeless(root);
+        found.extend(self.unrecorded_orphans(root));
+        found.sort_by_key(|it| it.positions.start);
+        found
+    }
+
+    /// Words that pass from one plain paragraph to another are none, since they mean there what they meant before.
+    fn unrecorded_orphans(&self, root: Char) -> Vec<Orphans<'_>> {
         let formats = self.formats.of(root);
         if formats.ascending(Attribute::PARAGRAPH).next().is_none() {
             return Vec::new();
@@ -51,6 +74,7 @@ impl Dossier {
         let mut search = Search {
             dossier: self,
             formatting: Formatting::from_formats(self, root, formats),
+            records: [Attribute::GONE, Attribute::SEAM].map(|it| Layer::new(&self.now(), root, it)),
             deletions_of: self.counted_deletions_of(),
             inquiries: limits::SIDES,
         };
@@ -117,7 +141,11 @@ impl<'a, Deletions: FnMut(Char) -> Option<Vec<Op>>> Search<'a, Deletions> {
             };
             let last = lines[index + 1..].iter().take_while(is_theirs).last().unwrap_or(line);
             let style = (index > 0).then_some(styles[1]);
-            return Some(Orphans { positions: line.start..last.end(), style });
+            return Some(Orphans {
+                positions: line.start..last.end(),
+                style,
+                ..Orphans::default()
+            });
         }
         None
     }
@@ -135,6 +163,9 @@ impl<'a, Deletions: FnMut(Char) -> Option<Vec<Op>>> Search<'a, Deletions> {
     /// all, by someone who knew the newline or some of the text that went with it.
     fn joining(&mut self, newline: Char, line: &Line, deleted: &[Char]) -> Option<Joining> {
         let dossier = self.dossier;
+        if self.records.iter().any(|it| it.format_at(newline).is_some()) {
+            return None;
+        }
         let joining = Joining { newline, deletions: (self.deletions_of)(newline)? };
         let is_orphan = |&char: &Char| {
             let typing = dossier.graph.origin(char).0;
@@ -154,7 +185,8 @@ impl<'a, Deletions: FnMut(Char) -> Option<Vec<Op>>> Search<'a, Deletions> {
             |&char: &Char| !dossier.graph.chars(char..char + 1).all(char::is_whitespace);
         let Some(first) = shown.iter().copied().find(is_letter) else { return false };
         // Whoever keeps some of a paragraph means to join it to its neighbour, with whatever is added to it.
-        if shown.iter().any(|&char| self.had_seen(joining, char)) {
+        let is_kept = |char| self.records[0].value_at(char) == Orphans::KEPT;
+        if shown.iter().any(|&char| self.had_seen(joining, char) || is_kept(char)) {
             return false;
         }
         let saw_both = |op: Op| {

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{Spans, left_behind::OF_WORDS};
+use super::left_behind::OF_WORDS;
 use crate::{Attribute, Char, Dossier, Edit, Recorder};
 
 impl Recorder {
@@ -12,9 +12,8 @@ impl Recorder {
         &mut self,
         dossier: &Dossier,
         root: Char,
-        spans: &Spans,
+        attributes: BTreeSet<Attribute>,
     ) -> Vec<Edit> {
-        let attributes = BTreeSet::from_iter(spans.spans.iter().map(|it| it.attribute));
         // Otherwise nothing would tell a format that spans the place of a cut from one that met the cut.
         if attributes.iter().any(|it| *it == Attribute::PARAGRAPH || OF_WORDS.contains(it)) {
             return self.record_all(dossier);
@@ -30,7 +29,9 @@ impl Recorder {
         (deletes, text): (bool, &str),
     ) -> Vec<Edit> {
         let of_words = OF_WORDS.into_iter().filter(|&it| deletes || it == Attribute::STRIKE);
-        let of_paragraphs = (deletes || text.contains('\n')).then_some(Attribute::PARAGRAPH);
+        let changes_lines = deletes || text.contains('\n');
+        let of_paragraphs =
+            [Attribute::PARAGRAPH, Attribute::SEAM].into_iter().filter(|_| changes_lines);
         self.records_of_formats(dossier, root, of_words.chain(of_paragraphs))
     }
 

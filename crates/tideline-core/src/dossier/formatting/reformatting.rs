@@ -3,7 +3,7 @@
 use std::ptr;
 
 use super::{Replaced, Spans, spans::Builder};
-use crate::{Attribute, Char, Dossier, View};
+use crate::{Attribute, Change, Char, Dossier, View};
 
 /// What to make of the formatting of text that is only in the second of two versions.
 #[derive(Clone, Copy)]
@@ -13,10 +13,23 @@ enum NewText {
 }
 
 impl Dossier {
-    /// What to [format](crate::Author::format) so that a document has exactly `wanted` once some
+    /// What to [format](Dossier::plan_rewrite) so that a document has exactly `wanted` once some
     /// stretches have been replaced. Whatever is right already is left to its authors.
-    pub fn plan_formatting(&self, root: Char, replaced: &[Replaced], wanted: &Spans) -> Spans {
-        differing(&self.now(), root, replaced, wanted, NewText::Format)
+    pub fn plan_formatting(&self, root: Char, changes: &[Change], wanted: &Spans) -> Spans {
+        self.now().spans(root).changed_to(self.length(root), changes, wanted)
+    }
+}
+
+impl Spans {
+    /// The same for a text of some length that has this formatting.
+    pub fn changed_to(&self, length: u32, changes: &[Change], wanted: &Spans) -> Spans {
+        differing(
+            self,
+            length,
+            &Vec::from_iter(changes.iter().map(Replaced::from)),
+            wanted,
+            NewText::Format,
+        )
     }
 }
 
@@ -27,19 +40,19 @@ impl View<'_> {
         if !self.has_formats(root) && !other.has_formats(root) {
             return Spans::default();
         }
-        differing(self, root, replaced, &other.spans(root), NewText::Ignore)
+        let length = self.shown_chars(root).map(|it| it.len() as u32).sum();
+        differing(&self.spans(root), length, replaced, &other.spans(root), NewText::Ignore)
     }
 }
 
 fn differing(
-    view: &View,
-    root: Char,
+    present: &Spans,
+    length: u32,
     replaced: &[Replaced],
     wanted: &Spans,
     new_text: NewText,
 ) -> Spans {
-    let (present, mut found) = (view.spans(root), Builder::default());
-    let old_slots = 1 + view.shown_chars(root).map(|chars| chars.len()).sum::<usize>();
+    let (old_slots, mut found) = (1 + length as usize, Builder::default());
     let new_slots = replaced
         .iter()
         .fold(old_slots, |slots, it| slots + it.inserted as usize - it.deleted as usize);
@@ -48,7 +61,7 @@ fn differing(
     };
     for attribute in Attribute::all().filter(is_used) {
         let (old, new) =
-            (by_slot(&present, attribute, old_slots), by_slot(wanted, attribute, new_slots));
+            (by_slot(present, attribute, old_slots), by_slot(wanted, attribute, new_slots));
         // The value that each new slot has already, if that is known.
         let (mut had, mut done) = (Vec::new(), 0);
         for &Replaced { at, deleted, inserted } in replaced {

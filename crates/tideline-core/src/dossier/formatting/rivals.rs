@@ -55,7 +55,8 @@ impl Dossier {
             let is_reached = |op| latest.is_some_and(|latest| self.graph.reaches(latest, op));
             ranked.last_on_branches(attribute).all(is_reached)
         };
-        for attribute in Attribute::all().filter(|&it| !are_on_one_path(it)) {
+        for attribute in Attribute::all().filter(|&it| !it.is_line_record() && !are_on_one_path(it))
+        {
             Lineage::of(self, ranked.ascending(attribute).collect())
                 .add_disputes(root, attribute, &mut found);
         }
@@ -89,7 +90,9 @@ impl<'a> Lineage<'a> {
             boundaries.extend([Boundary::Before(format.first), end].map(|it| (it, rank)));
         }
         let slots = Slots::new(&view, root);
-        let mut edges = Vec::from_iter(boundaries.iter().map(|&(it, rank)| (slots.at(it), rank)));
+        let head = if attribute == Attribute::PARAGRAPH { view.first_head(root) } else { root };
+        let edge = |&(boundary, rank)| (slots.of_style(boundary, head), rank);
+        let mut edges = Vec::from_iter(boundaries.iter().map(edge));
         edges.sort_unstable();
 
         let mut open = BTreeMap::<Key, BTreeSet<usize>>::new();

@@ -1,7 +1,9 @@
 //! From slots to formats, for a document whose latest text may be only in the draft.
 
+use std::ops::Range;
+
 use super::Spans;
-use crate::{Author, Char, Edit, Format, Growth, Malformed, Refusal};
+use crate::{Attribute, Author, Change, Char, Edit, Format, Growth, Malformed, Refusal};
 
 /// A stretch of a document that has been replaced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -12,6 +14,16 @@ pub struct Replaced {
     pub deleted: u32,
     /// How many took their place.
     pub inserted: u32,
+}
+
+impl From<&Change> for Replaced {
+    fn from(change: &Change) -> Self {
+        Self {
+            at: change.at,
+            deleted: change.delete,
+            inserted: change.insert.chars().count() as u32,
+        }
+    }
 }
 
 /// A [`Replaced`] stretch, in the text that results.
@@ -52,17 +64,6 @@ impl Author<'_> {
         replaced: &[Replaced],
         spans: &Spans,
     ) -> Result<(), Refusal> {
-        self.format_earlier(root, replaced, 0, spans)
-    }
-
-    /// The same, if the author has inserted so many `later` characters since, in other documents.
-    pub fn format_earlier(
-        &mut self,
-        root: Char,
-        replaced: &[Replaced],
-        later: u32,
-        spans: &Spans,
-    ) -> Result<(), Refusal> {
         if spans.spans.is_empty() {
             return Ok(());
         }
@@ -73,7 +74,7 @@ impl Author<'_> {
             insertions.push(Insertion { position, offset: added, length: inserted, resumes_at });
             (added, removed) = (added + inserted, removed + deleted);
         }
-        let inserted = self.inserted_before(later, added);
+        let inserted = self.last_inserted(added);
         self.sign_spans(root, spans, |author, slot| {
             let Some(position) = slot.checked_sub(1) else { return Some(root) };
             let earlier = &insertions[..insertions.partition_point(|it| it.position <= position)];
@@ -93,33 +94,59 @@ impl Author<'_> {
         self.format(root, &[Replaced { at: 0, deleted: 0, inserted: length }], spans)
     }
 
-    /// Signs a format for each span. Each prevails over those before it, and over all that count.
-    /// A record of the formats that the author has seen comes first, or those would be [rivals](super::rivals).
+    /// Signs a format for each span.
     pub(super) fn sign_spans(
         &mut self,
         root: Char,
         spans: &Spans,
         char_in: impl Fn(&Self, u32) -> Option<Char>,
     ) -> Result<(), Refusal> {
-        let counted = self.dossier().formats.of(root);
-        let (recorder, dossier) = self.recorder_and_dossier();
-        let records = recorder.before_formatting(dossier, root, spans);
-        records.iter().try_for_each(|record| self.edit(record).map(drop))?;
-        for (attribute, slots, value) in spans.iter().filter(|(_, slots, _)| !slots.is_empty()) {
-            let foremost = || counted.ascending(attribute).next_back();
-            let format = Format {
-                first: char_in(self, slots.start).ok_or(BEYOND_THE_TEXT)?,
-                last: char_in(self, slots.end - 1).ok_or(BEYOND_THE_TEXT)?,
+        let format = |(attribute, slots, value): (Attribute, Range<u32>, &str)| {
+            // The first line's style is not always on the root.
+            let styled = |char| match attribute == Attribute::PARAGRAPH
+                && char == root
+                && self.is_placed(root)
+            {
+                true => self.dossier().now().first_head(root),
+                false => char,
+            };
+            Some(Format {
+                first: styled(char_in(self, slots.start)?),
+                last: styled(char_in(self, slots.end - 1)?),
                 growth: match attribute.grows_with(value) {
                     true => char_in(self, slots.end).map_or(Growth::Unbounded, Growth::Until),
                     false => Growth::None,
                 },
                 attribute,
                 value: value.into(),
-                replaces: self.formats.get(&(root, attribute)).copied().or_else(foremost),
-            };
-            let op = self.edit(&Edit::Format(format))?;
-            self.formats.insert((root, attribute), op);
+                replaces: None,
+            })
+        };
+        let formats = spans.iter().filter(|(_, slots, _)| !slots.is_empty()).map(format);
+        self.sign_formats(root, formats.collect::<Option<_>>().ok_or(BEYOND_THE_TEXT)?)
+    }
+
+    /// Signs some formats, each of which is made to prevail over those before it, and over all that count.
+    /// A record of the formats that the author has seen comes first, or those would be [rivals](super::rivals).
+    pub(in crate::dossier) fn sign_formats(
+        &mut self,
+        root: Char,
+        formats: Vec<Format>,
+    ) -> Result<(), Refusal> {
+        if formats.is_empty() {
+            return Ok(());
+        }
+        let counted = self.dossier().formats.of(root);
+        let (recorder, dossier) = self.recorder_and_dossier();
+        let attributes = formats.iter().map(|it| it.attribute).collect();
+        let records = recorder.before_formatting(dossier, root, attributes);
+        records.iter().try_for_each(|record| self.edit(record).map(drop))?;
+        for format in formats {
+            let (key, foremost) =
+                ((root, format.attribute), || counted.ascending(format.attribute).next_back());
+            let replaces = self.formats.get(&key).copied().or_else(foremost);
+            let op = self.edit(&Edit::Format(Format { replaces, ..format }))?;
+            self.formats.insert(key, op);
         }
         Ok(())
     }

@@ -32,6 +32,12 @@ impl Spans {
         self.spans.iter().map(move |span| (span.attribute, span.slots.clone(), value(span)))
     }
 
+    /// Adds a span, which prevails over those before it.
+    pub fn set(&mut self, attribute: Attribute, slots: Range<u32>, value: &str) {
+        self.spans.push(Span { attribute, slots, value: self.values.len() });
+        self.values.push(value.into());
+    }
+
     pub(in crate::dossier) fn encode(&self, out: &mut Vec<u8>) {
         out.put_list(&self.values, |value, out| out.put_bytes(value.as_bytes()));
         out.put_list(&self.spans, |span, out| {

@@ -92,7 +92,7 @@ fn chain(
     let mut left = Vec::new();
     let mut right = Vec::new();
     for &side in sides.iter().cycle().take(size) {
-        anchor = Anchor { char: insert(author, anchor, "x")?, side };
+        anchor = Anchor { char: insert(author, anchor, "x")?, side, is_line: false };
         if side == Side::After { &mut left } else { &mut right }.push(anchor.char);
     }
     left.extend(right.into_iter().rev());

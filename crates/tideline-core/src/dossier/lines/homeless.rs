@@ -1,0 +1,300 @@
+//! Words that show under a head which is not theirs, and lines that are only what is left of others.
+//!
+//! One pass in reading order finds them, from the records on the hidden heads. A hidden newline that has no
+//! record is passed over, and is left to [`orphans`](crate::dossier::formatting).
+
+use std::{collections::BTreeMap, ops::Range};
+
+use super::{GONE, JOINED, LEAD, styles::continuation_of};
+use crate::{
+    Anchor, Attribute, Char, Dossier, Op, Orphans, dossier::formatting::Layer, graph::Effect,
+    limits,
+};
+
+/// Why the words that follow a hidden head have no place in the line that they show in.
+#[derive(Clone, Copy)]
+struct Cause {
+    head: Char,
+    /// The deletion that hid it, unless it is hidden because it is excluded.
+    deletion: Option<Op>,
+}
+
+/// The line that is being read.
+struct Line {
+    head: Char,
+    start: u32,
+    /// Whether it would not be there at all, had its authors worked in turn.
+    is_left_over: bool,
+    orphans: Option<(Range<u32>, Char)>,
+    /// The head of the words that follow those.
+    head_of_rest: Option<Char>,
+}
+
+struct Search<'a> {
+    dossier: &'a Dossier,
+    root: Char,
+    styles: Layer<'a>,
+    gone: Layer<'a>,
+    seams: Layer<'a>,
+    position: u32,
+    line: Line,
+    cause: Option<Cause>,
+    /// The shown characters that have been passed for that cause.
+    words: Vec<Char>,
+    /// For each character from which a join was made: the cause there, and the head of its line.
+    joins: BTreeMap<Char, Option<(Option<Cause>, Char)>>,
+    /// For each character from which excluded lines hang, the cause before them.
+    before_excluded: BTreeMap<Char, Option<Cause>>,
+    /// How many more may be passed over for being in a collision, which is costly to ask.
+    inquiries: usize,
+    found: Vec<Orphans<'a>>,
+}
+
+impl Dossier {
+    /// The first such words of each line in the document with this root, in reading order.
+    pub(in crate::dossier) fn homeless(&self, root: Char) -> Vec<Orphans<'_>> {
+        let view = self.now();
+        let [styles, gone, seams] = [Attribute::PARAGRAPH, Attribute::GONE, Attribute::SEAM]
+            .map(|it| Layer::new(&view, root, it));
+        if gone.is_unused() && seams.is_unused() && view.excluded_count() == 0 {
+            return Vec::new();
+        }
+        let joins =
+            seams.formats().filter_map(|it| Some((self.format_of(it)?.first, None))).collect();
+        let (before_excluded, words, found) = Default::default();
+        let (line, inquiries) = (Line::at(root, 0), limits::SIDES);
+        let mut search = Search {
+            dossier: self,
+            root,
+            styles,
+            gone,
+            seams,
+            position: 0,
+            line,
+            cause: None,
+            words,
+            joins,
+            before_excluded,
+            inquiries,
+            found,
+        };
+        search.cause = search.dropping_of(root).map(|it| Cause { head: root, deletion: Some(it) });
+        for chars in view.all_chars(root) {
+            let has_join = search.joins.range(chars.clone()).next().is_some();
+            for (char, letter) in chars.clone().zip(self.graph.chars(chars)) {
+                match (letter, view.shows(char)) {
+                    ('\n', true) => search.pass_shown_head(char),
+                    ('\n', false) => search.pass_hidden_head(char),
+                    (_, true) => search.pass_letter(char),
+                    (_, false) => {}
+                }
+                if has_join && let Some(join) = search.joins.get_mut(&char) {
+                    *join = Some((search.cause, search.line.head));
+                }
+            }
+        }
+        search.end_line();
+        search.found
+    }
+}
+
+impl Line {
+    fn at(head: Char, start: u32) -> Self {
+        Self { head, start, is_left_over: false, orphans: None, head_of_rest: None }
+    }
+}
+
+impl Search<'_> {
+    fn pass_letter(&mut self, char: Char) {
+        if self.cause.is_some() && self.gone.value_at(char) == Orphans::KEPT {
+            self.set_cause(None);
+        }
+        self.words.extend(self.cause.map(|_| char));
+        self.position += 1;
+    }
+
+    fn pass_shown_head(&mut self, head: Char) {
+        let (above, is_blank) = (self.line.head, self.line.start == self.position);
+        // Two people have each dropped one of the first two lines, and so both deleted the same newline.
+        let is_headless = self.position == 0 && self.dropping_of(above).is_some();
+        // Two people have each given the same words a line of their own.
+        let is_doubled = is_blank
+            && [above, head].iter().all(|&it| self.gone.value_at(it) == Orphans::HOUSED)
+            && self.dossier.are_concurrent([above, head].map(|it| self.typing_of(it)));
+        self.line.is_left_over |= is_headless || is_doubled;
+        let splits_dropped = self.dropping_of(head).is_some_and(|deletion| {
+            !self.dossier.graph.is_in_lines(head)
+                && self.dossier.are_concurrent([deletion, self.typing_of(head)])
+        });
+        self.end_line();
+        self.position += 1;
+        self.line = Line { is_left_over: splits_dropped, ..Line::at(head, self.position) };
+    }
+
+    fn pass_hidden_head(&mut self, head: Char) {
+        let dossier = self.dossier;
+        if !dossier.text.visibility.is_inserted(head) {
+            return self.pass_excluded_head(head);
+        }
+        let seam = self.seams.format_at(head).map(|it| (it, dossier.value_of(it)));
+        match (self.dropping_of(head), seam) {
+            (Some(deletion), _) => self.set_cause(Some(Cause { head, deletion: Some(deletion) })),
+            (None, Some((record, LEAD))) => self.pass_lead(head, dossier.deletion_before(record)),
+            (None, Some((record, JOINED))) => self.pass_join(head, record),
+            (None, _) => {}
+        }
+    }
+
+    fn pass_lead(&mut self, head: Char, deletion: Op) {
+        if self.position == 0 {
+            self.line.head = head;
+        }
+        // Under a colleague's new first line, its words are a line of their own as before.
+        let is_alike = self.styles.value_at(head) == self.styles.value_at(self.line.head);
+        let is_at_home = self.line.start == self.position && is_alike;
+        self.set_cause((!is_at_home).then_some(Cause { head, deletion: Some(deletion) }));
+        self.line.head_of_rest = Some(head);
+        self.line.is_left_over = false;
+    }
+
+    fn pass_join(&mut self, head: Char, record: Op) {
+        let (dossier, deletion) = (self.dossier, self.dossier.deletion_before(record));
+        let upper = dossier.format_of(record).and_then(|it| *self.joins.get(&it.first)?);
+        let Some((cause, upper_head)) = upper else { return };
+        let cause = if upper_head == self.line.head {
+            let is_unseen =
+                |it: &Cause| it.deletion.is_none_or(|it| dossier.are_concurrent([it, deletion]));
+            cause.filter(is_unseen).map(|it| Cause { head, ..it })
+        } else {
+            let is_parted = dossier.are_concurrent([self.typing_of(self.line.head), deletion]);
+            is_parted.then_some(Cause { head, deletion: Some(deletion) })
+        };
+        self.set_cause(cause);
+    }
+
+    fn pass_excluded_head(&mut self, head: Char) {
+        let (dossier, graph) = (self.dossier, &self.dossier.graph);
+        let is_deleted =
+            dossier.text.visibility.word_with(head / 64, u64::MAX) >> (head % 64) & 1 == 0;
+        let is_dropped = self.dropping_of(head).is_some();
+        if let Effect::Pasted { anchor, .. } = graph.piece(self.typing_of(head)).effect()
+            && anchor.is_line
+        {
+            self.before_excluded.entry(anchor.char).or_insert(self.cause);
+            // Whoever restores a line deletes the original, and whoever joins it means its words to move up.
+            if is_dropped || !is_deleted {
+                self.set_cause(Some(Cause { head, deletion: None }));
+            }
+        } else if is_dropped || !is_deleted && self.was_built_on(head) {
+            self.set_cause(Some(Cause { head, deletion: None }));
+        } else if let Some(&cause) = self.before_excluded.get(&head) {
+            self.set_cause(cause);
+        }
+    }
+
+    /// Whether someone has given the line after an excluded split a style of its own, or added one above it.
+    fn was_built_on(&self, split: Char) -> bool {
+        let (dossier, own) = (self.dossier, self.line.head);
+        let is_restyled = self.styles.format_at(split).is_some_and(|it| {
+            dossier.is_for_heads(it)
+                && dossier.had_seen(it, self.typing_of(split))
+                && dossier.value_of(it) != self.styles.value_at(own)
+        });
+        let first_added = dossier.graph.origin(own).1.start;
+        is_restyled
+            || dossier.graph.is_in_lines(own)
+                && dossier.text.follower(Anchor::after(first_added)) == Some(split)
+    }
+
+    /// Judges the words that have been passed, and goes on with another cause.
+    fn set_cause(&mut self, cause: Option<Cause>) {
+        let words = std::mem::take(&mut self.words);
+        let positions = self.position - words.len() as u32..self.position;
+        if let Some(old) = std::mem::replace(&mut self.cause, cause)
+            && self.line.orphans.is_none()
+            && self.are_homeless(&words, old, positions.start)
+        {
+            (self.line.orphans, self.line.head_of_rest) = (Some((positions, old.head)), None);
+        }
+    }
+
+    /// Whether nobody has yet decided that some words, which start at a position, should stand there.
+    fn are_homeless(&mut self, words: &[Char], cause: Cause, start: u32) -> bool {
+        let dossier = self.dossier;
+        let saw_cause = |op: Op| cause.deletion.is_some_and(|it| dossier.had_seen(op, it));
+        let is_letter = |char: Char| !dossier.graph.chars(char..char + 1).all(char::is_whitespace);
+        let Some(&first) =
+            words.iter().find(|&&it| is_letter(it) && !saw_cause(self.typing_of(it)))
+        else {
+            return false;
+        };
+        let typing = self.typing_of(first);
+        let saw_both =
+            |op: Op| dossier.had_seen(op, typing) && (cause.deletion.is_none() || saw_cause(op));
+        let is_beside = cause.deletion.is_some() || start == self.line.start;
+        if self.line.head != self.root && is_beside && saw_both(self.typing_of(self.line.head)) {
+            return false;
+        }
+        let Some(left) = self.inquiries.checked_sub(1) else { return true };
+        self.inquiries = left;
+        !dossier.is_or_was_a_collision(first, saw_both)
+    }
+
+    fn end_line(&mut self) {
+        self.set_cause(None);
+        let Line { head, start, is_left_over, ref orphans, head_of_rest } = self.line;
+        let style_of = |home: Char| match self.styles.value_at(home) {
+            // An excluded line's style is excluded with it.
+            "" if !self.dossier.text.visibility.is_inserted(home) => {
+                continuation_of(self.styles.value_at(head))
+            }
+            style => style,
+        };
+        self.found.extend(match orphans.clone() {
+            _ if is_left_over => Some(Orphans {
+                positions: start..self.position,
+                is_line: true,
+                ..Orphans::default()
+            }),
+            Some((positions, home)) => {
+                let style_of_rest = head_of_rest.map(|it| self.styles.value_at(it));
+                Some(Orphans {
+                    positions,
+                    style: Some(style_of(home)),
+                    style_of_rest,
+                    is_line: false,
+                })
+            }
+            None => None,
+        });
+    }
+
+    /// The deletion that dropped the line of a head, if it is recorded.
+    fn dropping_of(&self, head: Char) -> Option<Op> {
+        let record = self.gone.format_at(head).filter(|&it| self.dossier.drops(it, head))?;
+        Some(self.dossier.deletion_before(record))
+    }
+
+    fn typing_of(&self, char: Char) -> Op {
+        self.dossier.graph.origin(char).0
+    }
+}
+
+impl Dossier {
+    /// The edit that a record is about, which is the last before it that is no note. Colleagues' logs say
+    /// whether they had seen that edit, and not whether they had seen the record.
+    fn deletion_before(&self, record: Op) -> Op {
+        let earlier = std::iter::successors(Some(record), |&it| self.graph.prev(it));
+        earlier.take(limits::SIDES).find(|&it| !self.graph.piece(it).is_note()).unwrap_or(record)
+    }
+
+    /// Whether a format that covers a head records that its line was dropped. A line that a colleague was
+    /// adding among the dropped ones is covered too, and is not dropped.
+    pub(in crate::dossier) fn drops(&self, format: Op, head: Char) -> bool {
+        let is_named = self.format_of(format).is_some_and(|it| it.first == head);
+        self.value_of(format) == GONE
+            && (is_named
+                || !self.graph.is_in_lines(head)
+                || self.had_seen(format, self.graph.origin(head).0))
+    }
+}
