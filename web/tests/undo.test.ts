@@ -122,3 +122,17 @@ test("but not if the colleague has typed that clause again", async ({ office }) 
   await strike(page, "Control+z");
   expect(await shown(page)).toBe("Rent\nTerm\nLaw");
 });
+
+test("an edit that cannot be undone does not stand in the way of the one before", async ({
+  office,
+}) => {
+  const [ann, ben] = await office.found("Rent is 400\nPay 400", { Ben: "editor" });
+  const page = await office.open(ann);
+  await strike(page, "Control+Home", "End", "Control+Shift+ArrowLeft", "=450");
+  await strike(page, "Control+End", "Control+Shift+ArrowLeft", "=500");
+  await expect.poll(() => office.text(ben)).toBe("Rent is 450\nPay 500");
+  await office.insert(ben, 19, "0");
+  await expect(sheet(page)).toContainText("5000");
+  await strike(page, "Control+z", "Control+z");
+  await expect.poll(() => office.text(ben)).toBe("Rent is 400\nPay 5000");
+});

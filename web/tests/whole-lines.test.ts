@@ -98,6 +98,14 @@ const LINE_PASTES: Record<string, [string, string, string[]]> = {
     `${SELECT_LINE} Control+x Control+End Enter Control+v`,
     ["Terms", "number 0 #1: Term", "number 0 #2: Law", "number 0 #3: Rent"],
   ],
+  "a clause whose words alone are cut counts on in a new item": [
+    `Terms\n\n${CLAUSES}\n4. Fees\n5. Keys`,
+    `Control+End Shift+Home Control+x Backspace Backspace ${"ArrowUp ".repeat(3)}End Enter Control+v`,
+    [
+      "Terms",
+      ...["Rent", "Keys", "Term", "Law", "Fees"].map((it, nth) => `number 0 #${nth + 1}: ${it}`),
+    ],
+  ],
   "a plain paragraph does not take the style of a heading": [
     "# Title\n\nOne\n\nTwo",
     `${SELECT_LINE} Control+x Control+Home Control+v`,

@@ -265,7 +265,7 @@ export class Editor implements Screen {
 
   private replay(...[direction, state, dispatch]: Parameters<History["replay"]>): boolean {
     if (!this.history.replay(direction, state, dispatch))
-      this.dossier.notices.message.value = `Nothing was changed. A colleague has since written there, and to ${direction} this could change how their words read or put them in another column.`;
+      this.dossier.notices.message.value = `Nothing was changed. A colleague has since written there, and to ${direction} this could change how their words read or put them in another column. Try again to ${direction} your other changes.`;
     return true;
   }
 

@@ -191,7 +191,9 @@ function isInList(state: EditorState, from: number, to: number): boolean {
   const line = state.doc.lineAt(from);
   if (to > line.to || styleOf(state, line).kind !== "number") return false;
   const beside = [line.from - 1, line.to + 1].filter((it) => it >= 0 && it <= state.doc.length);
-  return to - from < line.length || beside.some((it) => isItem(styleOf(state, state.doc.lineAt(it))));
+  return (
+    to - from < line.length || beside.some((it) => isItem(styleOf(state, state.doc.lineAt(it))))
+  );
 }
 
 /** Items that join a list count on in it, or two clauses would have one number. */
