@@ -64,7 +64,7 @@ impl Office {
         let documents = BTreeMap::from(names.map(|name| (name, text.to_owned())));
         let (plan, _) = Import { documents }.plan(&self.dossier).unwrap();
         let mut author = self.dossier.author(&self.ann, 0);
-        plan.sign(&mut author).unwrap();
+        author.revise(&plan).unwrap();
         author.seal().unwrap().commit();
     }
 
