@@ -14,7 +14,13 @@ impl View<'_> {
 
     /// The head that the first line would have if it began with this character, or were all there is and blank.
     pub(in crate::dossier) fn head_before(&self, root: Char, first: Option<Char>) -> Char {
-        self.formats().of(root).lead_before(self, root, || first)
+        // A colleague may have added a line above it since.
+        let dossier = self.dossier;
+        let before = first
+            .filter(|_| self.is_present())
+            .and_then(|it| dossier.char_at(root, dossier.position_of(it).checked_sub(1)?));
+        let head = before.filter(|&it| dossier.is_newline(it));
+        head.unwrap_or_else(|| self.formats().of(root).lead_before(self, root, || first))
     }
 }
 

@@ -119,7 +119,7 @@ fn so_they_are_if_one_is_excluded() -> Result<()> {
 
 #[test]
 fn an_edit_that_builds_on_an_excluded_one_is_seldom_wrong_and_unmarked() -> Result<()> {
-    pairs(0, true, Some(0))
+    pairs(5, true, Some(0))
 }
 
 #[test]
