@@ -35,11 +35,14 @@ test("a row that does not fit its headings is marked until a way to fit it is ch
   expect((await office.ask(ann, "collisions")).total).toBe(0);
 });
 
-/** Has Ben add a sentence as Ann begins a footnote, in new documents until it lands in the note. */
-async function strayIntoFootnote(office: Office, page: Page, [ann, ben]: Laptop[], title: string) {
-  // The order of two insertions at one place goes by their ids, so each round is a toss of a coin.
-  for (let round = 0; ; round++) {
-    const name = `${title} ${round}.`;
+test("words that are added while a colleague begins a footnote stay out of it", async ({
+  office,
+}) => {
+  const [ann, ben] = await office.found("", { Ben: "editor" });
+  const page = await office.open(ann);
+  // Insertions at one place are ordered by their ids, so each round could go either way.
+  for (let round = 0; round < 6; round++) {
+    const name = `Round ${round}.`;
     await office.ask(ann, "filing", { make: { name, text: "Sold. Read." } });
     await office.sync(ben, ann);
     await visit(page, name);
@@ -52,36 +55,52 @@ async function strayIntoFootnote(office: Office, page: Page, [ann, ben]: Laptop[
     await expect.poll(() => office.text(ann, name)).toContain("See.");
     await office.ask(ben, "edit", { document: name, at: 11, insert: " Unpaid." });
     await office.sync(ben, ann);
-
-    const { listed } = await office.ask(ann, "collisions");
-    expect(listed).toHaveLength(Number((await office.text(ann, name)).endsWith("Unpaid.")));
-    expect((await office.ask(ben, "collisions")).listed).toEqual(listed);
-    if (listed.length) return { name, collision: listed[0].id };
-  }
-}
-
-test("words that have landed in a new footnote can be moved back, or kept there", async ({
-  office,
-}) => {
-  const [ann, ben] = await office.found("", { Ben: "editor" });
-  const page = await office.open(ann);
-  const choices = [
-    ["Moved", { wording: 0 }, ["Sold.[1] Read. Unpaid.", "note #1: See."]],
-    ["Kept", {}, ["Sold.[1] Read.", "note #1: See. Unpaid."]],
-  ] as const;
-  for (const [title, how, result] of choices) {
-    const { name, collision } = await strayIntoFootnote(office, page, [ann, ben], title);
-    await office.ask(ann, "choose", { collision, ...how });
-    expect(await saved(office, ann, name)).toEqual(result);
+    expect(await saved(office, ann, name)).toEqual(["Sold.[1] Read. Unpaid.", "note #1: See."]);
     expect((await office.ask(ann, "collisions")).total).toBe(0);
   }
 });
 
-test("words that have landed in a new footnote are still marked after a move", async ({
+/** Has Ben add a sentence where Ann splits a footnote to go on in a new line, in new documents until it lands in that. */
+async function strayIntoFootnote(office: Office, [ann, ben]: Laptop[], title: string) {
+  // The order of two insertions at one place goes by their ids, so each round is a toss of a coin.
+  for (let round = 0; ; round++) {
+    const document = `${title} ${round}.`;
+    const spans = [{ attribute: "paragraph", from: 0, to: 1, value: 0 }];
+    const made = { name: document, text: "Sold. Read. ", formats: { values: ["note a"], spans } };
+    await office.ask(ann, "filing", { make: made });
+    await office.sync(ben, ann);
+    await Promise.all([ann.disconnect(), ben.disconnect()]);
+    await office.ask(ann, "edit", { document, at: 11, insert: "\nSee." });
+    await office.ask(ann, "edit", { document, at: 16, delete: 1 });
+    await office.ask(ben, "edit", { document, at: 11, insert: " Unpaid." });
+    await office.sync(ben, ann);
+
+    const { listed } = await office.ask(ann, "collisions");
+    expect(listed).toHaveLength(Number((await office.text(ann, document)).endsWith("Unpaid.")));
+    expect((await office.ask(ben, "collisions")).listed).toEqual(listed);
+    if (listed.length) return { name: document, collision: listed[0].id };
+  }
+}
+
+test("words that have landed in a footnote's new line can be moved back, or kept there", async ({
   office,
 }) => {
   const [ann, ben] = await office.found("", { Ben: "editor" });
-  await strayIntoFootnote(office, await office.open(ann), [ann, ben], "Round");
+  const choices = [
+    ["Moved", { wording: 0 }, "Sold. Read. Unpaid.\nSee."],
+    ["Kept", {}, "Sold. Read.\nSee. Unpaid."],
+  ] as const;
+  for (const [title, how, result] of choices) {
+    const { name, collision } = await strayIntoFootnote(office, [ann, ben], title);
+    await office.ask(ann, "choose", { collision, ...how });
+    expect(await office.text(ann, name)).toBe(result);
+    expect((await office.ask(ann, "collisions")).total).toBe(0);
+  }
+});
+
+test("words that have landed there are still marked after a move", async ({ office }) => {
+  const [ann, ben] = await office.found("", { Ben: "editor" });
+  await strayIntoFootnote(office, [ann, ben], "Round");
   const foreseen = await office.ask(ann, "preview-move", {});
   office.dossier = (await office.ask(ann, "move", {})).dossier;
   const { listed } = await office.ask(ann, "collisions");

@@ -45,6 +45,11 @@ test("an import that drops a line leaves a colleague's new line above it whole",
 test("imports that drop the first clause and the second leave no empty one", async ({ office }) => {
   const ann = await importApart(office, CLAUSES, ["Term\nLaw", "Rent\nLaw"]);
   const lines = await saved(office, ann);
+  if (lines.length > 1) {
+    const { listed } = await office.ask(ann, "collisions");
+    await office.ask(ann, "choose", { collision: listed[0].id, wording: 0 });
+    expect(await saved(office, ann), "one choice mends it").toEqual(["number 0 #1: Law"]);
+  }
   test.fail(); // Known bug.
   expect(lines).toEqual(["number 0 #1: Law"]);
 });
@@ -118,6 +123,5 @@ for (const [how, [markdown, keys, wanted]] of Object.entries(LINE_PASTES))
     const [ann] = await office.found(fromMarkdown(markdown));
     const page = await office.open(ann);
     const lines = await savedAfter(office, ann, page, `Control+Home ArrowDown ${keys}`);
-    test.fail(how !== "a clause counts on in an empty item"); // Known bugs.
     expect(lines.slice(0, wanted.length)).toEqual(wanted);
   });

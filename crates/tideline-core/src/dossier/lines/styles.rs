@@ -205,11 +205,12 @@ pub(super) fn continuation_of(style: &str) -> &str {
 }
 
 /// The style of a line that comes as plain text between lines of two styles. It is plain, unless it has
-/// cells and adjoins a table, or is within a list or a quotation.
+/// cells and adjoins a table, or is within a list, a quotation or a footnote.
 pub fn style_between<'a>(above: &'a str, line: &[char], below: &'a str) -> &'a str {
     let kind = |style: &'a str| style.split(' ').next().unwrap_or_default();
     match kind(above) {
         _ if line.contains(&'\t') && [above, below].contains(&"row") => "row",
+        "note" if above == below => above,
         "number" | "bullet" | "quote" | "indent"
             if kind(below) == kind(above) && !line.is_empty() =>
         {
