@@ -28,7 +28,7 @@ After each visit it compares what the visitor is told with what everyone holds. 
 | "Left" for someone who has deserted the hub | 60 | 0 |
 | "Collected", while work that was left is lacking | 615 | 0 |
 | Still warned after everyone has visited three times | 347 | 0 |
-| Visits that end with a warning | 5,143 | 13,399 |
+| Visits that end with a warning | 5,143 | 13,392 |
 
 The last row is the price: more warnings, most of which used to be false assurances. Of the 347, some are a warning that was merely told late, and four are a newcomer whose grant was lost with a disk, whom the check now leaves out.
 The simulator assumes that the hub is tried once more before it is left. A test on real programs checks that.
