@@ -15,6 +15,7 @@ use crate::{
     rival::{Rival, Wire},
     script::Script,
     with_automerge::Automerge,
+    with_diamond_types::DiamondTypes,
     with_loro::Loro,
     with_yrs::Yrs,
 };
@@ -43,6 +44,7 @@ pub fn run_trace(path: &Path) -> Result<()> {
 fn everyone(case: &mut Case) -> Result<()> {
     let script = Script::of(case);
     tideline(case)?;
+    rival::<DiamondTypes>(&script)?;
     rival::<Loro>(&script)?;
     rival::<Yrs>(&script)?;
     rival::<Automerge>(&script)
@@ -122,6 +124,7 @@ fn forks(newsroom: &Newsroom, difference: usize) -> Result<()> {
     let script = Script::of(&case);
     let outcomes = [
         (TIDELINE, testbed::catch_up(&mut case, Handshake::Plain).map(drop)),
+        (DiamondTypes::NAME, converges::<DiamondTypes>(&script)),
         (Loro::NAME, converges::<Loro>(&script)),
         (Yrs::NAME, converges::<Yrs>(&script)),
         (Automerge::NAME, converges::<Automerge>(&script)),
@@ -155,6 +158,7 @@ mod tests {
     #[test]
     fn every_rival_replays_the_same_edits_and_merges_them_in_every_way() -> Result<()> {
         let script = script(Shape::Recent)?;
+        every_way::<DiamondTypes>(&script)?;
         every_way::<Loro>(&script)?;
         every_way::<Yrs>(&script)?;
         every_way::<Automerge>(&script)
@@ -171,6 +175,7 @@ mod tests {
     #[test]
     fn no_rival_survives_a_fork() -> Result<()> {
         let script = script(Shape::Restored)?;
+        assert!(converges::<DiamondTypes>(&script).is_err());
         assert!(converges::<Loro>(&script).is_err());
         assert!(converges::<Yrs>(&script).is_err());
         assert!(converges::<Automerge>(&script).is_err());

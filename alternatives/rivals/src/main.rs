@@ -1,10 +1,12 @@
-//! Automerge, yrs and Loro beside Tideline, on the same edits. `journal/rivals.md` reads the results.
+//! Automerge, yrs, Loro and diamond-types beside Tideline, on the same edits.
+//! `journal/rivals.md` reads the results.
 
 mod contest;
 mod opening;
 mod rival;
 mod script;
 mod with_automerge;
+mod with_diamond_types;
 mod with_loro;
 mod with_yrs;
 
@@ -12,9 +14,9 @@ use clap::Parser;
 
 #[derive(Debug, Parser)]
 enum Command {
-    /// Measures all four on one history
+    /// Measures all five on one history
     Compare(testbed::Size),
-    /// Measures all four on a recorded editing session
+    /// Measures all five on a recorded editing session
     Trace { path: std::path::PathBuf },
     #[command(hide = true)]
     Open(opening::Arguments),

@@ -9,6 +9,7 @@ use tideline_lab::output::print_line;
 use crate::{
     rival::{KEYSTROKE, Rival},
     with_automerge::Automerge,
+    with_diamond_types::DiamondTypes,
     with_loro::Loro,
     with_yrs::Yrs,
 };
@@ -24,6 +25,7 @@ pub struct Arguments {
 pub fn run(Arguments { library, path }: &Arguments) -> Result<()> {
     print_line(&match library.as_str() {
         Automerge::NAME => open::<Automerge>(path)?,
+        DiamondTypes::NAME => open::<DiamondTypes>(path)?,
         Loro::NAME => open::<Loro>(path)?,
         Yrs::NAME => open::<Yrs>(path)?,
         TIDELINE => open_tideline(path)?,
