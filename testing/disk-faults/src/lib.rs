@@ -12,7 +12,9 @@
 
 mod disk;
 mod journal;
+mod slow_syncs;
 mod tampering;
 
 pub use disk::{Disk, falsify_clock};
+pub use slow_syncs::SlowSyncs;
 pub use tampering::{copy_home, flip_bytes};

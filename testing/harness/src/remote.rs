@@ -1,13 +1,19 @@
 //! What the lab asks of a real peer, from any thread and across its restarts.
 
-use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    net::SocketAddr,
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result};
 use parking_lot::RwLock;
 use serde::{Deserialize, de::IgnoredAny};
 use serde_json::{Value, json};
 use tideline_api::{
-    Concern, Contacts, Excluded, Signed, Status,
+    Concern, Contacts, Excluded, Signed, Status, Summary,
     bundle::{Bundle, Extent},
     spell,
 };
@@ -16,6 +22,7 @@ use tideline_core::{Key, OpId, codec::Reader, graph::Name};
 use crate::{Api, DOCUMENT, Refused};
 
 const NOT_FOUND: u16 = 404;
+const LIST_POLL: Duration = Duration::from_millis(25);
 
 /// One peer, as its local API shows it. Clones stay valid when the peer restarts.
 #[derive(Clone, Debug)]
@@ -102,7 +109,11 @@ impl Remote {
 
     /// Returns once both are done.
     pub fn sync(&self, dossier: OpId, with: &Self) -> Result<()> {
-        let with = format!("{}@{}", with.key, with.address);
+        self.sync_with(dossier, &format!("{}@{}", with.key, with.address))
+    }
+
+    /// The same with someone named as the command line names them: by key, with or without an address.
+    pub fn sync_with(&self, dossier: OpId, with: &str) -> Result<()> {
         self.tell(&format!("/dossiers/{dossier}/sync?digest=false"), &json!({"with": with}))
     }
 
@@ -119,8 +130,12 @@ impl Remote {
 
     /// Puts a dossier on its screen, and returns once that is loaded.
     pub fn open(&self, dossier: OpId) -> Result<()> {
-        let focused = self.tell(&format!("/dossiers/{dossier}/focus"), &json!({}));
-        unless_absent(focused.and_then(|()| self.holdings(dossier, false).map(drop)))
+        unless_absent(self.focus(dossier).and_then(|()| self.holdings(dossier, false).map(drop)))
+    }
+
+    /// Puts a dossier on its screen, and does not wait for that to load.
+    pub fn focus(&self, dossier: OpId) -> Result<()> {
+        self.tell(&format!("/dossiers/{dossier}/focus"), &json!({}))
     }
 
     /// Makes it look at every dossier that it has no summary of.
@@ -167,6 +182,21 @@ impl Remote {
         self.ask(|api| api.post(&path, &request)).map(|Awaited { held }| held)
     }
 
+    /// Watches the list of dossiers, which opens none, until each of these has so many operations.
+    /// Returns how many had not by the deadline.
+    pub fn awaits_sizes(&self, sizes: &[(OpId, u32)], deadline: Instant) -> Result<usize> {
+        loop {
+            let list: Vec<Summary> = self.ask(|api| api.get("/dossiers"))?;
+            let held = BTreeMap::from_iter(list.into_iter().map(|it| (it.id, it.operations)));
+            let is_behind = |(id, size): &&(OpId, u32)| held.get(&id.to_string()) != Some(size);
+            let behind = sizes.iter().filter(is_behind).count();
+            if behind == 0 || Instant::now() >= deadline {
+                return Ok(behind);
+            }
+            thread::sleep(LIST_POLL);
+        }
+    }
+
     /// Has its user do something, and returns the operation once that is durable.
     pub fn sign(&self, dossier: OpId, verb: &str, request: &Value) -> Result<Name> {
         let path = format!("/dossiers/{dossier}/{verb}");
@@ -204,8 +234,12 @@ impl Remote {
 
     /// Whether it is connected to some peer without a hub between them.
     pub fn has_direct_partner(&self) -> Result<bool> {
-        let Contacts { peers } = self.ask(|api| api.get("/network"))?;
-        Ok(peers.values().any(|peer| peer.direct))
+        Ok(self.contacts()?.peers.values().any(|peer| peer.direct))
+    }
+
+    /// Every peer that it has talked to since it started.
+    pub fn contacts(&self) -> Result<Contacts> {
+        self.ask(|api| api.get("/network"))
     }
 
     /// Asks for the text of the one document.

@@ -86,6 +86,47 @@ fn a_hub_carries_the_packets_of_laptops_that_can_have_no_direct_path() -> Result
 }
 
 #[test]
+fn a_whole_laptop_catches_up_over_one_line_from_colleagues_who_each_hold_a_part() -> Result<()> {
+    if Internet::start_or_skip(0)?.is_some() {
+        let flags = "--dossiers 3 --colleagues 2 --behind 2000 --removals 2 --trials 1 --jobs 1";
+        let result = bench(&format!("whole-laptop {SMALL} {flags}"))?;
+        // Nothing can come through a hub in less than two round trips of the hotel's line.
+        assert!(result["on_screen_ms"]["p50"].as_f64() > Some(300.0), "{result}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_save_waits_for_a_slow_disk() -> Result<()> {
+    let flags = "--different 1000 --trials 2 --source own --own-history 500 --typing 10";
+    let result = bench(&format!("catch-up {SMALL} {flags} --link office --sync-ms 30"))?;
+    assert!(result["keystroke_ms"]["p50"].as_f64() >= Some(30.0), "{result}");
+    assert_eq!(result["met_before"]["trials"], 1);
+    Ok(())
+}
+
+#[test]
+fn the_views_and_commands_all_answer() -> Result<()> {
+    let result = bench(&format!("views {SMALL} --different 1000 --trials 2"))?;
+    assert!(result["timed"].as_u64() > Some(60), "{result}");
+    Ok(())
+}
+
+#[test]
+fn a_quiet_crowd_is_delivered_every_edit() -> Result<()> {
+    let flags = "--online 4 --rate 300 --settle-s 0 --watch-s 1";
+    assert_eq!(bench(&format!("quiet {SMALL} {flags}"))?["deliveries"], 15);
+    Ok(())
+}
+
+#[test]
+fn a_loaded_hub_keeps_every_parcel_that_it_acknowledged() -> Result<()> {
+    let result = bench("hub-mail --seed 1 --laptops 70 --posts 30 --poll-s 0.5 --step-s 1")?;
+    assert!(result["laptops"].is_number());
+    Ok(())
+}
+
+#[test]
 fn the_other_benchmarks_of_real_peers_pass_their_own_checks() -> Result<()> {
     assert!(bench(&format!("first-copy {SMALL} --trials 1"))?["ms"]["p50"].is_number());
     assert!(bench(&format!("start {SMALL} --trials 1"))?["ms"]["p50"].is_number());

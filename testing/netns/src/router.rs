@@ -1,6 +1,7 @@
 //! A router, its firewall, and the local network behind it.
 
 use std::{
+    fs,
     net::{IpAddr, Ipv4Addr, Ipv6Addr, TcpListener, UdpSocket},
     ops::Deref,
     sync::atomic::{AtomicU8, Ordering::Relaxed},
@@ -148,6 +149,16 @@ impl Router {
         if let Some(uplink) = &self.uplink {
             uplink.set_online(is_online);
         }
+    }
+
+    /// The bytes of all the packets that have come down its line, and gone up it, as the kernel counts them.
+    pub fn line_bytes(&self) -> Result<[u64; 2]> {
+        let devices = self.enter(|| Ok(fs::read_to_string("/proc/thread-self/net/dev")?))?;
+        let line = devices.lines().find_map(|it| it.trim().strip_prefix(UPLINK)?.strip_prefix(':'));
+        // Eight counts of what was received are followed by eight of what was sent. Bytes come first.
+        let mut bytes = line.context("the router has no line")?.split_whitespace().step_by(8);
+        let mut next = || anyhow::Ok(bytes.next().context("a count is missing")?.parse()?);
+        Ok([next()?, next()?])
     }
 
     pub(crate) fn with_uplink(

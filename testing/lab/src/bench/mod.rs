@@ -44,7 +44,9 @@ enum Benchmark {
     Mixture(peers::mixture::Arguments),
     /// The main job on real networks: a laptop gets online behind a router, and catches up unasked
     GetOnline(peers::get_online::Arguments),
-    /// The same catch-up, from a real hub's mailbox, with no colleague awake
+    /// A person's morning: a laptop starts in a hotel, days behind on two dozen dossiers
+    WholeLaptop(peers::whole_laptop::Arguments),
+    /// The standard catch-up, from a real hub's mailbox, with no colleague awake
     Mailbox(peers::mailbox::CatchUpArguments),
     /// What a change of members costs a laptop that uses a mailbox, and the hub
     MailboxMembers(peers::mailbox::MembersArguments),
@@ -52,6 +54,10 @@ enum Benchmark {
     FirstCopy(peers::first_copy::Arguments),
     /// A real peer starts and shows the text: time, memory and disk
     Start(peers::start::Arguments),
+    /// Every view and command that does not go through the whole history, on a real peer
+    Views(peers::views::Arguments),
+    /// A crowd of real peers with nothing to do, and then with a little: processor time
+    Quiet(peers::quiet::Arguments),
     /// Two real peers restart after an attacker's removal: what the junk still costs
     Removal(peers::removal::Arguments),
     /// Two real peers share many dossiers, and nothing happens: memory and processor
@@ -68,6 +74,8 @@ enum Benchmark {
     Siege(peers::siege::Arguments),
     /// One hub on two cores carries ten thousand clients' packets, until it cannot
     Hub(hub::Arguments),
+    /// One hub on two cores keeps the mailboxes of more and more laptops, until it cannot
+    HubMail(hub::mail::Arguments),
     /// Draws the results of catch-ups
     Plot(plot::Arguments),
     #[command(hide = true)]
@@ -88,10 +96,13 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         Benchmark::CatchUp(arguments) => peers::catch_up::run(arguments),
         Benchmark::Mixture(arguments) => peers::mixture::run(arguments),
         Benchmark::GetOnline(arguments) => peers::get_online::run(arguments),
+        Benchmark::WholeLaptop(arguments) => peers::whole_laptop::run(arguments),
         Benchmark::Mailbox(arguments) => peers::mailbox::catch_up(arguments),
         Benchmark::MailboxMembers(arguments) => peers::mailbox::members(arguments),
         Benchmark::FirstCopy(arguments) => peers::first_copy::run(arguments),
         Benchmark::Start(arguments) => peers::start::run(arguments),
+        Benchmark::Views(arguments) => peers::views::run(arguments),
+        Benchmark::Quiet(arguments) => peers::quiet::run(arguments),
         Benchmark::Removal(arguments) => peers::removal::run(arguments),
         Benchmark::Idle(arguments) => peers::shelf::idle(arguments),
         Benchmark::Laptop(arguments) => peers::shelf::laptop(arguments),
@@ -100,6 +111,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         Benchmark::Exhibit(arguments) => peers::exhibit::run(arguments),
         Benchmark::Siege(arguments) => peers::siege::run(arguments),
         Benchmark::Hub(arguments) => hub::run(arguments),
+        Benchmark::HubMail(arguments) => hub::mail::run(arguments),
         Benchmark::Plot(arguments) => plot::run(arguments),
         Benchmark::Replay(arguments) => engine::apply::replay(arguments),
     }

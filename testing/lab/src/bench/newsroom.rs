@@ -6,6 +6,8 @@ use tideline_core::{Founding, Key, Role};
 use crate::world::{self, Bulk, World};
 
 const LAPTOPS: [&str; 2] = ["here", "there"];
+/// Trials remove the busiest authors one by one, and some must be left.
+pub const FEWEST_AUTHORS: usize = 30;
 
 /// The history that a benchmark starts from.
 #[derive(Clone, Copy, Debug, clap::Args)]
@@ -28,7 +30,7 @@ pub struct History {
 }
 
 /// The ASCII of a file. It is needed until the program ends.
-fn read_prose(path: &str) -> Result<&'static str> {
+pub fn read_prose(path: &str) -> Result<&'static str> {
     let mut text = std::fs::read_to_string(path)?;
     text.retain(|char| char.is_ascii());
     ensure!(!text.is_empty(), "it holds no ASCII text");
@@ -72,7 +74,10 @@ impl History {
 
     /// Another history, by the same people.
     pub fn nth_newsroom(&self, number: u64) -> Result<Newsroom> {
-        ensure!(self.authors >= 30, "a benchmark needs at least 30 authors");
+        ensure!(
+            self.authors >= FEWEST_AUTHORS,
+            "a benchmark needs at least {FEWEST_AUTHORS} authors"
+        );
         eprintln!("making {} edits from seed {}", self.history, self.seed);
         let secret = |name: &str| world::secret(self.seed, name);
         let founder = secret("author 0");

@@ -119,6 +119,7 @@ impl<'a> Laptop<'a> {
         let address = machine.address_of(person);
         let mut command = process::up_on(&home, machine.socket(address.port()))?;
         machine.sandbox.enclose(&mut command).args(["--advertise", &address.to_string()]);
+        machine.slow_syncs.iter().for_each(|disk| disk.attach(&mut command));
         let process = Process::start(&mut command, &home.with_extension("log"))?;
         // After its first start, a laptop has only the addresses that it has kept.
         let was_told = home.with_extension("told");

@@ -11,6 +11,7 @@ use std::{
 
 use anyhow::Result;
 use tideline_core::Key;
+use tideline_disk_faults::SlowSyncs;
 use tideline_harness::Sandbox;
 
 use super::{
@@ -27,6 +28,7 @@ pub(super) struct Machine {
     pub homes: PathBuf,
     pub recorder: Recorder,
     pub sandbox: Sandbox,
+    pub slow_syncs: Option<SlowSyncs>,
     /// The delays that have not been recorded yet, by the second in which their edits were typed.
     pub arrivals: Mutex<BTreeMap<Time, Histogram>>,
     /// The process ids of the honest peers that are running.

@@ -29,10 +29,11 @@ use std::{
 use anyhow::{Context, Result, anyhow, ensure};
 pub use histogram::Histogram;
 use machine::Machine;
-pub use plan::{Keystroke, Plan, Removal};
+pub use plan::{AUTHOR_SKEW, DOSSIER_SKEW, Keystroke, Plan, Removal};
 pub use record::Record;
 use record::Recorder;
 use serde_json::json;
+use tideline_disk_faults::SlowSyncs;
 use tideline_harness::Sandbox;
 pub use timetable::{Phase, SECOND, Time, Timetable};
 pub use workload::{Cast, Person, Shape, Workload};
@@ -59,6 +60,9 @@ pub struct Arguments {
     /// Where the peers' homes are kept, for one run [default: a temporary directory]
     #[arg(long)]
     homes: Option<PathBuf>,
+    /// The least that a disk sync takes, in milliseconds [default: this machine's]
+    #[arg(long)]
+    sync_ms: Option<u64>,
     /// Where to write this machine's records
     #[arg(long)]
     records: PathBuf,
@@ -72,7 +76,8 @@ pub struct Arguments {
 
 /// Plays this machine's part, from now or the start to the audit.
 pub fn run(arguments: &Arguments) -> Result<()> {
-    let Arguments { workload, hosts, index, port, start, homes, records, prepare } = arguments;
+    let Arguments { workload, hosts, index, port, start, homes, sync_ms, records, prepare } =
+        arguments;
     ensure!(*index < hosts.len(), "--index must be less than the number of --hosts");
     ensure!(hosts.len() == 1 || start.is_some() || *prepare, "several machines need a --start");
     let last_port = usize::from(*port) + workload.people.div_ceil(hosts.len());
@@ -88,7 +93,9 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         let blackout = plan.timetable.blackout();
         return print_line(&json!({"phases_s": Vec::from_iter(phases), "blackout_ms": blackout}));
     }
+    let slow = |ms| SlowSyncs::new(sandbox.path(), Duration::from_millis(ms));
     let machine = Machine {
+        slow_syncs: sync_ms.map(slow).transpose()?,
         index: *index,
         hosts: hosts.iter().map(|host| resolve(host)).collect::<Result<_>>()?,
         port: *port,

@@ -18,9 +18,9 @@ use crate::world::zipf;
 const CLOSED: f64 = 0.3;
 const TURNOVER: f64 = 0.0025;
 /// The Zipf exponent of traffic over dossiers.
-const DOSSIER_SKEW: f64 = 1.0;
+pub const DOSSIER_SKEW: f64 = 1.0;
 /// That over a dossier's members.
-const AUTHOR_SKEW: f64 = 1.1;
+pub const AUTHOR_SKEW: f64 = 1.1;
 /// An author's laptop is open for this long on each side of an edit that is timed.
 const MARGIN: Time = 3 * SECOND;
 /// About this many edits a second are followed to every collaborator.

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
+use clap::{Args, Command, FromArgMatches};
 use rand::{Rng, seq::SliceRandom};
 use serde::{Deserialize, Serialize};
 use tideline_store::Seed;
@@ -94,6 +95,16 @@ pub struct Cast {
 }
 
 impl Workload {
+    /// The whole cooperative, scaled to so many people.
+    pub fn in_proportion(seed: u64, people: usize) -> Result<Self> {
+        let flags = Self::augment_args(Command::new("fleet"));
+        let whole = Self::from_arg_matches(&flags.try_get_matches_from(["fleet", "--seed", "0"])?)?;
+        let scaled = |count: usize| (count * people).div_ceil(whole.people);
+        let (dossiers, full) = (scaled(whole.dossiers), scaled(whole.full));
+        let collaborators = whole.collaborators.min(people / 2);
+        Ok(Self { seed, people, dossiers, full, collaborators, ..whole })
+    }
+
     /// The secret of a person's key.
     pub fn secret(&self, person: Person) -> Seed {
         world::secret(self.seed, &format!("person {person}"))

@@ -48,6 +48,7 @@ use tideline_core::{
     graph::{Cut, Graph},
 };
 pub use tideline_harness::DOCUMENT;
+use tideline_harness::remote::Remote;
 use tideline_store::Seed;
 
 /// The secret of the person with this name, in the world with this seed.
@@ -190,6 +191,14 @@ impl World {
         let pack = Pack::decode(pack)?.verify()?;
         self.dossier.stage(&pack)?.commit();
         Ok(self.graph().history(pack.signed_in(self.graph())))
+    }
+
+    /// Takes in all that a real peer holds and the world does not.
+    pub fn absorb_from(&mut self, peer: &Remote) -> Result<()> {
+        let graph = self.graph();
+        let known = Vec::from_iter(graph.whole().tips(graph).into_iter().map(|it| graph.name(it)));
+        let packs = peer.packs_beyond(self.dossier.id(), &known)?;
+        packs.iter().try_for_each(|pack| self.absorb(pack).map(drop))
     }
 
     fn is_everything(&self, view: &Cut) -> bool {

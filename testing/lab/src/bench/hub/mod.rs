@@ -5,6 +5,7 @@
 //! so a client that the hub holds back adds to the delay rather than hiding it.
 
 mod flood;
+pub mod mail;
 
 use std::{
     net::SocketAddr,

@@ -4,6 +4,7 @@
 
 use std::{
     collections::BTreeMap,
+    num::NonZero,
     time::{Duration, Instant},
 };
 
@@ -11,6 +12,7 @@ use anyhow::{Context, Result, ensure};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
+use serde_json::json;
 use tideline_core::{
     OpId, Role,
     graph::{Cut, Name},
@@ -18,7 +20,7 @@ use tideline_core::{
 use tideline_store::Seed;
 
 use super::{
-    difference::{Difference, Divergence, names},
+    difference::{Difference, Divergence},
     floor::{Payload, floor},
     laptops::{HERE, Laptops, Route, THERE, on_both},
     race::Race,
@@ -30,11 +32,9 @@ use crate::{
         newsroom::{History, Newsroom},
         report::report,
     },
-    world::{self, World},
+    world::{self, Bulk, World},
 };
 
-/// Each trial adds to the history, so after this many the laptops start again from the first.
-const TRIALS_PER_PAIR: usize = 10;
 /// The third laptop, which runs only while it hands the first its side of the difference.
 const COLLEAGUE: usize = 2;
 
@@ -70,6 +70,15 @@ pub struct Arguments {
     /// How many catch-ups for each source, each with a fresh difference. A p99 needs 300.
     #[arg(long, default_value_t = 10)]
     trials: usize,
+    /// After how many trials the laptops start again from the first history, as strangers
+    #[arg(long, default_value = "10")]
+    trials_per_pair: NonZero<usize>,
+    /// The least that a disk sync takes. A laptop's takes about 4 [default: this machine's]
+    #[arg(long)]
+    sync_ms: Option<u64>,
+    /// Keystrokes that the laptops' two users have added to the history, between them
+    #[arg(long, default_value_t = 0)]
+    own_history: usize,
     /// Keystrokes a second that each laptop's user types during the catch-up
     #[arg(long, default_value_t = 0)]
     typing: u32,
@@ -98,10 +107,16 @@ struct Trial {
     /// None if it timed out.
     cost: Option<Cost>,
     keystrokes: Vec<Duration>,
+    /// Whether these two laptops had caught up with each other before.
+    had_met: bool,
 }
 
 pub fn run(arguments: &Arguments) -> Result<()> {
     let mut original = arguments.history.newsroom()?;
+    if arguments.own_history > 0 {
+        let own = Bulk { ops: arguments.own_history, ..original.typing };
+        original.write(&original.laptops.clone(), own)?;
+    }
     let flooder = arguments.flood.then(|| enlist(&mut original, "flooder")).transpose()?;
     let colleague = enlist(&mut original, "colleague")?;
     let mut trials = BTreeMap::new();
@@ -124,16 +139,16 @@ fn run_trials(
     while trials.len() < arguments.trials {
         let mut newsroom = original.clone();
         let colleague = (source == Source::Colleague).then_some(colleague);
-        let mut pair = start_pair(&mut newsroom, colleague, arguments.link, random.random())?;
+        let mut pair = start_pair(&mut newsroom, colleague, arguments, random.random())?;
         let siege = flooder.map(|secret| pair.flood(&newsroom.world, secret)).transpose()?;
-        for _ in 0..TRIALS_PER_PAIR.min(arguments.trials - trials.len()) {
+        for nth in 0..arguments.trials_per_pair.get().min(arguments.trials - trials.len()) {
             let difference = arguments.divergence.write(&mut newsroom, &mut random)?;
             let graph = newsroom.world.graph();
             let awaited = [HERE, THERE].map(|side| difference.lacked_by(side, graph));
             let trial = arguments.trial(&mut pair, source, &mut newsroom, &difference, awaited)?;
             eprintln!("{source:?} {}: {:.1?}, {:?}", trials.len() + 1, trial.time, trial.cost);
             let is_pair_dead = trial.cost.is_none();
-            trials.push(trial);
+            trials.push(Trial { had_met: nth > 0, ..trial });
             if is_pair_dead {
                 break;
             }
@@ -150,11 +165,12 @@ fn run_trials(
 fn start_pair(
     newsroom: &mut Newsroom,
     colleague: Option<Seed>,
-    link: Route,
+    arguments: &Arguments,
     seed: u64,
 ) -> Result<Laptops> {
     let keys = Vec::from_iter(newsroom.laptops.into_iter().chain(colleague.map(world::key)));
-    let mut pair = Laptops::new(keys.clone(), link, seed)?;
+    let mut pair = Laptops::new(keys.clone(), arguments.link, seed)?;
+    pair.slow_syncs(arguments.sync_ms)?;
     for (side, key) in keys.into_iter().enumerate() {
         newsroom.world.write_home(key, &Cut::default(), &pair.home(side))?;
     }
@@ -204,7 +220,13 @@ impl Arguments {
             pair.start_both()?;
         }
         let Some(finish) = race.run(pair)? else {
-            return Ok(Trial { time: timeout, floor, cost: None, keystrokes: Vec::new() });
+            return Ok(Trial {
+                time: timeout,
+                floor,
+                cost: None,
+                keystrokes: Vec::new(),
+                had_met: false,
+            });
         };
 
         let remotes = pair.remotes()?;
@@ -222,7 +244,13 @@ impl Arguments {
         let expected = world.dossier().now().digest();
         on_both(|side| pair.check(side, dossier, expected))?;
         on_both(|side| remotes[side].disconnect())?;
-        Ok(Trial { time: finish.at - start, floor, cost, keystrokes: finish.keystrokes })
+        Ok(Trial {
+            time: finish.at - start,
+            floor,
+            cost,
+            keystrokes: finish.keystrokes,
+            had_met: false,
+        })
     }
 
     /// Reports the source whose p99 is the worse.
@@ -238,6 +266,12 @@ impl Arguments {
         let timeouts = by_source.values().flatten().filter(|trial| trial.cost.is_none()).count();
         let each = by_source.iter().map(|(source, trials)| (source, times(trials)));
         let floor = Spread::of(trials.iter().map(|trial| milliseconds(trial.floor)));
+        let meetings = |had_met: bool| {
+            let trials = || trials.iter().filter(move |trial| trial.had_met == had_met);
+            let kilobytes = trials().filter_map(|it| it.cost).map(|it| it.bytes as f64 / 1e3);
+            let times = trials().map(|trial| milliseconds(trial.time));
+            json!({"trials": trials().count(), "ms": Spread::of(times), "kb": Spread::of(kilobytes)})
+        };
         report! {
             "bench": "catch-up",
             "seed": self.history.seed,
@@ -251,6 +285,9 @@ impl Arguments {
             "link": self.link,
             "cold": self.cold,
             "flood": self.flood,
+            "sync_ms": self.sync_ms,
+            "first_meeting": meetings(false),
+            "met_before": meetings(true),
             "trials": trials.len(),
             "timeouts": timeouts,
             "keystrokes": keystrokes().count(),
@@ -306,9 +343,7 @@ fn collect_typing(pair: &Laptops, world: &mut World, keystrokes: usize) -> Resul
     let (dossier, known) = (world.dossier().id(), world.graph().whole());
     let [here, there] = pair.remotes()?;
     here.sync(dossier, &there)?;
-    for pack in here.packs_beyond(dossier, &names(world.graph(), &known, &Cut::default()))? {
-        world.absorb(&pack)?;
-    }
+    world.absorb_from(&here)?;
     // Beside a keystroke, a peer may sign a note of what its author had seen.
     let whole = world.graph().whole();
     let new = world.graph().pieces_between(&known, &whole);
@@ -325,12 +360,12 @@ mod tests {
 
     #[test]
     fn a_clock_that_stops_too_soon_fails_the_trial_although_the_peers_agree_later() -> Result<()> {
-        let flags = "catch-up --seed 1 --history 5000 --authors 40 --different 1000 --typing 100";
+        let flags = "catch-up --seed 1 --history 5000 --authors 40 --different 1000 --typing 100 --link field";
         let command = Arguments::augment_args(Command::new("catch-up"));
         let arguments = Arguments::from_arg_matches(&command.get_matches_from(flags.split(' ')))?;
         let mut newsroom = arguments.history.newsroom()?;
         // On this link nothing can arrive for over a second.
-        let mut pair = start_pair(&mut newsroom, None, Route::Field, 0)?;
+        let mut pair = start_pair(&mut newsroom, None, &arguments, 0)?;
         let random = &mut ChaCha8Rng::seed_from_u64(0);
         let difference = arguments.divergence.write(&mut newsroom, random)?;
 

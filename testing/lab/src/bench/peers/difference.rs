@@ -17,6 +17,8 @@ use crate::{
 
 /// The author who is removed has written one part in this many of the difference, unseen.
 const EXCLUDED_PART: usize = 50;
+/// The fewest operations that a difference can have.
+pub const SMALLEST_DIFFERENCE: usize = 2 * EXCLUDED_PART;
 /// Whoever forks or is removed is drawn from this many of the busiest authors.
 const BUSIEST: usize = 8;
 /// The forks on each side, in [`Shape::ForkedLongAgo`].
@@ -94,7 +96,7 @@ impl Divergence {
     /// unless a side is to hold nothing.
     pub fn write(&self, newsroom: &mut Newsroom, random: &mut impl Rng) -> Result<Difference> {
         ensure!((0.0..=1.0).contains(&self.split), "the split must be from 0 to 1");
-        ensure!(self.different >= 2 * EXCLUDED_PART, "the difference is too small");
+        ensure!(self.different >= SMALLEST_DIFFERENCE, "the difference is too small");
         newsroom.share();
         newsroom.reseed(random.random());
         let common = newsroom.world.graph().whole();

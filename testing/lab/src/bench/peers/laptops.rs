@@ -3,13 +3,16 @@
 use std::{
     net::{Ipv4Addr, SocketAddr},
     path::{Path, PathBuf},
+    process::{Command, Stdio},
     thread,
+    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use tideline_api::Contacts;
 use tideline_core::{Digest, Key, OpId, Signer};
+use tideline_disk_faults::SlowSyncs;
 use tideline_netem::{Host, Link, Network};
 
 use tideline_harness::{Api, Process, Sandbox, process, remote::Remote};
@@ -22,7 +25,8 @@ use crate::{
     world::{self, World},
 };
 
-const CORES_EACH: usize = 2;
+/// How many cores a real peer is confined to.
+pub const CORES_EACH: usize = 2;
 
 /// What lies between two laptops.
 #[derive(Clone, Copy, Debug, Serialize, clap::ValueEnum)]
@@ -63,6 +67,7 @@ pub struct Laptops {
     processes: Vec<Option<Process>>,
     emulated: Option<(Network, Vec<Host>)>,
     sandbox: Sandbox,
+    slow_syncs: Option<SlowSyncs>,
     /// How many of the first laptops share their cores with no other, if the machine has enough.
     pub undisturbed: usize,
 }
@@ -80,7 +85,29 @@ impl Laptops {
         };
         let emulated = route.link().map(emulate).transpose()?;
         let processes = keys.iter().map(|_| None).collect();
-        Ok(Self { keys, processes, emulated, sandbox: Sandbox::new()?, undisturbed: 0 })
+        Ok(Self {
+            keys,
+            processes,
+            emulated,
+            sandbox: Sandbox::new()?,
+            slow_syncs: None,
+            undisturbed: 0,
+        })
+    }
+
+    /// Makes each disk sync last so long, if a time is given, on laptops that start from now on.
+    pub fn slow_syncs(&mut self, least_ms: Option<u64>) -> Result<()> {
+        let slow = |ms| SlowSyncs::new(self.sandbox.path(), Duration::from_millis(ms));
+        self.slow_syncs = least_ms.map(slow).transpose()?;
+        Ok(())
+    }
+
+    /// The `tideline` program on a laptop's home, to which the caller adds a command.
+    pub fn command_line(&self, side: usize) -> Result<Command> {
+        let mut command = Command::new(process::program()?);
+        self.sandbox.enclose(&mut command).arg("--home").arg(self.home(side));
+        command.current_dir(self.sandbox.path()).stdin(Stdio::null());
+        Ok(command)
     }
 
     pub fn home(&self, side: usize) -> PathBuf {
@@ -89,6 +116,12 @@ impl Laptops {
 
     pub fn start(&mut self, side: usize) -> Result<()> {
         self.processes[side] = Some(self.launch(side)?);
+        Ok(())
+    }
+
+    /// Starts a laptop on whichever cores the lab has, and not on two of its own.
+    pub fn start_anywhere(&mut self, side: usize) -> Result<()> {
+        self.processes[side] = Some(self.launch_here(side)?);
         Ok(())
     }
 
@@ -201,18 +234,23 @@ impl Laptops {
     }
 
     fn launch(&self, side: usize) -> Result<Process> {
-        let home = self.home(side);
-        let mut command = process::up(&home)?;
-        self.sandbox.enclose(&mut command).arg("--manual");
-        if self.emulated.is_some() {
-            command.args(["--advertise", &self.address(side)?.to_string()]);
-        }
         let shared_sets = sets_of_cores(CORES_EACH)?.saturating_sub(self.undisturbed).max(1);
         let set = side
             .checked_sub(self.undisturbed)
             .map_or(side, |nth| self.undisturbed + nth % shared_sets);
-        let process =
-            on_cores(set, CORES_EACH, || Process::start(&mut command, &log_beside(&home)))?;
+        on_cores(set, CORES_EACH, || self.launch_here(side))
+    }
+
+    /// Starts a peer on the cores of the calling thread.
+    fn launch_here(&self, side: usize) -> Result<Process> {
+        let home = self.home(side);
+        let mut command = process::up(&home)?;
+        self.sandbox.enclose(&mut command).arg("--manual");
+        self.slow_syncs.iter().for_each(|disk| disk.attach(&mut command));
+        if self.emulated.is_some() {
+            command.args(["--advertise", &self.address(side)?.to_string()]);
+        }
+        let process = Process::start(&mut command, &log_beside(&home))?;
         if let Some((network, hosts)) = &self.emulated {
             network.attach(hosts[side], process.listen_address());
         }

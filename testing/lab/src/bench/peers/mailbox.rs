@@ -15,7 +15,7 @@ use tideline_netns::{Internet, Link, Namespace, Server};
 
 use super::{
     difference::{Difference, Divergence},
-    laptops::{HERE, Route, THERE},
+    laptops::{CORES_EACH, HERE, Route, THERE},
 };
 use crate::{
     bench::{
@@ -25,8 +25,6 @@ use crate::{
     },
     world::Bulk,
 };
-
-const CORES_EACH: usize = 2;
 
 /// The history, the difference, and how it was left.
 #[derive(Debug, clap::Args)]

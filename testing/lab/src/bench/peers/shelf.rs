@@ -11,7 +11,6 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use tideline_api::Summary;
 use tideline_core::{Digest, OpId, graph::Cut};
 
 use super::{
@@ -24,8 +23,9 @@ use crate::bench::{
     report::report,
 };
 
-const POLL: Duration = Duration::from_millis(10);
-const PATIENCE: Duration = Duration::from_secs(300);
+/// While the homes are prepared, a peer has at most this much open at once.
+const OPEN_OPERATIONS: usize = 2_000_000;
+const OPEN_DOSSIERS: usize = 100;
 
 /// The dossiers that the two share.
 #[derive(Debug, clap::Args)]
@@ -61,6 +61,9 @@ pub struct LaptopArguments {
     /// Its link
     #[arg(long, value_enum, default_value_t = Route::Office)]
     link: Route,
+    /// When to give up, and say how many dossiers are still behind
+    #[arg(long, default_value_t = 300)]
+    timeout_s: u64,
 }
 
 /// One dossier, as the colleague holds it.
@@ -85,9 +88,11 @@ impl Shelf {
             })?);
         }
         // A home that was really used has whatever caches a peer leaves when it closes a dossier.
-        for volume in &volumes {
+        for batch in
+            volumes.chunks((OPEN_OPERATIONS / self.history.history.max(1)).clamp(1, OPEN_DOSSIERS))
+        {
             pair.start_both()?;
-            on_both(|side| pair.remote(side)?.open(volume.id))?;
+            on_both(|side| batch.iter().try_for_each(|volume| pair.remote(side)?.open(volume.id)))?;
             pair.shut_down()?;
         }
         pair.start_both()?;
@@ -151,8 +156,14 @@ pub fn laptop(arguments: &LaptopArguments) -> Result<()> {
 
     let start = Instant::now();
     let syncing = thread::spawn(move || here.sync(first, &there));
-    let open_one = await_volumes(&pair, &volumes[..1], start)?;
-    let all = await_volumes(&pair, &volumes, start)?;
+    let await_all = |volumes: &[Volume]| {
+        let sizes = Vec::from_iter(volumes.iter().map(|volume| (volume.id, volume.operations)));
+        let deadline = start + Duration::from_secs(arguments.timeout_s);
+        let behind = pair.remote(HERE)?.awaits_sizes(&sizes, deadline)?;
+        ensure!(behind == 0, "{behind} dossiers had not caught up in {} s", arguments.timeout_s);
+        Ok(start.elapsed())
+    };
+    let (open_one, all) = (await_all(&volumes[..1])?, await_all(&volumes)?);
     joined(syncing.join())?;
     let peak_bytes = memory(pair.process(HERE)?.id())?.peak_bytes;
     volumes.iter().try_for_each(|volume| pair.check(HERE, volume.id, volume.digest))?;
@@ -166,23 +177,6 @@ pub fn laptop(arguments: &LaptopArguments) -> Result<()> {
         "peak_mb": megabytes(peak_bytes),
         "open_one_ms": milliseconds(open_one),
         "all_ms": milliseconds(all),
-    }
-}
-
-/// Watches the list of dossiers, which opens none, until the laptop holds all of these.
-fn await_volumes(pair: &Laptops, volumes: &[Volume], start: Instant) -> Result<Duration> {
-    loop {
-        let list: Vec<Summary> = pair.api(HERE)?.get("/dossiers")?;
-        let is_whole = |volume: &Volume| {
-            list.iter()
-                .any(|it| it.operations == volume.operations && it.id == volume.id.to_string())
-        };
-        let behind = volumes.iter().filter(|volume| !is_whole(volume)).count();
-        if behind == 0 {
-            return Ok(start.elapsed());
-        }
-        ensure!(start.elapsed() < PATIENCE, "{behind} dossiers never caught up");
-        thread::sleep(POLL);
     }
 }
 

@@ -4,9 +4,9 @@ use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use tideline_core::graph::Cut;
-use tideline_harness::size_of_files;
+use tideline_harness::{Memory, size_of_files};
 
-use super::laptops::{HERE, Laptops, Route};
+use super::laptops::{HERE, Laptops, Route, THERE};
 use crate::bench::{
     measure::{Spread, megabytes, memory, milliseconds},
     newsroom::History,
@@ -18,7 +18,7 @@ use crate::bench::{
 pub struct Arguments {
     #[command(flatten)]
     history: History,
-    /// How many times. The operating system's file cache stays warm.
+    /// How many times, after a first that has no caches. The operating system's file cache stays warm.
     #[arg(long, default_value_t = 10)]
     trials: usize,
 }
@@ -30,29 +30,31 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     world.write_home(owner, &Cut::default(), &pair.home(HERE))?;
     let expected = world.text(world.view(owner));
 
-    let mut times = Vec::new();
-    let mut resident_bytes = 0;
-    let mut peak_bytes = 0;
-    let mut disk_bytes = 0;
-    for _ in 0..arguments.trials {
+    // The first start has only the log, and leaves the caches that a used home has.
+    let log_bytes = size_of_files(&pair.home(HERE));
+    let (mut times, mut memories) = (Vec::new(), Vec::new());
+    for _ in 0..=arguments.trials {
         let start = Instant::now();
         pair.start(HERE)?;
         let text = pair.remote(HERE)?.text(world.dossier().id())?;
         times.push(milliseconds(start.elapsed()));
         ensure!(text == expected, "the peer shows another text");
-        let memory = memory(pair.process(HERE)?.id())?;
-        resident_bytes = resident_bytes.max(memory.resident_bytes);
-        peak_bytes = peak_bytes.max(memory.peak_bytes);
-        disk_bytes = disk_bytes.max(size_of_files(&pair.home(HERE)));
+        pair.remote(HERE)?.open(world.dossier().id())?;
+        memories.push(memory(pair.process(HERE)?.id())?);
         pair.shut_down()?;
     }
+    let most = |bytes: fn(&Memory) -> u64| memories[1..].iter().map(bytes).max().map(megabytes);
+    pair.start(THERE)?;
     report! {
         "bench": "start",
         "seed": arguments.history.seed,
         "operations": world.graph().end().0,
-        "resident_mb": megabytes(resident_bytes),
-        "peak_mb": megabytes(peak_bytes),
-        "disk_mb": megabytes(disk_bytes),
-        "ms": Spread::of(times),
+        "empty_peer_mb": megabytes(memory(pair.process(THERE)?.id())?.resident_bytes),
+        "resident_mb": most(|it| it.resident_bytes),
+        "peak_mb": most(|it| it.peak_bytes),
+        "log_mb": megabytes(log_bytes),
+        "disk_mb": megabytes(size_of_files(&pair.home(HERE))),
+        "without_caches_ms": times[0],
+        "ms": Spread::of(times[1..].iter().copied()),
     }
 }

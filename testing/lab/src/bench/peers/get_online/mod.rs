@@ -2,10 +2,6 @@
 //! and both end up showing the same. The clock starts when the laptop is given its address.
 
 mod absence;
-mod hub;
-mod member;
-mod network;
-mod template;
 mod town;
 mod trial;
 
@@ -19,11 +15,10 @@ use tideline_netns::Internet;
 
 use self::{
     absence::Absence,
-    network::Network,
     town::{Layout, Town},
     trial::{Outcome, Trial},
 };
-use super::difference::Divergence;
+use super::{difference::Divergence, internet::Network};
 use crate::{
     bench::{
         measure::{Spread, milliseconds},

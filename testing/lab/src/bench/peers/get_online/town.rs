@@ -2,10 +2,7 @@
 
 use std::{
     collections::VecDeque,
-    fs,
-    net::{Ipv4Addr, SocketAddr},
-    ops::Deref,
-    thread,
+    fs, thread,
     time::{Duration, Instant},
 };
 
@@ -14,18 +11,15 @@ use rand::Rng;
 use serde::Serialize;
 use tideline_core::{Key, OpId, graph::Cut};
 use tideline_harness::{Sandbox, remote::Remote};
-use tideline_netns::{Host, Internet, Link, Namespace, Server};
+use tideline_netns::{Host, Internet, Link};
 
-use super::{
-    hub::Hub,
-    member::{Member, USUAL_PORT},
-    network::{Network, Premises},
-    template::Template,
-};
 use crate::{
     bench::{
         newsroom::Newsroom,
-        peers::laptops::{HERE, Route, THERE},
+        peers::{
+            internet::{Hub, Member, Network, Place, Premises, Template, address_book},
+            laptops::{HERE, Route, THERE},
+        },
     },
     run::parallel::in_parallel,
 };
@@ -67,23 +61,6 @@ pub struct Layout {
     /// Have the colleagues give way to the hubs on the processors, and give them extra time to settle
     #[arg(long)]
     favour_hubs: bool,
-}
-
-/// Where a colleague's machine is.
-pub enum Place {
-    Public(Server),
-    Private { host: Host, _premises: Premises },
-}
-
-impl Deref for Place {
-    type Target = Namespace;
-
-    fn deref(&self) -> &Namespace {
-        match self {
-            Self::Public(server) => server,
-            Self::Private { host, .. } => host,
-        }
-    }
 }
 
 /// All of it ends when this is dropped.
@@ -182,7 +159,7 @@ impl Town {
             return Ok(());
         }
         let (dossier, everything) = (newsroom.world.dossier().id(), newsroom.world.graph().whole());
-        let cards = self.cards(&newsroom.authors);
+        let cards = address_book(&self.colleagues, &newsroom.authors);
         for colleague in &mut self.colleagues[self.layout.dialable..] {
             let key = self.offline.pop_front().context("nobody is left to come online")?;
             let premises = match self.network {
@@ -219,7 +196,7 @@ impl Town {
             world.write_home(colleague.key(), &everything, &colleague.home)?;
         }
         let (cards, sandbox, template) =
-            (self.cards(&newsroom.authors), &self.sandbox, &self.template);
+            (address_book(&self.colleagues, &newsroom.authors), &self.sandbox, &self.template);
         let settle = |remote: &Remote| settle(remote, &cards, dossier);
         // The dialable come first, as they would have been there when the others joined.
         let (dialable, others) = self.colleagues.split_at_mut(self.layout.dialable);
@@ -232,30 +209,6 @@ impl Town {
         }
         self.laptop.start(sandbox)?;
         self.laptop.ask(settle)
-    }
-
-    /// What everybody is told: where the dialable are, and an address that leads nowhere for each
-    /// member who is offline, as an address book is full of those.
-    fn cards(&self, authors: &[Key]) -> Vec<Remote> {
-        let card = |key, ip| Remote::new("", key, SocketAddr::from((ip, USUAL_PORT)));
-        let dialable = self.colleagues.iter().filter_map(|colleague| match &colleague.place {
-            Place::Public(server) => Some(card(colleague.key(), server.ipv4())),
-            Place::Private { .. } => None,
-        });
-        let is_offline = |key: &&Key| self.colleagues.iter().all(|it| it.key() != **key);
-        let stale = authors.iter().filter(is_offline).zip(0_u16..).map(|(&key, nth)| {
-            let [high, low] = nth.to_be_bytes();
-            card(key, Ipv4Addr::new(198, 19, high, low))
-        });
-        dialable.chain(stale).collect()
-    }
-}
-
-impl Place {
-    fn on(premises: Premises) -> Result<Self> {
-        let mut host = Host::new()?;
-        host.join(&premises.inner)?;
-        Ok(Self::Private { host, _premises: premises })
     }
 }
 

@@ -13,11 +13,10 @@ use tideline_core::Key;
 use tideline_harness::{Process, Sandbox, process, remote::Remote};
 use tideline_netns::Namespace;
 
-use crate::bench::measure::on_cores;
+use crate::bench::{measure::on_cores, peers::laptops::CORES_EACH};
 
 /// The port on which a peer listens unless it is told otherwise.
 pub const USUAL_PORT: u16 = 7433;
-const CORES_EACH: usize = 2;
 const BACKGROUND_NICENESS: i32 = 19;
 
 /// One person's machine, which is a `P`.

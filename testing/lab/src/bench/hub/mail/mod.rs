@@ -1,0 +1,172 @@
+//! How many laptops' mailboxes one hub on two cores can keep.
+//!
+//! The hub is the real program. The laptops are not whole peers, but each has its own key, socket and
+//! link to the relay, and makes real requests. They are in dossiers as the fleet's people are. Every
+//! visit is timed from when it was due, so a hub that falls behind cannot slow its own load.
+
+mod laptop;
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Result, ensure};
+use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tideline_harness::{HubProcess, Sandbox};
+use tideline_mailbox::wire::Audience;
+use tideline_net::Hub;
+use tokio::runtime::Runtime;
+
+use self::laptop::{Laptop, Visit};
+use super::CONNECTING_AT_ONCE;
+use crate::{
+    bench::{
+        measure::{Spread, megabytes, memory, milliseconds, on_cores, rounded},
+        peers::shelf::processor_time,
+        report::report,
+    },
+    fleet::{AUTHOR_SKEW, Cast, DOSSIER_SKEW, Workload},
+    world::{self, zipf},
+};
+
+/// A visit that has not ended this long after the last was due is given up.
+const DRAIN: Duration = Duration::from_secs(5);
+/// A load is carried if every visit is answered, and the p99 of the requests is within this.
+const TOLERATED_DELAY_MS: f64 = 50.0;
+
+/// How many laptops, and how often they visit.
+#[derive(Debug, clap::Args)]
+pub struct Arguments {
+    /// Repeats an earlier run [default: a fresh one, which is printed]
+    #[arg(long, default_value_t = rand::random::<u32>().into(), hide_default_value = true)]
+    seed: u64,
+    /// How many there are at each step, which has a new hub
+    #[arg(long, value_delimiter = ',', default_value = "1000,2000,5000,10000,20000")]
+    laptops: Vec<usize>,
+    /// The parcels posted in a minute, for each laptop. One for each edit, at ten times the brief's peak, is 2.
+    #[arg(long, default_value_t = 2.0)]
+    posts: f64,
+    /// How often a laptop visits each of its mailboxes unprompted
+    #[arg(long, default_value_t = 60.0)]
+    poll_s: f64,
+    /// How long each step is timed. One period of polling goes before, so that pages have their usual size.
+    #[arg(long, default_value_t = 30.0)]
+    step_s: f64,
+}
+
+pub fn run(arguments: &Arguments) -> Result<()> {
+    let mut carried = 0;
+    for &laptops in &arguments.laptops {
+        let sandbox = Sandbox::new()?;
+        let hub = on_cores(0, 2, || HubProcess::start(&sandbox, "hub"))?;
+        if !Runtime::new()?.block_on(arguments.step(laptops, &hub))? {
+            break;
+        }
+        carried = laptops;
+    }
+    report! { "bench": "hub-mail", "seed": arguments.seed, "laptops": carried }
+}
+
+impl Arguments {
+    /// Loads a hub with so many laptops, and returns whether it carried them.
+    async fn step(&self, count: usize, hub: &HubProcess) -> Result<bool> {
+        let mut random = ChaCha8Rng::seed_from_u64(self.seed);
+        let workload = Workload::in_proportion(self.seed, count)?;
+        let (cast, secret) = (workload.cast(&mut random)?, |person| workload.secret(person));
+        let keys = Vec::from_iter((0..count).map(|person| world::key(secret(person))));
+        let audiences =
+            cast.dossiers.iter().map(|it| Audience::new(it.members.iter().map(|&it| keys[it])));
+        let audiences: Arc<[Audience]> = audiences.collect();
+        let (lead, step) =
+            (Duration::from_secs_f64(self.poll_s), Duration::from_secs_f64(self.step_s));
+        let agendas = self.plan(&cast, lead + step, &mut random)?;
+
+        let address: Hub = hub.address().parse()?;
+        let arrive = |(person, agenda)| {
+            let laptop = Laptop::arrive(secret(person), address.clone(), audiences.clone(), agenda);
+            async { tokio::spawn(laptop).await? }
+        };
+        let arrivals = stream::iter(agendas.into_iter().enumerate()).map(arrive);
+        let laptops: Vec<Laptop> = arrivals.buffered(CONNECTING_AT_ONCE).try_collect().await?;
+
+        let start = Instant::now();
+        let play = |laptop: Laptop| tokio::spawn(laptop.play(start, start + lead + step + DRAIN));
+        let playing = Vec::from_iter(laptops.into_iter().map(play));
+        tokio::time::sleep(lead).await;
+        let before = [processor_time(hub.id())?, processor_time(std::process::id())?];
+        tokio::time::sleep(step).await;
+        let cores = |process_id, before: Duration| {
+            anyhow::Ok(rounded((processor_time(process_id)? - before).div_duration_f64(step)))
+        };
+        let (hub_cores, driver_cores) =
+            (cores(hub.id(), before[0])?, cores(std::process::id(), before[1])?);
+        let mut laptops = try_join_all(playing).await?.into_iter().collect::<Result<Vec<_>>>()?;
+
+        let timed = laptops.iter().flat_map(|it| &it.requests).filter(|it| it.due >= lead);
+        let delays = Vec::from_iter(timed.map(|request| milliseconds(request.delay)));
+        let (answered, delay) = (delays.len(), Spread::of(delays));
+        let unanswered: usize = laptops.iter().map(|laptop| laptop.unanswered).sum();
+        check_parcels(&cast, &mut laptops).await?;
+        let is_carried = unanswered == 0 && delay.is_some_and(|it| it.p99 <= TOLERATED_DELAY_MS);
+        report! {
+            "laptops": count,
+            "dossiers": cast.dossiers.len(),
+            "requests_per_second": rounded(answered as f64 / self.step_s),
+            "visits_unanswered": unanswered,
+            "driver_cores": driver_cores,
+            "hub_cores": hub_cores,
+            "peak_mb": megabytes(memory(hub.id())?.peak_bytes),
+            "delay_ms": delay,
+            "carried": is_carried,
+        }?;
+        Ok(is_carried)
+    }
+
+    /// Every laptop's visits, in order.
+    fn plan(
+        &self,
+        cast: &Cast,
+        length: Duration,
+        random: &mut impl Rng,
+    ) -> Result<Vec<Vec<Visit>>> {
+        let mut agendas = vec![Vec::new(); cast.dossiers_of.len()];
+        let period = Duration::from_secs_f64(self.poll_s);
+        for (agenda, dossiers) in agendas.iter_mut().zip(&cast.dossiers_of) {
+            for &dossier in dossiers {
+                let first = period.mul_f64(random.random());
+                let dues = (0..).map(|nth| first + period * nth).take_while(|&due| due < length);
+                agenda.extend(dues.map(|due| Visit { due, dossier, posts: false }));
+            }
+        }
+        let traffic = zipf(cast.dossiers.len(), DOSSIER_SKEW)?;
+        for _ in 0..(self.posts * agendas.len() as f64 * length.as_secs_f64() / 60.0) as usize {
+            let dossier = random.sample(&traffic);
+            let members = &cast.dossiers[dossier].members;
+            let author = members[random.sample(zipf(members.len(), AUTHOR_SKEW)?)];
+            agendas[author].push(Visit {
+                due: length.mul_f64(random.random()),
+                dossier,
+                posts: true,
+            });
+        }
+        agendas.iter_mut().for_each(|agenda| agenda.sort_by_key(|visit| visit.due));
+        Ok(agendas)
+    }
+}
+
+/// Fails unless a member of each dossier can collect every parcel that the hub has acknowledged there.
+async fn check_parcels(cast: &Cast, laptops: &mut [Laptop]) -> Result<()> {
+    for (dossier, shape) in cast.dossiers.iter().enumerate() {
+        let collected = laptops[shape.members[0]].collect_all(dossier).await?;
+        let mut posted =
+            shape.members.iter().flat_map(|&member| laptops[member].posted_in(dossier));
+        ensure!(
+            posted.all(|label| collected.contains(label)),
+            "dossier {dossier} has lost a parcel"
+        );
+    }
+    Ok(())
+}
