@@ -43,6 +43,7 @@ The simulator assumes that the hub is tried once more before it is left. A test 
 - **The plan had a wipe open no gap.** That would have been worse than the clock for an absentee at a wiped hub. Pages now carry the hub's time, which already decides expiry. [One case is left](bugs/dropped_hub_that_is_also_wiped.md).
 - **The plan kept an emptied mailbox for a year.** The cap alone bounds the cost, and needs no new column, which a full disk could refuse.
 - **An empty hub is doubted at a first visit,** which would have warned every admin who lists one and has a fellow admin. So whoever listed it speaks for it.
+- **That was still too wary.** In the storm of seed 73108 a founder who had lost her disk was not told "left" until a colleague came. By reading, her first visit had doubted a wiped hub; the record keeps no reasons. Any connected colleague now speaks for the hub too.
 
 ## Costs
 

@@ -5,7 +5,7 @@ Ben comes within a month of his last visit, takes it for an ordinary wipe, and i
 
 **Cause.** The only record that a parcel was missed is the hub's, and a wipe takes it.
 
-**What was tried.** A laptop that has been away for a month, by the hub's own clock, doubts a wiped hub. So does a first visit that finds no mailbox, or a colleague's unanswered doubt. Those leave only this case.
+**What was tried.** A laptop that has been away for a month, by the hub's own clock, doubts a wiped hub. So does a first visit that finds no mailbox, or a colleague's unanswered doubt. Those leave this case, and a first visit to such a hub while a fellow absentee is connected.
 Two more were considered and not built. If every wipe opened a gap, then after each one nobody's work would be left until every member had visited. If a dropped hub's own clock said when to leave it, a hostile one
 could keep its members for ever.
 

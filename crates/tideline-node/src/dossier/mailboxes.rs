@@ -129,18 +129,18 @@ impl OpenDossier {
     }
 
     /// Has the user report at a listed hub, unless colleagues can tell without that that they know of it.
-    /// Whoever listed it speaks for its being in use, if that is the user or is connected.
+    /// A user who has listed it speaks for its being in use. So does a connected colleague, who would tell of a drop.
     fn note_listing(&mut self, key: Key) {
         let (dossier, records) = (self.replica.dossier(), self.records());
         let hubs = self.peer.state().mailbox_hubs(dossier.id());
         let listed = hubs.iter().filter(|(it, _)| *it == key);
         let listings = listed.filter_map(|(_, hub)| Listing::of(&dossier.now(), hub));
         let latest = listings.map(|it| it.listed_by).max();
-        let is_at_hand = |who| match who == self.peer.key() {
-            true => !self.replica.must_listen(),
-            false => self.replica.holdings().any(|(it, _)| it == who),
-        };
-        if latest.is_some_and(|op| is_at_hand(dossier.graph().author(op))) {
+        let is_users = |op| dossier.graph().author(op) == self.peer.key();
+        let is_member = |(who, _)| self.replica.access(who) == Access::Member;
+        if latest.is_some_and(is_users) && !self.replica.must_listen()
+            || self.replica.holdings().any(is_member)
+        {
             self.mailboxes.get(key, &records, &self.replica).presume_in_use();
         }
         let is_unshown = |&op: &Op| !is_shown_by_history(&self.replica, self.peer.key(), op);
