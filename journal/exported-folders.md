@@ -29,4 +29,9 @@ comparing texts was rejected, because a line inserted before a line break and on
 **An export** writes and syncs every file under a hidden name before it renames any. While it renames, the record has no version, so a folder that a crash left half old is refused
 and not merged wrongly. A hash of each file lets an import pass over those that are untouched, such as the file of a document that has since been renamed or deleted.
 
+**Cost.** Changing 2,000 lines of a file of 40,000 took 2 s in a development build, and added 230 kB to the record, about 115 bytes for each change. The next export clears that.
+
+**One character** was at first never adopted beside others' writing, since a keystroke could be the same by chance. Of 120 random stories, each importing a folder and then a stale copy
+of it three times, one doubled a space in that way. It is now adopted if it is all that its author wrote in the gap.
+
 **Tests.** `folders.rs`.

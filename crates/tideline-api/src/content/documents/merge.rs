@@ -168,7 +168,7 @@ impl<'a> Alignment<'a> {
             return (!text.is_empty() || self.is_gone(gap, deleted)).then_some(newcomers);
         }
         // An import inserts its text at one stroke, and others may have written in it or beside it since.
-        // A single keystroke could be the same by chance.
+        // A single keystroke could be the same by chance, unless it is all that its author wrote there.
         let others = self.cells[gap.clone()].iter().filter(|it| !it.is_in_basis);
         let (length, others) =
             (text.chars().count(), BTreeSet::from_iter(others.map(|it| it.char)));
@@ -179,7 +179,10 @@ impl<'a> Alignment<'a> {
         };
         let mut insertions =
             others.iter().filter_map(|&it| Some(graph.origin(it).1).filter(|all| all.start == it));
-        insertions.find(|it| length > 1 && is_same(it)).map(Vec::from_iter)
+        let author = |char: Char| graph.author(graph.origin(char).0);
+        let is_alone =
+            |char: Char| others.iter().all(|&it| it == char || author(it) != author(char));
+        insertions.find(|it| is_same(it) && (length > 1 || is_alone(it.start))).map(Vec::from_iter)
     }
 
     /// Whether some cells were simply deleted, and not moved, by themselves or with what is around them.
