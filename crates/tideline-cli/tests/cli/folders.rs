@@ -263,12 +263,16 @@ fn one_character_is_not_imported_twice_though_a_colleague_has_written_beside_it(
     let sandbox = Sandbox::new()?;
     let (ann, ben, file) = exported(&sandbox)?;
     change_file(&file, "sold.", "sold!.")?;
+    change_file(&file, "Monday.", "Monday. We are ready.")?;
     copy_folder(&sandbox.path().join("out"), &sandbox.path().join("copy"))?;
     ann.run("import d out")?;
     ben.receive("d", &ann)?;
     ben.run(&format!("edit d lease --at {} --insert ' twice'", LEASE.find(".\nWe").unwrap()))?;
     ann.receive("d", &ben)?;
     ann.run("import d copy")?;
-    assert_eq!(ann.run("cat d lease")?, LEASE.replace("sold", "sold twice!"));
+    assert_eq!(
+        ann.run("cat d lease")?,
+        LEASE.replace("sold", "sold twice!").replace("Monday.", "Monday. We are ready.")
+    );
     Ok(())
 }

@@ -110,7 +110,7 @@ impl Merge {
 fn with_heads(old: &str, changes: Vec<Change>) -> Vec<Change> {
     let (letters, mut done) = (Vec::from_iter(old.chars()), 0);
     let as_signed = |touching: &[Change]| {
-        let (mut at, delete) = (touching[0].at, touching.iter().map(|it| it.delete).sum());
+        let (mut at, mut delete) = (touching[0].at, touching.iter().map(|it| it.delete).sum());
         let mut insert = String::from_iter(touching.iter().map(|it| it.insert.as_str()));
         let follows_newline = |at: u32| letters[at as usize - 1] == '\n';
         if at > done
@@ -120,6 +120,10 @@ fn with_heads(old: &str, changes: Vec<Change>) -> Vec<Change> {
         {
             at -= 1;
             insert = insert.strip_suffix('\n').map_or(String::new(), |lines| format!("\n{lines}"));
+        } else if delete > 0 && follows_newline(at + delete) && insert.ends_with('\n') {
+            // A newline that would only be typed again is kept.
+            delete -= 1;
+            insert.pop();
         }
         done = at + delete;
         Change { at, delete, insert }
