@@ -279,6 +279,27 @@ test("someone who is warned of their removal cannot go on typing unaware", async
   await expect(page.getByRole("alert")).toContainText("It looks as if you have been removed");
 });
 
+test("typing that was kept before such a warning is still saved", async ({ office }) => {
+  const [ann, ben, dee] = await office.found("Draft.", { Ben: "admin", Dee: "editor" });
+  const page = await office.open(dee);
+  const address = page.url();
+  await dee.kill();
+  await page.keyboard.type(" Kept.");
+  await expect(truth(page)).toContainText("kept in this browser");
+  await page.goto("about:blank");
+  await ann.disconnect();
+  for (const admin of [ann, ben]) {
+    await office.insert(admin, 0, "Secret. ");
+    await office.ask(admin, "revoke", { who: dee.key });
+  }
+  await office.sync(ann, ben);
+  await dee.up();
+  await office.sync(dee, ann);
+  expect((await office.ask(dee, "status")).standing).toBe("announced");
+  await page.goto(address);
+  await expect.poll(() => office.text(dee)).toBe("Draft. Kept.");
+});
+
 test("a colleague's typing does not make the removal dialog say that nobody is in sync", async ({
   office,
 }) => {

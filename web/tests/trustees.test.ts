@@ -83,10 +83,11 @@ test("a contest that shows a removed trustee the text needs a tick beside her na
   office,
 }) => {
   const [ann, ben, cat] = await threeTrustees(office);
-  await office.ask(ann, "revoke", { who: cat.key });
   await office.ask(ann, "revoke", { who: ben.key });
-  await office.sync(ben, ann);
-  await ann.disconnect();
+  await office.ask(ann, "revoke", { who: cat.key });
+  // A sync would not tell Ben of a removal that follows his own.
+  const bundle = `dossiers/${(await office.ask(ann, "status")).dossier}/bundle`;
+  await ben.request(bundle, await (await ann.request(bundle)).blob());
   const page = await office.browse(ben);
   await page.locator(".cards a").first().click();
   await press(page, "Contest…");
