@@ -36,7 +36,7 @@ pub fn write(founder: &Laptop, api: &Api) -> Result<Vec<u8>> {
         fs::write(folder.join("the archive.md"), String::from_iter((0..WORDS).map(line)))?;
         command(&home, &["import", dossier, &folder.to_string_lossy()])?;
     }
-    command(&home, &["bundle", "write", dossier, &returned.to_string_lossy()])?;
+    command(&home, &["bundle", "write", "--no-exhibits", dossier, &returned.to_string_lossy()])?;
     Ok(fs::read(returned)?)
 }
 
