@@ -153,12 +153,13 @@ fn texts(view: &View) -> Result<BTreeMap<Char, Text>> {
             }
             Some(Edit::Insert { anchor, text }) => {
                 let root = *roots.get(&anchor.char).context("an anchor is not in the version")?;
+                let is_line = anchor.is_line;
                 let anchor = match anchor.side {
                     _ if anchor.char == root => Anchor::Root,
                     Side::Before => Anchor::LeftOf(character(anchor.char)),
                     Side::After => Anchor::RightOf(character(anchor.char)),
                 };
-                texts.entry(root).or_default().insert(id, anchor, &text);
+                texts.entry(root).or_default().insert_as(is_line, id, anchor, &text);
                 roots.extend(made.map(|char| (char, root)));
             }
             Some(Edit::Delete { ranges }) => {
@@ -182,7 +183,8 @@ fn texts(view: &View) -> Result<BTreeMap<Char, Text>> {
                     value: format.value,
                     first: below_root(format.first),
                     last: below_root(format.last),
-                    grows: format.growth != Growth::None,
+                    grows: !matches!(format.growth, Growth::None | Growth::Heads),
+                    is_for_heads: format.growth == Growth::Heads,
                     until: match format.growth {
                         Growth::Until(next) => Some(character(next)),
                         _ => None,

@@ -39,6 +39,8 @@ pub struct Format {
     pub last: Option<CharacterId>,
     /// Whether it also covers what hangs on the right of the last.
     pub grows: bool,
+    /// Whether it gives its value only to the root and to newlines.
+    pub is_for_heads: bool,
     /// A character at which that growth stops.
     pub until: Option<CharacterId>,
 }
@@ -47,18 +49,30 @@ pub struct Format {
 #[derive(Clone, Debug, Default)]
 pub struct Text {
     values: BTreeMap<CharacterId, char>,
-    children: BTreeMap<Anchor, BTreeSet<CharacterId>>,
+    /// Each child, after whether it begins an insertion of lines.
+    children: BTreeMap<Anchor, BTreeSet<(bool, CharacterId)>>,
     deleters: BTreeMap<CharacterId, Vec<OperationId>>,
     formats: Vec<Format>,
 }
 
 impl Text {
     /// Hangs the first character on the anchor, and each further one on the right of the last.
-    pub fn insert(&mut self, operation: OperationId, mut anchor: Anchor, text: &str) {
+    pub fn insert(&mut self, operation: OperationId, anchor: Anchor, text: &str) {
+        self.insert_as(false, operation, anchor, text);
+    }
+
+    /// The same, for an insertion that may be of whole lines, which come after their ordinary siblings.
+    pub fn insert_as(
+        &mut self,
+        is_line: bool,
+        operation: OperationId,
+        mut anchor: Anchor,
+        text: &str,
+    ) {
         for (offset, value) in (0..).zip(text.chars()) {
             let character = (operation, offset);
             self.values.insert(character, value);
-            self.children.entry(anchor).or_default().insert(character);
+            self.children.entry(anchor).or_default().insert((is_line && offset == 0, character));
             anchor = Anchor::RightOf(character);
         }
     }
@@ -85,7 +99,7 @@ impl Text {
             Emit(CharacterId),
         }
         let last_first = |anchor| {
-            self.children.get(&anchor).into_iter().flatten().rev().copied().map(Step::Enter)
+            self.children.get(&anchor).into_iter().flatten().rev().map(|it| Step::Enter(it.1))
         };
         let mut order = Vec::new();
         let mut steps: Vec<Step> = last_first(anchor).collect();
@@ -122,7 +136,12 @@ impl Text {
         let mut painted = BTreeMap::<Option<CharacterId>, BTreeMap<u8, &str>>::new();
         for format in formats {
             for character in self.covered_by(format) {
-                painted.entry(character).or_default().insert(format.attribute, &format.value);
+                let is_passed =
+                    format.is_for_heads && character.is_some_and(|it| self.values[&it] != '\n');
+                painted
+                    .entry(character)
+                    .or_default()
+                    .insert(format.attribute, if is_passed { "" } else { &format.value });
             }
         }
         painted.values_mut().for_each(|values| values.retain(|_, value| !value.is_empty()));

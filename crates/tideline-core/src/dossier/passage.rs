@@ -9,9 +9,10 @@ use super::{
     Author, Dossier, Reformatting, Spans, View,
     collision::{RestorationNotes, RestoredPart},
     formatting::CopyFormatting,
+    lines::ExcludedRecords,
 };
 use crate::{
-    Anchor, Char, Edit, Key, Log, Op, Refusal,
+    Anchor, Attribute, Char, Edit, Format, Key, Log, Op, Refusal,
     bits::{masks, stretches},
     graph::{Effect, Piece},
     limits,
@@ -215,20 +216,35 @@ impl Dossier {
     /// ```
     pub fn plan_restoration(&self, passages: &[Passage]) -> Restoration {
         let mut formatting = CopyFormatting::new(self);
-        let plan = |Passage { author, inserted, deleted, parts, .. }: &Passage| {
-            let insertions = parts.iter().map(|(left, indexes)| {
-                let chars = &inserted[indexes.clone()];
-                RestoredText {
-                    left: *left,
-                    anchor: self.anchor_between(*left, Some(chars[0])),
-                    text: self.spell(chars),
-                    parts: self.restored_parts(chars),
-                    spans: formatting.of(Some(*author), *left, chars),
+        let records = ExcludedRecords::of(self, passages.iter().map(|it| it.author).collect());
+        let plan =
+            |&Passage { author, root, ref inserted, ref deleted, ref parts, .. }: &Passage| {
+                let insertions = parts.iter().map(|&(left, ref indexes)| {
+                    let chars = &inserted[indexes.clone()];
+                    let mut spans = formatting.of(Some(author), left, chars);
+                    // A first line's own head cannot be copied, so its style goes to the one that the copy will have.
+                    let head = self.text.previous(chars[0]);
+                    let takes_first_head = records.is_lead(head) && self.position_of(head) == 0;
+                    if takes_first_head {
+                        spans.set(Attribute::PARAGRAPH, 0..1, formatting.style_of(author, head));
+                    }
+                    RestoredText {
+                        left: if takes_first_head { root } else { left },
+                        anchor: self.anchor_between(left, Some(chars[0])),
+                        text: self.spell(chars),
+                        parts: self.restored_parts(chars),
+                        spans,
+                    }
+                });
+                let heads = parts.iter().map(|it| self.text.previous(inserted[it.1.start]));
+                let leads = Vec::from_iter(heads.filter(|&it| records.is_lead(it)));
+                RestoredPassage {
+                    root,
+                    deleted: self.deletable(deleted.iter().chain(&leads).chain(inserted).copied()),
+                    records: records.of_deleting(author, deleted),
+                    insertions: insertions.collect(),
                 }
-            });
-            let deleted = self.deletable(deleted.iter().chain(inserted).copied());
-            RestoredPassage { deleted, insertions: insertions.collect() }
-        };
+            };
         let notes = self.notes_for_restoring(passages);
         let reformattings = passages.iter().filter_map(|it| it.reformatting.clone()).collect();
         Restoration { notes, reformattings, passages: passages.iter().map(plan).collect() }
@@ -292,7 +308,10 @@ pub struct Restoration {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 struct RestoredPassage {
+    root: Char,
     deleted: Vec<Range<Char>>,
+    /// What becomes of the lines whose heads are deleted.
+    records: Vec<Format>,
     insertions: Vec<RestoredText>,
 }
 
@@ -311,7 +330,7 @@ impl Author<'_> {
     pub fn restore(&mut self, restoration: &Restoration) -> Result<(), Refusal> {
         self.announce_restoring(&restoration.notes)?;
         restoration.reformattings.iter().try_for_each(|it| self.reformat(it))?;
-        for RestoredPassage { deleted, insertions } in &restoration.passages {
+        for RestoredPassage { root, deleted, records, insertions } in &restoration.passages {
             // The deletion comes last, so that whoever reads the text as of it sees the copy.
             let (mut copies, mut cut) = (Vec::new(), None);
             for RestoredText { left, anchor, text, parts, spans } in insertions {
@@ -322,6 +341,7 @@ impl Author<'_> {
             for ranges in deleted.chunks(limits::DELETE_RANGES) {
                 cut = Some(self.edit(&Edit::Delete { ranges: ranges.into() })?);
             }
+            self.sign_formats(*root, records.clone())?;
             for (parts, start) in copies {
                 cut.map_or(Ok(()), |cut| self.note_restored(parts, start, cut))?;
             }

@@ -143,6 +143,7 @@ impl<'a> Evidence<'a> {
                     value: link.address.clone(),
                     first: Some(link.first),
                     last: Some(link.last),
+                    is_for_heads: false,
                     grows: false,
                     until: None,
                 }),

@@ -52,7 +52,15 @@ fn wild_edit(dice: &mut ChaCha8Rng, graph: &Graph, links: &[Op]) -> Edit {
             dice.random_range(start..chars.end) + 1
         }
     };
-    match dice.random_range(0..10) {
+    match dice.random_range(0..12) {
+        10 => Edit::Insert {
+            anchor: Anchor::after(stretch(dice).start).for_lines(),
+            text: format!("\n{text}"),
+        },
+        11 => Edit::Insert {
+            anchor: Anchor::before(stretch(dice).start).for_lines(),
+            text: format!("\n{text}"),
+        },
         0..3 => Edit::Insert { anchor: Anchor::after(graph.chars_of(last).end - 1), text },
         3..5 => Edit::Insert { anchor: Anchor::after(stretch(dice).start), text },
         5..8 => Edit::Insert { anchor: Anchor::before(stretch(dice).start), text },

@@ -15,8 +15,9 @@ use super::{
     sentence::{CONTEXT_CHARS, is_space, sentences},
 };
 use crate::{
-    ActError, Anchor, Author, Char, Dossier, Edit, Fingerprint, Key, Op, Refusal, Spans, Splice,
-    dossier::formatting::CopyFormatting, graph::Effect, limits, ranges::union,
+    ActError, Anchor, Author, Change, Char, Dossier, Edit, Fingerprint, Key, Op, Refusal, Rewrite,
+    Spans, Splice, Styling, dossier::formatting::CopyFormatting, graph::Effect, limits,
+    ranges::union,
 };
 
 /// How a collision is to read.
@@ -41,6 +42,8 @@ struct Replacement {
     text: String,
     /// If the text is a copy of hidden text, the character before it and the formatting to give it.
     formatting: Option<(Char, Spans)>,
+    /// What is signed instead, if it only drops or joins lines.
+    lines: Option<Rewrite>,
 }
 
 /// A plan from [`Dossier::plan_choice`].
@@ -100,7 +103,12 @@ impl Dossier {
                 if let Some(first) = self.char_at(root, at).filter(|_| adjoins) {
                     splice.anchor = self.anchor_between(self.text.previous(first), Some(first));
                 }
+                let change = [Change { at, delete: offset - done, insert: String::new() }];
+                let takes_lines = typed.is_empty()
+                    && self.text_at(root, at..at + change[0].delete).contains('\n');
+                let plan = || self.plan_rewrite(root, &change, &Spans::default(), Styling::ByLine);
                 replacements.push(Replacement {
+                    lines: takes_lines.then(plan).transpose()?,
                     splice,
                     text: String::from_iter(&letters[typed]),
                     formatting: copied.map(|chars| (left, formatting.of(None, left, chars))),
@@ -159,7 +167,7 @@ impl Dossier {
 
         let inserted = inserted.into_iter().flatten().filter(|&it| self.text.shown().contains(it));
         let splice = Splice { deleted: self.deletable(inserted), anchor: Anchor::after(*at) };
-        let removal = Replacement { splice, text: String::new(), formatting: None };
+        let removal = Replacement { splice, text: String::new(), formatting: None, lines: None };
         // Text that has been excluded since would not show even without the choice.
         let deleted = deleted.into_iter().flatten().filter(|&it| counts(graph.origin(it).0));
         let deleted = self.text.sort(union(deleted.map(|char| char..char + 1)));
@@ -177,6 +185,7 @@ impl Dossier {
                 splice: Splice { deleted: Vec::new(), anchor },
                 text: self.spell(chars),
                 formatting: Some((left, formatting.of(None, left, chars))),
+                lines: None,
             }
         });
         let replacements = retyped.chain([removal]).collect();
@@ -240,8 +249,11 @@ impl Author<'_> {
     }
 
     fn carry_out(&mut self, replacements: &[Replacement]) -> Result<(), Refusal> {
-        for Replacement { splice, text, formatting } in replacements {
-            self.overwrite(splice, text)?;
+        for Replacement { splice, text, formatting, lines } in replacements {
+            match lines {
+                Some(lines) => self.rewrite(lines)?,
+                None => _ = self.overwrite(splice, text)?,
+            }
             if let Some((left, spans)) = formatting {
                 self.format_copy(*left, text.chars().count() as u32, spans)?;
             }

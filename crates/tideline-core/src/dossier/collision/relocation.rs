@@ -337,7 +337,7 @@ impl Dossier {
     }
 
     /// The first of some characters that is shown.
-    pub(super) fn first_shown(&self, chars: &Range<Char>) -> Option<Char> {
+    pub(in crate::dossier) fn first_shown(&self, chars: &Range<Char>) -> Option<Char> {
         chars.clone().step_by(64).find_map(|start| {
             let shown = self.text.shown().window(start, (chars.end - start).min(64));
             (shown != 0).then(|| start + shown.trailing_zeros())

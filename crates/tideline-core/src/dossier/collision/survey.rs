@@ -229,7 +229,7 @@ impl Dossier {
         self.collisions_at(places.into_iter()).map(|(_, collision)| collision).collect()
     }
 
-    /// Whether the sentence with this shown letter is a collision, or reads as a choice that `matters` left it.
+    /// Whether the sentence with this shown letter is a collision, or has been settled by a choice that `matters`.
     pub(in crate::dossier) fn is_or_was_a_collision(
         &self,
         letter: Char,
@@ -246,7 +246,9 @@ impl Dossier {
                 let present = fingerprint_of(excerpt.text(sentence));
                 let is_chosen =
                     narrow.notes.iter().any(|&(_, op)| match self.graph.piece(op).effect() {
-                        Effect::Edit(Edit::Choose { text, .. }) => *text == present && matters(op),
+                        Effect::Edit(Edit::Choose { text, marks, .. }) => {
+                            (*text == present || !marks.is_empty()) && matters(op)
+                        }
                         _ => false,
                     });
                 Some(is_chosen || examine(&narrow, &excerpt, sentence, reader).is_collision)

@@ -12,7 +12,6 @@ mod first_head;
 mod index;
 mod layer;
 mod left_behind;
-mod missed_numbers;
 mod moved_styles;
 mod orphans;
 mod records;

@@ -57,6 +57,14 @@ impl<'a> CopyFormatting<'a> {
         }
         spans.finish()
     }
+
+    /// The style that an author's formats give a head, before which a copy has been [planned](Self::of).
+    pub fn style_of(&self, author: Key, head: Char) -> &'a str {
+        let formatting = self.formattings.get(&(self.dossier.root_of(head), Some(author)));
+        let format =
+            formatting.and_then(|it| it.in_force(self.dossier, Attribute::PARAGRAPH, head));
+        format.map_or("", |it| self.dossier.value_of(it))
+    }
 }
 
 impl Formatting {

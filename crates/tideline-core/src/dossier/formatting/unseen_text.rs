@@ -1,7 +1,7 @@
 //! Text that was written inside a colleague's format, unseen by each other, where that alters its meaning.
 //!
 //! A format covers whatever is typed between its ends. So striking two sentences out also strikes a
-//! clause that a colleague was adding between them. Numbering does [the opposite](super::missed_numbers).
+//! clause that a colleague was adding between them.
 
 use std::collections::BTreeSet;
 
@@ -14,12 +14,12 @@ use super::{
 use crate::{Attribute, Char, Dossier, Op};
 
 impl Dossier {
-    /// The words that are struck out or [revived](super::revived) by someone who had not seen them, and the paragraphs that a
-    /// numbering has missed, in the document with this root.
+    /// The words that are struck out or [revived](super::revived) by someone who had not seen them, and the clauses whose
+    /// numbers nobody asked for, in the document with this root.
     pub(super) fn unseen_text(&self, root: Char) -> Vec<RivalFormats<'_>> {
         let (view, formats) = (self.now(), self.formats.of(root));
         let slots = Slots::new(&view, root);
-        let mut found = self.missed_numbers(root, &slots);
+        let mut found = self.disputed_numbers(root);
         let segments = |it| sweep_with_removals(self, root, formats.ascending(it));
         let chars = |from: u32, to: u32| {
             let from = from.max(1);
@@ -52,7 +52,7 @@ impl Dossier {
     }
 
     /// Whether a format and the insertion of a character were made unseen by each other.
-    pub(super) fn is_apart_from(&self, format: Op, char: Char) -> bool {
+    pub(in crate::dossier) fn is_apart_from(&self, format: Op, char: Char) -> bool {
         let (typing, typing_of) = (self.graph.origin(char).0, |it| self.graph.origin(it).0);
         // Earlier versions recorded no text before a format, but its author saw both of its ends.
         let mut ends = self.format_of(format).into_iter().flat_map(|it| [it.first, it.last]);

@@ -269,10 +269,8 @@ impl Search<'_> {
         });
     }
 
-    /// The deletion that dropped the line of a head, if it is recorded.
     fn dropping_of(&self, head: Char) -> Option<Op> {
-        let record = self.gone.format_at(head).filter(|&it| self.dossier.drops(it, head))?;
-        Some(self.dossier.deletion_before(record))
+        self.dossier.dropping_of(&self.gone, head)
     }
 
     fn typing_of(&self, char: Char) -> Op {
@@ -281,9 +279,14 @@ impl Search<'_> {
 }
 
 impl Dossier {
+    /// The deletion that dropped the line of a head, if it is recorded.
+    pub(super) fn dropping_of(&self, gone: &Layer, head: Char) -> Option<Op> {
+        Some(self.deletion_before(gone.format_at(head).filter(|&it| self.drops(it, head))?))
+    }
+
     /// The edit that a record is about, which is the last before it that is no note. Colleagues' logs say
     /// whether they had seen that edit, and not whether they had seen the record.
-    fn deletion_before(&self, record: Op) -> Op {
+    pub(super) fn deletion_before(&self, record: Op) -> Op {
         let earlier = std::iter::successors(Some(record), |&it| self.graph.prev(it));
         earlier.take(limits::SIDES).find(|&it| !self.graph.piece(it).is_note()).unwrap_or(record)
     }

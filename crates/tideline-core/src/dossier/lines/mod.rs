@@ -11,13 +11,16 @@
 
 mod base;
 mod homeless;
+mod numbers;
 mod page;
 mod plan;
+mod restoring;
 mod signing;
 mod styles;
 
 use std::ops::Range;
 
+pub(super) use restoring::ExcludedRecords;
 pub use styles::style_between;
 
 use super::Splice;

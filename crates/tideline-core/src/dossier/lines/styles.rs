@@ -20,10 +20,10 @@ pub(super) struct Styles<'a> {
 
 /// A numbered item's style.
 #[derive(Clone, Copy)]
-struct Numbered<'a> {
+pub(super) struct Numbered<'a> {
     depth: u8,
     /// The number at which it starts, or `+` if it carries on from the list before.
-    start: Option<&'a str>,
+    pub start: Option<&'a str>,
 }
 
 impl<'a> Styles<'a> {
@@ -228,7 +228,7 @@ pub(super) fn depth_of(style: &str) -> Option<u8> {
 }
 
 impl<'a> Numbered<'a> {
-    fn parse(style: &'a str) -> Option<Self> {
+    pub fn parse(style: &'a str) -> Option<Self> {
         let start = style.strip_prefix("number ")?.split_once(' ').map(|it| it.1);
         Some(Self { depth: depth_of(style)?, start })
     }

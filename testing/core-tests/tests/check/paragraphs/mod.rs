@@ -150,3 +150,20 @@ fn people_who_work_in_turn_get_what_they_meant_and_no_mark() -> Result<()> {
         Ok(())
     })
 }
+
+#[test]
+fn an_excluded_edit_that_is_restored_reads_as_its_author_left_it() -> Result<()> {
+    survey(0, |office, _, _| {
+        for action in actions(&office.intents) {
+            let step = office.play(0, action, None, None)?;
+            let mut merged = office.judge(&[&step], Some(0))?.1;
+            merged.restore_all(&step.writer)?;
+            let (lines, wanted) = (merged.lines(), step.writer.lines());
+            ensure!(
+                lines == wanted && !merged.is_marked(),
+                "{action:?} gave {lines:?}, for {wanted:?}"
+            );
+        }
+        Ok(())
+    })
+}

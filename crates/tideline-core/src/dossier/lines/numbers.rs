@@ -1,0 +1,191 @@
+//! Clause numbers that nobody asked for, because a list was changed by two people who were apart.
+//!
+//! Each is offered as a dispute over one line's style. It ends when someone who has seen both changes styles
+//! that line, whichever way.
+
+use super::styles::{Numbered, continuation_of, depth_of};
+use crate::{Attribute, Char, Dossier, Op, RivalFormats, dossier::formatting::Layer, limits};
+
+/// The styles of the items that count from the start, by depth.
+const UNPINNED: [&str; 9] = [
+    "number 0", "number 1", "number 2", "number 3", "number 4", "number 5", "number 6", "number 7",
+    "number 8",
+];
+
+/// A line that shows, or one that is recorded as dropped.
+#[derive(Clone, Copy)]
+struct Line<'a> {
+    head: Char,
+    slot: u32,
+    format: Option<Op>,
+    style: &'a str,
+    /// The deletion that dropped it.
+    dropping: Option<Op>,
+}
+
+impl Dossier {
+    /// Those of the document with this root.
+    pub(in crate::dossier) fn disputed_numbers(&self, root: Char) -> Vec<RivalFormats<'_>> {
+        let view = self.now();
+        let [styles, gone] =
+            [Attribute::PARAGRAPH, Attribute::GONE].map(|it| Layer::new(&view, root, it));
+        if !styles.formats().any(|it| Numbered::parse(self.value_of(it)).is_some()) {
+            return Vec::new();
+        }
+        let first = view.first_head(root);
+        let letters = view.all_chars(root).flat_map(|it| it.clone().zip(self.graph.chars(it)));
+        let heads = [root].into_iter().chain(letters.filter(|it| it.1 == '\n').map(|it| it.0));
+        let line = |head: Char| {
+            let is_shown = head == first || view.shows(head);
+            let dropping = if is_shown { None } else { Some(self.dropping_of(&gone, head)?) };
+            let slot = if head == first { 0 } else { self.position_of(head) + 1 };
+            Some(Line {
+                head,
+                slot,
+                format: styles.format_at(head),
+                style: styles.value_at(head),
+                dropping,
+            })
+        };
+        let all = Vec::from_iter(heads.filter_map(line));
+        let shown = Vec::from_iter(all.iter().copied().filter(|it| it.dropping.is_none()));
+        let mut found = self.broken_lists(&shown);
+        found.extend(self.misplaced_starts(&shown));
+        found.extend(self.lost_starts(&all));
+        found.extend(self.strayed_sub_clauses(&all));
+        found
+    }
+
+    /// New lines that a colleague's numbering has missed, so that the list begins again after them.
+    fn broken_lists<'a>(&'a self, shown: &[Line<'a>]) -> Vec<RivalFormats<'a>> {
+        let items = Vec::from_iter(
+            (0..shown.len()).filter(|&it| Numbered::parse(shown[it].style).is_some()),
+        );
+        let gap = |pair: &[usize]| {
+            let (above, below, between) =
+                (shown[pair[0]], shown[pair[1]], &shown[pair[0] + 1..pair[1]]);
+            let is_missed_by = |numbering: &Op| {
+                let is_restyled = |it: Op| !self.are_formats_apart([it, *numbering]);
+                between.iter().all(|it| {
+                    self.is_apart_from(*numbering, it.head) && !it.format.is_some_and(is_restyled)
+                })
+            };
+            // A style that lies within one format of the numbering is marked as its rival.
+            if above.format == below.format || continuation_of(below.style) != below.style {
+                return None;
+            }
+            let numbering =
+                [below.format, above.format].into_iter().flatten().find(is_missed_by)?;
+            Some(
+                between
+                    .iter()
+                    .map(move |it| self.dispute_over(it, continuation_of(above.style), numbering)),
+            )
+        };
+        items.windows(2).filter_map(gap).flatten().collect()
+    }
+
+    /// Items that say where their list starts, although a colleague has put another before them.
+    fn misplaced_starts<'a>(&'a self, shown: &[Line<'a>]) -> Vec<RivalFormats<'a>> {
+        let (mut found, mut latest) = (Vec::new(), Vec::<Option<&Line>>::new());
+        for line in shown {
+            latest.resize(depth_of(line.style).map_or(0, |it| usize::from(it) + 1), None);
+            let (Some(item), Some(last)) = (Numbered::parse(line.style), latest.last_mut()) else {
+                continue;
+            };
+            let rival = last
+                .replace(line)
+                .and_then(|it| it.format)
+                .filter(|_| item.start.is_some_and(|it| it != "+"));
+            if let Some(rival) =
+                rival.filter(|&it| line.format.is_some_and(|own| self.are_formats_apart([own, it])))
+            {
+                found.push(self.dispute_over(line, continuation_of(line.style), rival));
+            }
+        }
+        found
+    }
+
+    /// Items that now begin their list, because the one that was told where it starts was dropped meanwhile.
+    fn lost_starts<'a>(&'a self, all: &[Line<'a>]) -> Vec<RivalFormats<'a>> {
+        let (mut found, mut lost) = (Vec::new(), None::<(&Line, Op)>);
+        for line in all {
+            let is_pinned = Numbered::parse(line.style).is_some_and(|it| it.start.is_some());
+            match line.dropping {
+                Some(dropping) if is_pinned && self.is_styled_apart_from(line, dropping) => {
+                    lost = Some((line, dropping))
+                }
+                Some(_) => {}
+                None if lost.is_some_and(|it| depth_of(line.style) > depth_of(it.0.style)) => {}
+                None => found.extend(lost.take().and_then(|(pinned, dropping)| {
+                    let (own, pinning) = (line.format?, pinned.format?);
+                    let is_settled = self.had_seen(own, pinning) && self.had_seen(own, dropping);
+                    (line.style == continuation_of(pinned.style) && !is_settled)
+                        .then(|| self.dispute_over(line, pinned.style, pinning))
+                })),
+            }
+        }
+        found
+    }
+
+    /// Sub-clauses that are under another clause than they were written for, which a colleague has dropped, or
+    /// has put a new one after.
+    fn strayed_sub_clauses<'a>(&'a self, all: &[Line<'a>]) -> Vec<RivalFormats<'a>> {
+        let (mut found, mut parents) = (Vec::new(), Vec::<(&Line, u8)>::new());
+        for line in all {
+            let depth = depth_of(line.style);
+            let Some(depth) = depth.filter(|_| {
+                line.dropping.is_none() || parents.last().is_none_or(|it| Some(it.1) >= depth)
+            }) else {
+                parents.retain(|_| line.dropping.is_some());
+                continue;
+            };
+            let is_numbered = |it: &Line| Numbered::parse(it.style).is_some();
+            // Only a clause's first sub-clause is asked about, and only the clause that is nearest to it.
+            let parent = std::mem::take(&mut parents)
+                .into_iter()
+                .rev()
+                .filter(|it| it.1 < depth && is_numbered(it.0) && is_numbered(line));
+            let change = |it: &Line| {
+                it.dropping.or_else(|| {
+                    self.graph.is_in_lines(it.head).then(|| self.graph.origin(it.head).0)
+                })
+            };
+            let mut changes = parent
+                .filter_map(|(it, depth)| Some((change(it)?, *UNPINNED.get(usize::from(depth))?)));
+            if line.dropping.is_none()
+                && let Some((change, style)) =
+                    changes.find(|it| self.is_styled_apart_from(line, it.0))
+            {
+                found.push(self.dispute_over(line, style, change));
+            }
+            parents.push((line, depth));
+        }
+        found
+    }
+
+    /// Earlier versions signed no record before a format, so only what it replaces shows what it had seen.
+    fn are_formats_apart(&self, [one, other]: [Op; 2]) -> bool {
+        let follows = |later: Op, earlier: Op| {
+            let replaced = std::iter::successors(Some(later), |&it| self.format_of(it)?.replaces);
+            replaced.take(limits::SIDES).any(|it| it == earlier || self.had_seen(it, earlier))
+        };
+        !follows(one, other) && !follows(other, one)
+    }
+
+    fn is_styled_apart_from(&self, line: &Line, edit: Op) -> bool {
+        line.format.is_some_and(|it| self.are_concurrent([it, edit]))
+    }
+
+    /// A line's own style against another, which is offered because of an edit.
+    fn dispute_over<'a>(&self, line: &Line<'a>, other: &'a str, edit: Op) -> RivalFormats<'a> {
+        let own = line.format.unwrap_or_else(|| self.graph.origin(line.head).0);
+        let values = [(line.style, own), (other, edit)]
+            .map(|(style, op)| (style, vec![self.graph.author(op)]));
+        RivalFormats {
+            attribute: Attribute::PARAGRAPH,
+            slots: line.slot..line.slot + 1,
+            values: values.into(),
+        }
+    }
+}
