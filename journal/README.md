@@ -55,6 +55,7 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [Trying the editor](trying-the-editor.md) | A vote must survive its subject's contest |
 | [What changed](what-changed.md) | A bookmark is a version, and nothing is read until its reader says so |
 | [Imports](imports.md) | Only the words that differ are replaced, and a change that has arrived in part says so |
+| [Lines](lines.md) | One function adds, drops, joins and styles lines, each with its own head, and records why a head is hidden |
 | [Unaltered evidence](unaltered-evidence.md) | No character is taken for formatting, and a file that cannot be read for sure is refused |
 | [Letting a browser in](browser-entry.md) | By the path of a private page, since even a one-time code in an address can be stolen first |
 | [Evidence of a named version](named-evidence.md) | The edit that names a version carries the signatures that prove it |

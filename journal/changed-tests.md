@@ -303,3 +303,11 @@ These close what the tables above found to be looser than the tests that were re
 | The editor's "a returning laptop is shown each change" and "a named version reads alike on every laptop" | They expected "4.2" to become "2.4" in "$4.2m". Comparisons now give [whole words](comparisons.md), so they expect exactly "4.2m" and "2.4m". | Not checked by anyone else |
 | The editor's "a comparison says who deleted" | The old word now always comes before the new, where the order was that of their characters. The words and credits are the same. | Not checked by anyone else |
 | `an_earlier_formatting_is_brought_back_with_its_text` | `View::reformatted` is now told which stretches were replaced, so the test passes its one deletion. The expected spans are the same. | Not checked by anyone else |
+
+## Lines
+
+| The test | What changed | As strict? |
+|---|---|---|
+| The core's `missed_numbers.rs` | It is now `numbers.rs`, and edits by [the one function](lines.md). Where it expected a mark on a paragraph that the numbering had missed, it expects that paragraph to be numbered, unmarked. The other cases are kept. | Stricter. Not checked by anyone else |
+| The editor's two tests of "words that have landed in a new footnote" | They waited for words to land there, which no longer happens. A new test demands that they never do, and the two now split a footnote to get their mark. The first compares the text, and no longer the styles. | Not checked by anyone else |
+| "imports that drop the first clause and the second leave no empty one" | It is still expected to fail, and first demands a mark that one choice mends | Stricter. Not checked by anyone else |

@@ -18,3 +18,5 @@ the numbering. Earlier versions signed no records, so in their histories one tha
 **Test.** The core's `missed_numbers.rs`.
 
 **A tester's attack.** A tester typed a paragraph before the first, a middle and the last of those being numbered, and added a bullet among them. Each was marked, and a choice mended it. It did not hold for a clause that is added among items which a colleague indents: it stays at the old level and takes the next for its own, unmarked.
+
+**Since then.** A style covers its lines, so the new paragraph is numbered too. [What is left](../lines.md) is in `lines/numbers.rs`, and tested by the core's `numbers.rs`.

@@ -1,4 +1,4 @@
-# Five more ways for a style or a figure to end on the wrong line, unmarked (open)
+# Five more ways for a style or a figure to end on the wrong line, unmarked
 
 **How it showed.** A tester found them in the last attack on [the marks for formatting](striking_merges_unmarked.md). Each takes only plain use, and none was made by that fix. The causes are from reading.
 
@@ -10,6 +10,6 @@
 | A clause that is added among items which a colleague indents stays at the old level. | Any numbered level counts as an item of the list. |
 | Undo brings a row back after a colleague has deleted one middle column and added another, so a rent reads as a deposit. | Those edits are outside the words that the step watches. |
 
-**Fix.** None was tried, since they were found too late for a fix to be attacked and checked.
+**Fix.** The first four went with [one function for lines](../lines.md); the clause among indented items is marked, since either level may be meant. A step of undo that brings back a row now remembers the headings, and is refused if their number has changed or one has moved.
 
-**Test.** All of `web/tests/stray-styles.test.ts`, which are expected to fail.
+**Test.** `web/tests/stray-styles.test.ts`, unchanged but for no longer being expected to fail.

@@ -12,8 +12,6 @@
 
 **Test.** "two imports that each drop a clause", in `web/tests/misplaced.test.ts`, which failed before the fix.
 
-**Still open.** If Ben makes a line a quotation while Ann deletes it, the next line becomes the quotation, unmarked. That happens when an import drops the first line or one under a blank line, when a restored version lacks the line,
-and when `tideline edit` deletes it with its ending. Four tests in `web/tests/deleted-lines.test.ts` show it, and are expected to fail. It did not happen under a changed line, in four wordings that were tried.
-Restores and commands could delete as imports do. The other two need a mark. Neither was tried, for lack of time.
-
 **A tester's attack.** Twelve pairs of concurrent edits were merged on real peers, before and after the fix. Imports that drop the same or overlapping lines held, but the fix made two cases worse. A colleague's new line just above the dropped one now runs into the line before it, with a mark, and imports that drop the first and the second clause leave an empty clause, with none.
+
+**Since then.** That fix left the first line, lines under a blank one, restored versions and `edit` as they were, and a style could still pass to the next line. [One function for lines](../lines.md) has replaced it, and `web/tests/deleted-lines.test.ts` passes.

@@ -1,4 +1,4 @@
-# Whole lines that are imported, pasted or brought back go astray (open)
+# Whole lines that are imported, pasted or brought back go astray
 
 **How it showed.** A tester found these six in the last attack on the editor's fixes. Each takes only plain use, and repeats every time.
 
@@ -10,7 +10,9 @@
 | A plain paragraph that is pasted above a heading swaps styles with it. | Not traced | No |
 | Undo doubles a clause that a colleague has typed again at the start of the next. | His edit is outside the words that the step watches. | No |
 
-**Fix.** None was tried, since there was no time left to attack one. The two earlier fixes stay. Without them a closing line becomes a clause, and a footnote joins another, with no mark or notice, which we judged worse.
-A line feed belongs to two lines, so whichever is deleted, some edit beside it goes wrong. A cure would have to mark or mend the result.
+**Fix.** The dropped line and the list that starts at 7 went with [one function for lines](../lines.md). The plain paragraph came as plain text, and so kept the heading's place; lines that go in at the start of a heading now push it down.
+Undo now keeps deleted lines with the line feed before them, where a colleague's new line arrives.
 
-**Test.** Five of the seven in `web/tests/whole-lines.test.ts`, which are expected to fail.
+**Still open.** Dropping the first line and the second apart leaves a blank line, now marked and mended by one choice. Adding a line between them while the first is dropped does too, and joins it to the next. [The design's page](../lines.md#not-cured) says why.
+
+**Test.** `web/tests/whole-lines.test.ts`, of which "leave no empty one" is expected to fail.

@@ -43,8 +43,8 @@ struct Search<'a> {
     words: Vec<Char>,
     /// For each character from which a join was made: the cause there, and the head of its line.
     joins: BTreeMap<Char, Option<(Option<Cause>, Char)>>,
-    /// For each character from which excluded lines hang, the cause before them.
-    before_excluded: BTreeMap<Char, Option<Cause>>,
+    /// For each character from which excluded lines hang, the same before them.
+    before_excluded: BTreeMap<Char, (Option<Cause>, Char)>,
     /// How many more may be passed over for being in a collision, which is costly to ask.
     inquiries: usize,
     found: Vec<Orphans<'a>>,
@@ -180,15 +180,24 @@ impl Search<'_> {
         if let Effect::Pasted { anchor, .. } = graph.piece(self.typing_of(head)).effect()
             && anchor.is_line
         {
-            self.before_excluded.entry(anchor.char).or_insert(self.cause);
+            self.before_excluded.entry(anchor.char).or_insert((self.cause, self.line.head));
             // Whoever restores a line deletes the original, and whoever joins it means its words to move up.
             if is_dropped || !is_deleted {
                 self.set_cause(Some(Cause { head, deletion: None }));
             }
         } else if is_dropped || !is_deleted && self.was_built_on(head) {
             self.set_cause(Some(Cause { head, deletion: None }));
-        } else if let Some(&cause) = self.before_excluded.get(&head) {
-            self.set_cause(cause);
+            if is_dropped && self.position == 0 {
+                self.line.head = head;
+            }
+        } else if let Some(&(cause, home)) = self.before_excluded.get(&head) {
+            // The split is undone, but a line that was added among the excluded ones now comes before its words.
+            let is_restyled = self.styles.value_at(home) != self.styles.value_at(self.line.head);
+            self.set_cause(
+                cause
+                    .or((is_restyled && !is_deleted)
+                        .then_some(Cause { head: home, deletion: None })),
+            );
         }
     }
 
@@ -231,7 +240,9 @@ impl Search<'_> {
         let typing = self.typing_of(first);
         let saw_both =
             |op: Op| dossier.had_seen(op, typing) && (cause.deletion.is_none() || saw_cause(op));
-        let is_beside = cause.deletion.is_some() || start == self.line.start;
+        let is_excluded =
+            !dossier.text.visibility.is_inserted(cause.head) && cause.head != self.root;
+        let is_beside = cause.deletion.is_some() || is_excluded && start == self.line.start;
         if self.line.head != self.root && is_beside && saw_both(self.typing_of(self.line.head)) {
             return false;
         }
@@ -245,7 +256,7 @@ impl Search<'_> {
         let Line { head, start, is_left_over, ref orphans, head_of_rest } = self.line;
         let style_of = |home: Char| match self.styles.value_at(home) {
             // An excluded line's style is excluded with it.
-            "" if !self.dossier.text.visibility.is_inserted(home) => {
+            "" if home != self.root && !self.dossier.text.visibility.is_inserted(home) => {
                 continuation_of(self.styles.value_at(head))
             }
             style => style,

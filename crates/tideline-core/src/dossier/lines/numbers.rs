@@ -1,10 +1,12 @@
-//! Clause numbers that nobody asked for, because a list was changed by two people who were apart.
+//! Clause numbers and headings that nobody asked for, because lines were changed by two people who were apart.
 //!
 //! Each is offered as a dispute over one line's style. It ends when someone who has seen both changes styles
 //! that line, whichever way.
 
 use super::styles::{Numbered, continuation_of, depth_of};
-use crate::{Attribute, Char, Dossier, Op, RivalFormats, dossier::formatting::Layer, limits};
+use crate::{
+    Attribute, Char, Dossier, Op, RivalFormats, dossier::formatting::Layer, graph::Effect, limits,
+};
 
 /// The styles of the items that count from the start, by depth.
 const UNPINNED: [&str; 9] = [
@@ -29,7 +31,7 @@ impl Dossier {
         let view = self.now();
         let [styles, gone] =
             [Attribute::PARAGRAPH, Attribute::GONE].map(|it| Layer::new(&view, root, it));
-        if !styles.formats().any(|it| Numbered::parse(self.value_of(it)).is_some()) {
+        if styles.is_unused() {
             return Vec::new();
         }
         let first = view.first_head(root);
@@ -51,6 +53,8 @@ impl Dossier {
         let shown = Vec::from_iter(all.iter().copied().filter(|it| it.dropping.is_none()));
         let mut found = self.broken_lists(&shown);
         found.extend(self.misplaced_starts(&shown));
+        found.extend(self.spread_headings(&shown));
+        found.extend(self.style_left_at_the_top(&all));
         found.extend(self.lost_starts(&all));
         found.extend(self.strayed_sub_clauses(&all));
         found
@@ -83,6 +87,30 @@ impl Dossier {
             )
         };
         items.windows(2).filter_map(gap).flatten().collect()
+    }
+
+    /// New lines that are within a colleague's heading, although they were not split off from it.
+    fn spread_headings<'a>(&'a self, shown: &[Line<'a>]) -> Vec<RivalFormats<'a>> {
+        let typing = |line: &Line| self.graph.origin(line.head).0;
+        let is_caught = |it: &&Line| {
+            it.style.starts_with("heading ")
+                && self.graph.is_in_lines(it.head)
+                && self.is_styled_apart_from(it, typing(it))
+        };
+        shown.iter().filter(is_caught).map(|it| self.dispute_over(it, "", typing(it))).collect()
+    }
+
+    /// The line that was first, if it was styled on its old head while a colleague gave it a new one.
+    fn style_left_at_the_top<'a>(&'a self, all: &[Line<'a>]) -> Option<RivalFormats<'a>> {
+        let [old, first] = all.windows(2).find(|it| it[1].slot == 0)? else { return None };
+        let (styling, adding) = (old.format?, self.graph.origin(first.head).0);
+        let Effect::Pasted { anchor, .. } = self.graph.piece(adding).effect() else { return None };
+        let line = all.iter().find(|it| it.head == anchor.char && it.dropping.is_none())?;
+        let is_left = old.dropping.is_some_and(|it| self.graph.prev(it) == Some(adding))
+            && self.are_concurrent([styling, adding])
+            && self.format_of(styling).is_some_and(|it| it.last == old.head)
+            && line.format.is_none_or(|it| !self.had_seen(it, styling));
+        (is_left && line.style != old.style).then(|| self.dispute_over(line, old.style, styling))
     }
 
     /// Items that say where their list starts, although a colleague has put another before them.

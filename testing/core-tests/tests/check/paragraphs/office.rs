@@ -107,6 +107,8 @@ impl Office {
         let wanted = intents.read();
         let restyled = match action.kind {
             Kind::Style(lines, _) => action.line..action.line + lines,
+            // Of two blank lines, only the styles can say which is meant.
+            Kind::Drop { .. } if seen.iter().any(|it| it.sentences.is_empty()) => 0..wanted.len(),
             Kind::Drop { .. } | Kind::Join => 0..0,
             _ => 0..wanted.len(),
         };

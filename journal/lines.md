@@ -1,0 +1,44 @@
+# Lines
+
+## The problem
+
+A line's style is on the newline before it. A change by position cannot say which of two newlines it means, and each way in chose for itself: the editor took the one before a
+styled line, an import the one before a line that followed words, and `edit` and a restored version whichever they were given. So a style passed to a neighbour, a sentence joined a colleague's new clause in
+about half of all trials, and lists ran 1, 5, 6, 7. Three searches guessed afterwards at what had happened, and each fix to one of them made [another case worse](bugs/whole_lines_that_go_astray.md).
+
+## The options
+
+A model of Fugue compared three against an oracle of intent, on 111,009 pairs of edits to four or five lines, moves included. These are the outcomes that were wrong and unmarked.
+
+| Design | Apart | One builds on an excluded edit |
+|---|---|---|
+| As it was | 7,278 | 16,305 |
+| Styles on characters, and every writer takes the newline after | 6,595 | 19,178 |
+| A head for life, records, and lines that sort last | 96 | 495 |
+
+The second only mirrors the bugs: Fugue puts typing straight after its left neighbour, so only the newline before stays with a line's words. We built the third, as [the format](../docs/FORMAT.md#lines) has it.
+
+## On the engine
+
+`check/paragraphs/` is that oracle on real replicas, without moves, which have their own. An outcome is right if the intents give it in some order; any mark counts. `make test` plays a fiftieth, and `SEEDS=50` all.
+"Before" signs each change by characters and each style on its newline, on the present engine, so it has the new marks for numbers and is if anything too kind.
+
+## What the model had not foreseen
+
+- **A style over a range gave every letter a value.** Comparisons, copies and the editor's guess for each keystroke would all have had to ignore that, and ignoring it in general would have changed the digest of stored documents. So a new kind of growth says "heads alone".
+- **Records first signed before their deletion.** A revocation *since* the deletion would have kept them, and a first line would have lost its style. They now follow it. But colleagues' logs name the deletion and not the record, so every test of who saw what goes back to the deletion.
+- **A line that hangs elsewhere inherits other emphases** than the editor guessed. Enter at the end of a bold last line would have ended the bold. The plan compares both places, and signs the difference.
+- **Typing that waited in a browser, and an exported folder, are changes to an older text.** The function therefore takes any version, or a list of characters. The folder's own rules for anchors went.
+- **A dropped range covers a colleague's new line.** That made a first line homeless for no reason, so a record does not drop an insertion of lines that it had not seen.
+- **An unconfirmed edit was recognised by matching its letters to the operations.** Those now differ, so the edit is planned again, and matched to that.
+- **Restoring excluded work** lost the first line's style, until it signed the records again. Every single action is now excluded, restored and compared.
+
+A keystroke with no newline reads no formats, except at position 0 of a document that has a `lead`. One with a newline sweeps the document's formats once, as telling the editor of any format already did. That was not timed.
+
+## Not cured
+
+- **The first line.** *n* lines have *n* − 1 newlines, so some two lines must share one. Whoever drops the first line deletes the second's head. If a colleague drops the second, or adds a line before it, a newline is left at the top.
+  Giving the second line its ending instead only moves the clash one line down. Hiding a leading newline by rule would cure it, but visibility would then depend on a format, in the snapshot, past versions and the search for collisions. It is marked.
+- **Marked, since either may be meant:** a start that two new clauses both take or that is lost, a sub-clause whose clause is dropped or parted from it, a clause added among items that are being indented, and a line added above a first line that is made a heading.
+- **Unmarked.** Work that builds on an excluded edit can keep a style that was excluded, or a blank line. When all lines are dropped between two people, the blank that is left keeps a style.
+- A choice that types text again, and its undoing, insert by characters beside the originals, with no record. Only one that drops or joins lines goes through the function.
