@@ -276,3 +276,18 @@ fn one_character_is_not_imported_twice_though_a_colleague_has_written_beside_it(
     );
     Ok(())
 }
+
+#[test]
+fn words_and_a_line_on_either_side_of_a_colleagues_line_are_imported_once() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, ben, file) = exported(&sandbox)?;
+    change(&ben, "We file", "He objects.\nWe file")?;
+    ann.receive("d", &ben)?;
+    change_file(&file, "sold.\n", "sold. It was cheap.\nCosts follow.\n")?;
+    copy_folder(&sandbox.path().join("out"), &sandbox.path().join("copy"))?;
+    ann.run("import d out")?;
+    let merged = ann.run("cat d lease")?;
+    ann.run("import d copy")?;
+    assert_eq!(ann.run("cat d lease")?, merged);
+    Ok(())
+}

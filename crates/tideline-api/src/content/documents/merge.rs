@@ -4,7 +4,10 @@
 //! order, shown or not, so each change has an exact place, and whatever colleagues have written stays.
 //! A change that the document has already is not made again, as when a copy of a folder is imported.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use tideline_core::{ActError, Change, Char, Dossier, Rewrite, Styling};
 
@@ -171,8 +174,8 @@ impl<'a> Alignment<'a> {
         if self.dossier.spell(&newcomers) == text {
             return (!text.is_empty() || self.is_gone(gap, deleted)).then_some(newcomers);
         }
-        // An import inserts its text at one stroke, and others may have written in it or beside it since.
-        // A single keystroke could be the same by chance, unless it is all that its author wrote there.
+        // Others may have written in it or beside it. It is then one insertion, or all that one author
+        // wrote there. A keystroke among more could be the same by chance.
         let others = self.cells[gap.clone()].iter().filter(|it| !it.is_in_basis);
         let (length, others) =
             (text.chars().count(), BTreeSet::from_iter(others.map(|it| it.char)));
@@ -183,10 +186,12 @@ impl<'a> Alignment<'a> {
         };
         let mut insertions =
             others.iter().filter_map(|&it| Some(graph.origin(it).1).filter(|all| all.start == it));
-        let author = |char: Char| graph.author(graph.origin(char).0);
-        let is_alone =
-            |char: Char| others.iter().all(|&it| it == char || author(it) != author(char));
-        insertions.find(|it| is_same(it) && (length > 1 || is_alone(it.start))).map(Vec::from_iter)
+        let mut by_author = BTreeMap::<_, Vec<Char>>::new();
+        for cell in self.cells[gap.clone()].iter().filter(|it| !it.is_in_basis) {
+            by_author.entry(graph.author(graph.origin(cell.char).0)).or_default().push(cell.char);
+        }
+        let stroke = insertions.find(|it| length > 1 && is_same(it)).map(Vec::from_iter);
+        stroke.or_else(|| by_author.into_values().find(|all| self.dossier.spell(all) == text))
     }
 
     /// Whether some cells were simply deleted, and not moved, by themselves or with what is around them.
