@@ -36,6 +36,9 @@ One message does not cure two windows alone, since the first key still goes by i
 If news deletes text that waiting edits touch, the page does not apply it. It joins the edits, and the peer signs them for the characters of the old version (`editor/apart.rs`). The page then opens afresh.
 Marks and choices need no special case, since the engine sees what it would have from a laptop that was offline.
 
+That cannot be done if the typist has since edited the document in another window or by a command, because no version then has the old text with this edit alone, and after a crash the peer could not say that it was saved.
+Typing in the midst of a cut is then shown as unsaved.
+
 We considered doing this for every edit, which would end the moving of edits by position. It needs a view of the past for each keystroke that crosses another, and a page could show no news while anything waited.
 
 ## An unknown version

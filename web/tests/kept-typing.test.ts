@@ -238,3 +238,23 @@ test("so is one that an input method was composing", async ({ office }) => {
   await method.commit("65");
   await expectOffer(office, ben, page);
 });
+
+test("it is shown as unsaved if its author has also edited the document since", async ({
+  office,
+}) => {
+  const [ann, ben] = await office.found(LEASE, { Ben: "editor" });
+  const page = await office.open(ben);
+  const address = page.url();
+  await ben.kill();
+  await raiseDeposit(page);
+  await page.goto("about:blank");
+  await moveClause(office, ann);
+  await ben.up();
+  await office.insert(ben, LEASE.length, " Ben");
+  await office.sync(ben, ann);
+  await page.goto(address);
+  await expect(page.locator(".stranded ins")).toHaveText("65");
+  await expect
+    .poll(() => office.text(ben))
+    .toBe(`All Rent is due monthly.\nBen gives notice.\n${CLAUSE}Signed today. Ben`);
+});

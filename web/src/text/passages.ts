@@ -69,6 +69,21 @@ export function passagesOf(
   return passages;
 }
 
+export function isTouched({ at, was }: Passage, by: ChangeSet): boolean {
+  return !!by.touchesRange(at, at + was.length);
+}
+
+/** Whether a change deletes the text on both sides of some of a passage's typing, with more than a word. */
+export function isCutOut({ at, was, changes }: Passage, by: ChangeSet): boolean {
+  let isCut = false;
+  by.iterChangedRanges((start, end) => {
+    const [from, to] = [start - at, end - at];
+    const isAround = changes.some((it) => from < it.from && it.to < to);
+    isCut ||= isAround && /\s/.test(was.slice(Math.max(0, from), to));
+  });
+  return isCut;
+}
+
 /** One edit that makes the changes of some passages to a text of this length. */
 export function editOf(passages: Passage[], length: number): [ChangeSet, Span[]] {
   const specs = passages.flatMap(({ at, changes }) =>

@@ -8,7 +8,7 @@ import { Line, Problem } from "../peer/client";
 import { unhandled } from "../peer/routes";
 import type { Formats, Marks, Moment, Reply, Step } from "../peer/types";
 import type { Outbox, Unconfirmed } from "./outbox";
-import { wordsOf } from "./passages";
+import { isCutOut, isTouched, type Passage, wordsOf } from "./passages";
 import { Queue } from "./queue";
 import { strand } from "./stranded";
 import { compose, composeInOrder, textOf, toPoints } from "./units";
@@ -262,10 +262,14 @@ export class Writer {
   }
 
   /** Strands the typing that some news overturns, and lets an input method finish a word that it would disturb. */
-  private async makeWayFor({ steps, changes_verdicts }: News) {
+  private async makeWayFor({ steps, changes_verdicts, is_own }: News) {
     const queue = this.queue!;
     const theirs = () => compose(queue.confirmed, steps);
-    if (changes_verdicts && queue.length) this.strandTouchedBy(theirs());
+    // The typing may be the rest of a figure whose start has just been excluded, and nothing would mark it,
+    // since it would be signed after the exclusion.
+    if (changes_verdicts && queue.length) this.strandSome(theirs(), isTouched);
+    // It cannot be signed as made apart from its author's own later edits, and would land at the cut's edge.
+    else if (is_own && queue.length) this.strandSome(theirs(), isCutOut);
     // Much news is applied in parts, between which nothing could be kept, so it always waits.
     await this.awaitComposition(
       (screen) => steps.length > STEPS_AT_ONCE || screen.isDisturbedBy(theirs().map(queue.changes)),
@@ -280,14 +284,14 @@ export class Writer {
     }
   }
 
-  /**
-   * Strands the typing in each sentence that an exclusion changes. It may be the rest of a figure whose
-   * start has just gone, and nothing would mark it, since it would be signed after the exclusion.
-   */
-  private strandTouchedBy(theirs: ChangeSet) {
+  /** Strands the typing in each passage that a change of the peer's has overturned. */
+  private strandSome(
+    theirs: ChangeSet,
+    isOverturned: (passage: Passage, by: ChangeSet) => boolean,
+  ) {
     const queue = this.queue!;
     const { passages } = queue;
-    const touched = passages.filter(({ at, was }) => theirs.touchesRange(at, at + was.length));
+    const touched = passages.filter((passage) => isOverturned(passage, theirs));
     if (!touched.length) return;
     strand(this.place.document, touched);
     const others = passages.filter((it) => !touched.includes(it));

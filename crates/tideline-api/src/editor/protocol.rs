@@ -13,7 +13,8 @@
 //! 6. Typing that is not saved yet is never moved past an exclusion in its own sentence, nor put on a
 //!    version that the peer does not know. The editor shows it as unsaved.
 //! 7. Typing that waited while a colleague deleted or moved its words is [saved on the version where
-//!    it was typed](super::apart), like any work that was done apart.
+//!    it was typed](super::apart), like any work that was done apart. If its author has edited the
+//!    document elsewhere since, it cannot be, and the editor shows it as unsaved.
 
 use serde::{Deserialize, Serialize};
 use tideline_core::{Change, Char, Op, View, graph::Graph};
