@@ -52,4 +52,5 @@ The search for sentences is deleted, and such typing is shown as unsaved. That c
 | Joining edits only composes their changes and their spans | Each key inherits bold from the one before. Joined, only the first letter was bold. | A joined edit states what its words did not inherit |
 | The user's own text from another window should always go first | Both windows then give way, each to the other | A window that is carrying on its own run does not |
 | A connection that has signed need not record its queue again | A formatting edit is not recognized, so on opening afresh it ended the queue's stretch, and the next save was taken for another's and doubled | Ending a stretch makes the next save begin one |
+| A window's copy of the database stays right if each write is announced as it begins | In a random run with three windows, one said for ever that another had unsaved typing. A read could be overtaken by an announcement, or begin after it and before the write. | A write is announced again when it ends, and an overtaken read is dropped |
 | Only a change that touches a composed word disturbs it | Any change to its node of text does, and the one test inserted where a new node is made | A change to its line waits, but for words put before the whole line |

@@ -15,13 +15,18 @@ const all = signal(new Map<string, string>());
 const unwritten = new Map<string, symbol>();
 /** The names whose latest text the browser would not take. */
 const refused = signal(new Set<string>());
+/** How often the copy of each has changed, so that a slow read does not put back an older text. */
+const revisions = new Map<string, number>();
 const listeners = new Set<(name: string) => void>();
 let hasAskedToPersist = false;
 
+/** The names that this window has locked. What others say of those is out of date. */
+export const locked = new Set<string>();
 /** A page that is being reloaded may take a moment to let go of its lock. */
 export const LOCK_PATIENCE_MS = 500;
 
 otherWindows.onmessage = ({ data: [name, text] }: MessageEvent<[string, string?]>) => {
+  if (locked.has(name)) return;
   unwritten.delete(name);
   note(name, text);
   if (text) listeners.forEach((listener) => listener(name));
@@ -71,15 +76,17 @@ export function onKeptElsewhere(listener: (name: string) => void): () => void {
 
 /** Reads one from the disk, since a window that has closed may not have told of its last change. */
 export async function reread(name: string) {
+  const revision = revisions.get(name);
   try {
     const { result } = await database.use("readonly", (store) => store.get(name));
-    if (isOnDisk(name)) note(name, result);
+    if (isOnDisk(name) && revisions.get(name) === revision) note(name, result);
   } catch (problem) {
     console.warn(problem);
   }
 }
 
 function note(name: string, text?: string) {
+  revisions.set(name, (revisions.get(name) ?? 0) + 1);
   const next = new Map(all.peek());
   if (text) next.set(name, text);
   else next.delete(name);
@@ -89,7 +96,7 @@ function note(name: string, text?: string) {
 async function load() {
   const [names, texts] = await database.use("readonly", (it) => [it.getAllKeys(), it.getAll()]);
   const stored = names.result.map((name, index) => [name, texts.result[index]] as [string, string]);
-  all.value = new Map([...stored, ...all.peek()]);
+  all.value = new Map([...stored.filter(([name]) => !revisions.has(name)), ...all.peek()]);
 }
 
 async function write(name: string, text?: string): Promise<boolean> {
@@ -109,7 +116,10 @@ async function write(name: string, text?: string): Promise<boolean> {
     return false;
   }
   localStorage.removeItem(name);
-  if (unwritten.get(name) === attempt) unwritten.delete(name);
+  if (unwritten.get(name) !== attempt) return true;
+  unwritten.delete(name);
+  // A window that has opened meanwhile may have read the text before this one.
+  announce(name);
   return true;
 }
 

@@ -11,8 +11,6 @@ import { type Passage, wordsOf } from "./passages";
 import { strandedIn } from "./stranded";
 
 const PREFIX = "unsaved/";
-/** The entries that this window has locked. */
-const own = new Set<string>();
 
 export interface Unconfirmed {
   /** The peer's version that the edits are made on. Without it they can only be shown. */
@@ -62,7 +60,7 @@ export class Outbox {
     let isWanted = true;
     const awaited = new Set<string>();
     const awaitLock = async (name: string) => {
-      if (!name.startsWith(PREFIX) || awaited.has(name) || own.has(name)) return;
+      if (!name.startsWith(PREFIX) || awaited.has(name) || kept.locked.has(name)) return;
       awaited.add(name);
       await navigator.locks.request(name, () => kept.reread(name));
       awaited.delete(name);
@@ -148,9 +146,9 @@ function namesFor(document: string): string[] {
 function lock(name: string): Promise<(() => void) | null> {
   return new Promise((answer) => {
     const hold = async () => {
-      own.add(name);
+      kept.locked.add(name);
       await new Promise<void>((release) => answer(release));
-      own.delete(name);
+      kept.locked.delete(name);
     };
     const signal = AbortSignal.timeout(kept.LOCK_PATIENCE_MS);
     navigator.locks.request(name, { signal }, hold).catch(() => answer(null));
