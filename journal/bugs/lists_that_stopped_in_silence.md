@@ -6,7 +6,7 @@ Several screens also took "I have no news" for "there is none". Stories showed t
 
 | Where | What was left out | Now |
 |---|---|---|
-| `permissions` | All but the last 1,000 acts | Whole by default. The editor asks for the latest, and for more on request. |
+| `permissions` | All but the last 1,000 acts | The command lists all. The route says that there are more, and takes a higher limit. |
 | The same | That a revocation was half of a demotion | A change of role, if a lower grant follows with the same claimed time |
 | What changed | A change to the reader's own words, in a document never marked as read | Shown |
 | The same | Exhibits, people, names, versions, hubs and resolved comments | Two lists, each with its own bookmark |
@@ -19,6 +19,9 @@ Several screens also took "I have no news" for "there is none". Stories showed t
 
 The cause of the third row was first guessed to be only that the document was called new. With that mended, the comparison still credited the reader with
 adding his own words. The version that he was taken to know had his edits, but not the grant by which they count.
+
+The route for permissions was first made whole by default. The cost fuzzer's corpus then showed it growing with the power 1.56 of a history of revocations and
+endorsements, so it keeps its limit unless asked. Which step of the explaining is to blame was not found.
 
 Cancel in *Add exhibits* only closed the dialog, and the files were shared all the same. It now stops the loop and the upload. The peer may already have the whole of
 the file that was on its way, so the notice names that one.

@@ -1,5 +1,9 @@
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { createInterface } from "node:readline";
 import { expect, type Page } from "@playwright/test";
 import { fromHtml } from "../src/import/html";
+import { TIDELINE } from "./support/laptop";
 import { DOCUMENT, press, test, visit } from "./support/office";
 
 const card = (page: Page, name: string) => page.getByRole("article", { name });
@@ -146,4 +150,30 @@ test("a striking is shown with its author", async ({ office }) => {
   await expect(dots(page)).toHaveCount(1);
   await visit(page, "What changed");
   await expect(card(page, DOCUMENT)).toContainText("now struck through, by Ben");
+});
+
+test("a hub that was visited counts as heard, and one that is down is told of in plain words", async ({
+  office,
+}) => {
+  const [ann, ben] = await office.found("Text.", { Ben: "editor" });
+  await ben.kill();
+  const addresses = ["--listen", "127.0.0.1:0", "--metrics", "127.0.0.1:0"];
+  const process = spawn(TIDELINE, ["--home", `${office.folder}/hub`, "hub", ...addresses]);
+  try {
+    const { hub } = JSON.parse((await once(createInterface(process.stdout), "line"))[0]);
+    await office.ask(ann, "hubs", { add: [hub] });
+    await ann.disconnect();
+    await office.ask(ann, "sync", {});
+    const page = await office.open(ann);
+    await visit(page, "What changed");
+    await expect(page.getByText("Nothing has changed")).toBeVisible();
+    process.kill("SIGKILL");
+    await visit(page, "See why");
+    await expect(page.getByText("There is trouble with the hub")).toContainText(
+      "tell whoever runs it.",
+    );
+    await expect(page.getByText("os error")).toBeHidden();
+  } finally {
+    process.kill("SIGKILL");
+  }
 });

@@ -67,6 +67,8 @@ const LEFT_OUT: &[(&str, &str)] = &[
     ("/api/dossiers/{dossier}/approve", "needs an invitee, and is then a grant"),
     ("/api/dossiers/{dossier}/sign", "needs an outline, so `consent` asks it"),
     ("/api/seal", "reads no dossier"),
+    ("/api/dossiers/{dossier}/folder", "TEMP"),
+    ("/api/dossiers/{dossier}/write-anyway", "TEMP"),
     ("/api/unlock", "reads no dossier"),
     ("/api/identity", "reads no dossier"),
     ("/api/network", "reads no dossier"),

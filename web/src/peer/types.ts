@@ -2063,6 +2063,8 @@ export interface components {
             demotes_to?: components["schemas"]["Role"] | null;
             /** @description The ids of the permission operations that it follows directly. A change of name has none. */
             follows: string[];
+            /** @description Whether this is the first that is listed, and there are earlier ones for a higher limit to find. */
+            follows_unlisted?: boolean;
             /** @description The name that it replaces. */
             former_name?: string | null;
             /** @description Why it stands, or does not. */
@@ -5742,7 +5744,7 @@ export interface operations {
     permissions: {
         parameters: {
             query?: {
-                /** @description Only the last so many permission operations, and as many changes of name. By default, all. */
+                /** @description Only the last so many permission operations, and as many changes of name. By default, 1,000. */
                 limit?: number;
             };
             header?: never;

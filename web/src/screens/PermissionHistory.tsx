@@ -96,7 +96,7 @@ export function PermissionHistory({ dossier }: Within) {
     [limit, recent],
   );
   const deeds = earlier.value ?? recent;
-  const mayHaveEarlier = deeds.length >= limit;
+  const mayHaveEarlier = deeds[0]?.follows_unlisted;
   const all = deeds.filter((deed, index) => !isIntroduction(deed, deeds[index - 1]));
   const [rows, duels] = [layOut(all.slice(-shown)), duelsIn(all.slice(-shown))];
   const lanes = Math.min(

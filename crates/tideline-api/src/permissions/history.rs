@@ -20,10 +20,13 @@ use crate::{
     history::why,
 };
 
+/// An attacker can sign any number, and explaining them all takes more than linear time.
+const LISTED: usize = 1000;
+
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(crate) struct Latest {
-    /// Only the last so many permission operations, and as many changes of name. By default, all.
+    /// Only the last so many permission operations, and as many changes of name. By default, 1,000.
     limit: Option<usize>,
 }
 
@@ -61,6 +64,9 @@ pub struct Deed {
     pub grounds: Vec<Ground>,
     /// The time claimed for it, in Unix seconds. It is for display only.
     pub claimed_at_s: Option<u32>,
+    /// Whether this is the first that is listed, and there are earlier ones for a higher limit to find.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub follows_unlisted: bool,
 }
 
 /// The kinds of [`Deed`].
@@ -124,7 +130,7 @@ pub(crate) async fn permissions(
     Path(dossier): Path<String>,
     Query(Latest { limit }): Query<Latest>,
 ) -> Result<Response, Problem> {
-    let limit = limit.unwrap_or(usize::MAX);
+    let limit = limit.unwrap_or(LISTED);
     let list = move |dossier: &Dossier| {
         let (view, times) = (dossier.now(), ClaimedTimes::in_graph(dossier.graph()));
         let entries = view.ledger().entries().skip(view.ledger().len().saturating_sub(limit));
@@ -134,7 +140,12 @@ pub(crate) async fn permissions(
             entries.map(|it| (view.graph().op_of(it), describe(&view, &times, it, &proposed)));
         let names = view.name_changes().rev().take(limit);
         let names = names.map(|change| (change.op, describe_name(&view, &times, change)));
-        Ok(Json(Vec::from_iter(BTreeMap::from_iter(acts.chain(names)).into_values())))
+        let mut deeds = Vec::from_iter(BTreeMap::from_iter(acts.chain(names)).into_values());
+        if let Some(first) = deeds.first_mut() {
+            first.follows_unlisted =
+                view.ledger().len() > limit || view.name_changes().nth(limit).is_some();
+        }
+        Ok(Json(deeds))
     };
     service.view(&dossier, list).await
 }
@@ -170,6 +181,7 @@ fn describe(view: &View, times: &ClaimedTimes, entry: Entry, proposed: &BTreeSet
         is_carried: view.roster().is_carried(entry),
         grounds: why::grounds(view, op),
         claimed_at_s: times.of(op),
+        follows_unlisted: false,
     }
 }
 
@@ -274,5 +286,6 @@ fn describe_name(
         is_carried: false,
         grounds: why::grounds(view, op),
         claimed_at_s: times.of(op),
+        follows_unlisted: false,
     }
 }

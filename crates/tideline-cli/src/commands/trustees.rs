@@ -32,7 +32,8 @@ impl Context {
     }
 
     pub async fn permission_history(&self, dossier: &str) -> Outcome {
-        let deeds: Vec<Deed> = self.client.get(&within(dossier, "permissions")).await?;
+        let all = within(dossier, &format!("permissions?limit={}", u32::MAX));
+        let deeds: Vec<Deed> = self.client.get(&all).await?;
         let row = |deed: &Deed| {
             let fate = match &deed.charter {
                 Some(charter) if deed.kind != DeedKind::Endorse => format!(" [{}]", charter.fate),
