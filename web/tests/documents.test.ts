@@ -105,7 +105,7 @@ test("a file is imported, found by search, and exported in each form", async ({ 
   await press(page, "File");
   const word = strFromU8(unzipSync(await downloaded(page, "Export for Word"))["word/document.xml"]);
   expect(word).toMatch(
-    /Heading1.*>Title<.*<w:b\/><\/w:rPr><w:t [^>]*>Bold<.*&#60;claim&#62;.*\[sic\].*numPr.*>one</s,
+    /Heading1.*>Title<.*<w:b\/><w:bCs\/><\/w:rPr><w:t [^>]*>Bold<.*&#60;claim&#62;.*\[sic\].*numPr.*>one</s,
   );
   await page.evaluate(() => dispatchEvent(new Event("beforeprint")));
   await expect(page.locator("#printed strong")).toHaveText("Bold");
