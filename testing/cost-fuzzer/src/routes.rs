@@ -117,6 +117,7 @@ fn bodies(history: &History) -> Vec<(&'static str, Value)> {
         ("invite", json!({"role": "reader", "name": "Di"})),
         ("dismiss", json!({})),
         ("restore", json!({"by": attacker})),
+        ("write-anyway", json!({})),
         ("contest", json!({})),
         ("confirm", json!({"who": leaver})),
         ("grant", json!({"who": leaver, "role": "reader"})),
