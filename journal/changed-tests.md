@@ -311,3 +311,10 @@ These close what the tables above found to be looser than the tests that were re
 | The core's `missed_numbers.rs` | It is now `numbers.rs`, and edits by [the one function](lines.md). Where it expected a mark on a paragraph that the numbering had missed, it expects that paragraph to be numbered, unmarked. The other cases are kept. | Stricter. Not checked by anyone else |
 | The editor's two tests of "words that have landed in a new footnote" | They waited for words to land there, which no longer happens. A new test demands that they never do, and the two now split a footnote to get their mark. The first compares the text, and no longer the styles. | Not checked by anyone else |
 | "imports that drop the first clause and the second leave no empty one" | It is still expected to fail, and first demands a mark that one choice mends | Stricter. Not checked by anyone else |
+
+## Moved lines
+
+| The test | What changed | As strict? |
+|---|---|---|
+| `random_choices_do_as_shown_and_agree_in_any_order_of_arrival` | A choice had to change nothing outside its own text. One for [moved lines](moved-lines.md) must now also delete exactly the characters that it lists as left behind, and a blank wording may take its line's newline. Such lines count among the marks that must grow fewer. | The whole text is still compared. Not checked by anyone else |
+| The editor's three tests of a figure that was kept while its clause was moved | Some wording had to offer 65,000. There must now be one mark with just that wording, and choosing it must leave the figure once, in bold, with no mark. | Stricter. Not checked by anyone else |

@@ -22,7 +22,7 @@ style at the newline before a source with that before its copy. Words that were 
 
 That costs those records, and listing collisions also reads the text whose striking was undone. In a history from an earlier version, a move can be marked needlessly, once, if a colleague formatted across or just after its gap.
 If the mover cuts the newline after a paragraph, the colleague's style shows on the next paragraph, and only the moved one is marked. A style is not offered if some of its paragraph stayed, if the copy begins no paragraph
-or is indented with spaces, or if 32 styled paragraphs that were deleted earlier lie between the source and its newline. Only noted moves are followed. The fix has not yet been attacked by anyone else.
+or is indented with spaces, or if 32 styled paragraphs that were deleted earlier lie between the source and its newline. Only noted moves are followed. Whole lines now have [a note that names their newline](../moved-lines.md), which ends the last two of those, and the style on the next paragraph. In the first two the style rightly stays with its paragraph. The fix has not yet been attacked by anyone else.
 
 **Test.** The core's `unseen_formats.rs`, and "a word that is struck out while its clause is moved…" and "a paragraph that is made a heading…" in `web/tests/rival-formats.test.ts`.
 

@@ -13,6 +13,8 @@ export interface Route {
   /** A stretch of the document to select, in code points, or the page of an exhibit. */
   at?: number;
   length?: number;
+  /** The id of a comment or reply to show. It comes after a stretch. */
+  remark?: string;
 }
 
 export const route = signal(read());
@@ -20,13 +22,15 @@ addEventListener("hashchange", () => (route.value = read()));
 
 function read(): Route {
   const path = location.hash.startsWith("#/") ? location.hash.slice(2) : "";
-  const [dossier, page, document, at, length] = path.split("/").map((part) => part || undefined);
+  const [dossier, page, document, at, length, remark] = path
+    .split("/")
+    .map((part) => part || undefined);
   const stretch = at ? { at: Number(at), length: Number(length ?? 0) } : {};
-  return { dossier, page: page as Page | undefined, document, ...stretch };
+  return { dossier, page: page as Page | undefined, document, ...stretch, remark };
 }
 
-export function link({ dossier, page, document, at, length }: Route): string {
-  return `#/${[dossier, page, document, at, length].filter((part) => part !== undefined).join("/")}`;
+export function link({ dossier, page, document, at, length, remark }: Route): string {
+  return `#/${[dossier, page, document, at, length, remark].filter((part) => part !== undefined).join("/")}`;
 }
 
 export function go(to: Route, how: "assign" | "replace" = "assign") {

@@ -161,10 +161,12 @@ async function expectOffer(office: Office, laptop: Laptop, page: Page) {
   expect((await saved(office, laptop)).join("\n")).toMatch(/^All Rent[^]*<bold>65<\/>/);
   expect((await office.text(laptop)).match(/65/g)).toHaveLength(1);
   const { listed } = await office.ask(laptop, "collisions");
-  const wordings = listed.flatMap((it: { wordings: { text: string }[] }) => it.wordings);
-  expect(wordings).toContainEqual(
-    expect.objectContaining({ text: expect.stringContaining("The deposit is 65,000 pounds.") }),
-  );
+  expect(listed).toMatchObject([{ wordings: [{ text: "The deposit is 65,000 pounds." }] }]);
+  await office.ask(laptop, "choose", { collision: listed[0].id, wording: 0 });
+  expect((await saved(office, laptop)).filter((it) => it.includes("65"))).toEqual([
+    "The deposit is <bold>65</>,000 pounds.",
+  ]);
+  expect((await office.ask(laptop, "collisions")).total).toBe(0);
 }
 
 for (const answer of ["heard", "missed"])

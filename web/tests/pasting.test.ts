@@ -3,7 +3,7 @@
 import { expect, type Page } from "@playwright/test";
 import { fromMarkdown } from "../src/import/markdown";
 import { saved } from "./support/formatted";
-import { sheet, test, transfer } from "./support/office";
+import { dragTo, test, transfer } from "./support/office";
 
 const TABLE = "|Party|Owed|Paid|\n|-|-|-|\n|Port|100|20|";
 const notice = (page: Page, words: string) => expect(page.getByText(words)).toBeVisible();
@@ -126,18 +126,6 @@ test("words that are dragged from another page stay struck, and their digits rai
   await transfer(page, "drop", { text: "not pay 106", html: "<s>not</s> pay 10<sup>6</sup>" });
   await expect.poll(() => saved(office, ann)).toEqual(["We will <strike>not</> pay 10⁶"]);
 });
-
-/** Drags the selection to the end of a line. */
-function dragTo(page: Page, line: number) {
-  return sheet(page).evaluate((sheet, line) => {
-    const { right, top } = sheet.children[line].getBoundingClientRect();
-    const [dataTransfer, point] = [new DataTransfer(), { clientX: right, clientY: top + 10 }];
-    for (const type of ["dragstart", "drop"])
-      sheet.dispatchEvent(
-        new DragEvent(type, { dataTransfer, bubbles: true, cancelable: true, ...point }),
-      );
-  }, line);
-}
 
 test("paragraphs that are dragged into a list do not have it start again", async ({ office }) => {
   const [ann] = await office.found(fromMarkdown(`${CLAUSES}\n\n,\n\nNote`));

@@ -25,6 +25,7 @@ import { type Screen, Writer } from "../text/writer";
 import { composition, disturbsComposition } from "./composition";
 import { type AtCursor, formattingAtCursor } from "./cursor";
 import { type Heading, headingsOf } from "./headings";
+import { notesInOrder } from "./footnotes";
 import { History } from "./history";
 import {
   authorship,
@@ -285,6 +286,7 @@ export class Editor implements Screen {
       EditorView.domEventHandlers({ beforeinput: (event, view) => this.intercept(event, view) }),
       EditorView.contentAttributes.of({ spellcheck: "true" }),
       transfers(this.dossier),
+      notesInOrder,
       EditorState.transactionFilter.of((typed) => {
         const changes = typed.docChanged && wholePoints(typed.startState.doc, typed.changes);
         const { selection, effects } = typed;

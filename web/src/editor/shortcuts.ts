@@ -12,6 +12,7 @@ import {
   toggleStyle,
 } from "./commands";
 import { insertFootnote, leaveFootnote } from "./footnotes";
+import { movePast } from "./reordering";
 import { enterCell, keepCells, moveByCell } from "./tables";
 
 const formats: KeyBinding[] = [
@@ -29,6 +30,8 @@ const formats: KeyBinding[] = [
   { key: "Mod-Shift-8", run: toggleStyle("bullet") },
   { key: "Mod-Shift-9", run: toggleStyle("quote") },
   { key: "Mod-Alt-f", run: (view) => insertFootnote(view) || leaveFootnote(view) },
+  { key: "Alt-ArrowUp", run: movePast(-1) },
+  { key: "Alt-ArrowDown", run: movePast(1) },
 ];
 
 /** Of the bindings of one key, the first that applies is used. Elsewhere Tab leaves the text. */

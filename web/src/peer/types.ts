@@ -233,7 +233,7 @@ export interface paths {
         };
         get?: never;
         put?: never;
-        /** Settles a collision for everyone. Nothing changes outside its sentence. */
+        /** Settles a collision for everyone. Nothing changes outside its text, but for what moved lines left behind. */
         post: operations["choose"];
         delete?: never;
         options?: never;
@@ -3611,6 +3611,7 @@ export interface components {
              */
             at: number;
             author: components["schemas"]["Person"];
+            id: string;
             mentions_you: boolean;
             text: string;
         };

@@ -152,6 +152,8 @@ function causeOf({ follows_exclusion, follows_move, misplacement }: Collision): 
     return "Words were added to a paragraph or a footnote while someone deleted it, and have landed in this one.";
   if (misplacement)
     return "Words that were typed elsewhere have landed at the end of a new footnote or row.";
+  if (follows_exclusion && follows_move)
+    return "It was changed in one place, and an exclusion or a move has since left it in another.";
   if (follows_exclusion) return "An edit to it was excluded.";
   if (follows_move) return "It was moved here while someone changed it where it was.";
   return "It was changed on several computers at once.";

@@ -5,6 +5,7 @@ import { useAction } from "../parts/hooks";
 import { Name } from "../parts/Name";
 import type { Thread } from "../peer/types";
 import { forBox } from "../text/unseen";
+import { route } from "../route";
 import { draftOf, keepDraft } from "../text/drafts";
 import { claimedTime, shorten } from "../words";
 import type { AtDesk } from "./Desk";
@@ -46,7 +47,7 @@ export function Comments({ dossier, editor, document }: AtDesk & { document: str
       {open}
       {!open.length && !subject && <p class="soft">No open comments.</p>}
       {resolved.length > 0 && (
-        <details>
+        <details open={threads.some((it) => isPutAway(it) && isSought(it))}>
           <summary>{resolved.length} resolved</summary>
           {resolved}
         </details>
@@ -55,14 +56,23 @@ export function Comments({ dossier, editor, document }: AtDesk & { document: str
   );
 }
 
+/** Whether the address leads to one of a thread's remarks. */
+function isSought({ remarks }: Thread): boolean {
+  return remarks.some(({ id }) => id === route.value.remark);
+}
+
 function Card({ dossier, editor, thread }: AtDesk & { thread: Thread }) {
   const { failure, run } = useAction();
   const reply = ({ text }: Fields) =>
     dossier.post("comments", { reply: { thread: thread.id, text } });
   const toggle = () =>
     dossier.post("comments", { resolve: { thread: thread.id, resolved: !thread.resolved } });
+  const card = useRef<HTMLElement>(null);
+  const sought = isSought(thread);
+  useEffect(() => void (sought && card.current?.scrollIntoView({ block: "nearest" })), [sought]);
+  const isCurrent = sought || editor.thread.value === thread.id;
   return (
-    <article class={`thread ${editor.thread.value === thread.id ? "current" : ""}`}>
+    <article ref={card} class={`thread ${isCurrent ? "current" : ""}`}>
       <button
         class="quote"
         dir="auto"

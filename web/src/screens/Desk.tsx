@@ -55,6 +55,7 @@ export function Desk({ dossier, document: id }: Within & { document: string }) {
   const { at, length = 0 } = route.value;
   useEffect(() => void (at !== undefined && editor?.reveal(at, length)), [route.value, isOpen]);
   useEffect(() => void (editor?.subject.value && setPanel("comments")), [editor?.subject.value]);
+  useEffect(() => void (route.value.remark && setPanel("comments")), [route.value]);
 
   return (
     <div class="desk">

@@ -54,8 +54,8 @@ export function Search({ dossier }: Within) {
       </a>
     )),
     ...hits.map((hit) => () => <InDocument dossier={dossier} hit={hit} />),
-    ...remarks.map(({ document, at, author, text }) => () => (
-      <a href={dossier.link("write", { document, at })}>
+    ...remarks.map(({ id, document, at, author, text }) => () => (
+      <a href={dossier.link("write", { document, at, length: 0, remark: id })}>
         <small>
           Comment by <Name person={author} /> in <bdi>{dossier.document(document)?.name}</bdi>
         </small>

@@ -192,10 +192,10 @@ function Changes({ dossier, document, until }: Within & { document: string; unti
 function Remarks({ dossier, document }: Within & { document: UnreadDocument }) {
   return (
     <>
-      {document.remarks.map(({ author, text, at, mentions_you }) => (
+      {document.remarks.map(({ id, author, text, at, mentions_you }) => (
         <p class={mentions_you ? "said note" : "said"}>
           <Name person={author} />{" "}
-          <a href={dossier.link("write", { document: document.id, at })}>
+          <a href={dossier.link("write", { document: document.id, at, length: 0, remark: id })}>
             {mentions_you ? "mentioned you" : "commented"}
           </a>
           :{" "}

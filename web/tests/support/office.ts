@@ -198,3 +198,15 @@ export function transfer(page: Page, how: "paste" | "drop", carried: Carried) {
     { how, ...carried },
   );
 }
+
+/** Drags the selection to the end of a line. */
+export function dragTo(page: Page, line: number) {
+  return sheet(page).evaluate((sheet, line) => {
+    const { right, top } = sheet.children[line].getBoundingClientRect();
+    const [dataTransfer, point] = [new DataTransfer(), { clientX: right, clientY: top + 10 }];
+    for (const type of ["dragstart", "drop"])
+      sheet.dispatchEvent(
+        new DragEvent(type, { dataTransfer, bubbles: true, cancelable: true, ...point }),
+      );
+  }, line);
+}

@@ -121,7 +121,7 @@ pub(crate) async fn collisions(
     service.view(&dossier, list).await
 }
 
-/// Settles a collision for everyone. Nothing changes outside its sentence.
+/// Settles a collision for everyone. Nothing changes outside its text, but for what moved lines left behind.
 #[utoipa::path(post, path = "/api/dossiers/{dossier}/choose",
     request_body = Choose, responses((status = OK, body = Signed)))]
 pub(crate) async fn choose(
@@ -188,7 +188,7 @@ impl Choose {
         if places.len() > 1 && start == self.collision {
             return Err(several());
         }
-        let found = dossier.collisions_at(places.iter().take(LISTED).map(|it| it.first));
+        let found = collisions_at(dossier, &places[..places.len().min(LISTED)]);
         let described = found.map(|(index, it)| (describe(dossier, &places[index], &it), it));
         let mut matches = described.filter(|it| it.0.id.starts_with(&self.collision));
         let (shown, collision) = match (matches.next(), matches.next()) {
@@ -232,12 +232,14 @@ impl Collisions {
     pub(crate) fn at(dossier: &Dossier, places: &[Place]) -> Self {
         let (mut listed, mut bytes) = (Vec::<Collision>::new(), 0);
         let mut unlisted = places.len();
-        for (index, found) in dossier.collisions_at(places.iter().map(|it| it.first)) {
+        for (index, found) in collisions_at(dossier, places) {
             let is_within = |it: &&Place| {
                 it.document.root == found.root
                     && dossier.position_of(it.first) < found.positions.end.max(1)
             };
-            unlisted -= places[index..].iter().take_while(is_within).count();
+            let later = places[index + 1..].iter().take_while(is_within);
+            unlisted -=
+                1 + later.filter(|it| it.lines.is_none() && places[index].lines.is_none()).count();
             let described = describe(dossier, &places[index], &found);
             bytes += described.text.len();
             bytes += described.wordings.iter().map(|wording| wording.text.len()).sum::<usize>();
@@ -248,6 +250,20 @@ impl Collisions {
         }
         Self { total: listed.len() + unlisted, listed }
     }
+}
+
+/// The collisions at some places, in order. Several may be one, which comes with the index of the first.
+fn collisions_at<'a>(
+    dossier: &'a Dossier,
+    places: &'a [Place],
+) -> impl Iterator<Item = (usize, core::Collision)> + 'a {
+    let sentences = Vec::from_iter((0..places.len()).filter(|&it| places[it].lines.is_none()));
+    let found = dossier.collisions_at(sentences.clone().into_iter().map(|it| places[it].first));
+    let mut found = found.map(move |(nth, it)| (sentences[nth], it)).peekable();
+    places.iter().enumerate().filter_map(move |(index, place)| match &place.lines {
+        Some(lines) => Some((index, lines.clone())),
+        None => found.next_if(|it| it.0 == index),
+    })
 }
 
 fn within(mut places: Vec<Place>, document: Option<&str>) -> Vec<Place> {

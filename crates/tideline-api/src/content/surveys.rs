@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, Mutex, MutexGuard, PoisonError},
 };
 
-use tideline_core::{Char, Document, Dossier, OpId, Survey};
+use tideline_core::{Char, Collision, Document, Dossier, OpId, Survey};
 
 /// A dossier with no more operations and characters than this is surveyed in a few milliseconds.
 const SMALL: u32 = 100_000;
@@ -18,6 +18,8 @@ pub(crate) struct Place {
     pub document: Arc<Document>,
     /// Its first character.
     pub first: Char,
+    /// All that is known of it, if it is whole lines that were moved. A sentence is described only on demand.
+    pub lines: Option<Collision>,
 }
 
 impl Surveys {
@@ -56,9 +58,15 @@ impl Surveys {
 pub(crate) fn places(dossier: &Dossier, survey: &Survey) -> Vec<Place> {
     let documents = dossier.now().documents().into_iter();
     let documents = BTreeMap::from_iter(documents.map(|it| (it.root, Arc::new(it))));
-    let place =
-        |first| Some(Place { document: documents.get(&dossier.root_of(first))?.clone(), first });
-    let mut places = Vec::from_iter(survey.places().filter_map(place));
+    let place = |(first, lines)| {
+        Some(Place { document: documents.get(&dossier.root_of(first))?.clone(), first, lines })
+    };
+    let mut sentences = Vec::from_iter(survey.places());
+    let moves = dossier.stale_moves(&mut sentences).into_iter();
+    let moves =
+        moves.map(|it| (dossier.char_at(it.root, it.positions.start).unwrap_or(it.root), Some(it)));
+    let all = moves.chain(sentences.into_iter().map(|it| (it, None)));
+    let mut places = Vec::from_iter(all.filter_map(place));
     places.sort_by_cached_key(|it| (it.document.id, dossier.position_of(it.first)));
     places
 }

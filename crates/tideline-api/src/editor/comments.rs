@@ -101,7 +101,10 @@ pub(super) async fn remark(
     Json(request): Json<Commentary>,
 ) -> Answer<Signed> {
     let sign = |desk: &mut Desk, edit: Edit| {
-        let op = desk.sign(|author| author.edit(&edit))?;
+        let op = desk.sign(|author| match edit {
+            Edit::Comment { first, last, text } => author.comment([first, last], text),
+            edit => author.edit(&edit),
+        })?;
         Ok(Json(desk.signed(op)))
     };
     let me = service.peer.key();

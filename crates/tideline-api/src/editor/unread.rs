@@ -66,6 +66,7 @@ struct UnreadDocument {
 
 #[derive(Serialize, ToSchema)]
 struct UnreadRemark {
+    id: String,
     author: Person,
     text: String,
     /// Where its thread is in the present text.
@@ -262,6 +263,7 @@ fn describe(
     let mut remarks = Vec::from_iter(activity.remarks.into_iter().filter_map(remark));
     remarks.sort_unstable_by_key(|&(is_for_others, op, ..)| (is_for_others, op));
     let listed = |(is_for_others, op, text, first): (bool, Op, &str, Char)| UnreadRemark {
+        id: graph.id(op).to_string(),
         author: Person::of(now, graph.author(op)),
         text: text.into(),
         at: dossier.position_of(first),

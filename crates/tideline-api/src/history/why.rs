@@ -146,7 +146,9 @@ pub(crate) fn summary(dossier: &Dossier, op: Op) -> String {
         Effect::Edit(Edit::Moved(moved)) if moved.is_untraced() => {
             format!("noted that text cut from {} may stand elsewhere", document(moved.first))
         }
-        Effect::Edit(Edit::Moved(moved)) => format!("moved {}", quote(moved.copy.clone())),
+        Effect::Edit(Edit::Moved(moved) | Edit::MovedLines(moved)) => {
+            format!("moved {}", quote(moved.copy.clone()))
+        }
         Effect::Edit(&Edit::Mark { at, .. }) => format!("marked a collision in {}", document(at)),
         Effect::Edit(&Edit::Choose { at, .. }) => {
             format!("settled a collision in {}", document(at))

@@ -59,10 +59,18 @@ impl Contents {
             }
         }
         let sentences = collisions.iter().map(|it| (it.document.op, dossier.position_of(it.first)));
+        // The new dossier cannot tie what moved lines left behind to them, so it is marked where it stands.
+        let remains = collisions.iter().flat_map(|it| &it.lines).flat_map(|it| {
+            it.remains()
+                .chunk_by(|&one, &next| dossier.position_of(one) + 1 == dossier.position_of(next))
+        });
+        let remains = remains.map(|it| it[it.len() - 1]);
+        let remains = remains
+            .map(|it| (dossier.graph().origin(dossier.root_of(it)).0, dossier.position_of(it)));
         let misplaced =
             Layout::all(dossier, None).flat_map(|it| Vec::from_iter(it.faults_of_history()));
         let formats = FormatDispute::all(dossier, None).into_iter().map(|it| it.place());
-        for (document, at) in sentences.chain(misplaced).chain(formats) {
+        for (document, at) in sentences.chain(remains).chain(misplaced).chain(formats) {
             if let Some(document) = documents.get_mut(&document) {
                 document.collisions.push(at);
             }

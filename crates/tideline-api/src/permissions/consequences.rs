@@ -125,7 +125,8 @@ impl Consequences {
             consequences.notes.push(note.into());
             return Ok(consequences);
         };
-        let earlier = BTreeSet::from_iter(before.places());
+        let earlier = surveys::places(plan.before, &before).into_iter().map(|it| it.first);
+        let earlier = BTreeSet::from_iter(earlier);
         let mut places = surveys::places(&plan.after, &after);
         places.retain(|place| !earlier.contains(&place.first));
         let mut collisions = Collisions::at(&plan.after, &places);

@@ -148,11 +148,19 @@ impl<'a> Author<'a> {
             self.recorder.before_editing_formatted(dossier, dossier.root_of(char), change)
         });
         edits.extend(self.recorder.before_changing(dossier, touched.iter().copied()));
+        edits.extend(self.recorder.records_of_moves(dossier, &touched));
         let mut ends = touched.first().into_iter().chain(touched.iter().skip(1).next_back());
         if ends.any(|&it| may_shape_a_table(dossier, it, text)) {
             edits.extend(self.recorder.record_all(dossier));
         }
         edits.iter().try_for_each(|edit| self.edit(edit).map(drop))
+    }
+
+    /// Comments on the text from one character to another.
+    pub fn comment(&mut self, [first, last]: [Char; 2], text: String) -> Result<Op, Refusal> {
+        let records = self.recorder.records_of_moves(self.draft.dossier, &[first, last]);
+        records.iter().try_for_each(|record| self.edit(record).map(drop))?;
+        self.edit(&Edit::Comment { first, last, text })
     }
 
     /// Signs an edit.

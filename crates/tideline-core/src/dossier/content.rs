@@ -5,7 +5,7 @@ use std::{
     ops::Range,
 };
 
-use super::{View, catalogue::Subject, directory::number_namesakes};
+use super::{View, catalogue::Subject, collision::Trail, directory::number_namesakes};
 use crate::{Char, Edit, Key, Op, OpId, Setting, appearance, bits::stretches, graph::Effect};
 
 /// A document that is shown.
@@ -158,15 +158,24 @@ impl<'a> View<'a> {
         self.shown().contains(char)
     }
 
-    /// The comments of which anything counts, by id.
+    /// The comments of which anything counts, by id. In the present, one whose text has been moved is on the copy.
     pub fn threads(&self) -> Vec<Thread<'a>> {
         let comments = self.dossier.catalogue.comments.iter();
         let mut threads = Vec::from_iter(comments.filter_map(|&op| self.thread(op)));
         threads.sort_by_cached_key(|thread| self.graph().id(thread.op));
+        // Each author has a trail of their own, so that nobody's comments can use up another's steps.
+        let mut trails = BTreeMap::new();
+        for thread in threads.iter_mut().filter(|_| self.is_present()) {
+            let trail = trails.entry(self.graph().author(thread.op));
+            let trail = trail.or_insert_with(|| Trail::new(self.dossier));
+            [thread.first, thread.last] =
+                trail.follow_comment(thread.op, [thread.first, thread.last]);
+            thread.document = self.graph().origin(self.dossier.root_of(thread.first)).0;
+        }
         threads
     }
 
-    /// The one among the [threads](View::threads) whose comment has this id.
+    /// The one among the [threads](View::threads) whose comment has this id, on the text that it was made on.
     pub fn thread_with_id(&self, id: OpId) -> Option<Thread<'a>> {
         self.thread(*self.dossier.catalogue.by_id.get(&id)?)
     }

@@ -13,7 +13,7 @@ use super::{
     reindex::Revised,
 };
 use crate::{
-    Key, Log, Op, Role,
+    Edit, Key, Log, Op, Role,
     graph::{BranchId, Cut, Effect, Graph, Mark, Piece},
     rule::{Affected, Entry},
     storable::store_fields,
@@ -164,6 +164,10 @@ impl Dossier {
             let effect = piece.effect();
             verdicts.loads[piece.branch().index()].total += piece.size();
             collision_index.take_in(graph, &piece, &effect);
+            // Comments follow the text that they are on.
+            update.catalogue |=
+                matches!(effect, Effect::Edit(Edit::Moved(_) | Edit::MovedLines(_)))
+                    && catalogue.comments.len() > 0;
             if is_notable(&piece) {
                 notable.push(piece.first());
                 update.catalogue |= catalogue.take_in(graph, piece.first(), &effect);

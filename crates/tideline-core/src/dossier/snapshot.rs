@@ -25,7 +25,7 @@ use crate::{
 };
 
 /// To be raised whenever the bytes of anything [`Storable`] change. Old snapshots are then ignored.
-const VERSION: u8 = 22;
+const VERSION: u8 = 23;
 
 const TRAILER_BYTES: usize = size_of::<u64>() + size_of::<OpId>() + 1;
 const ANOTHER_LOG: &str = "this snapshot is of another log";

@@ -161,7 +161,11 @@ impl<'a> Piece<'a> {
     pub fn is_note(&self) -> bool {
         match self.effect() {
             Effect::Edit(
-                Edit::Seen { .. } | Edit::Mark { .. } | Edit::Moved(_) | Edit::Restored(_),
+                Edit::Seen { .. }
+                | Edit::Mark { .. }
+                | Edit::Moved(_)
+                | Edit::Restored(_)
+                | Edit::MovedLines(_),
             ) => true,
             Effect::Edit(Edit::Choose { marks, .. }) => marks.is_empty(),
             _ => self.is_line_record(),

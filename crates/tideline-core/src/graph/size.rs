@@ -50,7 +50,9 @@ impl Piece<'_> {
                 CATALOGUE_EDIT + ops.len() as u64 * LINK
             }
             Effect::Edit(Edit::Format(format)) => FORMAT + text_size(format.value.len()),
-            Effect::Edit(Edit::Moved(_) | Edit::Restored(_)) => CATALOGUE_EDIT + 4 * LINK,
+            Effect::Edit(Edit::Moved(_) | Edit::Restored(_) | Edit::MovedLines(_)) => {
+                CATALOGUE_EDIT + 4 * LINK
+            }
             Effect::Edit(Edit::Set { setting: Setting::Transcribed(record), .. }) => {
                 CATALOGUE_EDIT + text_size(record.size_bytes())
             }

@@ -157,8 +157,8 @@ impl Graph {
                 "a comment must be anchored in text",
             ),
             Edit::Reply { to, .. } => self.check_remark(*to),
-            Edit::Moved(moved) => {
-                let is_placed = self.is_text(moved.first)
+            Edit::Moved(moved) | Edit::MovedLines(moved) => {
+                let is_placed = (self.is_text(moved.first) || matches!(edit, Edit::MovedLines(_)))
                     && self.is_text(moved.last)
                     && self.is_within_one_insertion(&moved.copy);
                 require(is_placed, "a move must be from text, and to text of one insertion")?;
@@ -239,7 +239,7 @@ impl Graph {
             && chars.end <= self.origin(chars.start).1.end
     }
 
-    fn is_text(&self, char: Char) -> bool {
+    pub(crate) fn is_text(&self, char: Char) -> bool {
         !matches!(self.piece(self.origin(char).0).effect(), Effect::NewDocument { .. })
     }
 }

@@ -188,6 +188,9 @@ pub enum Edit {
     /// Says the same of a run of sentences that its author restored, letter for letter. Its source
     /// lies within one insertion too. It matters only if a colleague restores them as well.
     Restored(Move),
+    /// Says the same of whole lines, which were pasted letter for letter. Here the source's `first` is
+    /// the newline before them, or their document's root, and is no part of the copy.
+    MovedLines(Move),
 }
 
 /// Where a sentence, or part of one, was moved from and to.
@@ -262,8 +265,12 @@ impl Edit {
                 let text = if let Self::Choose { text, .. } = self { Some(text) } else { None };
                 out.put_option(text, |text, out| out.put(text));
             }
-            Self::Moved(moved) | Self::Restored(moved) => {
-                out.put_byte(if matches!(self, Self::Moved(_)) { 8 } else { 10 });
+            Self::Moved(moved) | Self::Restored(moved) | Self::MovedLines(moved) => {
+                out.put_byte(match self {
+                    Self::Moved(_) => 8,
+                    Self::Restored(_) => 10,
+                    _ => 12,
+                });
                 links.char(moved.first, out);
                 links.char(moved.last, out);
                 links.op(moved.cut, out);
@@ -309,10 +316,14 @@ impl Edit {
                     None => Self::Mark { at, sides: ops },
                 }
             }
-            kind @ (8 | 10) => {
+            kind @ (8 | 10 | 12) => {
                 let (first, last) = (links.char(from)?, links.char(from)?);
                 let moved = Move { first, last, cut: links.op(from)?, copy: range(links, from)? };
-                if kind == 8 { Self::Moved(moved) } else { Self::Restored(moved) }
+                match kind {
+                    8 => Self::Moved(moved),
+                    10 => Self::Restored(moved),
+                    _ => Self::MovedLines(moved),
+                }
             }
             9 => Self::Format(Format::decode(links, from)?),
             _ => return Err(Malformed::Unknown("kind of edit").into()),
@@ -341,6 +352,7 @@ impl Edit {
             | Self::Seen { .. }
             | Self::Moved(_)
             | Self::Restored(_)
+            | Self::MovedLines(_)
             | Self::Mark { .. }
             | Self::Choose { .. } => None,
         }
@@ -361,7 +373,7 @@ impl Edit {
                 (text_bytes, limits::NAME_BYTES, "a name")
             }
             Self::Format(_) => (text_bytes, limits::FORMAT_BYTES, "a format"),
-            Self::Moved(moved) | Self::Restored(moved) => {
+            Self::Moved(moved) | Self::Restored(moved) | Self::MovedLines(moved) => {
                 (moved.copy.len(), limits::COPY_CHARS, "a move")
             }
             Self::Seen { tips, forgotten } => {

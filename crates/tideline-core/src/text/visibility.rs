@@ -9,7 +9,7 @@ use imbl::{OrdMap, ordmap};
 use super::counters::Counters;
 use crate::{
     Char, Edit,
-    bits::{Bits, masks},
+    bits::{Bits, masks, stretches},
     graph::Effect,
     storable::store_fields,
 };
@@ -53,6 +53,11 @@ impl Visibility {
     /// Whether the insertion of a character counts, deleted or not.
     pub fn is_inserted(&self, char: Char) -> bool {
         self.inserted.contains(char)
+    }
+
+    /// Those of up to 64 characters whose insertions count.
+    pub fn inserted_among(&self, chars: Range<Char>) -> impl Iterator<Item = Range<Char>> + use<> {
+        stretches(self.inserted.window(chars.start, chars.len() as u32), chars.start)
     }
 
     /// Which of the 64 characters from `word · 64` should be shown.

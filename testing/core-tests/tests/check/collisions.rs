@@ -947,20 +947,37 @@ pub fn replace_at_random(writer: &mut Writer, dice: &mut impl Rng) -> Result<()>
 fn choose_at_random(writer: &mut Writer, dice: &mut impl Rng) -> Result<usize> {
     let collisions = writer.dossier.collisions();
     let Some(collision) = collisions.choose(dice) else { return Ok(0) };
-    let (wording, mut expected) = (collision.wordings.choose(dice), writer.text());
-    if let Some(wording) = wording {
-        let positions = collision.positions.start as usize..collision.positions.end as usize;
-        expected.replace_range(positions, &wording.text);
+    let wording = collision.wordings.choose(dice);
+    let ruling = wording.map_or(Ruling::MERGED, Ruling::Wording);
+    let mut letters = Vec::from_iter(writer.text().chars().map(String::from));
+    for char in collision.cleared_by(ruling) {
+        letters[writer.dossier.position_of(char) as usize].clear();
     }
+    let Range { start, end } = collision.positions;
+    let (before, after) = (letters[..start as usize].concat(), letters[end as usize..].concat());
+    let present = letters[start as usize..end as usize].concat();
+    let expected = format!("{before}{}{after}", wording.map_or(&present, |it| &it.text));
+    // A moved line that a colleague had dropped goes with its newline.
+    let without_line = (collision.is_of_lines() && wording.is_some_and(|it| it.text.is_empty()))
+        .then(|| {
+            before
+                .strip_suffix('\n')
+                .map_or_else(|| after.replacen('\n', "", 1), |it| format!("{it}{after}"))
+        });
     let chars_of = |dossier: &Dossier, it: &Collision| {
         BTreeSet::from_iter(it.positions.clone().filter_map(|at| dossier.char_at(it.root, at)))
     };
     let others = collisions.iter().filter(|&it| it != collision);
     let waiting = BTreeSet::from_iter(others.flat_map(|it| chars_of(&writer.dossier, it)));
-    let marked = |writer: &Writer| Survey::of(&writer.dossier).places().count();
+    let marked = |Writer { dossier, .. }: &Writer| {
+        Survey::of(dossier).places().count() + dossier.stale_moves(&mut Vec::new()).len()
+    };
     let marked_before = marked(writer);
-    writer.rule(collision, wording.map_or(Ruling::MERGED, Ruling::Wording))?;
-    assert_eq!(writer.text(), expected);
+    writer.rule(collision, ruling)?;
+    assert_eq!(
+        writer.text(),
+        without_line.filter(|it| *it == writer.text()).unwrap_or(expected.clone())
+    );
 
     // Nothing is marked that was not waiting already. The list grows shorter, unless an entry of several
     // marked sentences comes apart because the side that joined them has been answered.

@@ -5,7 +5,11 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tideline_core::{Attribute, Span, Spans};
 
-use crate::{seeds, writer::Writer};
+use crate::{
+    collisions::{NONE, team},
+    seeds,
+    writer::Writer,
+};
 
 /// Ann, and Dee, whom she has removed, and who knows nothing of it.
 fn after_a_removal() -> Result<[Writer; 2]> {
@@ -25,6 +29,24 @@ fn restore(writer: &mut Writer, of: &Writer) -> Result<()> {
     author.restore(&plan)?;
     author.seal()?.commit();
     assert_eq!(writer.dossier.excluded_passages(of.signer.key()), []);
+    Ok(())
+}
+
+#[test]
+fn a_paragraph_that_is_restored_beside_a_new_one_marks_neither_nor_the_next() -> Result<()> {
+    // Which of the two comes first goes by their ids.
+    for salt in 0..8 {
+        let [mut ann, mut bob, _] = team(salt, "First line.")?;
+        let append = |writer: &mut Writer, text| writer.splice(writer.text().len() as u32, 0, text);
+        append(&mut bob, "\nLate sentence here. ")?;
+        ann.remove(&bob)?;
+        append(&mut ann, "\nAnn wrote this meanwhile.")?;
+        ann.hear(&bob)?;
+        ann.restore_all(&bob)?;
+        append(&mut ann, "\nBrand new paragraph.")?;
+        assert!(ann.text().contains("Late sentence here."));
+        assert_eq!(ann.wordings(), NONE, "salt {salt}");
+    }
     Ok(())
 }
 

@@ -17,7 +17,7 @@ const REPAIRS: &str = " The landlord repairs the roof.";
 const NONE: [&str; 0] = [];
 
 impl Writer {
-    fn give(&mut self, words: &str, attribute: Attribute, value: &str) -> Result<()> {
+    pub fn give(&mut self, words: &str, attribute: Attribute, value: &str) -> Result<()> {
         let first = self.text().find(words).context("no such text")? as u32 + 1;
         let span = Span { attribute, slots: first..first + words.len() as u32, value: 0 };
         self.format(&Spans { values: vec![value.into()], spans: vec![span] })

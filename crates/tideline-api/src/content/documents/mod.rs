@@ -218,7 +218,9 @@ pub(crate) async fn edit(
         // not take the making of the document.
         let fills_new_document = matches!(&plan, Revision::Make { text, .. } if !text.is_empty());
         let first = Op(desk.dossier().graph().end().0 + u32::from(fills_new_document));
-        desk.sign(|author| author.revise(&[plan]))?;
+        desk.sign(|author| {
+            author.revise(&[plan]).and_then(|()| author.restyle_moved_lines(first))
+        })?;
         let graph = desk.dossier().graph();
         let op = graph.pieces(first..graph.end()).find(|it| !it.is_note()).map(|it| it.first());
         Ok(Json(desk.signed(op.unwrap_or(first))))

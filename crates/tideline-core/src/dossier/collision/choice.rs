@@ -12,6 +12,7 @@ use super::{
     Collision, Wording,
     inquiry::fingerprint_of,
     marks::places_of,
+    moved_lines::Settlement,
     sentence::{CONTEXT_CHARS, is_space, sentences},
 };
 use crate::{
@@ -48,7 +49,17 @@ struct Replacement {
 
 /// A plan from [`Dossier::plan_choice`].
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Choice {
+pub struct Choice(Plan);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+enum Plan {
+    Sentence(Box<Rewording>),
+    Lines(Settlement),
+}
+
+/// What settles one sentence.
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct Rewording {
     collision: Collision,
     replacements: Vec<Replacement>,
     text: Fingerprint,
@@ -61,14 +72,19 @@ pub struct Choice {
 pub struct Reversal {
     replacements: Vec<Replacement>,
     marks: Vec<Edit>,
+    /// If it settled moved lines: its operations, and the letters that are typed again.
+    moved: Option<(Range<Op>, Vec<Option<Char>>)>,
 }
 
 impl Dossier {
-    /// What settles a collision. It changes nothing outside that sentence.
+    /// What settles a collision. It changes nothing outside that sentence, but for what moved lines left behind.
     ///
     /// Where it can, a choice only deletes the other sides' text. The chosen text then stays its
     /// author's, and any number of people can make the same choice at once.
     pub fn plan_choice(&self, collision: &Collision, ruling: Ruling) -> Result<Choice, ActError> {
+        if let Some(stale) = &collision.lines {
+            return Ok(Choice(Plan::Lines(self.plan_settlement(collision, stale, ruling)?)));
+        }
         let Collision { root, ref positions, .. } = *collision;
         let present = self.text_at(root, positions.clone());
         let ((text, offsets), originals) = match ruling {
@@ -116,12 +132,8 @@ impl Dossier {
             }
             (done, first_typed) = (offset + 1, index + 1);
         }
-        Ok(Choice {
-            collision: collision.clone(),
-            replacements,
-            text: fingerprint_of(chosen),
-            parts,
-        })
+        let (collision, text) = (collision.clone(), fingerprint_of(chosen));
+        Ok(Choice(Plan::Sentence(Rewording { collision, replacements, text, parts }.into())))
     }
 
     /// The sentences of some letters, cut as they will be once they stand at a position.
@@ -137,7 +149,7 @@ impl Dossier {
     /// such thing, no longer counts, or they have marked that place since.
     pub fn plan_reversal(&self, who: Key, choice: Op) -> Option<Reversal> {
         let graph = &self.graph;
-        let Effect::Edit(Edit::Choose { at, marks, .. }) = graph.piece(choice).effect() else {
+        let Effect::Edit(Edit::Choose { at, marks, text }) = graph.piece(choice).effect() else {
             return None;
         };
         let mut notes = self.collision_index.marks.at(*at..at + 1).map(|(_, op)| op);
@@ -149,6 +161,8 @@ impl Dossier {
             return None;
         }
         let own_mark = *marks.last()?;
+        let is_of_lines =
+            matches!(graph.piece(marks[0]).effect(), Effect::Edit(Edit::MovedLines(_)));
         let is_own =
             |op: &Op| self.sides_of(*op).is_some() && self.sides_of(*op) == self.sides_of(own_mark);
         let own_marks = std::iter::successors(Some(own_mark), |&op| graph.prev(op));
@@ -170,17 +184,24 @@ impl Dossier {
         let removal = Replacement { splice, text: String::new(), formatting: None, lines: None };
         // Text that has been excluded since would not show even without the choice.
         let deleted = deleted.into_iter().flatten().filter(|&it| counts(graph.origin(it).0));
+        let deleted = deleted.filter(|&it| graph.origin(it).0 < own_mark);
         let deleted = self.text.sort(union(deleted.map(|char| char..char + 1)));
         let deleted = Vec::from_iter(deleted.into_iter().flatten());
         let mut formatting = CopyFormatting::new(self);
         // A copy goes before its original, so it is cut at each mark, which then keeps its place.
         let gaps = deleted.chunk_by(|&one, &next| {
             let between = self.text.address(one)..self.text.address(next);
-            self.text.touches(one, next) && places.range(between).next().is_none()
+            let adjoins =
+                self.text.touches(one, next) && (!is_of_lines || self.text.previous(next) == one);
+            adjoins && places.range(between).next().is_none()
         });
         let retyped = gaps.map(|chars| {
             let left = self.text.previous(chars[0]);
-            let anchor = self.anchor_between(left, Some(chars[0]));
+            // What moved lines left behind is known by its hanging from the words that it restores.
+            let anchor = match is_of_lines {
+                true => Anchor::before(chars[0]),
+                false => self.anchor_between(left, Some(chars[0])),
+            };
             Replacement {
                 splice: Splice { deleted: Vec::new(), anchor },
                 text: self.spell(chars),
@@ -189,8 +210,14 @@ impl Dossier {
             }
         });
         let replacements = retyped.chain([removal]).collect();
+        if is_of_lines {
+            let marks = vec![Edit::Choose { at: *at, marks: vec![choice], text: *text }];
+            let letters = deleted.iter().copied().filter(|&it| self.letter(it) != '\n');
+            let moved = Some((own_mark..choice, letters.map(Some).collect()));
+            return Some(Reversal { replacements, marks, moved });
+        }
         let marks = Vec::from_iter(own_marks.iter().filter_map(|it| it.edit()));
-        (!marks.is_empty()).then_some(Reversal { replacements, marks })
+        (!marks.is_empty()).then_some(Reversal { replacements, marks, moved: None })
     }
 }
 
@@ -214,6 +241,13 @@ fn changed(old: &str, changes: &[(Range<usize>, &str)]) -> (String, Vec<Option<u
 impl Author<'_> {
     /// Signs a choice, and returns the operation by which it can be [undone](Dossier::plan_reversal).
     pub fn choose(&mut self, choice: &Choice) -> Result<Op, Refusal> {
+        match &choice.0 {
+            Plan::Sentence(rewording) => self.reword(rewording),
+            Plan::Lines(settlement) => self.settle(settlement),
+        }
+    }
+
+    fn reword(&mut self, choice: &Rewording) -> Result<Op, Refusal> {
         let Collision { landmark: at, ref sides, ref open_marks, ref other_places, .. } =
             choice.collision;
         let (recorder, dossier) = self.recorder_and_dossier();
@@ -232,9 +266,8 @@ impl Author<'_> {
         self.carry_out(&choice.replacements)?;
         choice.parts.iter().try_for_each(|part| self.edit(part).map(drop))?;
         // Its own edits may have signed doubts, which it answers too.
-        let is_doubt = |&op: &Op| self.dossier().sides_of(op).is_some_and(<[Op]>::is_empty);
         let signed = self.graph().pieces(last..self.graph().end()).map(|it| it.first());
-        marks.extend(signed.filter(is_doubt).chain([last]));
+        marks.extend(signed.filter(|&it| self.dossier().is_doubt(it)).chain([last]));
         for marks in marks.chunks(limits::SIDES) {
             last = self.edit(&Edit::Choose { at, marks: marks.into(), text: choice.text })?;
         }
@@ -245,7 +278,11 @@ impl Author<'_> {
     pub fn reverse(&mut self, reversal: &Reversal) -> Result<Op, Refusal> {
         let first = self.graph().end();
         reversal.marks.iter().try_for_each(|mark| self.edit(mark).map(drop))?;
-        self.carry_out(&reversal.replacements).map(|()| first)
+        self.carry_out(&reversal.replacements)?;
+        if let Some((cuts, originals)) = &reversal.moved {
+            self.note_copies(first, cuts.clone(), originals)?;
+        }
+        Ok(first)
     }
 
     fn carry_out(&mut self, replacements: &[Replacement]) -> Result<(), Refusal> {

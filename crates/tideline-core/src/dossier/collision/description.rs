@@ -10,6 +10,7 @@ use super::{
     excerpt::Excerpt,
     inquiry::{Inquiry, examine},
     loss::Loss,
+    moved_lines::Stale,
     reader::Reader,
     relocation::{Origins, Rival},
     sentence::{ends_before_anything, is_space, runs_into},
@@ -18,7 +19,7 @@ use super::{
 use crate::{Char, Dossier, Op, graph::BranchId, limits, ranges::union};
 
 /// A sentence that reads as nobody who changed it ever saw it, or that was marked when it did.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Collision {
     /// The root of its document.
     pub root: Char,
@@ -45,6 +46,12 @@ pub struct Collision {
     pub(super) quiet_rivals: BTreeMap<Char, BTreeSet<Op>>,
     /// Who has done what to it and its neighbours, which a wording may join to it. A choice records having seen all that.
     pub(super) contributions: Vec<(BranchId, Contribution)>,
+    /// Whether what was done to it where it stands has left it as nobody saw it.
+    pub(super) is_merged: bool,
+    /// A character of each other text that is in dispute: the sources that rivals changed, and the losses.
+    pub(super) causes: Vec<Char>,
+    /// If it is no sentence but [whole lines that were moved](super::moved_lines), what settles those.
+    pub(super) lines: Option<Box<Stale>>,
 }
 
 /// The [reach](Excerpt::reach_of_mark) of each sentence that has been read, by root and position.
@@ -57,6 +64,9 @@ struct Parties {
     marked: Vec<Op>,
     /// Whether a move is not all that is in dispute.
     is_local: bool,
+    /// See [`Collision::is_merged`].
+    is_merged: bool,
+    causes: Vec<Char>,
     /// Those who changed it before it was moved here.
     rivals: Vec<Rival>,
     quiet_rivals: BTreeMap<Char, BTreeSet<Op>>,
@@ -142,7 +152,16 @@ impl Dossier {
 
         let inquiry = Inquiry::spanning(&stretch, &excerpt, whole.clone());
         let sides = parties.sides(&inquiry);
-        let Parties { mut rivals, mut open_marks, losses, loss_places, quiet_rivals, .. } = parties;
+        let Parties {
+            mut rivals,
+            mut open_marks,
+            losses,
+            loss_places,
+            quiet_rivals,
+            is_merged,
+            causes,
+            ..
+        } = parties;
         // A mark may have left with text that was moved from one of these sentences to another.
         open_marks.extend(inquiry.open_marks(reader).into_iter().filter(|_| whole.len() > 1));
         open_marks.sort_unstable();
@@ -175,6 +194,9 @@ impl Dossier {
             quiet_rivals,
             sides,
             open_marks,
+            is_merged,
+            causes,
+            lines: None,
         })
     }
 }
@@ -192,10 +214,13 @@ impl Parties {
         for rival in rivals.extract_if(.., |it| !it.is_unheard && !self.marked.contains(&it.edit)) {
             self.quiet_rivals.entry(rival.copy.start).or_default().insert(rival.edit);
         }
-        self.is_local |=
-            rivals.is_empty() || !inquiry.is_plain() && !inquiry.reads_as_someone_left_it();
+        let is_merged = !inquiry.is_plain() && !inquiry.reads_as_someone_left_it();
+        self.is_merged |= is_merged && !inquiry.text.is_empty();
+        self.is_local |= rivals.is_empty() || is_merged;
+        self.causes.extend(rivals.iter().map(|it| it.source));
         self.rivals.extend(rivals);
         let losses = inquiry.losses(reader);
+        self.causes.extend(losses.places.iter().map(|&cell| inquiry.stretch.chars[cell]));
         self.losses.extend(losses.wordings);
         self.loss_places.extend(inquiry.choices().map(|it| it.0));
         self.loss_places.extend(losses.places.into_iter().chain(inquiry.places_of_all_clashes()));

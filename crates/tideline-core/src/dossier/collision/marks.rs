@@ -106,9 +106,19 @@ impl Dossier {
 
     /// Whether a choice that counts names a mark.
     pub(super) fn is_settled(&self, mark: Op) -> bool {
+        self.choices_naming(mark).next().is_some()
+    }
+
+    /// The choices that count and that name an edit.
+    pub(super) fn choices_naming(&self, edit: Op) -> impl Iterator<Item = Op> {
         let settled = &self.collision_index.marks.settled;
-        let mut choices = settled.range((mark, Op(0))..=(mark, Op(u32::MAX)));
-        choices.any(|&(_, choice)| self.verdicts.counts(&self.graph, choice))
+        let choices = settled.range((edit, Op(0))..=(edit, Op(u32::MAX))).map(|it| it.1);
+        choices.filter(|&choice| self.verdicts.counts(&self.graph, choice))
+    }
+
+    /// Whether an operation is a [doubt](super::doubt).
+    pub(super) fn is_doubt(&self, op: Op) -> bool {
+        self.sides_of(op).is_some_and(<[Op]>::is_empty)
     }
 
     /// A mark that holds whatever its author saw. Where there are too many sides to name, it names

@@ -19,6 +19,7 @@
 //! 5. An author who [`moves`] or [`rewrites`] a sentence, or restores [`runs`] of them, signs a note of
 //!    that. Whatever a colleague did to it meanwhile then follows it to its new place: see [`relocation`] and [`elsewhere`].
 //!    One who cannot tell whether a cut is a move notes it as [`untraced`].
+//!    Whole lines have [a note of their own](moved_lines), so that one choice settles all that was done to them.
 //! 6. A change can also vanish inside a colleague's deletion, or two [`contrary`] choices can delete
 //!    each other's wording. Such a [`loss`] marks the nearest sentence, or else the blank document.
 //! 7. A [`Survey`] remembers the answers, and asks again only where the text has changed.
@@ -42,6 +43,7 @@ mod inquiry;
 mod list;
 mod loss;
 mod marks;
+mod moved_lines;
 mod moves;
 mod past_cuts;
 mod reader;
@@ -57,6 +59,7 @@ mod sides;
 mod sightings;
 mod stretch;
 mod survey;
+mod trail;
 mod untraced;
 mod wording;
 
@@ -66,6 +69,7 @@ pub use recorder::Recorder;
 pub(super) use restoration::{RestorationNotes, RestoredPart};
 pub(super) use sentence::sentences;
 pub use survey::Survey;
+pub(super) use trail::Trail;
 pub use wording::Wording;
 
 use std::sync::Arc;
@@ -85,6 +89,7 @@ pub(super) struct Index {
     sightings: sightings::Sightings,
     marks: marks::Marks,
     runs: runs::Runs,
+    copies: trail::Copies,
     /// For those who have written on this replica since it was opened.
     past_cuts: OrdMap<Key, past_cuts::PastCuts>,
     /// Shared with clones only. A dossier that is loaded or fetched again may number its characters
@@ -92,7 +97,7 @@ pub(super) struct Index {
     numbering: Arc<()>,
 }
 
-store_fields!(Index { deletions, sightings, marks, runs; past_cuts, numbering });
+store_fields!(Index { deletions, sightings, marks, runs, copies; past_cuts, numbering });
 
 impl Index {
     /// Indexes the next piece to have arrived.
@@ -101,5 +106,6 @@ impl Index {
         self.sightings.take_in(graph, piece, effect);
         self.marks.take_in(graph, piece.first(), effect);
         self.runs.take_in(graph, piece.first(), effect);
+        self.copies.take_in(piece.first(), effect);
     }
 }

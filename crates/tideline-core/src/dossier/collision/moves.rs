@@ -42,6 +42,7 @@ struct Shelf {
 impl Author<'_> {
     /// Signs a note of each move that the edits from `first` on have completed.
     pub(in crate::dossier) fn note_moves(&mut self, first: Op) -> Result<(), Refusal> {
+        self.note_moved_lines(first)?;
         let graph = self.graph();
         let ends_word = |piece: &Piece| {
             let mut letters = piece.chars().flat_map(|chars| graph.chars(chars));
@@ -79,7 +80,7 @@ impl Author<'_> {
 
     /// Text that was there before the cut is no copy if it has itself been cut since, nor for sure if it
     /// is in another document: two leases may well have the same clause.
-    fn is_plausible(&self, Move { first, copy, cut, .. }: &Move) -> bool {
+    pub(super) fn is_plausible(&self, Move { first, copy, cut, .. }: &Move) -> bool {
         let dossier = self.dossier();
         let is_beside =
             || self.is_placed(*first) && dossier.root_of(*first) == dossier.root_of(copy.start);

@@ -178,8 +178,20 @@ impl Inquiry<'_> {
         };
         let crossed = restored.iter().filter_map(|last| self.last_crossing(last));
         let crossed = Vec::from_iter(crossed.take(limits::SIDES / 4));
-        let is_merge =
-            !crossed.is_empty() || !restored.is_empty() && !restored.iter().any(is_as_written);
+        let touched = self.sentences_with(is_flipped);
+        // Whole sentences that were written beside the others, and in place of none, join nothing.
+        let is_apart = touched.iter().flatten().all(|&cell| is_flipped(cell))
+            && !self.cells.clone().any(is_flipped)
+            && stretch.changes_in(cells).filter(|it| it.deletes).all(|it| {
+                let is_own = !it.counts
+                    && it
+                        .cells
+                        .clone()
+                        .all(|cell| !stretch.dossier.counts_char(stretch.chars[cell]));
+                is_own || it.counts && restored.iter().all(|sight| sight.sees(it.slot, it.seq))
+            });
+        let is_merge = !crossed.is_empty()
+            || !restored.is_empty() && !is_apart && !restored.iter().any(is_as_written);
         let hides_collision = || {
             self.unmoved_marks().is_empty() && !self.is_plain() && !self.reads_as_someone_left_it()
         };
@@ -189,7 +201,25 @@ impl Inquiry<'_> {
         let mut sides = self.sides();
         sides.truncate(limits::SIDES - restored.len() - crossed.len());
         sides.extend(restored.iter().map(|sight| sight.edit).chain(crossed));
-        Some(stretch.dossier.firm_mark(stretch.chars[landmark.unwrap_or(self.cells.start)], sides))
+        // A mark in the hidden text beside a sentence would pass to whatever is next written there.
+        let kept =
+            touched.into_iter().flatten().find(|&it| self.cells.contains(&it) && !is_flipped(it));
+        let at = landmark
+            .filter(|it| self.cells.contains(it))
+            .or(kept)
+            .or(landmark.filter(|_| is_merge));
+        Some(stretch.dossier.firm_mark(stretch.chars[at.unwrap_or(self.cells.start)], sides))
+    }
+
+    /// The cells of the sentences here that will hold restored text, once some cells are shown or hidden.
+    fn sentences_with(&self, is_flipped: impl Fn(usize) -> bool) -> Vec<Vec<usize>> {
+        let all = 0..self.stretch.chars.len();
+        let cells = Vec::from_iter(all.filter(|&it| self.stretch.is_shown(it) != is_flipped(it)));
+        let letters = Vec::from_iter(cells.iter().map(|&it| self.stretch.letter(it)));
+        let found = sentences(&letters).into_iter().map(|it| cells[it].to_vec());
+        found
+            .filter(|it| it.iter().any(|&it| is_flipped(it) && self.with_gaps.contains(&it)))
+            .collect()
     }
 
     /// The last excluded change of a restored author that crossed with a counted one which they saw

@@ -222,11 +222,13 @@ fn few(chars: Vec<Range<Char>>) -> Option<Vec<Range<Char>>> {
 impl Dossier {
     /// The collisions in all documents, by the id of the document and then in reading order.
     pub fn collisions(&self) -> Vec<Collision> {
+        let order = |root, position| (self.graph.id(self.graph.origin(root).0), position);
         let mut places = Vec::from_iter(Survey::of(self).places());
-        places.sort_by_cached_key(|&first| {
-            (self.graph.id(self.graph.origin(self.root_of(first)).0), self.position_of(first))
-        });
-        self.collisions_at(places.into_iter()).map(|(_, collision)| collision).collect()
+        let mut all = self.stale_moves(&mut places);
+        places.sort_by_cached_key(|&first| order(self.root_of(first), self.position_of(first)));
+        all.extend(self.collisions_at(places.into_iter()).map(|(_, collision)| collision));
+        all.sort_by_cached_key(|it| order(it.root, it.positions.start));
+        all
     }
 
     /// Whether the sentence with this shown letter is a collision, or has been settled by a choice that `matters`.

@@ -1,6 +1,6 @@
 //! One attribute of one document, for asking about single characters and places.
 
-use std::cell::OnceCell;
+use std::{cell::OnceCell, collections::BTreeMap};
 
 use super::{
     boundary::Boundary,
@@ -63,10 +63,63 @@ impl<'a> Layer<'a> {
         self.format_around(anchor).map_or("", |it| self.dossier.value_of(it))
     }
 
-    fn segments(&self) -> &[Segment] {
+    /// The segments that meet the text from one character to another, shown or not.
+    pub(super) fn segments_over(&self, [first, last]: [Char; 2]) -> &[Segment] {
+        let (dossier, all) = (self.dossier, self.segments());
+        let [from, to] =
+            [Boundary::Before(first), Boundary::After(last)].map(|it| it.order(dossier));
+        let later = &all[all.partition_point(|it| it.end.order(dossier) <= from)..];
+        &later[..later.partition_point(|it| it.start.order(dossier) < to)]
+    }
+
+    /// The formats of those.
+    pub fn formats_over(&self, ends: [Char; 2]) -> impl ExactSizeIterator<Item = Op> {
+        self.segments_over(ends).iter().map(|it| it.format)
+    }
+
+    pub(super) fn segments(&self) -> &[Segment] {
         self.segments.get_or_init(|| {
             sweep_with_removals(self.dossier, self.root, self.formats.ascending(self.attribute))
         })
+    }
+}
+
+/// Every layer of every document, each of which is worked out at most once.
+pub(in crate::dossier) struct Layers<'a> {
+    dossier: &'a Dossier,
+    known: BTreeMap<(Char, Attribute), Layer<'a>>,
+    /// The head of each document's first line, by its root.
+    first_heads: BTreeMap<Char, Char>,
+}
+
+impl<'a> Layers<'a> {
+    pub fn new(dossier: &'a Dossier) -> Self {
+        Self { dossier, known: BTreeMap::new(), first_heads: BTreeMap::new() }
+    }
+
+    /// That of an attribute in the document of a character.
+    pub fn of(&mut self, attribute: Attribute, char: Char) -> &Layer<'a> {
+        let root = self.dossier.root_of(char);
+        self.known
+            .entry((root, attribute))
+            .or_insert_with(|| Layer::new(&self.dossier.now(), root, attribute))
+    }
+
+    /// As [`Dossier::char_in_slot`], which would sweep two layers each time for the first.
+    pub fn char_in_slot(&mut self, root: Char, slot: u32) -> Option<Char> {
+        let first_head = || self.dossier.now().first_head(root);
+        match slot.checked_sub(1) {
+            Some(position) => self.dossier.char_at(root, position),
+            None => Some(*self.first_heads.entry(root).or_insert_with(first_head)),
+        }
+    }
+
+    pub fn format_at(&mut self, attribute: Attribute, char: Char) -> Option<Op> {
+        self.of(attribute, char).format_at(char)
+    }
+
+    pub fn value_at(&mut self, attribute: Attribute, char: Char) -> &'a str {
+        self.of(attribute, char).value_at(char)
     }
 }
 

@@ -7,9 +7,9 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use super::{
-    RivalFormats,
+    Layers, RivalFormats,
     boundary::{Boundary, Slots},
-    sweep::{Segment, sweep_with_removals},
+    sweep::Segment,
 };
 use crate::{Attribute, Char, Dossier, Key, Move, Op, dossier::collision::sentences, limits};
 
@@ -21,7 +21,7 @@ const STEPS_PER_CHAR: usize = 4;
 const ADDED_CHARS: usize = 256;
 
 /// The attributes that words take with them.
-pub(super) const OF_WORDS: [Attribute; 6] = [
+pub(in crate::dossier) const OF_WORDS: [Attribute; 6] = [
     Attribute::BOLD,
     Attribute::ITALIC,
     Attribute::UNDERLINE,
@@ -33,7 +33,7 @@ pub(super) const OF_WORDS: [Attribute; 6] = [
 pub(super) struct Search<'a, Deletions> {
     pub dossier: &'a Dossier,
     pub deletions_of: Deletions,
-    segments: BTreeMap<(Char, Attribute), Vec<Segment>>,
+    pub layers: Layers<'a>,
     /// What is left of the steps of the author whose move is being read.
     pub steps: usize,
 }
@@ -56,7 +56,7 @@ impl Dossier {
     pub fn formats_left_behind(&self) -> Vec<(Char, RivalFormats<'_>)> {
         let deletions_of = self.counted_deletions_of();
         let mut search =
-            Search { dossier: self, deletions_of, segments: BTreeMap::new(), steps: 0 };
+            Search { dossier: self, deletions_of, layers: Layers::new(self), steps: 0 };
         let (mut steps, mut found) = (BTreeMap::<Key, usize>::new(), Vec::new());
         let allowance = STEPS + STEPS_PER_CHAR * self.graph.char_count() as usize;
         let formatted =
@@ -68,6 +68,7 @@ impl Dossier {
             found.extend(search.style_left_behind(moved));
             *left = search.steps;
         }
+        self.add_formats_of_moved_lines(&mut found);
         let place = |(root, it): &(Char, RivalFormats)| {
             (self.graph.id(self.graph.origin(*root).0), it.attribute, it.slots.start, it.slots.end)
         };
@@ -126,26 +127,14 @@ impl<'a, Deletions: FnMut(Char) -> Option<Vec<Op>>> Search<'a, Deletions> {
         Some(())
     }
 
-    /// The segments of an attribute in the document of a character.
-    pub fn segments(&mut self, attribute: Attribute, char: Char) -> &[Segment] {
-        let (dossier, root) = (self.dossier, self.dossier.root_of(char));
-        self.segments.entry((root, attribute)).or_insert_with(|| {
-            sweep_with_removals(dossier, root, dossier.formats.of(root).ascending(attribute))
-        })
-    }
-
     /// The segments of an attribute that meet the text from one character to another, shown or not.
     pub fn segments_over(
         &mut self,
         attribute: Attribute,
         [first, last]: [Char; 2],
     ) -> Option<Vec<Segment>> {
-        let (dossier, steps) = (self.dossier, self.steps);
-        let all = self.segments(attribute, first);
-        let [from, to] =
-            [Boundary::Before(first), Boundary::After(last)].map(|it| it.order(dossier));
-        let later = &all[all.partition_point(|it| it.end.order(dossier) <= from)..];
-        let over = &later[..later.partition_point(|it| it.start.order(dossier) < to)];
+        let (steps, over) =
+            (self.steps, self.layers.of(attribute, first).segments_over([first, last]));
         let (count, paid) = (over.len(), (over.len() < steps).then(|| over.to_vec()));
         self.steps = steps.saturating_sub(count);
         paid

@@ -20,14 +20,14 @@ impl<'a, Deletions: FnMut(Char) -> Option<Vec<Op>>> Search<'a, Deletions> {
         let dossier = self.dossier;
         let is_unseen = |format| dossier.are_concurrent([format, moved.cut]);
         let end = Boundary::Before(moved.last).order(dossier);
-        let all = self.segments(Attribute::PARAGRAPH, moved.first);
+        let all = self.layers.of(Attribute::PARAGRAPH, moved.first).segments();
         let earlier = &all[..all.partition_point(|it| it.start.order(dossier) < end)];
         earlier.iter().rev().take(NEAREST_STYLES).find(|it| is_unseen(it.format))?;
 
         let journey = self.journey(moved)?;
         let format = self.style_of_source(moved, &journey).filter(|&it| is_unseen(it))?;
         let (root, slot) = (journey.root, journey.positions.start);
-        let head = slot.checked_sub(1).map_or(Some(root), |it| dossier.char_at(root, it))?;
+        let head = self.layers.char_in_slot(root, slot)?;
         if !self.is_head(head) || !self.has_left_no_words(moved, &journey)? {
             return None;
         }

@@ -61,6 +61,17 @@ impl Dossier {
     pub fn orphans(&self, root: Char) -> Vec<Orphans<'_>> {
         let mut found = self.homeless(root);
         found.extend(self.unrecorded_orphans(root));
+        if !found.is_empty() {
+            // Words that a move left behind are offered where their line went.
+            let remains = self.remains_of_moves();
+            let is_offered = |it: &Orphans| {
+                let mut chars = self.text.chars_at(root, it.positions.clone()).flatten();
+                let head =
+                    self.char_in_slot(root, it.positions.start).filter(|_| it.positions.is_empty());
+                head.is_none_or(|it| remains.contains(&it)) && chars.all(|it| remains.contains(&it))
+            };
+            found.retain(|it| !is_offered(it));
+        }
         found.sort_by_key(|it| it.positions.start);
         found
     }

@@ -21,13 +21,14 @@ mod styles;
 use std::ops::Range;
 
 pub(super) use restoring::ExcludedRecords;
+pub(super) use styles::continuation_of;
 pub use styles::style_between;
 
 use super::Splice;
 use crate::{Anchor, Attribute, Char};
 
 /// The value of [`Attribute::GONE`] over lines that were dropped whole.
-const GONE: &str = "gone";
+pub(super) const GONE: &str = "gone";
 /// The value of [`Attribute::SEAM`] from a line's last character to the head of the one that was joined to it.
 const JOINED: &str = "joined";
 /// Its value on a head that was hidden because its line came to be the first.

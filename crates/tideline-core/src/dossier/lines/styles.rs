@@ -196,7 +196,7 @@ fn stamps_of_run(page: &Page, run: &[(u32, &str)]) -> Option<Vec<Stamp>> {
 }
 
 /// The style of a line that is begun within one of this style.
-pub(super) fn continuation_of(style: &str) -> &str {
+pub(in crate::dossier) fn continuation_of(style: &str) -> &str {
     match Numbered::parse(style) {
         Some(Numbered { start: Some(start), .. }) => &style[..style.len() - start.len() - 1],
         _ if style.starts_with("picture ") => "",

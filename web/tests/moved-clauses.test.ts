@@ -1,0 +1,187 @@
+// Clauses that one person reorders while another changes them, and what goes along with a clause.
+
+import { expect, type Page } from "@playwright/test";
+import { fromMarkdown } from "../src/import/markdown";
+import { saved } from "./support/formatted";
+import type { Laptop } from "./support/laptop";
+import { DOCUMENT, dragTo, type Office, press, sheet, test, truth, visit } from "./support/office";
+
+const SUPPLY = `# Supply
+
+1. Gravel comes each month.[^1]
+2. Payment is due in 30 days. Cash will do. No cheques.
+3. Notice takes **90** days.[^2]
+   1. It must be in writing.
+4. The law of England applies.
+
+[^1]: By road.
+[^2]: Working days.`;
+const CLAUSE = "Notice takes 90 days.†\nIt must be in writing.\n";
+const TO_CLAUSE = "Control+Home ArrowDown ArrowDown ArrowDown";
+const SELECT_CLAUSE = `${TO_CLAUSE} Shift+ArrowDown Shift+ArrowDown`;
+const TO_FIRST = "Control+Home ArrowDown";
+
+async function type(page: Page, keys: string) {
+  for (const key of keys.split(" ")) await page.keyboard.press(key);
+}
+
+async function edit(office: Office, who: Laptop, before: string, insert: string, deleted = 0) {
+  const at = (await office.text(who)).indexOf(before);
+  await office.ask(who, "edit", { document: DOCUMENT, at, delete: deleted, insert });
+}
+
+async function comment(office: Office, who: Laptop, words: string, text: string) {
+  const [[{ id: document }], all] = [await office.ask(who, "documents"), await office.text(who)];
+  const [from, to] = [all.indexOf(words), all.indexOf(words) + words.length];
+  return office.ask(who, "comments", { comment: { document, operations: 1e9, from, to, text } });
+}
+
+/** Each makes the third clause, with its sub-clause, the first. */
+const WAYS: Record<string, (page: Page, office: Office, ann: Laptop) => Promise<unknown>> = {
+  "cut and pasted": (page) => type(page, `${SELECT_CLAUSE} Control+x ${TO_FIRST} Control+v`),
+  "pasted and then cut": (page) =>
+    type(
+      page,
+      `${SELECT_CLAUSE} Control+c ${TO_FIRST} Control+v ArrowDown ArrowDown Shift+ArrowDown Shift+ArrowDown Backspace`,
+    ),
+  async dragged(page) {
+    await type(page, `${TO_CLAUSE} ArrowLeft Shift+ArrowDown Shift+ArrowDown Shift+End`);
+    await dragTo(page, 0);
+  },
+  "moved by Alt and the arrows": (page) => type(page, `${TO_CLAUSE} Alt+ArrowUp Alt+ArrowUp`),
+  async "moved by commands"(_page, office, ann) {
+    await edit(office, ann, CLAUSE, "", CLAUSE.length);
+    await edit(office, ann, "Gravel", CLAUSE);
+  },
+  async "moved by an import"(_page, office, ann) {
+    const text = (await office.text(ann)).replace(CLAUSE, "").replace("Gravel", `${CLAUSE}Gravel`);
+    await office.ask(ann, "import", { documents: { [DOCUMENT]: text } });
+  },
+};
+
+for (const [how, move] of Object.entries(WAYS))
+  test(`one choice gives a clause that was ${how} all that a colleague did to it`, async ({
+    office,
+  }) => {
+    const [ann, ben] = await office.found(fromMarkdown(SUPPLY), { Ben: "editor" });
+    const [anns, bens] = [await office.open(ann), await office.open(ben)];
+    await Promise.all([ann.disconnect(), ben.disconnect()]);
+    await type(bens, `${TO_CLAUSE} ArrowDown End Enter`);
+    await bens.keyboard.type("It must be signed.");
+    await expect.poll(() => office.text(ben)).toContain("signed.");
+    await edit(office, ben, "0 days.†", "5", 1);
+    await edit(office, ben, "\nIt must be signed", " Email will do.");
+    await comment(office, ben, "in writing", "Why?");
+    await sheet(anns).focus();
+    await move(anns, office, ann);
+    await expect.poll(() => office.text(ann)).toMatch(/^Supply\nNotice(?![^]*Notice)/);
+    await expect(truth(anns)).toHaveText(/^Saved/);
+    await office.sync(ben, ann);
+
+    await expect(anns.getByRole("button", { name: "Use this" })).toHaveCount(1);
+    await press(anns, "Use this");
+    await expect
+      .poll(async () => (await saved(office, ann)).slice(0, 7))
+      .toEqual([
+        "heading 1: Supply",
+        "number 0 #1: Notice takes <bold>95</> days.[1]",
+        "number 1 #1: It must be in writing. Email will do.",
+        "number 1 #2: It must be signed.",
+        "number 0 #2: Gravel comes each month.[2]",
+        "number 0 #3: Payment is due in 30 days. Cash will do. No cheques.",
+        "number 0 #4: The law of England applies.",
+      ]);
+    await expect.poll(() => office.text(ben)).toBe(await office.text(ann));
+    const at = (await office.text(ben)).indexOf("in writing");
+    for (const who of [ann, ben]) {
+      const notes = (await saved(office, who)).slice(7);
+      // A command changes only the text that it names, so there the notes keep their places.
+      expect(/command|import/.test(how) ? notes.reverse() : notes).toEqual([
+        "note #1: Working days.",
+        "note #2: By road.",
+      ]);
+      expect((await office.ask(who, "collisions")).total).toBe(0);
+      expect(await office.ask(who, "comments")).toMatchObject([{ at, quote: "in writing" }]);
+    }
+  });
+
+test("Alt and the arrows pass whole clauses, keep a list's start, and are undone with the footnotes", async ({
+  office,
+}) => {
+  const markdown = "7. Rent[^1]\n   1. Monthly\n8. Term[^2]\n9. Law\n\n[^1]: Net\n[^2]: Fixed";
+  const [ann] = await office.found(fromMarkdown(markdown));
+  const [page, before] = [await office.open(ann), await saved(office, ann)];
+  await type(page, "Control+Home Alt+ArrowUp Alt+ArrowDown");
+  await expect
+    .poll(() => saved(office, ann))
+    .toEqual([
+      "number 0 #7: Term[1]",
+      "number 0 #8: Rent[2]",
+      "number 1 #1: Monthly",
+      "number 0 #9: Law",
+      "note #1: Fixed",
+      "note #2: Net",
+    ]);
+  await type(page, "Control+z");
+  await expect.poll(() => saved(office, ann)).toEqual(before);
+});
+
+test("a comment follows its clause on a colleague's page, and after a reload", async ({
+  office,
+}) => {
+  const [ann, ben] = await office.found(fromMarkdown(SUPPLY), { Ben: "editor" });
+  await comment(office, ann, "30 days", "Too long?");
+  const [anns, bens] = [await office.open(ann), await office.open(ben)];
+  await sheet(anns).focus();
+  await type(anns, `${TO_FIRST} ArrowDown Shift+ArrowDown Control+x ${TO_FIRST} Control+v`);
+  await expect(sheet(bens).locator(".cm-line").nth(1)).toContainText("Payment");
+  for (const isReloaded of [false, true]) {
+    if (isReloaded) await bens.reload();
+    await press(bens, /^Comments/);
+    await expect(sheet(bens).locator(".cm-line").nth(1).locator(".commented")).toHaveText(
+      "30 days",
+    );
+    await press(bens, "30 days");
+    await expect(bens.locator(".thread.current")).toContainText("Too long?");
+  }
+});
+
+test("a mention, or a comment that Search finds, opens Comments at that comment", async ({
+  office,
+}) => {
+  const [ann, ben] = await office.found(fromMarkdown(SUPPLY), { Ben: "editor" });
+  const { op: thread } = await comment(office, ann, "Gravel", "Which grade?");
+  await office.ask(ann, "comments", { resolve: { thread, resolved: true } });
+  await comment(office, ann, "England", "And Wales, @Ben?");
+  await office.sync(ben, ann);
+  const page = await office.browse(ben);
+  await page.goto(`${ben.origin}/#/${office.dossier}/changes`);
+  await visit(page, "mentioned you");
+  await expect(page.locator(".thread.current")).toContainText("And Wales");
+  await visit(page, "Search");
+  await page.getByLabel("Search the dossier").fill("grade");
+  await visit(page, "Which grade?");
+  await expect(page.locator(".thread.current").getByText("Which grade?")).toBeVisible();
+});
+
+test("two people who add footnotes at once, one at the very end, get two footnotes", async ({
+  office,
+}) => {
+  const laptops = await office.found("Rent is due.\nThe law applies.", { Ben: "editor" });
+  const pages = [await office.open(laptops[0]), await office.open(laptops[1])];
+  await Promise.all(laptops.map((it) => it.disconnect()));
+  for (const [index, keys] of ["Control+Home End", "Control+End"].entries()) {
+    await sheet(pages[index]).focus();
+    await type(pages[index], `${keys} Control+Alt+f N o t e ${index}`);
+    await expect.poll(() => office.text(laptops[index])).toContain(`Note${index}`);
+  }
+  await office.sync(laptops[1], laptops[0]);
+  const [rent, law, ...notes] = await saved(office, laptops[0]);
+  expect([rent, law, ...notes.sort()]).toEqual([
+    "Rent is due.[1]",
+    "The law applies.[2]",
+    "note #1: Note0",
+    "note #2: Note1",
+  ]);
+  expect((await office.ask(laptops[0], "collisions")).total).toBe(0);
+});
