@@ -57,6 +57,12 @@ impl Dossier {
         found.extend(self.style_left_at_the_top(&all));
         found.extend(self.lost_starts(&all));
         found.extend(self.strayed_sub_clauses(&all));
+        if !found.is_empty() {
+            // A line that a move left behind is offered where its clause went.
+            let remains = self.remains_of_moves();
+            let head_in = |slot: u32| self.char_at(root, slot.checked_sub(1)?);
+            found.retain(|it| head_in(it.slots.start).is_none_or(|it| !remains.contains(&it)));
+        }
         found
     }
 

@@ -59,6 +59,10 @@ fn survey(
     Ok(verdicts)
 }
 
+fn words(lines: &Reading) -> Vec<&str> {
+    lines.iter().map(|it| it.1.as_str()).filter(|it| !it.is_empty()).collect()
+}
+
 fn sorted(mut lines: Reading) -> Reading {
     lines.sort();
     lines
@@ -95,6 +99,12 @@ fn one_choice_gives_moved_lines_with_whatever_a_colleague_did_to_them() -> Resul
             (false, true) if choices == 1 => "right after one choice",
             (false, true) if matches!(other, Action::Move(..)) => "right after a choice for each",
             (true, false) => "silent",
+            // A sub-clause that has been parted from its clause has a mark of its own.
+            _ if ann.cards().iter().all(|it| it.1 == ["number 1", "number 0"])
+                && !ann.cards().is_empty() =>
+            {
+                "marked sub-clause"
+            }
             // Nobody can say where a joined line belongs.
             _ if matches!(other, Action::Join(_)) => "marked join",
             // Two who each change which line is first, or one who types where a new first line goes, get a mark.
@@ -126,6 +136,7 @@ fn one_choice_gives_moved_lines_with_whatever_a_colleague_did_to_them() -> Resul
             "right after one choice",
             "right after a choice for each",
             "in a mixed order",
+            "marked sub-clause",
             "marked join",
             "marked at the top",
         ],
@@ -174,8 +185,10 @@ fn built_on_excluded_moves() -> Result<BTreeMap<&'static str, Vec<String>>> {
         let is_at_top = moving.is_at_top() || other.is_at_top();
         let verdict = match (marks.is_empty(), meant == found) {
             (true, true) => "right",
-            // The line that Bob joined to the copy, or the copy to, is no longer its neighbour.
-            (true, false) if matches!(other, Action::Join(_)) && merged == *lines => "right",
+            // The line that Bob joined to the copy, or the copy to, is no longer its neighbour, so the words are as they were.
+            (true, false) if matches!(other, Action::Join(_)) && words(&merged) == words(lines) => {
+                "right"
+            }
             (false, true) if is_settled => "right after one choice",
             (true, false) if is_at_top => "silent at the top",
             (true, false) => "silent",

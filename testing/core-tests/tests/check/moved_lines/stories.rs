@@ -42,6 +42,10 @@ impl Writer {
         self.reading().into_iter().map(indented).collect()
     }
 
+    fn offers(&self) -> Vec<Vec<String>> {
+        self.cards().into_iter().map(|it| it.1).collect()
+    }
+
     fn comment_on(&mut self, words: &str) -> Result<()> {
         let at = self.text().find(words).context("no such words")? as u32;
         let char = |at| self.dossier.char_at(self.notes_root(), at).context("beyond the text");
@@ -216,7 +220,7 @@ fn keeping_the_clause_as_it_reads_clears_stray_words_and_deletes_no_whole_clause
     assert_eq!(ann.clauses(), ["Rent", CLAUSES[2], CLAUSES[1], &format!("  {NEW}"), "Law"]);
     bob.hear(&ann)?;
     bob.type_over("agent", "owner")?;
-    assert_eq!(bob.cards(), []);
+    assert_eq!(bob.offers(), [["number 1", "number 0"]], "it is under another clause");
     Ok(())
 }
 
@@ -228,7 +232,7 @@ fn a_wording_of_ones_own_clears_the_old_place_too() -> Result<()> {
         ann.clauses(),
         ["Rent", "Notice is 75 days.", CLAUSES[1], &format!("  {NEW}"), "Law"]
     );
-    assert_eq!(ann.cards(), []);
+    assert_eq!(ann.offers(), [["number 1", "number 0"]], "it is under another clause");
     Ok(())
 }
 

@@ -68,7 +68,9 @@ impl Inquest<'_, '_> {
     fn revive_withdrawn_moves(&mut self, letters: &mut [Letter]) -> Option<()> {
         for line in letters.chunk_by_mut(|_, next| !next.is_newline || next.typing.is_some()) {
             let mut shows = BTreeMap::new();
-            for letter in line.iter().filter(|it| it.typing.is_none() && !it.is_newline) {
+            // A head's copy may have been left to another line, so it is asked only if the line is blank.
+            let has_words = line[1..].iter().any(|it| it.typing.is_none());
+            for letter in line[usize::from(has_words)..].iter().filter(|it| it.typing.is_none()) {
                 for &cut in &letter.deletions {
                     for copy in self.trail.copies_by(cut, letter.char)? {
                         let is_shown = self.dossier.text.shown().contains(self.trail.follow(copy)?);
