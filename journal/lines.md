@@ -23,6 +23,18 @@ The second only mirrors the bugs: Fugue puts typing straight after its left neig
 `check/paragraphs/` is that oracle on real replicas, without moves, which have their own. An outcome is right if the intents give it in some order; any mark counts. `make test` plays a fiftieth, and `SEEDS=50` all.
 "Before" signs each change by characters and each style on its newline, on the present engine, so it has the new marks for numbers and is if anything too kind.
 
+| Wrong and unmarked, of those played | Before, on a tenth | After | After: wrong but marked | Right but marked |
+|---|---|---|---|---|
+| Two edits, apart | 338 of 5,858 | 6 of 57,654 | 3,168 | 2,081 |
+| The same, one excluded | 0 of 5,858 | 0 of 57,654 | 0 | 0 |
+| One builds on an excluded edit | 312 of 5,807 | 175 of 57,126 | 1,763 | 642 |
+| Three edits | 128 of 1,200 | 10 of 12,000 | 1,512 | 975 |
+| The same, one excluded | 65 of 1,200 | 14 of 12,000 | 596 | 386 |
+
+People who took turns got what they meant, and no mark, in 28,800 edits. The first run left 24 pairs unmarked, of which 18 styled the first line while another was added above it; those are now marked.
+In the last six, two people drop all the lines between them, and the blank that is left keeps a style. The tests let those pass, allow no other pair, and otherwise allow the rates above, rounded up.
+A home that 0.1.0 had styled and edited apart gave the same digest and the same mark afterwards.
+
 ## What the model had not foreseen
 
 - **A style over a range gave every letter a value.** Comparisons, copies and the editor's guess for each keystroke would all have had to ignore that, and ignoring it in general would have changed the digest of stored documents. So a new kind of growth says "heads alone".
@@ -40,5 +52,6 @@ A keystroke with no newline reads no formats, except at position 0 of a document
 - **The first line.** *n* lines have *n* − 1 newlines, so some two lines must share one. Whoever drops the first line deletes the second's head. If a colleague drops the second, or adds a line before it, a newline is left at the top.
   Giving the second line its ending instead only moves the clash one line down. Hiding a leading newline by rule would cure it, but visibility would then depend on a format, in the snapshot, past versions and the search for collisions. It is marked.
 - **Marked, since either may be meant:** a start that two new clauses both take or that is lost, a sub-clause whose clause is dropped or parted from it, a clause added among items that are being indented, and a line added above a first line that is made a heading.
-- **Unmarked.** Work that builds on an excluded edit can keep a style that was excluded, or a blank line. When all lines are dropped between two people, the blank that is left keeps a style.
+- **Unmarked.** Work that builds on an excluded edit can keep a style that was excluded, or a blank line.
+- A stored document keeps its text and styles. Its marks for a paragraph that a numbering missed are now found by another rule, which no longer marks the unnumbered half of a list's last item.
 - A choice that types text again, and its undoing, insert by characters beside the originals, with no record. Only one that drops or joins lines goes through the function.
