@@ -92,7 +92,7 @@ impl Arguments {
             let mut town = Town::build(shelf, reach, self.link, job, &mut random)?;
             for _ in 0..per_town.min(trials - outcomes.len()) {
                 let outcome = trial::play(&mut town, self.backlog, timeout, &mut random)?;
-                eprintln!("job {}, {reach:?}: {outcome:.1?}", job.number);
+                eprintln!("job {}, {reach:?}: {outcome:.3?}", job.number);
                 outcomes.push(outcome);
                 if outcome.all.is_none() {
                     break;
