@@ -6,7 +6,7 @@
 
 **Fix.** An approval that is repeated says so (`is_repeat`), and if its grant stands, it only tells the hubs. So it gives way like `sync`. Invitations are checked side by side, and once one hub has answered about one, the others have five seconds.
 
-**Cost.** A field in the API. A request to join that is only at a slow second hub is not listed until that hub answers in time.
+**Cost.** A field in the API. A request to join that is only at a slow second hub is not listed until that hub answers in time. At first nothing said so. `requests` now names each hub on an unused link that it has not heard (`requests_names_a_hub_that_has_not_answered_though_another_has`).
 
 **Test.** In `hub_abuse.rs`: `nor_does_one_that_dawdles_during_an_approval`, `an_approval_that_has_given_way_after_signing_still_tells_the_newcomer` and `a_hub_that_dawdles_does_not_hang_requests_at_another`. All three failed before.
 

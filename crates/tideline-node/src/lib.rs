@@ -100,7 +100,7 @@ pub use dossier::{
 pub use error::Error;
 pub use exhibits::{Availability, ExhibitReader, Intake, Segments, blob_id};
 pub use founding::Founded;
-pub use invitation::{Decision, Invitation, Link};
+pub use invitation::{Checked, Decision, Invitation, Link};
 pub use limits::HUBS;
 pub use mail::{LastVisit, MailError};
 pub use network::{

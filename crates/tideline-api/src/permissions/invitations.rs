@@ -8,7 +8,7 @@ use axum::{
 };
 use serde::{Deserialize, Serialize};
 use tideline_core::{self as core, Key, OpId, Setting, rule::Standing};
-use tideline_node::{HUBS, Hub, Invitation};
+use tideline_node::{Checked, HUBS, Hub, Invitation};
 use utoipa::ToSchema;
 
 use super::{
@@ -118,7 +118,7 @@ pub(crate) async fn requests(
     Path(dossier): Path<String>,
 ) -> Answer<JoinRequests> {
     let id = service.find(&dossier).await?;
-    let is_complete = service.check_invitations(id).await?;
+    let Checked { has_failed, unheard } = service.check_invitations(id).await?;
     let (copy, invitations) = (service.copy(&dossier).await?, service.peer.invitations(id).await?);
     let standing = |key| copy.permissions().roster.standing(key);
     let waiting = waiting(&invitations, standing);
@@ -128,8 +128,13 @@ pub(crate) async fn requests(
     let hidden = unanswered.clone().filter(|it| it.is_crowded()).map(|Invitation { name, .. }| {
         format!("The link for {name} is so crowded that a request may be left out, so make a new one.")
     });
-    let unreached =
-        (!is_complete).then(|| "No hub could be reached, and more may wait there.".into());
+    let silence = |hub: &Hub| {
+        format!("The hub at {} did not answer in time, and more may wait there.", hub.place())
+    };
+    let unreached = match has_failed {
+        true => vec!["No hub could be reached, and more may wait there.".into()],
+        false => unheard.iter().map(silence).collect(),
+    };
     Ok(Json(JoinRequests {
         requests: waiting.map(|(it, key)| JoinRequest::of(it, key, standing(key))).collect(),
         unanswered: unanswered.map(|invitation| invitation.name.clone()).collect(),
@@ -159,7 +164,8 @@ pub(crate) async fn approve(
 
     // The copy goes first, so that it is there when the newcomer hears.
     let is_told = !has_hubs
-        || (service.peer.visit_hubs(id).await.is_ok() && service.check_invitations(id).await?);
+        || (service.peer.visit_hubs(id).await.is_ok()
+            && !service.check_invitations(id).await?.has_failed);
     let caveat = "No hub could be told. They can join once Tideline has run here while online.";
     let caveat = match is_told {
         true => service.lack_of_copy_at_hubs(id, who).await?,
@@ -280,10 +286,10 @@ impl Service {
         .await
     }
 
-    /// Exchanges notes with a dossier's hubs, if it has invitations, and says whether that succeeded.
-    async fn check_invitations(&self, id: OpId) -> Result<bool, Problem> {
+    /// Exchanges notes with a dossier's hubs, if it has invitations.
+    async fn check_invitations(&self, id: OpId) -> Result<Checked, Problem> {
         if self.peer.invitations(id).await?.is_empty() || !self.reach_for_hubs(id).await? {
-            return Ok(true);
+            return Ok(Checked::default());
         }
         Ok(self.peer.check_invitations(id).await?)
     }

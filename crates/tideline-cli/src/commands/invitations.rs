@@ -50,10 +50,12 @@ impl Context {
                 lines.push(format!("Then: tideline approve {dossier:?} {}", request.key));
                 lines.push(String::new());
             }
-            lines.extend(requests.is_empty().then(|| "Nobody is waiting to be approved.".into()));
-            lines.extend(
-                unanswered.iter().map(|name| format!("{name} has not used their link yet.")),
-            );
+            let (nobody, unused) = match caveat {
+                None => ("Nobody is waiting to be approved.", "has not used their link yet"),
+                Some(_) => ("No request has been found.", "has not been heard from"),
+            };
+            lines.extend(requests.is_empty().then(|| nobody.into()));
+            lines.extend(unanswered.iter().map(|name| format!("{name} {unused}.")));
             lines.extend(caveat.clone());
             lines
         })

@@ -71,6 +71,22 @@ fn someone_joins_through_a_hub_without_ever_meeting_the_admin() -> Result<()> {
 }
 
 #[test]
+fn requests_names_a_hub_that_has_not_answered_though_another_has() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (quick, slow) =
+        (HubProcess::start(&sandbox, "quick")?, HubProcess::start(&sandbox, "slow")?);
+    let ann = founder(&sandbox)?;
+    ann.run(&format!("hubs d --add {} --add {}", quick.address(), slow.address()))?;
+    ann.run("invite d --role editor --name Dee")?;
+    assert!(ann.json("requests d")?["caveat"].is_null());
+    slow.pause()?;
+    let said = ann.run("requests d")?;
+    assert!(said.contains(&format!("{} did not answer", slow.listen_address())), "{said}");
+    assert!(!said.contains("Nobody is waiting") && !said.contains("has not used"), "{said}");
+    Ok(())
+}
+
+#[test]
 fn a_link_still_works_once_its_hub_has_been_replaced() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let (old, new) = (HubProcess::start(&sandbox, "old")?, HubProcess::start(&sandbox, "new")?);

@@ -39,7 +39,7 @@ impl Peer {
         let admin = link.ticket.peers.first().map(|peer| peer.key);
         let (mut decision, mut patience) = (Decision::Undelivered, limits::INVITATION_PATIENCE);
         while let Ok(Some(answer)) = timeout(patience, exchanges.join_next()).await {
-            let Ok(Some(Shown { notes, is_full })) = answer else { continue };
+            let Ok(Some(Shown { notes, is_full, .. })) = answer else { continue };
             let mut answers = notes.iter().filter(|note| Some(note.author) == admin);
             match answers.find_map(|note| note.answer) {
                 Some(Answer::Admitted { member, .. }) if member == self.key() => {
@@ -64,7 +64,10 @@ impl Peer {
         sender.send([&[NOTE_FRAME][..], &slot_of(&link.secret).0, &request].concat()).await.ok()?;
         let answer = receiver.receive(NOTE_BYTES).await;
         connection.close("answered");
-        Note::check(&answer.ok()??, &link.secret)
-            .map(|note| Shown { notes: vec![note], is_full: false })
+        Note::check(&answer.ok()??, &link.secret).map(|note| Shown {
+            hub: None,
+            notes: vec![note],
+            is_full: false,
+        })
     }
 }

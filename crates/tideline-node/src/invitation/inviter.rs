@@ -98,6 +98,15 @@ impl Invitation {
     }
 }
 
+/// How an exchange of notes with a dossier's hubs went.
+#[derive(Clone, Debug, Default)]
+pub struct Checked {
+    /// Whether there is an invitation about which no hub answered, though the dossier has some.
+    pub has_failed: bool,
+    /// The hubs that did not answer in time about an unused link which names them. A request may wait there.
+    pub unheard: Vec<Hub>,
+}
+
 impl Peer {
     /// Makes an invitation. Whether the user may grant that role is checked when they approve it.
     pub async fn invite(
@@ -151,21 +160,35 @@ impl Peer {
         self.revise_invitations(claim).await
     }
 
-    /// Collects a dossier's requests from its hubs, and leaves the answers there. It says whether
-    /// that was done at some hub for every invitation, as it trivially is if there are no hubs.
-    pub async fn check_invitations(&self, dossier: OpId) -> Result<bool, Error> {
+    /// Collects a dossier's requests from its hubs, and leaves the answers there.
+    pub async fn check_invitations(&self, dossier: OpId) -> Result<Checked, Error> {
         let hubs = self.visited_hubs(dossier);
         // They go side by side, so that a slow hub is waited for only once.
         let checks = self.invitations(dossier).await?.into_iter();
         let checks = JoinSet::from_iter(checks.map(|it| self.clone().check(it, hubs.clone())));
-        checks.join_all().await.into_iter().try_fold(true, |are_done, it| Ok(it? && are_done))
+        let checks = checks.join_all().await.into_iter().collect::<Result<Vec<_>, _>>()?;
+        let is_unheard = |hub: &Hub| checks.iter().any(|it| it.unheard.contains(hub));
+        Ok(Checked {
+            has_failed: checks.iter().any(|it| it.has_failed),
+            unheard: hubs.into_iter().filter(is_unheard).collect(),
+        })
     }
 
     /// Does that for one invitation.
-    async fn check(self, invitation: Invitation, hubs: Vec<Hub>) -> Result<bool, Error> {
+    async fn check(self, invitation: Invitation, hubs: Vec<Hub>) -> Result<Checked, Error> {
         let (secret, answer) = (invitation.secret, self.answer(&invitation, &invitation.requests));
         let heard = self.leave_answer(&hubs, secret, answer).await;
-        let is_done = hubs.is_empty() || !heard.is_empty();
+        let is_named = |hub: &Hub| invitation.hubs.is_empty() || invitation.hubs.contains(hub);
+        let is_unheard = |hub: &&Hub| {
+            invitation.approved.is_none()
+                && hub.key().is_some()
+                && is_named(hub)
+                && heard.iter().all(|it| it.hub.as_ref() != Some(hub))
+        };
+        let checked = Checked {
+            has_failed: !hubs.is_empty() && heard.is_empty(),
+            unheard: hubs.iter().filter(is_unheard).cloned().collect(),
+        };
         let hear = move |all: &mut Vec<Invitation>| {
             let found = all.iter_mut().find(|invitation| invitation.secret == secret)?;
             found.has_filled_slot |= heard.iter().any(|it| it.is_full);
@@ -177,7 +200,7 @@ impl Peer {
         if latest != answer {
             self.leave_answer(&hubs, secret, latest).await;
         }
-        Ok(is_done)
+        Ok(checked)
     }
 
     /// The answer to a stranger's first frame, if that is a genuine note about an invitation here.

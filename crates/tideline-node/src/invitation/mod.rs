@@ -12,6 +12,6 @@ mod link;
 mod note;
 
 pub use invitee::Decision;
-pub use inviter::Invitation;
 pub(crate) use inviter::tend_invitations;
+pub use inviter::{Checked, Invitation};
 pub use link::Link;

@@ -41,6 +41,8 @@ pub(super) enum Answer {
 
 /// What a hub, or the admin's peer, shows of one invitation.
 pub(super) struct Shown {
+    /// The hub, unless it is the admin's peer.
+    pub hub: Option<Hub>,
     /// The notes that are genuine.
     pub notes: Vec<Note>,
     /// Whether there were as many as a hub lists, genuine or not. Any other may then have been left out.
@@ -108,7 +110,8 @@ impl Peer {
                     return None;
                 };
                 let genuine = notes.iter().filter_map(|note| Note::check(note, &secret));
-                Some(Shown { notes: genuine.collect(), is_full: notes.len() >= SLOT_NOTES })
+                let is_full = notes.len() >= SLOT_NOTES;
+                Some(Shown { hub: Some(hub), notes: genuine.collect(), is_full })
             }
         };
         hubs.iter().filter(|hub| hub.key().is_some()).map(exchange).collect()
