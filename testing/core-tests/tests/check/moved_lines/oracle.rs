@@ -93,18 +93,15 @@ fn one_choice_gives_moved_lines_with_whatever_a_colleague_did_to_them() -> Resul
         while choices < 3 && !ann.cards().is_empty() && ann.use_theirs(&bob)? {
             choices += 1;
         }
+        let numbers = ann.dossier.rival_formats(ann.notes_root()).len();
         let is_right = ann.cards().is_empty() && meant.contains(&ann.reading());
         let verdict = match (marks.is_empty(), is_right) {
             (true, true) => "right",
             (false, true) if choices == 1 => "right after one choice",
             (false, true) if matches!(other, Action::Move(..)) => "right after a choice for each",
             (true, false) => "silent",
-            // A sub-clause that has been parted from its clause has a mark of its own.
-            _ if ann.cards().iter().all(|it| it.1 == ["number 1", "number 0"])
-                && !ann.cards().is_empty() =>
-            {
-                "marked sub-clause"
-            }
+            // A sub-clause that is parted from its clause, or a line that breaks a list, has a mark of its own.
+            _ if numbers > 0 && numbers == ann.cards().len() => "marked number",
             // Nobody can say where a joined line belongs.
             _ if matches!(other, Action::Join(_)) => "marked join",
             // Two who each change which line is first, or one who types where a new first line goes, get a mark.
@@ -136,7 +133,7 @@ fn one_choice_gives_moved_lines_with_whatever_a_colleague_did_to_them() -> Resul
             "right after one choice",
             "right after a choice for each",
             "in a mixed order",
-            "marked sub-clause",
+            "marked number",
             "marked join",
             "marked at the top",
         ],
