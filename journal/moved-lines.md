@@ -22,12 +22,13 @@ uncut, its changes are merged into the copy word by word, and one choice applies
 `moved_lines/oracle.rs` plays every move of one to three lines against everything that a colleague can do to five lines, in three documents, on the real engine. An outcome is right if doing the two in some order gives the same
 lines and styles. `SEEDS=20` plays all 8,200 pairs.
 
-| | Right | Right after one choice | After one for each line | Marked at the top | Marked join | Wrong and unmarked |
-|---|---|---|---|---|---|---|
-| Apart | 4,148 | 2,869 | 19 | 1,059 | 103 | 2 |
-| Apart, and either is excluded | 8,200 | 0 | 0 | 0 | 0 | 0 |
-| Ben builds on the move, which is excluded | 4,327 | 2,619 | 0 | 880 | 87 | 287 |
+| | Right | Right after one choice | All there after one for each line | Marked at the top | Marked number | Marked join | Wrong and unmarked |
+|---|---|---|---|---|---|---|---|
+| Apart | 3,992 | 2,793 | 16 | 1,033 | 263 | 103 | 0 |
+| Apart, and either is excluded | 8,200 | 0 | 0 | 0 | 0 | 0 | 0 |
+| Ben builds on the move, which is excluded | 4,327 | 2,619 | 0 | 1,054 | 0 | 91 | 109, all at the top |
 
+A marked number is a sub-clause that has been parted from its clause, or a line that two edits have left within a list. Those marks belong to lines in general, and some are on text that is right.
 "At the top" are pairs in which someone changes which line is the first, and the other does so too, or adds, styles or types there. Any change to the words of a first clause that is moved, and any sub-clause under it, takes one choice.
 
 ## What failed
@@ -45,3 +46,4 @@ lines and styles. `SEEDS=20` plays all 8,200 pairs.
 - A join across the edge of moved lines keeps the marks of its sentences. Nobody can say where the joined line belongs.
 - Notes are put in order by the mover's editor alone. After `edit`, an import, a choice, or two people's footnotes at once, each note has its right number but they may be listed out of order. If every page reordered them by itself, each would be there twice.
 - Undoing the choice leaves the formats that it gave to words which it kept.
+- The search for costly histories signs no notes of moves. Only `a_flood_of_true_notes_uses_up_only_its_authors_steps` and the test of false notes beside it try the budget, and neither counts its reads.
