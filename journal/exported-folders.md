@@ -35,3 +35,16 @@ and not merged wrongly. A hash of each file lets an import pass over those that 
 of it three times, one doubled a space in that way. It is now adopted if it is all that its author wrote in the gap.
 
 **Tests.** `folders.rs`.
+
+## A second check
+
+| What it found | The cure |
+|---|---|
+| The record named every file, and held a plain hash of each. Someone who deleted a privileged file, or blanked a figure, and handed the folder over, gave away the name and a test for guesses at the figure. | Paths and bytes are hashed under a key from the founding's salt. The dossier's id would not do, since the record has it. |
+| A file that was saved with Windows line endings put a carriage return into every line, as that user's edit | A file takes its basis's endings, if those are all alike |
+| After a `move` the name means a new dossier, so the folder passed for a stranger's and undid colleagues' work | It is refused. Its characters have no place in the copy, so it cannot be merged. |
+| With a line's last word changed and a line added below, the old stop was matched with the new line's. A colleague's sentence after it landed in the new line. | `cut_at_line_end` in `diff.rs` |
+| Nothing was said of a file that had been deleted or renamed, or of an earlier import that had been excluded. An excluded document was called deleted. | Each is now said |
+
+Three cases cannot be told from an honest edit, and stay. An old file that is copied over a newer export's reads as changes back. Two copies of a folder that are imported on laptops which are apart
+are two people typing the same, so new lines and documents come twice. And a stale copy brings back what its importer has deleted since: adopting that would silently lose words that she had typed, deleted, and then written in the file.

@@ -55,7 +55,7 @@ pub use content::{
     documents::{
         Character, Document, DocumentText, Edit, Import, Imported,
         basis::{Basis, FolderVersion},
-        folder::{Exported, FolderFile, FolderImport, FolderImported},
+        folder::{Exported, FolderFile, FolderImport, FolderImported, FolderOwner},
     },
     excluded::{Excluded, Passage, PassageCount, PassageFilter, Restored},
     misplaced::Misplacement,

@@ -75,6 +75,7 @@ fn routes() -> OpenApiRouter<Service> {
         .routes(routes!(documents::edit))
         .routes(routes!(documents::import))
         .routes(routes!(documents::folder::export_folder, documents::folder::import_folder))
+        .routes(routes!(documents::folder::folder_owner))
         .routes(routes!(unfinished::unfinished, unfinished::accept_unfinished))
         .routes(routes!(decoding::decode))
         .routes(routes!(excluded::excluded))

@@ -540,6 +540,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/api/dossiers/{dossier}/folder-owner": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** What is needed to read a folder's record of this dossier. */
+        get: operations["folder_owner"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/api/dossiers/{dossier}/follow": {
         parameters: {
             query?: never;
@@ -2328,8 +2345,8 @@ export interface components {
         Exported: {
             /** @description The documents. */
             documents: components["schemas"]["DocumentText"][];
-            /** @description The dossier's id. */
-            dossier: string;
+            /** @description Their dossier. */
+            owner: components["schemas"]["FolderOwner"];
             /** @description The version that the texts are of. */
             version: components["schemas"]["FolderVersion"];
         };
@@ -2403,6 +2420,18 @@ export interface components {
             notes: string[];
             /** @description The folder's version. */
             version: components["schemas"]["FolderVersion"];
+        };
+        /** @description What is needed to read or write a folder's record of a dossier. */
+        FolderOwner: {
+            /** @description The dossier's id. */
+            dossier: string;
+            /** @description The id of the dossier that it was moved from. */
+            moved_from?: string | null;
+            /**
+             * @description The same on every member's computer, and never put in a folder. A record's hashes are keyed with it,
+             *     so an outsider who is handed the folder cannot test guesses at what was deleted there.
+             */
+            secret: string;
         };
         /** @description The version that a folder was exported from, and the edits that its files have taken in since. */
         FolderVersion: {
@@ -3804,6 +3833,7 @@ export type Fingerprint = components['schemas']['Fingerprint'];
 export type FolderFile = components['schemas']['FolderFile'];
 export type FolderImport = components['schemas']['FolderImport'];
 export type FolderImported = components['schemas']['FolderImported'];
+export type FolderOwner = components['schemas']['FolderOwner'];
 export type FolderVersion = components['schemas']['FolderVersion'];
 export type Follow = components['schemas']['Follow'];
 export type FormatSpan = components['schemas']['FormatSpan'];
@@ -5128,6 +5158,36 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["FolderImported"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    folder_owner: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                dossier: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FolderOwner"];
                 };
             };
             /** @description Why it failed, and what to try */

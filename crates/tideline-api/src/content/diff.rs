@@ -42,6 +42,7 @@ pub(crate) fn hunks(old: &str, new: &str) -> Vec<Hunk> {
     // line could be typed again.
     let hunks_of = |part: Hunk| {
         let gaps = align(old, new, &part, words, if_worded).into_iter();
+        let gaps = gaps.flat_map(|gap| cut_at_line_end(old, new, gap));
         let gaps = gaps.flat_map(|gap| align(old, new, &gap, words, if_visible));
         join_at_spaces(old, gaps.flat_map(|gap| compare(old, new, &gap, words)).collect())
     };
@@ -58,6 +59,25 @@ pub(crate) fn changes_between(old: &str, new: &str) -> Vec<Change> {
         Change { at, delete: length(&old[hunk.old]), insert: new[hunk.new].into() }
     };
     hunks(old, new).into_iter().map(change).collect()
+}
+
+/// Cuts a hunk where the line in which it begins ends, if that has the same last sign on both sides. The line's
+/// stop could otherwise be matched with that of a new line below, which would take whatever a colleague adds after it.
+fn cut_at_line_end(old: &str, new: &str, hunk: Hunk) -> Vec<Hunk> {
+    let rest_of_line = |text: &str, side: &Range<usize>| {
+        let rest = text[side.clone()].lines().next()?;
+        let sign =
+            rest.chars().next_back().filter(|it| it.is_ascii_punctuation() || *it == '。')?;
+        (side.start > 0 && !text[..side.start].ends_with('\n'))
+            .then_some((sign, side.start + rest.len()))
+    };
+    match (rest_of_line(old, &hunk.old), rest_of_line(new, &hunk.new)) {
+        (Some((old_sign, old_end)), Some((new_sign, new_end))) if old_sign == new_sign => vec![
+            Hunk { old: hunk.old.start..old_end, new: hunk.new.start..new_end },
+            Hunk { old: old_end..hunk.old.end, new: new_end..hunk.new.end },
+        ],
+        _ => vec![hunk],
+    }
 }
 
 fn if_worded(token: &str) -> Option<&str> {
@@ -289,6 +309,14 @@ mod tests {
             done = hunk.old.end;
         }
         result + &old[done..]
+    }
+
+    #[test]
+    fn a_line_whose_last_word_changes_keeps_its_stop_from_a_new_line_below() {
+        let changed = changes("File on Monday.\nEnd.", "File on Friday.\nCosts follow.\nEnd.");
+        assert_eq!(changed, [("Monday", "Friday"), ("", "Costs follow.\n")]);
+        let changed = changes("Pay the rent;", "Pay the fees;\nkeep the keys;");
+        assert_eq!(changed, [("rent", "fees"), ("", "\nkeep the keys;")]);
     }
 
     #[test]

@@ -138,6 +138,8 @@ fn a_file_follows_its_document_through_a_renaming_and_replaces_no_later_one() ->
     ann.run("export d out --force")?;
     assert_eq!(ann.json("import d out")?["changed"], json!([]));
     assert_eq!(api.get::<Vec<Value>>("/dossiers/d/documents")?.len(), 3);
+    change_file(&file, "Tuesday", "Friday")?;
+    assert!(import_warnings(&ann)?.contains("becomes a new one"));
     Ok(())
 }
 
@@ -289,5 +291,99 @@ fn words_and_a_line_on_either_side_of_a_colleagues_line_are_imported_once() -> R
     let merged = ann.run("cat d lease")?;
     ann.run("import d copy")?;
     assert_eq!(ann.run("cat d lease")?, merged);
+    Ok(())
+}
+
+/// What an import of the folder `out` says on standard error.
+fn import_warnings(laptop: &Laptop) -> Result<String> {
+    let output = laptop.command("import d out")?.output()?;
+    assert!(output.status.success(), "{output:?}");
+    Ok(String::from_utf8(output.stderr)?)
+}
+
+#[test]
+fn the_line_endings_that_a_program_saves_with_are_no_change() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, ben, file) = exported(&sandbox)?;
+    change(&ben, "The pier was sold.\n", "")?;
+    ann.receive("d", &ben)?;
+    fs::write(&file, format!("\u{feff}{}", LEASE.replace('\n', "\r\n")))?;
+    assert_eq!(ann.json("import d out")?["changed"], json!([]));
+    change_file(&file, "Monday.", "Monday.\r\nCosts follow.")?;
+    ann.run("import d out")?;
+    assert_eq!(
+        ann.run("cat d lease")?,
+        "The fee is 400 pounds.\nWe file on Monday.\nCosts follow.\n"
+    );
+
+    let reply = file.with_file_name("reply.md");
+    for text in ["One.\r\nTwo.", "One.\nTwo.\nThree."] {
+        fs::write(&reply, text)?;
+        ann.run("import d out")?;
+    }
+    assert_eq!(ann.run("cat d reply")?, "One.\r\nTwo.\r\nThree.");
+    Ok(())
+}
+
+#[test]
+fn a_colleagues_sentence_stays_in_a_line_whose_last_word_the_file_changes() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, ben, file) = exported(&sandbox)?;
+    ben.run(&format!("edit d lease --at {} --insert ' Be early.'", LEASE.len() - 1))?;
+    ann.receive("d", &ben)?;
+    change_file(&file, "Monday.\n", "Friday.\nCosts follow.\n")?;
+    ann.run("import d out")?;
+    assert_eq!(
+        ann.run("cat d lease")?,
+        LEASE.replace("Monday.", "Friday. Be early.\nCosts follow.")
+    );
+    Ok(())
+}
+
+#[test]
+fn a_folders_record_gives_away_neither_a_deleted_files_name_nor_a_guess_at_a_text() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, _, file) = exported(&sandbox)?;
+    fs::remove_file(&file)?;
+    assert!(import_warnings(&ann)?.contains("lacks 1 file"));
+    assert_eq!(ann.run("cat d lease")?, LEASE);
+    let record = fs::read_to_string(file.with_file_name(".tideline-version"))?;
+    for guess in ["lease", LEASE] {
+        let hash = blake3::hash(guess.as_bytes()).to_string();
+        assert!(!record.contains(guess) && !record.contains(&hash), "{record}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_folder_from_before_a_move_does_not_undo_what_colleagues_wrote() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, ben, file) = exported(&sandbox)?;
+    change(&ben, "400", "900")?;
+    ann.receive("d", &ben)?;
+    ann.run("move d --yes")?;
+    change_file(&file, "Monday", "Tuesday")?;
+    assert!(refusal(&ann, "import d out")?.contains("before the dossier was moved"));
+    assert_eq!(ann.run("cat d lease")?, LEASE.replace("400", "900"));
+    Ok(())
+}
+
+#[test]
+fn an_import_brings_back_nothing_that_has_been_excluded_and_says_so() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, ben, file) = exported(&sandbox)?;
+    ben.run("edit d reply --at 0 --insert 'We admit it.'")?;
+    ben.run("export d out")?;
+    change_file(&file, "400", "900")?;
+    ben.run("import d out")?;
+    ann.run("revoke d Ben --yes")?;
+    ann.receive("d", &ben)?;
+
+    change_file(&file, "Monday", "Tuesday")?;
+    change_file(&file.with_file_name("reply.md"), "it.", "it. Or not.")?;
+    let said = import_warnings(&ann)?;
+    assert!(said.contains("an earlier import") && said.contains("making of \"reply\""), "{said}");
+    assert_eq!(ann.run("cat d lease")?, LEASE.replace("Monday", "Tuesday"));
+    assert!(!ann.run("cat d reply")?.contains("admit"));
     Ok(())
 }

@@ -21,13 +21,25 @@ use super::{
     merge::Merge,
     new_document,
 };
-use crate::{Answer, Problem, Service, service::Desk};
+use crate::{Answer, Kind, Problem, Service, service::Desk};
+
+/// What is needed to read or write a folder's record of a dossier.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct FolderOwner {
+    /// The dossier's id.
+    pub dossier: String,
+    /// The id of the dossier that it was moved from.
+    pub moved_from: Option<String>,
+    /// The same on every member's computer, and never put in a folder. A record's hashes are keyed with it,
+    /// so an outsider who is handed the folder cannot test guesses at what was deleted there.
+    pub secret: String,
+}
 
 /// Every document as at one instant, and what a folder of them is to remember.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Exported {
-    /// The dossier's id.
-    pub dossier: String,
+    /// Their dossier.
+    pub owner: FolderOwner,
     /// The version that the texts are of.
     pub version: FolderVersion,
     /// The documents.
@@ -69,6 +81,31 @@ pub struct FolderImported {
     pub bases: Vec<Basis>,
 }
 
+impl FolderOwner {
+    fn of(dossier: &Dossier) -> Result<Self, Problem> {
+        let founding = dossier.graph().ledger().founding();
+        let founding = founding.ok_or_else(|| {
+            Kind::Conflict.because("none of the dossier has arrived yet", "sync, and try again")
+        })?;
+        let secret = blake3::derive_key("tideline exported folder", &founding.salt);
+        Ok(Self {
+            dossier: dossier.id().to_string(),
+            moved_from: dossier.now().moved_from().map(|it| it.to_string()),
+            secret: blake3::Hash::from(secret).to_string(),
+        })
+    }
+}
+
+/// What is needed to read a folder's record of this dossier.
+#[utoipa::path(get, path = "/api/dossiers/{dossier}/folder-owner",
+    responses((status = OK, body = FolderOwner)))]
+pub(crate) async fn folder_owner(
+    State(service): State<Service>,
+    Path(dossier): Path<String>,
+) -> Result<Response, Problem> {
+    service.view(&dossier, |dossier: &Dossier| FolderOwner::of(dossier).map(Json)).await
+}
+
 /// Every document with its text, and the version that they are of.
 #[utoipa::path(get, path = "/api/dossiers/{dossier}/folder",
     responses((status = OK, body = Exported)))]
@@ -78,7 +115,7 @@ pub(crate) async fn export_folder(
 ) -> Result<Response, Problem> {
     let read = |dossier: &Dossier| {
         let (version, documents) = (FolderVersion::of(&dossier.now()), all_texts(dossier));
-        Ok(Json(Exported { dossier: dossier.id().to_string(), version, documents }))
+        Ok(Json(Exported { owner: FolderOwner::of(dossier)?, version, documents }))
     };
     service.view(&dossier, read).await
 }
@@ -130,6 +167,14 @@ impl FolderPlan {
         let (deleters, edits, kept, changed, notes) = Default::default();
         let mut plan =
             Self { me, deleters, version, operations, taken_in, edits, kept, changed, notes };
+        let now = dossier.now();
+        if plan.taken_in.iter().any(|&[_, last]| !now.counts(last)) {
+            plan.notes.push(
+                "an earlier import of this folder has been excluded, and importing does not bring that back; \
+                 `tideline excluded` shows it"
+                    .into(),
+            );
+        }
         for file in files {
             plan.add(dossier, &then, file, &mut claims)?;
         }
@@ -169,7 +214,13 @@ impl FolderPlan {
         self.taken_in.extend(insertions_of(dossier, &adopted));
         self.kept.push(Some((root, held)));
         let Some(rewrite) = rewrite else { return Ok(()) };
-        if !now.lists(document.op) {
+        if !now.counts(document.op) && then.counts(document.op) {
+            self.notes.push(format!(
+                "the making of {:?} has been excluded since the export, so your changes are without the text \
+                 around them; `tideline excluded` shows that",
+                document.name
+            ));
+        } else if !now.lists(document.op) {
             self.notes.push(format!(
                 "{:?} has been deleted since the export; your changes are in it, and the editor can bring it back",
                 document.name

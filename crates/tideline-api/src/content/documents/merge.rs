@@ -58,7 +58,8 @@ impl Merge {
         may_be_imported: impl Fn(Char) -> bool,
     ) -> Result<Self, ActError> {
         let (view, old) = (dossier.now(), dossier.spell(basis));
-        let (new, present) = (diff::with_marks_of(&old, text), view.text(root));
+        let new = diff::with_marks_of(&old, with_line_endings_of(&old, text));
+        let present = view.text(root);
         let alignment = Alignment::of(dossier, root, basis, &new, may_be_imported);
         let mut merge = Self::default();
         if new == present && new != old {
@@ -105,6 +106,15 @@ impl Merge {
             merge.rewrite = Some(rewrite);
         }
         Ok(merge)
+    }
+}
+
+/// Gives `new` the line endings that `old` has throughout. Those are chosen by whatever program saves a file.
+fn with_line_endings_of(old: &str, new: String) -> String {
+    match old.matches("\r\n").count() {
+        0 => new.replace("\r\n", "\n"),
+        all if all == old.matches('\n').count() => new.replace("\r\n", "\n").replace('\n', "\r\n"),
+        _ => new,
     }
 }
 

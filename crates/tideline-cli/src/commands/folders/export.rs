@@ -2,30 +2,31 @@
 
 use std::{
     collections::BTreeMap,
-    fs,
+    fs, io,
     path::{Path, PathBuf},
 };
 
 use serde_json::json;
-use tideline_api::{Basis, Exported, Kind, count, steers_direction};
+use tideline_api::{Basis, Exported, Kind, Problem, count, steers_direction};
 use tideline_core::appearance::{composed, decomposed};
 
 use super::{
     files_for,
-    record::{Export, FolderRecord, KnownFile, key_of},
+    record::{Export, FolderRecord, Hasher, KnownFile, key_of},
 };
 use crate::{
     client::within,
     commands::{Context, Outcome, text::LOOKALIKE},
-    files::{Draft, Finished, make_folder},
+    files::{Draft, Finished, file_problem, make_folder},
 };
 
 impl Context {
     pub async fn export(&self, dossier: &str, folder: &Path, force: bool) -> Outcome {
         self.warn_of_unfinished(dossier).await?;
         self.warn_of_collisions(dossier, "will be exported reading").await?;
-        let Exported { dossier, version, documents } =
+        let Exported { owner, version, documents } =
             self.client.get(&within(dossier, "folder")).await?;
+        let hasher = Hasher::of(&owner)?;
         let paths = files_for(documents.iter().map(|it| &it.document));
         let (mut files, mut known) = (Vec::new(), BTreeMap::new());
         for (read, path) in documents.into_iter().zip(paths) {
@@ -34,16 +35,21 @@ impl Context {
             let file = folder.join(&path);
             // Whatever program opens the file would obey marks of direction.
             let text = read.text.replace(steers_direction, "");
-            if !force && fs::read(&file).is_ok_and(|present| present != text.as_bytes()) {
+            if !force && holds_other_than(&file, &text)? {
                 let cause = format!("{} holds something else", file.display());
                 return Err(Kind::Conflict.because(cause, "choose another folder, or add --force"));
             }
-            let basis = Basis::exported(&read.document.id);
-            known.insert(key_of(&path), KnownFile::new(text.as_bytes(), basis));
+            let basis = Some(Basis::exported(&read.document.id));
+            known.insert(hasher.hash(key_of(&path)), KnownFile { hash: hasher.hash(&text), basis });
             files.push((file, text, read));
         }
         let texts = files.iter().map(|(file, text, _)| (file.as_path(), text.as_str()));
-        write_folder(folder, texts, dossier, Export { version: Some(version), files: known })?;
+        write_folder(
+            folder,
+            texts,
+            owner.dossier,
+            Export { version: Some(version), files: known },
+        )?;
         for (file, _, read) in &files {
             self.warn_of_misreadings(&file.display().to_string(), read);
             if read.document.has_lookalike {
@@ -92,6 +98,13 @@ fn write_folder<'a>(
     interrupted.publish()?;
     Finished::publish_all(drafts)?;
     finished.publish()
+}
+
+fn holds_other_than(file: &Path, text: &str) -> Result<bool, Problem> {
+    match fs::read(file) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+        read => Ok(read.map_err(|error| file_problem(file, &error))? != text.as_bytes()),
+    }
 }
 
 /// A relative path with its accents composed as they are in the files and folders that exist.

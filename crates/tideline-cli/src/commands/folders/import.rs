@@ -7,14 +7,14 @@ use std::{
 };
 
 use tideline_api::{
-    Decoded, Document, FolderFile, FolderImport, FolderImported, FolderVersion, Import, Imported,
-    Kind, Problem, Status, count,
+    Decoded, Document, FolderFile, FolderImport, FolderImported, FolderOwner, FolderVersion,
+    Import, Imported, Kind, Problem, count,
 };
 use tideline_core::appearance::composed;
 
 use super::{
     EXTENSION, files_for,
-    record::{Export, FolderRecord, KnownFile, key_of},
+    record::{Export, FolderRecord, Hasher, KnownFile, key_of},
 };
 use crate::{
     client::within,
@@ -35,12 +35,15 @@ struct Source {
 
 impl Context {
     pub async fn import(&self, dossier: &str, folder: &Path) -> Outcome {
-        let Status { dossier: id, .. } =
-            self.client.get(&within(dossier, "status?digest=false")).await?;
+        let owner: FolderOwner = self.client.get(&within(dossier, "folder-owner")).await?;
+        let (hasher, id) = (Hasher::of(&owner)?, owner.dossier);
         let sources = self.read_sources(folder)?;
         let mut record = FolderRecord::read(folder)?;
         let imported = match record.exports.get(&id).cloned() {
             None => {
+                if let Some(old) = owner.moved_from.filter(|it| record.exports.contains_key(it)) {
+                    return Err(from_before_move(&old, &id));
+                }
                 if !record.exports.is_empty() {
                     self.console.warn(
                         "the folder is of another dossier, so its files replace the present texts",
@@ -53,7 +56,7 @@ impl Context {
             }
             Some(Export { version: Some(version), mut files }) => {
                 let (imported, version) =
-                    self.merge_changes(&id, version, &mut files, sources).await?;
+                    self.merge_changes(&id, version, &mut files, &hasher, sources).await?;
                 if let Some(version) = version {
                     record.exports.insert(id, Export { version: Some(version), files });
                     if let Err(problem) = record.draft().and_then(Finished::publish) {
@@ -103,13 +106,31 @@ impl Context {
         dossier: &str,
         version: FolderVersion,
         known: &mut BTreeMap<String, KnownFile>,
+        hasher: &Hasher,
         mut sources: Vec<Source>,
     ) -> Result<(Imported, Option<FolderVersion>), Problem> {
         let total = sources.len();
-        sources.retain(|it| !known.get(&it.key).is_some_and(|file| file.holds(&it.bytes)));
-        let files = sources.iter().map(|Source { key, text, name, .. }| {
-            let basis = known.get(key).and_then(|it| it.basis.clone());
-            FolderFile { name: name.clone(), text: text.clone(), basis }
+        let present = BTreeSet::from_iter(sources.iter().map(|it| hasher.hash(&it.key)));
+        let missing =
+            known.iter().filter(|(key, it)| it.basis.is_some() && !present.contains(*key));
+        if let missing @ 1.. = missing.count() {
+            self.console.warn(&format!(
+                "the folder lacks {} that it had: deleting or renaming a file does not delete or rename its document",
+                count(missing, "file")
+            ));
+        }
+        sources.retain(|it| {
+            known.get(&hasher.hash(&it.key)).is_none_or(|file| file.hash != hasher.hash(&it.bytes))
+        });
+        let files = sources.iter().map(|Source { key, text, name, path, .. }| {
+            let basis = known.get(&hasher.hash(key)).map(|it| it.basis.clone());
+            if matches!(basis, Some(None)) {
+                self.console.warn(&format!(
+                    "{} is left from a document that has been renamed or deleted, so it becomes a new one",
+                    path.display()
+                ));
+            }
+            FolderFile { name: name.clone(), text: text.clone(), basis: basis.flatten() }
         });
         let (path, import) =
             (within(dossier, "folder"), FolderImport { version, files: files.collect() });
@@ -120,7 +141,10 @@ impl Context {
         });
         let version = (!sources.is_empty()).then_some(version);
         for (Source { key, bytes, .. }, basis) in sources.into_iter().zip(bases) {
-            known.insert(key, KnownFile::new(&bytes, basis));
+            known.insert(
+                hasher.hash(key),
+                KnownFile { hash: hasher.hash(bytes), basis: Some(basis) },
+            );
         }
         if !imported.changed.is_empty() {
             self.warn_of_collisions(dossier, "left reading").await?;
@@ -169,6 +193,16 @@ impl Context {
         }
         Ok(sources)
     }
+}
+
+/// The two dossiers have one name, so whoever imports such a folder means to merge it.
+fn from_before_move(old: &str, new: &str) -> Problem {
+    let cause = "nothing was saved, since the folder was exported before the dossier was moved";
+    let hint = format!(
+        "import it into the old dossier, {old:.12}, and `tideline move {new:.12} --copy-missed` brings each \
+         changed document across as a copy; or delete the folder's .tideline-version, and its files will replace the present texts"
+    );
+    Kind::Conflict.because(cause, hint)
 }
 
 fn rivals(one: &Path, other: &Path, name: &str) -> Problem {

@@ -1,4 +1,4 @@
-//! The hidden file in which an exported folder remembers its version. It holds no text.
+//! The hidden file in which an exported folder remembers its version. It holds no text, and no name of a file.
 
 use std::{
     collections::BTreeMap,
@@ -7,7 +7,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tideline_api::{Basis, FolderVersion, Kind, Problem};
+use tideline_api::{Basis, FolderOwner, FolderVersion, Kind, Problem};
 use tideline_core::appearance::composed;
 
 use crate::files::{Draft, Finished, file_problem};
@@ -25,25 +25,29 @@ pub struct FolderRecord {
 pub struct Export {
     /// There is none while an export replaces the files, which may then be of either version.
     pub version: Option<FolderVersion>,
-    /// By [`key_of`] each one's path.
+    /// By the [`Hasher`]'s hash of [`key_of`] each one's path.
     pub files: BTreeMap<String, KnownFile>,
 }
 
 /// A file as it was last exported or imported.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct KnownFile {
-    hash: String,
+    /// The [`Hasher`]'s hash of its bytes.
+    pub hash: String,
     /// There is none if an earlier export left the file, and its document has been renamed or deleted.
     pub basis: Option<Basis>,
 }
 
-impl KnownFile {
-    pub fn new(text: &[u8], basis: Basis) -> Self {
-        Self { hash: blake3::hash(text).to_string(), basis: Some(basis) }
+/// Hashes names and texts under a dossier's [secret](FolderOwner::secret).
+pub struct Hasher([u8; 32]);
+
+impl Hasher {
+    pub fn of(owner: &FolderOwner) -> Result<Self, Problem> {
+        Ok(Self(blake3::Hash::from_hex(&owner.secret).map_err(Problem::unexpected)?.into()))
     }
 
-    pub fn holds(&self, bytes: &[u8]) -> bool {
-        self.hash == blake3::hash(bytes).to_string()
+    pub fn hash(&self, bytes: impl AsRef<[u8]>) -> String {
+        blake3::keyed_hash(&self.0, bytes.as_ref()).to_string()
     }
 }
 
