@@ -4,19 +4,60 @@
 build: editor
 	cargo build --release --locked -p tideline-cli -p tideline-lab
 
+# Leaves the packages for this system in target/dist, with their checksums. Rust's own linker, which
+# it uses only on x86-64 Linux, can fold functions that are alike and pack the relocations.
+ifeq ($(shell uname -sm),Linux x86_64)
+SHRINK = -C link-arg=-Wl,--icf=all,-z,pack-relative-relocs
+endif
+.PHONY: dist test-dist
+dist: editor
+	cargo rustc --profile shipped --locked -p tideline-cli --bin tideline -- $(SHRINK)
+	packaging/build target/shipped/tideline target/dist
+
+test-dist: dist
+	packaging/linux/check target/dist
+
+# `make test` leaves the dearest tests to `make test-long`: those of the tools and the alternatives,
+# the examples in the documentation, and any whose name holds one of these. Every command selects
+# the whole workspace, so that each dependency is built once, with one set of features.
+LONG_TESTS = every_file:: hostile:: never_stopped:: set_aside:: quotas:: moving_ \
+	closure:: marks:: traces:: untraced::
+suites = $(basename $(notdir $(patsubst %/main.rs,%,$(wildcard $(1:=/tests/*.rs) $(1:=/tests/*/main.rs)))))
+ALONE_SUITES = protocol hub_abuse audit departed_keys
+QUICK_SUITES = $(filter-out $(ALONE_SUITES),$(call suites,crates/* testing/core-tests testing/model testing/*sim))
+LONG_SUITES = $(filter-out $(ALONE_SUITES) $(QUICK_SUITES),$(call suites,testing/* alternatives/*))
+TEST = cargo test --workspace --locked --no-fail-fast
+QUICK = $(TEST) --lib $(addprefix --test ,$(QUICK_SUITES))
+
 # The editor's tests drive the program that Cargo builds for the others. `make -j2 test` runs the two
 # side by side.
 test: test-rust test-web
 
-.PHONY: test-programs test-rust test-web
+.PHONY: test-programs test-rust test-web test-long long-programs test-long-rust test-long-web
 test-programs: editor
-	cargo test --workspace --locked --no-run
+	$(QUICK) --no-run
 
 test-rust: test-programs
-	cargo test --workspace --locked --no-fail-fast
+	$(QUICK) -- $(addprefix --skip ,$(LONG_TESTS))
 
 test-web: test-programs
 	npm --prefix web test
+
+test-long: test-long-rust test-long-web
+
+long-programs: editor
+	$(TEST) --no-run
+
+test-long-rust: long-programs
+	failed=0; \
+	$(QUICK) -- $(LONG_TESTS) || failed=1; \
+	$(TEST) --bins $(addprefix --test ,$(LONG_SUITES)) || failed=1; \
+	$(TEST) --doc || failed=1; \
+	target/debug/examples/removal || failed=1; \
+	exit $$failed
+
+test-long-web: long-programs
+	npm --prefix web run test-long
 
 lint: web/node_modules
 	npm --prefix web run lint
@@ -188,6 +229,7 @@ types: web/node_modules
 test-editor: editor
 	cargo build --locked -p tideline-cli
 	npm --prefix web test
+	npm --prefix web run test-long
 
 bench-editor: build
 	TIDELINE=$(CURDIR)/target/release/tideline npm --prefix web run bench

@@ -2,6 +2,11 @@ import { availableParallelism } from "node:os";
 import { defineConfig } from "@playwright/test";
 import { chromium } from "./tests/support/chromium";
 
+const tests = (names: string[]) => names.map((name) => `${name}.test.ts`);
+const browserless = tests(["*conversion", "outside-reader", "queue", "types"]);
+/** What `make test` runs. `make test-long` runs the rest. */
+const quick = [...browserless, ...tests(["documents", "entry", "formatting", "typing", "undo"])];
+
 export default defineConfig({
   testDir: "tests",
   globalTeardown: chromium ? undefined : "./tests/support/no-chromium.ts",
@@ -17,12 +22,8 @@ export default defineConfig({
     actionTimeout: 20_000,
   },
   projects: [
-    {
-      name: "tests",
-      testMatch: chromium
-        ? "*.test.ts"
-        : ["*conversion.test.ts", "outside-reader.test.ts", "queue.test.ts", "types.test.ts"],
-    },
+    { name: "tests", testMatch: chromium ? quick : browserless },
+    { name: "long", testMatch: chromium ? "*.test.ts" : [], testIgnore: quick },
     { name: "60 Hz", testMatch: "bench.ts", timeout: 900_000 },
     {
       // At 60 Hz a key waits up to 16.7 ms for the next frame, whatever the page does.

@@ -31,6 +31,8 @@ pub struct Arguments {
 pub enum Command {
     /// Run your peer: sync with colleagues, and serve the editor and the local API
     Up(Up),
+    /// Open the editor, starting your peer if it is not running; a desktop's launcher does this
+    Launch(Up),
     /// Run a hub, through which laptops behind routers reach each other
     ///
     /// Run it on any small machine with a public address, and open its port for both TCP and UDP. It
@@ -391,6 +393,9 @@ pub struct Hub {
 
 #[derive(Args)]
 pub struct Up {
+    /// Whether a desktop started it, so that a person is there though no terminal is.
+    #[arg(skip)]
+    pub is_launched: bool,
     /// Where other peers connect [default: 0.0.0.0:7433, or any port if that is busy]
     #[arg(long, value_name = "IP:PORT")]
     pub listen: Option<SocketAddr>,

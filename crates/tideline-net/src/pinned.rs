@@ -75,7 +75,7 @@ impl Outlet for PinnedSocket {
             src_ip: None,
         };
         if let Err(error) = self.offload.try_send((&*self.socket).into(), &datagrams) {
-            tracing::trace!(%error, "a packet was not sent");
+            tracing::debug!(%error, "a packet was not sent");
         }
     }
 }

@@ -10,14 +10,19 @@ use axum::{
     routing::get,
 };
 use base64::prelude::{BASE64_STANDARD, Engine};
+use miniz_oxide::inflate::decompress_to_vec;
 use ring::digest::{SHA256, digest};
 
 use crate::{Problem, lobby::Place, service::random_bytes, stamp::Stamper};
 
-const FILES: &[(&str, &[u8])] = include!(concat!(env!("OUT_DIR"), "/assets.rs"));
+/// By name, and deflated, which takes two megabytes off the program.
+const PACKED: &[(&str, &[u8])] = include!(concat!(env!("OUT_DIR"), "/assets.rs"));
+/// Unpacked when a browser first comes, so a peer that nobody looks at does not hold them.
+static FILES: LazyLock<BTreeMap<&str, Vec<u8>>> = LazyLock::new(|| {
+    let unpack = |&(name, packed)| (name, decompress_to_vec(packed).unwrap_or_default());
+    PACKED.iter().map(unpack).collect()
+});
 const FRONT_PAGE: &str = "index.html";
-const NOT_BUILT: &[u8] = b"<!doctype html><html lang=en><title>Tideline</title>\
-    <p>This copy of Tideline was built without its editor. <code>make build</code> includes it.";
 
 /// Whatever colleagues write, the page can run only its own script and talk only to its own peer.
 const POLICY: &str = "default-src 'none'; script-src 'self' 'nonce-{nonce}'; \
@@ -40,7 +45,7 @@ const MATCHES_NO_REQUEST: (HeaderName, &str) = (header::VARY, "*");
 /// The front page, with the hash of each script and style sheet. Otherwise whoever has the port later
 /// could answer for one of them, and whoever had it before could have left his own in the browser's cache.
 static PINNED_PAGE: LazyLock<String> = LazyLock::new(|| {
-    let page = FILES.iter().find(|(name, _)| *name == FRONT_PAGE).map_or(NOT_BUILT, |file| file.1);
+    let page = &FILES[FRONT_PAGE];
     let code = FILES.iter().filter(|(name, _)| name.ends_with(".js") || name.ends_with(".css"));
     let hashes = BTreeMap::from_iter(code.map(|(name, bytes)| {
         (format!("/{name}"), format!("sha256-{}", BASE64_STANDARD.encode(digest(&SHA256, bytes))))
@@ -59,7 +64,7 @@ static PINNED_PAGE: LazyLock<String> = LazyLock::new(|| {
 
 pub(crate) fn pages(stamper: Stamper) -> Router {
     let router = Router::new().route("/", get(front_page)).with_state(stamper);
-    FILES.iter().fold(router, |router, &(name, bytes)| {
+    PACKED.iter().fold(router, |router, &(name, _)| {
         let content_type = match name.rsplit('.').next() {
             Some("js") => "text/javascript; charset=utf-8",
             Some("css") => "text/css; charset=utf-8",
@@ -68,7 +73,10 @@ pub(crate) fn pages(stamper: Stamper) -> Router {
             _ => return router,
         };
         let policy = [(header::CONTENT_SECURITY_POLICY, WORKER_POLICY)];
-        router.route(&format!("/{name}"), get(async move || (policy, serve(content_type, bytes))))
+        router.route(
+            &format!("/{name}"),
+            get(async move || (policy, serve(content_type, FILES[name].as_slice()))),
+        )
     })
 }
 

@@ -13,6 +13,7 @@ mod folders;
 mod history;
 mod hub;
 mod invitations;
+mod launch;
 mod moving;
 mod people;
 mod sealing;
@@ -53,6 +54,7 @@ pub async fn run(arguments: Arguments, console: Console) -> Outcome {
     let passphrase = passphrase_file.as_deref().map(passphrase::read).transpose()?;
     match command {
         Command::Up(up) => up::run(&home::open(home)?, passphrase.as_deref(), up, console).await,
+        Command::Launch(up) => launch::run(home, passphrase.as_deref(), up, console).await,
         Command::Recover { phrase_file } => sealing::recover(
             &home::open(home)?,
             phrase_file.as_deref(),

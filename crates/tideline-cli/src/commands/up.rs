@@ -12,7 +12,7 @@ use tideline_store::{Home, LockedHome};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::{filter::Targets, prelude::*};
 
-use super::{Outcome, browser, editor_address};
+use super::{Outcome, browser, editor_address, launch};
 use crate::{
     arguments::Up,
     console::Console,
@@ -36,6 +36,8 @@ pub async fn run(home: &Home, passphrase: Option<&str>, up: Up, console: Console
     // Someone who is about to be shown the editor gives the passphrase there, and so does
     // the owner of a service, which has no terminal to ask at.
     let shows_editor = !up.no_open && !console.json;
+    // Whatever waits at the other end of a pipe is a program.
+    let is_watched = !console.json && (up.is_launched || io::stdout().is_terminal());
     let asks_in_browser = passphrase.is_none() && (shows_editor || !console.is_attended());
     if asks_in_browser {
         home::unlock_by_keychain(home, None).await?;
@@ -56,7 +58,7 @@ pub async fn run(home: &Home, passphrase: Option<&str>, up: Up, console: Console
     let was_locked = asks_in_browser && home.needs_passphrase()?;
     let turn = if was_locked {
         drop(turn);
-        ask_in_browser(&server, home, shows_editor, console).await?;
+        ask_in_browser(&server, home, shows_editor && is_watched, console).await?;
         take_turn(home).await?
     } else {
         turn
@@ -86,7 +88,11 @@ pub async fn run(home: &Home, passphrase: Option<&str>, up: Up, console: Console
     let api = format!("http://{}", access.address);
     let ready = Ready { key: peer.key().to_string(), listen, api, token: access.token.clone() };
     let opens_browser = !up.no_open && !was_locked;
-    greet(&ready, opens_browser, console, || service.offer_entry(&access, None))?;
+    if is_watched {
+        greet(&ready, &service.offer_entry(&access, None)?, opens_browser, console)?;
+    } else {
+        Console { json: true }.report(&ready, |_| Vec::new())?;
+    }
     let outcome = tokio::select! {
         outcome = server.serve(service, access.clone()) => outcome,
         never = home::keep_announcing(home, &access) => match never {},
@@ -99,12 +105,13 @@ pub async fn run(home: &Home, passphrase: Option<&str>, up: Up, console: Console
 }
 
 async fn ask_in_browser(server: &Server, home: &Home, opens_it: bool, console: Console) -> Outcome {
+    let _until_unlocked = launch::announce_wait(home, server.address());
     let editor = format!("http://{}/", server.address());
     console.alarm(
         "this home is sealed, so nothing syncs yet",
         &format!("give its passphrase at {editor}"),
     );
-    if opens_it && io::stdout().is_terminal() {
+    if opens_it {
         // The address has been shown, so the user can go there by hand.
         _ = open::that_detached(editor);
     }
@@ -135,24 +142,14 @@ async fn bind<T>(
     }
 }
 
-fn greet(
-    ready: &Ready,
-    opens_browser: bool,
-    console: Console,
-    offer_entry: impl FnOnce() -> Result<Entry, Problem>,
-) -> Outcome {
-    // Whatever waits at the other end of a pipe is a program.
-    if console.json || !io::stdout().is_terminal() {
-        return Console { json: true }.report(ready, |_| Vec::new());
-    }
-    let entry = offer_entry()?;
+fn greet(ready: &Ready, entry: &Entry, opens_browser: bool, console: Console) -> Outcome {
     console.say([format!("Your peer is {}@{}", ready.key, ready.listen)])?;
-    console.say(browser::directions(&entry))?;
+    console.say(browser::directions(entry))?;
     console.say(["Press Ctrl-C to stop. Everything that is saved stays saved."])?;
-    if opens_browser { browser::start_browser(&entry, console) } else { Ok(()) }
+    if opens_browser { browser::start_browser(entry, console) } else { Ok(()) }
 }
 
-/// `TIDELINE_LOG=debug` or `TIDELINE_LOG=tideline_sync=trace` says more.
+/// `TIDELINE_LOG=debug` or `TIDELINE_LOG=tideline_net=debug` says more.
 pub fn start_logging() {
     let asked = std::env::var("TIDELINE_LOG").unwrap_or_else(|_| "tideline=warn".into());
     let layer = tracing_subscriber::fmt::layer().with_writer(io::stderr);

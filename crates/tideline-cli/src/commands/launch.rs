@@ -1,0 +1,69 @@
+//! `tideline launch`: what a desktop's launcher runs, with no terminal. However the peer stands, it
+//! ends with something on the screen.
+
+use std::{
+    fs::{self, File, TryLockError},
+    io::Write,
+    net::SocketAddr,
+    path::PathBuf,
+};
+
+use tideline_api::{Destination, Entry, Problem};
+use tideline_store::Home;
+
+use super::{Outcome, browser, up};
+use crate::{
+    arguments::Up,
+    client::Client,
+    console::Console,
+    home::{self, Turn},
+};
+
+/// Holds the editor's address, and is locked, while a peer waits there for the passphrase.
+const WAITING_FILE: &str = "unlocking";
+
+pub async fn run(
+    home: Option<PathBuf>,
+    passphrase: Option<&str>,
+    up: Up,
+    console: Console,
+) -> Outcome {
+    let outcome = async { launch(&home::open(home)?, passphrase, up, console).await }.await;
+    outcome.inspect_err(|problem| _ = show(problem))
+}
+
+async fn launch(home: &Home, passphrase: Option<&str>, up: Up, console: Console) -> Outcome {
+    if let Turn::Running(access) = home::take_turn(home).await? {
+        let entry: Entry =
+            Client::Running(access).post("/api/entry", &Destination::default()).await?;
+        return browser::start_browser(&entry, console);
+    }
+    match waiting_at(home) {
+        Some(address) => {
+            open::that_detached(format!("http://{address}/")).map_err(Problem::unexpected)
+        }
+        None => up::run(home, passphrase, Up { is_launched: true, ..up }, console).await,
+    }
+}
+
+/// Tells later launches where the passphrase is awaited, until the result is dropped. The lock ends
+/// with this process, so nobody is sent to type a passphrase at a port that it has let go.
+pub fn announce_wait(home: &Home, address: SocketAddr) -> Option<File> {
+    let mut file = File::create(home.path().join(WAITING_FILE)).ok()?;
+    write!(file, "{address}").ok()?;
+    file.try_lock().ok().map(|()| file)
+}
+
+fn waiting_at(home: &Home) -> Option<SocketAddr> {
+    let path = home.path().join(WAITING_FILE);
+    let is_held =
+        matches!(File::open(&path).ok()?.try_lock_shared(), Err(TryLockError::WouldBlock));
+    fs::read_to_string(path).ok()?.parse().ok().filter(|_| is_held)
+}
+
+/// Opens a failure in whatever shows text files, since nobody reads a launcher's standard error.
+fn show(Problem { cause, hint, .. }: &Problem) -> std::io::Result<()> {
+    let mut note = tempfile::Builder::new().prefix("tideline-").suffix(".txt").tempfile()?;
+    writeln!(note, "Tideline has stopped: {cause}.\n\nWhat to do: {hint}.")?;
+    open::that_detached(note.keep()?.1)
+}
