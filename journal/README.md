@@ -16,6 +16,7 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [What Word shows](word-shows.md) | A label that no list here can show stays text, set in to its level, and the user is told |
 | [Comparisons](comparisons.md) | Edits are widened to whole words, and spelling decides only where it gives a shorter answer |
 | [Signatures](signatures.md) | One for each author in a pack, not one for each keystroke |
+| [The layout](layout.md) | Requests are functions of a library, and the HTTP crate only routes them |
 | [Packs](packs.md) | A pack is limited by work, which never grows as operations are passed on; authors are charged by size |
 | [One change of format](format-3.md) | Every part has the same version, and the one before is refused |
 | [Links](links.md) | An edit names only the permission heads, with a secret salt, and a replica follows its own last operation |

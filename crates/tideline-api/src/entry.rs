@@ -18,10 +18,12 @@ use std::{
 use axum::{Extension, Json, extract::State};
 use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
+use tideline::random_bytes;
 use tideline_core::OpId;
+use tideline_store::Home;
 use utoipa::ToSchema;
 
-use crate::{Access, Answer, Kind, Problem, Service, reentry::Pass, service::random_bytes};
+use crate::{Access, Answer, Kind, Problem, Service, reentry::Pass};
 
 const PAGE_FILE: &str = "editor.html";
 /// Short enough to copy by hand, and far too long to guess within its lifetime.
@@ -63,14 +65,15 @@ pub(crate) struct EntryCode {
 pub(crate) async fn offer_entry(
     State(service): State<Service>,
     access: Option<Extension<Arc<Access>>>,
+    codes: Option<Extension<Arc<EntryCodes>>>,
     Json(Destination { dossier }): Json<Destination>,
 ) -> Answer<Entry> {
-    let Extension(access) = access.ok_or_else(not_running)?;
+    let (Extension(access), Extension(codes)) = access.zip(codes).ok_or_else(not_running)?;
     let dossier = match dossier {
         Some(dossier) => Some(service.find(&dossier).await?),
         None => None,
     };
-    service.offer_entry(&access, dossier).map(Json)
+    Ok(Json(codes.offer(service.home(), &access, dossier)?))
 }
 
 /// Trades an entry code for the token.
@@ -79,35 +82,39 @@ pub(crate) async fn offer_entry(
 pub(crate) async fn enter(
     State(service): State<Service>,
     access: Option<Extension<Arc<Access>>>,
+    codes: Option<Extension<Arc<EntryCodes>>>,
     Json(EntryCode { code }): Json<EntryCode>,
 ) -> Answer<Pass> {
-    let Extension(access) = access.ok_or_else(not_running)?;
-    if !service.entry_codes.spend(&code) {
+    let (Extension(access), Extension(codes)) = access.zip(codes).ok_or_else(not_running)?;
+    if !codes.spend(&code) {
         let cause = "that code is wrong, already used, or more than ten minutes old";
-        return Err(Kind::Unauthenticated.because(cause, "`tideline open` makes another"));
+        return Err(Kind::Unauthenticated.because(cause, "`tideline open` makes another").into());
     }
-    Pass::new(service.peer.home(), &access.token).map(Json)
+    Ok(Json(Pass::new(service.home(), &access.token)?))
 }
 
-impl Service {
+impl EntryCodes {
     /// Prepares to let a browser in to the API that listens at `access`.
-    pub fn offer_entry(&self, access: &Access, dossier: Option<OpId>) -> Result<Entry, Problem> {
+    pub fn offer(
+        &self,
+        home: &Home,
+        access: &Access,
+        dossier: Option<OpId>,
+    ) -> Result<Entry, Problem> {
         let editor = format!("http://{}/", access.address);
         let route = dossier.map(|id| format!("/{id}/write")).unwrap_or_default();
-        let onward = format!("{editor}#code={}{route}", self.entry_codes.issue()?);
+        let onward = format!("{editor}#code={}{route}", self.issue()?);
         let html = format!(
             "<!doctype html><html lang=en><title>Tideline</title>\
             <meta http-equiv=refresh content=\"0;url={onward}\"><p>Opening Tideline.\n"
         );
-        let path = self.peer.home().path().join(PAGE_FILE);
+        let path = home.path().join(PAGE_FILE);
         let file =
             OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&path);
         let page = file.and_then(|mut file| file.write_all(html.as_bytes())).ok().map(|()| path);
-        Ok(Entry { editor, page, code: self.entry_codes.issue()? })
+        Ok(Entry { editor, page, code: self.issue()? })
     }
-}
 
-impl EntryCodes {
     fn issue(&self) -> Result<String, Problem> {
         let code = hex::encode(&random_bytes()?[..CODE_BYTES]);
         let mut codes = self.0.lock().unwrap_or_else(PoisonError::into_inner);

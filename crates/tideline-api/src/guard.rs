@@ -10,7 +10,7 @@ use axum::{
 };
 use subtle::ConstantTimeEq;
 
-use crate::{Kind, Problem, lobby::Place};
+use crate::{Failure, Kind, lobby::Place};
 
 /// Where the API listens, and its secret.
 #[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
@@ -31,7 +31,7 @@ pub(crate) async fn refuse_foreigners(
     State(address): State<SocketAddr>,
     request: Request,
     next: Next,
-) -> Result<Response, Problem> {
+) -> Result<Response, Failure> {
     let is_own = |value: &HeaderValue, scheme: &str| {
         let host = value.to_str().ok().and_then(|value| value.strip_prefix(scheme));
         host.is_some_and(|host| is_own_host(address, host))
@@ -50,14 +50,14 @@ pub(crate) async fn refuse_foreigners(
         return Ok(next.run(request).await);
     }
     let hint = format!("use http://{address} and nothing else");
-    Err(Kind::Forbidden.because("the request's Host or Origin is not this peer", hint))
+    Err(Kind::Forbidden.because("the request's Host or Origin is not this peer", hint).into())
 }
 
 pub(crate) async fn require_token(
     State(access): State<Arc<Access>>,
     request: Request,
     next: Next,
-) -> Result<Response, Problem> {
+) -> Result<Response, Failure> {
     if offered_token(&request).is_some_and(|it| it.as_bytes().ct_eq(access.token.as_bytes()).into())
     {
         if let Some(ConnectInfo(place)) = request.extensions().get::<ConnectInfo<Place>>() {
@@ -66,7 +66,7 @@ pub(crate) async fn require_token(
         return Ok(next.run(request).await);
     }
     let hint = "send `Authorization: Bearer TOKEN`, with the token that `tideline up` printed";
-    Err(Kind::Unauthenticated.because("the token is missing or wrong", hint))
+    Err(Kind::Unauthenticated.because("the token is missing or wrong", hint).into())
 }
 
 fn offered_token(request: &Request) -> Option<&str> {

@@ -3,6 +3,7 @@
 use std::time::Instant;
 
 use axum::{
+    Extension,
     extract::{MatchedPath, Request, State},
     http::header,
     middleware::Next,
@@ -19,7 +20,9 @@ use prometheus_client::{
     registry::Registry,
 };
 
-use crate::{Problem, Service};
+use tideline::{Problem, Service, dossiers, network};
+
+use crate::Failure;
 
 const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -44,7 +47,7 @@ impl Default for Metrics {
 }
 
 pub(crate) async fn measure(
-    State(service): State<Service>,
+    State(metrics): State<Metrics>,
     request: Request,
     next: Next,
 ) -> Response {
@@ -52,14 +55,17 @@ pub(crate) async fn measure(
     let started = Instant::now();
     let response = next.run(request).await;
     let outcome = Outcome { route, status: response.status().as_u16() };
-    service.metrics.requests.get_or_create(&outcome).observe(started.elapsed().as_secs_f64());
+    metrics.requests.get_or_create(&outcome).observe(started.elapsed().as_secs_f64());
     response
 }
 
 /// Figures for Prometheus.
 #[utoipa::path(get, path = "/metrics", responses((status = OK, body = String)))]
-pub(crate) async fn metrics(State(service): State<Service>) -> Result<impl IntoResponse, Problem> {
-    let (dossiers, contacts) = (service.summaries().await?, service.contacts());
+pub(crate) async fn metrics(
+    State(service): State<Service>,
+    Extension(metrics): Extension<Metrics>,
+) -> Result<impl IntoResponse, Failure> {
+    let (dossiers, contacts) = (dossiers::list(&service).await?, network::contacts(&service).await);
     let contacts = || contacts.peers.values();
     let operations = dossiers.iter().map(|dossier| dossier.operations as usize).sum();
     let mut registry = Registry::with_prefix("tideline");
@@ -76,7 +82,7 @@ pub(crate) async fn metrics(State(service): State<Service>) -> Result<impl IntoR
     ] {
         registry.register(name, help, ConstCounter::new(value));
     }
-    let requests = service.metrics.requests.clone();
+    let requests = metrics.requests.clone();
     registry.register("request_seconds", "Time taken to answer the local API", requests);
     let mut text = String::new();
     encode(&mut text, &registry).map_err(Problem::unexpected)?;

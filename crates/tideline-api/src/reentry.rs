@@ -17,12 +17,11 @@ use axum::{
 };
 use ring::hmac;
 use serde::{Deserialize, Serialize};
+use tideline::random_bytes;
 use tideline_store::{Durability, Home};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{
-    Access, Answer, Kind, Problem, Service, entry::not_running, service::random_bytes, stamp::Stamp,
-};
+use crate::{Access, Answer, Kind, Problem, Service, entry::not_running, stamp::Stamp};
 
 const KEY_RECORD: &str = "browser-secret";
 /// Says that a browser was let in by a release which records the editor's address, whatever that is.
@@ -102,7 +101,7 @@ pub(crate) async fn pass(
     access: Option<Extension<Arc<Access>>>,
 ) -> Answer<Pass> {
     let Extension(access) = access.ok_or_else(not_running)?;
-    Pass::new(service.peer.home(), &access.token).map(Json)
+    Ok(Json(Pass::new(service.home(), &access.token)?))
 }
 
 /// This run's challenge, which nobody can foresee.
@@ -121,7 +120,7 @@ pub(crate) async fn reenter(
     headers: HeaderMap,
     Json(ChallengeAnswer { proof }): Json<ChallengeAnswer>,
 ) -> Answer<Pass> {
-    let (Extension(access), home) = (access.ok_or_else(not_running)?, service.peer.home());
+    let (Extension(access), home) = (access.ok_or_else(not_running)?, service.home());
     let message = at_host(&headers, &challenge_of(&access));
     let proof = hex::decode(proof).unwrap_or_default();
     let is_by = |key: &[u8]| {
@@ -132,9 +131,9 @@ pub(crate) async fn reenter(
         || is_stamped && is_by(&stored_key(home, &access.token)))
     {
         let cause = "this browser is not known here";
-        return Err(Kind::Unauthenticated.because(cause, "`tideline open` lets it in"));
+        return Err(Kind::Unauthenticated.because(cause, "`tideline open` lets it in").into());
     }
-    Pass::new(home, &access.token).map(Json)
+    Ok(Json(Pass::new(home, &access.token)?))
 }
 
 /// Answers a page's challenge, which shows that it is not someone else who has this port.
@@ -147,7 +146,7 @@ pub(crate) async fn prove(
     Query(Challenge { challenge }): Query<Challenge>,
 ) -> Answer<PeerProof> {
     let Extension(access) = access.ok_or_else(not_running)?;
-    let key = hmac::Key::new(hmac::HMAC_SHA256, &secret(service.peer.home(), &access.token));
+    let key = hmac::Key::new(hmac::HMAC_SHA256, &secret(service.home(), &access.token));
     // Anyone may ask for this. Its first word is no host, so it cannot pass for a browser's proof.
     let message = format!("peer {}", at_host(&headers, &challenge));
     Ok(Json(PeerProof { proof: hex::encode(hmac::sign(&key, message.as_bytes())) }))

@@ -16,6 +16,7 @@ use axum::{
     response::IntoResponse,
     routing::get,
 };
+use tideline::random_bytes;
 use tideline_store::Home;
 use tokio::{net::TcpListener, sync::Notify, time::sleep};
 use utoipa::{
@@ -28,21 +29,15 @@ use utoipa::{
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use crate::{
-    Access, Kind, Problem, Service,
-    content::{changes, collisions, decoding, documents, excluded, unfinished},
-    damage, detour, dossiers, editor, entry,
-    exhibits::{self, attaching, backup},
+    Access, Kind, Problem, Service, assets, detour,
+    entry::{self, Entry, EntryCodes},
+    failure::{self, Failure},
     guard,
-    history::{log, transfer, verify, why},
-    hubs,
     lobby::{Lobby, Place},
-    metrics, moving, network,
-    permissions::{acts, charters, dismissal, history, invitations, names, people, writing_anyway},
-    problem, reentry,
-    sealing::{self, Unlocking},
-    service::random_bytes,
+    metrics::{self, Metrics},
+    reentry, routes,
     stamp::{Stamp, Stamper, require_stamp},
-    status,
+    unlocking::{self, Unlocking},
 };
 
 /// Room for a bundle of the largest dossier, many times over.
@@ -61,81 +56,10 @@ struct Description;
 
 fn routes() -> OpenApiRouter<Service> {
     OpenApiRouter::with_openapi(Description::openapi())
-        .routes(routes!(dossiers::identity, dossiers::rename_self))
-        .routes(routes!(dossiers::list, dossiers::create))
-        .routes(routes!(dossiers::focus))
-        .routes(routes!(status::status))
-        .routes(routes!(damage::list_damage))
-        .routes(routes!(damage::accept_loss))
-        .routes(routes!(changes::changes))
-        .routes(routes!(documents::documents))
-        .routes(routes!(documents::text))
-        .routes(routes!(documents::texts))
-        .routes(routes!(documents::document_text))
-        .routes(routes!(documents::edit))
-        .routes(routes!(documents::import))
-        .routes(routes!(documents::folder::export_folder, documents::folder::import_folder))
-        .routes(routes!(documents::folder::folder_owner))
-        .routes(routes!(unfinished::unfinished, unfinished::accept_unfinished))
-        .routes(routes!(decoding::decode))
-        .routes(routes!(excluded::excluded))
-        .routes(routes!(excluded::restore))
-        .routes(routes!(excluded::dismiss))
-        .routes(routes!(excluded::count_waiting))
-        .routes(routes!(collisions::collisions))
-        .routes(routes!(collisions::choose))
-        .routes(routes!(collisions::unchoose))
-        .routes(routes!(people::members))
-        .routes(routes!(people::people))
-        .routes(routes!(people::last_seen))
-        .routes(routes!(names::name))
-        .routes(routes!(names::preview_name))
-        .routes(routes!(names::fingerprint_of))
-        .routes(routes!(invitations::invite))
-        .routes(routes!(invitations::requests))
-        .routes(routes!(invitations::approve))
-        .routes(routes!(acts::preview))
-        .routes(routes!(acts::sign))
-        .routes(routes!(acts::grant))
-        .routes(routes!(acts::revoke))
-        .routes(routes!(acts::confirm))
-        .routes(routes!(acts::contest))
-        .routes(routes!(acts::vote_out))
-        .routes(routes!(acts::replace_key))
-        .routes(routes!(acts::propose))
-        .routes(routes!(acts::vote))
-        .routes(routes!(acts::repair))
-        .routes(routes!(writing_anyway::write_anyway))
-        .routes(routes!(charters::trustees))
-        .routes(routes!(charters::charters))
-        .routes(routes!(history::permissions))
-        .routes(routes!(dismissal::preview_dismissal))
-        .routes(routes!(moving::preview_move))
-        .routes(routes!(moving::move_dossier))
-        .routes(routes!(moving::follow))
-        .routes(routes!(moving::settling::settle_move))
-        .routes(routes!(moving::call_off_move))
-        .routes(routes!(log::log))
-        .routes(routes!(why::why))
-        .routes(routes!(verify::verify_dossier))
-        .routes(routes!(verify::verify_bundle))
-        .routes(routes!(transfer::write_bundle, transfer::read_bundle))
-        .routes(routes!(transfer::tips))
-        .routes(routes!(transfer::missing))
-        .routes(routes!(transfer::await_operations))
-        .routes(routes!(hubs::hubs, hubs::change_hubs))
-        .routes(routes!(network::ticket))
-        .routes(routes!(network::join))
-        .routes(routes!(network::sync))
-        .routes(routes!(network::refresh))
-        .routes(routes!(network::progress))
-        .routes(routes!(network::contacts, network::steer))
+        .merge(routes::all())
         .routes(routes!(metrics::metrics))
         .routes(routes!(entry::offer_entry))
         .routes(routes!(reentry::pass))
-        .routes(routes!(sealing::seal))
-        .merge(editor::routes())
-        .merge(exhibits::routes())
 }
 
 /// What can be asked without the token.
@@ -152,15 +76,17 @@ fn entry_routes() -> OpenApiRouter<Service> {
 
 /// What can be asked while the home is sealed.
 fn sealed_routes() -> OpenApiRouter<Unlocking> {
-    OpenApiRouter::new().routes(routes!(sealing::unlock))
+    OpenApiRouter::new().routes(routes!(unlocking::unlock))
 }
 
 /// The API with no guard on it, for a caller in the same process.
 pub fn router(service: Service) -> Router {
+    let metrics = Metrics::default();
     Router::from(routes())
         .layer(DefaultBodyLimit::max(BODY_BYTES))
-        .layer(map_response(problem::explain_rejection))
-        .layer(from_fn_with_state(service.clone(), metrics::measure))
+        .layer(map_response(failure::explain_rejection))
+        .layer(from_fn_with_state(metrics.clone(), metrics::measure))
+        .layer(Extension(metrics))
         .with_state(service)
 }
 
@@ -204,6 +130,7 @@ pub struct Server {
     /// It is new for each run, since an open editor sends it to whoever has the port next.
     token: String,
     stamper: Stamper,
+    entry_codes: Arc<EntryCodes>,
 }
 
 impl Server {
@@ -226,7 +153,13 @@ impl Server {
         let stamper = Stamper { stamp: Stamp::of(&token), detour, trusts_other_users: false };
         let [first, second] =
             [listener, second].map(|it| it.into_std().map_err(Problem::unexpected));
-        Ok(Self { listeners: [first?, second?], address, token, stamper })
+        Ok(Self {
+            listeners: [first?, second?],
+            address,
+            token,
+            stamper,
+            entry_codes: Arc::default(),
+        })
     }
 
     /// Lets in a browser with a code, though the system does not say that it is this user's own.
@@ -244,6 +177,11 @@ impl Server {
         Access { address: self.address, token: self.token.clone() }
     }
 
+    /// Prepares to let a browser in to this server, which serves `home`.
+    pub fn offer_entry(&self, home: &Home) -> Result<Entry, Problem> {
+        self.entry_codes.offer(home, &self.access(), None)
+    }
+
     /// Serves only the editor's screen that asks for the passphrase, until that has been given.
     pub async fn await_passphrase(&self, home: &Home) -> Result<(), Problem> {
         let (path, unlocked) = (home.path().to_owned(), Arc::new(Notify::new()));
@@ -254,11 +192,11 @@ impl Server {
         };
         let api = Router::from(sealed_routes())
             .route_layer(from_fn_with_state(self.stamper.clone(), require_stamp))
-            .layer(map_response(problem::explain_rejection))
-            .fallback(async move || Problem::from(tideline_store::Error::Sealed(path)))
+            .layer(map_response(failure::explain_rejection))
+            .fallback(async move || Failure::from(tideline_store::Error::Sealed(path)))
             .with_state(unlocking);
         let closing = Arc::new(Notify::new());
-        let guarded = self.guarded(editor::pages(self.stamper.clone()).merge(api));
+        let guarded = self.guarded(assets::pages(self.stamper.clone()).merge(api));
         let serving =
             axum::serve(self.lobby()?, guarded.into_make_service_with_connect_info::<Place>())
                 .with_graceful_shutdown(closing.clone().notified_owned());
@@ -279,14 +217,16 @@ impl Server {
         let open = Router::from(entry_routes())
             .route_layer(from_fn_with_state(self.stamper.clone(), require_stamp))
             .merge(open_routes())
-            .layer(map_response(problem::explain_rejection));
-        let open = editor::pages(self.stamper.clone()).merge(open.with_state(service.clone()));
+            .layer(map_response(failure::explain_rejection));
+        let open = assets::pages(self.stamper.clone()).merge(open.with_state(service.clone()));
         let api = router(service)
             .layer(map_request(read_body))
             .layer(from_fn_with_state(access.clone(), guard::require_token))
             .route("/openapi.json", get(description_as_json));
         // In this order, it is the API that answers for an unknown path.
-        let guarded = self.guarded(open.merge(api).layer(Extension(access)));
+        let guarded = self.guarded(
+            open.merge(api).layer(Extension(access)).layer(Extension(self.entry_codes.clone())),
+        );
         let guarded = guarded.into_make_service_with_connect_info::<Place>();
         axum::serve(self.lobby()?, guarded).await.map_err(Problem::unexpected)
     }
@@ -310,11 +250,11 @@ impl Server {
 /// A connection is closed without warning if its answer is ready before its request's body has come,
 /// and the client's next request then fails. So every body is read, even where a route needs none.
 /// Exhibits do not fit in memory, and the routes that take them read them.
-async fn read_body(request: Request) -> Result<Request, Problem> {
+async fn read_body(request: Request) -> Result<Request, Failure> {
     if request
         .extensions()
         .get::<MatchedPath>()
-        .is_some_and(|it| [attaching::PATH, backup::PATH].contains(&it.as_str()))
+        .is_some_and(|it| routes::STREAMED.contains(&it.as_str()))
     {
         return Ok(request);
     }

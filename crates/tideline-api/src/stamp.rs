@@ -14,7 +14,7 @@ use axum::{
 };
 use subtle::ConstantTimeEq;
 
-use crate::{Kind, Problem, detour::was_taken, lobby::Place};
+use crate::{Failure, Kind, detour::was_taken, lobby::Place};
 
 const HEADER: &str = "tideline-stamp";
 
@@ -59,20 +59,20 @@ pub(crate) async fn require_stamp(
     ConnectInfo(place): ConnectInfo<Place>,
     request: Request,
     next: Next,
-) -> Result<Response, Problem> {
+) -> Result<Response, Failure> {
     let is_from_page = request.headers().contains_key(header::ORIGIN);
     if !stamper.stamp.is_shown_in(request.headers()) {
         if !stamper.trusts_other_users && !place.is_own_users().await {
             let cause = "this computer does not say that you are the user who started Tideline";
             let hint = "run the browser as that user; or, if nobody else uses this computer, \
                 start Tideline with --trust-other-users";
-            return Err(Kind::Forbidden.because(cause, hint));
+            return Err(Kind::Forbidden.because(cause, hint).into());
         }
         if is_from_page {
             let cause = "this page may not have been loaded from the Tideline that is running now";
             let hint = "reload it, and try again; if that fails, the browser is too old or hides \
                 where its requests come from";
-            return Err(Kind::Forbidden.because(cause, hint));
+            return Err(Kind::Forbidden.because(cause, hint).into());
         }
     }
     Ok(next.run(request).await)

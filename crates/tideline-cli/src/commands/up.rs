@@ -89,7 +89,7 @@ pub async fn run(home: &Home, passphrase: Option<&str>, up: Up, console: Console
     let ready = Ready { key: peer.key().to_string(), listen, api, token: access.token.clone() };
     let opens_browser = !up.no_open && !was_locked;
     if is_watched {
-        greet(&ready, &service.offer_entry(&access, None)?, opens_browser, console)?;
+        greet(&ready, &server.offer_entry(home)?, opens_browser, console)?;
     } else {
         Console { json: true }.report(&ready, |_| Vec::new())?;
     }

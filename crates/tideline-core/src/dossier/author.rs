@@ -6,8 +6,8 @@ use std::{
 };
 
 use super::{
-    Act, Batch, Deed, Dossier, Draft, NextLinks, Recorder, Splice, next_links::LastSigned,
-    tables::may_shape_a_table,
+    Act, Batch, Deed, Dossier, Draft, NextLinks, Recorder, Splice,
+    merge::tables::may_shape_a_table, next_links::LastSigned,
 };
 use crate::{
     After, Anchor, Attribute, Char, Edit, Key, Links, Log, Op, Permission, Proof, Refusal, Signer,

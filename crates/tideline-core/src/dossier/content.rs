@@ -5,7 +5,7 @@ use std::{
     ops::Range,
 };
 
-use super::{View, catalogue::Subject, collision::Trail, directory::number_namesakes};
+use super::{View, catalogue::Subject, directory::number_namesakes, merge::collision::Trail};
 use crate::{Char, Edit, Key, Op, OpId, Setting, appearance, bits::stretches, graph::Effect};
 
 /// A document that is shown.

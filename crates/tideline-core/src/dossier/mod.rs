@@ -9,7 +9,6 @@ mod author;
 mod bars;
 mod batch;
 mod catalogue;
-mod collision;
 mod content;
 mod coverage;
 mod decide;
@@ -24,7 +23,7 @@ mod formatting;
 mod hubs;
 mod inheritance;
 mod lapsed;
-mod lines;
+mod merge;
 mod missed_removals;
 mod moving;
 mod names;
@@ -44,7 +43,6 @@ mod revision;
 mod revival;
 mod settings;
 mod snapshot;
-mod tables;
 mod transcript;
 mod typing;
 mod view;
@@ -58,7 +56,6 @@ use std::{collections::BTreeMap, ops::Range};
 pub use acts::{Act, ActError, Ballot, Dispute, Obstacle, Overtaken, Proposal, Voter};
 pub use author::Author;
 pub use batch::{Batch, Preview, Update};
-pub use collision::{Choice, Collision, Recorder, Reversal, Ruling, Survey, Wording};
 pub use content::{Document, Remark, Thread};
 pub use decide::Load;
 pub use difference::{Deleters, Difference};
@@ -66,7 +63,9 @@ pub use draft::{Deed, Draft};
 pub use exhibits::Exhibit;
 pub use formatting::{Formatting, Orphans, Reformatting, Replaced, RivalFormats, Span, Spans};
 pub use inheritance::{Inheritance, LostRemovals, Source};
-pub use lines::{Change, Rewrite, Styling, style_between};
+pub use merge::collision::{Choice, Collision, Recorder, Reversal, Ruling, Survey, Wording};
+pub use merge::lines::{Change, Rewrite, Styling, style_between};
+pub use merge::tables::RowEdit;
 pub use missed_removals::MissedRemoval;
 pub use moving::{Doubt, Origin, Pointer};
 pub use names::NameChange;
@@ -80,7 +79,6 @@ pub use rehearsal::Rehearsal;
 pub use revision::{Revision, UnfinishedChange};
 pub use revival::Revival;
 pub use snapshot::Restore;
-pub use tables::RowEdit;
 pub use typing::Splice;
 pub use view::View;
 
@@ -106,7 +104,7 @@ pub struct Dossier {
     verdicts: decide::Verdicts,
     text: Text,
     catalogue: catalogue::Catalogue,
-    collision_index: collision::Index,
+    collision_index: merge::collision::Index,
     settings: settings::Settings,
     formats: formatting::Formats,
     directory: directory::Directory,
@@ -133,7 +131,7 @@ impl Dossier {
             verdicts: decide::Verdicts::default(),
             text: Text::default(),
             catalogue: catalogue::Catalogue::default(),
-            collision_index: collision::Index::default(),
+            collision_index: merge::collision::Index::default(),
             settings: settings::Settings::default(),
             formats: formatting::Formats::default(),
             directory: directory::Directory::default(),

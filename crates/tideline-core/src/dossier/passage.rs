@@ -7,9 +7,9 @@ use std::{
 
 use super::{
     Author, Dossier, Reformatting, Spans, View,
-    collision::{RestorationNotes, RestoredPart},
     formatting::CopyFormatting,
-    lines::ExcludedRecords,
+    merge::collision::{RestorationNotes, RestoredPart},
+    merge::lines::ExcludedRecords,
 };
 use crate::{
     Anchor, Attribute, Char, Edit, Format, Key, Log, Op, Refusal,

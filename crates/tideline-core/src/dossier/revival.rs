@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use super::{Author, Dossier, Rewrite, View, collision::RestoredPart};
+use super::{Author, Dossier, Rewrite, View, merge::collision::RestoredPart};
 use crate::{Char, Edit, Refusal, limits};
 
 /// A plan from [`Dossier::plan_revival`].

@@ -4,7 +4,7 @@
 //! newline that is recorded as the [`LEAD`].
 
 use super::{index::Ranked, layer::in_force, sweep::sweep};
-use crate::{Attribute, Char, View, dossier::lines::LEAD};
+use crate::{Attribute, Char, View, dossier::merge::lines::LEAD};
 
 impl View<'_> {
     /// The head of the first line of the document with this root.

@@ -11,7 +11,9 @@ use super::{
     boundary::{Boundary, Slots},
     sweep::Segment,
 };
-use crate::{Attribute, Char, Dossier, Key, Move, Op, dossier::collision::sentences, limits};
+use crate::{
+    Attribute, Char, Dossier, Key, Move, Op, dossier::merge::collision::sentences, limits,
+};
 
 /// How many characters and formats may be read for the moves of one author: so many, and so many more
 /// for each character of the dossier. Whoever floods it with notes can hide only their own moves.

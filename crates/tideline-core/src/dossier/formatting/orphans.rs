@@ -3,7 +3,7 @@
 //! A paragraph's style is on a newline. If one person deletes a whole paragraph while another adds a
 //! sentence to it, that sentence is left in the neighbouring paragraph, and reads as part of it.
 //!
-//! Where the deletion [recorded](crate::dossier::lines) what became of the newline, that says so. This file works it
+//! Where the deletion [recorded](crate::dossier::merge::lines) what became of the newline, that says so. This file works it
 //! out for the deletions that have no record, such as all of those in formats 3 to 5.
 
 use std::ops::Range;

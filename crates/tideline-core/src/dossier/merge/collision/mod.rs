@@ -1,0 +1,111 @@
+//! Sentences that read as nobody who changed them ever saw them.
+//!
+//! The merge keeps everything that anyone typed, so when Ann changes "400" to "500" and Ben changes
+//! it to "900", both read "500900". An exclusion can do the same, by bringing back what a colleague
+//! had corrected. This module finds such sentences and plans the edits that settle them. What it
+//! finds follows from the operations alone, and it never changes what a document shows.
+//!
+//! 1. Before changing a [`sentence`], an honest author's [`recorder`] signs which of their colleagues'
+//!    changes to it they have seen. [`sightings`] indexes those records.
+//! 2. A [`stretch`] holds a sentence's characters, hidden ones included, with every edit that inserted
+//!    or [deleted](deletions) one. It can be read as the author of any of those edits saw it.
+//!    The [`reader`] bounds what that costs a save, and the [`budget`] what it costs a survey.
+//! 3. The [`inquiry`] asks whether any of them saw the sentence as it reads now. If none did, it is a
+//!    [`Collision`], and each [`wording`] is the sentence as one of them left it. A [`list`] is asked about item by item,
+//!    and one of two [`halves`] does not pass for the whole.
+//! 4. Whoever types in a collision has then seen it, so they first sign a [mark](marks) at each
+//!    [`disputed`] word, which keeps it open until someone signs a [`choice`]. The exception is a
+//!    [`crossing`] of keystrokes. An author who cannot tell in time signs a [`doubt`].
+//! 5. An author who [`moves`] or [`rewrites`] a sentence, or restores [`runs`] of them, signs a note of
+//!    that. Whatever a colleague did to it meanwhile then follows it to its new place: see [`relocation`] and [`elsewhere`].
+//!    One who cannot tell whether a cut is a move notes it as [`untraced`].
+//!    Whole lines have [a note of their own](moved_lines), so that one choice settles all that was done to them.
+//! 6. A change can also vanish inside a colleague's deletion, or two [`contrary`] choices can delete
+//!    each other's wording. Such a [`loss`] marks the nearest sentence, or else the blank document.
+//! 7. A [`Survey`] remembers the answers, and asks again only where the text has changed.
+
+mod answers;
+mod budget;
+mod change;
+mod choice;
+mod contrary;
+mod crossing;
+mod cuts;
+mod deletions;
+mod description;
+mod disputed;
+mod doubt;
+mod earlier_copies;
+mod elsewhere;
+mod excerpt;
+mod halves;
+mod inquiry;
+mod list;
+mod loss;
+mod marks;
+mod moved_lines;
+mod moves;
+mod past_cuts;
+mod reader;
+mod recorder;
+mod relocation;
+mod replacement;
+mod restoration;
+mod rewrites;
+mod runs;
+mod sentence;
+mod sentence_edits;
+mod sides;
+mod sightings;
+mod stretch;
+mod survey;
+mod trail;
+mod untraced;
+mod wording;
+
+pub use choice::{Choice, Reversal, Ruling};
+pub use description::Collision;
+pub use recorder::Recorder;
+pub(in crate::dossier) use restoration::{RestorationNotes, RestoredPart};
+pub(in crate::dossier) use sentence::sentences;
+pub use survey::Survey;
+pub(in crate::dossier) use trail::Trail;
+pub use wording::Wording;
+
+use std::sync::Arc;
+
+use imbl::OrdMap;
+
+use crate::{
+    Key,
+    graph::{Effect, Graph, Piece},
+    storable::store_fields,
+};
+
+/// What the search for collisions needs to look up. It records no verdicts, so none can go stale.
+#[derive(Clone, Debug, Default)]
+pub(in crate::dossier) struct Index {
+    deletions: deletions::Deletions,
+    sightings: sightings::Sightings,
+    marks: marks::Marks,
+    runs: runs::Runs,
+    copies: trail::Copies,
+    /// For those who have written on this replica since it was opened.
+    past_cuts: OrdMap<Key, past_cuts::PastCuts>,
+    /// Shared with clones only. A dossier that is loaded or fetched again may number its characters
+    /// otherwise, so a [`Survey`] of the earlier one is of no use.
+    numbering: Arc<()>,
+}
+
+store_fields!(Index { deletions, sightings, marks, runs, copies; past_cuts, numbering });
+
+impl Index {
+    /// Indexes the next piece to have arrived.
+    pub fn take_in(&mut self, graph: &Graph, piece: &Piece, effect: &Effect) {
+        self.deletions.take_in(piece.first(), effect);
+        self.sightings.take_in(graph, piece, effect);
+        self.marks.take_in(graph, piece.first(), effect);
+        self.runs.take_in(graph, piece.first(), effect);
+        self.copies.take_in(piece.first(), effect);
+    }
+}

@@ -1,0 +1,121 @@
+//! Moved lines as they would read had nobody cut them, with any sub-clauses that were added under them.
+
+use std::collections::BTreeMap;
+
+use super::Inquest;
+use crate::{Attribute, Char, Op, dossier::merge::lines::GONE};
+
+/// A character that the cut took, or that a colleague has typed among those.
+#[derive(Clone)]
+pub(super) struct Letter {
+    pub char: Char,
+    pub is_newline: bool,
+    /// The edit that typed it, unless the mover had it.
+    pub typing: Option<Op>,
+    /// The edits that would have deleted it.
+    pub deletions: Vec<Op>,
+}
+
+impl Letter {
+    pub fn is_kept(&self) -> bool {
+        self.deletions.is_empty()
+    }
+
+    pub fn changes(&self) -> impl Iterator<Item = Op> {
+        self.typing.into_iter().chain(self.deletions.iter().copied())
+    }
+}
+
+impl Inquest<'_, '_> {
+    /// The lines of the source, each from its head. There are none if a colleague has joined the first or
+    /// the last to its neighbour, since nobody can say where the two should then be.
+    pub(super) fn source(&mut self) -> Option<Vec<Vec<Letter>>> {
+        let mut letters = self.walk()?;
+        self.revive_withdrawn_moves(&mut letters)?;
+        // A newline that is typed before the first word makes a line above, which has not been moved.
+        let first_word = letters.iter().skip(1).position(|it| it.typing.is_none() && it.is_kept());
+        let leading = letters[1..1 + first_word.unwrap_or(0)].iter();
+        if let Some(last) = leading
+            .take_while(|it| it.typing.is_some())
+            .enumerate()
+            .filter(|it| it.1.is_newline && it.1.is_kept())
+            .last()
+        {
+            letters.drain(..=last.0);
+        }
+        let mut lines = self.cut_into_lines(letters)?;
+        // A first line is dropped with the head of the second, so only its record tells of that.
+        for line in
+            lines.iter_mut().filter(|it| it[0].is_kept() && !it[1..].iter().any(Letter::is_kept))
+        {
+            let record = self.layers.format_at(Attribute::GONE, line[0].char);
+            line[0].deletions.extend(
+                record.filter(|&it| self.dossier.value_of(it) == GONE && self.is_apart(it)),
+            );
+        }
+        // A new line that someone has chosen to leave where it was is no longer a part of these.
+        lines.retain(|it| {
+            let is_new = it.iter().all(|it| it.typing.is_some());
+            !(is_new
+                && self.dossier.text.shown().contains(it[0].char)
+                && it[0].changes().all(|it| self.hearings.have_heard(it)))
+        });
+        Some(lines)
+    }
+
+    /// Forgets a colleague's cut of a line if that was a move too, and their copy has been deleted since. Of
+    /// two people who move one line, each is the other's rival only while both copies show.
+    fn revive_withdrawn_moves(&mut self, letters: &mut [Letter]) -> Option<()> {
+        for line in letters.chunk_by_mut(|_, next| !next.is_newline || next.typing.is_some()) {
+            let mut shows = BTreeMap::new();
+            // A head's copy may have been left to another line, so it is asked only if the line is blank.
+            let has_words = line[1..].iter().any(|it| it.typing.is_none());
+            for letter in line[usize::from(has_words)..].iter().filter(|it| it.typing.is_none()) {
+                for &cut in &letter.deletions {
+                    for copy in self.trail.copies_by(cut, letter.char)? {
+                        let is_shown = self.dossier.text.shown().contains(self.trail.follow(copy)?);
+                        *shows.entry(cut).or_default() |= is_shown;
+                    }
+                }
+            }
+            for letter in line.iter_mut().filter(|it| it.typing.is_none()) {
+                letter.deletions.retain(|it| shows.get(it) != Some(&false));
+            }
+        }
+        Some(())
+    }
+
+    /// A newline begins a line unless it was typed among the mover's words, or was deleted to join two lines.
+    fn cut_into_lines(&self, letters: Vec<Letter>) -> Option<Vec<Vec<Letter>>> {
+        let (mut lines, mut line) = (Vec::new(), Vec::new());
+        let (mut next_kept, mut has_movers_words) = (None::<Letter>, false);
+        for letter in letters.into_iter().rev() {
+            line.push(letter.clone());
+            if !letter.is_newline {
+                has_movers_words |= letter.typing.is_none();
+                next_kept = if letter.is_kept() { Some(letter) } else { next_kept };
+                continue;
+            }
+            let joined = next_kept.as_ref().filter(|_| !letter.is_kept());
+            // One colleague has typed in a line that another dropped, which is for them to settle first.
+            let is_unseen = |typing| {
+                letter.deletions.iter().all(|&it| self.dossier.are_concurrent([it, typing]))
+            };
+            if joined.is_some_and(|it| it.typing.is_some_and(is_unseen)) {
+                return None;
+            }
+            if joined.is_none() && (letter.typing.is_none() || !has_movers_words) {
+                line.reverse();
+                lines.push(std::mem::take(&mut line));
+                has_movers_words = false;
+            }
+            next_kept = next_kept.filter(|_| !letter.is_kept());
+        }
+        if !line.is_empty() {
+            line.last().filter(|head| head.is_kept())?;
+            lines.push(line.into_iter().rev().collect());
+        }
+        lines.reverse();
+        Some(lines)
+    }
+}

@@ -1,0 +1,303 @@
+//! The one collision that stands for all that colleagues did to some lines while they were being moved.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    ops::{Range, RangeInclusive},
+};
+
+use super::{
+    Inquest, Note,
+    merging::{Hunk, Line, Word},
+};
+use crate::{
+    Char, Collision, Dossier, Key, Op, Ruling, Wording, dossier::merge::collision::sentences,
+    limits,
+};
+
+/// What makes each wording, by its text.
+type Recipes = BTreeMap<String, Vec<Hunk>>;
+
+/// What a choice needs to know of moved lines whose copy lacks some changes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(in crate::dossier::merge::collision) struct Stale {
+    pub(super) note: Note,
+    /// The notes of lines that an earlier choice carried along, whose changes are offered here too.
+    pub(super) inner_notes: Vec<Op>,
+    pub(super) hunks: Recipes,
+    /// What colleagues typed that still shows at the old place, in reading order.
+    pub(super) remains: Vec<Char>,
+    /// Each character of the source that has a copy, after the slot of that.
+    pub(super) originals: Vec<(u32, Char)>,
+    /// Those of the remains that only a wording removes: whole lines, and any that are in the marked text.
+    pub(super) staying: BTreeSet<Char>,
+    /// The first and last characters of each line of the source that has been found in the copy.
+    sources: Vec<[Char; 2]>,
+    /// The marked sentences, here and at the old place, that have nothing else wrong with them.
+    pub(super) covered: Vec<Collision>,
+}
+
+impl Dossier {
+    /// The moved lines that lack a colleague's changes, given the [places](crate::Survey::places) that a
+    /// survey of this version found. It removes the places that those lines stand for.
+    pub fn stale_moves(&self, places: &mut Vec<Char>) -> Vec<Collision> {
+        let mut moves = self.outermost(self.read_moved_lines(|it| it.collision()));
+        if moves.is_empty() {
+            return moves;
+        }
+        let mut left = BTreeMap::from_iter(
+            places.iter().map(|&it| ((self.root_of(it), self.position_of(it)), it)),
+        );
+        let mut described = BTreeMap::new();
+        for Collision { root, positions, lines, .. } in &mut moves {
+            let Some(stale) = lines else { continue };
+            let [first, last] = [stale.sources[0][0], stale.sources[stale.sources.len() - 1][1]];
+            let (old_root, old) =
+                (self.root_of(first), self.position_of(first)..self.position_of(last) + 1);
+            let [from, to] = [old.start, old.end].map(|it| (old_root, it));
+            let within = left
+                .range((*root, positions.start)..=(*root, positions.end))
+                .chain(left.range(from..to));
+            let beside = left.range(..from).next_back().into_iter().chain(left.range(to..).next());
+            let beside = beside.filter(|it| it.0.0 == old_root);
+            for (place, first) in BTreeMap::from_iter(within.chain(beside).map(|it| (*it.0, *it.1)))
+            {
+                let describe = || self.collisions_at([first].into_iter()).next().map(|it| it.1);
+                let Some(it) = described.entry(first).or_insert_with(describe) else { continue };
+                if left.contains_key(&place) && self.is_covered(it, stale) {
+                    let settled =
+                        (it.root, it.positions.start)..(it.root, it.positions.end.max(place.1 + 1));
+                    Vec::from_iter(left.range(settled).map(|it| *it.0))
+                        .iter()
+                        .for_each(|it| _ = left.remove(it));
+                    stale.covered.push(it.clone());
+                }
+            }
+        }
+        let left = BTreeSet::from_iter(left.into_values());
+        places.retain(|it| left.contains(it));
+        moves
+    }
+
+    /// Leaves out the moves of new lines that a choice carried along, where the move of the whole offers the same.
+    fn outermost(&self, mut moves: Vec<Collision>) -> Vec<Collision> {
+        moves.sort_by_key(|it| (it.root, it.positions.start, Reverse(it.positions.end)));
+        moves.dedup_by(|inner, outer| {
+            let Some((part, whole)) = inner.lines.as_ref().zip(outer.lines.as_mut()) else {
+                return false;
+            };
+            let head = part.note.moved.first;
+            let is_part = inner.root == outer.root
+                && inner.positions.end <= outer.positions.end
+                && whole.sources.iter().any(|it| it[0] == head)
+                && whole.note.is_crossed_by(self, self.graph.origin(head).0);
+            whole.inner_notes.extend(is_part.then_some(part.note.op));
+            is_part
+        });
+        moves
+    }
+
+    /// What colleagues typed in lines that were moved meanwhile, and which is offered where those went.
+    pub(in crate::dossier) fn remains_of_moves(&self) -> BTreeSet<Char> {
+        let moves = self.read_moved_lines(|it| it.collision()).into_iter();
+        moves.flat_map(|it| it.lines).flat_map(|it| it.remains).collect()
+    }
+
+    /// Whether a sentence is marked only for what was done to these lines before they were moved.
+    fn is_covered(&self, sentence: &Collision, stale: &Stale) -> bool {
+        let address = |char| self.text.address(char);
+        let sources = Vec::<RangeInclusive<u64>>::from_iter(
+            stale.sources.iter().map(|it| address(it[0])..=address(it[1])),
+        );
+        let is_source = |&char: &Char| sources.iter().any(|it| it.contains(&address(char)));
+        let chars =
+            Vec::from_iter(self.text.chars_at(sentence.root, sentence.positions.clone()).flatten());
+        let is_remains = |char: Char| {
+            stale.remains.binary_search_by_key(&address(char), |&it| address(it)).is_ok()
+        };
+        let rest = Vec::from_iter(chars.iter().copied().filter(|&it| !is_remains(it)));
+        if !sentence.causes.iter().all(is_source) {
+            return false;
+        }
+        if rest.len() == chars.len() {
+            return !sentence.causes.is_empty()
+                && !sentence.is_merged
+                && sentence.open_marks.iter().all(|&it| self.is_doubt(it));
+        }
+        // The merge has run the remains into their neighbours, each of which must read as someone had it.
+        let written =
+            BTreeSet::from_iter(sentence.wordings.iter().flat_map(|it| parts_of(&it.text)));
+        parts_of(&self.spell(&rest)).iter().all(|it| written.contains(it))
+    }
+}
+
+impl Collision {
+    /// Whether it is whole lines that were moved, and not a sentence.
+    pub fn is_of_lines(&self) -> bool {
+        self.lines.is_some()
+    }
+
+    /// What colleagues typed in those lines that still shows at their old place, in reading order.
+    pub fn remains(&self) -> &[Char] {
+        self.lines.as_ref().map_or(&[], |it| &it.remains)
+    }
+
+    /// Those of them that a ruling removes. Whole lines go only if a wording takes them along.
+    pub fn cleared_by(&self, ruling: Ruling) -> Vec<Char> {
+        let stays = |char| {
+            matches!(ruling, Ruling::Changed(_))
+                && self.lines.as_ref().is_some_and(|it| it.staying.contains(char))
+        };
+        self.remains().iter().filter(|it| !stays(it)).copied().collect()
+    }
+}
+
+/// The sentences of each line of a text.
+fn parts_of(text: &str) -> Vec<Vec<char>> {
+    let lines = text.split('\n').map(|line| Vec::from_iter(line.chars()));
+    lines.flat_map(|line| sentences(&line).into_iter().map(move |it| line[it].to_vec())).collect()
+}
+
+impl Inquest<'_, '_> {
+    pub(super) fn collision(&mut self) -> Option<Collision> {
+        let (dossier, source) = (self.dossier, self.source()?);
+        let changes = source.iter().flatten().flat_map(|it| it.changes());
+        self.trail.spend(changes.count() * self.hearings.steps())?;
+        source.iter().flatten().find(|it| !self.unheard(it).is_empty())?;
+        let (root, lines) = self.find_copies(source)?;
+        let read = lines.iter().filter_map(|line| Some((line, self.changed_words(root, line)?)));
+        let read = Vec::from_iter(read);
+        let changed = Vec::from_iter(read.iter().filter(|it| !it.1.is_empty()));
+        let (first, last) = (&changed.first()?.0.slots, &changed.last()?.0.slots);
+        // A new line is shown with the one that it follows.
+        let is_shown = |it: &&Line| {
+            !it.slots.is_empty()
+                && it.slots.start < first.end.max(first.start + 1)
+                && it.slots.end >= first.start + u32::from(!first.is_empty())
+        };
+        let positions = lines.iter().find(is_shown)?.slots.start..last.end - 1;
+
+        let words = Vec::from_iter(changed.iter().flat_map(|it| &it.1));
+        let typed = changed
+            .iter()
+            .flat_map(|it| &it.0.letters)
+            .filter(|it| it.typing.is_some() && it.is_kept());
+        let mut remains =
+            Vec::from_iter(typed.map(|it| it.char).filter(|&it| dossier.text.shown().contains(it)));
+        remains.sort_by_cached_key(|&it| dossier.text.address(it));
+        // If the lines were put back where they had been, the remains stand in them.
+        let slot_of =
+            |&char: &Char| (dossier.root_of(char) == root).then(|| dossier.position_of(char) + 1);
+        let is_within = |char: &Char| {
+            slot_of(char).is_some_and(|it| (positions.start + 1..=positions.end).contains(&it))
+        };
+        let within =
+            BTreeSet::from_iter(remains.iter().filter(|it| is_within(it)).filter_map(slot_of));
+        let (wordings, hunks) = self.wordings(root, &positions, &words, &within)?;
+        let present = dossier.text_at(root, positions.clone());
+        if within.len() == remains.len()
+            && wordings.iter().all(|it| it.text == present && !present.is_empty())
+        {
+            return None;
+        }
+        let mut sources = Vec::from_iter(
+            read.iter().map(|(it, _)| [it.letters[0].char, it.letters[it.letters.len() - 1].char]),
+        );
+        sources.sort_by_cached_key(|it| dossier.text.address(it[0]));
+        let originals = read.iter().flat_map(|it| it.0.originals()).collect();
+        let mut sides = Vec::from_iter(words.iter().flat_map(|it| it.sides.values().copied()));
+        sides.sort_by_cached_key(|&it| {
+            (dossier.graph.author(it), Reverse(dossier.graph.position(it).1), dossier.graph.id(it))
+        });
+        sides.dedup_by_key(|it| dossier.graph.author(*it));
+        sides.truncate(limits::SIDES);
+        let new_lines = changed.iter().map(|it| it.0).filter(|it| it.slots.is_empty());
+        let new_lines = new_lines.flat_map(|it| &it.letters).map(|it| it.char);
+        let staying = new_lines.chain(remains.iter().copied().filter(is_within)).collect();
+        let (note, inner_notes, covered) = (self.note.clone(), Vec::new(), Vec::new());
+        let stale =
+            Stale { note, inner_notes, hunks, remains, staying, originals, sources, covered };
+        Some(Collision {
+            root,
+            positions,
+            wordings,
+            follows_move: true,
+            follows_exclusion: self.note.is_excluded,
+            sides,
+            landmark: if self.note.is_excluded {
+                self.note.moved.last
+            } else {
+                self.note.moved.copy.start
+            },
+            lines: Some(stale.into()),
+            ..Collision::default()
+        })
+    }
+
+    /// The copy with everyone's changes; or if several changed one word, once for each of them. With those
+    /// comes what makes each. The `remains` in some slots are left out.
+    fn wordings(
+        &mut self,
+        root: Char,
+        positions: &Range<u32>,
+        words: &[&Word],
+        remains: &BTreeSet<u32>,
+    ) -> Option<(Vec<Wording>, Recipes)> {
+        let authors = |is_contested: bool| {
+            let words = words.iter().filter(move |it| it.is_contested() == is_contested);
+            BTreeSet::<Key>::from_iter(words.flat_map(|it| it.sides.keys().copied()))
+        };
+        let (rivals, others) = (authors(true), authors(false));
+        let sides = rivals
+            .iter()
+            .copied()
+            .map(Some)
+            .take(limits::RIVALS)
+            .chain(rivals.is_empty().then_some(None));
+        let present = Vec::from_iter(self.dossier.text_at(root, positions.clone()).chars());
+        let (mut wordings, mut all) = (Vec::<Wording>::new(), BTreeMap::new());
+        for side in sides {
+            let hunks =
+                Vec::from_iter(words.iter().flat_map(|it| self.hunks(root, it, side, remains)));
+            self.trail
+                .spend(present.len() + hunks.iter().map(|it| it.letters.len()).sum::<usize>())?;
+            let kept = |slots: Range<u32>| {
+                let offsets = slots
+                    .filter(|it| !remains.contains(it))
+                    .map(|it| (it - positions.start) as usize);
+                offsets.map(|it| it.checked_sub(1).map_or('\n', |it| present[it]))
+            };
+            let (mut letters, mut done) = (Vec::new(), positions.start);
+            for Hunk { slots, letters: typed } in &hunks {
+                letters.extend(kept(done..slots.start).chain(typed.iter().map(|it| it.0)));
+                done = slots.end;
+            }
+            letters.extend(kept(done..positions.end + 1));
+            letters.first().is_none_or(|&it| it == '\n').then_some(())?;
+            let text = String::from_iter(letters.iter().skip(1));
+            let authors = side.map_or(Vec::from_iter(others.iter().copied()), |it| vec![it]);
+            match wordings.iter_mut().find(|it| it.text == text) {
+                Some(same) => same.authors.extend(authors),
+                None if hunks.is_empty() && remains.is_empty() => {}
+                None => {
+                    all.insert(text.clone(), hunks);
+                    wordings.push(Wording {
+                        authors,
+                        text,
+                        offsets: Vec::new(),
+                        chars: Vec::new(),
+                    });
+                }
+            }
+        }
+        Some((wordings, all))
+    }
+}
+
+impl Line {
+    /// Each of its characters that would stay and that has a copy, after the slot of that.
+    pub(super) fn originals(&self) -> impl Iterator<Item = (u32, Char)> {
+        let kept = self.letters.iter().zip(&self.copies).filter(|it| it.0.is_kept());
+        kept.filter_map(|(letter, slot)| Some(((*slot)?, letter.char)))
+    }
+}

@@ -1,0 +1,288 @@
+//! Sentences that read as nobody who changed them ever saw them: listing them, and choosing.
+
+use serde::{Deserialize, Serialize};
+use tideline_core::{self as core, Choice, Dossier, Reversal, Revision, Rewrite, Ruling};
+use utoipa::{IntoParams, ToSchema};
+
+use super::{
+    diff,
+    misplaced::{Layout, Misplacement},
+    rival_formats::FormatDispute,
+    surveys::Place,
+};
+use crate::{Kind, Person, Problem, Service, Signed, Viewed, lookup, service::Desk};
+
+/// A list ends after so many collisions, or once its texts are so long. Choosing brings up the rest.
+const LISTED: usize = 200;
+const LISTED_BYTES: usize = 1 << 20;
+/// An id begins with so many digits that depend on its place alone, so that choosing need not work
+/// out the wordings of every collision to find one.
+const PLACE_DIGITS: usize = 6;
+
+/// The collisions that are waiting for someone to choose.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct Collisions {
+    /// How many there are.
+    pub total: usize,
+    /// The first of them, in an order that is the same on every peer.
+    pub listed: Vec<Collision>,
+}
+
+/// A sentence that a merge or an exclusion has left as nobody who changed it ever saw it.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Collision {
+    /// The same on every peer. It changes if the text or the wordings do, so nobody chooses unseen.
+    pub id: String,
+    /// The id of its document.
+    pub document: String,
+    /// That document's name.
+    pub document_name: String,
+    /// Its position in the present text.
+    pub at: u32,
+    /// How it reads now.
+    pub text: String,
+    /// Whether someone changed it after seeing an edit that no longer counts.
+    pub follows_exclusion: bool,
+    /// Whether someone moved it here while another changed it where it was.
+    pub follows_move: bool,
+    /// What is wrong, if it is the place or the formatting of its words. Only formats then have authors.
+    pub misplacement: Option<Misplacement>,
+    /// What can be chosen in place of `text`.
+    pub wordings: Vec<Wording>,
+}
+
+/// The whole sentence as someone left it.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Wording {
+    /// Who. There are several if they left it the same.
+    pub authors: Vec<Person>,
+    /// The text, which is blank if they deleted the sentence.
+    pub text: String,
+}
+
+/// Which collisions to list.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Scope {
+    /// The id of the one document whose collisions are wanted.
+    pub document: Option<String>,
+}
+
+/// How a collision is to read. With neither a wording nor a text, it stays as it is.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Choose {
+    /// The collision's id, or a unique start of it.
+    pub collision: String,
+    /// The id of its document, if it was in that document's own list.
+    pub document: Option<String>,
+    /// An index into its wordings.
+    pub wording: Option<usize>,
+    /// A text of one's own.
+    pub text: Option<String>,
+}
+
+/// Which choice to take back.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Unchoose {
+    /// The `op` that choosing returned.
+    pub choice: String,
+}
+
+enum Settling {
+    Choice(Box<Choice>),
+    /// An edit of the text or its formatting.
+    Rewrite(Rewrite),
+}
+
+/// The collisions in the documents that are not deleted.
+pub async fn collisions(
+    service: &Service,
+    dossier: &str,
+    scope: Scope,
+) -> Result<Viewed<Collisions>, Problem> {
+    let surveys = service.surveys.clone();
+    let list = move |dossier: &Dossier| {
+        let places = within(surveys.places(dossier), scope.document.as_deref());
+        let mut collisions = Collisions::at(dossier, &places);
+        Layout::all(dossier, scope.document.as_deref()).for_each(|it| collisions.add(it.marks()));
+        let disputes = FormatDispute::all(dossier, scope.document.as_deref());
+        collisions.add(disputes.iter().map(FormatDispute::describe));
+        Ok(collisions)
+    };
+    service.view(dossier, list).await
+}
+
+/// Settles a collision for everyone.
+pub async fn choose(service: &Service, dossier: &str, request: Choose) -> Result<Signed, Problem> {
+    let surveys = service.surveys.clone();
+    let plan = move |dossier: &Dossier| {
+        let mut layouts = Layout::all(dossier, request.document.as_deref());
+        let is_named = request.collision.len() >= PLACE_DIGITS;
+        let disputes = FormatDispute::all(dossier, request.document.as_deref());
+        if let Some(format) = FormatDispute::plan(&disputes, &request).filter(|_| is_named) {
+            return format.map(Settling::Rewrite);
+        }
+        match is_named.then(|| layouts.find_map(|it| it.plan(&request))).flatten() {
+            Some(mending) => mending.map(Settling::Rewrite),
+            None => {
+                request.plan(dossier, surveys.places(dossier)).map(Box::new).map(Settling::Choice)
+            }
+        }
+    };
+    let sign = |desk: &mut Desk, settling: Settling| {
+        let first = desk.dossier().graph().end();
+        let op = desk.sign(|author| match settling {
+            Settling::Choice(choice) => author.choose(&choice),
+            Settling::Rewrite(it) => author.revise(&[Revision::Rewrite(it)]).map(|()| first),
+        })?;
+        Ok(desk.signed(op))
+    };
+    service.plan_and_sign(dossier, plan, sign).await
+}
+
+/// Takes back a choice of one's own, and nothing else.
+pub async fn unchoose(
+    service: &Service,
+    dossier: &str,
+    request: Unchoose,
+) -> Result<Signed, Problem> {
+    let me = service.peer.key();
+    let plan = move |dossier: &Dossier| {
+        let choice = lookup::operation(dossier.graph(), &request.choice)?;
+        dossier.plan_reversal(me, choice).ok_or_else(|| {
+            let cause = "that is not your latest choice for its sentence";
+            Kind::Conflict.because(cause, "edit the sentence instead")
+        })
+    };
+    let sign = |desk: &mut Desk, reversal: Reversal| {
+        let op = desk.sign(|author| author.reverse(&reversal))?;
+        Ok(desk.signed(op))
+    };
+    service.plan_and_sign(dossier, plan, sign).await
+}
+
+impl Choose {
+    fn plan(&self, dossier: &Dossier, places: Vec<Place>) -> Result<Choice, Problem> {
+        let mut places = within(places, self.document.as_deref());
+        let start = self.collision.get(..PLACE_DIGITS).unwrap_or(&self.collision);
+        places.retain(|place| place_id(dossier, place).starts_with(start));
+        let hint = "`tideline collisions` lists them as they are now";
+        let several = || Kind::Invalid.because("several collisions begin that way", hint);
+        if places.len() > 1 && start == self.collision {
+            return Err(several());
+        }
+        let found = collisions_at(dossier, &places[..places.len().min(LISTED)]);
+        let described = found.map(|(index, it)| (describe(dossier, &places[index], &it), it));
+        let mut matches = described.filter(|it| it.0.id.starts_with(&self.collision));
+        let (shown, collision) = match (matches.next(), matches.next()) {
+            (Some(found), None) => found,
+            (Some(_), Some(_)) => return Err(several()),
+            (None, _) => {
+                let cause = "that collision has been settled, or its text has changed";
+                return Err(Kind::NotFound.because(cause, hint));
+            }
+        };
+        let missing = || Kind::Invalid.because("that collision has no such wording", hint);
+        let text = self.text.as_ref().unwrap_or(&shown.text);
+        let hunks = diff::changed_words(&shown.text, text).into_iter();
+        let changes = Vec::from_iter(hunks.map(|it| (it.old, &text[it.new])));
+        let ruling = match (self.wording, &self.text) {
+            (None, _) => Ruling::Changed(&changes),
+            (Some(at), None) => Ruling::Wording(collision.wordings.get(at).ok_or_else(missing)?),
+            (Some(_), Some(_)) => {
+                return Err(Kind::Invalid.because("both a wording and a text", "give only one"));
+            }
+        };
+        Ok(dossier.plan_choice(&collision, ruling)?)
+    }
+}
+
+impl Collisions {
+    /// Counts some more, and lists as many as there is room for.
+    pub(crate) fn add(&mut self, mut more: impl ExactSizeIterator<Item = Collision>) {
+        self.total += more.len();
+        let size = |it: &Collision| it.text.len() * (1 + it.wordings.len());
+        let mut bytes: usize = self.listed.iter().map(size).sum();
+        while self.listed.len() < LISTED
+            && bytes <= LISTED_BYTES
+            && let Some(next) = more.next()
+        {
+            bytes += size(&next);
+            self.listed.push(next);
+        }
+    }
+
+    pub(crate) fn at(dossier: &Dossier, places: &[Place]) -> Self {
+        let (mut listed, mut bytes) = (Vec::<Collision>::new(), 0);
+        let mut unlisted = places.len();
+        for (index, found) in collisions_at(dossier, places) {
+            let is_within = |it: &&Place| {
+                it.document.root == found.root
+                    && dossier.position_of(it.first) < found.positions.end.max(1)
+            };
+            let later = places[index + 1..].iter().take_while(is_within);
+            unlisted -=
+                1 + later.filter(|it| it.lines.is_none() && places[index].lines.is_none()).count();
+            let described = describe(dossier, &places[index], &found);
+            bytes += described.text.len();
+            bytes += described.wordings.iter().map(|wording| wording.text.len()).sum::<usize>();
+            listed.push(described);
+            if listed.len() == LISTED || bytes > LISTED_BYTES {
+                break;
+            }
+        }
+        Self { total: listed.len() + unlisted, listed }
+    }
+}
+
+/// The collisions at some places, in order. Several may be one, which comes with the index of the first.
+fn collisions_at<'a>(
+    dossier: &'a Dossier,
+    places: &'a [Place],
+) -> impl Iterator<Item = (usize, core::Collision)> + 'a {
+    let sentences = Vec::from_iter((0..places.len()).filter(|&it| places[it].lines.is_none()));
+    let found = dossier.collisions_at(sentences.clone().into_iter().map(|it| places[it].first));
+    let mut found = found.map(move |(nth, it)| (sentences[nth], it)).peekable();
+    places.iter().enumerate().filter_map(move |(index, place)| match &place.lines {
+        Some(lines) => Some((index, lines.clone())),
+        None => found.next_if(|it| it.0 == index),
+    })
+}
+
+fn within(mut places: Vec<Place>, document: Option<&str>) -> Vec<Place> {
+    places.retain(|place| document.is_none_or(|id| place.document.id.to_string() == id));
+    places
+}
+
+/// A hash of the name that every peer has for a collision's first character.
+fn place_id(dossier: &Dossier, place: &Place) -> String {
+    let (insertion, chars) = dossier.graph().origin(place.first);
+    let name = format!("{} {}", dossier.graph().id(insertion), place.first - chars.start);
+    blake3::hash(name.as_bytes()).to_string()
+}
+
+fn describe(dossier: &Dossier, place: &Place, collision: &core::Collision) -> Collision {
+    let view = dossier.now();
+    let wordings = Vec::from_iter(collision.wordings.iter().map(|wording| Wording {
+        authors: wording.authors.iter().map(|&key| Person::of(&view, key)).collect(),
+        text: wording.text.clone(),
+    }));
+    let text = dossier.text_at(collision.root, collision.positions.clone());
+    let first = place_id(dossier, place);
+    let texts = Vec::from_iter(wordings.iter().map(|wording| &wording.text));
+    let identity = serde_json::json!([first, text, texts]).to_string();
+    let rest = blake3::hash(identity.as_bytes()).to_string();
+    Collision {
+        id: format!("{}{}", &first[..PLACE_DIGITS], &rest[PLACE_DIGITS..]),
+        document: place.document.id.to_string(),
+        document_name: place.document.name.clone(),
+        at: collision.positions.start,
+        text,
+        follows_exclusion: collision.follows_exclusion,
+        follows_move: collision.follows_move,
+        misplacement: None,
+        wordings,
+    }
+}

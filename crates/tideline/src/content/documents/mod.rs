@@ -1,0 +1,337 @@
+//! Reading and changing text. Positions count Unicode code points.
+
+pub(crate) mod basis;
+pub(crate) mod folder;
+mod merge;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    iter,
+    ops::Range,
+};
+
+use serde::{Deserialize, Serialize};
+use tideline_core::{
+    ActError, Attribute, Change, Char, Dossier, Op, Revision, Role, Spans, Styling, View,
+    appearance::{composed, lookalikes},
+};
+use utoipa::ToSchema;
+
+use super::{carried_formats, diff};
+use crate::{Kind, Problem, Service, Signed, Viewed, lookup, service::Desk, sharing::Limit};
+
+/// A document that is shown.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Document {
+    /// The id of the operation that made it.
+    pub id: String,
+    /// Its name, which no other has.
+    pub name: String,
+    /// Its length.
+    pub length: u32,
+    /// Whether its name looks like that of another document in this list.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_lookalike: bool,
+}
+
+/// A document with its text.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct DocumentText {
+    /// The document.
+    pub document: Document,
+    /// Its text.
+    pub text: String,
+    /// The lines, counted from 1, that have struck words or a number which the text does not show.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub misleading_lines: Vec<usize>,
+}
+
+impl DocumentText {
+    fn of(view: &View, root: Char, document: Document) -> Self {
+        let text = view.text(root);
+        let mut lines = BTreeSet::new();
+        if view.has_formats(root) {
+            // The slot of a newline holds the style of the line that it begins.
+            let newlines = (1..).zip(text.chars()).filter(|it| it.1 == '\n').map(|it| it.0);
+            let starts = Vec::from_iter(iter::once(0).chain(newlines));
+            let lines_before = |slot: u32| starts.partition_point(|&it| it < slot);
+            for (attribute, Range { start, end }, value) in view.spans(root).iter() {
+                if attribute == Attribute::STRIKE {
+                    lines.extend(lines_before(start + 1)..=lines_before(end));
+                } else if attribute == Attribute::PARAGRAPH && value.starts_with("number ") {
+                    lines.extend(lines_before(start) + 1..=lines_before(end));
+                }
+            }
+        }
+        Self { document, text, misleading_lines: Vec::from_iter(lines) }
+    }
+}
+
+impl Document {
+    /// Describes some documents that are listed together.
+    pub(crate) fn list(dossier: &Dossier, documents: &[tideline_core::Document]) -> Vec<Self> {
+        let alike = lookalikes(documents.iter().map(|it| it.name.as_str()));
+        documents.iter().zip(alike).map(|(it, is_alike)| Self::of(dossier, it, is_alike)).collect()
+    }
+
+    fn of(dossier: &Dossier, document: &tideline_core::Document, has_lookalike: bool) -> Self {
+        Self {
+            id: document.id.to_string(),
+            name: document.name.clone(),
+            length: dossier.length(document.root),
+            has_lookalike,
+        }
+    }
+}
+
+/// Replaces a stretch of a document, which is made if need be.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Edit {
+    /// The document's name.
+    pub document: String,
+    /// Where the stretch starts.
+    pub at: u32,
+    /// The character from which `at` counts, if not the first. Others' edits then cannot move the
+    /// stretch between reading the text and sending this.
+    pub from: Option<Character>,
+    /// How long it is.
+    #[serde(default)]
+    pub delete: u32,
+    /// What takes its place.
+    #[serde(default)]
+    pub insert: String,
+}
+
+/// One character, wherever the text has moved it to.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Character {
+    /// The `name` that signing its insertion returned.
+    pub name: String,
+    /// How many characters of that insertion come before it.
+    pub offset: u32,
+}
+
+/// Gives documents these texts, all or none, making those that are missing.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Import {
+    /// The texts, by document name.
+    pub documents: BTreeMap<String, String>,
+}
+
+/// What an import did.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Imported {
+    /// The documents that were made or changed.
+    pub changed: Vec<String>,
+    /// How many already had their text.
+    pub unchanged: usize,
+    /// Why colleagues will not get the changes soon, if that is known.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub caveat: Option<String>,
+}
+
+/// The documents, by name.
+pub async fn documents(
+    service: &Service,
+    dossier: &str,
+    limit: Limit,
+) -> Result<Viewed<Vec<Document>>, Problem> {
+    let list = move |dossier: &Dossier| {
+        let listed = limit.cut(dossier.graph(), dossier.now().documents(), |it| it.op);
+        Ok(Document::list(dossier, &listed))
+    };
+    service.view(dossier, list).await
+}
+
+/// Every document with its text, all as at one instant, whatever their names are.
+pub async fn texts(service: &Service, dossier: &str) -> Result<Viewed<Vec<DocumentText>>, Problem> {
+    service.view(dossier, |dossier| Ok(all_texts(dossier))).await
+}
+
+fn all_texts(dossier: &Dossier) -> Vec<DocumentText> {
+    let view = dossier.now();
+    let documents = view.documents();
+    let both = Document::list(dossier, &documents).into_iter().zip(&documents);
+    both.map(|(listed, it)| DocumentText::of(&view, it.root, listed)).collect()
+}
+
+/// One document with its text.
+pub async fn document_text(
+    service: &Service,
+    dossier: &str,
+    name: String,
+) -> Result<Viewed<DocumentText>, Problem> {
+    let read = move |dossier: &Dossier| {
+        let view = dossier.now();
+        let found = lookup::document(&view, &name)?;
+        Ok(DocumentText::of(&view, found.root, Document::of(dossier, &found, false)))
+    };
+    service.view(dossier, read).await
+}
+
+/// The bare text of one document.
+pub async fn text(
+    service: &Service,
+    dossier: &str,
+    name: String,
+) -> Result<Viewed<String>, Problem> {
+    let read = move |dossier: &Dossier| {
+        let view = dossier.now();
+        Ok(view.text(lookup::document(&view, &name)?.root))
+    };
+    service.view(dossier, read).await
+}
+
+/// Signs an edit, and answers once it is durable.
+pub async fn edit(service: &Service, dossier: &str, request: Edit) -> Result<Signed, Problem> {
+    let carry_out = move |desk: &mut Desk| {
+        desk.require(Role::Editor)?;
+        let root = desk.dossier().now().document(&request.document).map(|it| it.root);
+        let Some(plan) = request.plan(desk.dossier(), root)? else {
+            let hint = "give some text to insert, or a number of characters to delete";
+            return Err(Kind::Invalid.because("the edit would change nothing", hint));
+        };
+        // A revocation *since* the operation that is returned must take the whole edit, but need
+        // not take the making of the document.
+        let fills_new_document = matches!(&plan, Revision::Make { text, .. } if !text.is_empty());
+        let first = Op(desk.dossier().graph().end().0 + u32::from(fills_new_document));
+        desk.sign(|author| {
+            author.revise(&[plan]).and_then(|()| author.restyle_moved_lines(first))
+        })?;
+        let graph = desk.dossier().graph();
+        let op = graph.pieces(first..graph.end()).find(|it| !it.is_note()).map(|it| it.first());
+        Ok(desk.signed(op.unwrap_or(first)))
+    };
+    service.with(dossier, carry_out).await
+}
+
+/// Brings in whole texts.
+pub async fn import(
+    service: &Service,
+    dossier: &str,
+    request: Import,
+) -> Result<Imported, Problem> {
+    let sign = |desk: &mut Desk, (revisions, imported): (Vec<Revision>, Imported)| {
+        desk.sign(|author| author.revise(&revisions))?;
+        Ok(Imported { caveat: desk.caveat(), ..imported })
+    };
+    service.plan_and_sign(dossier, move |dossier| request.plan(dossier), sign).await
+}
+
+impl Import {
+    fn plan(self, dossier: &Dossier) -> Result<(Vec<Revision>, Imported), Problem> {
+        let (view, total) = (dossier.now(), self.documents.len());
+        let mut claims = Claims::default();
+        let (mut revisions, mut changed) = (Vec::new(), Vec::new());
+        let ambiguous = self.ambiguous_names(&view);
+        for (name, text) in self.documents {
+            let found = view.document(&name);
+            claims.add(&name, found.as_ref().map(|it| it.root))?;
+            let revision = match found {
+                Some(tideline_core::Document { root, .. }) => {
+                    let old = view.text(root);
+                    let text = diff::with_marks_of(&old, text);
+                    let changes = diff::changes_between(&old, &text);
+                    if changes.is_empty() {
+                        continue;
+                    }
+                    if let Some(other) = ambiguous.get(&name) {
+                        let cause = format!(
+                            "{name:?} and {other:?} were given the same name, so the file may be for either"
+                        );
+                        let hint = "nothing was saved; rename one of them, or import a file for each, as `export` writes them";
+                        return Err(Kind::Conflict.because(cause, hint));
+                    }
+                    let spans = carried_formats::plan(&view.spans(root), [&old, &text], &changes);
+                    Revision::Rewrite(dossier.plan_rewrite(
+                        root,
+                        &changes,
+                        &spans,
+                        Styling::BySlot,
+                    )?)
+                }
+                None => new_document(name.clone(), text)?,
+            };
+            revisions.push(revision);
+            changed.push(name);
+        }
+        Ok((revisions, Imported { unchanged: total - changed.len(), changed, caveat: None }))
+    }
+
+    /// The names of the documents that have a namesake which this leaves out, each with the name of that.
+    /// The text may have been written for it, before a colleague's document arrived and took its name.
+    fn ambiguous_names(&self, view: &View) -> BTreeMap<String, String> {
+        let mut names = BTreeMap::new();
+        for group in view.namesakes() {
+            if let Some(other) = group.iter().find(|it| !self.documents.contains_key(&it.name)) {
+                names.extend(group.iter().map(|it| (it.name.clone(), other.name.clone())));
+            }
+        }
+        names
+    }
+}
+
+/// The documents that one import changes or makes, each with the name under which it was given.
+#[derive(Default)]
+struct Claims {
+    changed: BTreeMap<Char, String>,
+    made: BTreeMap<String, String>,
+}
+
+impl Claims {
+    /// Fails if another text is for the same document, as it is if their names differ only in normalization.
+    fn add(&mut self, name: &str, root: Option<Char>) -> Result<(), Problem> {
+        let other = match root {
+            Some(root) => self.changed.insert(root, name.into()),
+            None => self.made.insert(composed(name), name.into()),
+        };
+        other.map_or(Ok(()), |other| {
+            let cause = format!("{name:?} and {other:?} would both become one document");
+            Err(Kind::Conflict.because(cause, "nothing was saved; rename one of them"))
+        })
+    }
+}
+
+fn new_document(name: String, text: String) -> Result<Revision, Problem> {
+    lookup::new_name(&name)?;
+    Ok(Revision::Make { name, text })
+}
+
+impl Character {
+    /// The position `at` characters on from this one; if it is hidden, the place where it was.
+    fn position(&self, dossier: &Dossier, root: Char, at: u32) -> Result<u32, Problem> {
+        let graph = dossier.graph();
+        let char = graph
+            .locate(&lookup::name(&self.name)?)
+            .and_then(|op| graph.chars_of(op).nth(self.offset as usize))
+            .filter(|&char| char != root && dossier.root_of(char) == root);
+        let char = char.ok_or_else(|| {
+            Kind::NotFound.because("that character is not in this document", "leave out `from`")
+        })?;
+        let further = if dossier.now().shows(char) { at } else { 0 };
+        Ok(dossier.position_of(char).saturating_add(further))
+    }
+}
+
+impl Edit {
+    /// Checks everything before anything is signed. There is no plan if nothing would change.
+    fn plan(self, dossier: &Dossier, root: Option<Char>) -> Result<Option<Revision>, Problem> {
+        let Self { document, at, from, delete, insert } = self;
+        let Some(root) = root else {
+            if (at, delete) != (0, 0) {
+                return Err(ActError::OutOfRange { at, delete, length: 0 }.into());
+            }
+            return new_document(document, insert).map(Some);
+        };
+        let at = from.map_or(Ok(at), |from| from.position(dossier, root, at))?;
+        let changes = [Change { at, delete, insert }];
+        let rewrite = dossier.plan_rewrite(root, &changes, &Spans::default(), Styling::ByLine)?;
+        Ok((!rewrite.is_empty()).then_some(Revision::Rewrite(rewrite)))
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,400 @@
+//! Excluded work: reading it in its context, and restoring or dismissing it.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use tideline_core::{
+    self as core, Attribute, Dossier, Edit, Exhibit, Key, Op, View, graph::Effect,
+};
+use tideline_store::Records;
+use utoipa::{IntoParams, ToSchema};
+
+use super::{
+    cut_short,
+    dismissed::Dismissed,
+    stranded::{Recovery, Stranded, StrandedPassage},
+    surroundings::surroundings,
+};
+use crate::{
+    Kind, Person, Problem, Service, Viewed,
+    exhibits::{
+        self,
+        excluded::{ExcludedExhibit, is_waiting},
+    },
+    history::why::{self, Explanation, Ground},
+    lookup,
+    service::Desk,
+    sharing::share_out,
+};
+
+/// The passages in one answer. The rest are reached by skipping these.
+const PASSAGES_LISTED: usize = 1000;
+/// Honest people mention a character about twice: to write it, and to delete it. But any number of
+/// puppets can each delete the whole text, so one request reads only this many times as much.
+const READINGS_OF_THE_TEXT: usize = 4;
+/// So that a short text is never a reason to leave anyone out.
+const LEAST_CHARS_READ: usize = 1 << 16;
+/// So much of a formatted text is quoted. One small edit can format a whole document.
+const FORMATTED_CHARS: u32 = 2000;
+/// A flood must not make the list unreadable. The log has the rest.
+const OTHERS_LISTED: usize = 1000;
+
+/// All that does not count.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Excluded {
+    /// How many operations that is.
+    pub operations: usize,
+    /// A thousand at most of the places where they would change the text. Those that are waiting
+    /// come first; then they are by author, from whoever has least, and in reading order.
+    pub passages: Vec<Passage>,
+    /// How many passages come after those.
+    pub more: usize,
+    /// A thousand at most of the files whose attaching is excluded. Those that are waiting come first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub exhibits: Vec<ExcludedExhibit>,
+    /// How many of all the passages and exhibits are neither restored nor dismissed.
+    pub waiting: usize,
+    /// The people whose passages are so long that they are read only if asked for with `by`.
+    pub left_out: Vec<Person>,
+    /// A thousand at most of those that are not text: grants, revocations, comments and names.
+    pub others: Vec<Explanation>,
+    /// How many more exhibits and others there are than are listed. The log has them.
+    #[serde(default)]
+    pub unlisted: usize,
+    /// What a damaged disk still holds of this person's work, or of that of `by`, and cannot apply.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub stranded: Vec<StrandedPassage>,
+    /// A warning, if only part of someone's work is here.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub caveat: Option<String>,
+}
+
+/// What one author's excluded edits would add, take away or replace at one place.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Passage {
+    /// The edit responsible for its start, by which it can be restored.
+    pub op: String,
+    /// Whose work it is.
+    pub author: Person,
+    /// The name of its document.
+    pub document: String,
+    /// Its position in the present text.
+    pub at: u32,
+    /// The text just before.
+    pub before: String,
+    /// What they deleted, which therefore still shows. It may be empty.
+    pub deleted: String,
+    /// What they wrote. It may be empty.
+    pub text: String,
+    /// How they formatted text that still shows, if that is what they did.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub formatted: Option<Formatted>,
+    /// The text just after.
+    pub after: String,
+    /// Why it is excluded.
+    pub grounds: Vec<Ground>,
+    /// Whether this person has dismissed it. It can still be restored.
+    pub is_dismissed: bool,
+}
+
+/// An excluded change of formatting.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Formatted {
+    /// The start of the text that it is on.
+    pub text: String,
+    /// What they did, such as "added striking through".
+    pub change: String,
+}
+
+/// Which passages to list.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Listing {
+    /// The one person whose passages are wanted.
+    pub by: Option<String>,
+    /// How many passages to leave out at the start.
+    pub skip: Option<usize>,
+}
+
+/// Which passages and exhibits to restore or dismiss. With neither field, all that are not left out of the list.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct PassageFilter {
+    /// Only those that these edits wrote or deleted part of.
+    pub ops: Vec<String>,
+    /// Only this person's.
+    pub by: Option<String>,
+}
+
+/// A number of excluded passages.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct PassageCount {
+    /// How many passages.
+    pub passages: usize,
+}
+
+/// What a restoration brought back.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Restored {
+    /// How many passages.
+    pub passages: usize,
+    /// How many exhibits.
+    #[serde(default)]
+    pub exhibits: usize,
+    /// The documents that were made for those of them that were stranded.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub documents: Vec<String>,
+    /// A warning, if only part of someone's work is here.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub caveat: Option<String>,
+}
+
+/// The excluded work, in its context and with the reasons.
+pub async fn excluded(
+    service: &Service,
+    dossier: &str,
+    listing: Listing,
+) -> Result<Viewed<Excluded>, Problem> {
+    let records = service.records(dossier).await?;
+    let stranded = Stranded::read(service, dossier).await?;
+    let me = service.peer.key();
+    let list = move |dossier: &Dossier| {
+        let stranded = stranded.passages(dossier, listing.by.as_deref())?;
+        Ok(Excluded { stranded, ..listing.survey(dossier, me, &records)? })
+    };
+    service.view_whole(dossier, list).await
+}
+
+/// How many excluded passages are neither restored nor dismissed, leaving out what is set aside.
+pub async fn count_waiting(
+    service: &Service,
+    dossier: &str,
+) -> Result<Viewed<PassageCount>, Problem> {
+    let records = service.records(dossier).await?;
+    let count = move |dossier: &Dossier| {
+        Ok(PassageCount { passages: waiting(dossier, &Dismissed::load(&records)) })
+    };
+    service.view(dossier, count).await
+}
+
+/// Signs excluded passages as one's own work.
+pub async fn restore(
+    service: &Service,
+    dossier: &str,
+    filter: PassageFilter,
+) -> Result<Restored, Problem> {
+    let stranded = Stranded::read(service, dossier).await?;
+    let (me, records) = (service.peer.key(), service.records(dossier).await?);
+    let plan = move |dossier: &Dossier| {
+        let recovery = match filter.ops.is_empty() {
+            true => Recovery::plan(dossier, &stranded.passages(dossier, filter.by.as_deref())?),
+            false => Recovery::default(),
+        };
+        let (passages, exhibits) = match filter.select(dossier) {
+            Err(problem) if problem.kind == Kind::NotFound && !recovery.is_empty() => {
+                <_>::default()
+            }
+            selected => selected?,
+        };
+        let exhibits = exhibits.into_iter().map(|it| (it.attachment, it.name));
+        let exhibits = Vec::from_iter(exhibits.chain(recovery.exhibits));
+        let authors = passages.iter().map(|passage| passage.author);
+        let restored = Restored {
+            passages: passages.len() + recovery.passages,
+            exhibits: exhibits.len(),
+            documents: recovery.documents,
+            caveat: cut_short::caveat(&dossier.now(), me, &records, authors),
+        };
+        let listings = exhibits::excluded::plan_restoration(dossier, exhibits);
+        Ok((dossier.plan_restoration(&passages), listings, recovery.revisions, restored))
+    };
+    let sign = |desk: &mut Desk, plan: (_, Vec<_>, Vec<_>, Restored)| {
+        let (restoration, listings, revisions, restored) = plan;
+        desk.sign(|author| {
+            author.restore(&restoration)?;
+            listings.iter().try_for_each(|edit| author.edit(edit).map(drop))?;
+            author.revise(&revisions)
+        })?;
+        Ok(restored)
+    };
+    service.with(dossier, |desk| Ok(desk.open.bring_back()?)).await?;
+    service.plan_and_sign(dossier, plan, sign).await
+}
+
+/// Stops counting excluded passages as waiting, on this peer alone.
+pub async fn dismiss(
+    service: &Service,
+    dossier: &str,
+    filter: PassageFilter,
+) -> Result<Viewed<PassageCount>, Problem> {
+    let records = service.records(dossier).await?;
+    let dismiss = move |dossier: &Dossier| {
+        let by = filter.by.as_ref().map(|by| lookup::person(&dossier.now(), by)).transpose()?;
+        let mut rest = tideline_node::work_left_behind(&records);
+        rest.retain(|&who| filter.ops.is_empty() && by.is_none_or(|by| by == who));
+        let (passages, exhibits) = match filter.select(dossier) {
+            Err(problem) if problem.kind == Kind::NotFound && !rest.is_empty() => <_>::default(),
+            selected => selected?,
+        };
+        let dismissed = Dismissed::load(&records).with_rest_of(rest).with_exhibits(&exhibits);
+        dismissed.add(dossier, &passages, &records)?;
+        Ok(PassageCount { passages: passages.len() + exhibits.len() })
+    };
+    service.view_whole(dossier, dismiss).await
+}
+
+impl PassageFilter {
+    /// Fails if there is none.
+    fn select(&self, dossier: &Dossier) -> Result<(Vec<core::Passage>, Vec<Exhibit>), Problem> {
+        let graph = dossier.graph();
+        let by = self.by.as_ref().map(|by| lookup::person(&dossier.now(), by)).transpose()?;
+        let ops = lookup::operations(graph, &self.ops)?;
+        let passages = if ops.is_empty() {
+            Vec::from_iter(Authors::of(dossier, by).passages(dossier))
+        } else {
+            let named = dossier.excluded_passages_of(&ops).into_iter();
+            named.filter(|passage| by.is_none_or(|by| by == passage.author)).collect()
+        };
+        let mut exhibits = exhibits::excluded::select(dossier, by, &ops);
+        // One that its own author deleted comes back only if it is asked for.
+        exhibits.retain(|it| !it.is_deleted || !ops.is_empty());
+        if passages.is_empty() && exhibits.is_empty() {
+            let hint = "`tideline excluded` lists the passages";
+            return Err(Kind::NotFound.because("no such passage is excluded", hint));
+        }
+        Ok((passages, exhibits))
+    }
+}
+
+/// How many passages and exhibits are neither restored nor dismissed, leaving out those that a list would.
+pub(crate) fn waiting(dossier: &Dossier, dismissed: &Dismissed) -> usize {
+    let passages = Authors::of(dossier, None).passages(dossier);
+    let exhibits = exhibits::excluded::select(dossier, None, &[]);
+    passages.filter(|passage| !dismissed.contains(dossier, passage)).count()
+        + exhibits.iter().filter(|it| is_waiting(it, dismissed)).count()
+}
+
+/// The people who have excluded text, from whoever has least.
+struct Authors {
+    read: Vec<Key>,
+    left_out: Vec<Key>,
+}
+
+impl Authors {
+    fn of(dossier: &Dossier, by: Option<Key>) -> Self {
+        let wanted = authors(dossier).filter(|&author| by.is_none_or(|by| by == author));
+        let mut sizes = Vec::from_iter(
+            wanted
+                .map(|it| (dossier.excluded_chars(it) + dossier.excluded_formatting_cost(it), it)),
+        );
+        sizes.retain(|&(chars, _)| chars > 0);
+        sizes.sort_unstable();
+        let limit = READINGS_OF_THE_TEXT * dossier.graph().char_count() as usize;
+        let (mut authors, mut total) = (Self { read: Vec::new(), left_out: Vec::new() }, 0);
+        for (chars, author) in sizes {
+            total += chars;
+            let fits = total <= limit.max(LEAST_CHARS_READ);
+            if fits { authors.read.push(author) } else { authors.left_out.push(author) }
+        }
+        authors
+    }
+
+    fn passages<'a>(&self, dossier: &'a Dossier) -> impl Iterator<Item = core::Passage> + use<'a> {
+        self.read.clone().into_iter().flat_map(|author| dossier.excluded_passages(author))
+    }
+}
+
+fn authors(dossier: &Dossier) -> impl Iterator<Item = Key> {
+    BTreeSet::from_iter(dossier.graph().branches().map(|(_, branch)| branch.author)).into_iter()
+}
+
+impl Listing {
+    fn survey(&self, dossier: &Dossier, me: Key, records: &Records) -> Result<Excluded, Problem> {
+        let (view, dismissed) = (dossier.now(), Dismissed::load(records));
+        let by = self.by.as_ref().map(|by| lookup::person(&view, by)).transpose()?;
+        let authors = Authors::of(dossier, by);
+        let (read, waiting): (Vec<_>, Vec<_>) =
+            authors.passages(dossier).partition(|passage| dismissed.contains(dossier, passage));
+        let all = waiting.iter().map(|it| (it, false)).chain(read.iter().map(|it| (it, true)));
+        let mut rest = all.skip(self.skip.unwrap_or(0));
+        let listed = rest.by_ref().take(PASSAGES_LISTED);
+        let (unread, put_aside): (Vec<_>, Vec<_>) = exhibits::excluded::select(dossier, by, &[])
+            .into_iter()
+            .partition(|it| is_waiting(it, &dismissed));
+        let others = others(dossier, by);
+        let unlisted = (unread.len() + put_aside.len()).saturating_sub(PASSAGES_LISTED)
+            + others.len().saturating_sub(OTHERS_LISTED);
+        Ok(Excluded {
+            unlisted,
+            operations: view.excluded_count(),
+            passages: listed.map(|(it, is_read)| in_context(dossier, &view, it, is_read)).collect(),
+            more: rest.count(),
+            waiting: waiting.len() + unread.len(),
+            exhibits: (unread.into_iter().chain(put_aside).take(PASSAGES_LISTED))
+                .map(|it| ExcludedExhibit::of(dossier, it, &dismissed))
+                .collect(),
+            left_out: authors.left_out.iter().map(|&key| Person::of(&view, key)).collect(),
+            others: share_out(others, OTHERS_LISTED, |&op| (view.graph().author(op), op))
+                .into_iter()
+                .map(|op| why::explain(dossier, &view, op))
+                .collect(),
+            stranded: Vec::new(),
+            caveat: cut_short::caveat(&view, me, records, authors.read),
+        })
+    }
+}
+
+/// The excluded operations that are not text.
+fn others(dossier: &Dossier, by: Option<Key>) -> Vec<Op> {
+    let (view, graph) = (dossier.now(), dossier.graph());
+    let permissions = view.ledger().entries().map(|entry| graph.op_of(entry));
+    let edits = authors(dossier).flat_map(|author| view.excluded_edits(author)).filter(|piece| {
+        !piece.is_note()
+            && matches!(piece.effect(), Effect::Edit(edit) if !matches!(edit, Edit::Delete { .. }))
+    });
+    let all = permissions.filter(|&op| view.is_excluded(op)).chain(edits.map(|it| it.first()));
+    all.filter(|&op| by.is_none_or(|by| by == graph.author(op))).collect()
+}
+
+fn in_context(
+    dossier: &Dossier,
+    view: &View,
+    passage: &core::Passage,
+    is_dismissed: bool,
+) -> Passage {
+    let at = dossier.position_of(passage.first);
+    let end = dossier.position_of(passage.last) + u32::from(view.shows(passage.last));
+    let (before, after) = surroundings(dossier, passage.root, &(at..end));
+    Passage {
+        op: dossier.graph().id(passage.op).to_string(),
+        author: Person::of(view, passage.author),
+        document: view.document_name(passage.root).into(),
+        at,
+        before,
+        deleted: dossier.spell(&passage.deleted),
+        text: dossier.spell(&passage.inserted),
+        formatted: passage.reformatting.as_ref().map(|it| Formatted {
+            text: dossier.text_at(passage.root, at..end.min(at + FORMATTED_CHARS)),
+            change: describe(it),
+        }),
+        after,
+        grounds: why::grounds(view, passage.op),
+        is_dismissed,
+    }
+}
+
+fn describe(core::Reformatting { attribute, value, .. }: &core::Reformatting) -> String {
+    let name = match *attribute {
+        Attribute::PARAGRAPH => return "changed the style of a paragraph".into(),
+        Attribute::LINK if !value.is_empty() => return format!("added a link to {value:?}"),
+        Attribute::BOLD => "bold",
+        Attribute::ITALIC => "italics",
+        Attribute::UNDERLINE => "underlining",
+        Attribute::STRIKE => "striking through",
+        Attribute::CODE => "fixed width",
+        Attribute::LINK => "a link",
+        Attribute::NOTE => "a footnote",
+        _ => "formatting",
+    };
+    format!("{} {name}", if value.is_empty() { "removed" } else { "added" })
+}

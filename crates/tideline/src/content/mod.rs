@@ -1,0 +1,40 @@
+//! The text of a dossier: what is shown, what is excluded, and each change as it comes.
+
+mod carried_formats;
+pub(crate) mod collisions;
+pub(crate) mod cut_short;
+pub(crate) mod decoding;
+pub(crate) mod diff;
+pub(crate) mod dismissed;
+pub(crate) mod documents;
+pub(crate) mod excluded;
+pub(crate) mod misplaced;
+pub(crate) mod rival_formats;
+pub(crate) mod stranded;
+mod surroundings;
+pub(crate) mod surveys;
+pub(crate) mod unfinished;
+
+pub use self::{
+    collisions::{
+        Choose, Collision, Collisions, Scope, Unchoose, Wording, choose, collisions, unchoose,
+    },
+    decoding::{Decoded, decode},
+    documents::{
+        Character, Document, DocumentText, Edit, Import, Imported,
+        basis::{Basis, FolderVersion},
+        document_text, documents, edit,
+        folder::{
+            Exported, FolderFile, FolderImport, FolderImported, FolderOwner, export_folder,
+            folder_owner, import_folder,
+        },
+        import, text, texts,
+    },
+    excluded::{
+        Excluded, Listing, Passage, PassageCount, PassageFilter, Restored, count_waiting, dismiss,
+        excluded, restore,
+    },
+    misplaced::Misplacement,
+    stranded::{StrandedKind, StrandedPassage},
+    unfinished::{AcceptUnfinished, Unfinished, accept_unfinished, unfinished},
+};

@@ -1,0 +1,203 @@
+//! This peer's person, and their dossiers.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use tideline_core::{Founding, Key, Setting};
+use tideline_node::Unreadable;
+use tideline_store::Durability;
+use utoipa::ToSchema;
+
+use crate::{
+    ChangeHubs, Problem, Role, Service, fingerprint::fingerprint, lookup, service::random_bytes,
+};
+
+const NAME_RECORD: &str = "name";
+
+/// Whose peer this is.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Identity {
+    /// Their key.
+    pub key: String,
+    /// Their key as words, which an admin can check with them before giving them a role.
+    pub fingerprint: String,
+    /// The name that they go by in dossiers that they make. Elsewhere, an admin names them.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub name: Option<String>,
+    /// Whether this home is under a passphrase or the system's keychain.
+    pub is_sealed: bool,
+    /// Whether that is the keychain.
+    pub uses_keychain: bool,
+}
+
+/// The name that this person goes by in dossiers that they make.
+#[derive(Deserialize, ToSchema)]
+pub struct OwnName {
+    /// That name.
+    pub name: String,
+}
+
+/// A dossier at a glance.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Summary {
+    /// Its id.
+    pub id: String,
+    /// Its name.
+    pub name: Option<String>,
+    /// The id of the dossier that an admin says it has moved to.
+    pub moved_to: Option<String>,
+    /// This person's role, if they are a member.
+    pub role: Option<Role>,
+    /// How many operations are here.
+    pub operations: u32,
+    /// Whether the first copy is complete.
+    pub complete: bool,
+    /// Whether its file has lost something.
+    pub damaged: bool,
+    /// Why it cannot be opened, if it cannot. Only its id and its last name are then known.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unreadable: Option<String>,
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{:?} ({:.12})", self.name.as_deref().unwrap_or_default(), self.id)
+    }
+}
+
+/// Makes a dossier, whose first admin is this person.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewDossier {
+    /// Its name.
+    pub name: String,
+    /// The keys of further founding admins, from senior to junior.
+    #[serde(default)]
+    pub admins: Vec<String>,
+    /// The keys of the trustees, who are thereby admins too. By default, this person alone.
+    #[serde(default)]
+    pub trustees: Vec<String>,
+    /// How many trustees carry a motion. By default, a majority.
+    pub quorum: Option<u32>,
+    /// The addresses of the hubs to list.
+    #[serde(default)]
+    pub hubs: Vec<String>,
+}
+
+/// A dossier that is now here.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Created {
+    /// Its id.
+    pub dossier: String,
+}
+
+/// This peer's key, and its person's name.
+pub async fn identity(service: &Service) -> Result<Identity, Problem> {
+    let (key, name) = (service.peer.key(), service.own_name());
+    let is_sealed = service.peer.home().is_sealed()?;
+    let uses_keychain = is_sealed && crate::keychain::is_in_use(service.peer.home())?;
+    let (key, fingerprint) = (key.to_string(), fingerprint(key));
+    Ok(Identity { key, fingerprint, name, is_sealed, uses_keychain })
+}
+
+/// Sets the name that this person goes by in dossiers that they make.
+pub async fn rename_self(
+    service: &Service,
+    OwnName { name }: OwnName,
+) -> Result<Identity, Problem> {
+    lookup::new_person_name(&name)?;
+    let records = service.peer.home().records();
+    let save = move || records.put(NAME_RECORD, name.as_bytes(), Durability::Durable);
+    tokio::task::spawn_blocking(save).await.map_err(Problem::unexpected)??;
+    identity(service).await
+}
+
+/// The dossiers, by name.
+pub async fn list(service: &Service) -> Result<Vec<Summary>, Problem> {
+    service.summaries().await
+}
+
+/// Makes a dossier.
+pub async fn create(service: &Service, request: NewDossier) -> Result<Created, Problem> {
+    lookup::new_name(&request.name)?;
+    let me = service.peer.key();
+    let founding = request.founding(me)?;
+    let hubs = ChangeHubs { add: request.hubs, remove: Vec::new() }.applied_to(&[])?;
+    let mut settings = vec![Setting::Title(request.name)];
+    settings.extend(service.own_name().map(|name| Setting::PersonName(me, name)));
+    settings.extend(hubs.into_iter().map(|hub| Setting::Hub(hub, true)));
+    let dossier = service.peer.create(founding, settings).await?.to_string();
+    Ok(Created { dossier })
+}
+
+/// Says that the user is looking at a dossier, which is then kept open and synced first.
+pub async fn focus(service: &Service, dossier: &str) -> Result<(), Problem> {
+    service.peer.focus(service.find(dossier).await?)?;
+    service.with(dossier, |_| Ok(())).await
+}
+
+impl Service {
+    /// The dossiers, by name.
+    pub(crate) async fn summaries(&self) -> Result<Vec<Summary>, Problem> {
+        let describe = |summary: tideline_node::Summary| Summary {
+            id: summary.id.to_string(),
+            name: summary.title,
+            moved_to: summary.moved_to.map(|id| id.to_string()),
+            role: summary.role.map(Role::from),
+            operations: summary.operations,
+            complete: summary.complete,
+            damaged: summary.damaged,
+            unreadable: None,
+        };
+        let describe_unreadable = |Unreadable { id, title, error }| Summary {
+            id: id.to_string(),
+            name: title,
+            moved_to: None,
+            role: None,
+            operations: 0,
+            complete: false,
+            damaged: true,
+            unreadable: Some(Problem::from(error).cause),
+        };
+        let (readable, unreadable) = self.peer.listing().await;
+        let mut summaries = Vec::from_iter(readable.into_iter().map(describe));
+        summaries.extend(unreadable.into_iter().map(describe_unreadable));
+        summaries.sort_by_cached_key(|it| it.name.as_deref().map(natural_order));
+        Ok(summaries)
+    }
+
+    /// A name that the disk cannot read is only forgotten. Commands find a peer by asking who it is.
+    fn own_name(&self) -> Option<String> {
+        String::from_utf8(self.peer.home().records().get(NAME_RECORD).ok()??).ok()
+    }
+}
+
+/// A key that puts "Matter 2" before "matter 10": each run of digits by its length, and then by itself.
+fn natural_order(name: &str) -> Vec<(usize, String)> {
+    let chars = Vec::from_iter(name.to_lowercase().chars());
+    let part = |run: &[char]| match run[0].is_ascii_digit() {
+        true => {
+            let digits = String::from_iter(run.iter().skip_while(|&&it| it == '0'));
+            (digits.len(), digits)
+        }
+        false => (usize::MAX, String::from_iter(run)),
+    };
+    chars.chunk_by(|one, next| one.is_ascii_digit() == next.is_ascii_digit()).map(part).collect()
+}
+
+impl NewDossier {
+    fn founding(&self, me: Key) -> Result<Founding, Problem> {
+        let add = |mut keys: Vec<Key>, typed: &String| {
+            let key = lookup::key(typed)?;
+            if !keys.contains(&key) {
+                keys.push(key);
+            }
+            Ok::<_, Problem>(keys)
+        };
+        let admins = self.admins.iter().chain(&self.trustees).try_fold(vec![me], add)?;
+        let by_default = Vec::from_iter(self.trustees.is_empty().then_some(me));
+        let trustees = self.trustees.iter().try_fold(by_default, add)?;
+        let quorum = self.quorum.unwrap_or(trustees.len() as u32 / 2 + 1);
+        Ok(Founding { salt: random_bytes()?, admins, trustees, quorum })
+    }
+}

@@ -1,0 +1,161 @@
+//! Comments on stretches of text, with replies.
+
+use std::{collections::BTreeSet, iter};
+
+use serde::{Deserialize, Serialize};
+use tideline_core::{self as core, Dossier, Edit, Key, Setting, View};
+use utoipa::ToSchema;
+
+use super::{claimed_times::ClaimedTimes, find_document, position_after, view_after};
+use crate::{
+    Kind, Person, Problem, Service, Signed, Viewed, lookup, service::Desk, sharing::Limit,
+};
+
+const QUOTE_CHARS: u32 = 160;
+
+/// A remark counts once more against a limit for each so many UTF-16 units, as the editor reckons too.
+const COUNTED_UNITS: usize = 1000;
+
+#[derive(Serialize, ToSchema)]
+pub struct Thread {
+    id: String,
+    /// The id of its document.
+    document: String,
+    at: u32,
+    /// The start of what is left of the text commented on.
+    quote: String,
+    resolved: bool,
+    remarks: Vec<Remark>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Remark {
+    id: String,
+    author: Person,
+    text: String,
+    is_reworded: bool,
+    claimed_at_s: Option<u32>,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Commentary {
+    /// The positions are in the text as it was after so many `operations`.
+    Comment {
+        document: String,
+        operations: u32,
+        from: u32,
+        to: u32,
+        text: String,
+    },
+    Reply {
+        thread: String,
+        text: String,
+    },
+    /// Changes the text of one's own comment or reply.
+    Reword {
+        remark: String,
+        text: String,
+    },
+    Resolve {
+        thread: String,
+        resolved: bool,
+    },
+}
+
+/// The comments of every document.
+pub async fn threads(
+    service: &Service,
+    dossier: &str,
+    limit: Limit,
+) -> Result<Viewed<Vec<Thread>>, Problem> {
+    let list = move |dossier: &Dossier| {
+        let (graph, mut threads) = (dossier.graph(), dossier.now().threads());
+        let remarks = threads.iter().flat_map(|thread| &thread.remarks).flat_map(|remark| {
+            iter::repeat_n(remark.op, 1 + remark.text.encode_utf16().count() / COUNTED_UNITS)
+        });
+        let listed = BTreeSet::from_iter(limit.cut(graph, remarks.collect(), |&op| op));
+        threads.retain_mut(|thread| {
+            thread.remarks.retain(|remark| listed.contains(&remark.op));
+            !thread.remarks.is_empty()
+        });
+        let times = ClaimedTimes::in_graph(graph);
+        Ok(Vec::from_iter(threads.iter().map(|thread| describe(dossier, &times, thread))))
+    };
+    service.view(dossier, list).await
+}
+
+/// Comments, replies, rewords, resolves or reopens.
+pub async fn remark(
+    service: &Service,
+    dossier: &str,
+    request: Commentary,
+) -> Result<Signed, Problem> {
+    let sign = |desk: &mut Desk, edit: Edit| {
+        let op = desk.sign(|author| match edit {
+            Edit::Comment { first, last, text } => author.comment([first, last], text),
+            edit => author.edit(&edit),
+        })?;
+        Ok(desk.signed(op))
+    };
+    let me = service.peer.key();
+    service.plan_and_sign(dossier, move |dossier| request.plan(dossier, me), sign).await
+}
+
+impl Commentary {
+    fn plan(self, dossier: &Dossier, me: Key) -> Result<Edit, Problem> {
+        let view = dossier.now();
+        Ok(match self {
+            Self::Comment { document, operations, from, to, text } => {
+                let root = find_document(&view, &document)?.root;
+                let then = view_after(dossier, operations);
+                let chars = then.shown_chars(root).flatten();
+                let mut chars = chars.take(to as usize).skip(from as usize);
+                let nothing = || Kind::Invalid.because("nothing is selected", "select some text");
+                let first = chars.next().ok_or_else(nothing)?;
+                Edit::Comment { first, last: chars.last().unwrap_or(first), text }
+            }
+            Self::Reply { thread, text } => {
+                let thread = find_thread(&view, &thread)?;
+                Edit::Reply { to: thread.remarks.last().map_or(thread.op, |last| last.op), text }
+            }
+            Self::Reword { remark, text } => {
+                let remark = view.remark(lookup::operation(view.graph(), &remark)?);
+                let not_yours =
+                    || Kind::Invalid.because("that is no comment of yours", "reply instead");
+                let remark = remark.filter(|it| it.author == me).ok_or_else(not_yours)?;
+                view.set(Setting::Remark(remark.op, text))
+            }
+            Self::Resolve { thread, resolved } => {
+                view.set(Setting::Resolved(find_thread(&view, &thread)?.op, resolved))
+            }
+        })
+    }
+}
+
+fn find_thread<'a>(view: &View<'a>, id: &str) -> Result<core::Thread<'a>, Problem> {
+    let thread = id.parse().ok().and_then(|id| view.thread_with_id(id));
+    thread.ok_or_else(|| Kind::NotFound.because("that comment is excluded", "start a new one"))
+}
+
+fn describe(dossier: &Dossier, times: &ClaimedTimes, thread: &core::Thread) -> Thread {
+    let (view, graph) = (dossier.now(), dossier.graph());
+    let root = dossier.root_of(thread.first);
+    let at = dossier.position_of(thread.first);
+    let positions = at..position_after(dossier, thread.last).min(at + QUOTE_CHARS);
+    let remark = |remark: &core::Remark| Remark {
+        id: graph.id(remark.op).to_string(),
+        author: Person::of(&view, remark.author),
+        is_reworded: remark.rewording.is_some(),
+        text: remark.text.into(),
+        claimed_at_s: times.of(remark.op),
+    };
+    Thread {
+        id: graph.id(thread.op).to_string(),
+        document: graph.id(thread.document).to_string(),
+        at,
+        quote: dossier.text_at(root, positions),
+        resolved: thread.resolved,
+        remarks: thread.remarks.iter().map(remark).collect(),
+    }
+}

@@ -1,0 +1,66 @@
+//! A version as a file that a stranger can check.
+//!
+//! A signature proves all of its author's edits up to it, and a peer keeps only some. A named version
+//! carries those that it needs, unless an earlier release named it. Of any other, the user signs afresh
+//! where it ends. A colleague's edits can be proved only with those up to the next signature, so these
+//! go into the file only if the user has asked for that.
+
+use std::collections::BTreeSet;
+
+use serde::Deserialize;
+use tideline_core::{Dossier, graph::Cut};
+use utoipa::IntoParams;
+
+use super::versions::operations_of;
+use crate::{Damage, Kind, Person, Problem, Service, Viewed, bundle, count, service::Desk};
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Disclosure {
+    /// Include the later edits without which the version cannot be proved here.
+    #[serde(default)]
+    #[param(required = false)]
+    with_later_edits: bool,
+}
+
+/// A bundle that `tideline verify` can check by itself: a version and all its history, excluded
+/// work included.
+pub async fn evidence(
+    service: &Service,
+    dossier: &str,
+    version: String,
+    disclosure: Disclosure,
+) -> Result<Viewed<Vec<u8>>, Problem> {
+    let peer = service.peer.clone();
+    let limit = |desk: &mut Desk| Ok(desk.open.shareable().zip(Damage::of(desk.open)));
+    let limit = service.with(dossier, limit).await?;
+    let pack = move |dossier: &Dossier| {
+        let (version, mut copy) = (operations_of(dossier, &version)?, dossier.clone());
+        copy.prove_own_ends(peer.signer(), &version);
+        let mut provable = Cut::default();
+        copy.graph().add_provable_history(&mut provable, version.tips(copy.graph()));
+        // Like any bundle, it could be passed on to someone whose removal is missing.
+        if let Some((_, damage)) = limit.filter(|(shareable, _)| !shareable.covers(&provable)) {
+            return Err(damage.into());
+        }
+        if !version.covers(&provable) && !disclosure.with_later_edits {
+            return Err(refusal(&copy, &version, &provable));
+        }
+        bundle::of_version(&copy, &provable)
+    };
+    service.view(dossier, pack).await
+}
+
+fn refusal(dossier: &Dossier, version: &Cut, provable: &Cut) -> Problem {
+    let (view, graph) = (dossier.now(), dossier.graph());
+    let authors =
+        BTreeSet::from_iter(provable.branches_beyond(version).map(|it| graph.branch(it).author));
+    let names = Vec::from_iter(authors.iter().take(3).map(|&it| Person::of(&view, it).to_string()));
+    let cause = format!(
+        "no file was made, since this computer can prove that version only together with {} by {}{}",
+        count(provable.count_beyond(graph, version), "later edit"),
+        names.join(", "),
+        if authors.len() > names.len() { " and others" } else { "" },
+    );
+    Kind::Conflict.because(cause, "choose another version, or include the later edits")
+}

@@ -1,0 +1,100 @@
+//! Making, renaming and deleting documents.
+
+use serde::Deserialize;
+use tideline_core::{Anchor, Dossier, Op, Role, Setting, Spans, View};
+use utoipa::ToSchema;
+
+use super::{find_document, formats::Formats};
+use crate::{
+    Document, Kind, Problem, Service, Signed, Viewed, lookup, service::Desk, sharing::Limit,
+};
+
+/// A change to the list of documents, which are given by id.
+#[derive(Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Filing {
+    /// Answers with the new document's id. It never replaces one that exists.
+    Make {
+        name: String,
+        text: String,
+        #[serde(default)]
+        formats: Formats,
+    },
+    Rename {
+        document: String,
+        name: String,
+    },
+    /// Takes it off the list. Its history stays.
+    Delete {
+        document: String,
+    },
+    /// Puts a deleted one back.
+    Recover {
+        document: String,
+    },
+}
+
+/// The documents that have been deleted, and can be recovered.
+pub async fn deleted(
+    service: &Service,
+    dossier: &str,
+    limit: Limit,
+) -> Result<Viewed<Vec<Document>>, Problem> {
+    let list = move |dossier: &Dossier| {
+        let listed = limit.cut(dossier.graph(), dossier.now().deleted_documents(), |it| it.op);
+        Ok(Document::list(dossier, &listed))
+    };
+    service.view(dossier, list).await
+}
+
+/// Changes the list of documents.
+pub async fn file(service: &Service, dossier: &str, request: Filing) -> Result<Signed, Problem> {
+    let carry_out = move |desk: &mut Desk| {
+        desk.require(Role::Editor)?;
+        let op = request.sign(desk)?;
+        Ok(desk.signed(op))
+    };
+    service.with(dossier, carry_out).await
+}
+
+impl Filing {
+    fn sign(self, desk: &mut Desk) -> Result<Op, Problem> {
+        let view = desk.dossier().now();
+        let setting = match self {
+            Self::Make { name, text, formats } => {
+                require_free(&view, &name)?;
+                return make(desk, &name, &text, &formats.into());
+            }
+            Self::Rename { document, name } => {
+                require_free(&view, &name)?;
+                Setting::DocumentName(find_document(&view, &document)?.op, name)
+            }
+            Self::Delete { document } => {
+                Setting::DocumentDeleted(find_document(&view, &document)?.op, true)
+            }
+            Self::Recover { document } => {
+                Setting::DocumentDeleted(find_document(&view, &document)?.op, false)
+            }
+        };
+        let edit = view.set(setting);
+        desk.sign(|author| author.edit(&edit))
+    }
+}
+
+fn make(desk: &mut Desk, name: &str, text: &str, formats: &Spans) -> Result<Op, Problem> {
+    desk.sign(|author| {
+        let root = author.new_document(name)?;
+        if !text.is_empty() {
+            author.insert(Anchor::after(root), text)?;
+        }
+        author.format_new(root, text.chars().count() as u32, formats)?;
+        Ok(author.graph().origin(root).0)
+    })
+}
+
+fn require_free(view: &View, name: &str) -> Result<(), Problem> {
+    lookup::new_name(name)?;
+    let cause = format!("there is already a document called {name:?}");
+    view.document(name)
+        .map_or(Ok(()), |_| Err(Kind::Conflict.because(cause, "choose another name")))
+}

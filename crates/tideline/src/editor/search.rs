@@ -1,0 +1,231 @@
+//! Finding words in all the documents of a dossier, whatever their case and accents.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use tideline_core::Dossier;
+use unicode_normalization::UnicodeNormalization;
+use utoipa::{IntoParams, ToSchema};
+
+use super::{chars_of, slice};
+use crate::{Problem, Service, Viewed};
+
+const HITS: usize = 200;
+/// As they are once folded.
+const QUOTATION_MARKS: [char; 4] = ['"', '„', '«', '»'];
+const CONTEXT_CHARS: usize = 70;
+/// The editor draws this as the number of a footnote, which is no part of the words around it.
+const NOTE_SIGN: char = '†';
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Wanted {
+    /// All of them must be in a document, and those in quotation marks must be together.
+    words: String,
+    /// At most so many places. By default, two hundred.
+    limit: Option<usize>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Hit {
+    /// The id of its document.
+    document: String,
+    /// The name of that.
+    name: String,
+    /// Whether that has been deleted.
+    is_deleted: bool,
+    at: usize,
+    before: String,
+    text: String,
+    after: String,
+    /// Whether the words are apart there, so that `text` is only the rarest of them.
+    is_scattered: bool,
+    /// Whether this is the last that is listed, and there are more for a higher limit to find.
+    precedes_unlisted: bool,
+}
+
+/// The places where some words appear: first where they are together, and then where they are
+/// apart.
+pub async fn search(
+    service: &Service,
+    dossier: &str,
+    Wanted { words, limit }: Wanted,
+) -> Result<Viewed<Vec<Hit>>, Problem> {
+    let scan = move |dossier: &Dossier| {
+        let (view, terms, limit) = (dossier.now(), terms_of(&words), limit.unwrap_or(HITS));
+        let listed = view.documents().into_iter().map(|it| (it, false));
+        let deleted = view.deleted_documents().into_iter().map(|it| (it, true));
+        let mut hits = [Vec::new(), Vec::new()];
+        for (document, is_deleted) in listed.chain(deleted) {
+            if hits[0].len() > limit {
+                break;
+            }
+            let text = chars_of(&view, document.root);
+            for (kind, places) in places_in(&text, &terms).into_iter().enumerate() {
+                let hit = |Range { start, end }| Hit {
+                    document: document.id.to_string(),
+                    name: document.name.to_string(),
+                    is_deleted,
+                    at: start,
+                    before: slice(&text, start.saturating_sub(CONTEXT_CHARS)..start),
+                    text: slice(&text, start..end),
+                    after: slice(&text, end..end + CONTEXT_CHARS),
+                    is_scattered: kind == 1,
+                    precedes_unlisted: false,
+                };
+                let room = limit.saturating_add(1) - hits[kind].len();
+                hits[kind].extend(places.into_iter().take(room).map(hit));
+            }
+        }
+        let mut hits = Vec::from_iter(hits.into_iter().flatten());
+        let is_partial = hits.len() > limit;
+        hits.truncate(limit);
+        hits.last_mut().into_iter().for_each(|last| last.precedes_unlisted = is_partial);
+        Ok(hits)
+    };
+    service.view(dossier, scan).await
+}
+
+/// The [folded](fold) letters of each word, and of each phrase in quotation marks.
+fn terms_of(words: &str) -> Vec<Vec<char>> {
+    let letters = String::from_iter(folded(words.chars().enumerate()).1);
+    let parts = letters.split(QUOTATION_MARKS).enumerate();
+    let terms = parts.flat_map(|(nth, part)| part.split(move |char| char == ' ' && nth % 2 == 0));
+    terms.map(|term| Vec::from_iter(term.trim().chars())).filter(|it| !it.is_empty()).collect()
+}
+
+/// Where a text has all the terms in a row, and where else it has them all. The latter is the rarest
+/// term in each other paragraph that has every one, or failing both, wherever the text has that.
+fn places_in(text: &[char], terms: &[Vec<char>]) -> [Vec<Range<usize>>; 2] {
+    let wants_sign = terms.iter().any(|term| term.contains(&NOTE_SIGN));
+    let is_read = |&(_, char): &(usize, char)| char != NOTE_SIGN || wants_sign;
+    let (positions, letters) = folded(text.iter().copied().enumerate().filter(is_read));
+    let find = |wanted: &[char]| {
+        let starts = 0..if wanted.is_empty() { 0 } else { letters.len() };
+        Vec::from_iter(starts.filter(|&start| letters[start..].starts_with(wanted)).map(|start| {
+            let end = positions[start + wanted.len() - 1] + 1;
+            positions[start]..end + text[end..].iter().take_while(|&&it| is_accent(it)).count()
+        }))
+    };
+    let together = find(&terms.join(&' '));
+    if terms.len() < 2 {
+        return [together, Vec::new()];
+    }
+    let found = Vec::from_iter(terms.iter().map(|term| find(term)));
+    let rarest = found.iter().min_by_key(|it| it.len()).cloned().unwrap_or_default();
+    let breaks = Vec::from_iter((0..text.len()).filter(|&at| text[at] == '\n'));
+    let paragraph = |at: usize| breaks.partition_point(|&it| it < at);
+    let touches = |places: &[Range<usize>], nth: usize| {
+        let first = places.partition_point(|it| paragraph(it.end - 1) < nth);
+        places.get(first).is_some_and(|it| paragraph(it.start) <= nth)
+    };
+    let mut apart = rarest.clone();
+    apart.dedup_by_key(|it| paragraph(it.start));
+    apart.retain(|it| {
+        let nth = paragraph(it.start);
+        !touches(&together, nth) && found.iter().all(|places| touches(places, nth))
+    });
+    let is_dispersed = together.is_empty() && apart.is_empty();
+    [together, if is_dispersed { rarest } else { apart }]
+}
+
+/// The letters that a text folds to, with one space for several, after the position of each.
+fn folded(text: impl Iterator<Item = (usize, char)>) -> (Vec<usize>, Vec<char>) {
+    let (mut positions, mut letters) = (Vec::new(), Vec::new());
+    for (at, char) in text {
+        fold(char, |letter| {
+            if letter != ' ' || letters.last() != Some(&' ') {
+                positions.push(at);
+                letters.push(letter);
+            }
+        });
+    }
+    (positions, letters)
+}
+
+/// Gives the plain letters that someone would type for a character, which are none if it takes no room.
+fn fold(char: char, mut give: impl FnMut(char)) {
+    if char.is_ascii_graphic() {
+        return give(char.to_ascii_lowercase());
+    }
+    for letter in char.nfkd().flat_map(char::to_lowercase) {
+        match letter {
+            'ø' => give('o'),
+            'ł' => give('l'),
+            'đ' => give('d'),
+            'ς' => give('σ'),
+            'ß' => "ss".chars().for_each(&mut give),
+            'æ' => "ae".chars().for_each(&mut give),
+            'œ' => "oe".chars().for_each(&mut give),
+            '‘' | '’' => give('\''),
+            '“' | '”' => give('"'),
+            '\u{2010}'..='\u{2015}' | '\u{2212}' => give('-'),
+            _ if is_accent(letter) || is_invisible(letter) => {}
+            _ if letter.is_whitespace() => give(' '),
+            _ => give(letter),
+        }
+    }
+}
+
+/// Whether a mark is one that Latin, Greek and Cyrillic letters take. Those of other scripts are vowels.
+fn is_accent(char: char) -> bool {
+    matches!(char, '\u{300}'..='\u{36f}')
+}
+
+/// Soft hyphens, spaces of no width, and marks of direction.
+fn is_invisible(char: char) -> bool {
+    matches!(char, '\u{ad}' | '\u{61c}' | '\u{2060}' | '\u{feff}')
+        || matches!(char, '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_search_forgives_case_and_accents_and_keeps_positions_true() {
+        let text = Vec::from_iter("Café, CAFE\u{301}, cafe in Łódź. O’Neil".chars());
+        let find = |words: &str| {
+            let [together, _] = places_in(&text, &terms_of(words));
+            Vec::from_iter(together.into_iter().map(|it| (it.start, it.end)))
+        };
+        assert_eq!(find("cafè"), [(0, 4), (6, 11), (13, 17)]);
+        assert_eq!(find(", "), [(4, 5), (11, 12)]);
+        assert_eq!(find("lodz. o'n"), [(21, 30)]);
+        assert_eq!(find(""), []);
+    }
+
+    #[test]
+    fn words_are_found_apart_unless_they_are_quoted() {
+        let text =
+            Vec::from_iter("A purple heron.\nThe heron is purple.\nA heron.\nA pier.".chars());
+        let find = |words| {
+            places_in(&text, &terms_of(words))
+                .map(|it| Vec::from_iter(it.iter().map(|it| it.start)))
+        };
+        assert_eq!(find(" purple  heron "), [vec![2], vec![29]]);
+        assert_eq!(find("heron pier"), [vec![], vec![48]]);
+        assert_eq!(find("heron egret"), [[0; 0]; 2]);
+        for quoted in ["\"purple heron\"", "“purple heron” ", "« purple heron »", "\"purple heron"]
+        {
+            assert_eq!(find(quoted), [vec![2], vec![]], "{quoted}");
+        }
+    }
+
+    #[test]
+    fn a_search_passes_over_the_sign_of_a_footnote() {
+        let text = Vec::from_iter("The pier† was sold.".chars());
+        for words in ["pier was sold", "†"] {
+            assert_eq!(places_in(&text, &terms_of(words))[0].len(), 1, "{words}");
+        }
+    }
+
+    #[test]
+    fn a_search_forgives_the_spaces_hyphens_and_ligatures_of_typesetting() {
+        let text =
+            Vec::from_iter("s.\u{a0} 12 in\u{ad}dem\u{200b}nity\nnon\u{2011}\u{fb01}nal".chars());
+        for words in ["s. 12", "indemnity non-final", "inal", "non-f"] {
+            assert_eq!(places_in(&text, &terms_of(words))[0].len(), 1, "{words}");
+        }
+    }
+}

@@ -1,0 +1,280 @@
+//! What has changed since this person last looked: by colleagues' edits, and by removals.
+
+use std::{
+    cell::LazyCell,
+    collections::{BTreeMap, BTreeSet},
+};
+
+use serde::{Deserialize, Serialize};
+use tideline_core::{
+    Char, Dossier, Edit, Key, Log, Op, Setting, View,
+    graph::{Cut, Effect, Graph, Piece},
+};
+use utoipa::ToSchema;
+
+use super::{
+    bookmarks::{Bookmark, Bookmarks},
+    comparison::{Comparison, compare},
+    find_document,
+    unread_events::{self, Events},
+    view_after,
+};
+use crate::{Kind, Person, Problem, Service, Viewed, lookup, service::spell};
+
+/// The page lists no more remarks on one document than a person would read.
+const LISTED_REMARKS: usize = 50;
+
+#[derive(Serialize, ToSchema)]
+pub struct Unread {
+    /// Names the version that this describes, so that nothing later is marked as read unseen.
+    version: String,
+    /// By name.
+    documents: Vec<UnreadDocument>,
+    /// What colleagues have done to the exhibits.
+    exhibits: Events,
+    /// What else they have done: to people, names, versions, hubs and the state of comments.
+    others: Events,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct UnreadDocument {
+    id: String,
+    name: String,
+    /// Whether this person has never marked it as read while it was listed, and has not worked on it.
+    is_new: bool,
+    /// Whether it is no longer listed.
+    is_deleted: bool,
+    /// Those who have deleted it.
+    deleted_by: Vec<Person>,
+    /// What it was called, if that has changed.
+    former_name: Option<String>,
+    /// Those whose work in it has begun to count.
+    authors: Vec<Person>,
+    /// Those whose work in it has ceased to count.
+    excluded: Vec<Person>,
+    /// The new or reworded comments and replies, with those that mention this person first.
+    remarks: Vec<UnreadRemark>,
+    /// How many more there are than can be listed.
+    unlisted_remarks: usize,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct UnreadRemark {
+    id: String,
+    author: Person,
+    text: String,
+    /// Where its thread is in the present text.
+    at: u32,
+    mentions_you: bool,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct MarkRead {
+    /// The `version` that was read.
+    version: String,
+    /// The id of the one document that was, or `exhibits`, or `others`. By default, all.
+    document: Option<String>,
+}
+
+/// Whose edits of one document count in only one of two versions.
+#[derive(Default)]
+struct Activity {
+    authors: BTreeSet<Key>,
+    excluded: BTreeSet<Key>,
+    deleters: BTreeSet<Key>,
+    /// The new and the reworded remarks, each with the character at which its thread begins.
+    remarks: BTreeSet<(Op, Char)>,
+}
+
+/// What has changed since it was last marked as read.
+pub async fn unread(service: &Service, dossier: &str) -> Result<Viewed<Unread>, Problem> {
+    let (me, records) = (service.peer.key(), service.records(dossier).await?);
+    let list = move |dossier: &Dossier| {
+        let graph = dossier.graph();
+        let last = graph.end().0.checked_sub(1).map(Op);
+        let bookmarks = Bookmarks::load(&records);
+        let [exhibits, others] = unread_events::survey(dossier, me, &bookmarks, graph.end());
+        Ok(Unread {
+            version: last.map(|op| spell(&graph.name(op))).unwrap_or_default(),
+            documents: survey(dossier, me, &bookmarks, graph.end()),
+            exhibits,
+            others,
+        })
+    };
+    service.view(dossier, list).await
+}
+
+/// How one document has changed, from when it was last marked as read until a version.
+pub async fn unread_changes(
+    service: &Service,
+    dossier: &str,
+    document: String,
+    until: String,
+) -> Result<Viewed<Comparison>, Problem> {
+    let (me, records) = (service.peer.key(), service.records(dossier).await?);
+    let read = move |dossier: &Dossier| {
+        let (graph, end) = (dossier.graph(), end_of(dossier.graph(), &until)?);
+        let root = find_document(&dossier.now(), &document)?.root;
+        let known = Bookmarks::load(&records).of(&document).known_to(me, graph, &graph.before(end));
+        Ok(compare(dossier, &dossier.at(known), &view_after(dossier, end.0), root))
+    };
+    service.view(dossier, read).await
+}
+
+/// Marks one document, or all, as read up to a version.
+pub async fn mark_read(
+    service: &Service,
+    dossier: &str,
+    MarkRead { version, document }: MarkRead,
+) -> Result<Viewed<()>, Problem> {
+    let (me, records) = (service.peer.key(), service.records(dossier).await?);
+    let mark = move |dossier: &Dossier| {
+        let (graph, end) = (dossier.graph(), end_of(dossier.graph(), &version)?);
+        let bookmarks = Bookmarks::load(&records);
+        let unread = survey(dossier, me, &bookmarks, end).into_iter().map(|it| it.id);
+        let events = unread_events::survey(dossier, me, &bookmarks, end);
+        let lists = unread_events::LISTS.into_iter().zip(events).filter(|(_, it)| it.total > 0);
+        let unread = unread.chain(lists.map(|(name, _)| name.to_owned()));
+        let still_unread = unread.filter(|id| document.as_ref().is_some_and(|read| read != id));
+        bookmarks.advance(Bookmark::at(graph, &graph.before(end)), still_unread).save(&records)?;
+        Ok(())
+    };
+    service.view(dossier, mark).await
+}
+
+/// The first operation that arrived after a version.
+fn end_of(graph: &Graph, version: &str) -> Result<Op, Problem> {
+    let gone = || Kind::Conflict.because("the dossier has changed meanwhile", "look again");
+    graph.locate(&lookup::name(version)?).map(|last| Op(last.0 + 1)).ok_or_else(gone)
+}
+
+/// The documents that are unread in the version before `end`.
+fn survey(dossier: &Dossier, me: Key, bookmarks: &Bookmarks, end: Op) -> Vec<UnreadDocument> {
+    if end == Op(0) {
+        return Vec::new();
+    }
+    let (graph, now) = (dossier.graph(), view_after(dossier, end.0));
+    let (version, mut unread): (Cut, _) = (graph.before(end), Vec::new());
+    let worked_on = LazyCell::new(|| documents_worked_on(dossier, me, &now));
+    for (index, bookmark) in bookmarks.all().enumerate() {
+        let then = dossier.at(bookmark.known_to(me, graph, &version));
+        for (root, activity) in activities(dossier, me, &then, &now) {
+            // Someone who has written in a document knows it, though they never marked it as read.
+            let made = graph.origin(root).0;
+            let was_known = then.lists(made) || !then.holds(made) && worked_on.contains(&root);
+            let document = describe(dossier, me, [&then, &now], root, was_known, activity);
+            unread.extend(document.filter(|it| bookmarks.index_of(&it.id) == index));
+        }
+    }
+    unread.sort_by(|one, other| one.name.cmp(&other.name));
+    unread
+}
+
+/// By the root of each document. This reads only the edits that differ, and no text.
+fn activities(dossier: &Dossier, me: Key, then: &View, now: &View) -> BTreeMap<Char, Activity> {
+    let graph = dossier.graph();
+    let remarks = now
+        .threads()
+        .into_iter()
+        .flat_map(|thread| thread.remarks.into_iter().map(move |remark| (remark.op, thread.first)));
+    let threads = BTreeMap::from_iter(remarks);
+    let mut activities = BTreeMap::<Char, Activity>::new();
+    for piece in then.edits_that_differ(now) {
+        let (op, author) = (piece.first(), graph.author(piece.first()));
+        let remark = match piece.effect() {
+            Effect::Edit(&Edit::Set { setting: Setting::Remark(reworded, _), .. }) => reworded,
+            _ => op,
+        };
+        let (thread, counts) = (threads.get(&remark).copied(), now.counts(op));
+        if counts && author == me && !then.holds(op) {
+            continue;
+        }
+        for char in chars_touched(graph, &piece).into_iter().chain(thread) {
+            let activity = activities.entry(dossier.root_of(char)).or_default();
+            if counts { &mut activity.authors } else { &mut activity.excluded }.insert(author);
+            if let Effect::Edit(Edit::Set { setting: Setting::DocumentDeleted(_, true), .. }) =
+                piece.effect()
+            {
+                activity.deleters.extend(counts.then_some(author));
+            }
+            activity.remarks.extend(thread.map(|first| (remark, first)));
+        }
+    }
+    activities
+}
+
+/// The roots of the documents in which some edit by `me` counts.
+fn documents_worked_on(dossier: &Dossier, me: Key, view: &View) -> BTreeSet<Char> {
+    let graph = dossier.graph();
+    let pieces = graph.branches_of(me, Log::Edits).iter().flat_map(|&branch| {
+        view.counted(branch).flat_map(move |seqs| graph.pieces_on(branch, seqs))
+    });
+    pieces.flat_map(|piece| chars_touched(graph, &piece)).map(|it| dossier.root_of(it)).collect()
+}
+
+/// A character from each document whose text, formatting, name or listing a piece changes.
+fn chars_touched(graph: &Graph, piece: &Piece) -> Vec<Char> {
+    match piece.effect() {
+        Effect::NewDocument { root, .. } => vec![root],
+        Effect::Edit(&Edit::Set {
+            setting: Setting::DocumentName(document, _) | Setting::DocumentDeleted(document, _),
+            ..
+        }) => vec![graph.chars_of(document).start],
+        Effect::Edit(Edit::Format(format)) => vec![format.first],
+        _ => piece.chars().map(|chars| chars.start).collect(),
+    }
+}
+
+/// There is nothing to say of a document that the reader did not know, and that is not listed.
+fn describe(
+    dossier: &Dossier,
+    me: Key,
+    [then, now]: [&View; 2],
+    root: Char,
+    was_known: bool,
+    activity: Activity,
+) -> Option<UnreadDocument> {
+    let graph = dossier.graph();
+    let made = graph.origin(root).0;
+    let [was_listed, is_listed] = [then, now].map(|view| view.lists(made));
+    if !was_known && !is_listed {
+        return None;
+    }
+    let (name, former_name) = (now.document_name(root), then.document_name(root));
+    let people = |keys: BTreeSet<Key>| keys.into_iter().map(|key| Person::of(now, key)).collect();
+    let remark = |(op, first): (Op, Char)| {
+        let text = now.remark(op)?.text;
+        Some((!now.person_name(me).is_some_and(|name| mentions(text, name)), op, text, first))
+    };
+    let mut remarks = Vec::from_iter(activity.remarks.into_iter().filter_map(remark));
+    remarks.sort_unstable_by_key(|&(is_for_others, op, ..)| (is_for_others, op));
+    let listed = |(is_for_others, op, text, first): (bool, Op, &str, Char)| UnreadRemark {
+        id: graph.id(op).to_string(),
+        author: Person::of(now, graph.author(op)),
+        text: text.into(),
+        at: dossier.position_of(first),
+        mentions_you: !is_for_others,
+    };
+    Some(UnreadDocument {
+        id: graph.id(made).to_string(),
+        name: name.into(),
+        is_new: !was_known,
+        is_deleted: !is_listed,
+        deleted_by: people(if is_listed { BTreeSet::new() } else { activity.deleters }),
+        former_name: (was_listed && former_name != name).then(|| former_name.into()),
+        authors: people(activity.authors),
+        excluded: people(activity.excluded),
+        unlisted_remarks: remarks.len().saturating_sub(LISTED_REMARKS),
+        remarks: remarks.into_iter().take(LISTED_REMARKS).map(listed).collect(),
+    })
+}
+
+/// Whether a remark has an `@` before the first word of someone's name, in any case.
+fn mentions(text: &str, name: &str) -> bool {
+    let first_word = |text: &str| {
+        String::from_iter(text.chars().take_while(|char| char.is_alphanumeric())).to_lowercase()
+    };
+    let name = first_word(name);
+    !name.is_empty() && text.split('@').skip(1).any(|rest| first_word(rest) == name)
+}

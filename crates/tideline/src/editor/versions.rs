@@ -1,0 +1,258 @@
+//! Naming versions, and restoring a document to one.
+//!
+//! A request gives a version as a number, for what this peer showed when it held that many
+//! operations, or as the id of a named version, which reads the same on every peer.
+
+use serde::{Deserialize, Serialize};
+use tideline_core::{
+    Author, Document, Dossier, Edit, Key, Naming, Op, Refusal, Revision, Revival, Rewrite, Setting,
+    Styling, View,
+    appearance::is_same_name,
+    graph::{Cut, Effect, Piece},
+};
+use utoipa::ToSchema;
+
+use super::{claimed_times::ClaimedTimes, find_document, view_after};
+use crate::{
+    Kind, Person, Problem, Service, Signed, Viewed, content::diff::changes_between, lookup,
+    service::Desk, sharing::Limit,
+};
+
+/// A version of the whole dossier, as the person who named it saw it.
+#[derive(Serialize, ToSchema)]
+pub struct NamedVersion {
+    id: String,
+    name: String,
+    /// How many operations this peer held once it had all of it.
+    operations: u32,
+    author: Person,
+    claimed_at_s: Option<u32>,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Versioning {
+    /// Gives the present version this name.
+    Name(String),
+    /// Gives a name to what this peer showed when it held so many operations, or fails if it cannot.
+    Label { name: String, operations: u32 },
+    /// Takes away the name of the version with this id or name. The version stays in the history.
+    Unname(String),
+    /// Makes a document read as it did, by new edits. Later versions stay in the history.
+    Restore { document: String, version: String },
+}
+
+enum Plan {
+    Name(Naming),
+    Unname(Edit),
+    Restore(Rewrite, Revival),
+}
+
+/// The named versions, the last to have arrived first.
+pub async fn named(
+    service: &Service,
+    dossier: &str,
+    limit: Limit,
+) -> Result<Viewed<Vec<NamedVersion>>, Problem> {
+    let list = move |dossier: &Dossier| {
+        let (graph, view) = (dossier.graph(), dossier.now());
+        let mut versions = limit.cut(graph, view.named_versions().collect(), |&(op, _)| op);
+        versions.sort_unstable();
+        let times = ClaimedTimes::in_graph(graph);
+        let describe = |(op, name): (Op, &str)| NamedVersion {
+            id: graph.id(op).to_string(),
+            name: name.into(),
+            operations: op.0 + 1,
+            author: Person::of(&view, graph.author(op)),
+            claimed_at_s: times.of(op),
+        };
+        Ok(Vec::from_iter(versions.into_iter().rev().map(describe)))
+    };
+    service.view(dossier, list).await
+}
+
+/// Names the present version, takes a name away, or restores a document.
+pub async fn change(
+    service: &Service,
+    dossier: &str,
+    request: Versioning,
+) -> Result<Signed, Problem> {
+    let sign = |desk: &mut Desk, plan: Plan| {
+        if matches!(&plan, Plan::Name(it) if !it.is_current(desk.dossier(), desk.me())) {
+            return Err(Kind::Conflict.because("the dossier has just changed", "try again"));
+        }
+        let first = desk.dossier().graph().end();
+        desk.sign(|author| plan.sign(author))?;
+        Ok(desk.signed(first))
+    };
+    let me = service.peer.key();
+    service.plan_and_sign(dossier, move |dossier| request.plan(dossier, me), sign).await
+}
+
+impl Plan {
+    fn sign(self, author: &mut Author) -> Result<(), Refusal> {
+        match self {
+            Self::Name(naming) => author.name_version(&naming).map(drop),
+            Self::Unname(edit) => author.edit(&edit).map(drop),
+            Self::Restore(rewrite, revival) => {
+                author.revise(&[Revision::Rewrite(rewrite)])?;
+                author.note_revival(&revival)
+            }
+        }
+    }
+}
+
+impl Versioning {
+    fn plan(self, dossier: &Dossier, me: Key) -> Result<Plan, Problem> {
+        let view = dossier.now();
+        match self {
+            Self::Name(name) => plan_naming(dossier, me, name, u32::MAX),
+            Self::Label { name, operations } => plan_naming(dossier, me, name, operations),
+            Self::Unname(typed) => plan_unnaming(&view, &typed),
+            Self::Restore { document, version } => {
+                let Document { id, root, .. } = find_document(&view, &document)?;
+                let (then, _) = find_version(dossier, &version)?;
+                if then.document_with_id(id).is_none() {
+                    let cause = "this document did not exist in that version";
+                    return Err(Kind::Invalid.because(cause, "choose a later version"));
+                }
+                let changes = changes_between(&view.text(root), &then.text(root));
+                let formats = dossier.plan_formatting(root, &changes, &then.spans(root));
+                let rewrite = dossier.plan_rewrite(root, &changes, &formats, Styling::Exact)?;
+                if rewrite.is_empty() {
+                    return Err(
+                        Kind::Invalid.because("it reads so already", "choose another version")
+                    );
+                }
+                let revival = dossier.plan_revival(&then, &rewrite);
+                Ok(Plan::Restore(rewrite, revival))
+            }
+        }
+    }
+}
+
+/// An edit whose history reads as the dossier did after so many operations.
+fn plan_naming(dossier: &Dossier, me: Key, name: String, operations: u32) -> Result<Plan, Problem> {
+    let (graph, now, shown) = (dossier.graph(), dossier.now(), view_after(dossier, operations));
+    lookup::new_name(&name)?;
+    if now.named_versions().any(|it| is_same_name(it.1, &name)) {
+        return Err(Kind::Conflict.because("a version has that name already", "choose another"));
+    }
+    let naming = dossier.plan_naming(me, &shown, name);
+    if operations < graph.end().0
+        && shown.edits_that_differ(&dossier.at(naming.version().clone())).iter().any(is_visible)
+    {
+        let cause = "the documents have changed since that version was shown";
+        return Err(Kind::Conflict.because(cause, "open the history again, and name what it shows"));
+    }
+    Ok(Plan::Name(naming))
+}
+
+/// Whether a piece changes the text, formatting, name or listing of a document.
+fn is_visible(piece: &Piece) -> bool {
+    match piece.effect() {
+        Effect::Edit(Edit::Set { setting, .. }) => {
+            matches!(setting, Setting::DocumentName(..) | Setting::DocumentDeleted(..))
+        }
+        Effect::Edit(Edit::Format(_)) | Effect::NewDocument { .. } => true,
+        _ => piece.chars().next().is_some(),
+    }
+}
+
+/// Two people who were apart can have given one name to two versions. Each is unnamed by itself.
+fn plan_unnaming(view: &View, typed: &str) -> Result<Plan, Problem> {
+    let is_meant =
+        |&(op, name): &(Op, &str)| name == typed || view.graph().id(op).to_string() == typed;
+    match Vec::from_iter(view.named_versions().filter(is_meant))[..] {
+        [(op, name)] => {
+            let setting = Setting::Version(name.into(), false);
+            Ok(Plan::Unname(Edit::Set { setting, replaces: Some(op) }))
+        }
+        [] => Err(Kind::NotFound.because("no version has that name", "reload")),
+        _ => Err(Kind::Invalid.because("several versions have that name", "give the id of one")),
+    }
+}
+
+/// The operations of the version that a request gives.
+pub(super) fn operations_of(dossier: &Dossier, typed: &str) -> Result<Cut, Problem> {
+    let graph = dossier.graph();
+    match typed.parse::<u32>() {
+        Ok(operations) => Ok(graph.before(Op(operations.clamp(1, graph.end().0)))),
+        Err(_) => Ok(graph.history([lookup::operation(graph, typed)?])),
+    }
+}
+
+/// The version that a request gives, and its last operation.
+pub(super) fn find_version<'a>(
+    dossier: &'a Dossier,
+    typed: &str,
+) -> Result<(View<'a>, Op), Problem> {
+    let graph = dossier.graph();
+    if let Ok(operations) = typed.parse::<u32>() {
+        return Ok((view_after(dossier, operations), Op(operations.clamp(1, graph.end().0) - 1)));
+    }
+    let op = lookup::operation(graph, typed)?;
+    Ok((dossier.at(graph.history([op])), op))
+}
+
+#[cfg(test)]
+mod tests {
+    use tideline_core::{Founding, Pack, Ruling, Signer};
+
+    use super::*;
+
+    fn sign(
+        dossier: &mut Dossier,
+        signer: &Signer,
+        write: impl FnOnce(&mut Author) -> Result<(), Refusal>,
+    ) {
+        let mut author = dossier.author(signer, 0);
+        write(&mut author).unwrap();
+        author.seal().unwrap().commit();
+    }
+
+    #[test]
+    fn text_that_two_people_restore_from_one_version_is_marked_until_it_stands_once() {
+        let signers = [1, 2, 3].map(|seed| Signer::from_seed([seed; 32]));
+        let long = String::from_iter((0..12).map(|it| format!("Clause {it} shall hold. ")));
+        let cases = [
+            ("The tenant shall not sublet. ", 0),
+            ("The tenant shall not sublet. ", 2),
+            (&long, 2),
+        ];
+        for (at, (clause, deleter)) in [12, 13].into_iter().flat_map(|at| cases.map(|it| (at, it)))
+        {
+            let mut founding = Founding::sole(signers[0].key(), [7; 32]);
+            founding.admins.extend(signers[1..].iter().map(Signer::key));
+            let mut dossier = Dossier::create(founding, &signers[0], 0).unwrap();
+            let text = format!("Rent is due. {clause}Notice is written.");
+            let make = Revision::Make { name: "lease".into(), text: text.clone() };
+            sign(&mut dossier, &signers[0], |author| author.revise(&[make]));
+            let (lease, filed) = (dossier.now().document("lease").unwrap(), dossier.graph().end());
+            let splice = dossier.splice(lease.root, at, clause.len() as u32).unwrap();
+            sign(&mut dossier, &signers[deleter], |author| author.replace(&splice, "").map(drop));
+
+            let [mut anns, bens] = [&signers[0], &signers[1]].map(|signer| {
+                let (document, version) = (lease.id.to_string(), filed.0.to_string());
+                let plan = Versioning::Restore { document, version }.plan(&dossier, signer.key());
+                let mut own = dossier.clone();
+                sign(&mut own, signer, |author| plan.unwrap().sign(author));
+                assert_eq!(
+                    (own.now().text(lease.root), own.collisions()),
+                    (text.clone(), Vec::new())
+                );
+                own
+            });
+            for pack in bens.graph().packs(&mut Cut::default(), &bens.graph().whole()).unwrap() {
+                anns.stage(&Pack::decode(&pack).unwrap().verify().unwrap()).unwrap().commit();
+            }
+            assert_eq!(anns.collisions().len(), 2 * clause.matches('.').count());
+            while let Some(collision) = anns.collisions().first() {
+                let blank = collision.wordings.iter().find(|it| it.text.is_empty()).unwrap();
+                let choice = anns.plan_choice(collision, Ruling::Wording(blank)).unwrap();
+                sign(&mut anns, &signers[0], |author| author.choose(&choice).map(drop));
+            }
+            assert!(anns.now().text(lease.root).split_whitespace().eq(text.split_whitespace()));
+        }
+    }
+}

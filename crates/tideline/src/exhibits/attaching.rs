@@ -1,0 +1,84 @@
+//! Attaching a file.
+
+use std::io;
+
+use bytes::Bytes;
+use futures_util::{Stream, StreamExt};
+use serde::{Deserialize, Serialize};
+use tideline_core::{Attachment, Dossier, OpId, Role, Setting};
+use tokio_util::io::{StreamReader, SyncIoBridge};
+use utoipa::{IntoParams, ToSchema};
+
+use super::lookup::require_free;
+use crate::{Problem, Service, Signed, service::Desk};
+
+/// The name of a file that is being attached.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Naming {
+    /// What to call the exhibit. No other may have that name.
+    pub name: String,
+}
+
+/// A file that is durable here, and listed.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Attached {
+    /// The edit that lists it.
+    #[serde(flatten)]
+    pub signed: Signed,
+    /// The id of the exhibit.
+    pub exhibit: String,
+}
+
+/// Attaches a file as an exhibit.
+pub async fn attach(
+    service: &Service,
+    dossier: &str,
+    Naming { name }: Naming,
+    mut parts: impl Stream<Item = io::Result<Bytes>> + Send + Unpin + 'static,
+) -> Result<Attached, Problem> {
+    let id = match service.check_attaching(dossier, name.clone()).await {
+        Ok(id) => id,
+        Err(refusal) => {
+            // A client that is still sending would see a broken connection, and not the reason.
+            while let Some(Ok(_)) = parts.next().await {}
+            return Err(refusal);
+        }
+    };
+    let file = SyncIoBridge::new(StreamReader::new(parts));
+    let attachment = service.peer.store_attachment(id, file).await?;
+    // The bytes are durable first, so that no crash can leave a name without them.
+    let signed = service.list_attachment(id, attachment, name).await;
+    if signed.is_err() {
+        _ = service.peer.destroy_attachment(id, &attachment).await;
+    }
+    Ok(Attached { signed: signed?, exhibit: attachment.id().to_string() })
+}
+
+impl Service {
+    /// Fails if a file would be refused once it had been read.
+    async fn check_attaching(&self, dossier: &str, name: String) -> Result<OpId, Problem> {
+        let copy = |desk: &mut Desk| desk.require(Role::Editor).map(|()| desk.dossier().clone());
+        let copy = self.with(dossier, copy).await?;
+        self.aside(move || require_free(&copy, &name).map(|()| copy.id())).await?
+    }
+
+    async fn list_attachment(
+        &self,
+        dossier: OpId,
+        attachment: Attachment,
+        name: String,
+    ) -> Result<Signed, Problem> {
+        let plan = move |dossier: &Dossier| {
+            require_free(dossier, &name)?;
+            Ok(Setting::Exhibit { attachment: Box::new(attachment), name, is_deleted: false })
+        };
+        self.plan_and_sign(&dossier.to_string(), plan, sign_setting).await
+    }
+}
+
+pub(super) fn sign_setting(desk: &mut Desk, setting: Setting) -> Result<Signed, Problem> {
+    let edit = desk.dossier().now().set(setting);
+    let op = desk.sign(|author| author.edit(&edit))?;
+    Ok(desk.signed(op))
+}

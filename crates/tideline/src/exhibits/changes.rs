@@ -1,0 +1,87 @@
+//! Changing the list of exhibits, and which of them this laptop holds.
+
+use serde::{Deserialize, Serialize};
+use tideline_core::{Dossier, Exhibit};
+use utoipa::ToSchema;
+
+use super::{
+    attaching::sign_setting,
+    lookup::{Meant, find, require_free},
+    names::TakenNames,
+};
+use crate::{Kind, Problem, Service, Signed};
+
+/// A change to one exhibit, or to all.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ExhibitChange {
+    /// Gives it another name.
+    Rename {
+        /// Which.
+        exhibit: String,
+        /// Its new name.
+        name: String,
+    },
+    /// Takes it off everyone's list. Whoever has its bytes keeps them.
+    Delete(String),
+    /// Puts a deleted one back.
+    Undelete(String),
+    /// Deletes this laptop's copy. A connected member must prove that they hold all of it, even if
+    /// the exhibit is deleted, since a deletion can be undone or excluded.
+    Free(String),
+    /// Deletes this laptop's copy even if there is no other, in which case it is gone for ever.
+    Destroy(String),
+    /// Says whether this peer fetches every exhibit by itself.
+    KeepAll(bool),
+}
+
+/// Makes a change.
+pub async fn change_exhibit(
+    service: &Service,
+    dossier: &str,
+    change: ExhibitChange,
+) -> Result<Option<Signed>, Problem> {
+    let (typed, name, is_deleted) = match change {
+        ExhibitChange::Rename { exhibit, name } => (exhibit, Some(name), None),
+        ExhibitChange::Delete(exhibit) => (exhibit, None, Some(true)),
+        ExhibitChange::Undelete(exhibit) => (exhibit, None, Some(false)),
+        ExhibitChange::Free(exhibit) => {
+            return service.free(dossier, exhibit).await.map(|()| None);
+        }
+        ExhibitChange::Destroy(exhibit) => {
+            let (id, exhibit) = service.find_exhibit(dossier, exhibit, Meant::Unknown).await?;
+            service.peer.destroy_attachment(id, &exhibit.attachment).await?;
+            return Ok(None);
+        }
+        ExhibitChange::KeepAll(keeps) => {
+            service.peer.set_keeps_exhibits(service.find(dossier).await?, keeps).await?;
+            return Ok(None);
+        }
+    };
+    let plan = move |dossier: &Dossier| {
+        let meant = if is_deleted == Some(false) { Meant::Deleted } else { Meant::Listed };
+        let mut old = find(dossier, &typed, meant)?;
+        if meant == Meant::Deleted && old.is_deleted {
+            old.name = TakenNames::of(&dossier.now()).take(&old.name);
+        }
+        name.as_ref().map_or(Ok(()), |name| require_free(dossier, name))?;
+        let is_deleted = is_deleted.unwrap_or(old.is_deleted);
+        Ok(Exhibit { name: name.unwrap_or(old.name), is_deleted, ..old }.into_setting())
+    };
+    Ok(Some(service.plan_and_sign(dossier, plan, sign_setting).await?))
+}
+
+impl Service {
+    async fn free(&self, dossier: &str, typed: String) -> Result<(), Problem> {
+        let (id, exhibit) = self.find_exhibit(dossier, typed, Meant::Listed).await?;
+        if self.peer.free_attachment(id, &exhibit.attachment).await? {
+            return Ok(());
+        }
+        Err(Kind::Conflict.because(
+            "no connected colleague has proved that they hold all of that file, so this may be its \
+             only copy",
+            "have one of them fetch it first; or, to lose it for ever, run `tideline exhibits` with \
+             --destroy-for-ever",
+        ))
+    }
+}

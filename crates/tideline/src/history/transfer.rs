@@ -1,0 +1,204 @@
+//! Operations in and out by [bundle](crate::bundle), and waiting for them to come by any way.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tideline_core::{
+    Dossier, Refusal,
+    graph::{Cut, Name},
+};
+use tideline_node::{Error, OpenDossier};
+use utoipa::ToSchema;
+
+use super::{
+    bundle::{self, Bundle, Extent},
+    verify::unsound,
+};
+use crate::{
+    Kind, Problem, Service, Viewed, lookup,
+    service::{self, Desk},
+    status::Detail,
+};
+
+/// What came of reading a bundle.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct BundleRead {
+    /// The id of its dossier.
+    pub dossier: String,
+    /// How many operations were new, and are now saved.
+    pub added: u32,
+    /// How many of the dossier's are held for want of an ancestor.
+    pub held: usize,
+    /// Whether the copy here is complete. A bundle of part of a history does not make it so.
+    pub complete: bool,
+}
+
+/// Some operations, each by the `name` that signing it returned.
+#[derive(Deserialize, ToSchema)]
+pub struct Names {
+    /// Each as `tips` or a signing gave it.
+    pub names: Vec<String>,
+}
+
+/// Operations to wait for.
+#[derive(Deserialize, ToSchema)]
+pub struct Await {
+    #[serde(flatten)]
+    /// Their names.
+    pub names: Names,
+    /// How long to wait.
+    pub timeout_ms: u64,
+}
+
+/// What came of waiting for some operations.
+#[derive(Serialize, ToSchema)]
+pub struct Awaited {
+    /// Whether all of them are saved and decided.
+    pub held: bool,
+}
+
+/// All that a peer holds of a dossier at one instant.
+#[derive(Serialize, ToSchema)]
+pub struct Tips {
+    /// The last operation on each branch of each author.
+    pub names: Vec<String>,
+    /// The digest of what they show, unless it was not asked for.
+    pub digest: Option<String>,
+}
+
+/// Names all that is here, so that another peer can be asked to `await` it, or for what is
+/// `missing`.
+pub async fn tips(
+    service: &Service,
+    dossier: &str,
+    detail: Detail,
+) -> Result<Viewed<Tips>, Problem> {
+    let list = move |dossier: &Dossier| {
+        let (view, graph) = (dossier.now(), dossier.graph());
+        let names =
+            graph.whole().tips(graph).into_iter().map(|tip| service::spell(&graph.name(tip)));
+        let digest = detail.wants_digest().then(|| view.digest().to_string());
+        Ok(Tips { names: names.collect(), digest })
+    };
+    service.view(dossier, list).await
+}
+
+/// A bundle of the whole history.
+pub async fn write_bundle(service: &Service, dossier: &str) -> Result<Vec<u8>, Problem> {
+    let copy = service.whole_copy(dossier).await?;
+    let extent = |desk: &mut Desk| desk.require_complete().map(|()| Extent::of(desk.open));
+    let extent = service.with(dossier, extent).await?;
+    let (copy, want) = service.shareable(dossier, copy).await?;
+    let pack = move || bundle::between(&copy, Cut::default(), &want, extent);
+    service.aside(pack).await?
+}
+
+/// A bundle of all but these operations and their past.
+pub async fn missing(service: &Service, dossier: &str, names: Names) -> Result<Vec<u8>, Problem> {
+    let (names, copy) = (names.parse()?, service.copy(dossier).await?);
+    let (copy, want) = service.shareable(dossier, copy).await?;
+    let pack = move || {
+        let graph = copy.graph();
+        let have = graph.history(names.iter().filter_map(|it| graph.locate(it)));
+        let extent = if want.covers(&graph.whole()) { Extent::Part } else { Extent::Damaged };
+        bundle::between(&copy, have, &want, extent)
+    };
+    service.aside(pack).await?
+}
+
+impl Service {
+    /// `copy` and all that it holds. But while a removal is missing, a bundle holds nothing new,
+    /// since whoever reads it could pass that on to the person removed.
+    async fn shareable(&self, dossier: &str, copy: Dossier) -> Result<(Dossier, Cut), Problem> {
+        let part = |desk: &mut Desk| {
+            if desk.open.inheritance().is_some_and(|it| it.sends_nothing()) {
+                let cause =
+                    "a removal may have missed the move, and a bundle could not tell its reader so";
+                let hint =
+                    "`tideline status` says how to settle it; `tideline export` gives the text";
+                return Err(Kind::Conflict.because(cause, hint));
+            }
+            Ok(desk.open.shareable().map(|it| (desk.dossier().clone(), it)))
+        };
+        let whole = copy.graph().whole();
+        Ok(self.with(dossier, part).await?.unwrap_or((copy, whole)))
+    }
+}
+
+/// Takes in a bundle, with every check of a sync and none of its budgets.
+pub async fn read_bundle(
+    service: &Service,
+    dossier: &str,
+    bytes: Bytes,
+) -> Result<BundleRead, Problem> {
+    let id = service.find_or_await(dossier).await?;
+    let Bundle { dossier, extent, packs, notices } = Bundle::decode(&bytes)?;
+    if dossier != id {
+        let hint = "send it to the dossier whose id it holds";
+        return Err(Kind::Invalid.because("that bundle is of another dossier", hint));
+    }
+    service.peer.expect(id);
+    if !service.peer.with(id, |open| open.import_notices(notices)).await? {
+        return Err(unsound(Refusal::BadSignature));
+    }
+    let (mut is_whole, mut added) = (extent.is_complete() && !packs.is_empty(), 0);
+    // A job for each pack, so that saves go on meanwhile.
+    for pack in packs.into_iter().map(|pack| bytes.slice_ref(pack)) {
+        let (is_applied, new) = service.peer.with(id, move |open| take_in(open, &pack)).await??;
+        is_whole &= is_applied;
+        added += new;
+    }
+    let finish = move |open: &mut OpenDossier| {
+        let is_first_copy = is_whole && !open.is_complete();
+        if is_whole {
+            open.complete_by_bundle();
+        }
+        (is_first_copy, open.report().held, open.is_complete())
+    };
+    let (is_first_copy, held, complete) = service.peer.with(id, finish).await?;
+    if is_first_copy {
+        // The bundle's own files come next, so a failure must not end the restore. `follow` tries again.
+        _ = service.bring_exhibits_along(id).await;
+    }
+    Ok(BundleRead { dossier: id.to_string(), added, held, complete })
+}
+
+/// Says whether the pack was applied, rather than held, and how many operations were new.
+fn take_in(open: &mut OpenDossier, pack: &[u8]) -> Result<(bool, u32), Problem> {
+    let before = open.dossier().graph().end();
+    let is_applied = open.import(pack).map_err(|error| match error {
+        Error::Refused(refusal) => unsound(refusal),
+        other => other.into(),
+    })?;
+    Ok((is_applied, open.dossier().graph().end().0 - before.0))
+}
+
+/// Answers the moment that some operations are all saved and decided here, or when time is up.
+pub async fn await_operations(
+    service: &Service,
+    dossier: &str,
+    Await { names, timeout_ms }: Await,
+) -> Result<Awaited, Problem> {
+    let id = service.find_or_await(dossier).await?;
+    let mut wanted = names.parse()?;
+    let mut has_all = move |open: &mut OpenDossier| {
+        while wanted.pop_if(|name| open.dossier().graph().locate(name).is_some()).is_some() {}
+        wanted.is_empty()
+    };
+    service.peer.expect(id);
+    // However short the wait, what is here already is found.
+    let (held, mut has_all) = service.peer.with(id, move |open| (has_all(open), has_all)).await?;
+    if held {
+        return Ok(Awaited { held });
+    }
+    let arrival = service.peer.until(id, move |open| has_all(open).then_some(()));
+    let outcome = tokio::time::timeout(Duration::from_millis(timeout_ms), arrival).await;
+    Ok(Awaited { held: outcome.ok().transpose()?.is_some() })
+}
+
+impl Names {
+    fn parse(&self) -> Result<Vec<Name>, Problem> {
+        self.names.iter().map(|name| lookup::name(name)).collect()
+    }
+}

@@ -1,0 +1,60 @@
+//! Tideline as a library: documents that a group edits with no server, and from which anyone can be
+//! removed in mid-edit.
+//!
+//! A [`Peer`] runs on one home, and gives a [`Dossier`] for each that the home holds. They cover the
+//! common work, with typed ids and [an error for each operation](errors). The modules have every other
+//! request that the editor and the command line make, each as a function of [`Peer::service`].
+//!
+//! This is `cargo run -p tideline --example removal`:
+//!
+//! ```no_run
+#![doc = include_str!("../examples/removal.rs")]
+//! ```
+
+mod facade;
+
+mod caveats;
+pub mod content;
+pub mod damage;
+mod deposits;
+pub mod dossiers;
+// Only the editor in `web/` may rely on it.
+#[doc(hidden)]
+pub mod editor;
+pub mod exhibits;
+mod fingerprint;
+pub mod history;
+pub mod hubs;
+pub mod keychain;
+mod lookup;
+pub mod moving;
+pub mod network;
+pub mod permissions;
+mod problem;
+mod queues;
+pub mod reachability;
+pub mod sealing;
+mod service;
+mod sharing;
+pub mod status;
+mod terms;
+
+pub use facade::{
+    Changes, Dossier, DossierId, Key, OperationId, Peer, PeerAddress, Ticket, Update, errors,
+};
+pub use problem::{Kind, Problem};
+pub use service::{Service, Signed, Viewed, random_bytes, spell};
+pub use sharing::Limit;
+pub use terms::{
+    NameWarning, Person, Removal, Role, Standing, count, excerpt, list, steers_direction,
+};
+
+use content::{Collisions, Document, Unfinished};
+use damage::Damage;
+use dossiers::{Created, Summary};
+use history::{Ground, bundle};
+use hubs::ChangeHubs;
+use moving::Moved;
+use permissions::{Alert, Concern, Consequences, Intention, Revoke, Risks, Subject, Work};
+use reachability::{HubStatus, Isolation};
+use status::Partner;

@@ -1,0 +1,313 @@
+//! Previewing and signing what a person intends.
+
+use serde::{Deserialize, Serialize};
+use tideline_core::{Dossier, Key, Signer, graph::Cut};
+use tideline_node::Barred;
+use utoipa::{IntoParams, ToSchema};
+
+use super::{
+    consequences::Consequences,
+    droppable::Droppable,
+    finality,
+    intention::{Grant, Intention, Propose, Repair, ReplaceKey, Revoke, Subject, Vote, VoteOut},
+    outline::Outline,
+    plan::Plan,
+    risks::Risks,
+    showing,
+};
+use crate::{Kind, Problem, Removal, Service, Signed, service::Desk};
+
+/// What the person agreed to, if they were asked.
+#[derive(Default, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Agreement {
+    /// The `outline` of the preview, as for `sign`, which also takes one that is too long for a URL.
+    pub shown: Option<String>,
+}
+
+/// A yes to a preview.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Consent {
+    /// What was previewed.
+    pub act: Intention,
+    /// The `outline` of the preview.
+    pub shown: String,
+}
+
+/// An act that is durable.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Acted {
+    /// The charter that it wrote, if any, since that is what others vote for. Otherwise its first
+    /// operation, or the grant of a demotion.
+    #[serde(flatten)]
+    pub signed: Signed,
+    /// Whether the person whom it removes, or whose removal it confirms, can still undo that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub removal: Option<Removal>,
+    /// Whose steps are still missing, in sentences.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub missing_steps: Vec<String>,
+    /// What it changed, in sentences, if its subject signed more after the preview.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub meanwhile: Vec<String>,
+}
+
+/// A grant that is durable.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Granted {
+    /// The grant.
+    #[serde(flatten)]
+    pub acted: Acted,
+    /// What its holder needs to join.
+    pub ticket: String,
+}
+
+/// What an act would change.
+pub async fn preview(
+    service: &Service,
+    dossier: &str,
+    risks: Risks,
+    intention: Intention,
+) -> Result<Consequences, Problem> {
+    service.foresee(dossier, intention, risks).await
+}
+
+/// Signs exactly the operations that a preview described.
+pub async fn sign(
+    service: &Service,
+    dossier: &str,
+    mut agreement: Agreement,
+    risks: Risks,
+    Consent { act, shown }: Consent,
+) -> Result<Granted, Problem> {
+    agreement.shown = Some(shown);
+    service.act_and_invite(dossier, act, agreement, risks).await
+}
+
+/// Gives someone a role.
+pub async fn grant(
+    service: &Service,
+    dossier: &str,
+    agreement: Agreement,
+    risks: Risks,
+    request: Grant,
+) -> Result<Granted, Problem> {
+    service.act_and_invite(dossier, Intention::Grant(request), agreement, risks).await
+}
+
+/// Removes someone.
+pub async fn revoke(
+    service: &Service,
+    dossier: &str,
+    agreement: Agreement,
+    risks: Risks,
+    request: Revoke,
+) -> Result<Acted, Problem> {
+    service.act(dossier, Intention::Revoke(request), agreement, risks).await
+}
+
+/// Takes the next step toward making a removal final, or adopts one that lapsed.
+pub async fn confirm(
+    service: &Service,
+    dossier: &str,
+    agreement: Agreement,
+    risks: Risks,
+    request: Subject,
+) -> Result<Acted, Problem> {
+    service.act(dossier, Intention::Confirm(request), agreement, risks).await
+}
+
+/// Contests one's own removal.
+pub async fn contest(
+    service: &Service,
+    dossier: &str,
+    agreement: Agreement,
+    risks: Risks,
+) -> Result<Acted, Problem> {
+    service.act(dossier, Intention::Contest, agreement, risks).await
+}
+
+/// Removes someone if they are still a member, and casts a trustee's vote to make that final.
+pub async fn vote_out(
+    service: &Service,
+    dossier: &str,
+    agreement: Agreement,
+    risks: Risks,
+    request: VoteOut,
+) -> Result<Acted, Problem> {
+    service.act(dossier, Intention::VoteOut(request), agreement, risks).await
+}
+
+/// Replaces a lost key.
+pub async fn replace_key(
+    service: &Service,
+    dossier: &str,
+    agreement: Agreement,
+    risks: Risks,
+    request: ReplaceKey,
+) -> Result<Granted, Problem> {
+    service.act_and_invite(dossier, Intention::ReplaceKey(request), agreement, risks).await
+}
+
+/// Writes a new charter, and votes for it.
+pub async fn propose(
+    service: &Service,
+    dossier: &str,
+    agreement: Agreement,
+    risks: Risks,
+    request: Propose,
+) -> Result<Acted, Problem> {
+    service.act(dossier, Intention::Propose(request), agreement, risks).await
+}
+
+/// Votes for a charter, or for a grant or revocation.
+pub async fn vote(
+    service: &Service,
+    dossier: &str,
+    agreement: Agreement,
+    risks: Risks,
+    request: Vote,
+) -> Result<Acted, Problem> {
+    service.act(dossier, Intention::Vote(request), agreement, risks).await
+}
+
+/// Votes for the charter that would repair the line, writing it if nobody has.
+pub async fn repair(
+    service: &Service,
+    dossier: &str,
+    agreement: Agreement,
+    risks: Risks,
+    request: Repair,
+) -> Result<Acted, Problem> {
+    service.act(dossier, Intention::Repair(request), agreement, risks).await
+}
+
+impl Service {
+    /// Works out on a copy what an act would change.
+    pub(crate) async fn foresee(
+        &self,
+        dossier: &str,
+        intention: Intention,
+        risks: Risks,
+    ) -> Result<Consequences, Problem> {
+        let copies = |desk: &mut Desk| {
+            let report = desk.open.report();
+            let whole_copy = (report.set_aside > 0).then(|| desk.open.whole_copy());
+            Ok((Basis::of(desk)?, whole_copy, report))
+        };
+        let ((basis, whole_copy, report), peer) =
+            (self.with(dossier, copies).await?, self.peer.clone());
+        let foresee = move || {
+            let plan = basis.plan(&intention, &risks, peer.signer())?;
+            risks.check(&plan, &report)?;
+            let outline = Outline::of(&intention, &plan)?;
+            // Work that is set aside comes back if the revocation behind it falls.
+            let whole =
+                whole_copy.filter(|_| !plan.only_grants()).map(|make| make()).transpose()?;
+            match &whole.flatten() {
+                Some(whole) => Consequences::in_full(&plan.with_all_work(whole)?, &outline),
+                None => Consequences::in_full(&plan, &outline),
+            }
+        };
+        self.aside(foresee).await?
+    }
+
+    /// Signs what was shown, or if nothing was, plans afresh. That is one job, so that nothing can
+    /// arrive between the check and the act.
+    pub(super) async fn act(
+        &self,
+        dossier: &str,
+        intention: Intention,
+        agreement: Agreement,
+        risks: Risks,
+    ) -> Result<Acted, Problem> {
+        let outline = agreement.shown.as_deref().map(Outline::parse).transpose()?;
+        let peer = self.peer.clone();
+        let carry_out = move |desk: &mut Desk| {
+            let basis = Basis::of(desk)?;
+            let plan = match &outline {
+                Some(outline) => outline.plan(&intention, &basis.copy, peer.signer())?,
+                None => checked_unshown(basis.plan(&intention, &risks, peer.signer())?)?,
+            };
+            risks.check(&plan, &desk.open.report())?;
+            showing::require_named(&plan, &Risks::named(&risks.show_to, &basis.copy.now())?)?;
+            desk.sign(|author| plan.sign(author))?;
+            let view = desk.dossier().now();
+            let acted = Acted {
+                signed: desk.signed(plan.principal()),
+                removal: plan.removed.and_then(|who| finality::removal(&view, who)),
+                missing_steps: plan.missing_steps(),
+                meanwhile: Vec::new(),
+            };
+            Ok((acted, outline.map(|outline| (outline, basis.copy))))
+        };
+        let (mut acted, shown) = self.with(dossier, carry_out).await?;
+        if let Some((outline, before)) = shown {
+            acted.meanwhile = self.meanwhile(outline, before).await;
+        }
+        Ok(acted)
+    }
+
+    /// What the person must be told has happened since their preview. Finding that costs as much as a
+    /// preview, so saves do not wait for it. The act is signed by now, so nothing here can fail it.
+    async fn meanwhile(&self, outline: Outline, before: Dossier) -> Vec<String> {
+        let peer = self.peer.clone();
+        let news = self.aside(move || outline.news(&before, peer.signer())).await.flatten();
+        news.unwrap_or_else(|problem| {
+            let opening =
+                "You signed only what you were shown. Whether more had arrived is unknown";
+            vec![format!("{opening}: {}.", problem.cause)]
+        })
+    }
+
+    async fn act_and_invite(
+        &self,
+        dossier: &str,
+        intention: Intention,
+        agreement: Agreement,
+        risks: Risks,
+    ) -> Result<Granted, Problem> {
+        let ticket = self.peer.ticket(self.find(dossier).await?).to_string();
+        Ok(Granted { acted: self.act(dossier, intention, agreement, risks).await?, ticket })
+    }
+}
+
+/// All that an act is planned on.
+struct Basis {
+    copy: Dossier,
+    /// What each connected peer is known to hold.
+    holdings: Vec<(Key, Cut)>,
+    barred: Barred,
+}
+
+impl Basis {
+    fn of(desk: &Desk) -> Result<Self, Problem> {
+        desk.require_complete()?;
+        let holdings = desk.open.holdings().map(|(peer, held)| (peer, held.clone())).collect();
+        Ok(Self { copy: desk.dossier().clone(), holdings, barred: desk.open.barred() })
+    }
+
+    fn plan<'a>(
+        &'a self,
+        intention: &Intention,
+        risks: &Risks,
+        signer: &'a Signer,
+    ) -> Result<Plan<'a>, Problem> {
+        let mut plan = Plan::make(intention, &self.copy, &self.holdings, signer)?;
+        plan.remove_the_freed(&self.barred, &Risks::named(&risks.keep, &self.copy.now())?)?;
+        Ok(plan)
+    }
+}
+
+/// A plan that nobody has previewed, unless it is one that must be checked first.
+fn checked_unshown(plan: Plan) -> Result<Plan, Problem> {
+    Droppable::refusal(&Droppable::all_of(&plan)).map_or(Ok(()), Err)?;
+    match &plan.unchecked_promotion {
+        None => Ok(plan),
+        Some(person) => Err(Kind::Conflict.because(
+            "nothing was signed, since a promotion by name must be checked first",
+            format!("if you mean {person}, add --yes or give their key, {}", person.key),
+        )),
+    }
+}

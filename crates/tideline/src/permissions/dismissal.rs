@@ -1,0 +1,110 @@
+//! Removing one person from every dossier, as when they leave the cooperative.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use tideline_core::Key;
+use utoipa::ToSchema;
+
+use crate::{
+    Consequences, Intention, Kind, Partner, Problem, Revoke, Risks, Service, Subject, Summary,
+    lookup, service::Desk, status,
+};
+
+/// What removing someone everywhere would change. Each dossier then takes its own revocation.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Dismissal {
+    /// Their whole key.
+    pub key: String,
+    /// The dossiers of which they are a member, or whose copy cannot tell. Never empty.
+    pub dossiers: Vec<Prospect>,
+}
+
+/// What removing them from one dossier would change, or why it cannot be done.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Prospect {
+    /// The dossier, as it was when this was worked out.
+    pub dossier: Summary,
+    /// The peers with which it was being synced. Work that they have not passed on is not kept.
+    pub peers: Vec<Partner>,
+    /// What would change.
+    pub consequences: Option<Consequences>,
+    /// What is in the way.
+    pub problem: Option<Problem>,
+}
+
+/// What removing someone from all of this peer's dossiers would change.
+pub async fn preview_dismissal(
+    service: &Service,
+    risks: Risks,
+    Subject { who, .. }: Subject,
+) -> Result<Dismissal, Problem> {
+    let key = identify(service, &who).await?;
+    let mut dossiers = Vec::new();
+    for mut dossier in service.summaries().await? {
+        let is_member = move |desk: &mut Desk| {
+            let permissions = desk.dossier().permissions();
+            Ok(permissions.roster.role(key).max(permissions.applied_roster.role(key)).is_some())
+        };
+        // A dossier that cannot be opened must not leave the person in all the others.
+        if service.with(&dossier.id, is_member).await.unwrap_or(false) {
+            // Work that has not arrived by the preview is not kept, so whoever is at hand is asked.
+            service.peer.refresh(service.find(&dossier.id).await?).await;
+            let peer = service.peer.clone();
+            let observe = move |desk: &mut Desk| {
+                let report = desk.open.report();
+                let view = desk.dossier().now();
+                let peers = report.peers.iter().map(|it| status::partner(&view, &peer, it));
+                Ok((view.graph().end().0 + report.set_aside as u32, peers.collect()))
+            };
+            let peers;
+            (dossier.operations, peers) =
+                service.with(&dossier.id, observe).await.unwrap_or((dossier.operations, vec![]));
+            let removal = Intention::Revoke(Revoke { who: key.to_string(), since: None });
+            let outcome = service.foresee(&dossier.id, removal, risks.clone()).await;
+            let (consequences, problem) = (outcome.clone().ok(), outcome.err());
+            dossiers.push(Prospect { dossier, peers, consequences, problem });
+        } else if let Err(problem) = service.with(&dossier.id, knows_its_members).await {
+            let problem = Some(problem);
+            dossiers.push(Prospect { dossier, peers: Vec::new(), consequences: None, problem });
+        }
+    }
+    if dossiers.is_empty() {
+        return Err(nowhere(&who));
+    }
+    Ok(Dismissal { key: key.to_string(), dossiers })
+}
+
+/// Fails if a grant may be among what the copy lacks.
+fn knows_its_members(desk: &mut Desk) -> Result<(), Problem> {
+    match desk.open.damage() {
+        Some(damage) if damage.has_permissions || damage.has_unlisted_blocks => {
+            desk.require_sound()
+        }
+        _ => desk.require_complete(),
+    }
+}
+
+/// A name must mean the same person in every dossier that has it.
+async fn identify(service: &Service, who: &str) -> Result<Key, Problem> {
+    let mut keys = BTreeSet::new();
+    for dossier in service.summaries().await?.iter().filter(|it| it.unreadable.is_none()) {
+        let who = who.to_owned();
+        let copy = service.copy(&dossier.id).await?;
+        match service.aside(move || lookup::person(&copy.now(), &who)).await? {
+            Ok(key) => _ = keys.insert(key),
+            Err(problem) if problem.kind == Kind::NotFound => {}
+            Err(problem) => return Err(problem),
+        }
+    }
+    if keys.len() > 1 {
+        let cause = format!("{who:?} is a different person in different dossiers");
+        return Err(Kind::Invalid.because(cause, "give their key, which `tideline members` shows"));
+    }
+    keys.pop_first().ok_or_else(|| nowhere(who))
+}
+
+fn nowhere(who: &str) -> Problem {
+    let cause = format!("{who:?} is a member of none of your dossiers");
+    Kind::NotFound.because(cause, "`tideline members` lists the people of a dossier")
+}

@@ -1,0 +1,53 @@
+//! Who is in a dossier, what they should know of that, and changing it.
+//!
+//! A change goes one way: an `intention` becomes a `plan`, whose `consequences` are shown, and which
+//! one of the handlers in `acts` then signs. A yes hands back the `outline` of what was shown.
+
+pub(crate) mod acts;
+pub(crate) mod alerts;
+pub(crate) mod appointees;
+pub(crate) mod cautions;
+pub(crate) mod charters;
+pub(crate) mod consequences;
+pub(crate) mod dead_ends;
+pub(crate) mod dismissal;
+pub(crate) mod droppable;
+pub(crate) mod finality;
+pub(crate) mod history;
+pub(crate) mod intention;
+pub(crate) mod invitations;
+pub(crate) mod names;
+pub(crate) mod next_step;
+pub(crate) mod outline;
+pub(crate) mod people;
+pub(crate) mod plan;
+pub(crate) mod quotas;
+pub(crate) mod remedies;
+pub(crate) mod replacement;
+pub(crate) mod risks;
+pub(crate) mod showing;
+pub(crate) mod unsettled;
+pub(crate) mod waivers;
+pub(crate) mod writing_anyway;
+
+pub use self::{
+    acts::{
+        Acted, Agreement, Consent, Granted, confirm, contest, grant, preview, propose, repair,
+        replace_key, revoke, sign, vote, vote_out,
+    },
+    alerts::{Alert, Concern},
+    charters::{Charter, Charters, Proposal, Trustees, charters, trustees},
+    consequences::{Change, Consequences, Effects, LastSeen, Work},
+    dismissal::{Dismissal, Prospect, preview_dismissal},
+    droppable::Droppable,
+    history::{CharterFate, CharterMention, Deed, DeedKind, Latest, permissions},
+    intention::{Grant, Intention, Propose, Repair, ReplaceKey, Revoke, Subject, Vote, VoteOut},
+    invitations::{
+        Approve, Approved, Invite, Invited, JoinRequest, JoinRequests, approve, invite, requests,
+    },
+    names::{Fingerprint, IdentityCheck, Naming, fingerprint_of, name, preview_name},
+    next_step::{NextStep, StepKind},
+    people::{Members, People, Profile, WhichRoster, last_seen, members, people},
+    risks::Risks,
+    writing_anyway::{WritingAnyway, write_anyway},
+};

@@ -1,0 +1,112 @@
+//! Who is in a dossier, and what they are called.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tideline_core::{Dossier, Key, Permissions, View};
+use utoipa::{IntoParams, ToSchema};
+
+use super::consequences::{self, LastSeen};
+use crate::{Person, Problem, Removal, Role, Service, Standing, Viewed, fingerprint::fingerprint};
+
+/// The access roster, by key. It is the same on every peer that holds the same operations and notices.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Members {
+    /// The holders of open seats.
+    pub members: BTreeMap<String, Role>,
+    /// Everyone else who has had a seat.
+    pub removed: BTreeMap<String, Removal>,
+}
+
+/// The permission state, for people to read.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct People {
+    /// The admins from senior to junior, then editors, readers and the removed.
+    pub people: Vec<Profile>,
+    /// How many trustees carry a motion.
+    pub quorum: u32,
+}
+
+/// One person's place in a dossier.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Profile {
+    /// Who.
+    pub person: Person,
+    /// Their key as words, to compare with what their own `tideline id` prints.
+    pub fingerprint: String,
+    /// Their role, or their removal.
+    pub standing: Standing,
+    /// Whether their endorsements are votes.
+    pub is_trustee: bool,
+    /// Whether this is their peer.
+    pub is_you: bool,
+}
+
+/// The two rosters differ only while a permission operation is held ahead of its content.
+#[derive(Clone, Copy, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct WhichRoster {
+    /// `true` asks for the applied roster, which goes with the log and the digest.
+    pub applied: Option<bool>,
+}
+
+/// The members and the removed.
+pub async fn members(
+    service: &Service,
+    dossier: &str,
+    which: WhichRoster,
+) -> Result<Viewed<Members>, Problem> {
+    let me = service.peer.key();
+    let list = move |dossier: &Dossier| {
+        let mut permissions = dossier.permissions();
+        if which.applied == Some(true) {
+            permissions.roster = permissions.applied_roster;
+        }
+        let roster = permissions.roster;
+        let removal = |(who, _): (Key, _)| match Standing::of(permissions, me, who)? {
+            Standing::Removed(removal) => Some((who.to_string(), removal)),
+            Standing::Member(_) => None,
+        };
+        Ok(Members {
+            members: roster.members().map(|(key, role)| (key.to_string(), role.into())).collect(),
+            removed: roster.removed().filter_map(removal).collect(),
+        })
+    };
+    service.view(dossier, list).await
+}
+
+/// Everyone, with names, seniority and trustees.
+pub async fn people(service: &Service, dossier: &str) -> Result<Viewed<People>, Problem> {
+    let me = service.peer.key();
+    service.view(dossier, move |dossier| Ok(profiles(&dossier.now(), me))).await
+}
+
+/// The other members, each with the time claimed for their latest edit here.
+pub async fn last_seen(service: &Service, dossier: &str) -> Result<Viewed<Vec<LastSeen>>, Problem> {
+    let me = service.peer.key();
+    let list = move |dossier: &Dossier| {
+        let view = dossier.now();
+        let others = view.permissions().roster.members().filter(|&(who, _)| who != me);
+        Ok(Vec::from_iter(others.map(|(who, _)| consequences::last_seen(&view, who))))
+    };
+    service.view(dossier, list).await
+}
+
+fn profiles(view: &View, me: Key) -> People {
+    let Permissions { ledger, roster, .. } = view.permissions();
+    let mut everyone = Vec::from_iter(roster.people());
+    everyone.sort_by_cached_key(|&(who, _)| {
+        let role = roster.role(who);
+        let seats = ledger.seats_of(who).iter();
+        let best = seats.filter(|seat| Some(seat.role) == role && roster.is_open(ledger, seat));
+        (std::cmp::Reverse(role), best.map(|seat| seat.rank).min())
+    });
+    let describe = |(who, standing): (_, tideline_core::rule::Standing)| Profile {
+        person: Person::of(view, who),
+        fingerprint: fingerprint(who),
+        standing: Standing::of(view.permissions(), me, who).unwrap_or(standing.into()),
+        is_trustee: roster.trustees().contains(&who),
+        is_you: who == me,
+    };
+    People { people: everyone.into_iter().map(describe).collect(), quorum: roster.quorum() }
+}
