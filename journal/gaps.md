@@ -44,6 +44,8 @@ The simulator assumes that the hub is tried once more before it is left. A test 
 - **The plan kept an emptied mailbox for a year.** The cap alone bounds the cost, and needs no new column, which a full disk could refuse.
 - **An empty hub is doubted at a first visit,** which would have warned every admin who lists one and has a fellow admin. So whoever listed it speaks for it.
 - **That was still too wary.** In the storm of seed 73108 a founder who had lost her disk was not told "left" until a colleague came. By reading, her first visit had doubted a wiped hub; the record keeps no reasons. Any connected colleague now speaks for the hub too.
+- **So was that.** Someone who heard of a new hub from a colleague, went offline and visited it first was warned, which the editor's `mailbox.test.ts` showed. News from a colleague now counts for a day, by both of
+  the laptop's clocks, and is forgotten when the program stops. Saving it would have trusted a hub that was never visited, and was dropped and wiped months later. Between two commands the warning therefore stays.
 
 ## Costs
 

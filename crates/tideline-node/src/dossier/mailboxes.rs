@@ -1,9 +1,12 @@
 //! An open dossier's knowledge of its mailboxes, and the part of a visit that runs on its thread.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Instant};
 
 use tideline_core::{Key, Op, graph::Cut};
-use tideline_mailbox::{Mailbox, Opened, Reach, Shortfall, Step, Uncollected, Visit, VisitError};
+use tideline_mailbox::{
+    Mailbox, Opened, Reach, Shortfall, Step, Uncollected, Visit, VisitError,
+    limits::VISIT_BELIEVED_S,
+};
 use tideline_net::Hub;
 use tideline_store::{Durability, Records};
 use tideline_sync::{Access, Replica};
@@ -32,16 +35,30 @@ pub struct Deposit {
 
 /// The mailboxes that have been read from their records, by the key of their hub.
 #[derive(Default)]
-pub(crate) struct Mailboxes(BTreeMap<Key, Mailbox>);
+pub(crate) struct Mailboxes {
+    by_hub: BTreeMap<Key, Mailbox>,
+    /// When news last came while a colleague was connected, also in Unix seconds. It is not saved.
+    briefed_at: Option<(Instant, u32)>,
+}
 
 impl Mailboxes {
     fn get(&mut self, hub: Key, records: &Records, replica: &Replica<LogDisk>) -> &mut Mailbox {
-        self.0.entry(hub).or_insert_with(|| Mailbox::restore(&saved_mailbox(records, hub), replica))
+        self.by_hub
+            .entry(hub)
+            .or_insert_with(|| Mailbox::restore(&saved_mailbox(records, hub), replica))
+    }
+
+    /// Both clocks must say so, since one stops while the laptop sleeps and the other can be set.
+    fn was_briefed_lately(&self) -> bool {
+        self.briefed_at.is_some_and(|(at, at_s)| {
+            let elapsed_s = at.elapsed().as_secs().max(at_s.abs_diff(unix_seconds()).into());
+            elapsed_s <= VISIT_BELIEVED_S.into()
+        })
     }
 
     /// Has the next visit to each ask for what the disk has just been found to have lost.
     pub(super) fn note_damage(&mut self) {
-        self.0.values_mut().for_each(Mailbox::note_damage);
+        self.by_hub.values_mut().for_each(Mailbox::note_damage);
     }
 }
 
@@ -63,7 +80,7 @@ impl OpenDossier {
         hubs.iter().for_each(|&(key, _)| _ = self.mailboxes.get(key, &records, &self.replica));
         let view = self.dossier().now();
         let visited = Vec::from_iter(hubs.iter().map(|&(key, ref hub)| {
-            let mailbox = &self.mailboxes.0[&key];
+            let mailbox = &self.mailboxes.by_hub[&key];
             let is_current = self.peer.is_visit_current(id, hub);
             let is_current = is_current.unwrap_or_else(|| mailbox.is_recent(unix_seconds()));
             VisitedHub { key, listing: Listing::of(&view, hub), mailbox, is_current }
@@ -87,7 +104,7 @@ impl OpenDossier {
         let listed = self.peer.state().mailbox_hubs(id);
         let at_hub = |hub: &Hub| {
             let key = Key(hub.key()?);
-            let why = self.mailboxes.0.get(&key)?.uncollected(&self.replica)?;
+            let why = self.mailboxes.by_hub.get(&key)?.uncollected(&self.replica)?;
             // Colleagues answer for a gap at the hubs that are listed, and may never visit a former one again.
             let is_left_behind = !listed.is_empty() && listed.iter().all(|&(it, _)| it != key);
             (why != Uncollected::Missed || !is_left_behind).then_some(why)
@@ -128,8 +145,20 @@ impl OpenDossier {
         }
     }
 
+    /// Notes that a colleague is connected, if one is, just as the list of hubs may have changed.
+    pub(super) fn note_company(&mut self) {
+        if self.has_company() {
+            self.mailboxes.briefed_at = Some((Instant::now(), unix_seconds()));
+        }
+    }
+
+    fn has_company(&self) -> bool {
+        self.replica.holdings().any(|(who, _)| self.replica.access(who) == Access::Member)
+    }
+
     /// Has the user report at a listed hub, unless colleagues can tell without that that they know of it.
-    /// A user who has listed it speaks for its being in use. So does a connected colleague, who would tell of a drop.
+    /// A user who has listed it speaks for its being in use. So does a colleague who is connected
+    /// or has just brought news, and who would have told of a drop.
     fn note_listing(&mut self, key: Key) {
         let (dossier, records) = (self.replica.dossier(), self.records());
         let hubs = self.peer.state().mailbox_hubs(dossier.id());
@@ -137,9 +166,9 @@ impl OpenDossier {
         let listings = listed.filter_map(|(_, hub)| Listing::of(&dossier.now(), hub));
         let latest = listings.map(|it| it.listed_by).max();
         let is_users = |op| dossier.graph().author(op) == self.peer.key();
-        let is_member = |(who, _)| self.replica.access(who) == Access::Member;
         if latest.is_some_and(is_users) && !self.replica.must_listen()
-            || self.replica.holdings().any(is_member)
+            || self.has_company()
+            || self.mailboxes.was_briefed_lately()
         {
             self.mailboxes.get(key, &records, &self.replica).presume_in_use();
         }
@@ -169,7 +198,7 @@ impl OpenDossier {
     fn leave_if_overdue(&self, hub: Key, has_listed: bool) {
         let (listed, now_s) = (self.peer.state().mailbox_hubs(self.dossier().id()), unix_seconds());
         let is_heard = |(key, _): &(Key, Hub)| {
-            self.mailboxes.0.get(key).is_some_and(|mailbox| mailbox.is_recent(now_s))
+            self.mailboxes.by_hub.get(key).is_some_and(|mailbox| mailbox.is_recent(now_s))
         };
         let was_online = has_listed || listed.is_empty() || listed.iter().any(is_heard);
         if was_online && HubsInUse::leave_if_overdue(&self.records(), hub, now_s) {

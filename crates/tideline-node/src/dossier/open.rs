@@ -495,6 +495,7 @@ impl OpenDossier {
             }
         }
         if is_outdated {
+            self.note_company();
             self.review_bars();
             self.peer.set_summary(self.summary());
             self.tell_successors();
