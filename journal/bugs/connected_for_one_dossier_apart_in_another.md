@@ -10,4 +10,7 @@
 
 **Test.** `peers::members_who_are_connected_for_one_dossier_agree_in_another_that_has_partners_enough`. Only the story was seen to fail without the fix.
 
-**Attack.** Another engineer, by reading only, found no fault in crossing streams, half copies or refusals. Two limits remain. A connection that is kept only for an exhibit carries no such streams. And a connection has 256 streams each way, so two people who share over 128 dossiers can run short of lanes.
+**Attack.** Another engineer, by reading only, found no fault in crossing streams, half copies or refusals. A connection that is kept only for an exhibit carries no such streams.
+
+**Later.** A connection had 256 streams each way, so two people who shared over 128 dossiers could run short of lanes, and the 256th dossier could not be fetched at all: `two_members_who_share_hundreds_of_dossiers_agree_in_the_last`.
+A colleague now has two more for each dossier that is here. A larger constant would only have moved the failure, and cost every connection of a hub.

@@ -89,6 +89,11 @@ impl Connection {
         self.leave_lobby();
     }
 
+    /// Lets an admitted peer have so many streams open, besides those that any may.
+    pub fn allow_more_streams(&self, count: u32) {
+        self.quic.set_max_streams(limits::ADMITTED_STREAMS.saturating_add(count));
+    }
+
     /// Says that the peer is sending junk. Until that stops, it can take only a part of a slow link.
     pub fn throttle(&self) {
         self.junk.notify_one();

@@ -521,3 +521,22 @@ async fn members_who_are_connected_for_one_dossier_agree_in_another_that_has_par
     let before_any_shuffle = Duration::from_secs(40);
     timeout(before_any_shuffle, bob.comes_to_show(id, "news")).await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_members_who_share_hundreds_of_dossiers_agree_in_the_last() {
+    let (_homes, id, laptops) = newsroom(2, false).await;
+    let [ann, bob] = &laptops[..] else { unreachable!() };
+    // More than the streams that any connection has.
+    for nth in 0..260_u16 {
+        let mut nonce = [2; 32];
+        nonce[..2].copy_from_slice(&nth.to_le_bytes());
+        let admins = vec![ann.peer.key(), bob.peer.key()];
+        let founding = Founding { admins, ..Founding::sole(ann.peer.key(), nonce) };
+        let memo = ann.peer.create(founding, Vec::new()).await.unwrap();
+        let ticket = ann.peer.ticket(memo);
+        let joined = timeout(Duration::from_secs(30), bob.peer.join(&ticket, |_| {})).await;
+        assert!(joined.is_ok_and(|it| it.is_ok()), "dossier {nth} was not fetched");
+    }
+    ann.append(id, " news").await;
+    timeout(Duration::from_secs(30), bob.comes_to_show(id, "news")).await.unwrap();
+}

@@ -339,6 +339,7 @@ impl Peer {
         }
         let answering = async {
             while let Ok(halves) = link.connection.accept_stream().await {
+                self.make_room_for_streams(&link);
                 let connection = link.connection.clone();
                 let answer = stream::answer(self.clone(), link.clone(), halves);
                 tokio::spawn(async move {
@@ -355,6 +356,15 @@ impl Peer {
         }
         self.part_with(&link);
         self.reconsider_partners();
+    }
+
+    /// A colleague keeps a stream and a lane open for each dossier that is shared, however many those are.
+    fn make_room_for_streams(&self, link: &Link) {
+        let state = self.state();
+        let contact = state.contacts.get(&Key(link.connection.remote_key()));
+        if contact.is_some_and(|it| it.connections.iter().any(|it| it.since == link.since)) {
+            link.connection.allow_more_streams(2 * state.dossiers.len() as u32);
+        }
     }
 
     /// Anyone who was ever an admin can mint keys that are heard, so nothing is kept of a caller whom
