@@ -12,4 +12,5 @@ Each was met by using the product, and each is fixed. The tests are in `trustees
 | A removal from all dossiers gave no warning of unseen work, and stopped at the first refusal | It was a second form | It draws the same warnings, and goes on to the other dossiers |
 
 Refusing every key that is already a member was considered. The second trustee gives just such a key, and so does an admin who has let the new
-laptop in by a link. The name is the one recorded fact about whose a key is, so the name decides. A member with no name is accepted, as an unknown key is.
+laptop in by a link. The name is the one recorded fact about whose a key is, so the name decides. A member with no name was at first accepted, as an unknown key is,
+which left the same slip open in any dossier that names nobody. It is now refused until both keys have one name, unless the replacement is already finished.

@@ -287,7 +287,13 @@ fn a_new_key_that_was_let_in_as_a_reader_takes_over_the_role_and_the_name() -> R
             ann.run("revoke d Gus --yes")?;
         }
         ann.run(&format!("grant d {} --role reader {name}", new.key))?;
-        let said = ann.run(&format!("replace-key d {} {} --yes", gus.key, new.key))?;
+        let replace = format!("replace-key d {} {} --yes", gus.key, new.key);
+        if name.is_empty() {
+            assert!(refusal(&ann, &replace)?.contains("no name"));
+            assert_eq!(ann.json("members d")?["members"][&new.key], "reader");
+            ann.run(&format!("name d {} Gus", new.key))?;
+        }
+        let said = ann.run(&replace)?;
         assert!(said.contains("If it was stolen") && said.contains("--since"), "{said}");
         assert_eq!(ann.json("members d")?["members"][&new.key], "admin");
         let members = ann.run("members d")?;

@@ -19,8 +19,8 @@ use super::{
     next_step::NextStep,
     remedies::{Unnamed, plan_dropping_unnamed},
     replacement::{
-        key_replaced_by, names_after_replacing, replacement_in, require_same_person,
-        with_replacement,
+        key_replaced_by, names_after_replacing, replacement_in, require_known_owner,
+        require_same_person, with_replacement,
     },
 };
 use crate::{Kind, Person, Problem, lookup};
@@ -478,6 +478,7 @@ impl<'a> Plan<'a> {
         }
 
         let role = role.ok_or(ActError::Stranger)?;
+        require_known_owner(&view, old, new)?;
         if roster.role(new) > Some(role) {
             let cause = format!("{} has a higher role already", Person::of(&view, new));
             return Err(Kind::Conflict.because(cause, "check the new key"));

@@ -55,6 +55,18 @@ pub(crate) fn require_same_person(view: &View, old: Key, new: Key) -> Result<(),
     ))
 }
 
+/// Fails if `new` has been let in with no name, since nothing then says whose key it is.
+pub(crate) fn require_known_owner(view: &View, old: Key, new: Key) -> Result<(), Problem> {
+    if view.person_name(new).is_some() || view.roster().standing(new).is_none() {
+        return Ok(());
+    }
+    let [old, new] = [old, new].map(|who| Person::of(view, who));
+    Err(Kind::Conflict.because(
+        format!("{new} was let in with no name, and may be someone other than {old}"),
+        "check the key; if they are one person, first give both keys the same name",
+    ))
+}
+
 /// The names to give so that `new` alone has that of `old`. There are none once that is so.
 pub(crate) fn names_after_replacing(view: &View, old: Key, new: Key) -> BTreeMap<Key, String> {
     let Some(name) = view.person_name(old) else { return BTreeMap::new() };
