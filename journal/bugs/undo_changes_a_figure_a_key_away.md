@@ -16,3 +16,5 @@ Rows are not exempt. A tester found that one came back under headings that a col
 **A tester's attack.** Eight undoings were tried after a colleague's edit, and it did not hold in full. A deleted row now comes back under headings that a colleague has changed, with no mark, and a clause is doubled if he has typed it again at the start of the next one.
 
 **A tester's attack.** Another tester deleted a row and undid that after a colleague's changes. Undo was refused after an edit in the cell just before, and the row was marked after a column was deleted. It did not hold when one middle column was deleted and another added: the row came back with its rent under "Deposit", unmarked.
+
+**Later.** Both are [fixed](styles_that_stray_unmarked.md), but comparing the headings took a new column in the place of a deleted one for a rewording. A step of undo now follows the tabs between the headings, and is refused once one is deleted: "nor under a new column", in `web/tests/stray-styles.test.ts`.

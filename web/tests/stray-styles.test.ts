@@ -114,3 +114,22 @@ test("undo does not bring back a row under middle columns that a colleague has c
   const { total } = await office.ask(ann, "collisions");
   expect(lines.includes(`row: ${ROW}`) && !total, "the rent is a deposit").toBe(false);
 });
+
+test("nor under a new column that he has put in the place of one", async ({ office }) => {
+  const table = "|Item|Rent|Deposit|Tax|\n|-|-|-|-|\n|Pier|400|50|4|\n|Shed|200|20|2|";
+  const [ann, ben] = await office.found(fromMarkdown(table), { Ben: "editor" });
+  const [anns, bens] = [await office.open(ann), await office.open(ben)];
+  await sheet(anns).focus();
+  await type(anns, DELETE_ROW);
+  await expect(bens.locator(".cell")).toHaveCount(8);
+  await bens.locator(".cell", { hasText: "Rent" }).click();
+  for (const button of ["Format", "Delete this column"]) await press(bens, button);
+  await bens.locator(".cell", { hasText: "Item" }).click();
+  for (const button of ["Insert", "Column after"]) await press(bens, button);
+  await office.insert(ben, 5, "Fine");
+  await expect(sheet(anns)).toContainText("Fine");
+  await sheet(anns).focus();
+  await anns.keyboard.press("Control+z");
+  await expect(anns.getByRole("status", { name: "Notices" })).toContainText(/undo/i);
+  expect(await office.text(ann)).not.toContain(ROW);
+});

@@ -11,6 +11,7 @@ import {
   type EditorSelection,
   type EditorState,
   type Line,
+  MapMode,
   type Text,
   type Transaction,
 } from "@codemirror/state";
@@ -30,6 +31,12 @@ const replayed = Annotation.define<Direction>();
 
 type Place = [from: number, to: number];
 
+interface Headings {
+  words: string[];
+  /** Where each tab between them is. One is null once it has been deleted, with its column. */
+  tabs: (number | null)[];
+}
+
 /** What takes one edit back. */
 interface Entry {
   changes: ChangeSet;
@@ -45,7 +52,7 @@ interface Entry {
   /** What it would change, with the words on either side. */
   places: Place[];
   /** If it brings back a row, the headings that its table had. */
-  headings?: string[];
+  headings?: Headings;
   /** Whether someone else has changed the text in one of those places. */
   isBuiltOn?: boolean;
 }
@@ -153,7 +160,7 @@ function withHeads(changes: ChangeSet, doc: Text): ChangeSet {
 }
 
 /** The headings of the table to which some changes would add a row, if they would. */
-function headingsAbove(state: EditorState, changes: ChangeSet): string[] | undefined {
+function headingsAbove(state: EditorState, changes: ChangeSet): Headings | undefined {
   let first: Line | undefined;
   const isRow = (number: number) => styleOf(state, state.doc.line(number)).kind === "row";
   changes.iterChanges((from, _to, _start, _end, restored) => {
@@ -161,15 +168,21 @@ function headingsAbove(state: EditorState, changes: ChangeSet): string[] | undef
     for (let { number } = state.doc.lineAt(from); number && isRow(number); number--)
       first = state.doc.line(number);
   });
-  return first?.text.split("\t");
+  if (!first) return;
+  const { from, text } = first;
+  return {
+    words: text.split("\t"),
+    tabs: Array.from(text.matchAll(/\t/g), (it) => from + it.index),
+  };
 }
 
 /** Whether a row that an entry brings back would have its figures under other headings. One may have been reworded. */
 function haveColumnsChanged(state: EditorState, { headings, changes }: Entry): boolean {
-  const now = headings && headingsAbove(state, changes);
+  const now = headings && headingsAbove(state, changes)?.words;
   if (!now) return false;
+  const { words, tabs } = headings;
   const hasMoved = (it: string, index: number) => it && it !== now[index] && now.includes(it);
-  return now.length !== headings.length || headings.some(hasMoved);
+  return now.length !== words.length || tabs.includes(null) || words.some(hasMoved);
 }
 
 function placesOf(changes: ChangeDesc, doc: Text): Place[] {
@@ -188,6 +201,10 @@ function mapTop(stack: Entry[], theirs: ChangeDesc) {
   const beneath = theirs.mapDesc(top.changes, true);
   top.isBuiltOn ||= top.places.some(([from, to]) => theirs.touchesRange(from, to));
   top.places = top.places.map(([from, to]) => [theirs.mapPos(from, -1), theirs.mapPos(to, 1)]);
+  if (top.headings)
+    top.headings.tabs = top.headings.tabs.map((at) =>
+      at === null ? at : theirs.mapPos(at, 1, MapMode.TrackAfter),
+    );
   top.changes = top.changes.map(theirs);
   top.spans = mapSpans(top.spans, beneath);
   top.set = mapSpans(top.set, theirs);
