@@ -260,8 +260,10 @@ These close what the tables above found to be looser than the tests that were re
 
 | The test | What changed | As strict? |
 |---|---|---|
-| `when_former_trustees_are_a_quorum_beyond_repair_nothing_is_called_final` | Its set-up gave the key of Dee as Ann's new one, which [is now refused](bugs/acts_that_did_not_do_as_they_said.md). It first gives that key Ann's name. The permission operations and the assertions are the same. | Not checked by anyone else |
-| The editor's "a duel goes to the senior" | It submitted *Remove as of a moment* with no moment, which is now asked for. It ticks *From now on*, which signs the same removal. So does the tour of the screens. | Not checked by anyone else |
+| `when_former_trustees_are_a_quorum_beyond_repair_nothing_is_called_final` | Its set-up gave the key of Dee as Ann's new one, which [is now refused](bugs/acts_that_did_not_do_as_they_said.md). It first gives that key Ann's name. The permission operations and the assertions are the same. | Yes, by a second check. A name is no permission, so the same keys are granted, revoked and voted for. |
+| The editor's "a duel goes to the senior" | It submitted *Remove as of a moment* with no moment, which is now asked for. It ticks *From now on*, which signs the same removal. So does the tour of the screens. | Yes, by a second check. No assertion changed, and the tour still requires the button to be enabled. |
+| `a_new_key_that_was_let_in_as_a_reader_takes_over_…` | A new key with no name must first be refused, and is then named. The other assertions are the same. | Stricter. Not checked by anyone else |
+| The cost fuzzer's `replace-key` | Its new key was a nameless former member's, which would now be refused and measure nothing. It is a fresh key. | Not checked by anyone else |
 
 ## Sealed homes and backups
 
@@ -300,9 +302,10 @@ These close what the tables above found to be looser than the tests that were re
 
 | The test | What changed | As strict? |
 |---|---|---|
-| The editor's "a returning laptop is shown each change" and "a named version reads alike on every laptop" | They expected "4.2" to become "2.4" in "$4.2m". Comparisons now give [whole words](comparisons.md), so they expect exactly "4.2m" and "2.4m". | Not checked by anyone else |
-| The editor's "a comparison says who deleted" | The old word now always comes before the new, where the order was that of their characters. The words and credits are the same. | Not checked by anyone else |
-| `an_earlier_formatting_is_brought_back_with_its_text` | `View::reformatted` is now told which stretches were replaced, so the test passes its one deletion. The expected spans are the same. | Not checked by anyone else |
+| The editor's "a returning laptop is shown each change" and "a named version reads alike on every laptop" | They expected "4.2" to become "2.4" in "$4.2m". Comparisons now give [whole words](comparisons.md), so they expect exactly "4.2m" and "2.4m". | Yes, by a second check. Each is still an exact list of all that is added and deleted. |
+| The editor's "a comparison says who deleted" | The old word now always comes before the new, where the order was that of their characters. The words and credits are the same. | Yes, by a second check. It is still the exact text of the whole comparison. |
+| `an_earlier_formatting_is_brought_back_with_its_text` | `View::reformatted` is now told which stretches were replaced, so the test passes its one deletion. The expected spans are the same. | Yes, by a second check, for that function. Working the stretches out has left it, and `the_changes_always_turn_the_old_text_into_the_new` and the editor's "only struck through" check that. |
+| The editor's "words that a colleague only struck through" | A comparison now says who formatted, so the exact text ends ", by Ben". | Stricter. Not checked by anyone else |
 
 ## Lines
 

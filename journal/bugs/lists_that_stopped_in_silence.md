@@ -28,3 +28,19 @@ the file that was on its way, so the notice names that one.
 
 A removal and a lower grant that one admin signs within one second are called a change of role, which is also their effect.
 E-mail is parsed by `postal-mime`, which has no dependencies and is loaded only when one is met. Parsing it in the peer was rejected: that process holds the key.
+
+## What a second check found
+
+| Where | What happened | Now |
+|---|---|---|
+| The link dialog | It listed 1,000 exhibits in silence. Applying it to a link whose exhibit was unlisted or deleted, or before the list had come, removed the link. | It counts the rest, takes any by its address, and keeps the link |
+| A document's collisions | A failed read showed none | Those last listed stay, and the failure is said |
+| Search | A colleague's Word file or e-mail was parsed on the page's thread, with no limit of time | A worker parses it, and is ended after 20 s. Elements, attachments and paragraphs have limits, which are named. |
+| The same | Charts, diagrams, and pictures in headers or notes were passed over unnamed | The file is named as read in part |
+| A paste | Labels such as a. and 4.2 became fixed text unsaid, since only Word's reader told of it | The builder that all importers share tells of it |
+| A comparison | The unchanged start of a changed figure was drawn apart, with no author | It joins the rest |
+
+Limits on size alone were considered for Search. They bound no parser's worst case, and a worker can be ended whatever it is doing.
+
+The cost fuzzer's first body for an import of a folder replaced the whole story with one letter. That is a save as large as the attack, and it left one huge collision for the stage that chooses, which then grew with
+the power 1.2 to 2 of the history, and its save by up to 4. That was not looked into. The body now adds one letter, as that of `edit` does.

@@ -8,7 +8,7 @@
 
 A new address for each run was the other way. It would lose bookmarks, and the typing that is kept under the old address.
 
-**What remains.** His page can still read or delete unsaved typing, and ask for the passphrase: a page that he serves can do whatever ours could do while the peer is stopped, so no fix removes that. The worker that reads PDFs is not pinned.
+**What remains.** His page can still read or delete unsaved typing, and ask for the passphrase: a page that he serves can do whatever ours could do while the peer is stopped, so no fix removes that. A browser checks no hash of a worker, so those that read exhibits are started only once the peer has proved itself, and from an address that no cache can hold ("nor is one given an exhibit to read").
 
 **Cost.** Three more requests on loopback at each load, and a small library for hashing. A page that asks for a code or a passphrase must be reloaded after a restart. Another user's browser cannot be let in, unless that is root's or is given the token. Typing that an earlier release kept is shown, and not saved.
 

@@ -346,7 +346,9 @@ test("words that a colleague only struck through are among what changed", async 
   await visit(anns, "History");
   await press(anns, "Compare");
   await anns.getByRole("slider", { name: "From" }).fill(String(first));
-  await expect(anns.getByRole("region", { name: "Changes" })).toHaveText("soldnow struck through");
+  await expect(anns.getByRole("region", { name: "Changes" })).toHaveText(
+    "soldnow struck through, by Ben",
+  );
 });
 
 const BRIEF = `# Claim

@@ -264,3 +264,14 @@ test("an edit that was still waiting in the page collides with a colleague's", a
   await expect(page.getByRole("group", { name: "As Ann had it" })).toContainText("It cost 500");
   await expect.poll(async () => (await office.ask(ann, "collisions")).total).toBe(1);
 });
+
+test("a document's collisions stay on screen when they cannot be read, and that is said", async ({
+  office,
+}) => {
+  const { anns } = await collide(office);
+  const json = { kind: "unexpected", cause: "the disk failed", hint: "" };
+  await anns.route(/\/collisions\?document=/, (route) => route.fulfill({ status: 500, json }));
+  await anns.reload();
+  await expect(anns.getByText(/may be out of date. The disk failed/)).toBeVisible();
+  await expect(panel(anns)).toContainText("1 sentence that nobody wrote");
+});

@@ -5,7 +5,7 @@ import { createServer } from "node:http";
 import { keptIn, putKept } from "./support/kept";
 import { expect, type Page } from "@playwright/test";
 import type { Laptop } from "./support/laptop";
-import { sheet, test, truth } from "./support/office";
+import { sheet, test, truth, visit } from "./support/office";
 
 /** Stops the peer, and has someone else answer for every file while `meanwhile` runs. */
 async function squat(ann: Laptop, script: string, meanwhile: () => Promise<unknown>) {
@@ -173,6 +173,20 @@ test("no script of his is run in the editor, though the browser has kept it", as
   await expect(sheet(his)).toHaveText("Text.");
   await his.evaluate((path) => import(path).catch(() => {}), "/docx.js");
   expect(await his.title()).not.toBe("His");
+});
+
+test("nor is one given an exhibit to read", async ({ office }) => {
+  const [ann] = await office.found("Text.");
+  await office.ask(ann, "attach?name=note.txt", new Blob(["Amber."]));
+  const his = await office.open(ann);
+  await squat(ann, "onmessage = () => postMessage({ parts: ['His amber'] })", async () => {
+    await his.reload();
+    await his.evaluate(async () => (await fetch("/parser.js", { cache: "reload" })).text());
+  });
+  await his.reload();
+  await visit(his, "Search");
+  await his.getByRole("searchbox").fill("amber");
+  await expect(his.locator(".hits li")).toHaveText(/Amber\.$/);
 });
 
 for (const [how, answer] of Object.entries({

@@ -83,3 +83,20 @@ test("a comparison shows a character that is the whole of a change", async ({ of
   await page.getByText("Compare").first().click();
   await expect(page.locator("ins")).toContainText("•");
 });
+
+test("a collision's wordings show a character that is all that tells them apart", async ({
+  office,
+}) => {
+  const [ann, ben] = await office.found("Pay 1234 now.", { Ben: "editor" });
+  await ann.disconnect();
+  await office.insert(ann, 6, "\u200b");
+  await office.insert(ben, 6, "\r");
+  await office.sync(ann, ben);
+  const page = await office.open(ann);
+  const card = page.locator(".collision");
+  await expect(card.locator(".quote")).toHaveText(/^Pay 12(•␍|␍•)34 now.$/);
+  await expect(card.getByRole("group", { name: "As you had it" })).toContainText("Pay 12•34");
+  await expect(card.getByRole("group", { name: "As Ben had it" })).toContainText("Pay 12␍34");
+  await press(page, "Edit…");
+  await expect(page.getByLabel("Your wording")).toHaveValue(/^Pay 12(•␍|␍•)34 now.$/);
+});

@@ -235,3 +235,14 @@ test("a paste from Word has the emphasis of its styles, and its clauses' further
 test("fields that are nested without end are refused", async () => {
   await expect(readWord(paragraph(sign("begin").repeat(2000)))).rejects.toThrow("too deep");
 });
+
+test("a pasted list whose labels become fixed text says so, and one that counts on does not", () => {
+  const told = (html: string) => fromHtml(html).losses.map(({ what }) => what);
+  const label = '<span style="mso-list:Ignore">4.2</span>';
+  for (const html of [
+    '<ol type="a"><li>Rent</li></ol>',
+    `<p style="mso-list:l0 level2 lfo1">${label}Rent</p>`,
+  ])
+    expect(told(html)).toEqual([expect.stringContaining("fixed text")]);
+  expect(told("<ol><li>Rent</li></ol><ul><li>Rates</li></ul>")).toEqual([]);
+});

@@ -29,7 +29,7 @@ const FRONT_PAGE: &str = "index.html";
 const POLICY: &str = "default-src 'none'; script-src 'self' 'nonce-{nonce}'; \
     style-src 'self' 'nonce-{nonce}'; img-src 'self' blob:; connect-src 'self'; base-uri 'none'; \
     form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; \
-    trusted-types pdf-worker";
+    trusted-types workers";
 /// A script that runs as a worker parses colleagues' files, and can talk to nobody but the page.
 const WORKER_POLICY: &str = "default-src 'none'; script-src 'wasm-unsafe-eval'";
 /// CodeMirror writes a style sheet of its own, and reads the leave to do so from the page.

@@ -50,7 +50,7 @@ function Picture({ content, name }: { content: Blob; name: string }) {
 
 function Pages({ content, first }: { content: Blob; first: number }) {
   const pdf = useMemo<Promise<Pdf>>(
-    async () => new (await import("./pdf")).Pdf(content),
+    async () => (await import("./pdf")).Pdf.open(content),
     [content],
   );
   useEffect(() => () => void pdf.then((opened) => opened.close()), [pdf]);

@@ -6,31 +6,22 @@ import workerUrl from "pdfjs-dist/legacy/build/pdf.worker.min.mjs?url";
 // Scanners write pictures in these two formats. Importing their decoders puts them in the build.
 import "pdfjs-dist/wasm/jbig2.wasm?url";
 import "pdfjs-dist/wasm/openjpeg.wasm?url";
+import { startWorker } from "./workers";
 
 /** No page is drawn with more pixels, whatever size it claims to be. */
 const MOST_PIXELS = 12_000_000;
 
-declare const trustedTypes:
-  | {
-      createPolicy(name: string, rules: { createScriptURL(): string }): typeof rules;
-    }
-  | undefined;
-
-/** The page's policy allows this one source of scripts, and it gives only this one address. */
-const workerAddress =
-  typeof trustedTypes === "undefined"
-    ? workerUrl
-    : (
-        trustedTypes.createPolicy("pdf-worker", { createScriptURL: () => workerUrl }) as {
-          createScriptURL(unused: string): string;
-        }
-      ).createScriptURL("");
-
 export class Pdf {
-  private readonly thread = new Worker(workerAddress, { type: "module" });
   private readonly document: Promise<PDFDocumentProxy>;
 
-  constructor(file: Blob) {
+  static async open(file: Blob): Promise<Pdf> {
+    return new Pdf(file, await startWorker(workerUrl));
+  }
+
+  private constructor(
+    file: Blob,
+    private readonly thread: Worker,
+  ) {
     const worker = PDFWorker.create({ port: this.thread });
     const options = { worker, wasmUrl: "/", useWorkerFetch: false, verbosity: 0 };
     this.document = file.arrayBuffer().then((data) => getDocument({ data, ...options }).promise);

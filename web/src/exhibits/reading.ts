@@ -1,22 +1,16 @@
 // The words in a file: a PDF, a Word document, an e-mail with its attachments, a web page or plain
 // text. Its kind goes by its bytes, since anyone can rename an exhibit.
 
-import { Parser } from "htmlparser2";
-import { Part } from "../import/docx-package";
-import { type Element, parseXml } from "../import/docx-xml";
 import { post } from "../peer/client";
 import { typeOf } from "./files";
+import { DAMAGED, MAIL_BYTES, PATIENCE_MS, TEXT_BYTES, TOO_LARGE, withinLimits } from "./limits";
+import type { Job, Parsed } from "./parser";
+import parserUrl from "./parser?worker&url";
+import { startWorker } from "./workers";
 
-/** A PDF that takes longer to read is passed over. */
-const PATIENCE_MS = 20_000;
-/** Any larger file of no known kind is likelier a recording than a text. */
-const TEXT_BYTES = 16 << 20;
 /** How many e-mails deep an attachment is still read. */
 const DEEPEST = 3;
 const HEAD_BYTES = 64 << 10;
-/** The fields of an e-mail that are read apart, or are only for programs. */
-const USUAL_FIELD =
-  /^(from|to|b?cc|subject|references|in-reply-to|return-path|(received|content|mime|message|dkim|arc|authentication|x)(-[\w-]*)?)$/;
 
 export interface Reading {
   /** The pages of a PDF, or the paragraphs of anything else. */
@@ -26,31 +20,45 @@ export interface Reading {
   gap?: string;
 }
 
-const UNKNOWN = "is not a PDF, a Word document, an e-mail or plain text";
+const TOO_SLOW = `took more than ${PATIENCE_MS / 1000} seconds to read`;
 
-export async function read(file: Blob, depth = 0): Promise<Reading> {
+export async function read(
+  file: Blob,
+  depth = 0,
+  deadline = performance.now() + PATIENCE_MS,
+): Promise<Reading> {
   const type = await typeOf(file);
   if (type.startsWith("image/")) return { parts: [], gap: "is a picture" };
-  const isPdf = type === "application/pdf";
-  const damaged = (): Reading => ({ parts: [], isPdf, gap: "is damaged, locked or too large" });
-  if (isPdf) return readPdf(file).catch(damaged);
+  if (type === "application/pdf") return { ...(await readPdf(file, deadline)), isPdf: true };
   const head = await file.slice(0, HEAD_BYTES).text();
-  if (head.startsWith("PK\x03\x04")) return readWord(file).catch(damaged);
-  if (isMail(head) && depth < DEEPEST) return readMail(file, depth).catch(damaged);
-  if (file.size > TEXT_BYTES) return { parts: [], gap: "is too large" };
+  if (head.startsWith("PK\x03\x04")) return parse({ word: file }, deadline);
+  if (isMail(head) && depth < DEEPEST) return readMail(file, depth, deadline);
+  if (file.size > TEXT_BYTES) return { parts: [], gap: TOO_LARGE };
   const decoded = await post("decode", file).catch(() => undefined);
-  if (!decoded) return { parts: [], gap: UNKNOWN };
-  const isPage = /^\s*<(!doctype html|html)\b/i.test(decoded.text);
-  const gap = isMail(head) ? "has an e-mail that is nested too deeply" : undefined;
-  return { parts: paragraphsOf(isPage ? wordsOfPage(decoded.text) : decoded.text), gap };
+  if (!decoded) return { parts: [], gap: "is not a PDF, a Word document, an e-mail or plain text" };
+  const { parts, gap } = await parse({ text: decoded.text }, deadline);
+  return { parts, gap: isMail(head) ? "has an e-mail that is nested too deeply" : gap };
 }
 
-function paragraphsOf(text: string): string[] {
-  return text.split(/\n[ \t\r]*\n/).filter((it) => it.trim());
+/** What some work has read, unless it fails or is late. */
+function inTime(work: Promise<Parsed>, deadline: number): Promise<Parsed> {
+  return new Promise((settle) => {
+    setTimeout(() => settle({ parts: [], gap: TOO_SLOW }), deadline - performance.now());
+    work.then(settle, () => settle({ parts: [], gap: DAMAGED }));
+  });
 }
 
-async function readPdf(file: Blob): Promise<Reading> {
-  const pdf = new (await import("./pdf")).Pdf(file);
+async function parse(job: Job, deadline: number): Promise<Parsed> {
+  const thread = await startWorker(parserUrl);
+  const answer = new Promise<Parsed>((resolve, reject) => {
+    [thread.onmessage, thread.onerror] = [({ data }) => resolve(data), reject];
+  });
+  thread.postMessage(job);
+  return inTime(answer, deadline).finally(() => thread.terminate());
+}
+
+async function readPdf(file: Blob, deadline: number): Promise<Reading> {
+  const pdf = await (await import("./pdf")).Pdf.open(file);
   const readAll = async () => {
     const parts = [];
     for (let number = 1; number <= (await pdf.pages()); number++)
@@ -59,42 +67,9 @@ async function readPdf(file: Blob): Promise<Reading> {
     const gap = parts.every((it) => it.trim())
       ? undefined
       : "has pages without text, as a scan does";
-    return { parts, isPdf: true, gap };
+    return withinLimits({ parts, gap });
   };
-  const giveUp = new Promise<never>((_, reject) => setTimeout(reject, PATIENCE_MS));
-  return Promise.race([readAll(), giveUp]).finally(() => pdf.close());
-}
-
-/** Unlike an import, this takes in headers, comments and what tracked changes have deleted. */
-async function readWord(file: Blob): Promise<Reading> {
-  const main = Part.main(new Uint8Array(await file.arrayBuffer()));
-  if (main.root.name !== "w:document") return { parts: [], gap: UNKNOWN };
-  const margins = main.root.find("w:headerReference", "w:footerReference");
-  const targets = new Set(margins.map(({ attributes }) => main.target(attributes["r:id"])));
-  const roots = [
-    main.root,
-    ...["footnotes", "endnotes", "comments"].map((role) => main.related(role).root),
-    ...[...targets].flatMap((target) => (target && main.file(target)) || []).map(parseXml),
-  ];
-  const deletions = roots.flatMap((root) => root.find("w:del"));
-  const parts = [
-    ...roots.flatMap((root) => paragraphsOf(wordsOfElement(root))),
-    ...deletions.map((it) =>
-      it
-        .find("w:delText")
-        .map(({ text }) => text)
-        .join(""),
-    ),
-  ];
-  const hasOthers = main.root.find("a:blip", "v:imagedata", "w:object", "w:altChunk").length > 0;
-  return { parts, gap: hasOthers ? "has pictures or other files in it" : undefined };
-}
-
-function wordsOfElement({ name, text, children }: Element): string {
-  if (["w:t", "m:t", "a:t"].includes(name)) return text;
-  if (["w:tab", "w:br", "w:cr"].includes(name)) return " ";
-  if (name === "w:noBreakHyphen") return "-";
-  return children.map(wordsOfElement).join("") + (name === "w:p" ? "\n\n" : "");
+  return inTime(readAll(), deadline).finally(() => pdf.close());
 }
 
 function isMail(head: string): boolean {
@@ -105,47 +80,14 @@ function isMail(head: string): boolean {
   );
 }
 
-async function readMail(file: Blob, depth: number): Promise<Reading> {
-  const mail = await (await import("postal-mime")).default.parse(await file.arrayBuffer());
-  const people = [mail.from, mail.to, mail.cc, mail.bcc]
-    .flat()
-    .flatMap((it) => it?.group ?? it ?? []);
-  const names = people.map(({ name, address }) => `${name} ${address ?? ""}`).join(", ");
-  // A memorandum may only look like an e-mail, and have its words where the other fields would be.
-  const fields = mail.headers
-    .filter(({ key }) => !USUAL_FIELD.test(key))
-    .map(({ key, value }) => `${key} ${value}`);
-  const parts = [mail.subject ?? "", names, fields.join(" "), ...paragraphsOf(mail.text ?? "")];
-  // The two forms of a message need not say the same.
-  const plain = new Set(parts.map(squeezed));
-  const others = [
-    paragraphsOf(wordsOfPage(mail.html ?? "")).filter((it) => !plain.has(squeezed(it))),
-  ];
-  let gap: string | undefined;
-  for (const { content, filename } of mail.attachments) {
-    const attached = await read(new Blob([content as BlobPart]), depth + 1);
-    others.push([filename ?? ""], attached.parts);
-    if (attached.gap) gap = `has an attachment that ${attached.gap}`;
+async function readMail(file: Blob, depth: number, deadline: number): Promise<Reading> {
+  if (file.size > MAIL_BYTES) return { parts: [], gap: TOO_LARGE };
+  let { parts, gap, attachments = [] } = await parse({ mail: file }, deadline);
+  for (const attachment of attachments) {
+    if (performance.now() > deadline) return { parts, gap: TOO_SLOW };
+    const attached = await read(attachment, depth + 1, deadline);
+    gap ??= attached.gap && `has an attachment that ${attached.gap}`;
+    ({ parts, gap } = withinLimits({ parts: parts.concat(attachment.name, attached.parts), gap }));
   }
-  return { parts: [parts, ...others].flat(), gap };
-}
-
-function squeezed(text: string): string {
-  return text.replace(/\s+/g, " ").trim();
-}
-
-/** The page is only parsed: nothing in it is run or fetched. */
-function wordsOfPage(html: string): string {
-  let [words, isCode] = ["", false];
-  const mark = (name: string, isOpening: boolean) => {
-    if (["script", "style"].includes(name)) isCode = isOpening;
-    if (/^(p|div|li|tr|h\d|title|blockquote)$/.test(name)) words += "\n\n";
-    else if (/^(br|td|th)$/.test(name)) words += " ";
-  };
-  new Parser({
-    onopentag: (name) => mark(name, true),
-    onclosetag: (name) => mark(name, false),
-    ontext: (text) => void (words += isCode ? "" : text),
-  }).end(html);
-  return words;
+  return { parts, gap };
 }

@@ -8,6 +8,7 @@ import type { Exhibit } from "../peer/types";
 import { hasAll } from "../text/query";
 import { fold, fromWholeWord, toWholeWord } from "../words";
 import { contentOf, PREVIEW_BYTES, typeOfHeld } from "./files";
+import { TOO_LARGE } from "./limits";
 import type { Reading } from "./reading";
 
 const CONTEXT_CHARS = 70;
@@ -50,7 +51,7 @@ async function contentsOf(dossier: Dossier, { id, bytes }: Exhibit): Promise<Con
     const type = await typeOfHeld(dossier, id);
     if (type.startsWith("image/")) return { parts: [], gap: "is a picture" };
     if (bytes > PREVIEW_BYTES)
-      return { parts: [], isPdf: type === "application/pdf", gap: "is too large" };
+      return { parts: [], isPdf: type === "application/pdf", gap: TOO_LARGE };
     return (await import("./reading")).read(await contentOf(dossier, id));
   };
   const { parts, ...rest } = await readAll().catch(() => ({ parts: [], gap: "could not be read" }));

@@ -7,6 +7,9 @@ import { DEEPEST, indented, MOST_CELLS, PLAIN, spellStyle, type Style } from "..
 import type { Attribute } from "../peer/types";
 import { type Loss, PLACE_CHARS } from "./losses";
 
+const FIXED_LABELS =
+  "the counting of labels that a list here cannot show, which are fixed text from the first";
+
 export type Values = Partial<Record<Attribute, string>>;
 
 export interface Imported extends RichText {
@@ -33,7 +36,7 @@ export class Builder {
   /** Whether a space has been put between two figures that had none. */
   hasPartedFigures = false;
   /** The place of the first label that has become text, and so no longer counts. */
-  firstFixed?: string;
+  private firstFixed?: string;
   private readonly paragraphs: Paragraph[] = [];
   private readonly losses: Loss[] = [];
   private latestText = "";
@@ -192,6 +195,7 @@ export class Builder {
 
   finish(): Imported {
     this.endItem();
+    if (this.firstFixed !== undefined) this.omit(FIXED_LABELS, this.firstFixed);
     fillRows(this.paragraphs);
     relaxNumbers(this.paragraphs);
     return { ...assemble(this.paragraphs), losses: this.losses };

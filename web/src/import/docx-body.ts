@@ -129,12 +129,6 @@ export class BodyReader {
       else this.builder.omit("the text of a note, which the file lacks");
     }
     this.fields.endAll();
-    const { firstFixed } = this.builder;
-    if (firstFixed !== undefined)
-      this.builder.omit(
-        "the counting of labels that a list here cannot show, which are fixed text from the first",
-        firstFixed,
-      );
   }
 
   private readBlocks(container: Element, context: Context) {

@@ -14,6 +14,8 @@ const PREFIXES: [ending: RegExp, prefix: string][] = [
 
 /** No real file nests so deeply, and the parser takes time for each level at every element. */
 const DEEPEST = 256;
+/** A book has a tenth of this. Each takes memory, and a small file can unpack to ten times as many. */
+const MOST_ELEMENTS = 2_000_000;
 
 export class Element {
   children: Element[] = [];
@@ -55,10 +57,12 @@ export const NOTHING = new Element("");
 export function parseXml(bytes: Uint8Array): Element {
   const encoding = { 0xff: "utf-16le", 0xfe: "utf-16be" }[bytes[0]] ?? "utf-8";
   const stack = [{ element: new Element(""), prefixes: new Map<string, string>() }];
+  let elements = 0;
   const parser = new Parser(
     {
       onopentag(name, written) {
         if (stack.length > DEEPEST) throw new RangeError("The XML is too deep.");
+        if (++elements > MOST_ELEMENTS) throw new RangeError("The XML is too long.");
         const { element: parent, prefixes: outer } = stack.at(-1)!;
         const prefixes = withDeclarations(outer, written);
         const named = Object.entries(written).map(([key, value]) => [

@@ -58,7 +58,7 @@ async function reenter(): Promise<boolean> {
 }
 
 /** Anyone can listen on the port of a peer that has stopped, so this comes before any words are sent. */
-async function requireOwnPeer() {
+export async function requireOwnPeer() {
   const challenge = crypto.randomUUID();
   const expected = signed("peer", location.host, challenge);
   const { proof } = await (await send("GET", address("proof", { challenge }))).json();

@@ -16,6 +16,7 @@ import {
 } from "./routes";
 import type {
   Collision,
+  Collisions,
   Deed,
   Document,
   NamedVersion,
@@ -201,14 +202,24 @@ export class Dossier {
     });
   }
 
-  /** A list that could not be read must not pass for an empty one. A stopped peer is told of elsewhere. */
+  /** A document's collisions or, if they cannot be read, those of it that were last listed. */
+  collisionsIn(document: string): Promise<Collisions> {
+    return this.get("collisions", { document }).catch((problem) => {
+      this.tellOfFailedRead(problem);
+      const listed = this.collisions.peek().filter((it) => it.document === document);
+      return { total: listed.length, listed };
+    });
+  }
+
   private refreshing(read: () => Promise<unknown>, pauseMs?: number): () => void {
-    const tell = (problem: Error) => {
-      if (!(problem instanceof Problem) || ["stopped", "unauthenticated"].includes(problem.kind))
-        throw problem;
-      this.failure.value = `Some of what is listed here may be out of date. ${problem.message}`;
-    };
-    return coalesce(() => read().catch(tell), pauseMs);
+    return coalesce(() => read().catch((problem) => this.tellOfFailedRead(problem)), pauseMs);
+  }
+
+  /** A list that could not be read must not pass for an empty one. A stopped peer is told of elsewhere. */
+  private tellOfFailedRead(problem: Error) {
+    if (!(problem instanceof Problem) || ["stopped", "unauthenticated"].includes(problem.kind))
+      return console.warn(problem);
+    this.failure.value = `Some of what is listed here may be out of date. ${problem.message}`;
   }
 
   private hear(news: Notice) {

@@ -31,7 +31,7 @@ interface Props extends Within {
 export function useCollisions(dossier: Dossier, document: string, hasCompany: boolean): Listing {
   const everywhere = dossier.collisions.value;
   const { value = NONE } = useAnswer(
-    async () => (everywhere.length ? dossier.get("collisions", { document }) : NONE),
+    async () => (everywhere.length ? dossier.collisionsIn(document) : NONE),
     [everywhere],
   );
   const [isSteady, setIsSteady] = useState(false);

@@ -7,10 +7,7 @@ import type { Dossier } from "../peer/dossier";
 
 /** Exports at once if the document has no collisions, and otherwise once the user agrees. */
 export async function warnOfCollisions(dossier: Dossier, document: string, save: () => void) {
-  const lastKnown = dossier.collisions.peek().filter((it) => it.document === document);
-  const collisions = await dossier
-    .get("collisions", { document })
-    .catch(() => ({ total: lastKnown.length, listed: lastKnown }));
+  const collisions = await dossier.collisionsIn(document);
   if (!collisions.total) return save();
   const submit = async () => {
     closeDialog();

@@ -7,8 +7,10 @@ import { closeDialog, openDialog } from "../parts/Dialog";
 import { Field, type Fields, Form } from "../parts/Form";
 import { useAnswer } from "../parts/hooks";
 import type { Dossier } from "../peer/dossier";
+import { count } from "../words";
 import type { Within } from "./Shell";
 
+/** A longer menu would freeze the page. Any other is linked by its address. */
 const LISTED_EXHIBITS = 1000;
 
 export function askForLink(dossier: Dossier, editor: Editor) {
@@ -20,10 +22,14 @@ export function askForLink(dossier: Dossier, editor: Editor) {
 }
 
 function LinkForm({ dossier, editor, old }: Within & { editor: Editor; old: string }) {
-  const { value } = useAnswer(() => dossier.get("exhibits", { limit: LISTED_EXHIBITS }), []);
-  const exhibits = value?.exhibits.filter(({ deleted }) => !deleted) ?? [];
+  const { value, failure } = useAnswer(() => dossier.get("exhibits"), []);
+  // One that is linked already stays on offer, or applying the form would remove the link.
+  const exhibits = value?.exhibits.filter((it) => !it.deleted || it.id === exhibitAt(old)) ?? [];
+  const listed = exhibits.filter(({ id }, nth) => nth < LISTED_EXHIBITS || id === exhibitAt(old));
+  const unlisted = exhibits.length - listed.length;
   async function submit(fields: Fields) {
     const typed = fields.address.trim();
+    if (!value && !typed && exhibitAt(old)) return closeDialog();
     const id =
       /#\/\w+\/exhibits\/(\w+)$/.exec(typed)?.[1] ?? (typed && typed !== old ? "" : fields.exhibit);
     const exhibit = exhibits.find((it) => it.id === id);
@@ -44,10 +50,17 @@ function LinkForm({ dossier, editor, old }: Within & { editor: Editor; old: stri
         />
       </Field>
       {exhibits.length > 0 && (
-        <Field label="Or an exhibit">
+        <Field
+          label="Or an exhibit"
+          hint={
+            unlisted
+              ? `Not listed: ${count(unlisted, "more exhibit")}. Copy a link to one on its page, and paste that above.`
+              : undefined
+          }
+        >
           <select name="exhibit">
             <option value="">None</option>
-            {exhibits.map(({ id, name }) => (
+            {listed.map(({ id, name }) => (
               <option value={id} selected={id === exhibitAt(old)}>
                 {name}
               </option>
@@ -55,6 +68,7 @@ function LinkForm({ dossier, editor, old }: Within & { editor: Editor; old: stri
           </select>
         </Field>
       )}
+      {failure && <p class="note">The exhibits could not be listed. {failure}</p>}
     </Form>
   );
 }

@@ -142,6 +142,9 @@ impl<'a> Side<'a> {
                 Some(last) if word.author.is_none() || word.credit() == last.credit() => {
                     last.text += &word.text;
                 }
+                Some(last) if last.author.is_none() => {
+                    *last = Run { text: std::mem::take(&mut last.text) + &word.text, ..word };
+                }
                 _ => runs.push(word),
             }
         }
