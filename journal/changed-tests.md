@@ -251,10 +251,13 @@ These close what the tables above found to be looser than the tests that were re
 
 | The test | What changed | As strict? |
 |---|---|---|
-| Five tests in the mailbox's `left.rs`, one in `spared.rs`, and `sync_says_so_again_until_what_that_parcel_held_comes` | They are no longer expected to fail. Their steps and assertions are the same. | Not checked by anyone else |
-| `a_former_hub_is_left_after_thirty_days_or_if_the_clock_is_set_that_far_back` | Such a hub is now [tried once more](gaps.md), so the same three times are checked for being overdue. `a_dropped_hub_is_told_so_however_late_and_then_left` checks the leaving, on real programs. | Not checked by anyone else |
-| The mailbox simulator's `Office::with` | Its founder speaks for the hub that she has listed, as a real peer does. Some helpers of the random stories moved into `Office`, and draw the same numbers. | Not checked by anyone else |
-| The stories of a whole mailbox that expires, and of a newcomer's warning | They are now ordinary tests in `expiry.rs`, which age the parcels in the hub's file and leave the clocks alone | Not checked by anyone else |
+| Five tests in the mailbox's `left.rs`, one in `spared.rs`, and `sync_says_so_again_until_what_that_parcel_held_comes` | They are no longer expected to fail. Their steps and assertions are the same. | Yes, by a second check of the difference from 0035fbc6. Only the marks went, and one `unwrap` became a result. |
+| `a_former_hub_is_left_after_thirty_days_or_if_the_clock_is_set_that_far_back` | Such a hub is now [tried once more](gaps.md), so the same three times are checked for being overdue. `a_dropped_hub_is_told_so_however_late_and_then_left` checks the leaving, on real programs. | Yes, by a second check. Alone it is looser, since being overdue is not leaving. The new test requires one visit and then none, and both directions of the clock go through the one function. |
+| The mailbox simulator's `Office::with` | Its founder speaks for the hub that she has listed, as a real peer does. Some helpers of the random stories moved into `Office`, and draw the same numbers. | Yes, by a second check. The line does what the peer does, and the tests of a first visit begin from records that lack it. The helpers' bodies are the same. |
+| The stories of a whole mailbox that expires, and of a newcomer's warning | They are now ordinary tests in `expiry.rs`, which age the parcels in the hub's file and leave the clocks alone | Stricter, by a second check. The first requires the warning each time, and its end. The second requires that all is well, where one phrase had to be absent. |
+| The simulator's check of lasting warnings | It was narrowed to those whom Ann takes for members, since a grant may be lost with a disk | **Looser**, by a second check: it also skipped a newcomer whose grant had failed to reach Ann, and everyone if her copy was not whole. It now skips only someone of whose grant no laptop has a copy. |
+| The story of a guest who stays away after a dispute | It is now `a_guest_who_has_yet_to_come_is_taken_to_go_by_her_ticket`, which requires no shortfall at all, and that she can then join | Stricter. Not checked by anyone else |
+| `a_dropped_hub_that_was_left_early_and_then_wiped_is_not_trusted` | It is still expected to fail, and is marked as [a limit](bugs/dropped_hub_that_is_also_wiped.md) | Yes: only a comment changed |
 
 ## Replacing a key
 

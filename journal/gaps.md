@@ -40,12 +40,12 @@ The simulator assumes that the hub is tried once more before it is left. A test 
 - **A cursor stopped at the last parcel for its reader,** so the expiry of a later one for somebody else looked like a loss. It now passes those.
 - **One story in 1,000 never stopped warning.** A parcel had named work that its author then lost with her disk. That also kept its reader from answering anyone. Her own answer now ends the wait.
 - **A full hub kept everyone warned.** That was the check's mistake: each post pushed out an unread one, so the warnings were true.
-- **The plan had a wipe open no gap.** That would have been worse than the clock for an absentee at a wiped hub. Pages now carry the hub's time, which already decides expiry. [One case is left](bugs/dropped_hub_that_is_also_wiped.md).
+- **The plan had a wipe open no gap.** That would have been worse than the clock for an absentee at a wiped hub. Pages now carry the hub's time, which already decides expiry. [One case is a limit](bugs/dropped_hub_that_is_also_wiped.md).
 - **The plan kept an emptied mailbox for a year.** The cap alone bounds the cost, and needs no new column, which a full disk could refuse.
 - **An empty hub is doubted at a first visit,** which would have warned every admin who lists one and has a fellow admin. So whoever listed it speaks for it.
-- **That was still too wary.** In the storm of seed 73108 a founder who had lost her disk was not told "left" until a colleague came. By reading, her first visit had doubted a wiped hub; the record keeps no reasons. Any connected colleague now speaks for the hub too.
-- **So was that.** Someone who heard of a new hub from a colleague, went offline and visited it first was warned, which the editor's `mailbox.test.ts` showed. News from a colleague now counts for a day, by both of
-  the laptop's clocks, and is forgotten when the program stops. Saving it would have trusted a hub that was never visited, and was dropped and wiped months later. Between two commands the warning therefore stays.
+- **A storm was blamed on that doubt,** and any connected colleague was let speak for the hub too. [The cause was another](bugs/dispute_about_a_hubs_lister_stops_left.md), and an absentee could then vouch, so that is undone.
+- **It was too wary of someone who had just had the listing from the only admin,** and came to the hub before her. All the other admins now speak for it, if they are connected when it comes. Anyone who asks comes back in three seconds for the answer.
+  The editor's `mailbox.test.ts` showed it. Believing any colleague's news for a day was tried first, but that let an absentee vouch, and rested on the laptop's clock. Between two commands the warning stays, until whoever listed the hub has visited it.
 
 ## Costs
 

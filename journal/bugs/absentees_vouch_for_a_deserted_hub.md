@@ -16,7 +16,7 @@ So is anyone whose copy came by an old bundle, at their first visit. Nothing is 
 Then [the last check of the promises](../promise-checks.md) broke *mailbox* in two of four storms with hubs. Their clocks are years out, and members were not told for as long as they waited that their work was left.
 By reading, they took a false clock for an absence, and doubted the hub until every other admin had posted. The records keep neither clocks nor reasons, so that is not proved. No time was left for a fourth form, so the whole fix was taken out.
 
-**Fix.** A laptop [records a gap](../gaps.md), and counts only those who have answered it. No laptop's clock or claimed time has a part in that. [One case is left](dropped_hub_that_is_also_wiped.md).
+**Fix.** A laptop [records a gap](../gaps.md), and counts only those who have answered it. No laptop's clock or claimed time has a part in that. [One case is a limit](dropped_hub_that_is_also_wiped.md).
 
 **Test.** `left::a_colleague_who_has_been_away_as_long_shows_nothing_about_the_others` and four more in that file, whose steps and assertions are unchanged. The deleted story is back as
 `expiry::a_restored_sole_admin_who_meets_an_absentee_does_not_trust_a_deserted_hub`.

@@ -1,12 +1,31 @@
-# A dispute about whoever listed a hub stops "left", while an invited member stays away (open)
+# Members who used a hub were said not to have heard of it
 
-**How it showed.** The audit with two hubs broke *mailbox* at seed 73101. The founder, who had listed the hubs, was removed and revoked in turn, and had let in a key that never comes. Every member was then told that this key
-"may not have heard of this hub", for as long as they waited. A story of the same shape fails on the programs of 0035fbc6 too.
+Two storms broke *mailbox*: work was at the hub, everyone collected it, and its author was never told that it was left. In both, an attacker's backdated removal of the founder had fallen.
+She had listed the hub, so each member had to be seen to hold the end of that dispute.
 
-**Cause.** A revocation that has fallen would have excluded the listing. Whoever holds it, and not what felled it, goes by another list. So a member counts only once she is seen to hold the whole dispute (`Listing::of`), and
-someone who has no copy yet never is.
+## Seed 73108: a fork
 
-**Fix.** None was tried. It was found too late for a change to be checked, and the warning errs on the safe side. Someone who has no copy could be presumed to go by her ticket, but a first copy that she takes from a
-colleague in mid-dispute would make that false.
+**The wrong guess.** The founder had lost her disk, so her first visit was thought to have doubted the hub, and any connected colleague was let speak for it. One rerun passed. But the record shows her told "left" for
+17 s after that visit, and no longer once she restarted alone. A doubt is saved, and does not depend on who is connected. What a connected colleague holds is the only evidence that a restart forgets.
 
-**Test.** The story `wrong/dispute_about_a_hubs_lister_stops_left_while_a_guest_stays_away`, which is expected to fail.
+**Cause.** One member's log had forked when its end was cut off. `is_shown_by_history` searched only the branch that had arrived last. On his laptop that was the live one, which followed the last vote, so he saw no need to report.
+On her new copy it was the stale one (operation 5,169 of 5,365 in her log). It needs no dispute: any fork from before a listing did the same.
+
+**Fix.** All branches are searched, or none if there are over eight, so every copy judges alike. Reading for the same fault found four more:
+
+- The dispute was stood for by its last operation in the local order, which also differs between copies. It is now the set of the latest that stand. Those that fell decide nothing.
+- The search has a limit, which falls elsewhere in each copy. In a dispute everyone now reports.
+- A report was made due before the page was taken, so the receipt of an earlier one could cancel it. It is now decided at the end of a visit. No test hits that race.
+- A newcomer cannot read a report from before her time, and was warned for up to a week. Whoever owes a report now repeats it when the members change, which costs one small parcel each.
+
+The audit now records the reason that `status` gives.
+
+## Seed 73101: a guest
+
+**Cause.** Someone who has no copy can never be seen to hold the dispute, so nothing was left while she stayed away. That is so at 0035fbc6 too.
+
+**Fix.** Presuming that she goes by her ticket would be false if her first copy came from the middle of the dispute. So it is made true: such a copy starts from the hubs that were listed at her grant, as former hubs, and she
+reports there. The presumption ends when she is heard from. It is not made if she was invited while the hub was off the list, or if anyone has dropped it, since she might rightly have left.
+Starting from every hub in the past of her grant was rejected: newcomers would visit those of admins who were removed long ago.
+
+**Tests.** `a_members_old_fork_does_not_hide_that_he_has_heard_of_the_hub`, and `disputed_hubs.rs`.

@@ -65,8 +65,8 @@ pub struct Mailbox {
     /// If excluded work was passed over: the size of the ledger then. More permissions may make it count.
     pub(crate) passed_over_at: Option<u32>,
     pub(crate) spared: Spared,
-    /// The listing of this hub for whose sake the user has last been made to report.
-    reported_listing: Option<OpId>,
+    /// The digest of the listing of this hub, and of the members, for whose sake the user has last been made to report.
+    reported_listing: Option<Digest>,
     /// The parcels for which the disk had no space.
     pub(crate) shortage: Option<Shortage>,
     pub(crate) awaited: Awaited,
@@ -97,12 +97,25 @@ impl Mailbox {
         self.repair.note_unknown_loss();
     }
 
-    /// Has the user report at once, though only once, so that colleagues see that they hold this edit,
-    /// which lists the hub.
-    pub fn report_listing(&mut self, listing: OpId) {
-        if self.reported_listing.replace(listing) != Some(listing) {
+    /// Has the user report at once, so that colleagues see that they hold these operations, which list the hub.
+    /// That is done once for each audience, since a newcomer cannot read an earlier report. Says whether it is due.
+    pub fn report_listing<D: Disk>(
+        &mut self,
+        replica: &Replica<D>,
+        listing: impl Iterator<Item = OpId>,
+    ) -> bool {
+        let members = audience(replica);
+        let digest = Digest::of_set(listing.chain(members.keys().iter().map(|key| OpId(key.0))));
+        let is_new = self.reported_listing.replace(digest) != Some(digest);
+        if is_new {
             self.repair.make_report_due();
         }
+        is_new
+    }
+
+    /// Whether someone has ever left a parcel here that the user could read.
+    pub fn has_heard_from(&self, who: Key) -> bool {
+        self.coverage.recipients.get(&who).is_some_and(|it| it.has_addressed_user)
     }
 
     /// Says that the hub was still listed a moment ago, or was listed on this very disk. It is then no
@@ -309,7 +322,7 @@ impl Mailbox {
             reported_listing: if from.rest().is_empty() {
                 None
             } else {
-                from.option(OpId::decode)?
+                from.option(|from| from.array().map(Digest))?
             },
             ..Self::default()
         };

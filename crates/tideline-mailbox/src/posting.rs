@@ -136,6 +136,11 @@ impl<'a, D: Disk> Post<'a, D> {
         })
     }
 
+    /// Whether it holds a report of a [gap](crate::gap).
+    pub fn asks_for_answer(&self) -> bool {
+        self.parcels.iter().any(|it| matches!(&it.label, Label::Report(report) if report.has_gap))
+    }
+
     fn graph(&self) -> &'a Graph {
         self.replica.dossier().graph()
     }

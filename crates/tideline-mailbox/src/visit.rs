@@ -63,8 +63,8 @@ pub enum Outcome {
     Unfinished,
     /// Only work that can wait is left to post. A later visit should volunteer.
     Deferred,
-    /// The next visit should be in so many seconds, because the hub keeps losing what is posted, or
-    /// this disk has no space for what is waiting.
+    /// The next visit should be in so many seconds, because the hub keeps losing what is posted,
+    /// this disk has no space for what is waiting, or colleagues have just been asked about a gap.
     Paused(u32),
 }
 
@@ -114,6 +114,8 @@ pub struct Visit {
     has_whole_copy: bool,
     /// Whether the latest post has yet to be seen in a page.
     awaits_receipt: bool,
+    /// Whether a report of a gap has been posted.
+    has_asked: bool,
     /// Whether every removal that was waiting at the start is enforced, or never will be.
     has_heard: bool,
     /// How many of the waiting packs have been tried as one. If that failed, they are taken singly.
@@ -266,6 +268,7 @@ impl Visit {
                 Some(Shortfall::Paused) => {
                     Outcome::Paused(mailbox.losses.left_s(limits::PROMPT_REPOSTS, now_s))
                 }
+                _ if self.has_asked => Outcome::Paused(limits::ANSWER_PAUSE_S),
                 _ => Outcome::Settled,
             };
             let is_done = self.outcome == Outcome::Settled && mailbox.held_back.is_none();
@@ -285,6 +288,7 @@ impl Visit {
             return Step::Over(self.outcome);
         }
         self.awaits_receipt = true;
+        self.has_asked |= post.asks_for_answer();
         self.exchange(mailbox, replica, post.parcels, post.is_urgent)
     }
 

@@ -178,6 +178,8 @@ pub const GOSSIP_BURST: u32 = 32;
 pub const HUBS: usize = 8;
 /// How much history is searched for a sign that a member has heard of a hub. Beyond that, their report must tell.
 pub const LISTING_SEARCH_PIECES: usize = 1024;
+/// The most branches of one log that are searched for it. Each restored backup may have made one.
+pub const LISTING_SEARCH_FORKS: usize = 8;
 /// The most addresses kept for one peer.
 pub const ADDRESSES: usize = 8;
 /// The record of questions from fast clocks is written this far ahead, so that few need a write.

@@ -288,6 +288,9 @@ pub struct Status {
 pub struct Hub {
     /// How many operations are not yet there for every other member.
     pub unposted: Option<usize>,
+    /// Who cannot collect it, and why. No check reads this, but it explains a failure.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub shortfall: Option<String>,
     /// Why it cannot be used. Nothing is checked by it, but it explains failures.
     pub problem: Option<String>,
 }

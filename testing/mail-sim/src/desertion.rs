@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tideline_core::{Role, graph::Name};
@@ -141,8 +141,10 @@ impl Months<'_> {
             self.office.now_s += 3600;
             self.office.visits(&names)?;
         }
-        // A grant may have been lost with its author's disk.
-        let members = Vec::from_iter(names.into_iter().filter(|it| self.office.serves("ann", it)));
+        // A grant may have been lost with its author's disk. Nobody is excused of whose grant anyone has a copy.
+        let is_known = |it: &&str| names.iter().any(|who| !self.office.knows_of_removal(who, it));
+        let members = Vec::from_iter(names.iter().copied().filter(is_known));
+        ensure!(members.len() >= 4, "a founding member is left out");
         for name in members {
             self.office.visit(name)?;
             if !(self.office.says_all_is_collected(name) && self.office.says_all_is_left(name)) {

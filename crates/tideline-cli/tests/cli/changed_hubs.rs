@@ -1,6 +1,6 @@
 //! A change of hubs leaves nobody behind at the old one. With no peer running, `sync` is one round of visits.
 
-use std::net::UdpSocket;
+use std::{fs, net::UdpSocket, process::Command};
 
 use anyhow::{Context, Result};
 use tideline_harness::{HubProcess, Laptop, Sandbox};
@@ -209,7 +209,7 @@ fn a_member_who_slept_through_the_change_follows_and_is_heard() -> Result<()> {
 }
 
 /// What `status` says of those whom the only listed hub does not reach.
-fn shortfall(laptop: &Laptop) -> Result<String> {
+pub fn shortfall(laptop: &Laptop) -> Result<String> {
     let hub = &laptop.json("status d")?["hubs"][0];
     assert_eq!(hub["unposted"] == 0, hub["shortfall"].is_null(), "{hub}");
     Ok(hub["shortfall"].as_str().unwrap_or_default().into())
@@ -227,6 +227,30 @@ fn work_is_not_said_to_be_left_at_a_hub_of_which_a_member_cannot_have_heard() ->
     ben.run(&format!("join {}", ann.field("ticket d", "ticket")?))?;
     visit(&[&ben, &ann])?;
     assert_eq!(shortfall(&ann)?, "");
+    Ok(())
+}
+
+/// Ben's edit shows that he knows of the hub, so he leaves no report. What he wrote on an earlier disk comes later.
+#[test]
+fn a_members_old_fork_does_not_hide_that_he_has_heard_of_the_hub() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, hub) = (founder(&sandbox)?, HubProcess::start(&sandbox, "hub")?);
+    let (ben, earlier) =
+        (colleague(&sandbox, &ann, "Ben", "editor")?, Laptop::new(&sandbox, "Earlier")?);
+    fs::remove_dir_all(earlier.home())?;
+    assert!(Command::new("cp").arg("-a").args([ben.home(), earlier.home()]).status()?.success());
+    earlier.run("edit d notes --at 0 --insert 'Old. '")?;
+    ann.run(&format!("hubs d --add {}", hub.address()))?;
+    ann.run("edit d notes --at 8 --insert ' turns'")?;
+    visit(&[&ann])?;
+    ben.receive("d", &ann)?;
+    ben.run("edit d notes --at 14 --insert .")?;
+    visit(&[&ben, &ann])?;
+    ann.receive("d", &earlier)?;
+    visit(&[&ann])?;
+    assert_eq!(shortfall(&ann)?, "");
+    visit(&[&ben])?;
+    assert_eq!(ben.run("cat d notes")?, "Old. The tide turns.");
     Ok(())
 }
 

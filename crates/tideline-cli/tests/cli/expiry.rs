@@ -82,6 +82,40 @@ fn an_admin_who_has_just_listed_a_hub_does_not_doubt_it_for_being_empty() -> Res
 }
 
 #[test]
+fn nor_does_a_colleague_who_has_had_the_listing_from_the_only_admin() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (mut ann, hub) = (founder(&sandbox)?, HubProcess::start(&sandbox, "hub")?);
+    let mut ben = colleague(&sandbox, &ann, "Ben", "editor")?;
+    ann.run(&format!("hubs d --add {}", hub.address()))?;
+    ann.up()?;
+    ben.up()?;
+    ben.sync("d", &ann)?;
+    ann.down()?;
+    ben.run("edit d notes --at 0 --insert 'News. '")?;
+    assert_all_well(&ben)
+}
+
+/// Ben and Cy have copies from before the drop, and have never been to that hub.
+#[test]
+fn a_connected_absentee_does_not_speak_for_a_hub_that_was_dropped_and_wiped() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, old) = (founder(&sandbox)?, HubProcess::start(&sandbox, "old")?);
+    ann.run(&format!("hubs d --add {}", old.address()))?;
+    let mut cy = colleague(&sandbox, &ann, "Cy", "editor")?;
+    let mut ben = colleague(&sandbox, &ann, "Ben", "editor")?;
+    // The hub has no word of this, as after a wipe.
+    ann.run(&format!("hubs d --remove {}", old.address()))?;
+    cy.up()?;
+    ben.up()?;
+    ben.sync("d", &cy)?;
+    ben.run("edit d notes --at 0 --insert 'Important. '")?;
+    visit(&[&ben, &cy])?;
+    let said = ben.run("sync d")?;
+    assert!(said.contains("there: Ann may not get it, because you may have missed"), "{said}");
+    Ok(())
+}
+
+#[test]
 fn a_restored_sole_admin_who_meets_an_absentee_does_not_trust_a_deserted_hub() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let (old, new) = (HubProcess::start(&sandbox, "old")?, HubProcess::start(&sandbox, "new")?);

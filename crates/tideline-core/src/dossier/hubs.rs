@@ -46,8 +46,8 @@ impl<'a> View<'a> {
     }
 
     /// If removals have changed whether this hub `is_listed`, by excluding an edit or by bringing one back:
-    /// the revocations, charters and votes that may have decided that. Until a member holds them all,
-    /// they may go by another list.
+    /// the latest of the standing revocations, charters and votes that may have decided that. Until a member
+    /// holds them all, they may go by another list. A revocation that has fallen decides nothing, and need not be held.
     pub fn reversals_of_hub(&self, address: &str, is_listed: bool) -> Vec<Op> {
         let (graph, ledger) = (self.graph(), self.ledger());
         let overruled = Setting::Hub(address.into(), !is_listed);
@@ -70,7 +70,36 @@ impl<'a> View<'a> {
             return Vec::new();
         }
         let charters = self.roster().line().iter().copied().flat_map(with_votes);
-        concerned.into_iter().flat_map(removals).chain(charters).map(|it| graph.op_of(it)).collect()
+        let stands = |it: &Entry| self.roster().stands(*it);
+        let revocations = concerned.into_iter().flat_map(|who| ledger.revocations_of(who)).copied();
+        let deciding =
+            revocations.filter(stands).flat_map(with_votes).chain(charters).filter(stands);
+        ledger.heads(deciding).into_iter().map(|it| graph.op_of(it)).collect()
+    }
+
+    /// The edits that list a hub which nobody has ever dropped, each with its address, as far as the permissions
+    /// that came before someone's first grant gave them effect. The edits themselves may be later than that grant.
+    pub fn listings_at_grant(&self, who: Key) -> Vec<(&'a str, Op)> {
+        let (graph, ledger) = (self.graph(), self.ledger());
+        let of_hub = |&op: &Op| match graph.piece(op).effect() {
+            Effect::Edit(Edit::Set { setting: Setting::Hub(address, is_listed), .. }) => {
+                Some((&**address, op, *is_listed))
+            }
+            _ => None,
+        };
+        let edits = || self.dossier.catalogue.admin_settings.iter().filter_map(of_hub);
+        let dropped = BTreeSet::from_iter(edits().filter(|it| !it.2).map(|it| it.0));
+        let kept = edits().filter(|it| !dropped.contains(it.0));
+        let mut listings = Vec::from_iter(kept.map(|(address, op, _)| (address, op)));
+        let Some(seat) = ledger.seats_of(who).first().filter(|_| !listings.is_empty()) else {
+            return Vec::new();
+        };
+        // Whether an edit takes effect depends on no other edit, so the rest of the history is not walked.
+        let earlier = ledger.entries().filter(|&it| ledger.in_past(it, seat.grant));
+        let version = earlier.map(|it| graph.op_of(it)).chain(listings.iter().map(|it| it.1));
+        let then = self.dossier.at(graph.cut_of(version));
+        listings.retain(|&(_, op)| then.takes_effect(op));
+        listings
     }
 
     /// Whether a revocation that does not stand could have excluded this edit, or an appointment behind it.

@@ -8,6 +8,8 @@
 //! The clock alone never ends that: the hub is first tried once more, so that the drop is left there. Whoever
 //! comes later then collects it, or finds that she has missed a parcel.
 
+use std::collections::BTreeSet;
+
 use tideline_core::{
     Key, Malformed, Op, View,
     codec::{Put, Reader},
@@ -47,6 +49,20 @@ impl HubsInUse {
             Ok(InUse { address, dropped_at_s: from.option(Reader::number)? })
         };
         Self(Reader::new(&bytes).list(usize::MAX, "hubs", read).unwrap_or_default())
+    }
+
+    /// Saves those that a new copy `starts_from`, unless some have been saved. A removal that is later
+    /// overruled may have taken them off the list that it came with.
+    pub fn begin<'a>(records: &Records, starts_from: impl FnOnce() -> Vec<&'a str>) {
+        if !matches!(records.get(RECORD), Ok(None)) {
+            return;
+        }
+        let in_use = |address: &str| InUse { address: address.into(), dropped_at_s: None };
+        let hubs = Self(BTreeSet::from_iter(starts_from()).into_iter().map(in_use).collect());
+        if !hubs.0.is_empty() {
+            // If the disk is full, the next review tries again.
+            _ = records.put(RECORD, &hubs.encode(), Durability::Durable);
+        }
     }
 
     /// Brings the saved ones up to date with a dossier. An edit `is_shared` if every colleague is known to hold it.

@@ -1,12 +1,9 @@
 //! An open dossier's knowledge of its mailboxes, and the part of a visit that runs on its thread.
 
-use std::{collections::BTreeMap, sync::Arc, time::Instant};
+use std::{collections::BTreeMap, sync::Arc};
 
-use tideline_core::{Key, Op, graph::Cut};
-use tideline_mailbox::{
-    Mailbox, Opened, Reach, Shortfall, Step, Uncollected, Visit, VisitError,
-    limits::VISIT_BELIEVED_S,
-};
+use tideline_core::{Key, Op, Role, graph::Cut};
+use tideline_mailbox::{Mailbox, Opened, Reach, Shortfall, Step, Uncollected, Visit, VisitError};
 use tideline_net::Hub;
 use tideline_store::{Durability, Records};
 use tideline_sync::{Access, Replica};
@@ -14,7 +11,7 @@ use tideline_sync::{Access, Replica};
 use super::{
     disk::LogDisk,
     former_hubs::HubsInUse,
-    known_hubs::{KnownHubs, Listing, VisitedHub, is_shown_by_history},
+    known_hubs::{KnownHubs, Listing, VisitedHub, hubs_of_guest, is_guest},
 };
 use crate::{OpenDossier, Summary, peer::unix_seconds};
 
@@ -35,30 +32,16 @@ pub struct Deposit {
 
 /// The mailboxes that have been read from their records, by the key of their hub.
 #[derive(Default)]
-pub(crate) struct Mailboxes {
-    by_hub: BTreeMap<Key, Mailbox>,
-    /// When news last came while a colleague was connected, also in Unix seconds. It is not saved.
-    briefed_at: Option<(Instant, u32)>,
-}
+pub(crate) struct Mailboxes(BTreeMap<Key, Mailbox>);
 
 impl Mailboxes {
     fn get(&mut self, hub: Key, records: &Records, replica: &Replica<LogDisk>) -> &mut Mailbox {
-        self.by_hub
-            .entry(hub)
-            .or_insert_with(|| Mailbox::restore(&saved_mailbox(records, hub), replica))
-    }
-
-    /// Both clocks must say so, since one stops while the laptop sleeps and the other can be set.
-    fn was_briefed_lately(&self) -> bool {
-        self.briefed_at.is_some_and(|(at, at_s)| {
-            let elapsed_s = at.elapsed().as_secs().max(at_s.abs_diff(unix_seconds()).into());
-            elapsed_s <= VISIT_BELIEVED_S.into()
-        })
+        self.0.entry(hub).or_insert_with(|| Mailbox::restore(&saved_mailbox(records, hub), replica))
     }
 
     /// Has the next visit to each ask for what the disk has just been found to have lost.
     pub(super) fn note_damage(&mut self) {
-        self.by_hub.values_mut().for_each(Mailbox::note_damage);
+        self.0.values_mut().for_each(Mailbox::note_damage);
     }
 }
 
@@ -80,10 +63,10 @@ impl OpenDossier {
         hubs.iter().for_each(|&(key, _)| _ = self.mailboxes.get(key, &records, &self.replica));
         let view = self.dossier().now();
         let visited = Vec::from_iter(hubs.iter().map(|&(key, ref hub)| {
-            let mailbox = &self.mailboxes.by_hub[&key];
+            let mailbox = &self.mailboxes.0[&key];
             let is_current = self.peer.is_visit_current(id, hub);
             let is_current = is_current.unwrap_or_else(|| mailbox.is_recent(unix_seconds()));
-            VisitedHub { key, listing: Listing::of(&view, hub), mailbox, is_current }
+            VisitedHub { key, hub, listing: Listing::of(&view, hub), mailbox, is_current }
         }));
         let known = KnownHubs::new(&self.replica, &visited);
         let deposit = |((_, hub), at): ((Key, Hub), &VisitedHub)| {
@@ -104,7 +87,7 @@ impl OpenDossier {
         let listed = self.peer.state().mailbox_hubs(id);
         let at_hub = |hub: &Hub| {
             let key = Key(hub.key()?);
-            let why = self.mailboxes.by_hub.get(&key)?.uncollected(&self.replica)?;
+            let why = self.mailboxes.0.get(&key)?.uncollected(&self.replica)?;
             // Colleagues answer for a gap at the hubs that are listed, and may never visit a former one again.
             let is_left_behind = !listed.is_empty() && listed.iter().all(|&(it, _)| it != key);
             (why != Uncollected::Missed || !is_left_behind).then_some(why)
@@ -129,7 +112,7 @@ impl OpenDossier {
         if visit.has_found_loss() {
             self.save_mailbox(hub);
         }
-        self.note_listing(hub);
+        self.note_hubs_in_use();
         // The peers that wait for the removals to be heard are let in before the packs are taken.
         let had_heard = visit.has_heard_removals();
         loop {
@@ -140,42 +123,45 @@ impl OpenDossier {
             match step {
                 Ok(Step::SaveNotices) => self.keep_notices(),
                 Ok(Step::Again) if may_go_on() && visit.has_heard_removals() == had_heard => {}
+                // Only now is all collected, and no earlier report can pass for the one that is due.
+                Ok(Step::Over(_)) if self.report_listing(hub) => {}
                 step => return step,
             }
         }
     }
 
-    /// Notes that a colleague is connected, if one is, just as the list of hubs may have changed.
-    pub(super) fn note_company(&mut self) {
-        if self.has_company() {
-            self.mailboxes.briefed_at = Some((Instant::now(), unix_seconds()));
+    /// Spares the first visit to a hub its doubt, if no drop can have been missed: the user has listed it,
+    /// or every other admin is connected. Any other colleague may have been away for just as long.
+    pub(super) fn note_hubs_in_use(&mut self) {
+        let (dossier, records, me) = (self.replica.dossier(), self.records(), self.peer.key());
+        let members = dossier.permissions().roster.members();
+        let admins =
+            Vec::from_iter(members.filter(|&(key, role)| role == Role::Admin && key != me));
+        let is_connected = |&(key, _): &(Key, Role)| self.replica.holdings().any(|it| it.0 == key);
+        let are_all_heard = !admins.is_empty() && admins.iter().all(is_connected);
+        let hubs = self.peer.state().mailbox_hubs(dossier.id());
+        for (key, hub) in hubs.into_iter().filter(|_| !self.replica.must_listen()) {
+            let is_users = |it: Listing| it.is_by(dossier.graph(), me);
+            if are_all_heard || Listing::of(&dossier.now(), &hub).is_some_and(is_users) {
+                self.mailboxes.get(key, &records, &self.replica).presume_in_use();
+            }
         }
     }
 
-    fn has_company(&self) -> bool {
-        self.replica.holdings().any(|(who, _)| self.replica.access(who) == Access::Member)
-    }
-
-    /// Has the user report at a listed hub, unless colleagues can tell without that that they know of it.
-    /// A user who has listed it speaks for its being in use. So does a colleague who is connected
-    /// or has just brought news, and who would have told of a drop.
-    fn note_listing(&mut self, key: Key) {
+    /// Makes a report due at a hub, if colleagues need one to tell which hubs the user goes by. Says whether it did.
+    fn report_listing(&mut self, key: Key) -> bool {
         let (dossier, records) = (self.replica.dossier(), self.records());
         let hubs = self.peer.state().mailbox_hubs(dossier.id());
         let listed = hubs.iter().filter(|(it, _)| *it == key);
-        let listings = listed.filter_map(|(_, hub)| Listing::of(&dossier.now(), hub));
-        let latest = listings.map(|it| it.listed_by).max();
-        let is_users = |op| dossier.graph().author(op) == self.peer.key();
-        if latest.is_some_and(is_users) && !self.replica.must_listen()
-            || self.has_company()
-            || self.mailboxes.was_briefed_lately()
-        {
-            self.mailboxes.get(key, &records, &self.replica).presume_in_use();
-        }
-        let is_unshown = |&op: &Op| !is_shown_by_history(&self.replica, self.peer.key(), op);
-        if let Some(op) = latest.filter(is_unshown).filter(|_| self.replica.is_complete()) {
-            self.mailboxes.get(key, &records, &self.replica).report_listing(dossier.graph().id(op));
-        }
+        let listings = Vec::from_iter(listed.filter_map(|(_, it)| Listing::of(&dossier.now(), it)));
+        let is_needed = match listings.is_empty() {
+            // Colleagues take a guest to go by her ticket until they have heard from her.
+            true => is_guest(dossier.graph(), self.peer.key()),
+            false => listings.iter().any(|it| !it.needs_no_report(&self.replica)),
+        };
+        let ids = listings.iter().flat_map(Listing::operations).map(|op| dossier.graph().id(op));
+        let mailbox = self.mailboxes.get(key, &records, &self.replica);
+        is_needed && self.replica.is_complete() && mailbox.report_listing(&self.replica, ids)
     }
 
     /// Saves what a visit has learned, as it ends. One that `has_listed` has read all that the hub holds.
@@ -198,7 +184,7 @@ impl OpenDossier {
     fn leave_if_overdue(&self, hub: Key, has_listed: bool) {
         let (listed, now_s) = (self.peer.state().mailbox_hubs(self.dossier().id()), unix_seconds());
         let is_heard = |(key, _): &(Key, Hub)| {
-            self.mailboxes.by_hub.get(key).is_some_and(|mailbox| mailbox.is_recent(now_s))
+            self.mailboxes.0.get(key).is_some_and(|mailbox| mailbox.is_recent(now_s))
         };
         let was_online = has_listed || listed.is_empty() || listed.iter().any(is_heard);
         if was_online && HubsInUse::leave_if_overdue(&self.records(), hub, now_s) {
@@ -242,10 +228,16 @@ impl OpenDossier {
     pub(super) fn review_hubs_in_use(&self, is_shared: impl Fn(Op) -> bool) -> HubsInUse {
         let records = self.records();
         // Half a copy, or a damaged one, may lack the listing of a hub that is in use.
-        match self.replica.is_complete() && !self.replica.is_damaged() {
-            true => HubsInUse::review(&records, &self.dossier().now(), is_shared, unix_seconds()),
-            false => HubsInUse::load(&records),
+        if !self.replica.is_complete() || self.replica.is_damaged() {
+            return HubsInUse::load(&records);
         }
+        let view = self.dossier().now();
+        HubsInUse::begin(&records, || {
+            let mut hubs = hubs_of_guest(&self.replica, self.peer.key());
+            hubs.retain(|it| view.setting_of_hub(it).is_none());
+            hubs
+        });
+        HubsInUse::review(&records, &view, is_shared, unix_seconds())
     }
 
     /// Saves a mailbox. The cursor must not pass notices that a crash would lose.

@@ -495,9 +495,9 @@ impl OpenDossier {
             }
         }
         if is_outdated {
-            self.note_company();
             self.review_bars();
             self.peer.set_summary(self.summary());
+            self.note_hubs_in_use();
             self.tell_successors();
         }
         if has_news {

@@ -737,7 +737,7 @@ fn work_in_shifts(stage: &mut Stage, unposted: usize, collected_after: Option<u6
     let edit = stage.invent("c", &author, &stage.create().id, Act::Edit);
     stage.add(&author, Event::Signed(Request::Delete(0), edit.clone()));
     reading.log.push(short(&edit).to_owned());
-    reading.status.hubs = vec![Hub { unposted: Some(unposted), problem: None }];
+    reading.status.hubs = vec![Hub { unposted: Some(unposted), problem: None, shortfall: None }];
     stage.add(&author, Event::Read(reading.clone()));
     stage.add(&colleague, Event::Started);
     if collected_after.is_none() {
