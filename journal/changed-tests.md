@@ -282,13 +282,13 @@ These close what the tables above found to be looser than the tests that were re
 
 | The test | What changed | As strict? |
 |---|---|---|
-| In `faults.test.ts`, two tests of a home put back from a backup. In `stranded.test.ts`, "over a restored home" and "the striking of a word". | They required typing to be saved where its sentence was found again. They now require the exact typing to be shown as unsaved, and the text to be unchanged. | Not checked by anyone else |
-| Two unit tests of the search for a sentence, in `stranded.test.ts` | Deleted with that search. The tests of twins and copies in the browser stay. | Not checked by anyone else |
-| Two tests in which each keystroke crosses with another edit | They count seven crossings, one for each message. Each key now waits for the last to be saved, so there are still seven. | Not checked by anyone else |
-| "typing does not land inside what another window is still saving" | No longer expected to fail. It waited to see half of what now arrives at once. It asserts the whole text, and two new tests have both windows waiting. | Not checked by anyone else |
-| "so is what it typed before the other was opened", "has no room for", "typing that his page has altered" | They watch, refuse or alter IndexedDB where they did `localStorage`. The first is no longer expected to fail. | Not checked by anyone else |
-| "a paste over several cells" | It reached the second row by End and the right arrow, and End now stays in its cell. It goes down instead. The selection and the assertions are the same. | Not checked by anyone else |
-| "however edits cross", in `queue.test.ts` | It now also lets the peer's insertion go first, in about half of its crossings. The dice are the same. | Not checked by anyone else |
+| In `faults.test.ts`, two tests of a home put back from a backup. In `stranded.test.ts`, "over a restored home" and "the striking of a word". | They required typing to be saved where its sentence was found again. They now require the exact typing to be shown as unsaved, and the text to be unchanged. | Yes, by a second check, which ran them. The issue forbids what they required. The first two now also require that just the typed words are marked in what is shown. |
+| Two unit tests of the search for a sentence, in `stranded.test.ts` | Deleted with that search. The tests of twins and copies in the browser stay. | Yes, by a second check. They tested only the deleted search, and each wrong placing that they ruled out is now impossible. |
+| Two tests in which each keystroke crosses with another edit | They count seven crossings, one for each message. Each key now waits for the last to be saved, so there are still seven. | Looser alone, by a second check, since no key waited behind another while it crossed. Two new tests hold six keys back and cross them all at once, so together they are as strict. |
+| "typing does not land inside what another window is still saving" | No longer expected to fail. It waited to see half of what now arrives at once. It asserts the whole text, and two new tests have both windows waiting. | Stricter, by a second check. The whole text is asserted, where a part was. |
+| "so is what it typed before the other was opened", "has no room for", "typing that his page has altered" | They watch, refuse or alter IndexedDB where they did `localStorage`. The first is no longer expected to fail. | Yes, by a second check. The first now waits for the status line to say *kept*, which is what a user has. |
+| "a paste over several cells" | It reached the second row by End and the right arrow, and End now stays in its cell. It goes down instead. The selection and the assertions are the same. | Yes, by a second check. The same eight characters are selected. |
+| "however edits cross", in `queue.test.ts` | It now also lets the peer's insertion go first, in about half of its crossings. The dice are the same. | Yes, by a second check. Its one assertion holds for either order, and each order is met thousands of times. |
 
 ## Removals
 

@@ -54,3 +54,23 @@ The search for sentences is deleted, and such typing is shown as unsaved. That c
 | A connection that has signed need not record its queue again | A formatting edit is not recognized, so on opening afresh it ended the queue's stretch, and the next save was taken for another's and doubled | Ending a stretch makes the next save begin one |
 | A window's copy of the database stays right if each write is announced as it begins | In a random run with three windows, one said for ever that another had unsaved typing. A read could be overtaken by an announcement, or begin after it and before the write. | A write is announced again when it ends, and an overtaken read is dropped |
 | Only a change that touches a composed word disturbs it | Any change to its node of text does, and the one test inserted where a new node is made | A change to its line waits, but for words put before the whole line |
+
+## A second check
+
+It was made by someone who wrote none of this. Each row has a test that failed first.
+
+| What happened | Cause | Now |
+|---|---|---|
+| After a lost answer, "Notice5" became "Notice55" | A newline that is typed over another signs nothing. The peer looked for its operations, and gave up on every edit after it. | Such an edit is passed over, as one that only formats is |
+| A random test of lines then still doubled typing, first at its 87th seed | The older releases' form of that edit matched the operations of the next | That form counts only if it gives the right text |
+| The page said "Saved" while kept typing was on its way to be signed apart | It counted its edits only after catching up | It counts them on opening |
+| A composed word landed at the edge of a clause that its author's command had cut | The cut was looked at before the word was finished | It is looked at afterwards |
+| A word that was composed or pasted at the end of a line from Windows went after its carriage return | Only plain typing was moved before it | The cursor cannot rest between the two characters of an ending |
+| A window could close without asking while its last keys were on their way to the disk. No loss was seen. | It asked only if the disk had refused | It asks unless the write has completed |
+
+By reading: how a line is signed depends on what follows it, so lines that tie with a colleague's insertion could be signed in a form that would not be recognized. They are now sent back to the page first.
+
+These held: typing kept by the real 0035fbc6, with its page closed or still open, across an upgrade; dragging out of cells; composing in a cell while a colleague changes the row; and a slow read that another window overtakes.
+A word that is composed while a colleague deletes its clause is saved at the end of the clause above, and marked.
+
+One gap is left. If the disk refuses the write that precedes a message, its older copy does not say that those edits were sent. A crash between their saving and the removal of that copy would save them again.

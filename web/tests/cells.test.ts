@@ -3,7 +3,7 @@
 import { expect, type Page } from "@playwright/test";
 import { fromMarkdown } from "../src/import/markdown";
 import { saved } from "./support/formatted";
-import { inputMethod, press, test, transfer } from "./support/office";
+import { DOCUMENT, dragTo, inputMethod, press, test, transfer } from "./support/office";
 
 const PRICES = "Prices\n\n|Item|Year|Price|\n|-|-|-|\n|Gravel|2027|25|\n|Sand|2028|50|\n\nSigned";
 const right = (times: number) => Array(times).fill("Shift+ArrowRight");
@@ -65,6 +65,44 @@ test("keys and selections stop at the ends of a cell, and leave every column in 
   for (const text of ["に", "にほ"]) await method.compose(text);
   await method.commit("日本");
   await expect.poll(lines).toBe(before.replace("2027|25", "日本|5"));
+});
+
+test("cells that are dragged out of a row leave its columns in place", async ({ office }) => {
+  const [ann] = await office.found(fromMarkdown(PRICES));
+  const page = await office.open(ann);
+  await clickYear(page);
+  for (const key of ["Home", ...right(6)]) await page.keyboard.press(key);
+  await dragTo(page, 0);
+  await expect
+    .poll(async () => spell(await saved(office, ann)))
+    .toBe("Prices2027|2 |Item|Year|Price| |Gravel||5| |Sand|2028|50| Signed");
+});
+
+test("a word is composed once in its cell while a colleague changes the table", async ({
+  office,
+}) => {
+  const [ann, ben] = await office.found(fromMarkdown(PRICES), { Ben: "editor" });
+  const page = await office.open(ann);
+  await clickYear(page);
+  await page.keyboard.press("End");
+  const method = await inputMethod(page);
+  await method.compose("ね");
+  await expect.poll(() => office.text(ben)).toContain("2027ね");
+  for (const [word, insert] of [
+    ["Year", "Term"],
+    ["Gravel", "Stone"],
+  ]) {
+    const at = (await office.text(ben)).indexOf(word);
+    await office.ask(ben, "edit", { document: DOCUMENT, at, delete: word.length, insert });
+    await expect.poll(() => office.text(ann)).toContain(insert);
+    if (word === "Year") await expect(page.locator(".cell").nth(1)).toHaveText(insert);
+    await method.compose("ねん");
+    await expect.poll(() => page.locator(".cell").nth(4).textContent()).toBe("2027ねん");
+  }
+  await method.commit("年");
+  await expect
+    .poll(async () => spell(await saved(office, ann)))
+    .toBe("Prices |Item|Term|Price| |Stone|2027年|25| |Sand|2028|50| Signed");
 });
 
 test("a list or a heading does not take a row out of its table", async ({ office }) => {

@@ -132,6 +132,7 @@ test("a peer put back from a backup shows what was being typed as unsaved", asyn
   cpSync(`${ann.home}-backup`, ann.home, { recursive: true });
   await ann.up();
   await expect(page.locator(".stranded blockquote")).toHaveText("End. Typing.");
+  await expect(page.locator(".stranded ins")).toHaveText("Typing.");
   expect([await office.text(ann), await shown(page)]).toEqual(["Old. End.", "Old. End."]);
 });
 
@@ -191,6 +192,28 @@ test("typing is saved once though each keystroke crosses with another window's",
   await expect.poll(() => office.text(ann)).toBe(`${"🌊".repeat(7)}Mine: tide.`);
   await expect.poll(() => shown(page)).toBe(`${"🌊".repeat(7)}Mine: tide.`);
 });
+
+for (const whose of ["a colleague's", "another window's"])
+  test(`so are keystrokes that waited, and cross with ${whose} edit all at once`, async ({
+    office,
+  }) => {
+    const [ann, ben] = await office.found("Mine: ", { Ben: "editor" });
+    const page = await office.open(ann);
+    const edits = await holdEdits(page);
+    await page.reload();
+    await saved(page);
+    for (const key of ["Control+End", ..."tidy", "Backspace", ..."e."])
+      await page.keyboard.press(key);
+    for (const pass of [edits.letFirstThrough, edits.letThrough]) {
+      await edits.some();
+      await office.insert(whose === "a colleague's" ? ben : ann, 0, "🌊");
+      await office.sync(ann, ben);
+      pass();
+    }
+    await expect.poll(() => office.text(ann)).toBe("🌊🌊Mine: tide.");
+    await saved(page);
+    await expect.poll(() => shown(page)).toBe("🌊🌊Mine: tide.");
+  });
 
 const CROSSINGS: Record<string, (office: Office, ann: Laptop, ben: Laptop) => Promise<unknown>> = {
   "a colleague's": (office, ann) => office.insert(ann, 0, ">"),
@@ -282,6 +305,7 @@ test("text kept for a version that a backup has undone is shown as it was typed"
   await ann.up();
   await page.goto(address);
   await expect(page.locator(".stranded blockquote")).toHaveText("Old. Typing.");
+  await expect(page.locator(".stranded ins")).toHaveText("Typing.");
   expect(await office.text(ann)).toBe("Old.");
 });
 

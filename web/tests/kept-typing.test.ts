@@ -5,6 +5,7 @@ import { once } from "node:events";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { chromium as launcher, expect, type Page } from "@playwright/test";
+import { fromMarkdown } from "../src/import/markdown";
 import { chromium } from "./support/chromium";
 import { saved } from "./support/formatted";
 import { keptIn, putKept } from "./support/kept";
@@ -74,6 +75,92 @@ test("all that waited goes in one message, with its formatting", async ({ office
   expect([await saved(office, ann), messages]).toEqual([[`Notes:${plain}<bold>${bold}</>`], 1]);
 });
 
+test("new, joined and retyped lines are saved once, though the page never heard that they were", async ({
+  office,
+}) => {
+  const [ann] = await office.found(fromMarkdown("1. Rent\n2. Deposit\n3. Notice"));
+  const page = await office.open(ann);
+  const address = page.url();
+  await ann.kill();
+  await keys(page, "Control+Home", "Enter", "ArrowUp", "A", "ArrowDown", "End", "Enter", "B");
+  await keys(page, "Shift+ArrowRight", "Enter", "End", "Delete", "End", "5");
+  await expect(truth(page)).toContainText("7 edits not saved, but kept");
+  const typed = await shown(page);
+  let isDeaf = true;
+  await page.routeWebSocket(/\/live\//, (socket) => {
+    const peer = socket.connectToServer();
+    peer.onMessage((it) => (isDeaf && !it.includes('"opened"')) || socket.send(it));
+  });
+  await page.goto("about:blank");
+  await ann.up();
+  await page.goto(address);
+  await expect.poll(() => office.text(ann)).toBe(typed);
+  const lines = ["A", "Rent", "B", "DepositNotice5"];
+  const before = await saved(office, ann);
+  expect(before).toEqual(lines.map((it) => expect.stringMatching(`^number.*: ${it}$`)));
+  await page.goto("about:blank");
+  isDeaf = false;
+  await page.goto(address);
+  await expect(truth(page)).toHaveText(/^Saved/);
+  expect([await saved(office, ann), await shown(page)]).toEqual([before, typed]);
+});
+
+test("a window asks before it closes on typing that is still on its way to the disk", async ({
+  office,
+}) => {
+  const [ann] = await office.found("Notes:");
+  const page = await office.open(ann);
+  const wouldAsk = (words: string) =>
+    page.evaluate(async (words) => {
+      if (words) document.execCommand("insertText", false, words);
+      await null;
+      return !dispatchEvent(new Event("beforeunload", { cancelable: true }));
+    }, words);
+  await ann.kill();
+  expect(await wouldAsk(" 400")).toBe(true);
+  await expect(truth(page)).toContainText("1 edit not saved, but kept");
+  await expect.poll(() => wouldAsk("")).toBe(false);
+});
+
+test("a slow read of the disk does not bring back what another window has since saved", async ({
+  office,
+}) => {
+  const [ann] = await office.found("Notes:");
+  const typist = await office.open(ann);
+  let pass!: () => void;
+  const passing = new Promise<void>((resolve) => (pass = resolve));
+  await typist.routeWebSocket(/\/live\//, (socket) => {
+    const peer = socket.connectToServer();
+    socket.onMessage(async (it) => (it.includes('"edit"') && (await passing), peer.send(it)));
+  });
+  await typist.reload();
+  await expect(truth(typist)).toHaveText(/^Saved/);
+  await keys(typist, "Control+End", "5");
+  await expect(truth(typist)).toContainText("1 edit not saved, but kept");
+
+  // The watcher's first read ends only once it has been told that the entry is gone.
+  const watcher = await typist.context().newPage();
+  await watcher.addInitScript(() => {
+    const { getAllKeys } = IDBObjectStore.prototype;
+    IDBObjectStore.prototype.getAllKeys = function () {
+      const { transaction } = this;
+      const hold = (event: Event) => {
+        event.stopImmediatePropagation();
+        const others = new BroadcastChannel("tideline-typing");
+        others.onmessage = ({ data }) => data[1] || transaction.oncomplete!(event);
+        Object.assign(window, { others });
+      };
+      transaction.addEventListener("complete", hold);
+      return getAllKeys.call(this);
+    };
+  });
+  await watcher.goto(typist.url());
+  await watcher.waitForFunction(() => "others" in window);
+  pass();
+  await expect(truth(watcher)).toHaveText(/^Saved/);
+  expect([await office.text(ann), await shown(watcher)]).toEqual(["Notes:5", "Notes:5"]);
+});
+
 /** Leaves typing where the last release kept it, and the page closed. Returns the way to put it there again. */
 async function keepAsBefore(page: Page, laptop: Laptop) {
   await laptop.kill();
@@ -106,7 +193,7 @@ test("typing that the last release kept in localStorage is taken over whole, and
   await page.goto(address);
   await expect.poll(() => saved(office, ann)).toEqual(["Signed. Pay <bold>400</>"]);
   await expect(page.locator(".stranded blockquote")).toHaveText("We owe 405");
-  expect(await leftInLocalStorage(page)).toEqual([]);
+  await expect.poll(() => leftInLocalStorage(page)).toEqual([]);
 
   // A crash can undo a removal from there.
   await page.getByRole("button", { name: "Discard" }).click();
@@ -114,7 +201,9 @@ test("typing that the last release kept in localStorage is taken over whole, and
   await putBack();
   await page.reload();
   await expect(truth(page)).toHaveText(/^Saved/);
-  expect([await office.text(ann), await leftInLocalStorage(page)]).toEqual(["Signed. Pay 400", []]);
+  await expect.poll(() => leftInLocalStorage(page)).toEqual([]);
+  await expect(page.locator(".stranded")).toHaveCount(0);
+  expect([await office.text(ann), await keptIn(page)]).toEqual(["Signed. Pay 400", []]);
 });
 
 test("a browser that refuses the database keeps the old copy until it is saved", async ({
@@ -156,6 +245,7 @@ async function moveClause(office: Office, laptop: Laptop) {
 }
 
 async function expectOffer(office: Office, laptop: Laptop, page: Page) {
+  await expect.poll(() => office.text(laptop)).toContain("65");
   await expect(truth(page)).toHaveText(/^Saved/);
   await expect.poll(() => shown(page)).toBe(await office.text(laptop));
   expect((await saved(office, laptop)).join("\n")).toMatch(/^All Rent[^]*<bold>65<\/>/);
@@ -196,6 +286,7 @@ for (const answer of ["heard", "missed"])
     await page.goto(address);
     await expect.poll(() => office.text(ben)).toContain("65");
     if (answer === "missed") {
+      await expect(truth(page)).not.toHaveText(/^(Saved|Opening)/);
       await page.goto("about:blank");
       isDeaf = false;
       await page.goto(address);
@@ -239,6 +330,32 @@ test("so is one that an input method was composing", async ({ office }) => {
   await expect.poll(() => office.text(ben)).toContain(`notice.\n${clause}`);
   await method.commit("65");
   await expectOffer(office, ben, page);
+});
+
+test("a word is shown as unsaved if a command cuts out its clause while it is composed", async ({
+  office,
+}) => {
+  const [ann] = await office.found(LEASE);
+  const page = await office.open(ann);
+  const heard = new Promise((resolve) =>
+    page.on("websocket", (socket) =>
+      socket.on("framereceived", ({ payload }) => payload.includes('"is_own":true') && resolve(0)),
+    ),
+  );
+  await page.reload();
+  await expect(truth(page)).toHaveText(/^Saved/);
+  await keys(page, "ArrowDown", "End", ...Array(12).fill("ArrowLeft"));
+  const method = await inputMethod(page);
+  await method.compose("7");
+  await expect.poll(() => office.text(ann)).toContain("is 507,000");
+  const at = LEASE.indexOf(CLAUSE);
+  await office.ask(ann, "edit", { document: DOCUMENT, at, delete: CLAUSE.length + 1 });
+  await heard;
+  await method.commit("65");
+  await expect(page.locator(".stranded ins")).toHaveText("65");
+  const text = LEASE.replace(CLAUSE, "");
+  await expect.poll(() => shown(page)).toBe(text);
+  expect(await office.text(ann)).toBe(text);
 });
 
 test("it is shown as unsaved if its author has also edited the document since", async ({

@@ -5,7 +5,16 @@ import { expect } from "@playwright/test";
 import { strFromU8, unzipSync } from "fflate";
 import { withSigns } from "../src/text/unseen";
 import { TIDELINE } from "./support/laptop";
-import { DOCUMENT, downloaded, press, sheet, test, visit } from "./support/office";
+import {
+  DOCUMENT,
+  downloaded,
+  inputMethod,
+  press,
+  sheet,
+  test,
+  transfer,
+  visit,
+} from "./support/office";
 
 const UNSEEN = [
   ..."\0\b\v\f\r\x1b\x7f\x85\xad\u200b\u200d\u2028\u2029\u2060\ufe0f\ufeff\ufff9\u{e0031}",
@@ -67,6 +76,24 @@ test("a Windows line ending has no sign, and typing goes before it", async ({ of
   await page.keyboard.type("34");
   await expect.poll(() => office.text(ann)).toBe("Pay 1234\r\nnow");
   await expect(sheet(page)).not.toContainText("␍");
+});
+
+test("so does a word that is composed or pasted, and one key crosses or deletes the ending", async ({
+  office,
+}) => {
+  const [ann] = await office.found("Pay 12\r\nnow\r\nor never");
+  const page = await office.open(ann);
+  for (const key of ["Control+Home", "ArrowDown", "ArrowLeft"]) await page.keyboard.press(key);
+  const method = await inputMethod(page);
+  for (const word of ["3", "34"]) await method.compose(word);
+  await method.commit("34");
+  await expect.poll(() => office.text(ann)).toBe("Pay 1234\r\nnow\r\nor never");
+  for (const key of ["ArrowRight", "End"]) await page.keyboard.press(key);
+  // A click beyond the end of a line.
+  await sheet(page).locator(".cm-line").nth(1).click();
+  await transfer(page, "paste", { text: ", " });
+  for (const key of ["ArrowRight", "Backspace"]) await page.keyboard.press(key);
+  await expect.poll(() => office.text(ann)).toBe("Pay 1234\r\nnow, or never");
 });
 
 test("a comparison shows a character that is the whole of a change", async ({ office }) => {

@@ -108,8 +108,13 @@ export class Outbox {
     this.unlock();
   }
 
+  /** Whether the last write has reached the disk. */
+  get isOnDisk(): boolean {
+    return kept.isOnDisk(this.name);
+  }
+
   get isEmpty(): boolean {
-    return !kept.keptAs(this.name) && kept.isOnDisk(this.name);
+    return !kept.keptAs(this.name) && this.isOnDisk;
   }
 
   /** What no page of this peer's has signed comes without its version, and must only be shown. */
@@ -125,9 +130,7 @@ export class Outbox {
     const text = unconfirmed.edits.length
       ? JSON.stringify({ ...unconfirmed, signature: this.sign(unconfirmed) })
       : undefined;
-    return (
-      (text === kept.keptAs(this.name) && kept.isOnDisk(this.name)) || kept.keep(this.name, text)
-    );
+    return (text === kept.keptAs(this.name) && this.isOnDisk) || kept.keep(this.name, text);
   }
 
   private sign(unconfirmed: Unconfirmed): string | undefined {

@@ -240,6 +240,7 @@ export class Writer {
       const alone = (insert: string) => ({ was: "", changes: [{ from: 0, to: 0, insert }] });
       strand(this.place.document, passages ?? wordsOf(edits).map(alone));
     }
+    this.countUnsaved(queue.strokes);
     this.screen?.open(queue.confirmed, queue.changes, queue.shownFormatting);
     return queue;
   }
@@ -268,12 +269,12 @@ export class Writer {
     // The typing may be the rest of a figure whose start has just been excluded, and nothing would mark it,
     // since it would be signed after the exclusion.
     if (changes_verdicts && queue.length) this.strandSome(theirs(), isTouched);
-    // It cannot be signed as made apart from its author's own later edits, and would land at the cut's edge.
-    else if (is_own && queue.length) this.strandSome(theirs(), isCutOut);
     // Much news is applied in parts, between which nothing could be kept, so it always waits.
     await this.awaitComposition(
       (screen) => steps.length > STEPS_AT_ONCE || screen.isDisturbedBy(theirs().map(queue.changes)),
     );
+    // It cannot be signed as made apart from its author's own later edits, and would land at the cut's edge.
+    if (is_own && !changes_verdicts && queue.length) this.strandSome(theirs(), isCutOut);
   }
 
   private async awaitComposition(disturbs: (screen: Screen) => boolean) {
@@ -395,10 +396,10 @@ export class Writer {
     return isKept;
   };
 
-  /** The browser asks before it lets a window go whose typing it cannot keep. */
+  /** The browser asks before it lets a window go whose typing is not on its disk, since closing can cancel a write. */
   private readonly warnOfLoss = (event: BeforeUnloadEvent) => {
     void this.keep();
-    if (this.lacksRoom.peek() && this.queue?.length) event.preventDefault();
+    if (this.queue?.length && !this.outbox.isOnDisk) event.preventDefault();
   };
 
   /** Unless there is unsaved text that could not be kept, in which case it goes on trying. */

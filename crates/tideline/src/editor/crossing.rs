@@ -88,8 +88,11 @@ impl Shift {
     fn cross(self, edit: &mut [Step], formats: &mut Spans) -> Option<Self> {
         let mut after_ours = self;
         for ours in edit {
-            // Of two insertions at one place, the editor puts its own first.
-            let is_tie = ours.at == self.at && ours.delete == 0 && self.delete == 0;
+            // Of two insertions at one place, the editor puts its own first. But how lines are signed
+            // depends on what follows them, and after a crash they are looked for as the editor had them.
+            let is_tie = ours.at == self.at
+                && (ours.delete, self.delete) == (0, 0)
+                && !ours.insert.contains('\n');
             let is_before = ours.at.checked_add(ours.delete)? < self.at;
             if !(is_tie || is_before || ours.at > self.at + self.delete) {
                 return None;
@@ -181,6 +184,7 @@ mod tests {
         for theirs in [step(4, 1, ""), step(5, 0, "x"), step(6, 1, ""), step(7, 0, "x")] {
             assert_eq!(crossed(step(5, 2, ""), theirs), None);
         }
+        assert_eq!(crossed(step(5, 0, "a\nb"), step(5, 0, "x")), None);
     }
 
     #[test]

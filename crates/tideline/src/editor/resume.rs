@@ -34,32 +34,40 @@ pub(super) fn recognize(
     // An edit that only formats is known to be saved if a later one is. Otherwise it is sent again.
     for (index, steps) in unconfirmed.iter().enumerate().filter(|(_, steps)| !steps.is_empty()) {
         let typed = String::from_iter(steps.iter().map(|step| step.insert.as_str()));
-        let deleted = steps.iter().map(|step| step.delete as usize).sum();
+        let as_typed = (typed, steps.iter().map(|step| step.delete as usize).sum());
         // Whole lines are signed with other newlines than were typed, as they were not before format 6.
-        let as_lines = typed.contains('\n').then(|| {
+        let as_lines = as_typed.0.contains('\n').then(|| {
             let changes = Vec::from_iter(steps.iter().map(Change::from));
-            let plan = dossier
-                .at(version.clone())
-                .plan_rewrite(root, &changes, &Spans::default(), Styling::Exact)
-                .ok()?;
-            take_edit(&mut signed, &String::from_iter(plan.inserted()), plan.deleted())
+            let view = dossier.at(version.clone());
+            let plan = view.plan_rewrite(root, &changes, &Spans::default(), Styling::Exact).ok()?;
+            Some((String::from_iter(plan.inserted()), plan.deleted()))
         });
-        let Some(last) = as_lines.flatten().or_else(|| take_edit(&mut signed, &typed, deleted))
-        else {
+        let planned = as_lines.flatten().unwrap_or_else(|| as_typed.clone());
+        let found = [&planned, &as_typed].into_iter().find_map(|form| {
+            let (mut rest, mut next) = (signed, version.clone());
+            next.insert(graph, take_edit(&mut rest, &form.0, form.1)?);
+            let views = || (dossier.at(version.clone()), dossier.at(next.clone()));
+            // The same key, pressed somewhere else in another window, is not this edit.
+            let is_in_place = || {
+                let (old, new) = views();
+                let made = steps_between(&old, &new, root);
+                made.first().map(|step| step.at) == steps.first().map(|step| step.at)
+            };
+            let reads_right = || {
+                let (old, new) = views();
+                applied(&old.text(root), steps) == new.text(root)
+            };
+            let is_ours = *form == planned && (saved > 0 || is_in_place()) || reads_right();
+            is_ours.then_some((rest, next))
+        });
+        let Some((rest, next)) = found else {
+            // A newline that takes the place of another is kept, so such an edit at most formats.
+            if planned == (String::new(), 0) {
+                continue;
+            }
             break;
         };
-        let mut next = version.clone();
-        next.insert(graph, last);
-        // The same key, pressed somewhere else in another window, is not this edit.
-        if saved == 0 {
-            let (old, new) = (dossier.at(version.clone()), dossier.at(next.clone()));
-            let made = steps_between(&old, &new, root);
-            if made.first().map(|step| step.at) != steps.first().map(|step| step.at)
-                && applied(&old.text(root), steps) != new.text(root)
-            {
-                break;
-            }
-        }
+        signed = rest;
         saved = index + 1;
         version = next;
     }
@@ -130,6 +138,8 @@ fn applied(text: &str, steps: &[Step]) -> String {
 
 #[cfg(test)]
 mod tests {
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
     use tideline_core::{Anchor, Founding, Revision, Signer};
 
     use super::*;
@@ -146,9 +156,9 @@ mod tests {
         let root = author.new_document("notes").unwrap();
         author.insert(Anchor::after(root), "tide").unwrap();
         let since = author.seal().unwrap().commit().added.end;
-        for step in signed.iter().flatten() {
-            let plan =
-                dossier.plan_rewrite(root, &[step.into()], &Spans::default(), Styling::BySlot);
+        for steps in signed {
+            let changes = Vec::from_iter(steps.iter().map(Change::from));
+            let plan = dossier.plan_rewrite(root, &changes, &Spans::default(), Styling::BySlot);
             let mut author = dossier.author(&ann, 0);
             author.revise(&[Revision::Rewrite(plan.unwrap())]).unwrap();
             author.seal().unwrap().commit();
@@ -171,6 +181,39 @@ mod tests {
         let texts = ["tide", "\ntide", "\na\nbtide", "\nc\ntide", "\ntide"];
         for (signed, text) in texts.into_iter().enumerate() {
             assert_eq!(resume(&typed[..signed], &typed), (signed, text.into()));
+        }
+    }
+
+    #[test]
+    fn a_newline_typed_over_another_does_not_hide_the_saved_typing_after_it() {
+        let typed = [edit(2, 0, "\n"), edit(2, 1, "\n"), edit(3, 0, "5")];
+        assert_eq!(resume(&typed, &typed), (3, "ti\n5de".into()));
+    }
+
+    #[test]
+    fn whatever_is_done_to_lines_is_saved_once_wherever_the_peer_stopped() {
+        const PIECES: [&str; 8] = ["", "", "a", "\n", "\n", "b\n", "\nc", "d\n\ne"];
+        for seed in 0..400 {
+            let mut dice = ChaCha8Rng::seed_from_u64(seed);
+            let (mut typed, mut text) = (Vec::new(), String::from("tide"));
+            for _ in 0..8 {
+                let at = dice.random_range(0..=text.len());
+                let delete = dice.random_range(0..=(text.len() - at).min(3));
+                let insert = PIECES[dice.random_range(0..PIECES.len())];
+                if delete > 0 || !insert.is_empty() {
+                    typed.push(edit(at as u32, delete as u32, insert));
+                    text.replace_range(at..at + delete, insert);
+                }
+            }
+            let after = |text, edits: &[Vec<Step>]| {
+                edits.iter().fold(text, |text: String, steps| applied(&text, steps))
+            };
+            for signed in 0..=typed.len() {
+                let (saved, then) = resume(&typed[..signed], &typed);
+                let what = format!("{signed} signed and {saved} recognized of {typed:?}");
+                assert_eq!(then, after("tide".into(), &typed[..signed]), "{what}");
+                assert_eq!(after(then, &typed[saved..]), text, "{what}");
+            }
         }
     }
 
