@@ -253,7 +253,7 @@ audit: build
 	cargo build --release --locked -p tideline-audit
 	target/release/tideline-audit run --jobs $(AUDIT_JOBS) $(AUDIT_SEEDS) $(addprefix --with-hub=,$(AUDIT_HUB_SEEDS))
 
-# Every benchmark behind docs/PERFORMANCE.md, one at a time, which takes about two and a half hours.
+# Every benchmark behind docs/PERFORMANCE.md, one at a time, which takes several hours.
 PROSE ?= /usr/share/common-licenses/GPL-3
 .PHONY: bench
 bench: build

@@ -68,6 +68,7 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | Page | Decision |
 |---|---|
 | [Workload](workload.md) | Two million keystrokes are made up in one graph, with a view for each author |
+| [Benchmarks for the work on speed](benchmarks.md) | The whole laptop, views, a quiet crowd and a loaded hub: how each is built, and why |
 | [Timing a catch-up](timing-a-catch-up.md) | What the main benchmark counts, and when its clock stops |
 | [Getting online](getting-online.md) | Real routers in namespaces; a laptop must notice what its system does not tell it |
 | [The baseline](baseline.md) | What the first version measured, before any tuning |
@@ -76,7 +77,7 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [Bytes](bytes.md) | Where the bytes of a catch-up go, and which the receiver can work out |
 | [The ledger](ledger.md) | Pasts are sets that share their structure, and a new operation is swept alone |
 | [Views](views.md) | A dossier is copied on write, so every view runs on a copy and no save waits for it |
-| [Rivals](rivals.md) | How Automerge, yrs and Loro are compared fairly, and where they win |
+| [Rivals](rivals.md) | How Automerge, yrs, Loro and diamond-types are compared fairly, and where they win |
 
 ## Checking
 

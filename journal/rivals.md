@@ -1,4 +1,4 @@
-# Against Automerge, yrs and Loro
+# Against Automerge, yrs, Loro and diamond-types
 
 ## The question
 
@@ -100,6 +100,21 @@ making the pack and 17 in deciding. We did not time the changes one by one.
 - **Loro, on bytes**, by 1.7 times at 2 million. It was three.
 - **All three, on disk, by 4 to 8 times** at 2 million. [Ids](hashes.md) are 9.6 MB of our 25, and the text and the signatures are in both the log and the snapshot.
 - **Loro, on opening.** But it puts its work off: from a file to a first keystroke it takes 3.8 s or more, yrs 0.4 s, and Tideline 0.1 to 0.15.
+
+## diamond-types
+
+It was added later, at about `beaf2473`. Version 1.0 gets the same linear history as the others, and is told the common version for nothing, since the crate has no protocol to find it.
+Its patches are compressed by the harness, untimed. It opens by replaying its log; a program that also kept the text could open sooner. The README has three runs of all five at 2 million.
+
+| Tideline; diamond-types | Catching up, ms | Sent, kB | File to text, ms | Memory, MB | Disk, MB |
+|---|---|---|---|---|---|
+| 2,000,000, three runs | 35–48; 3.0–3.2 | 73–186; 18 | 90–104; 63–98 | 56–70; 31 | 33–35; 1.75 |
+| `json-crdt-patch`, one | 3.6; 0.21 | 7.9; 3.5 | 4.2; 1.3 | 13; 5.9 | 0.77; 0.04 |
+| `friendsforever`, one | 2.4–2.9; 0.09 | 5.6; 2.0 | 4.9; 1.0 | 13; 5.8 | 0.44; 0.03 |
+
+**It wins every column**: by 11 to 30 times in catching up, 2 to 10 in bytes, and 15 to 20 on disk. Only opening at 2 million is close. It signs nothing, keeps plain text only, and when an author forks
+its two sides differ with no error. In these runs yrs also caught up sooner than we did at 2 million, in 24–26 ms. `automerge-paper` gave no figure: it was stopped after 100 s, before it had printed its first line,
+which comes once Tideline has signed the session. We have not found why.
 
 ## What each does
 
