@@ -266,6 +266,7 @@ These close what the tables above found to be looser than the tests that were re
 | `when_former_trustees_are_a_quorum_beyond_repair_nothing_is_called_final` | Its set-up gave the key of Dee as Ann's new one, which [is now refused](bugs/acts_that_did_not_do_as_they_said.md). It first gives that key Ann's name. The permission operations and the assertions are the same. | Yes, by a second check. A name is no permission, so the same keys are granted, revoked and voted for. |
 | The editor's "a duel goes to the senior" | It submitted *Remove as of a moment* with no moment, which is now asked for. It ticks *From now on*, which signs the same removal. So does the tour of the screens. | Yes, by a second check. No assertion changed, and the tour still requires the button to be enabled. |
 | `a_new_key_that_was_let_in_as_a_reader_takes_over_…` | A new key with no name must first be refused, and is then named. The other assertions are the same. | Stricter. Not checked by anyone else |
+| The cost fuzzer's corpus | It now asks the import of a folder, which it left out. One entry's save of that is [too long](bugs/import_among_forks_holds_up_saves.md), and has a test of its own that is expected to fail. No other stage or bound changed. | Not checked by anyone else |
 | The cost fuzzer's `replace-key` | Its new key was a nameless former member's, which would now be refused and measure nothing. It is a fresh key. | Not checked by anyone else |
 
 ## Sealed homes and backups

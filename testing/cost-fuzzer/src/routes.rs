@@ -67,8 +67,6 @@ const LEFT_OUT: &[(&str, &str)] = &[
     ("/api/dossiers/{dossier}/approve", "needs an invitee, and is then a grant"),
     ("/api/dossiers/{dossier}/sign", "needs an outline, so `consent` asks it"),
     ("/api/seal", "reads no dossier"),
-    ("/api/dossiers/{dossier}/folder", "TEMP"),
-    ("/api/dossiers/{dossier}/write-anyway", "TEMP"),
     ("/api/unlock", "reads no dossier"),
     ("/api/identity", "reads no dossier"),
     ("/api/network", "reads no dossier"),
@@ -90,6 +88,7 @@ fn bodies(history: &History) -> Vec<(&'static str, Value)> {
     let (story, operations) = (history.story.to_string(), history.dossier.graph().end().0);
     let comment =
         json!({"document": story, "operations": operations, "from": 0, "to": 1, "text": "Why?"});
+    let new_key = tideline_core::Signer::from_seed([99; 32]).key().to_string();
     vec![
         ("focus", json!({})),
         ("verify", json!({})),
@@ -113,6 +112,7 @@ fn bodies(history: &History) -> Vec<(&'static str, Value)> {
         ("choose", json!({"collision": "", "wording": 0})),
         ("unfinished", json!({"who": attacker})),
         ("unchoose", json!({"choice": ""})),
+        ("folder", edited_folder(history)),
         ("unread", json!({"version": latest_name(history)})),
         ("invite", json!({"role": "reader", "name": "Di"})),
         ("dismiss", json!({})),
@@ -125,9 +125,20 @@ fn bodies(history: &History) -> Vec<(&'static str, Value)> {
         ("repair", json!({})),
         ("revoke", json!({"who": attacker})),
         ("vote-out", json!({"who": attacker})),
-        ("replace-key", json!({"who": colleague, "key": leaver})),
+        ("replace-key", json!({"who": colleague, "key": new_key})),
         ("propose", json!({"trustees": [Person::Deputy.key().to_string()]})),
     ]
+}
+
+/// A folder that was exported in the middle of the history, with one letter added to the story.
+fn edited_folder(history: &History) -> Value {
+    let graph = history.dossier.graph();
+    let middle = graph.end().0 / 2;
+    let then = history.dossier.at(graph.history([tideline_core::Op(middle)]));
+    let text = then.document_with_id(history.story).map(|it| then.text(it.root) + "z");
+    let file =
+        json!({"name": STORY, "text": text, "basis": {"document": history.story.to_string()}});
+    json!({"version": {"tips": [name_of(history, middle)]}, "files": [file]})
 }
 
 /// Every request, with those that change nothing first.
@@ -229,6 +240,9 @@ fn argument(name: &str, history: &History) -> Result<String> {
 
 /// The name of the last operation, by which the API knows the present version.
 fn latest_name(history: &History) -> String {
-    let graph = history.dossier.graph();
-    tideline_api::spell(&graph.name(tideline_core::Op(graph.end().0 - 1)))
+    name_of(history, history.dossier.graph().end().0 - 1)
+}
+
+fn name_of(history: &History, index: u32) -> String {
+    tideline_api::spell(&history.dossier.graph().name(tideline_core::Op(index)))
 }
