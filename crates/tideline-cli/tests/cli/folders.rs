@@ -387,3 +387,23 @@ fn an_import_brings_back_nothing_that_has_been_excluded_and_says_so() -> Result<
     assert!(!ann.run("cat d reply")?.contains("admit"));
     Ok(())
 }
+
+#[test]
+fn words_that_a_file_adds_within_excluded_text_keep_their_order_through_later_imports() -> Result<()>
+{
+    let sandbox = Sandbox::new()?;
+    let (ann, ben, file) = exported(&sandbox)?;
+    // Ids decide the order of a wrongly placed word, so one alone might come out right by chance.
+    let clauses = String::from_iter((0..12).map(|nth| format!(" We admit claim {nth} in full.")));
+    ben.run(&format!("edit d lease --at {} --insert '{clauses}'", LEASE.len() - 1))?;
+    ben.run("export d out --force")?;
+    ann.run("revoke d Ben --yes")?;
+    ann.receive("d", &ben)?;
+    fs::write(&file, fs::read_to_string(&file)?.replace("in full", "only in full"))?;
+    ann.run("import d out")?;
+    let imported = ann.run("cat d lease")?;
+    change_file(&file, "400", "900")?;
+    ann.run("import d out")?;
+    assert_eq!(ann.run("cat d lease")?, imported.replace("400", "900"));
+    Ok(())
+}

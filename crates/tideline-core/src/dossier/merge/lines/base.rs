@@ -62,8 +62,12 @@ impl<'a> Base<'a> {
     pub fn anchor_at(&self, position: u32) -> Anchor {
         let (text, left) = (&self.dossier.text, self.char_in(position));
         match self.past {
-            Some(_) => text
-                .anchor_between(left, text.following(left).flatten().find(|&it| self.counts(it))),
+            Some(_) => {
+                // The text's own next character may have been excluded since, and must still come after.
+                let next = self.char_at(position);
+                let is_neighbour = |&it: &Char| Some(it) == next || self.counts(it);
+                text.anchor_between(left, text.following(left).flatten().find(is_neighbour))
+            }
             None => text.anchor_after(left),
         }
     }

@@ -1,0 +1,107 @@
+//! What release 0.1.0 stored shows just what that release showed, and its unsent work still arrives.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::Path,
+    time::{SystemTime, UNIX_EPOCH},
+};
+
+use anyhow::Result;
+use serde_json::Value;
+use tideline_disk_faults::copy_home;
+use tideline_harness::{HubProcess, Laptop, Sandbox};
+
+const FORMAT_5: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/format-5");
+
+fn with_stored_home<'a>(sandbox: &'a Sandbox, name: &str) -> Result<Laptop<'a>> {
+    let laptop = Laptop::new(sandbox, name)?;
+    copy_home(&Path::new(FORMAT_5).join(name), laptop.home())?;
+    fs::write(sandbox.path().join("passphrase"), "the tide turned at noon")?;
+    Ok(laptop)
+}
+
+/// An answer without the fields that an `earlier` one lacked.
+fn in_fields_of(earlier: &Value, mut answer: Value) -> Value {
+    match &mut answer {
+        Value::Object(fields) => {
+            // Members are listed by their keys, and a new one is no new field.
+            fields.retain(|name, _| earlier.get(name).is_some() || name.len() == 64);
+            fields.iter_mut().for_each(|(name, it)| *it = in_fields_of(&earlier[name], it.take()));
+        }
+        Value::Array(items) => {
+            items
+                .iter_mut()
+                .enumerate()
+                .for_each(|(nth, it)| *it = in_fields_of(&earlier[nth], it.take()));
+        }
+        _ => {}
+    }
+    answer
+}
+
+/// Checks that a running peer answers as the release did for the home with this name.
+fn assert_shows_as(sandbox: &Sandbox, laptop: &Laptop, name: &str) -> Result<()> {
+    let shown = fs::read(Path::new(FORMAT_5).join(name).with_extension("json"))?;
+    for (route, earlier) in serde_json::from_slice::<BTreeMap<String, Value>>(&shown)? {
+        let answer = laptop.process()?.api().get(&format!("/dossiers/d/{route}"))?;
+        assert_eq!(in_fields_of(&earlier, answer), earlier, "{route} in {name}");
+    }
+    laptop.run("verify d")?;
+    laptop.run("fetch d deed.txt deed")?;
+    assert_eq!(fs::read(sandbox.path().join("deed"))?, b"The deed of the pier.\n");
+    Ok(())
+}
+
+#[test]
+fn a_closed_a_killed_and_a_sealed_home_show_what_they_did() -> Result<()> {
+    for name in ["closed", "killed", "sealed"] {
+        let sandbox = Sandbox::new()?;
+        let mut laptop = with_stored_home(&sandbox, name)?;
+        let passphrase = sandbox.path().join("passphrase");
+        laptop.up_with(|it| it.args(["--manual", "--passphrase-file"]).arg(passphrase))?;
+        assert_shows_as(&sandbox, &laptop, name)?;
+        assert!(!laptop.home().join("format-5").exists());
+    }
+    Ok(())
+}
+
+#[test]
+fn a_bundle_shows_what_its_home_did() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut judge = Laptop::new(&sandbox, "Judge")?;
+    judge.run(&format!("verify --file {FORMAT_5}/bundle"))?;
+    judge.run(&format!("bundle read {FORMAT_5}/bundle"))?;
+    judge.up()?;
+    assert_shows_as(&sandbox, &judge, "closed")
+}
+
+#[test]
+fn parcels_at_a_hub_and_work_that_was_never_sent_reach_colleagues() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, ben) = (with_stored_home(&sandbox, "closed")?, with_stored_home(&sandbox, "killed")?);
+    copy_home(&Path::new(FORMAT_5).join("hub"), &sandbox.path().join("hub"))?;
+    // They would otherwise expire a month after they were stored.
+    let now_s = SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs() as i64;
+    let file = rusqlite::Connection::open(sandbox.path().join("hub/mailboxes.db"))?;
+    for table in ["parcels", "slots"] {
+        file.execute(&format!("UPDATE {table} SET posted_at_s = ?"), [now_s])?;
+    }
+    drop(file);
+    // Its old port may be taken, so it is listed at the one that it gets.
+    let hub = HubProcess::start(&sandbox, "hub")?;
+    let old = hub.address().replace(&hub.listen_address().to_string(), "127.0.0.1:24715");
+    for laptop in [&ann, &ben] {
+        laptop.run(&format!("hubs d --add {} --remove {old}", hub.address()))?;
+    }
+    for laptop in [&ann, &ben, &ann] {
+        laptop.run("sync d")?;
+    }
+    for laptop in [&ann, &ben] {
+        assert_eq!(laptop.run("cat d note")?, "Left at the hub.");
+        assert_eq!(laptop.run("cat d draft")?, "Not yet sent.");
+        assert!(laptop.run("cat d lease")?.contains("One crane and its cable"));
+    }
+    assert_eq!(ann.field("status d", "digest")?, ben.field("status d", "digest")?);
+    Ok(())
+}
