@@ -62,6 +62,7 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [Letting a browser in](browser-entry.md) | By the path of a private page, since even a one-time code in an address can be stolen first |
 | [Evidence of a named version](named-evidence.md) | The edit that names a version carries the signatures that prove it |
 | [Exported folders](exported-folders.md) | A folder remembers which characters its files held, and an import is an edit made apart |
+| [Stored documents](stored-documents.md) | What 0.1.0 wrote, compared with what is shown now |
 
 ## Speed
 

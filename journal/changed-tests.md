@@ -273,9 +273,11 @@ These close what the tables above found to be looser than the tests that were re
 
 | The test | What changed | As strict? |
 |---|---|---|
-| `a_home_that_is_sealed_while_it_runs_holds_no_text_name_or_key` | It required `up --no-open` to exit on a sealed home, [which was the bug](bugs/a_home_that_could_not_be_got_back.md). It now requires that of a wrong passphrase. The editor's test of unlocking starts the peer with `--no-open`, and requires that it answers nothing until then. | Not checked by anyone else |
-| `the_phrase_opens_its_own_home_and_replaces_nobody_elses_key` | The other key had no dossiers, and such a home is now taken. It is given one, and the assertions are the same. | Not checked by anyone else |
-| Two tests in `exhibits.rs` that write a bundle which lacks an exhibit | They require that to fail, and then make their old assertions with `--allow-missing-exhibits`. `copy_of`, which reads only the history, passes `--no-exhibits`. | Not checked by anyone else |
+| `a_home_that_is_sealed_while_it_runs_holds_no_text_name_or_key` | It required `up --no-open` to exit on a sealed home, [which was the bug](bugs/a_home_that_could_not_be_got_back.md). It now requires that of a wrong passphrase. The editor's test of unlocking starts the peer with `--no-open`, and requires that it answers nothing until then. | Yes, by a second check. Only the refusal that was the bug is gone, and every search for secrets stays. The editor's other test of unlocking still starts without `--no-open`, so both ways are tried. |
+| `the_phrase_opens_its_own_home_and_replaces_nobody_elses_key` | The other key had no dossiers, and such a home is now taken. It is given one, and the assertions are the same. | Yes, by a second check. A key with dossiers must still be refused and kept, and a new test requires that one without is kept too. |
+| Two tests in `exhibits.rs` that write a bundle which lacks an exhibit | They require that to fail, and then make their old assertions with `--allow-missing-exhibits`. `copy_of`, which reads only the history, passes `--no-exhibits`. | Stricter, by a second check: each old assertion stays, after a new refusal. `copy_of` never looked beyond the packs. |
+| The editor's "a clause counts on in an empty item" | It is no longer expected to fail | Stricter, by a second check: the same keys and lines |
+| The editor's "a file is imported, found by search, and exported in each form" | Bold in a Word file must now have `<w:bCs/>` after `<w:b/>`, as the export writes for complex scripts | As exact as before. Not checked by anyone else |
 
 ## Kept typing
 

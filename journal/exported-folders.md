@@ -44,6 +44,8 @@ of it three times, one doubled a space in that way. It is now adopted if it is a
 | A file that was saved with Windows line endings put a carriage return into every line, as that user's edit | A file takes its basis's endings, if those are all alike |
 | After a `move` the name means a new dossier, so the folder passed for a stranger's and undid colleagues' work | It is refused. Its characters have no place in the copy, so it cannot be merged. |
 | With a line's last word changed and a line added below, the old stop was matched with the new line's. A colleague's sentence after it landed in the new line. | `cut_at_line_end` in `diff.rs` |
+| Words that a file added within text that had since been excluded were hung past that text, on whichever side their ids gave. The record then did not spell the file, and the next import changed what its user had not: in 12 of 50 random stories with an exclusion. | `Base::anchor_at` stops at the basis's own next character. None of 70 then failed. Saving a file with a byte order mark has it compared again, which is a cheap check of the record. |
+| A killed export left hidden copies of the texts | Drafts have a name of their own, and the next export deletes them |
 | Nothing was said of a file that had been deleted or renamed, or of an earlier import that had been excluded. An excluded document was called deleted. | Each is now said |
 
 Three cases cannot be told from an honest edit, and stay. An old file that is copied over a newer export's reads as changes back. Two copies of a folder that are imported on laptops which are apart

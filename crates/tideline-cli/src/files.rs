@@ -11,6 +11,8 @@ use std::{
 use tempfile::{NamedTempFile, TempPath};
 use tideline_api::{Kind, Problem};
 
+const DRAFT_PREFIX: &str = ".tideline-draft-";
+
 /// A file for a user, under a hidden name until it is whole. If it is dropped, nothing has changed.
 pub struct Draft {
     file: NamedTempFile,
@@ -48,7 +50,10 @@ impl Draft {
     }
 
     fn beside(target: &Path, permissions: Permissions, may_replace: bool) -> Result<Self, Problem> {
-        let file = tempfile::Builder::new().permissions(permissions).tempfile_in(folder_of(target));
+        let file = tempfile::Builder::new()
+            .prefix(DRAFT_PREFIX)
+            .permissions(permissions)
+            .tempfile_in(folder_of(target));
         let file = file.map_err(|error| file_problem(target, &error))?;
         Ok(Self { file, target: target.to_owned(), may_replace })
     }
@@ -94,6 +99,15 @@ impl Finished {
         });
         named.map_err(|refusal| file_problem(&target, &refusal.error))
     }
+}
+
+/// Deletes the drafts that a killed command has left in a folder, whose text would be handed on unseen.
+pub fn remove_drafts(folder: &Path) -> Result<(), Problem> {
+    let entries = fs::read_dir(folder).into_iter().flatten().flatten();
+    let drafts = entries.filter(|it| it.file_name().to_string_lossy().starts_with(DRAFT_PREFIX));
+    drafts
+        .map(|it| it.path())
+        .try_for_each(|it| fs::remove_file(&it).map_err(|error| file_problem(&it, &error)))
 }
 
 /// Makes a folder and those above it, durably.

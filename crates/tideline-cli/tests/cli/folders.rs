@@ -401,9 +401,27 @@ fn words_that_a_file_adds_within_excluded_text_keep_their_order_through_later_im
     ann.receive("d", &ben)?;
     fs::write(&file, fs::read_to_string(&file)?.replace("in full", "only in full"))?;
     ann.run("import d out")?;
-    let imported = ann.run("cat d lease")?;
-    change_file(&file, "400", "900")?;
-    ann.run("import d out")?;
-    assert_eq!(ann.run("cat d lease")?, imported.replace("400", "900"));
+    // This has the file compared again, and is no change to its text.
+    change_file(&file, "The fee", "\u{feff}The fee")?;
+    assert_eq!(ann.json("import d out")?["changed"], json!([]));
+    Ok(())
+}
+
+#[test]
+fn an_export_clears_away_the_hidden_texts_of_one_that_was_killed() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (mut ann, ..) = exported(&sandbox)?;
+    ann.run(&format!("edit d notes --at 0 --insert {}", "x".repeat(20_000)))?;
+    ann.up()?;
+    // The system kills a program that passes its limit on the size of files.
+    let mut export = Command::new("sh");
+    export.args(["-c", "ulimit -c 0; ulimit -f 8; exec \"$@\"", "sh"]).arg(program()?);
+    export.arg("--home").arg(ann.home()).args(["export", "d", "out", "--force"]);
+    assert!(!export.current_dir(sandbox.path()).output()?.status.success());
+    let entries = || fs::read_dir(sandbox.path().join("out")).map(Iterator::count);
+    assert!(entries()? > 3);
+    assert_eq!(ann.json("import d out")?["changed"], json!([]));
+    ann.run("export d out --force")?;
+    assert_eq!(entries()?, 3);
     Ok(())
 }

@@ -1,7 +1,7 @@
 //! `tideline export`: a file for each document, and a record of the version that they are of.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs, io,
     path::{Path, PathBuf},
 };
@@ -17,7 +17,7 @@ use super::{
 use crate::{
     client::within,
     commands::{Context, Outcome, text::LOOKALIKE},
-    files::{Draft, Finished, file_problem, make_folder},
+    files::{Draft, Finished, file_problem, make_folder, remove_drafts},
 };
 
 impl Context {
@@ -73,14 +73,17 @@ impl Context {
 /// full stick is left with the last export as it was.
 fn write_folder<'a>(
     folder: &Path,
-    texts: impl Iterator<Item = (&'a Path, &'a str)>,
+    texts: impl Iterator<Item = (&'a Path, &'a str)> + Clone,
     dossier: String,
     mut export: Export,
 ) -> Outcome {
-    make_folder(folder)?;
+    let parents = texts.clone().filter_map(|(file, _)| file.parent());
+    for parent in BTreeSet::from_iter(parents.chain([folder])) {
+        make_folder(parent)?;
+        remove_drafts(parent)?;
+    }
     let mut drafts = Vec::new();
     for (file, text) in texts {
-        make_folder(file.parent().unwrap_or(folder))?;
         let mut draft = Draft::replacing(file)?;
         draft.write(text.as_bytes())?;
         drafts.push(draft.finish()?);
