@@ -154,7 +154,7 @@ async fn last_excluded(
     State(service): State<Service>,
     Path((dossier, who)): Path<(String, String)>,
 ) -> Result<Response, Failure> {
-    Ok(admitting(editor::last_excluded(&service, &dossier, who).await?))
+    as_json(editor::last_excluded(&service, &dossier, who).await?).await
 }
 
 /// What has changed since it was last marked as read.
