@@ -74,3 +74,4 @@ These held: typing kept by the real 0035fbc6, with its page closed or still open
 A word that is composed while a colleague deletes its clause is saved at the end of the clause above, and marked.
 
 One gap is left. If the disk refuses the write that precedes a message, its older copy does not say that those edits were sent. A crash between their saving and the removal of that copy would save them again.
+Removing the copy first would lose the typing if the peer died then, and offering unsent edits to the peer could mistake another window's for them. The peer could instead look in its history of queues, and have such typing shown as unsaved. That is not built.

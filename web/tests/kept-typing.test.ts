@@ -105,6 +105,37 @@ test("new, joined and retyped lines are saved once, though the page never heard 
   expect([await saved(office, ann), await shown(page)]).toEqual([before, typed]);
 });
 
+test("so is typing that was kept before the browser's disk filled up", async ({ office }) => {
+  const [ann] = await office.found("Pay 40");
+  const page = await office.open(ann);
+  const address = page.url();
+  let isDeaf = false;
+  await page.routeWebSocket(/\/live\//, (socket) => {
+    const peer = socket.connectToServer();
+    peer.onMessage((it) => (isDeaf && !it.includes('"opened"')) || socket.send(it));
+  });
+  await page.reload();
+  await expect(truth(page)).toHaveText(/^Saved/);
+  await ann.kill();
+  await expect(truth(page)).toContainText("not answering");
+  await keys(page, "Control+End", "5");
+  await expect(truth(page)).toContainText("1 edit not saved, but kept");
+  await page.evaluate(() => {
+    IDBObjectStore.prototype.put = () => {
+      throw new DOMException("There is no room", "QuotaExceededError");
+    };
+  });
+  isDeaf = true;
+  await ann.up();
+  await expect.poll(() => office.text(ann)).toBe("Pay 405");
+  await page.goto("about:blank");
+  isDeaf = false;
+  await page.goto(address);
+  await expect(truth(page)).toHaveText(/^Saved/);
+  test.fail(); // Known bug.
+  expect(await office.text(ann), "the figure is saved twice").toBe("Pay 405");
+});
+
 test("a window asks before it closes on typing that is still on its way to the disk", async ({
   office,
 }) => {
