@@ -378,3 +378,24 @@ fn the_outline_of_one_act_signs_nothing_when_it_comes_with_another() -> Result<(
     assert_eq!([standing(&ann, &dee)?, standing(&ann, &eve)?], ["editor"; 2]);
     Ok(())
 }
+
+/// Ann removes Cat and Ben while Ben, who has heard of neither removal, moves to vote her out.
+#[test]
+#[should_panic(expected = "Cat has read on")] // Known bug.
+fn a_removal_that_arrives_after_a_vote_shows_its_subject_nothing_unasked() {
+    let story = || -> Result<String> {
+        let sandbox = Sandbox::new()?;
+        let [ann, mut ben, cat, dee] = board(&sandbox)?;
+        ["Cat", "Ben"]
+            .iter()
+            .try_for_each(|it| ann.run(&format!("revoke d {it} --yes")).map(drop))?;
+        dee.run("edit d notes --at 0 --insert SECRET")?;
+        ben.receive("d", &dee)?;
+        ben.run(&format!("vote-out d {} --yes", ann.key))?;
+        ben.receive("d", &ann)?;
+        ben.up()?;
+        _ = cat.sync("d", &ben);
+        text(&cat)
+    };
+    assert!(!story().expect("the story is played").contains("SECRET"), "Cat has read on");
+}

@@ -201,6 +201,11 @@ fn steps_left_after_a_ring_of_removals() -> Result<Vec<String>> {
 /// what becomes of that vote.
 #[test]
 fn a_trustee_who_appoints_an_admin_can_name_the_decision_that_she_drops() -> Result<()> {
+    [true, false].into_iter().try_for_each(appoint_and_drop)
+}
+
+/// She runs the command that is offered, or else adds what the refusal suggests.
+fn appoint_and_drop(takes_the_offer: bool) -> Result<()> {
     let sandbox = Sandbox::new()?;
     let [ann, ben, cy, _bob] = board(&sandbox)?;
     cy.run(&format!("vote-out d {} --yes", ben.key))?;
@@ -214,8 +219,9 @@ fn a_trustee_who_appoints_an_admin_can_name_the_decision_that_she_drops() -> Res
     let offered = steps(&cy)?.into_iter().find(|it| it.starts_with("grant"));
     let step = offered.context("no appointment is offered")?;
     let (plain, motion) = step.split_once(" --drop ").context("the offer names no drop")?;
-    assert!(refusal(&cy, &format!("{plain} --yes"))?.contains(&format!("--drop {motion:.12}")));
-    cy.run(&step)?;
+    let (plain, suggested) = (format!("{plain} --yes"), format!("--drop {motion:.12}"));
+    assert!(refusal(&cy, &plain)?.contains(&suggested));
+    cy.run(&if takes_the_offer { step } else { format!("{plain} {suggested}") })?;
     assert!(cy.run("status d")?.contains("The trustees are voting to appoint"));
     Ok(())
 }

@@ -461,3 +461,71 @@ fn a_crowd_of_puppets_is_left_out_by_the_command_that_the_refusal_gives() -> Res
     assert_eq!(members.as_object().map(|it| it.len()), Some(2));
     Ok(())
 }
+
+/// Each admin lets in a key. Hers then promotes his, which lets in a third.
+#[test]
+fn the_crossed_puppets_of_two_barred_admins_are_never_served() -> Result<()> {
+    for order in [["Mal", "Nia"], ["Nia", "Mal"]] {
+        let sandbox = Sandbox::new()?;
+        let mut ann = founder(&sandbox)?;
+        let ben = colleague(&sandbox, &ann, "Ben", "admin")?;
+        let mal = colleague(&sandbox, &ann, "Mal", "admin")?;
+        let nia = colleague(&sandbox, &ann, "Nia", "admin")?;
+        ben.receive("d", &ann)?;
+        let (old, new) = (id_of(&ann)?, ann.field("move d --yes", "dossier")?);
+        [&mal, &nia].iter().try_for_each(|it| it.receive(&new, &ann))?;
+        order.iter().try_for_each(|it| ben.run(&format!("revoke d {it} --yes")).map(drop))?;
+        let [his, hers, theirs] = ["His", "Hers", "Theirs"].map(|it| Laptop::new(&sandbox, it));
+        let [his, hers, theirs] = [his?, hers?, theirs?];
+        for (by, who, role) in [
+            (&mal, &his, "reader"),
+            (&nia, &hers, "admin"),
+            (&hers, &his, "admin"),
+            (&his, &theirs, "reader"),
+        ] {
+            by.receive(&new, &ann)?;
+            by.run(&format!("grant {new} {} --role {role} --yes", who.key))?;
+            who.receive(&new, by)?;
+            ann.receive(&new, by)?;
+        }
+        ann.receive(&old, &ben)?;
+        ann.up()?;
+        for subject in order {
+            ann.run(&format!("revoke {new} {subject} --yes"))?;
+            for who in [&mal, &nia, &his, &hers, &theirs] {
+                assert!(!gets_news(who, &ann, &new)?, "{} after {subject}, of {order:?}", who.name);
+            }
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_barred_admin_who_lets_the_other_back_in_frees_nobody() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let ben = colleague(&sandbox, &ann, "Ben", "admin")?;
+    let mal = colleague(&sandbox, &ann, "Mal", "admin")?;
+    let nia = colleague(&sandbox, &ann, "Nia", "admin")?;
+    ben.receive("d", &ann)?;
+    let (old, new) = (id_of(&ann)?, ann.field("move d --yes", "dossier")?);
+    mal.receive(&new, &ann)?;
+    ["Mal", "Nia"].iter().try_for_each(|it| ben.run(&format!("revoke d {it} --yes")).map(drop))?;
+    let puppet = Laptop::new(&sandbox, "Puppet")?;
+    mal.run(&format!("grant {new} {} --role reader --yes", puppet.key))?;
+    [&puppet, &ann].iter().try_for_each(|it| it.receive(&new, &mal))?;
+    ann.receive(&old, &ben)?;
+    ann.run(&format!("revoke {new} Mal --yes"))?;
+    nia.receive(&new, &ann)?;
+    for who in [&mal, &puppet] {
+        nia.run(&format!("grant {new} {} --role editor --yes", who.key))?;
+    }
+    ann.receive(&new, &nia)?;
+    ann.up()?;
+    assert!(!gets_news(&mal, &ann, &new)? && !gets_news(&puppet, &ann, &new)?);
+    ann.run(&format!("revoke {new} Nia --yes"))?;
+    for who in [&mal, &nia, &puppet] {
+        assert!(!gets_news(who, &ann, &new)?, "{}", who.name);
+    }
+    Ok(())
+}

@@ -266,6 +266,34 @@ fn someone_whose_removal_crosses_her_demotion_is_told_and_saves_nothing_until_sh
 }
 
 #[test]
+fn the_choice_to_write_anyway_outlasts_a_restart_but_not_a_readmission() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let cat = colleague(&sandbox, &ann, "Cat", "admin")?;
+    let mut eve = colleague(&sandbox, &ann, "Eve", "admin")?;
+    ann.up()?;
+    for _ in 0..2 {
+        cat.receive("d", &ann)?;
+        cat.run("grant d Eve --role editor --yes")?;
+        ann.run("edit d notes --at 0 --insert Before:")?;
+        ann.run("revoke d Eve --yes")?;
+        ann.receive("d", &cat)?;
+        eve.up()?;
+        _ = eve.sync("d", &ann);
+        let edit = "edit d notes --at 0 --insert Vain";
+        assert!(crate::refusal(&eve, edit)?.contains("write-anyway"));
+        eve.run("write-anyway d")?;
+        eve.down()?;
+        eve.run(edit)?;
+        ann.run(&format!("grant d {} --role admin --yes", eve.key))?;
+        eve.sync("d", &ann)?;
+        assert_eq!(eve.field("status d", "standing")?, "admin");
+        assert!(!eve.run("cat d notes")?.contains("Vain"));
+    }
+    Ok(())
+}
+
+#[test]
 fn a_removal_that_can_never_be_applied_is_remembered_as_a_warning() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let [ann, dee] = removed_twice(&sandbox)?;
