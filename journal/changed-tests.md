@@ -297,12 +297,13 @@ These close what the tables above found to be looser than the tests that were re
 
 | The test | What changed | As strict? |
 |---|---|---|
-| The audit's *told* | A warning no longer suffices. Where a removal cannot be applied, `status` must also call it announced, and never call its subject a member. The bound that the remover's own readings could give was weighed and not taken: it would demand that the text be sent whenever the remover had no notice of a crossing revocation, which no other peer can know, and [guessing was a leak](bugs/repeating_a_removal_known_by_notice.md). What it would have caught is [now caught](bugs/removal_that_crosses_a_demotion_is_never_applied.md) without it. | Stricter. Not checked by anyone else |
-| The audit's typists | They give `show_to` with each vote and contest. When they are refused for an announced removal they call `write-anyway` and ask again. So they sign what they did before. | Not checked by anyone else |
-| `nobody_is_stranded_by_a_lost_removal_that_keeps_work_…`, `nobody_is_stranded_by_word_that_could_reach_…`, `a_removed_trustee_whose_vote_is_needed_reads_nothing_new_…` | They are unchanged, and still expected to fail, but are marked as limits. Beside each, a new test holds what is promised there. | Yes: only a comment changed |
-| `a_contest_says_which_removed_trustee_it_will_show_the_text` | It is renamed, and first demands a refusal without her name, by the command and by the API | Stricter. Not checked by anyone else |
-| `a_trustee_who_appoints_an_admin_can_name_the_decision_that_she_drops` | The offered command must now succeed as it is, and be refused without its `--drop` | Stricter. Not checked by anyone else |
-| Tests of the command line in which a vote shows the text, a repetition is meant to leave a puppet in, or someone writes after word of their removal | They give `--show-to` or `--keep`, or run `write-anyway`. Their assertions are the same. | Not checked by anyone else |
+| The audit's *told* | A warning no longer suffices. Where a removal cannot be applied, `status` must also call it announced, and never call its subject a member. The bound that the remover's own readings could give was weighed and not taken: it would demand that the text be sent whenever the remover had no notice of a crossing revocation, which no other peer can know, and [guessing was a leak](bugs/repeating_a_removal_known_by_notice.md). What it would have caught is [now caught](bugs/removal_that_crosses_a_demotion_is_never_applied.md) without it. | Stricter, by a second check: whatever passes now passed before |
+| The audit's typists | They give `show_to` with each vote and contest. When they are refused for an announced removal they call `write-anyway` and ask again. So they sign what they did before. | A second check found it a little looser. If `write-anyway` went unanswered, the refused request was recorded as one that might have been signed, which other checks take as an excuse. It no longer is. |
+| `nobody_is_stranded_by_a_lost_removal_that_keeps_work_…`, `nobody_is_stranded_by_word_that_could_reach_…`, `a_removed_trustee_whose_vote_is_needed_reads_nothing_new_…` | They are unchanged, and still expected to fail, but are marked as limits. Beside each, a new test holds what is promised there. | Yes: only a comment changed. A second check kept the first as a limit, and made the other two known issues again. |
+| `a_contest_says_which_removed_trustee_it_will_show_the_text` | It is renamed, and first demands a refusal without her name, by the command and by the API | Stricter, by a second check |
+| `a_trustee_who_appoints_an_admin_can_name_the_decision_that_she_drops` | The offered command must now succeed as it is, and be refused without its `--drop` | A second check found that nothing ran the short id that the refusal suggests any more. It now plays both commands. |
+| Tests of the command line in which a vote shows the text, a repetition is meant to leave a puppet in, or someone writes after word of their removal | They give `--show-to` or `--keep`, or run `write-anyway`. Their assertions are the same. | Yes, by a second check of one in `dead_ends`, two in `lost_notices` and one in `moving_bars`. Each option brings about the state that the test had before. |
+| The audit's clerk | He passes `--no-exhibits` to `bundle write`, which now fails if any is missing. | Yes, by a second check. His copy comes from the API's bundle, which is the history alone, so he never had an exhibit to write. The audit has never checked a bundle's exhibits. |
 
 ## Whole words in comparisons
 

@@ -32,6 +32,10 @@ and a preview and an alert for a vote on a notice, and was not built.
 The act is now refused unless it names her, by `--show-to` or a tick (`permissions/showing.rs`). It asks about each removed trustee one of whose removals the motion would void, since the others may fall later. It does not ask about
 the motion's author or its voters, who hold its past. Nor can it ask about a removal that arrives after the vote.
 
+**Still open.** Both remainders are known issues, since nothing above shows that they have no fix. The second was played: Ann removes Cat and Ben, while Ben takes in Dee's work and moves to vote Ann out. He is asked nothing, and once
+the removals have come, Cat is sent Dee's work. He held all of the motion's past and not her removal, so none of that text builds on it. The likely fix is to record whom the voter named, send the past to them alone, and offer a step
+that names another. Without that step, a founder could stop any vote by removing the other trustees just after it. `consent::a_removal_that_arrives_after_a_vote_shows_its_subject_nothing_unasked` is expected to fail.
+
 **Test.** In `removed_trustees::`, `a_contest_shows_another_removed_trustee_no_text_that_it_does_not_keep` and `nor_what_it_keeps_until_her_vote_could_carry_it`, which were seen to fail, and the two that follow them.
 `a_removed_trustee_whose_vote_is_needed_is_shown_what_the_motion_keeps_and_no_more` holds what she is sent, and the two after it what the experiments lost.
 `consent::a_contest_shows_a_removed_trustee_the_text_only_if_she_is_named` and one of the editor's tests hold the refusal.

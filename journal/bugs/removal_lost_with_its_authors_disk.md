@@ -38,6 +38,9 @@ lets the removed read on for as long as he can make that past. And another admin
 The same argument covers whatever else the rule puts in a removal's past, since none of it has a bound and a frame must have one: a colleague's long work, an appointment that a vote or a charter names, and its author's own earlier
 permission operations. So these are limits. That the step may keep later edits comes from the notice, which has only a digest of the last that stay; the preview shows what it keeps, and `--since` keeps less.
 
+A second check agreed, for the work that a removal must follow. The brief has an operation held while it lacks an ancestor, and the person removed can withhold one for ever. The argument does not cover the hearer who was told in haste,
+which is a choice between two delays.
+
 **Test.** `lost_disk::` in the tests of the sync crate and of the mailbox. `a_lost_removal_that_keeps_work_which_nobody_else_supplies_cuts_off_until_it_is_repeated` holds what is promised at the limit.
 Older tests that made a notice out of the admin's own import now have her first sign a grant as if a colleague held that, which links it.
 

@@ -1053,7 +1053,7 @@ fn a_silent_member_keeps_word_from_the_removed_for_only_a_few_seconds() -> Resul
 
 /// Cy can reach no member, and Dee must not be left to pass her text on to Eve.
 #[test]
-#[should_panic(expected = "eve is neither in nor out")] // A limit, which the README states.
+#[should_panic(expected = "eve is neither in nor out")] // Known bug.
 fn nobody_is_stranded_by_word_that_could_reach_only_a_removed_person() {
     let story = || -> Result<Office> {
         let mut office = remove_another_beside_dee()?;

@@ -270,7 +270,7 @@ fn a_founder_who_removes_all_four_other_trustees_can_still_be_voted_out() -> Res
 
 /// The motion keeps Ann's work, and Cat cannot vote for it without that.
 #[test]
-#[should_panic(expected = "Cat has read on")] // A limit, to which the voter must agree.
+#[should_panic(expected = "Cat has read on")] // Known bug.
 fn a_removed_trustee_whose_vote_is_needed_reads_nothing_new_before_she_votes() {
     let mut office = board().expect("the dossier is founded");
     contest_after_a_secret(&mut office, "ann").expect("the story is played");
