@@ -102,7 +102,9 @@ fn run(settings: storm::Settings, seed: u64, keep: &Path) -> Result<Report> {
     let record = directory.join("record.jsonl");
     storm::run(settings, seed, &directory, &record)?;
     let report = check(Some(seed), &[record])?;
-    let was_beyond_reach = |promise: &Promise| *promise == Promise::Mailbox && settings.hubs == 0;
+    let was_beyond_reach = |promise: &Promise| {
+        matches!(promise, Promise::Mailbox | Promise::Gaps) && settings.hubs == 0
+    };
     if report.broken().is_empty() && report.untested().iter().all(was_beyond_reach) {
         fs::remove_dir_all(directory)?;
     } else {

@@ -9,6 +9,12 @@ use tideline_model::scenario::{Operation, Removal, Role};
 /// The name of the document in which everyone types.
 pub const DOCUMENT: &str = "story";
 
+/// The name of the document that the errands are about.
+pub const BRIEF: &str = "brief";
+
+/// The texts of the story and the brief, by name.
+pub type Texts = BTreeMap<String, String>;
+
 /// Unix time in microseconds, by the recorder's clock. The peers' own clocks are false.
 pub type Micros = u64;
 
@@ -97,6 +103,70 @@ pub enum Event {
     Inventory,
     /// The calm is over, and from now on no two peers run at once.
     Shifts,
+    /// All else is over, and the errands begin.
+    Errands,
+    /// What came of one.
+    Errand(Errand),
+}
+
+/// A step with an evidence file, a folder or a hub's mailbox.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Errand {
+    /// A version was named.
+    Named {
+        /// Its id.
+        version: String,
+        /// What its namer was shown, both before and after.
+        texts: Texts,
+    },
+    /// A member was asked for a version's evidence file.
+    Proved {
+        /// Its id.
+        version: String,
+        /// What a stranger found in the file, or why there is none.
+        proof: Result<Proof, String>,
+    },
+    /// A folder was exported, with these files.
+    Exported(Texts),
+    /// That folder was imported.
+    Imported {
+        /// The brief's file. No other was touched.
+        file: String,
+        /// The documents that were said to have changed, or the refusal.
+        changed: Result<Vec<String>, String>,
+        /// The brief, just before.
+        before: String,
+        /// The brief, just after.
+        after: String,
+    },
+    /// This line of the brief was said to be left at a hub.
+    Left(String),
+    /// A member was on alone.
+    Visited {
+        /// What their status said.
+        hubs: Vec<Hub>,
+        /// The brief, as it was shown after that.
+        text: String,
+    },
+}
+
+/// An evidence file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Proof {
+    /// The named versions that `verify` finds in it.
+    pub versions: Vec<HeldVersion>,
+    /// How it reads.
+    pub texts: Texts,
+}
+
+/// A named version in a file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HeldVersion {
+    /// Its id.
+    pub id: String,
+    /// How many operations of the file are not in it.
+    pub others: usize,
 }
 
 /// The parts of an edit that the log leaves out.
@@ -284,15 +354,28 @@ pub struct Status {
 }
 
 /// A hub that the dossier lists.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Hub {
+    /// Whether the peer is connected to it.
+    #[serde(default)]
+    pub connected: bool,
+    /// Whether the peer has taken all that colleagues had left there.
+    #[serde(default)]
+    pub is_collected: bool,
     /// How many operations are not yet there for every other member.
     pub unposted: Option<usize>,
     /// Who cannot collect it, and why. No check reads this, but it explains a failure.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub shortfall: Option<String>,
-    /// Why it cannot be used. Nothing is checked by it, but it explains failures.
+    /// Why it cannot be used, or what may have been missed there.
     pub problem: Option<String>,
+}
+
+impl Hub {
+    /// Whether the peer has anything to say of it yet.
+    pub fn has_been_visited(&self) -> bool {
+        self.is_collected || self.problem.is_some()
+    }
 }
 
 /// A sentence that is marked because nobody who changed it ever saw it so.

@@ -9,6 +9,7 @@ mod collisions;
 mod content;
 mod convergence;
 mod damage;
+mod errands;
 mod evidence;
 mod exhibits;
 mod finality;
@@ -72,6 +73,12 @@ pub enum Promise {
     Access,
     /// An attached file is kept, reaches every member unaltered, and is denied to the removed.
     Exhibits,
+    /// The evidence file of a named version reads exactly as that version, whichever member makes it.
+    Proof,
+    /// Importing an exported folder undoes nobody's work, and importing it again changes nothing.
+    Folders,
+    /// Once parcels have expired, a laptop says that it has collected everything only if it has.
+    Gaps,
 }
 
 /// How one promise fared.
@@ -145,6 +152,8 @@ pub fn untested(reports: &[Report]) -> Vec<Promise> {
 
 /// Checks a whole record, in order of ending. It fails if the record makes no sense at all.
 pub fn check(entries: &[Entry]) -> Result<Report> {
+    let errands = entries.iter().position(|entry| matches!(entry.event, Event::Errands));
+    let (entries, errands) = entries.split_at(errands.unwrap_or(entries.len()));
     let evidence = Evidence::gather(entries)?;
     let whole = evidence.history(evidence.listed.iter().map(|operation| &operation.id));
     let graph = tideline_model::graph::Graph::new(&whole)?;
@@ -160,7 +169,7 @@ pub fn check(entries: &[Entry]) -> Result<Report> {
     };
     let modelled = state::model_each_log(&evidence);
     let promises = BTreeMap::from([
-        (Promise::Survives, survives(&evidence)),
+        (Promise::Survives, survives(&evidence, errands)),
         (Promise::Saved, saved::check(&evidence)),
         (Promise::Agreement, state::agreement(&evidence)),
         (Promise::Rule, state::rule(&evidence, &modelled)),
@@ -179,13 +188,17 @@ pub fn check(entries: &[Entry]) -> Result<Report> {
         (Promise::Collisions, in_each_calm(&|calm| collisions::check(&evidence, calm))),
         (Promise::Access, access::check(&evidence)),
         (Promise::Exhibits, exhibits::check(&calm, &graph)),
+        (Promise::Proof, errands::proof(&evidence, errands)),
+        (Promise::Folders, errands::folders(&evidence, errands)),
+        (Promise::Gaps, errands::gaps(&evidence, errands)),
     ]);
     Ok(Report { promises, converged_ms, events: census(entries)? })
 }
 
-fn survives(evidence: &Evidence) -> Verdict {
+fn survives(evidence: &Evidence, errands: &[Entry]) -> Verdict {
     let mut verdict = Verdict::default();
-    for entry in evidence.entries {
+    let deaths = errands.iter().filter(|entry| matches!(entry.event, Event::Died(_)));
+    for entry in evidence.entries.iter().chain(deaths) {
         match &entry.event {
             Event::Started => verdict.require(true, String::new),
             Event::Died(words) => {

@@ -312,10 +312,18 @@ impl<'a> Drill<'a> {
     }
 }
 
-fn wait_until(what: &str, mut is_so: impl FnMut() -> Result<bool>) -> Result<()> {
+fn wait_until(what: &str, is_so: impl FnMut() -> Result<bool>) -> Result<()> {
+    wait_within(PATIENCE, what, is_so)
+}
+
+pub fn wait_within(
+    patience: Duration,
+    what: &str,
+    mut is_so: impl FnMut() -> Result<bool>,
+) -> Result<()> {
     let began = Instant::now();
     while !is_so()? {
-        ensure!(began.elapsed() < PATIENCE, "it never came about that {what}");
+        ensure!(began.elapsed() < patience, "it never came about that {what}");
         sleep(GLANCE);
     }
     Ok(())

@@ -4,6 +4,7 @@
 //! laptops that a partition or an unplugging has parted, and all their traffic goes through it.
 
 use std::{
+    fmt::Display,
     fs::{self, OpenOptions},
     net::{Ipv4Addr, SocketAddr, TcpStream, UdpSocket},
     ops::Range,
@@ -14,7 +15,7 @@ use std::{
 use anyhow::{Context, Result};
 use rand::{Rng, seq::SliceRandom};
 use serde::Deserialize;
-use tideline_disk_faults::{Disk, copy_home};
+use tideline_disk_faults::{Disk, copy_home, falsify_clock};
 
 use super::{
     cast::tideline,
@@ -47,6 +48,7 @@ pub struct Hub<'a> {
     _claim: UdpSocket,
     home: PathBuf,
     disk: Disk,
+    clock_ahead_s: i64,
     journal: &'a Journal,
     running: Option<Running>,
 }
@@ -58,7 +60,8 @@ impl<'a> Hub<'a> {
         let disk = Disk::new(home, &home.with_extension("disk"))?;
         let (listen, _claim) = claim_ports()?;
         let (address, home) = (String::new(), home.to_owned());
-        let mut hub = Self { address, listen, _claim, home, disk, journal, running: None };
+        let mut hub =
+            Self { address, listen, _claim, home, disk, clock_ahead_s: 0, journal, running: None };
         hub.boot()?;
         Ok(hub)
     }
@@ -113,9 +116,15 @@ impl<'a> Hub<'a> {
         }
     }
 
+    /// Starts again forty days later, by when all its parcels have expired.
+    pub fn outlive_its_parcels(&mut self) -> Result<()> {
+        self.clock_ahead_s += 40 * 24 * 60 * 60;
+        self.undergo(Fault::Kill, || ())
+    }
+
     pub fn kill(&mut self) -> Result<()> {
         let Some(mut running) = self.running.take() else { return Ok(()) };
-        if running.child.try_wait()?.is_some() { self.died() } else { Ok(()) }
+        running.child.try_wait()?.map_or(Ok(()), |status| self.died(status))
     }
 
     /// That it will not start is a finding, and not an error.
@@ -124,8 +133,9 @@ impl<'a> Hub<'a> {
         command.arg("--home").arg(&self.home).args(["--json", "hub"]);
         command.args(["--listen", &self.listen.to_string(), "--metrics", "127.0.0.1:0"]);
         command.stderr(OpenOptions::new().create(true).append(true).open(self.log())?);
+        falsify_clock(&mut command, self.clock_ahead_s);
         let mut running = Running::start(self.disk.attach(&mut command))?;
-        let Ok(Ready { hub }) = running.line() else { return self.died() };
+        let Ok(Ready { hub }) = running.line() else { return self.died("it would not start") };
         (self.address, self.running) = (hub, Some(running));
         Ok(())
     }
@@ -134,9 +144,9 @@ impl<'a> Hub<'a> {
         self.home.with_extension("log")
     }
 
-    fn died(&self) -> Result<()> {
+    fn died(&self, how: impl Display) -> Result<()> {
         let log = fs::read_to_string(self.log())?;
-        self.journal.note(NAME, Event::Died(last_words(&log)))
+        self.journal.note(NAME, Event::Died(format!("{how}: {}", last_words(&log))))
     }
 }
 

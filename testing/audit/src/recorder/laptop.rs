@@ -1,6 +1,7 @@
 //! One person's `tideline up` process, through all its lives.
 
 use std::{
+    fmt::Display,
     fs::{self, OpenOptions},
     io::{BufRead, BufReader},
     net::SocketAddr,
@@ -20,7 +21,7 @@ use super::{
     journal::Journal,
     program,
 };
-use crate::record::{Event, Micros};
+use crate::record::{Event, Micros, Reading};
 
 /// A process that answers in JSON lines, and is killed when dropped.
 pub struct Running {
@@ -82,12 +83,13 @@ pub struct Laptop<'a> {
     pub index: usize,
     pub home: PathBuf,
     pub journal: &'a Journal,
+    pub last_reading: Mutex<Option<Reading>>,
     life: Mutex<Option<(Running, Api)>>,
 }
 
 impl<'a> Laptop<'a> {
     pub fn new(cast: &'a Cast, index: usize, home: PathBuf, journal: &'a Journal) -> Self {
-        Self { cast, index, home, journal, life: Mutex::default() }
+        Self { cast, index, home, journal, last_reading: Mutex::default(), life: Mutex::default() }
     }
 
     pub fn person(&self) -> &'a Person {
@@ -126,7 +128,9 @@ impl<'a> Laptop<'a> {
     /// Returns where the peer listens. That it will not start is a finding, and not an error.
     pub fn start(&self, up: &mut Command) -> Result<Option<SocketAddr>> {
         let mut running = Running::start(up)?;
-        let Ok(ready) = running.line::<Ready>() else { return self.died().map(|()| None) };
+        let Ok(ready) = running.line::<Ready>() else {
+            return self.died("it would not start").map(|()| None);
+        };
         self.note(Event::Started)?;
         *self.life.lock() = Some((running, Api::new(&ready.api, &ready.token, &self.cast.dossier)));
         Ok(Some(ready.listen))
@@ -134,7 +138,7 @@ impl<'a> Laptop<'a> {
 
     pub fn kill(&self) -> Result<()> {
         let Some((mut running, _)) = self.life.lock().take() else { return Ok(()) };
-        if running.child.try_wait()?.is_some() { self.died() } else { Ok(()) }
+        running.child.try_wait()?.map_or(Ok(()), |status| self.died(status))
     }
 
     /// Does something while every thread of the peer is frozen.
@@ -164,7 +168,7 @@ impl<'a> Laptop<'a> {
         self.home.with_extension("log")
     }
 
-    fn died(&self) -> Result<()> {
-        self.note(Event::Died(last_words(&fs::read_to_string(self.log())?)))
+    fn died(&self, how: impl Display) -> Result<()> {
+        self.note(Event::Died(format!("{how}: {}", last_words(&fs::read_to_string(self.log())?))))
     }
 }

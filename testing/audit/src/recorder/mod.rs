@@ -10,6 +10,7 @@ mod ballast;
 mod cast;
 mod charters;
 mod drill;
+mod errands;
 mod exhibits;
 mod hub;
 mod journal;

@@ -74,6 +74,7 @@ impl Laptop<'_> {
         let (reading, operations, left_out) = match ask(&api, &self.cast.clerk) {
             Ok(answers) => answers,
             Err(failure) if failure.is_not_found() => {
+                *self.last_reading.lock() = None;
                 return self.span(from, Event::NoCopy).map(|()| Outcome::NoCopy);
             }
             Err(failure) => return self.failed(from, failure).map(|()| Outcome::Unanswered),
@@ -81,6 +82,7 @@ impl Laptop<'_> {
         if self.list(&api, operations, &left_out)? {
             self.span(from, Event::Read(reading.clone()))?;
         }
+        *self.last_reading.lock() = Some(reading.clone());
         Ok(Outcome::Shown(Box::new(reading)))
     }
 

@@ -20,6 +20,7 @@ use super::{
     attacks::Hostile,
     cast::{FOUNDERS, Part},
     drill::Drill,
+    errands,
     exhibits::take_inventory,
     hub::Hub,
     journal::{Journal, now},
@@ -56,7 +57,7 @@ pub struct Settings {
     /// Takes the scripted steps that put each promise to the test, in place of faults at random
     #[arg(long)]
     pub drill: bool,
-    /// Whether a drill goes on to the steps that storms take only now and then
+    /// Whether a drill goes on to the steps that storms take only now and then, in place of the errands
     #[arg(skip)]
     pub has_rare_steps: bool,
     /// How many hubs the dossier lists. They have faults of their own, and one editor's home is then sealed
@@ -99,8 +100,12 @@ pub fn run(settings: Settings, seed: u64, directory: &Path, record: &Path) -> Re
     take_inventory(&Vec::from_iter(victims.iter().map(|victim| &victim.laptop)))?;
     if settings.hubs > 0 {
         shifts::run(&victims, &mut storm.hubs, &mut storm.dice)?;
-        storm.hubs.iter_mut().try_for_each(Hub::kill)?;
     }
+    if !settings.has_rare_steps {
+        let dice = storm.new_dice();
+        errands::run(&victims, &mut storm.hubs, directory, dice)?;
+    }
+    storm.hubs.iter_mut().try_for_each(Hub::kill)?;
     victims.iter().try_for_each(|victim| victim.laptop.kill())
 }
 

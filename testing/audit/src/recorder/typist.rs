@@ -80,10 +80,11 @@ impl Laptop<'_> {
         let from = now();
         // Everyone agrees to whatever a plain yes does not cover, so that it is tested too.
         let show_to = Vec::from_iter(self.cast.people.iter().map(|it| it.key.as_str())).join(",");
+        // If this goes unanswered the request was still refused, and must not be recorded as one that may be signed.
+        let may_go_on =
+            || api.post("write-anyway", &json!({})).is_ok_and(|it: Value| it["was_needed"] == true);
         let insist = |failure: Failure| match failure.status {
-            Some(403) if api.post::<Value>("write-anyway", &json!({}))?["was_needed"] == true => {
-                send(api, &request, &show_to)
-            }
+            Some(403) if may_go_on() => send(api, &request, &show_to),
             _ => Err(failure),
         };
         match send(api, &request, &show_to).or_else(insist) {

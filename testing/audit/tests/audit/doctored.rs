@@ -1,5 +1,7 @@
 //! Each test tells one lie in the real record, and the promise that it breaks must notice.
 
+mod errands;
+
 use std::{collections::HashSet, process::Command, sync::LazyLock};
 
 use tideline_audit::{
@@ -737,7 +739,7 @@ fn work_in_shifts(stage: &mut Stage, unposted: usize, collected_after: Option<u6
     let edit = stage.invent("c", &author, &stage.create().id, Act::Edit);
     stage.add(&author, Event::Signed(Request::Delete(0), edit.clone()));
     reading.log.push(short(&edit).to_owned());
-    reading.status.hubs = vec![Hub { unposted: Some(unposted), problem: None, shortfall: None }];
+    reading.status.hubs = vec![Hub { unposted: Some(unposted), ..Hub::default() }];
     stage.add(&author, Event::Read(reading.clone()));
     stage.add(&colleague, Event::Started);
     if collected_after.is_none() {

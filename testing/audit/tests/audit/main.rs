@@ -69,7 +69,7 @@ const MOST_STORMS: u64 = 8;
 
 /// Few short storms test all of these as well. Each storm is held to them, but only the drill and
 /// `make audit` insist on their being tested.
-const NOT_WAITED_FOR: [Promise; 9] = [
+const NOT_WAITED_FOR: [Promise; 12] = [
     Promise::Trustees,
     Promise::Finality,
     Promise::Synced,
@@ -79,6 +79,9 @@ const NOT_WAITED_FOR: [Promise; 9] = [
     Promise::Collisions,
     Promise::Access,
     Promise::Exhibits,
+    Promise::Proof,
+    Promise::Folders,
+    Promise::Gaps,
 ];
 
 /// Storms go on until one has put every other promise to the test. A breach in any of them fails.
