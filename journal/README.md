@@ -93,5 +93,6 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [Running scripts](running-scripts.md) | Three hundred real processes on one machine, in a lab that can fail |
 | [The fleet](fleet.md) | How many machines stand in for the cooperative |
 | [The audit](audit.md) | The promises are checked from outside, from a record of what clients saw |
+| [The audit's errands](audit-errands.md) | Evidence files, folders and gaps at a hub are checked after each storm, by whole texts |
 | [Changed tests](changed-tests.md) | Whether each test that was changed is as strict as it was, and what must be put back |
 | [Hostile reviews](hostile-reviews.md) | What readers of the source broke while every test passed, and what remains |
