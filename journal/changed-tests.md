@@ -318,13 +318,17 @@ These close what the tables above found to be looser than the tests that were re
 
 | The test | What changed | As strict? |
 |---|---|---|
-| The core's `missed_numbers.rs` | It is now `numbers.rs`, and edits by [the one function](lines.md). Where it expected a mark on a paragraph that the numbering had missed, it expects that paragraph to be numbered, unmarked. The other cases are kept. | Stricter. Not checked by anyone else |
-| The editor's two tests of "words that have landed in a new footnote" | They waited for words to land there, which no longer happens. A new test demands that they never do, and the two now split a footnote to get their mark. The first compares the text, and no longer the styles. | Not checked by anyone else |
-| "imports that drop the first clause and the second leave no empty one" | It is still expected to fail, and first demands a mark that one choice mends | Stricter. Not checked by anyone else |
+| The core's `missed_numbers.rs` | It is now `numbers.rs`, and edits by [the one function](lines.md). Where it expected a mark on a paragraph that the numbering had missed, it expects that paragraph to be numbered, unmarked. The other cases are kept. | It was looser, by a second check: nothing numbered on newlines alone any more, as stored edits did, and the mark on the half of a last item had gone. That mark and those cases are back. The rest is stricter. |
+| The editor's two tests of "words that have landed in a new footnote" | They waited for words to land there, which no longer happens. A new test demands that they never do, and the two now split a footnote to get their mark. The first compares the text, and no longer the styles. | The first was looser, by a second check, and compares the styles again. The new test is stricter than both. |
+| "imports that drop the first clause and the second leave no empty one" | It is still expected to fail, and first demands a mark that one choice mends | Stricter, by a second check. The new demand comes before the expected failure, and the right text is still demanded after it. |
 
 ## Moved lines
 
 | The test | What changed | As strict? |
 |---|---|---|
-| `random_choices_do_as_shown_and_agree_in_any_order_of_arrival` | A choice had to change nothing outside its own text. One for [moved lines](moved-lines.md) must now also delete exactly the characters that it lists as left behind, and a blank wording may take its line's newline. Such lines count among the marks that must grow fewer. | The whole text is still compared. Not checked by anyone else |
-| The editor's three tests of a figure that was kept while its clause was moved | Some wording had to offer 65,000. There must now be one mark with just that wording, and choosing it must leave the figure once, in bold, with no mark. | Stricter. Not checked by anyone else |
+| `random_choices_do_as_shown_and_agree_in_any_order_of_arrival` | A choice had to change nothing outside its own text. One for [moved lines](moved-lines.md) must now also delete exactly the characters that it lists as left behind, and a blank wording may take its line's newline. Such lines count among the marks that must grow fewer. | By a second check, as strict for every choice that existed before. For moved lines it takes the engine's word for what was left behind, and lets a blank wording keep or lose its line. The oracle of moves judges both independently. |
+| The editor's three tests of a figure that was kept while its clause was moved | Some wording had to offer 65,000. There must now be one mark with just that wording, and choosing it must leave the figure once, in bold, with no mark. | Stricter, by a second check. Every earlier assertion stays or is implied. |
+| The oracle of moves, on marked numbers | It came to accept any outcome whose only marks are on styles | It was looser, by a second check, since it then compared no text. The lines and their order must now be right too, and are in all 263 such pairs. Only a style is left to the mark, where [either may be meant](lines.md#not-cured). |
+| The same, on a join that builds on an excluded move | It came to ignore styles and blank lines | It was looser, by a second check, and demands the exact lines and styles again |
+| `keeping_the_clause_as_it_reads_…` and `a_wording_of_ones_own_…` | They required no mark, and now require exactly one, on a sub-clause | Yes, by a second check. The text is the same. The choice leaves that sub-clause under another clause than it was written for, which should be marked. |
+| `so_is_one_that_makes_another_line_the_first` | It was expected to fail. Its pairs are now marked, so the test before it no longer leaves them out. | Stricter: the same pairs and the same demand |

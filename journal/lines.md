@@ -51,7 +51,9 @@ A keystroke with no newline reads no formats, except at position 0 of a document
 
 - **The first line.** *n* lines have *n* − 1 newlines, so some two lines must share one. Whoever drops the first line deletes the second's head. If a colleague drops the second, or adds a line before it, a newline is left at the top.
   Giving the second line its ending instead only moves the clash one line down. Hiding a leading newline by rule would cure it, but visibility would then depend on a format, in the snapshot, past versions and the search for collisions. It is marked.
+  An added line needs its newline before it if the second line is dropped, and after it if the first is, so no merge that only orders characters can serve both. Before this design, a line that was typed at the start of the second with its ending survived the first case and not the other.
+  A second check found that none of the three wordings on offer kept both changes: they brought the first line back, lost the new one, or left it run in. The blank line's mark now puts its newline where it is missing, and settles the mark on the sentence that ran together.
 - **Marked, since either may be meant:** a start that two new clauses both take or that is lost, a sub-clause whose clause is dropped or parted from it, a clause added among items that are being indented, and a line added above a first line that is made a heading.
-- **Unmarked.** Work that builds on an excluded edit can keep a style that was excluded, or a blank line.
-- A stored document keeps its text and styles. Its marks for a paragraph that a numbering missed are now found by another rule, which no longer marks the unnumbered half of a list's last item.
-- A choice that types text again, and its undoing, insert by characters beside the originals, with no record. Only one that drops or joins lines goes through the function.
+- **Unmarked.** Work that builds on an excluded edit can keep a style that was excluded, or leave a blank line or lose one. Whoever adds a line above the first signs that line's style again, on its new head, and nothing records that the style was only copied.
+- A stored document keeps its text and styles. Its marks for a paragraph that a numbering missed are now found by other rules. Those first missed the unnumbered half of a list's last item, which is marked again.
+- A choice that types text again, and its undoing, insert by characters beside the originals, with no record. Only one that drops or joins lines goes through the function. So a sentence that a colleague adds to the line above lands in the line that comes back about half the time, marked.

@@ -26,7 +26,7 @@ lines and styles. `SEEDS=20` plays all 8,200 pairs.
 |---|---|---|---|---|---|---|---|
 | Apart | 3,992 | 2,793 | 16 | 1,033 | 263 | 103 | 0 |
 | Apart, and either is excluded | 8,200 | 0 | 0 | 0 | 0 | 0 | 0 |
-| Ben builds on the move, which is excluded | 4,327 | 2,619 | 0 | 1,054 | 0 | 91 | 109, all at the top |
+| Ben builds on the move, which is excluded | 4,327 | 2,619 | 0 | 1,163 | 0 | 91 | 0 |
 
 A marked number is a sub-clause that has been parted from its clause, or a line that two edits have left within a list. Those marks belong to lines in general, and some are on text that is right.
 "At the top" are pairs in which someone changes which line is the first, and the other does so too, or adds, styles or types there. Any change to the words of a first clause that is moved, and any sub-clause under it, takes one choice.
@@ -42,7 +42,9 @@ A marked number is a sub-clause that has been parted from its clause, or a line 
 
 ## Not cured
 
-- If Ann makes another line the first, Ben then drops, moves or displaces the old first line, and Ann is excluded, a blank line can be left or a style be wrong, unmarked. His edit names a newline that only her excluded edit had made that line's head. A cure belongs with the heads of first lines, and none was tried.
+- If Ann makes another line the first, Ben then drops, moves or displaces it, and Ann is excluded, a blank line can be left. His edit relied on a newline that only hers had hidden or made.
+  At first 109 such pairs were unmarked. A blank line is now marked if a record names its head as dropped, or if that head was made for an excluded first line, and that covers all 109.
+- Until the choice, what Ben typed in the clause shows at its old place, run into the line above: "renewed once.60". The one mark is on the copy, since a mark has one stretch of text. Marking both places needs a second stretch in the API and the editor.
 - A join across the edge of moved lines keeps the marks of its sentences. Nobody can say where the joined line belongs.
 - Notes are put in order by the mover's editor alone. After `edit`, an import, a choice, or two people's footnotes at once, each note has its right number but they may be listed out of order. If every page reordered them by itself, each would be there twice.
 - Undoing the choice leaves the formats that it gave to words which it kept.

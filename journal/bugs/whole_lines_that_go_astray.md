@@ -13,6 +13,6 @@
 **Fix.** The dropped line and the list that starts at 7 went with [one function for lines](../lines.md). The plain paragraph came as plain text, and so kept the heading's place; lines that go in at the start of a heading now push it down.
 Undo now keeps deleted lines with the line feed before them, where a colleague's new line arrives.
 
-**Still open.** Dropping the first line and the second apart leaves a blank line, now marked and mended by one choice. Adding a line between them while the first is dropped does too, and joins it to the next. [The design's page](../lines.md#not-cured) says why.
+**Still open.** Dropping the first line and the second apart leaves a blank line, now marked and mended by one choice. Adding a line between them while the first is dropped does too, and joins it to the next; one choice mends that as well. [The design's page](../lines.md#not-cured) says why.
 
-**Test.** `web/tests/whole-lines.test.ts`, of which "leave no empty one" is expected to fail.
+**Test.** `web/tests/whole-lines.test.ts`, of which "leave no empty one" and "does not run into the next" are expected to fail.

@@ -5,7 +5,7 @@ import { expect, type Page } from "@playwright/test";
 import type { RichText, Span } from "../src/format/formatting";
 import { fromMarkdown } from "../src/import/markdown";
 import type { Collision } from "../src/peer/types";
-import { saved } from "./support/formatted";
+import { saved, savedDocument } from "./support/formatted";
 import { type Laptop, TIDELINE } from "./support/laptop";
 import { DOCUMENT, type Office, press, sheet, shown, test, truth, visit } from "./support/office";
 
@@ -93,7 +93,10 @@ test("words that have landed in a footnote's new line can be moved back, or kept
   for (const [title, how, result] of choices) {
     const { name, collision } = await strayIntoFootnote(office, [ann, ben], title);
     await office.ask(ann, "choose", { collision, ...how });
-    expect(await office.text(ann, name)).toBe(result);
+    const [text, formatting] = await savedDocument(office, ann, name);
+    expect(text.toString()).toBe(result);
+    const styles = [0, result.indexOf("See.")].map((it) => formatting.at("paragraph", it));
+    expect(styles).toEqual(["note a", "note a"]);
     expect((await office.ask(ann, "collisions")).total).toBe(0);
   }
 });

@@ -2,6 +2,7 @@
 
 import { expect, type Page } from "@playwright/test";
 import { fromMarkdown } from "../src/import/markdown";
+import type { Collisions } from "../src/peer/types";
 import { saved } from "./support/formatted";
 import type { Laptop } from "./support/laptop";
 import { DOCUMENT, dragTo, type Office, press, sheet, test, truth, visit } from "./support/office";
@@ -104,6 +105,34 @@ for (const [how, move] of Object.entries(WAYS))
       expect(await office.ask(who, "comments")).toMatchObject([{ at, quote: "in writing" }]);
     }
   });
+
+test("footnotes are listed in order after an import has moved their clauses", async ({
+  office,
+}) => {
+  const [ann] = await office.found(fromMarkdown(SUPPLY));
+  const text = (await office.text(ann)).replace(CLAUSE, "").replace("Gravel", `${CLAUSE}Gravel`);
+  await office.ask(ann, "import", { documents: { [DOCUMENT]: text } });
+  const notes = (await saved(office, ann)).slice(-2);
+  const wanted = ["note #1: Working days.", "note #2: By road."];
+  expect([...notes].sort()).toEqual(wanted);
+  test.fail(); // Known bug.
+  expect(notes).toEqual(wanted);
+});
+
+test("a figure that is typed in a moved clause is marked wherever it shows", async ({ office }) => {
+  const [ann, ben] = await office.found(fromMarkdown(SUPPLY), { Ben: "editor" });
+  await Promise.all([ann.disconnect(), ben.disconnect()]);
+  await edit(office, ben, "90", "60", 2);
+  await edit(office, ann, CLAUSE, "", CLAUSE.length);
+  await edit(office, ann, "Gravel", CLAUSE);
+  await office.sync(ben, ann);
+  const { listed }: Collisions = await office.ask(ann, "collisions");
+  expect(listed).toHaveLength(1);
+  const text = await office.text(ann);
+  const unmarked = text.slice(0, listed[0].at) + text.slice(listed[0].at + listed[0].text.length);
+  test.fail(); // Known bug.
+  expect(unmarked).not.toContain("60");
+});
 
 test("Alt and the arrows pass whole clauses, keep a list's start, and are undone with the footnotes", async ({
   office,

@@ -2,6 +2,7 @@
 
 import { expect, type Page } from "@playwright/test";
 import { fromMarkdown } from "../src/import/markdown";
+import type { Collisions } from "../src/peer/types";
 import { saved } from "./support/formatted";
 import type { Laptop } from "./support/laptop";
 import { DOCUMENT, type Office, sheet, shown, test } from "./support/office";
@@ -52,6 +53,35 @@ test("imports that drop the first clause and the second leave no empty one", asy
   }
   test.fail(); // Known bug.
   expect(lines).toEqual(["number 0 #1: Law"]);
+});
+
+/** Has Ann drop the first clause while Ben adds some after it. */
+function addAfterDroppedFirst(office: Office, added: string[]) {
+  const [rent, ...rest] = ["Rent is 400.", "The term is two years.", "The law applies."];
+  const markdown = [rent, ...rest].map((it) => `1. ${it}`).join("\n");
+  return importApart(office, markdown, [rest.join("\n"), [rent, ...added, ...rest].join("\n")]);
+}
+
+for (const added of [["Keys go back."], ["Keys go back.", "No pets"]])
+  test(`one choice mends ${added.length} new clauses after a first one that is dropped`, async ({
+    office,
+  }) => {
+    const ann = await addAfterDroppedFirst(office, added);
+    const wanted = [...added, "The term is two years.", "The law applies."];
+    const { listed }: Collisions = await office.ask(ann, "collisions");
+    const mark = listed.find((it) => it.wordings[0].text === wanted.slice(0, -1).join("\n"));
+    expect(mark, "no wording keeps both changes").toBeDefined();
+    await office.ask(ann, "choose", { collision: mark!.id, wording: 0 });
+    expect(await saved(office, ann)).toEqual(wanted.map((it, at) => `number 0 #${at + 1}: ${it}`));
+    expect((await office.ask(ann, "collisions")).listed).toEqual([]);
+  });
+
+test("a clause that is added after a dropped first one does not run into the next", async ({
+  office,
+}) => {
+  const text = await office.text(await addAfterDroppedFirst(office, ["Keys go back."]));
+  test.fail(); // Known bug.
+  expect(text).toBe("Keys go back.\nThe term is two years.\nThe law applies.");
 });
 
 test("undo does not bring back a row under headings that a colleague has changed, unmarked", async ({

@@ -1,12 +1,12 @@
 //! Sentences that read as nobody who changed them ever saw them: listing them, and choosing.
 
 use serde::{Deserialize, Serialize};
-use tideline_core::{self as core, Choice, Dossier, Reversal, Revision, Rewrite, Ruling};
+use tideline_core::{self as core, Choice, Dossier, Reversal, Revision, Ruling};
 use utoipa::{IntoParams, ToSchema};
 
 use super::{
     diff,
-    misplaced::{Layout, Misplacement},
+    misplaced::{Layout, Mending, Misplacement},
     rival_formats::FormatDispute,
     surveys::Place,
 };
@@ -93,7 +93,7 @@ pub struct Unchoose {
 enum Settling {
     Choice(Box<Choice>),
     /// An edit of the text or its formatting.
-    Rewrite(Rewrite),
+    Mending(Mending),
 }
 
 /// The collisions in the documents that are not deleted.
@@ -122,10 +122,10 @@ pub async fn choose(service: &Service, dossier: &str, request: Choose) -> Result
         let is_named = request.collision.len() >= PLACE_DIGITS;
         let disputes = FormatDispute::all(dossier, request.document.as_deref());
         if let Some(format) = FormatDispute::plan(&disputes, &request).filter(|_| is_named) {
-            return format.map(Settling::Rewrite);
+            return format.map(|rewrite| Settling::Mending(Mending { sentence: None, rewrite }));
         }
         match is_named.then(|| layouts.find_map(|it| it.plan(&request))).flatten() {
-            Some(mending) => mending.map(Settling::Rewrite),
+            Some(mending) => mending.map(Settling::Mending),
             None => {
                 request.plan(dossier, surveys.places(dossier)).map(Box::new).map(Settling::Choice)
             }
@@ -135,7 +135,10 @@ pub async fn choose(service: &Service, dossier: &str, request: Choose) -> Result
         let first = desk.dossier().graph().end();
         let op = desk.sign(|author| match settling {
             Settling::Choice(choice) => author.choose(&choice),
-            Settling::Rewrite(it) => author.revise(&[Revision::Rewrite(it)]).map(|()| first),
+            Settling::Mending(Mending { sentence, rewrite }) => {
+                sentence.iter().try_for_each(|it| author.choose(it).map(drop))?;
+                author.revise(&[Revision::Rewrite(rewrite)]).map(|()| first)
+            }
         })?;
         Ok(desk.signed(op))
     };

@@ -17,12 +17,16 @@ type Work<'a> = &'a dyn Fn(&mut Writer) -> Result<()>;
 impl Writer {
     /// Styles, in one edit, the lines that begin with some words.
     fn style(&mut self, beginnings: &[&str], style: &str) -> Result<()> {
+        self.change(&[], &self.spans_for(beginnings, style)?, Styling::BySlot)
+    }
+
+    fn spans_for(&self, beginnings: &[&str], style: &str) -> Result<Spans> {
         let mut spans = Spans::default();
         for words in beginnings {
             let slot = self.text().find(words).context("no such text")? as u32;
             spans.set(Attribute::PARAGRAPH, slot..slot + 1, style);
         }
-        self.change(&[], &spans, Styling::BySlot)
+        Ok(spans)
     }
 
     /// Replaces what follows some words, as a command does.
@@ -114,6 +118,25 @@ fn so_is_a_bullet_that_is_added_among_bullets_which_become_numbers() -> Result<(
     check(&|_| Ok(()), [&add_clause, &number], 0).map(drop)
 }
 
+/// Numbers the items as format 5 did, on their newlines alone.
+fn number_as_stored(writer: &mut Writer) -> Result<()> {
+    writer.format(&writer.spans_for(&ITEMS, "number 0")?)
+}
+
+#[test]
+fn so_is_the_half_of_a_last_clause_that_a_stored_numbering_has_missed() -> Result<()> {
+    for (words, new, marks) in [
+        ("Keep no", "\n", 1),
+        ("Mend it.\n", "Insure it.\n", 1),
+        ("pets.", "\nThat is all.", 0),
+        ("pets.\n", "That is all.\n", 0),
+    ] {
+        check(&|_| Ok(()), [&|ann| ann.type_after(words, new), &number_as_stored], marks)?;
+    }
+    check(&|_| Ok(()), [&|ann| ann.type_over("\nSigned", "\nSealed"), &number_as_stored], 0)?;
+    Ok(())
+}
+
 #[test]
 fn a_list_keeps_its_start_when_its_first_clause_is_dropped() -> Result<()> {
     for (words, old) in [("follow.", "\nPay rent."), ("follow.\n", "Pay rent.\n")] {
@@ -151,6 +174,29 @@ fn so_is_a_sub_clause_whose_clause_is_dropped_or_parted_from_it() -> Result<()> 
         1,
     )?;
     check(&number, [&add, &|bob| bob.put_after("", "\nPay rent.", "")], 0).map(drop)
+}
+
+#[test]
+#[should_panic(expected = "the sentence is in another clause")] // Known bug.
+fn a_clause_that_a_choice_brings_back_takes_no_sentence_from_the_one_above() {
+    let merge = |salt| -> Result<_> {
+        let [mut ann, mut bob, mut cy] = team(salt, TERMS)?;
+        ann.put_after("", "Mend it.\n", "")?;
+        bob.put_after("Mend ", "it", "all")?;
+        cy.put_after("Pay rent.", "", " Do so monthly.")?;
+        ann.hear(&bob)?;
+        ann.choose(Some("Pay rent.\nMend all."))?;
+        ann.hear(&cy)?;
+        Ok(ann.text())
+    };
+    // Insertions at one place are ordered by their ids, which the salt changes.
+    for salt in 0..16 {
+        let text = merge(salt).expect("the edits are valid");
+        assert!(
+            text.contains("rent. Do so monthly.\nMend all."),
+            "the sentence is in another clause"
+        );
+    }
 }
 
 #[test]

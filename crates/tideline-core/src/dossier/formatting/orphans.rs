@@ -22,6 +22,9 @@ pub struct Orphans<'a> {
     pub style_of_rest: Option<&'a str>,
     /// Whether they are a whole line, perhaps a blank one, that nobody meant to leave.
     pub is_line: bool,
+    /// If that is a blank first line, and new lines follow it: the position at which the last of those runs
+    /// into the line that was to be first, and the style of that line.
+    pub run_in: Option<(u32, &'a str)>,
 }
 
 impl Orphans<'_> {

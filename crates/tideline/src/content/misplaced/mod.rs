@@ -16,7 +16,8 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tideline_core::{
-    Attribute, Change, Document, Dossier, Op, Orphans, Rewrite, Span, Spans, Styling,
+    ActError, Attribute, Change, Choice, Document, Dossier, Op, Orphans, Rewrite, Ruling, Span,
+    Spans, Styling,
 };
 use utoipa::ToSchema;
 
@@ -95,6 +96,13 @@ enum Insert {
     Head(String),
     /// No text, but a value for so many slots, of which the first is that of the character before.
     Value(Attribute, String, u32),
+}
+
+/// What settles a mark.
+pub(super) struct Mending {
+    /// The choice for a sentence that is marked for the same fault.
+    pub sentence: Option<Box<Choice>>,
+    pub rewrite: Rewrite,
 }
 
 /// One document's text and formatting.
@@ -184,7 +192,7 @@ impl<'a> Layout<'a> {
     }
 
     /// The edit that a choice asks for, if it is a choice for one of this document's marks.
-    pub(super) fn plan(&self, choice: &Choose) -> Option<Result<Rewrite, Problem>> {
+    pub(super) fn plan(&self, choice: &Choose) -> Option<Result<Mending, Problem>> {
         let is_meant = |it: &Finding| self.id_of(it).starts_with(&choice.collision);
         let mut meant = self.findings().into_iter().filter(is_meant);
         let finding = meant.next().filter(|_| meant.next().is_none())?;
@@ -196,7 +204,21 @@ impl<'a> Layout<'a> {
         };
         let unoffered =
             || Kind::Invalid.because("that is not on offer here", "edit the text instead");
-        Some(splices.ok_or_else(unoffered).and_then(|splices| self.mend(splices)))
+        let orphans = self.paragraphs[finding.paragraph].orphans.as_ref();
+        let run_in = orphans.and_then(|it| it.run_in).filter(|_| choice.wording.is_some());
+        Some(splices.ok_or_else(unoffered).and_then(|splices| {
+            let sentence = run_in.and_then(|(at, _)| self.keep_sentence_across(at)).transpose()?;
+            Ok(Mending { sentence, rewrite: self.mend(splices)? })
+        }))
+    }
+
+    /// Two lines that have run together at a position may be marked as one sentence too. That mark would
+    /// outlast their parting, and offers only the loss of one person's change.
+    fn keep_sentence_across(&self, at: u32) -> Option<Result<Box<Choice>, ActError>> {
+        let collision = self.dossier.collisions().into_iter().find(|it| {
+            it.root == self.document.root && it.positions.start < at && at < it.positions.end
+        })?;
+        Some(self.dossier.plan_choice(&collision, Ruling::MERGED).map(Box::new))
     }
 
     /// At most one for each paragraph. Orphaned or stray text comes first, since it may be what makes a row ragged.

@@ -28,7 +28,14 @@ pub(super) fn offer(layout: &Layout, paragraph: usize, words: Range<usize>) -> O
         )
     };
     if orphans.is_line {
-        return offer_for_line(layout, line.clone(), keeping(line.start..line.start + 1));
+        let mut offer = offer_for_line(layout, line.clone(), keeping(line.start..line.start + 1));
+        // The blank line's newline is the one that is missing further down.
+        if let Some((at, style)) = orphans.run_in.map(|(at, style)| (at as usize, style)) {
+            let rest = layout.text[at..].iter().take_while(|&&it| it != '\n').count();
+            offer.positions.end = at + rest;
+            offer.wordings[0].push(Splice::inserting(at, Insert::Head(style.into())));
+        }
+        return offer;
     }
     let first =
         words.start + layout.text[words.clone()].iter().take_while(|&&it| it == ' ').count();

@@ -59,8 +59,8 @@ fn survey(
     Ok(verdicts)
 }
 
-fn words(lines: &Reading) -> Vec<&str> {
-    lines.iter().map(|it| it.1.as_str()).filter(|it| !it.is_empty()).collect()
+fn texts(lines: &Reading) -> Vec<&str> {
+    lines.iter().map(|it| it.1.as_str()).collect()
 }
 
 fn sorted(mut lines: Reading) -> Reading {
@@ -94,6 +94,7 @@ fn one_choice_gives_moved_lines_with_whatever_a_colleague_did_to_them() -> Resul
             choices += 1;
         }
         let numbers = ann.dossier.rival_formats(ann.notes_root()).len();
+        let has_right_text = meant.iter().any(|it| texts(it) == texts(&ann.reading()));
         let is_right = ann.cards().is_empty() && meant.contains(&ann.reading());
         let verdict = match (marks.is_empty(), is_right) {
             (true, true) => "right",
@@ -101,7 +102,7 @@ fn one_choice_gives_moved_lines_with_whatever_a_colleague_did_to_them() -> Resul
             (false, true) if matches!(other, Action::Move(..)) => "right after a choice for each",
             (true, false) => "silent",
             // A sub-clause that is parted from its clause, or a line that breaks a list, has a mark of its own.
-            _ if numbers > 0 && numbers == ann.cards().len() => "marked number",
+            _ if numbers > 0 && numbers == ann.cards().len() && has_right_text => "marked number",
             // Nobody can say where a joined line belongs.
             _ if matches!(other, Action::Join(_)) => "marked join",
             // Two who each change which line is first, or one who types where a new first line goes, get a mark.
@@ -182,12 +183,9 @@ fn built_on_excluded_moves() -> Result<BTreeMap<&'static str, Vec<String>>> {
         let is_at_top = moving.is_at_top() || other.is_at_top();
         let verdict = match (marks.is_empty(), meant == found) {
             (true, true) => "right",
-            // The line that Bob joined to the copy, or the copy to, is no longer its neighbour, so the words are as they were.
-            (true, false) if matches!(other, Action::Join(_)) && words(&merged) == words(lines) => {
-                "right"
-            }
+            // The line that Bob joined to the copy, or the copy to, is no longer its neighbour.
+            (true, false) if matches!(other, Action::Join(_)) && merged == *lines => "right",
             (false, true) if is_settled => "right after one choice",
-            (true, false) if is_at_top => "silent at the top",
             (true, false) => "silent",
             _ if matches!(other, Action::Join(_)) => "marked join",
             _ if is_at_top => "marked at the top",
@@ -202,19 +200,9 @@ fn built_on_excluded_moves() -> Result<BTreeMap<&'static str, Vec<String>>> {
 
 #[test]
 fn a_change_to_lines_whose_move_is_then_excluded_is_kept_or_marked() -> Result<()> {
-    let mut verdicts = built_on_excluded_moves()?;
-    verdicts.remove("silent at the top"); // The next test has these.
     assert_only(
-        &verdicts,
+        &built_on_excluded_moves()?,
         &["right", "right after one choice", "marked join", "marked at the top"],
     );
     Ok(())
-}
-
-#[test]
-#[should_panic(expected = "silent at the top")] // Known bug.
-fn so_is_one_that_makes_another_line_the_first() {
-    let mut verdicts = built_on_excluded_moves().expect("the edits are valid");
-    verdicts.retain(|&verdict, _| verdict == "silent at the top");
-    assert_only(&verdicts, &[]);
 }

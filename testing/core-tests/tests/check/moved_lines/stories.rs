@@ -264,6 +264,24 @@ fn undo_brings_back_the_text_and_the_one_mark() -> Result<()> {
 }
 
 #[test]
+#[should_panic(expected = "the bold stays")] // Known bug.
+fn undo_takes_back_the_formats_that_the_choice_carried() {
+    let bold_after_undo = || -> Result<_> {
+        let [_, mut ann, mut bob] = team(0)?;
+        ann.perform(MOVE_UP)?;
+        bob.type_over("90", "60")?;
+        bob.give("writing", Attribute::BOLD, "1")?;
+        ann.hear(&bob)?;
+        let before = ann.words_with(Attribute::BOLD);
+        let choice = ann.choose(Some(CHANGED))?;
+        ann.unchoose(choice)?;
+        Ok([before, ann.words_with(Attribute::BOLD)])
+    };
+    let [before, after] = bold_after_undo().expect("the edits are valid");
+    assert_eq!(after, before, "the bold stays");
+}
+
+#[test]
 fn what_a_colleague_does_after_the_choice_unaware_of_it_is_offered_in_turn() -> Result<()> {
     let [mut ann, mut bob] = crossed()?;
     ann.use_theirs(&bob)?;

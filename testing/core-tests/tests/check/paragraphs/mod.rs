@@ -124,6 +124,19 @@ fn an_edit_that_builds_on_an_excluded_one_is_seldom_wrong_and_unmarked() -> Resu
 }
 
 #[test]
+#[should_panic(expected = "the excluded number stays")] // Known bug.
+fn a_first_line_loses_an_excluded_number_although_a_line_was_added_above_it() {
+    let judge = || -> Result<_> {
+        let office = Office::new(DOCUMENTS[2], Origin::Own)?;
+        let numbering = Action { kind: Kind::Style(1, "number 0"), line: 0 };
+        let first = office.play(0, numbering, None, None)?;
+        let second = office.play(1, Action { kind: Kind::Above, line: 0 }, Some(&first), None)?;
+        Ok(office.judge(&[&first, &second], Some(0))?.0)
+    };
+    assert_ne!(judge().expect("the edits are valid"), Verdict::Silent, "the excluded number stays");
+}
+
+#[test]
 fn nor_are_three_edits() -> Result<()> {
     triples(1, false)
 }

@@ -3,7 +3,10 @@
 //! One pass in reading order finds them, from the records on the hidden heads. A hidden newline that has no
 //! record is passed over, and is left to [`orphans`](crate::dossier::formatting).
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use super::{GONE, JOINED, LEAD, styles::continuation_of};
 use crate::{
@@ -25,6 +28,8 @@ struct Line {
     start: u32,
     /// Whether it would not be there at all, had its authors worked in turn.
     is_left_over: bool,
+    /// Whether that is so if it is blank, since only an excluded edit gave its head a purpose.
+    is_spare: bool,
     orphans: Option<(Range<u32>, Char)>,
     /// The head of the words that follow those.
     head_of_rest: Option<Char>,
@@ -45,6 +50,8 @@ struct Search<'a> {
     joins: BTreeMap<Char, Option<(Option<Cause>, Char)>>,
     /// For each character from which excluded lines hang, the same before them.
     before_excluded: BTreeMap<Char, (Option<Cause>, Char)>,
+    /// The heads that were made for excluded first lines, by those who added lines above them.
+    stand_ins: BTreeSet<Char>,
     /// How many more may be passed over for being in a collision, which is costly to ask.
     inquiries: usize,
     found: Vec<Orphans<'a>>,
@@ -61,7 +68,7 @@ impl Dossier {
         }
         let joins =
             seams.formats().filter_map(|it| Some((self.format_of(it)?.first, None))).collect();
-        let (before_excluded, words, found) = Default::default();
+        let (before_excluded, stand_ins, words, found) = Default::default();
         let (line, inquiries) = (Line::at(root, 0), limits::SIDES);
         let mut search = Search {
             dossier: self,
@@ -75,6 +82,7 @@ impl Dossier {
             words,
             joins,
             before_excluded,
+            stand_ins,
             inquiries,
             found,
         };
@@ -100,7 +108,14 @@ impl Dossier {
 
 impl Line {
     fn at(head: Char, start: u32) -> Self {
-        Self { head, start, is_left_over: false, orphans: None, head_of_rest: None }
+        Self {
+            head,
+            start,
+            is_left_over: false,
+            is_spare: false,
+            orphans: None,
+            head_of_rest: None,
+        }
     }
 }
 
@@ -126,9 +141,16 @@ impl Search<'_> {
             !self.dossier.graph.is_in_lines(head)
                 && self.dossier.are_concurrent([deletion, self.typing_of(head)])
         });
+        // Whoever drops a first line need not delete its head, which shows again if its hiding is excluded.
+        let is_dropped = self.gone.format_at(head).is_some_and(|record| {
+            self.dossier.value_of(record) == GONE
+                && self.dossier.format_of(record).is_some_and(|it| it.first == head)
+        });
+        let is_spare = is_dropped || self.stand_ins.contains(&head);
         self.end_line();
         self.position += 1;
-        self.line = Line { is_left_over: splits_dropped, ..Line::at(head, self.position) };
+        self.line =
+            Line { is_left_over: splits_dropped, is_spare, ..Line::at(head, self.position) };
     }
 
     fn pass_hidden_head(&mut self, head: Char) {
@@ -153,8 +175,15 @@ impl Search<'_> {
         let is_alike = self.styles.value_at(head) == self.styles.value_at(self.line.head);
         let is_at_home = self.line.start == self.position && is_alike;
         self.set_cause((!is_at_home).then_some(Cause { head, deletion: Some(deletion) }));
+        if self.line.start < self.position
+            && self.dossier.graph.is_in_lines(self.line.head)
+            && let Some(top) =
+                self.found.first_mut().filter(|it| it.is_line && it.positions.end == 0)
+        {
+            top.run_in.get_or_insert((self.position, self.styles.value_at(head)));
+        }
         self.line.head_of_rest = Some(head);
-        self.line.is_left_over = false;
+        (self.line.is_left_over, self.line.is_spare) = (false, false);
     }
 
     fn pass_join(&mut self, head: Char, record: Op) {
@@ -177,6 +206,7 @@ impl Search<'_> {
         let is_deleted =
             dossier.text.visibility.word_with(head / 64, u64::MAX) >> (head % 64) & 1 == 0;
         let is_dropped = self.dropping_of(head).is_some();
+        self.stand_ins.extend(self.dropping_of(head).and_then(|it| dossier.head_handed_on_by(it)));
         if let Effect::Pasted { anchor, .. } = graph.piece(self.typing_of(head)).effect()
             && anchor.is_line
         {
@@ -253,7 +283,8 @@ impl Search<'_> {
 
     fn end_line(&mut self) {
         self.set_cause(None);
-        let Line { head, start, is_left_over, ref orphans, head_of_rest } = self.line;
+        let Line { head, start, is_left_over, is_spare, ref orphans, head_of_rest } = self.line;
+        let is_left_over = is_left_over || is_spare && start == self.position;
         let style_of = |home: Char| match self.styles.value_at(home) {
             // An excluded line's style is excluded with it.
             "" if home != self.root && !self.dossier.text.visibility.is_inserted(home) => {
@@ -274,6 +305,7 @@ impl Search<'_> {
                     style: Some(style_of(home)),
                     style_of_rest,
                     is_line: false,
+                    run_in: None,
                 })
             }
             None => None,
@@ -293,6 +325,15 @@ impl Dossier {
     /// The deletion that dropped the line of a head, if it is recorded.
     pub(super) fn dropping_of(&self, gone: &Layer, head: Char) -> Option<Op> {
         Some(self.deletion_before(gone.format_at(head).filter(|&it| self.drops(it, head))?))
+    }
+
+    /// If a deletion hid the head of lines that had just been added above the first, the head that that line got.
+    fn head_handed_on_by(&self, deletion: Op) -> Option<Char> {
+        let adding = self.graph.piece(self.graph.prev(deletion)?);
+        let Effect::Pasted { anchor, .. } = adding.effect() else { return None };
+        let [added, deleted] =
+            [adding, self.graph.piece(deletion)].map(|it| it.chars().flatten().next());
+        (anchor.is_line && added == deleted).then_some(anchor.char)
     }
 
     /// The edit that a record is about, which is the last before it that is no note. Colleagues' logs say

@@ -3,6 +3,8 @@
 //! Each is offered as a dispute over one line's style. It ends when someone who has seen both changes styles
 //! that line, whichever way.
 
+use std::collections::BTreeSet;
+
 use super::styles::{Numbered, continuation_of, depth_of};
 use crate::{
     Attribute, Char, Dossier, Op, RivalFormats, dossier::formatting::Layer, graph::Effect, limits,
@@ -52,6 +54,9 @@ impl Dossier {
         let all = Vec::from_iter(heads.filter_map(line));
         let shown = Vec::from_iter(all.iter().copied().filter(|it| it.dropping.is_none()));
         let mut found = self.broken_lists(&shown);
+        let marked = BTreeSet::from_iter(found.iter().map(|it| it.slots.start));
+        let halves = self.unnumbered_halves(&shown).into_iter();
+        found.extend(halves.filter(|it| !marked.contains(&it.slots.start)));
         found.extend(self.misplaced_starts(&shown));
         found.extend(self.spread_headings(&shown));
         found.extend(self.style_left_at_the_top(&all));
@@ -93,6 +98,43 @@ impl Dossier {
             )
         };
         items.windows(2).filter_map(gap).flatten().collect()
+    }
+
+    /// Lines that were split off from a list's last item while a colleague numbered that on its head alone, as
+    /// stored edits did. A numbering that takes in the item's words numbers such lines too.
+    fn unnumbered_halves<'a>(&'a self, shown: &[Line<'a>]) -> Vec<RivalFormats<'a>> {
+        let (view, mut found) = (self.now(), Vec::new());
+        for lines in shown.chunk_by(|_, next| Numbered::parse(next.style).is_none()) {
+            let (item, later) = (lines[0], &lines[1..]);
+            let is_stored =
+                |it: &Op| Numbered::parse(item.style).is_some() && !self.is_for_heads(*it);
+            let Some(numbering) = item.format.filter(is_stored) else { continue };
+            let is_missed = |it: &&Line| {
+                self.is_apart_from(numbering, it.head)
+                    && it.format.is_none_or(|own| self.are_formats_apart([own, numbering]))
+            };
+            let missed = Vec::from_iter(later.iter().take_while(is_missed));
+            if missed.is_empty() {
+                continue;
+            }
+            let was_seen = |char: Char| self.had_seen(numbering, self.graph.origin(char).0);
+            let (mut passed, mut halves) = (0, 0);
+            for char in self.text.following(item.head).flatten() {
+                if !self.is_newline(char) {
+                    if halves < passed && view.shows(char) && was_seen(char) {
+                        halves = passed;
+                    }
+                } else if missed.get(passed).is_some_and(|it| it.head == char) {
+                    passed += 1;
+                } else if view.shows(char) || was_seen(char) {
+                    // The item still ends where it did, even if that newline has been deleted since.
+                    break;
+                }
+            }
+            let style = continuation_of(item.style);
+            found.extend(missed[..halves].iter().map(|it| self.dispute_over(it, style, numbering)));
+        }
+        found
     }
 
     /// New lines that are within a colleague's heading, although they were not split off from it.
