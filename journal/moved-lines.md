@@ -38,13 +38,13 @@ A marked number is a sub-clause that has been parted from its clause, or a line 
 - **"Keep it as it reads" cleared everything at the old place.** When Ben had moved a clause in among Ann's, that deleted his clause: in one pair four of five lines went. Whole lines now stay unless a wording takes them along.
 - **A clause that is put back where it was** has Ben's words run into its own end. They counted as already there, and were then cleared. The existing test of random choices found that.
 - **Reading each recent cut at every save** made the test of a clause that is moved many times run for minutes. A cut is now read only if one of its lines was just pasted, and the search for its neighbours has a bound.
+- **Only the copy was outlined.** Until the choice, what Ben typed shows at the old place, run into the line above: "renewed once.60". A second check on real peers found that unmarked. A mark now lists what is left behind in its document, and the editor outlines that too.
 - Undo first typed all that was left behind as one insertion under the undoer's name, which then read as a rival wording. Each piece now hangs from its original, and is known by that.
 
 ## Not cured
 
 - If Ann makes another line the first, Ben then drops, moves or displaces it, and Ann is excluded, a blank line can be left. His edit relied on a newline that only hers had hidden or made.
   At first 109 such pairs were unmarked. A blank line is now marked if a record names its head as dropped, or if that head was made for an excluded first line, and that covers all 109.
-- Until the choice, what Ben typed in the clause shows at its old place, run into the line above: "renewed once.60". The one mark is on the copy, since a mark has one stretch of text. Marking both places needs a second stretch in the API and the editor.
 - A join across the edge of moved lines keeps the marks of its sentences. Nobody can say where the joined line belongs.
 - Notes are put in order by the mover's editor alone. After `edit`, an import, a choice, or two people's footnotes at once, each note has its right number but they may be listed out of order. If every page reordered them by itself, each would be there twice.
 - Undoing the choice leaves the formats that it gave to words which it kept.

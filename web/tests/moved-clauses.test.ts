@@ -2,7 +2,6 @@
 
 import { expect, type Page } from "@playwright/test";
 import { fromMarkdown } from "../src/import/markdown";
-import type { Collisions } from "../src/peer/types";
 import { saved } from "./support/formatted";
 import type { Laptop } from "./support/laptop";
 import { DOCUMENT, dragTo, type Office, press, sheet, test, truth, visit } from "./support/office";
@@ -126,12 +125,11 @@ test("a figure that is typed in a moved clause is marked wherever it shows", asy
   await edit(office, ann, CLAUSE, "", CLAUSE.length);
   await edit(office, ann, "Gravel", CLAUSE);
   await office.sync(ben, ann);
-  const { listed }: Collisions = await office.ask(ann, "collisions");
-  expect(listed).toHaveLength(1);
-  const text = await office.text(ann);
-  const unmarked = text.slice(0, listed[0].at) + text.slice(listed[0].at + listed[0].text.length);
-  test.fail(); // Known bug.
-  expect(unmarked).not.toContain("60");
+  const page = await office.open(ann);
+  await expect(sheet(page).locator(".collided").first()).toContainText("Notice");
+  await expect(sheet(page).locator(".left-behind")).toHaveText("60");
+  await press(page, "Use this");
+  await expect(sheet(page).locator(".left-behind")).toHaveCount(0);
 });
 
 test("Alt and the arrows pass whole clauses, keep a list's start, and are undone with the footnotes", async ({

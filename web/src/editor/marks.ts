@@ -113,12 +113,16 @@ export function drawCollisions(state: EditorState, collisions: Collision[]) {
   const drawn = new Map<string, Range<Decoration>>();
   for (const mark = state.field(collided.field).iter(); mark.value; mark.next())
     drawn.set(mark.value.spec.id, mark.value.range(mark.from, mark.to));
-  const marks = collisions.flatMap(({ id, at, text }) => {
+  const stretches = collisions.flatMap(({ id, at, text, left_behind }) => [
+    { id, at, text, look: "collided" },
+    ...left_behind.map((it, nth) => ({ ...it, id: `${id} ${nth}`, look: "left-behind" })),
+  ]);
+  const marks = stretches.flatMap(({ id, at, text, look }) => {
     // A document whose only sentence was lost has nothing to outline.
     if (!text) return [];
     const from = toUnits(state.doc, at);
     const isThere = state.sliceDoc(from, from + text.length) === text;
-    const mark = Decoration.mark({ class: "collided", id });
+    const mark = Decoration.mark({ class: look, id });
     return isThere && text ? mark.range(from, from + text.length) : (drawn.get(id) ?? []);
   });
   return collided.of(marks);

@@ -1742,6 +1742,7 @@ export interface components {
         };
         /** @enum {string} */
         Attribute: "paragraph" | "bold" | "italic" | "underline" | "strike" | "code" | "link" | "note";
+        /** @description Operations to wait for. */
         Await: components["schemas"]["Names"] & {
             /**
              * Format: int64
@@ -1749,6 +1750,7 @@ export interface components {
              */
             timeout_ms: number;
         };
+        /** @description What came of waiting for some operations. */
         Awaited: {
             /** @description Whether all of them are saved and decided. */
             held: boolean;
@@ -1888,6 +1890,8 @@ export interface components {
             follows_move: boolean;
             /** @description The same on every peer. It changes if the text or the wordings do, so nobody chooses unseen. */
             id: string;
+            /** @description What they typed there that still shows, if that is in the same document. */
+            left_behind: components["schemas"]["Remnant"][];
             misplacement?: components["schemas"]["Misplacement"] | null;
             /** @description How it reads now. */
             text: string;
@@ -2393,6 +2397,7 @@ export interface components {
         };
         /** @description A key as words. */
         Fingerprint: {
+            /** @description The words. */
             fingerprint: string;
         };
         /** @description One file of an exported folder. */
@@ -2887,6 +2892,7 @@ export interface components {
         };
         /** @description Some operations, each by the `name` that signing it returned. */
         Names: {
+            /** @description Each as `tips` or a signing gave it. */
             names: string[];
         };
         /** @description Gives someone a name in one dossier. */
@@ -2973,7 +2979,9 @@ export interface components {
             /** @description The first hundred of them, beginning with those that stand. */
             revocations: components["schemas"]["LackedRevocation"][];
         };
+        /** @description The name that this person goes by in dossiers that they make. */
         OwnName: {
+            /** @description That name. */
             name: string;
         };
         /** @description A peer with which a dossier is being synced. */
@@ -3196,6 +3204,16 @@ export interface components {
             claimed_at_s?: number | null;
             id: string;
             is_reworded: boolean;
+            text: string;
+        };
+        /** @description Words at the place from which their line was moved. */
+        Remnant: {
+            /**
+             * Format: int32
+             * @description Their position in the present text.
+             */
+            at: number;
+            /** @description How they read. */
             text: string;
         };
         /**
@@ -3729,8 +3747,11 @@ export interface components {
             /** @description Their key, the start of it, or their name. */
             who: string;
         };
+        /** @description Where a peer may be found. */
         Whereabouts: {
+            /** @description Where it listens. */
             address: string;
+            /** @description Its key. */
             key: string;
         };
         /** @description The whole sentence as someone left it. */
@@ -3901,6 +3922,7 @@ export type RecoveryPhrase = components['schemas']['RecoveryPhrase'];
 export type Reformatted = components['schemas']['Reformatted'];
 export type Refreshed = components['schemas']['Refreshed'];
 export type Remark = components['schemas']['Remark'];
+export type Remnant = components['schemas']['Remnant'];
 export type Removal = components['schemas']['Removal'];
 export type Repair = components['schemas']['Repair'];
 export type ReplaceKey = components['schemas']['ReplaceKey'];

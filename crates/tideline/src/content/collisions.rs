@@ -45,10 +45,21 @@ pub struct Collision {
     pub follows_exclusion: bool,
     /// Whether someone moved it here while another changed it where it was.
     pub follows_move: bool,
+    /// What they typed there that still shows, if that is in the same document.
+    pub left_behind: Vec<Remnant>,
     /// What is wrong, if it is the place or the formatting of its words. Only formats then have authors.
     pub misplacement: Option<Misplacement>,
     /// What can be chosen in place of `text`.
     pub wordings: Vec<Wording>,
+}
+
+/// Words at the place from which their line was moved.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Remnant {
+    /// Their position in the present text.
+    pub at: u32,
+    /// How they read.
+    pub text: String,
 }
 
 /// The whole sentence as someone left it.
@@ -230,6 +241,7 @@ impl Collisions {
                 1 + later.filter(|it| it.lines.is_none() && places[index].lines.is_none()).count();
             let described = describe(dossier, &places[index], &found);
             bytes += described.text.len();
+            bytes += described.left_behind.iter().map(|it| it.text.len()).sum::<usize>();
             bytes += described.wordings.iter().map(|wording| wording.text.len()).sum::<usize>();
             listed.push(described);
             if listed.len() == LISTED || bytes > LISTED_BYTES {
@@ -285,7 +297,18 @@ fn describe(dossier: &Dossier, place: &Place, collision: &core::Collision) -> Co
         text,
         follows_exclusion: collision.follows_exclusion,
         follows_move: collision.follows_move,
+        left_behind: remnants(dossier, collision),
         misplacement: None,
         wordings,
     }
+}
+
+fn remnants(dossier: &Dossier, collision: &core::Collision) -> Vec<Remnant> {
+    let here = collision.remains().iter().filter(|&&it| dossier.root_of(it) == collision.root);
+    let positions = Vec::from_iter(here.map(|&it| dossier.position_of(it)));
+    let remnant = |run: &[u32]| Remnant {
+        at: run[0],
+        text: dossier.text_at(collision.root, run[0]..run[0] + run.len() as u32),
+    };
+    positions.chunk_by(|one, next| one + 1 == *next).map(remnant).collect()
 }

@@ -17,7 +17,8 @@ pub(crate) mod unfinished;
 
 pub use self::{
     collisions::{
-        Choose, Collision, Collisions, Scope, Unchoose, Wording, choose, collisions, unchoose,
+        Choose, Collision, Collisions, Remnant, Scope, Unchoose, Wording, choose, collisions,
+        unchoose,
     },
     decoding::{Decoded, decode},
     documents::{

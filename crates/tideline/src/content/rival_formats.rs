@@ -88,6 +88,7 @@ impl<'a> FormatDispute<'a> {
             at: self.at,
             follows_exclusion: false,
             follows_move: false,
+            left_behind: Vec::new(),
             misplacement: Some(Misplacement::RivalFormats),
             wordings: self.rivals.values.iter().map(wording).collect(),
             text,

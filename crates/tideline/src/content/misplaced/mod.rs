@@ -270,6 +270,7 @@ impl<'a> Layout<'a> {
             text: self.spell(positions.clone()),
             follows_exclusion: false,
             follows_move: false,
+            left_behind: Vec::new(),
             misplacement: Some(match finding.fault {
                 Fault::Ragged { .. } => Misplacement::RaggedRow,
                 Fault::Shifted => Misplacement::ShiftedRow,
