@@ -13,6 +13,6 @@ stopped or killed, and opened by the new program.
 
 Those that were read were of these kinds. The gained ones are [the new disputes over numbers](lines.md): a start that is doubled, or a plain line that breaks a list. The lost ones were on a line that a
 colleague's numbering had missed, at the end of a list or before an item that states its own number. `lines/numbers.rs` marks only a line after which the count begins again.
-So an old split within a list's last item is no longer marked. A snapshot by 0.1.0, of 36,000 operations, read alike too.
+So an old split within a list's last item was no longer marked. That mark has since been brought back, and these counts were not taken again. A snapshot by 0.1.0, of 36,000 operations, read alike too.
 
 **What is kept.** `tests/format-5` has three homes, a hub and a bundle, with the old program's answers, and `last_release.rs` compares them. Homes of format 4 are still tested only by renaming a newer one's marker.
