@@ -20,12 +20,15 @@ On her new copy it was the stale one (operation 5,169 of 5,365 in her log). It n
 
 The audit now records the reason that `status` gives.
 
-## Seed 73101: a guest
+## Seed 73101: someone who never comes
 
-**Cause.** Someone who has no copy can never be seen to hold the dispute, so nothing was left while she stayed away. That is so at 0035fbc6 too.
+**Cause.** Someone who never comes can never be seen to hold the dispute, so nothing was left while she stayed away. That is so at 0035fbc6 too.
 
 **Fix.** Presuming that she goes by her ticket would be false if her first copy came from the middle of the dispute. So it is made true: such a copy starts from the hubs that were listed at her grant, as former hubs, and she
 reports there. The presumption ends when she is heard from. It is not made if she was invited while the hub was off the list, or if anyone has dropped it, since she might rightly have left.
 Starting from every hub in the past of her grant was rejected: newcomers would visit those of admins who were removed long ago.
+
+The first fix covered only those who had signed nothing, as in the story. Seed 84201 then failed the same way, and the recorded reason named the audit's clerk, who works by bundle. It now covers anyone who has never
+been heard from at a hub, and everyone reports at a former hub.
 
 **Tests.** `a_members_old_fork_does_not_hide_that_he_has_heard_of_the_hub`, and `disputed_hubs.rs`.

@@ -42,7 +42,26 @@ fn a_guest_who_has_yet_to_come_is_taken_to_go_by_her_ticket() -> Result<()> {
 }
 
 #[test]
-fn and_she_does_though_her_first_copy_is_from_the_middle_of_the_dispute() -> Result<()> {
+fn so_is_a_member_who_has_worked_only_by_bundle() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let hub = HubProcess::start(&sandbox, "hub")?;
+    let [ann, bob, dee, ben] = before_dispute(&sandbox, &hub)?;
+    let eve = colleague(&sandbox, &ann, "Eve", "editor")?;
+    eve.run("edit d notes --at 8 --insert .")?;
+    ann.receive("d", &eve)?;
+    overrule(&ann, &bob)?;
+    ann.run("edit d notes --at 0 --insert 'Settled. '")?;
+    visit(&[&ann, &dee, &ben, &ann])?;
+    assert_eq!(shortfall(&ann)?, "");
+    eve.receive("d", &bob)?;
+    assert_eq!(eve.json("hubs d")?["hubs"], serde_json::json!([]));
+    visit(&[&eve])?;
+    assert_eq!(eve.run("cat d notes")?, "Settled. The tide.");
+    Ok(())
+}
+
+#[test]
+fn and_a_guest_does_though_her_first_copy_is_from_the_middle_of_the_dispute() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let hub = HubProcess::start(&sandbox, "hub")?;
     let [ann, bob, _, _] = before_dispute(&sandbox, &hub)?;

@@ -6,7 +6,8 @@
 //! that edit at another hub which they know.
 //!
 //! If removals have been fought over whoever listed or dropped a hub, a member must also hold those that settle it.
-//! That is not asked of a guest who has yet to come, since she starts from the hubs of her ticket whatever her copy says.
+//! That is not asked of someone who has never been to a hub. She starts from the hubs of her ticket whatever her copy says,
+//! and reports at each before she leaves it.
 
 use std::collections::BTreeMap;
 
@@ -103,11 +104,11 @@ impl<'a> KnownHubs<'a> {
             || !listing.restored_by.is_empty() && self.goes_by_ticket(who, hub.hub)
     }
 
-    /// Whether someone has given no sign of having a copy, and will start from this hub when she gets one.
+    /// Whether someone has never been heard from at a hub, and will come to this one when she does.
     fn goes_by_ticket(&self, who: Key, hub: &Hub) -> bool {
         !self.held_by_connected.contains_key(&who)
             && !self.hubs.iter().any(|it| it.mailbox.has_heard_from(who))
-            && hubs_of_guest(self.replica, who).iter().any(|it| is_address_of(it, hub))
+            && hubs_on_ticket(self.replica, who).iter().any(|it| is_address_of(it, hub))
     }
 
     fn uses(&self, who: Key, listing: &Listing) -> bool {
@@ -128,32 +129,35 @@ pub(super) fn is_guest(graph: &Graph, who: Key) -> bool {
     [Log::Edits, Log::Permissions].into_iter().all(|log| graph.branches_of(who, log).is_empty())
 }
 
-/// The addresses on the ticket of someone who has signed nothing, but for hubs that any admin has dropped.
-pub(super) fn hubs_of_guest(replica: &Replica<LogDisk>, who: Key) -> Vec<&str> {
-    if !is_guest(replica.dossier().graph(), who) {
-        return Vec::new();
-    }
+/// The addresses on the ticket of someone's first grant, but for hubs that any admin has dropped.
+pub(super) fn hubs_on_ticket(replica: &Replica<LogDisk>, who: Key) -> Vec<&str> {
     let listings = replica.dossier().now().listings_at_grant(who).into_iter();
-    let known = listings.filter(|&(_, op)| is_shown_by_history(replica, who, op));
+    let known = listings.filter(|&(_, op)| is_told_by_ticket(replica, who, op));
     known.map(|(address, _)| address).take(limits::HUBS).collect()
 }
 
-/// Whether the dossier itself shows that a member has heard of a setting, since something that they
-/// have signed comes after it, or the link or ticket of their first grant told of it.
+/// Whether the dossier itself shows that a member has heard of a setting, since their ticket told of it, or
+/// something that they have signed comes after it.
 fn is_shown_by_history(replica: &Replica<LogDisk>, who: Key, setting: Op) -> bool {
-    let permissions = replica.dossier().permissions();
-    let graph = permissions.graph;
-    let seat = permissions.ledger.seats_of(who).first();
-    let grant = seat.and_then(|seat| permissions.op_of(seat.grant));
+    let graph = replica.dossier().graph();
     // Forks arrive in any order, and every copy must judge alike, so all of a log's are searched or none.
     let logs = [Log::Edits, Log::Permissions].map(|log| graph.branches_of(who, log)).into_iter();
-    let branches = logs.filter(|it| it.len() <= limits::LISTING_SEARCH_FORKS).flatten();
-    // A grant may leave its author's own recent edits out of its past.
-    let is_later_by_same = |op: Op| op >= setting && graph.author(op) == graph.author(setting);
-    let follows = |op| {
-        is_later_by_same(op) || graph.is_found_in_past(setting, op, limits::LISTING_SEARCH_PIECES)
-    };
+    let mut branches = logs.filter(|it| it.len() <= limits::LISTING_SEARCH_FORKS).flatten();
+    is_told_by_ticket(replica, who, setting)
+        || branches.any(|&id| follows(graph, graph.branch(id).tip(), setting))
+}
+
+/// Whether the link or ticket of someone's first grant told of a setting.
+fn is_told_by_ticket(replica: &Replica<LogDisk>, who: Key, setting: Op) -> bool {
+    let permissions = replica.dossier().permissions();
+    let seat = permissions.ledger.seats_of(who).first();
+    let grant = seat.and_then(|seat| permissions.op_of(seat.grant));
     let by_link = replica.dossier().now().link_agrees_with(who, setting);
-    by_link.unwrap_or_else(|| grant.is_some_and(follows))
-        || branches.map(|&id| graph.branch(id).tip()).any(follows)
+    by_link.unwrap_or_else(|| grant.is_some_and(|op| follows(permissions.graph, op, setting)))
+}
+
+/// Whether the author of `op` held a setting. A grant may leave its author's own recent edits out of its past.
+fn follows(graph: &Graph, op: Op, setting: Op) -> bool {
+    op >= setting && graph.author(op) == graph.author(setting)
+        || graph.is_found_in_past(setting, op, limits::LISTING_SEARCH_PIECES)
 }

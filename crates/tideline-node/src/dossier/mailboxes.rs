@@ -11,7 +11,7 @@ use tideline_sync::{Access, Replica};
 use super::{
     disk::LogDisk,
     former_hubs::HubsInUse,
-    known_hubs::{KnownHubs, Listing, VisitedHub, hubs_of_guest, is_guest},
+    known_hubs::{KnownHubs, Listing, VisitedHub, hubs_on_ticket, is_guest},
 };
 use crate::{OpenDossier, Summary, peer::unix_seconds};
 
@@ -154,11 +154,9 @@ impl OpenDossier {
         let hubs = self.peer.state().mailbox_hubs(dossier.id());
         let listed = hubs.iter().filter(|(it, _)| *it == key);
         let listings = Vec::from_iter(listed.filter_map(|(_, it)| Listing::of(&dossier.now(), it)));
-        let is_needed = match listings.is_empty() {
-            // Colleagues take a guest to go by her ticket until they have heard from her.
-            true => is_guest(dossier.graph(), self.peer.key()),
-            false => listings.iter().any(|it| !it.needs_no_report(&self.replica)),
-        };
+        // At a former hub, it ends their presumption that she goes by her ticket.
+        let is_needed =
+            listings.is_empty() || listings.iter().any(|it| !it.needs_no_report(&self.replica));
         let ids = listings.iter().flat_map(Listing::operations).map(|op| dossier.graph().id(op));
         let mailbox = self.mailboxes.get(key, &records, &self.replica);
         is_needed && self.replica.is_complete() && mailbox.report_listing(&self.replica, ids)
@@ -232,11 +230,13 @@ impl OpenDossier {
             return HubsInUse::load(&records);
         }
         let view = self.dossier().now();
-        HubsInUse::begin(&records, || {
-            let mut hubs = hubs_of_guest(&self.replica, self.peer.key());
-            hubs.retain(|it| view.setting_of_hub(it).is_none());
-            hubs
-        });
+        if is_guest(view.graph(), self.peer.key()) {
+            HubsInUse::begin(&records, || {
+                let mut hubs = hubs_on_ticket(&self.replica, self.peer.key());
+                hubs.retain(|it| view.setting_of_hub(it).is_none());
+                hubs
+            });
+        }
         HubsInUse::review(&records, &view, is_shared, unix_seconds())
     }
 
