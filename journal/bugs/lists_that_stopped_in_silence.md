@@ -44,3 +44,8 @@ Limits on size alone were considered for Search. They bound no parser's worst ca
 
 The cost fuzzer's first body for an import of a folder replaced the whole story with one letter. That is a save as large as the attack, and it left one huge collision for the stage that chooses, which then grew with
 the power 1.2 to 2 of the history, and its save by up to 4. That was not looked into. The body now adds one letter, as that of `edit` does.
+
+## Still open
+
+That growth of a choice, and that of the full list which the command `permissions` asks for, are a known issue with no test. The figures above are the only evidence. A story could only time them, which is
+not certain. A test in steps needs the cost fuzzer to ask a route in a second way, with the list's limit raised, and with a choice after the whole story has been replaced.
