@@ -37,7 +37,10 @@ If news deletes text that waiting edits touch, the page does not apply it. It jo
 Marks and choices need no special case, since the engine sees what it would have from a laptop that was offline.
 
 That cannot be done if the typist has since edited the document in another window or by a command, because no version then has the old text with this edit alone, and after a crash the peer could not say that it was saved.
-Typing in the midst of a cut is then shown as unsaved.
+Typing in the midst of a cut is then shown as unsaved, if it outlived a connection or an input method held it.
+
+At first that was done to all such typing. The random test of two windows and a colleague then failed five runs of six: a log showed an undo or a deleted selection crossing with keys that were merely in flight.
+Those are now saved at the edge of the cut, where the cursor goes too, and marked. We did not tell the two apart by the time waited, since a busy laptop would then strand live typing.
 
 We considered doing this for every edit, which would end the moving of edits by position. It needs a view of the past for each keystroke that crosses another, and a page could show no news while anything waited.
 

@@ -408,3 +408,29 @@ test("it is shown as unsaved if its author has also edited the document since", 
     .poll(() => office.text(ben))
     .toBe(`All Rent is due monthly.\nBen gives notice.\n${CLAUSE}Signed today. Ben`);
 });
+
+for (const whose of ["its author's", "a colleague's"])
+  test(`a figure that only crosses with ${whose} cut and its author's own edit is saved, and marked`, async ({
+    office,
+  }) => {
+    const [ann, ben] = await office.found(LEASE, { Ben: "editor" });
+    const page = await office.open(ben);
+    let [passing, pass] = [Promise.resolve(), () => {}];
+    await page.routeWebSocket(/\/live\//, (socket) => {
+      const peer = socket.connectToServer();
+      socket.onMessage((message) => void passing.then(() => peer.send(message)));
+    });
+    await page.reload();
+    await expect(truth(page)).toHaveText(/^Saved/);
+    passing = new Promise((resolve) => (pass = resolve));
+    await raiseDeposit(page);
+    await moveClause(office, whose === "a colleague's" ? ann : ben);
+    await office.sync(ben, ann);
+    await office.insert(ben, LEASE.length, " Ben");
+    pass();
+    const text = `All Rent is due monthly.65\nBen gives notice.\n${CLAUSE}Signed today. Ben`;
+    await expect.poll(() => office.text(ben)).toBe(text);
+    await expect(truth(page)).toHaveText(/^Saved/);
+    await expect.poll(() => shown(page)).toBe(text);
+    expect(JSON.stringify((await office.ask(ben, "collisions")).listed)).toContain("65");
+  });

@@ -65,6 +65,8 @@ export class Writer {
   /** The operations in the last version that reached the screen whole. */
   private seen = 0;
   private isLive = false;
+  /** Whether it has yet to catch up on this connection, so that any edits are from before it. */
+  private isReturning = false;
   /** Whether some edits have been sent on this connection, and not answered. */
   private isInFlight = false;
   /** Why the peer has been asked to open the document afresh, if it has. Nothing else is heard until then. */
@@ -137,6 +139,7 @@ export class Writer {
 
   private greet(reopening?: "undercut") {
     [this.reopening, this.isLive] = [reopening, false];
+    this.isReturning ||= !reopening;
     this.greetings++;
     const kept = this.queue ? this.unconfirmed(this.queue) : this.outbox.read();
     // An edit that was never sent could be mistaken for one just like it from another window.
@@ -270,19 +273,26 @@ export class Writer {
     // since it would be signed after the exclusion.
     if (changes_verdicts && queue.length) this.strandSome(theirs(), isTouched);
     // Much news is applied in parts, between which nothing could be kept, so it always waits.
-    await this.awaitComposition(
+    const wasComposed = await this.awaitComposition(
       (screen) => steps.length > STEPS_AT_ONCE || screen.isDisturbedBy(theirs().map(queue.changes)),
     );
-    // It cannot be signed as made apart from its author's own later edits, and would land at the cut's edge.
-    if (is_own && !changes_verdicts && queue.length) this.strandSome(theirs(), isCutOut);
+    // Typing cannot be signed as made apart from its author's own later edits, so it would land at the cut's
+    // edge. That is right for keys that only crossed with the cut, since the cursor goes there too.
+    const hasWaited = this.isReturning || wasComposed;
+    if (hasWaited && is_own && !changes_verdicts && queue.length)
+      this.strandSome(theirs(), isCutOut);
   }
 
-  private async awaitComposition(disturbs: (screen: Screen) => boolean) {
+  /** Says whether it had to wait. */
+  private async awaitComposition(disturbs: (screen: Screen) => boolean): Promise<boolean> {
+    let hasWaited = false;
     while (this.screen?.isComposing && disturbs(this.screen)) {
       // The peer's answers are queued behind this, so its silence means nothing.
       clearTimeout(this.waiting);
       await new Promise((wake) => setTimeout(wake, COMPOSITION_POLL_MS));
+      hasWaited = true;
     }
+    return hasWaited;
   }
 
   /** Strands the typing in each passage that a change of the peer's has overturned. */
@@ -311,7 +321,7 @@ export class Writer {
     }
     if (formats) this.correct([[0, Infinity]], formats);
     [this.version, this.savedSince] = [version, []];
-    [this.seen, this.isLive] = [version.operations, true];
+    [this.seen, this.isLive, this.isReturning] = [version.operations, true, false];
     if (this.obstacle.value === "unreachable" || !queue.length) this.obstacle.value = null;
     this.proceed();
   }

@@ -14,7 +14,8 @@
 //!    version that the peer does not know. The editor shows it as unsaved.
 //! 7. Typing that waited while a colleague deleted or moved its words is [saved on the version where
 //!    it was typed](super::apart), like any work that was done apart. If its author has edited the
-//!    document elsewhere since, it cannot be, and the editor shows it as unsaved.
+//!    document elsewhere since, it cannot be, and the editor shows it as unsaved. Keys that only
+//!    crossed with such news on a live connection are saved at the edge of the cut, and marked.
 
 use serde::{Deserialize, Serialize};
 use tideline_core::{Change, Char, Op, View, graph::Graph};
