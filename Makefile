@@ -66,7 +66,7 @@ lint: web/node_modules
 	RUSTDOCFLAGS="-D warnings" cargo doc --workspace --no-deps --locked
 
 # Plays the stories of the open bugs, each of which must fail for its own reason.
-.PHONY: known-bugs known-bug-crowd known-bug-floods known-bug-overload
+.PHONY: known-bugs known-bug-crowd known-bug-floods known-bug-laptop known-bug-overload
 known-bugs: build
 	testing/known-bugs/run
 
@@ -75,6 +75,9 @@ known-bug-crowd: build
 
 known-bug-floods: build
 	testing/known-bugs/run stops/floods_delay_agreement_on_a_removal; test $$? = 1
+
+known-bug-laptop: build
+	testing/known-bugs/run stops/whole_laptop_returns_slowly_through_a_hub; test $$? = 1
 
 known-bug-overload: build
 	testing/known-bugs/run stops/overloaded_peers_miss_ten_seconds; test $$? = 1

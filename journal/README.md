@@ -70,6 +70,7 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 |---|---|
 | [Workload](workload.md) | Two million keystrokes are made up in one graph, with a view for each author |
 | [Benchmarks for the work on speed](benchmarks.md) | The whole laptop, views, a quiet crowd and a loaded hub: how each is built, and why |
+| [What the fixes of 0.2.0 cost](what-the-fixes-cost.md) | Catch-ups and replays against the release before, in turns |
 | [Timing a catch-up](timing-a-catch-up.md) | What the main benchmark counts, and when its clock stops |
 | [Getting online](getting-online.md) | Real routers in namespaces; a laptop must notice what its system does not tell it |
 | [The baseline](baseline.md) | What the first version measured, before any tuning |
