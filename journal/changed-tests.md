@@ -255,8 +255,8 @@ These close what the tables above found to be looser than the tests that were re
 | `a_former_hub_is_left_after_thirty_days_or_if_the_clock_is_set_that_far_back` | Such a hub is now [tried once more](gaps.md), so the same three times are checked for being overdue. `a_dropped_hub_is_told_so_however_late_and_then_left` checks the leaving, on real programs. | Yes, by a second check. Alone it is looser, since being overdue is not leaving. The new test requires one visit and then none, and both directions of the clock go through the one function. |
 | The mailbox simulator's `Office::with` | Its founder speaks for the hub that she has listed, as a real peer does. Some helpers of the random stories moved into `Office`, and draw the same numbers. | Yes, by a second check. The line does what the peer does, and the tests of a first visit begin from records that lack it. The helpers' bodies are the same. |
 | The stories of a whole mailbox that expires, and of a newcomer's warning | They are now ordinary tests in `expiry.rs`, which age the parcels in the hub's file and leave the clocks alone | Stricter, by a second check. The first requires the warning each time, and its end. The second requires that all is well, where one phrase had to be absent. |
-| The simulator's check of lasting warnings | It was narrowed to those whom Ann takes for members, since a grant may be lost with a disk | **Looser**, by a second check: it also skipped a newcomer whose grant had failed to reach Ann, and everyone if her copy was not whole. It now skips only someone of whose grant no laptop has a copy. |
-| The story of a guest who stays away after a dispute | It is now `a_guest_who_has_yet_to_come_is_taken_to_go_by_her_ticket`, which requires no shortfall at all, and that she can then join | Stricter. Not checked by anyone else |
+| The simulator's check of lasting warnings | It was narrowed to those whom Ann takes for members, since a grant may be lost with a disk | **Looser**, by a second check: it also skipped a newcomer whose grant had failed to reach Ann, and everyone if her copy was not whole. It now skips only someone of whose grant no laptop has a copy. A third reading finds that sound: it also requires four members, so it cannot skip everyone. Nobody is removed in those stories, or it would skip them too. |
+| The story of a guest who stays away after a dispute | It is now `a_guest_who_has_yet_to_come_is_taken_to_go_by_her_ticket`, which requires no shortfall at all, and that she can then join | Stricter. A second check agrees. The dispute is the same, an empty shortfall implies that the phrase is absent, and a test beside it requires the warning where it is true. It reads `status` where the story read `sync`. |
 | `a_dropped_hub_that_was_left_early_and_then_wiped_is_not_trusted` | It is still expected to fail, and is marked as [a limit](bugs/dropped_hub_that_is_also_wiped.md) | Yes: only a comment changed |
 
 ## Replacing a key
@@ -266,8 +266,8 @@ These close what the tables above found to be looser than the tests that were re
 | `when_former_trustees_are_a_quorum_beyond_repair_nothing_is_called_final` | Its set-up gave the key of Dee as Ann's new one, which [is now refused](bugs/acts_that_did_not_do_as_they_said.md). It first gives that key Ann's name. The permission operations and the assertions are the same. | Yes, by a second check. A name is no permission, so the same keys are granted, revoked and voted for. |
 | The editor's "a duel goes to the senior" | It submitted *Remove as of a moment* with no moment, which is now asked for. It ticks *From now on*, which signs the same removal. So does the tour of the screens. | Yes, by a second check. No assertion changed, and the tour still requires the button to be enabled. |
 | `a_new_key_that_was_let_in_as_a_reader_takes_over_…` | A new key with no name must first be refused, and is then named. The other assertions are the same. | Stricter. Not checked by anyone else |
-| The cost fuzzer's corpus | It now asks the import of a folder, which it left out. One entry's save of that is [too long](bugs/import_among_forks_holds_up_saves.md), and has a test of its own that is expected to fail. No other stage or bound changed. | Not checked by anyone else |
-| The cost fuzzer's `replace-key` | Its new key was a nameless former member's, which would now be refused and measure nothing. It is a fresh key. | Not checked by anyone else |
+| The cost fuzzer's corpus | It now asks the import of a folder, which it left out. One entry's save of that is [too long](bugs/import_among_forks_holds_up_saves.md), and has a test of its own that is expected to fail. No other stage or bound changed. | Yes, by a second check, since that stage was not measured before. The exception matches one entry and one stage, and the README lists it. Nothing caps that save but its growth, so it could get slower unnoticed. |
+| The cost fuzzer's `replace-key` | Its new key was a nameless former member's, which would now be refused and measure nothing. It is a fresh key. | Yes, by a second check: the request is again one that can be signed. The fuzzer would take a refusal for an answer, there as elsewhere. |
 
 ## Sealed homes and backups
 
@@ -277,7 +277,7 @@ These close what the tables above found to be looser than the tests that were re
 | `the_phrase_opens_its_own_home_and_replaces_nobody_elses_key` | The other key had no dossiers, and such a home is now taken. It is given one, and the assertions are the same. | Yes, by a second check. A key with dossiers must still be refused and kept, and a new test requires that one without is kept too. |
 | Two tests in `exhibits.rs` that write a bundle which lacks an exhibit | They require that to fail, and then make their old assertions with `--allow-missing-exhibits`. `copy_of`, which reads only the history, passes `--no-exhibits`. | Stricter, by a second check: each old assertion stays, after a new refusal. `copy_of` never looked beyond the packs. |
 | The editor's "a clause counts on in an empty item" | It is no longer expected to fail | Stricter, by a second check: the same keys and lines |
-| The editor's "a file is imported, found by search, and exported in each form" | Bold in a Word file must now have `<w:bCs/>` after `<w:b/>`, as the export writes for complex scripts | As exact as before. Not checked by anyone else |
+| The editor's "a file is imported, found by search, and exported in each form" | Bold in a Word file must now have `<w:bCs/>` after `<w:b/>`, as the export writes for complex scripts | As exact as before. A second check agrees: the pattern gains one fixed element and no wildcard. |
 
 ## Kept typing
 
@@ -292,18 +292,20 @@ These close what the tables above found to be looser than the tests that were re
 | "so is what it typed before the other was opened", "has no room for", "typing that his page has altered" | They watch, refuse or alter IndexedDB where they did `localStorage`. The first is no longer expected to fail. | Yes, by a second check. The first now waits for the status line to say *kept*, which is what a user has. |
 | "a paste over several cells" | It reached the second row by End and the right arrow, and End now stays in its cell. It goes down instead. The selection and the assertions are the same. | Yes, by a second check. The same eight characters are selected. |
 | "however edits cross", in `queue.test.ts` | It now also lets the peer's insertion go first, in about half of its crossings. The dice are the same. | Yes, by a second check. Its one assertion holds for either order, and each order is met thousands of times. |
+| "typing that the last release kept in localStorage is taken over whole" | It waits for `localStorage` to be empty, where it looked once | Yes, by a second check. The old copy goes only once the new is durable, so one look was a race. The value is the same, and it now also requires that nothing is stranded or kept. |
 
 ## Removals
 
 | The test | What changed | As strict? |
 |---|---|---|
 | The audit's *told* | A warning no longer suffices. Where a removal cannot be applied, `status` must also call it announced, and never call its subject a member. The bound that the remover's own readings could give was weighed and not taken: it would demand that the text be sent whenever the remover had no notice of a crossing revocation, which no other peer can know, and [guessing was a leak](bugs/repeating_a_removal_known_by_notice.md). What it would have caught is [now caught](bugs/removal_that_crosses_a_demotion_is_never_applied.md) without it. | Stricter, by a second check: whatever passes now passed before |
-| The audit's typists | They give `show_to` with each vote and contest. When they are refused for an announced removal they call `write-anyway` and ask again. So they sign what they did before. | A second check found it a little looser. If `write-anyway` went unanswered, the refused request was recorded as one that might have been signed, which other checks take as an excuse. It no longer is. |
+| The audit's typists | They give `show_to` with each vote and contest. When they are refused for an announced removal they call `write-anyway` and ask again. So they sign what they did before. | A second check found it a little looser. If `write-anyway` went unanswered, the refused request was recorded as one that might have been signed, which other checks take as an excuse. It no longer is. A third reading finds it as strict: only a 403 that `write-anyway` says it has lifted is sent again, and no dice are drawn. The audit never meets a refusal for want of `show_to`, which the command line's tests hold. |
 | `nobody_is_stranded_by_a_lost_removal_that_keeps_work_…`, `nobody_is_stranded_by_word_that_could_reach_…`, `a_removed_trustee_whose_vote_is_needed_reads_nothing_new_…` | They are unchanged, and still expected to fail, but are marked as limits. Beside each, a new test holds what is promised there. | Yes: only a comment changed. A second check kept the first as a limit, and made the other two known issues again. |
 | `a_contest_says_which_removed_trustee_it_will_show_the_text` | It is renamed, and first demands a refusal without her name, by the command and by the API | Stricter, by a second check |
-| `a_trustee_who_appoints_an_admin_can_name_the_decision_that_she_drops` | The offered command must now succeed as it is, and be refused without its `--drop` | A second check found that nothing ran the short id that the refusal suggests any more. It now plays both commands. |
+| `a_trustee_who_appoints_an_admin_can_name_the_decision_that_she_drops` | The offered command must now succeed as it is, and be refused without its `--drop` | A second check found that nothing ran the short id that the refusal suggests any more. It now plays both commands, and a third reading finds that stricter than before: the id in the refusal must also be the offer's. |
 | Tests of the command line in which a vote shows the text, a repetition is meant to leave a puppet in, or someone writes after word of their removal | They give `--show-to` or `--keep`, or run `write-anyway`. Their assertions are the same. | Yes, by a second check of one in `dead_ends`, two in `lost_notices` and one in `moving_bars`. Each option brings about the state that the test had before. |
 | The audit's clerk | He passes `--no-exhibits` to `bundle write`, which now fails if any is missing. | Yes, by a second check. His copy comes from the API's bundle, which is the history alone, so he never had an exhibit to write. The audit has never checked a bundle's exhibits. |
+| The audit's storms, and *damage* | If a laptop still bars a member after the calm, and no admin could repeat that removal, its owner [runs `accept-loss --readmit`](audit-errands.md#a-laptop-that-bars-everyone). That is done only if the record proves that its disk lost a permission operation which nobody holds. *damage* then forgives what it lacked at that moment, and is breached by an acceptance without such proof. | It is looser in that case alone, where it demanded files across a bar. The first calm is judged as before, and every promise after it. No seed, limit, timing or fault changed. Not checked by anyone else |
 
 ## Whole words in comparisons
 
@@ -312,13 +314,13 @@ These close what the tables above found to be looser than the tests that were re
 | The editor's "a returning laptop is shown each change" and "a named version reads alike on every laptop" | They expected "4.2" to become "2.4" in "$4.2m". Comparisons now give [whole words](comparisons.md), so they expect exactly "4.2m" and "2.4m". | Yes, by a second check. Each is still an exact list of all that is added and deleted. |
 | The editor's "a comparison says who deleted" | The old word now always comes before the new, where the order was that of their characters. The words and credits are the same. | Yes, by a second check. It is still the exact text of the whole comparison. |
 | `an_earlier_formatting_is_brought_back_with_its_text` | `View::reformatted` is now told which stretches were replaced, so the test passes its one deletion. The expected spans are the same. | Yes, by a second check, for that function. Working the stretches out has left it, and `the_changes_always_turn_the_old_text_into_the_new` and the editor's "only struck through" check that. |
-| The editor's "words that a colleague only struck through" | A comparison now says who formatted, so the exact text ends ", by Ben". | Stricter. Not checked by anyone else |
+| The editor's "words that a colleague only struck through" | A comparison now says who formatted, so the exact text ends ", by Ben". | Stricter. A second check agrees: it is still the exact text, and Ben is who struck it. |
 
 ## Lines
 
 | The test | What changed | As strict? |
 |---|---|---|
-| The core's `missed_numbers.rs` | It is now `numbers.rs`, and edits by [the one function](lines.md). Where it expected a mark on a paragraph that the numbering had missed, it expects that paragraph to be numbered, unmarked. The other cases are kept. | It was looser, by a second check: nothing numbered on newlines alone any more, as stored edits did, and the mark on the half of a last item had gone. That mark and those cases are back. The rest is stricter. |
+| The core's `missed_numbers.rs` | It is now `numbers.rs`, and edits by [the one function](lines.md). Where it expected a mark on a paragraph that the numbering had missed, it expects that paragraph to be numbered, unmarked. The other cases are kept. | It was looser, by a second check: nothing numbered on newlines alone any more, as stored edits did, and the mark on the half of a last item had gone. That mark and those cases are back. The rest is stricter. A third reading finds every old case there, but only counted marks, where the styles that each offers were compared. Those are compared again. The bullet's mark offers the same two, now with the number first, since a numbering reaches that line. |
 | The editor's two tests of "words that have landed in a new footnote" | They waited for words to land there, which no longer happens. A new test demands that they never do, and the two now split a footnote to get their mark. The first compares the text, and no longer the styles. | The first was looser, by a second check, and compares the styles again. The new test is stricter than both. |
 | "imports that drop the first clause and the second leave no empty one" | It is still expected to fail, and first demands a mark that one choice mends | Stricter, by a second check. The new demand comes before the expected failure, and the right text is still demanded after it. |
 
@@ -328,7 +330,7 @@ These close what the tables above found to be looser than the tests that were re
 |---|---|---|
 | `random_choices_do_as_shown_and_agree_in_any_order_of_arrival` | A choice had to change nothing outside its own text. One for [moved lines](moved-lines.md) must now also delete exactly the characters that it lists as left behind, and a blank wording may take its line's newline. Such lines count among the marks that must grow fewer. | By a second check, as strict for every choice that existed before. For moved lines it takes the engine's word for what was left behind, and lets a blank wording keep or lose its line. The oracle of moves judges both independently. |
 | The editor's three tests of a figure that was kept while its clause was moved | Some wording had to offer 65,000. There must now be one mark with just that wording, and choosing it must leave the figure once, in bold, with no mark. | Stricter, by a second check. Every earlier assertion stays or is implied. |
-| The oracle of moves, on marked numbers | It came to accept any outcome whose only marks are on styles | It was looser, by a second check, since it then compared no text. The lines and their order must now be right too, and are in all 263 such pairs. Only a style is left to the mark, where [either may be meant](lines.md#not-cured). |
-| The same, on a join that builds on an excluded move | It came to ignore styles and blank lines | It was looser, by a second check, and demands the exact lines and styles again |
+| The oracle of moves, on marked numbers | It came to accept any outcome whose only marks are on styles | It was looser, by a second check, since it then compared no text. The lines and their order must now be right too, and are in all 263 such pairs. Only a style is left to the mark, where [either may be meant](lines.md#not-cured). A third reading agrees: the texts of all lines, blank ones too, must be those of a meant result. |
+| The same, on a join that builds on an excluded move | It came to ignore styles and blank lines | It was looser, by a second check, and demands the exact lines and styles again. A third reading agrees. |
 | `keeping_the_clause_as_it_reads_…` and `a_wording_of_ones_own_…` | They required no mark, and now require exactly one, on a sub-clause | Yes, by a second check. The text is the same. The choice leaves that sub-clause under another clause than it was written for, which should be marked. |
 | `so_is_one_that_makes_another_line_the_first` | It was expected to fail. Its pairs are now marked, so the test before it no longer leaves them out. | Stricter: the same pairs and the same demand |

@@ -99,6 +99,8 @@ pub enum Event {
     /// The peers have been watched for long enough, and a laptop still says that its disk has lost a
     /// removal. An admin now repeats that, as its hint advises, and the calm begins again.
     Repeating,
+    /// No admin could repeat it, so this laptop's owner is about to run `accept-loss --readmit`.
+    AcceptingLoss,
     /// The peers have been watched for long enough, and everyone now tries every exhibit.
     Inventory,
     /// The calm is over, and from now on no two peers run at once.

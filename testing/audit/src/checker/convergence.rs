@@ -8,7 +8,7 @@
 
 use tideline_model::graph::Graph;
 
-use super::{Verdict, authentic::fulfils, evidence::Evidence};
+use super::{Verdict, evidence::Evidence, losses};
 use crate::record::{Entry, Event, Key, Micros, Reading, Request, Roster, short};
 
 pub const ALLOWED: Micros = 10_000_000;
@@ -91,28 +91,16 @@ fn must_withhold(evidence: &Evidence, graph: &Graph, peer: &str) -> bool {
         Request::Contest => !barred.is_empty(),
         _ => false,
     };
-    let has_arrived = |request: &Request, asked_at: Micros| {
-        let mut signed =
-            held.iter().filter(|it| it.by == peer && fulfils(evidence, graph, it, request));
-        signed.any(|it| is_unaccounted_for(evidence, &it.id, asked_at))
-    };
     let is_lost_removal = |entry: &&Entry| match &entry.event {
         Event::Signed(it, id) => bars_its_subject(it) && held.iter().all(|it| it.id != *id),
-        Event::Unanswered(it) => bars_its_subject(it) && !has_arrived(it, entry.from),
+        Event::Unanswered(it) => {
+            bars_its_subject(it) && !losses::has_arrived(evidence, graph, entry, it)
+        }
         _ => false,
     };
     let mut removals = evidence.entries.iter().filter(|it| it.peer == peer).filter(is_lost_removal);
     removals
         .any(|it| evidence.harms(peer).any(|(harm, fault)| fault.corrupts() && it.from < harm.to))
-}
-
-/// Whether an operation was the answer to no request, and was listed by nobody before some time.
-fn is_unaccounted_for(evidence: &Evidence, id: &str, since: Micros) -> bool {
-    !evidence.entries.iter().any(|entry| match &entry.event {
-        Event::Signed(_, it) => it == id,
-        Event::Listed(it) => it.id == id && entry.to < since,
-        _ => false,
-    })
 }
 
 fn healed(evidence: &Evidence) -> Option<Micros> {

@@ -1,9 +1,10 @@
 //! Corruption may cost a peer what it had, but never in silence. A whole home that is replaced by an
-//! older or an empty one shows no trace of that, and is excused.
+//! older or an empty one shows no trace of that, and is excused. So is what an owner gives up, where the
+//! record proves that a change of permissions was lost for good.
 
 use std::collections::HashSet;
 
-use super::{Verdict, evidence::Evidence};
+use super::{Verdict, evidence::Evidence, losses::has_lost_permissions};
 use crate::record::{Event, short};
 
 pub fn check(evidence: &Evidence) -> Verdict {
@@ -13,7 +14,9 @@ pub fn check(evidence: &Evidence) -> Verdict {
         // What the peer has had since its home was last replaced, and what it had when corrupted.
         let (mut had, mut at_stake) = (HashSet::new(), HashSet::new());
         let (mut was_corrupted, mut harmed_at) = (false, 0);
-        for entry in evidence.entries.iter().filter(|entry| entry.peer == *peer) {
+        let mut last_log = HashSet::new();
+        for (index, entry) in evidence.entries.iter().enumerate().filter(|(_, it)| it.peer == *peer)
+        {
             match &entry.event {
                 Event::Fault(fault) if fault.corrupts() => {
                     (at_stake, was_corrupted, harmed_at) = (had.clone(), true, entry.to);
@@ -24,6 +27,13 @@ pub fn check(evidence: &Evidence) -> Verdict {
                 // Such an answer came from the process that ran before the harm.
                 _ if entry.from < harmed_at => {}
                 Event::Signed(_, id) => had.extend([short(id)]),
+                Event::AcceptingLoss => {
+                    let is_proven = has_lost_permissions(&evidence.entries[..index], peer);
+                    verdict.require(is_proven.unwrap_or(false), || {
+                        format!("{} gave up a loss that nothing proves", evidence.who(entry))
+                    });
+                    at_stake.retain(|id| last_log.contains(id));
+                }
                 Event::NoCopy => verdict.require(at_stake.is_empty(), || {
                     format!("{} has lost its copy in silence", evidence.who(entry))
                 }),
@@ -36,7 +46,8 @@ pub fn check(evidence: &Evidence) -> Verdict {
                     verdict.require(is_true, || {
                         format!("{} has lost {lost}, and reports {damage:?}", evidence.who(entry))
                     });
-                    had.extend(log);
+                    had.extend(&log);
+                    last_log = log;
                 }
                 _ => {}
             }

@@ -13,6 +13,7 @@ mod errands;
 mod evidence;
 mod exhibits;
 mod finality;
+pub mod losses;
 mod mailbox;
 mod readmissions;
 mod rivals;

@@ -12,6 +12,7 @@ use std::{
 use anyhow::{Result, anyhow, ensure};
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
+use serde_json::{Value, json};
 use tideline_model::scenario::Role;
 use tideline_netem::{Host, Link, Network};
 
@@ -29,7 +30,10 @@ use super::{
     shifts,
     typist::Habits,
 };
-use crate::record::{Event, Fault, Micros, Request};
+use crate::{
+    checker::losses::has_lost_permissions,
+    record::{Event, Fault, Key, Micros, Request, load},
+};
 
 /// How long the first copies may take, before there are any faults.
 const JOINING: Duration = Duration::from_secs(60);
@@ -96,7 +100,7 @@ pub fn run(settings: Settings, seed: u64, directory: &Path, record: &Path) -> Re
     let mut storm = Storm { settings, network: &network, victims: &victims, hubs, dice };
     storm.gather()?;
     storm.rehearse()?;
-    storm.watch(directory)?;
+    storm.watch(directory, record)?;
     take_inventory(&Vec::from_iter(victims.iter().map(|victim| &victim.laptop)))?;
     if settings.hubs > 0 {
         shifts::run(&victims, &mut storm.hubs, &mut storm.dice)?;
@@ -156,7 +160,7 @@ impl Storm<'_> {
 
     /// Reads from before the faults until well after them. Healing must not wait for a reader, or
     /// the peers would have a head start on the clock.
-    fn watch(&mut self, directory: &Path) -> Result<()> {
+    fn watch(&mut self, directory: &Path, record: &Path) -> Result<()> {
         let (victims, is_over) = (self.victims, &AtomicBool::new(false));
         thread::scope(|scope| {
             let readers = victims.iter().map(|victim| {
@@ -167,7 +171,7 @@ impl Storm<'_> {
             let outcome = if self.settings.drill { Ok(()) } else { self.rage(directory) };
             let outcome = outcome.and_then(|()| victims[0].laptop.note(Event::Healed));
             thread::sleep(WATCH);
-            let outcome = outcome.and_then(|()| repeat_lost_removals(victims));
+            let outcome = outcome.and_then(|()| repeat_lost_removals(victims, record));
             is_over.store(true, Relaxed);
             outcome.and(join(readers))
         })
@@ -242,27 +246,48 @@ impl Storm<'_> {
 
 /// A member whose disk has lost a removal withholds new work until an admin repeats that. If any does,
 /// that step is taken, and the peers are watched once more.
-fn repeat_lost_removals(victims: &[Victim]) -> Result<()> {
-    let (mut barred, mut admins) = (BTreeSet::new(), Vec::new());
+fn repeat_lost_removals(victims: &[Victim], record: &Path) -> Result<()> {
+    let (mut barred, mut admins, mut proven) = (BTreeSet::new(), Vec::new(), Vec::new());
     for laptop in victims.iter().map(|victim| &victim.laptop) {
         let Some(reading) = laptop.reading()? else { continue };
         let Some(&role) = reading.access.members.get(&laptop.person().key) else { continue };
         barred.extend(reading.barred().cloned());
         admins.extend((role == Role::Admin).then_some(laptop));
+        // This is slow, so it comes before any step, or the peers would have a head start on the clock.
+        let is_member = |who: &&Key| reading.access.members.contains_key(*who);
+        let members = BTreeSet::from_iter(reading.barred().filter(is_member).cloned());
+        if !members.is_empty() && has_lost_permissions(&load(&[record])?, &laptop.person().key)? {
+            proven.push((laptop, members));
+        }
     }
     if barred.is_empty() {
         return Ok(());
     }
     victims[0].laptop.note(Event::Repeating)?;
+    let mut unrepeated = barred.clone();
     for who in &barred {
         let admin = admins.iter().find(|it| !barred.contains(&it.person().key));
-        if let Some((admin, api)) = admin.and_then(|it| Some((it, it.api()?))) {
-            admin.sign(&api, Request::Revoke(who.clone()))?;
+        if let Some((admin, api)) = admin.and_then(|it| Some((it, it.api()?)))
+            && admin.sign(&api, Request::Revoke(who.clone()))?
+        {
+            unrepeated.remove(who);
         }
     }
+    proven.retain(|(_, members)| !members.is_disjoint(&unrepeated));
+    proven.iter().try_for_each(|(laptop, _)| accept_loss(laptop))?;
     victims[0].laptop.note(Event::Healed)?;
     thread::sleep(WATCH);
     Ok(())
+}
+
+/// A laptop that still bars a member, whose removal no admin could repeat, exchanges no files with them
+/// until its owner takes the other step that it offers. The record must first have proved the loss.
+fn accept_loss(laptop: &Laptop) -> Result<()> {
+    let Some(api) = laptop.api() else { return Ok(()) };
+    laptop.note(Event::AcceptingLoss)?;
+    let from = now();
+    let answer = api.post::<Value>("accept-loss", &json!({"readmit": true}));
+    answer.map(drop).or_else(|failure| laptop.failed(from, failure))
 }
 
 /// Splits the network again and again. Half the time, two founders then remove each other.

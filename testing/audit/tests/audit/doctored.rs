@@ -485,6 +485,20 @@ fn broken_before_the_repeat(lie: impl FnOnce(&mut Stage)) -> Vec<Promise> {
     checker::check(&[&stage.0, after].concat()).unwrap().broken()
 }
 
+#[test]
+fn a_loss_may_be_accepted_only_by_a_laptop_that_the_record_shows_to_have_had_one() {
+    let ann = Stage(WITH_RARE_STEPS.clone()).create().by;
+    let by_ann = |stage: &mut Stage| stage.add(&ann, Event::AcceptingLoss);
+    assert_eq!(broken_before_the_repeat(by_ann), []);
+    let by_a_colleague = |stage: &mut Stage| {
+        let other = stage.readings().rfind(|(peer, _)| *peer != ann).unwrap().0.to_owned();
+        stage.add(&other, Event::AcceptingLoss);
+    };
+    assert_eq!(broken_before_the_repeat(by_a_colleague), [Promise::Damage]);
+    let with_nothing_lost = |stage: &mut Stage| stage.add(&stage.create().by, Event::AcceptingLoss);
+    assert_eq!(breaches(Promise::Damage, with_nothing_lost), 1);
+}
+
 /// Whom Ann removes in that drill, in order.
 #[derive(Clone, Copy)]
 enum Removed {

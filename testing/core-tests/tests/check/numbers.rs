@@ -113,7 +113,8 @@ fn one_that_is_missed_because_they_number_line_by_line_is_marked() -> Result<()>
 #[test]
 fn so_is_a_bullet_that_is_added_among_bullets_which_become_numbers() -> Result<()> {
     let add = |ann: &mut Writer| ann.put_after("it.", "", "\nInsure it.");
-    check(&|ann| ann.style(&ITEMS, "bullet 0"), [&add, &number], 1)?;
+    let merged = check(&|ann| ann.style(&ITEMS, "bullet 0"), [&add, &number], 1)?;
+    assert_eq!(marked(&merged.dossier), ["\n[number 0|bullet 0]"]);
     let add_clause = |ann: &mut Writer| add(ann).and_then(|()| ann.style(&["Insure"], "number 0"));
     check(&|_| Ok(()), [&add_clause, &number], 0).map(drop)
 }
@@ -131,7 +132,9 @@ fn so_is_the_half_of_a_last_clause_that_a_stored_numbering_has_missed() -> Resul
         ("pets.", "\nThat is all.", 0),
         ("pets.\n", "That is all.\n", 0),
     ] {
-        check(&|_| Ok(()), [&|ann| ann.type_after(words, new), &number_as_stored], marks)?;
+        let merged =
+            check(&|_| Ok(()), [&|ann| ann.type_after(words, new), &number_as_stored], marks)?;
+        assert_eq!(marked(&merged.dossier), vec!["\n[|number 0]"; marks]);
     }
     check(&|_| Ok(()), [&|ann| ann.type_over("\nSigned", "\nSealed"), &number_as_stored], 0)?;
     Ok(())
