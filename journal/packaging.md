@@ -16,7 +16,7 @@ rest was spread over 590 crates. Each row adds to those above it. The program al
 | 5 | `"z"` by default, and the editor's files deflated, which is 2.0 by itself | 31.9 |
 | 6 | No `trace!` in our libraries, and the core and protocol at `opt-level = 2` | 31.0 |
 | 7 | Packed relocations, and `"z"` for the library, the hub and the mailbox | 30.5 |
-| 8 | SQLite at `"s"`, zstd at 2, and `"z"` for iroh and the store | SHIPPED |
+| 8 | SQLite at `"s"`, zstd at 2, and `"z"` for iroh and the store | 29.3 |
 
 `"z"` was a wrong guess: it gains about 2% over `"s"` here. Packed relocations need glibc 2.36, which leaves out Ubuntu 22.04.
 
