@@ -21,7 +21,7 @@ test-dist: dist
 # the examples in the documentation, and any whose name holds one of these. Every command selects
 # the whole workspace, so that each dependency is built once, with one set of features.
 LONG_TESTS = every_file:: hostile:: never_stopped:: set_aside:: quotas:: moving_ \
-	closure:: marks:: traces:: untraced::
+	closure:: marks:: traces:: untraced:: budgets:: large_work:: parents:: delivery:: gaps:: left:: shelter::
 suites = $(basename $(notdir $(patsubst %/main.rs,%,$(wildcard $(1:=/tests/*.rs) $(1:=/tests/*/main.rs)))))
 ALONE_SUITES = protocol hub_abuse audit departed_keys
 QUICK_SUITES = $(filter-out $(ALONE_SUITES),$(call suites,crates/* testing/core-tests testing/model testing/*sim))

@@ -334,3 +334,8 @@ These close what the tables above found to be looser than the tests that were re
 | The same, on a join that builds on an excluded move | It came to ignore styles and blank lines | It was looser, by a second check, and demands the exact lines and styles again. A third reading agrees. |
 | `keeping_the_clause_as_it_reads_…` and `a_wording_of_ones_own_…` | They required no mark, and now require exactly one, on a sub-clause | Yes, by a second check. The text is the same. The choice leaves that sub-clause under another clause than it was written for, which should be marked. |
 | `so_is_one_that_makes_another_line_the_first` | It was expected to fail. Its pairs are now marked, so the test before it no longer leaves them out. | Stricter: the same pairs and the same demand |
+
+## A second reading of the audit's `accept-loss`
+
+The recorder takes that step only where the record proves that a change of permissions is lost for good, and no admin could repeat it. Every other storm is judged as before, and a false acceptance is caught by a doctored record.
+**In that one state the check is looser:** it used to demand exhibits of a laptop that barred everyone, and now demands them only after its owner has acted. That is the README's limit, so the change is kept.
