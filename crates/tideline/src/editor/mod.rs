@@ -1,7 +1,7 @@
 //! What the editor in `web/` needs beyond the rest of the API, and the editor's own files.
 //!
 //! The browser holds no operations and no keys. It holds one document's text and a queue of edits,
-//! and [`protocol`] says how the two are kept in step with the peer.
+//! and `protocol.rs` says how the two are kept in step with the peer.
 
 mod apart;
 mod bookmarks;
