@@ -51,11 +51,13 @@ impl Bars {
     }
 
     /// The people whose removal is waited for on the laptop of `me`, and has yet to come back. While `me`
-    /// is out anyway, that removal is not waited for: nothing here can be kept from its own user.
+    /// is out anyway, that removal is not waited for: nothing here can be kept from its own user. Nor is it
+    /// once its revocations are back, whether or not they stand.
     pub fn missing(&self, permissions: Permissions, me: Key) -> impl Iterator<Item = Key> {
         let am_out = matches!(permissions.roster.standing(me), Some(Standing::Removed(_)));
-        let is_missing = move |&(&who, ids): &_| {
-            !(who == me && am_out || self.is_back(permissions, me, who, ids))
+        let is_missing = move |&(&who, ids): &(&Key, &BTreeSet<OpId>)| {
+            let is_my_own = who == me && (am_out || !ids.is_empty() && holds_all(permissions, ids));
+            !(is_my_own || self.is_back(permissions, me, who, ids))
         };
         self.awaited.iter().filter(is_missing).map(|(&who, _)| who)
     }

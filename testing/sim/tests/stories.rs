@@ -37,6 +37,11 @@ fn no_work_is_withheld_for_a_removal_that_is_taken_back_or_stands_by_its_notice(
 }
 
 #[test]
+fn nor_for_ones_own_removal_that_has_come_back_and_fallen() -> Result<()> {
+    run_day(3624, Day::OfCharters).map(drop)
+}
+
+#[test]
 fn trustees_appoint_an_admin_where_a_notice_has_left_none() -> Result<()> {
     assert_eq!(run_day(3857, Day::OfCharters)?.without_admin, 0);
     Ok(())
