@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use tideline_core::Setting;
 use tideline_harness::{Laptop, Sandbox};
 
-use crate::{colleague, founder, write_unchecked};
+use crate::{colleague, founder, write_a_fork, write_unchecked};
 
 /// Names the present version on a running peer, and returns its id.
 fn name(laptop: &Laptop, name: &str) -> Result<String> {
@@ -55,6 +55,28 @@ fn evidence_is_just_the_named_version_whoever_makes_it_and_however_late() -> Res
         );
         assert!(judge.run("verify evidence")?.contains("exactly the version \"As served\""));
     }
+    Ok(())
+}
+
+#[test]
+fn so_it_is_where_a_fork_that_the_version_lacks_arrived_first() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (mut ann, judge) = (founder(&sandbox)?, Laptop::new(&sandbox, "Judge")?);
+    let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
+    let mut cat = colleague(&sandbox, &ann, "Cat", "reader")?;
+    dee.run("edit d notes --at 8 --insert ' turned'")?;
+    ann.receive("d", &dee)?;
+    dee.run("edit d notes --at 0 --insert 'Privileged. '")?;
+    cat.receive("d", &dee)?;
+    write_a_fork(&dee, &ann, &ann, 1)?;
+    ann.up()?;
+    let version = name(&ann, "As served")?;
+    cat.receive("d", &ann)?;
+    cat.up()?;
+
+    save_evidence(&sandbox, &cat, &version)?;
+    assert_eq!(judge.json("verify evidence")?["digest"], ann.json("status d")?["digest"]);
+    assert!(judge.run("verify evidence")?.contains("exactly the version \"As served\""));
     Ok(())
 }
 

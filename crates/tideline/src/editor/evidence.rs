@@ -37,6 +37,13 @@ pub async fn evidence(
     let pack = move |dossier: &Dossier| {
         let (version, mut copy) = (operations_of(dossier, &version)?, dossier.clone());
         copy.prove_own_ends(peer.signer(), &version);
+        // A branch that ends where a fork leaves it needs no signature there, since the fork's proves it.
+        // A provable history would run on past that end, so the version is first tried as it is.
+        if limit.as_ref().is_none_or(|(shareable, _)| shareable.covers(&version))
+            && let Ok(exact) = bundle::of_version(&copy, &version)
+        {
+            return Ok(exact);
+        }
         let mut provable = Cut::default();
         copy.graph().add_provable_history(&mut provable, version.tips(copy.graph()));
         // Like any bundle, it could be passed on to someone whose removal is missing.
