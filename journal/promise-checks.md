@@ -397,3 +397,9 @@ The tester's time limit stopped 17204 while it was being judged, so its record w
 Each of six members waited 15 s and was never told that their work was left. Both hubs showed some 35,900 operations unposted to the end, although the counts suggest that each collected the others' edits. The cause was not found.
 
 It was judged afterwards, and did break *mailbox*. [The fix that both storms point to](bugs/absentees_vouch_for_a_deserted_hub.md) was then undone, which is the only later change to the program.
+
+## At 388a5149, after the fixes to text and records
+
+The second check was run on release builds by a model that wrote none of the code: 13 profiles, seeds 9101 to 9104, at a load of about 20 on 32 cores. **All 52 runs kept every promise.** The slowest agreement took 1.4 s.
+It still does not play evidence files, folders or gaps at a hub. The audit now does, and its *proof* [found a bug](bugs/fork_outside_a_version_refuses_its_evidence.md) in one of CI's storms. The simulator
+[found another](bugs/own_fallen_removal_withholds_work.md). Both were fixed before this check, and the audit's drills and storms and the simulator's 100,000 fixed seeds then passed. `make audit` was not run.
