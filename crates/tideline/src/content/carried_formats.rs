@@ -3,12 +3,14 @@
 //! The characters that an import keeps do not keep the formatting right by themselves. A paragraph's style is
 //! on the line break before it, which may pass to another line, and a sentence that has moved is typed again.
 
-use std::{cmp::Reverse, collections::BTreeMap, ops::Range};
+use std::{cmp::Reverse, collections::BTreeMap, iter, ops::Range};
 
-use tideline_core::{Attribute, Change, Replaced, Span, Spans, style_between};
+use tideline_core::{Attribute, Change, Span, Spans, style_between};
 
-/// What may follow the stop that ends a sentence. The dagger stands for a footnote.
-const CLOSERS: &str = "†\"'”’»)]";
+use super::diff::{self, CLOSERS};
+
+/// How far into their replacement some formatted words are looked for.
+const SEARCHED_CHARS: usize = 1000;
 
 /// Two texts, and where the characters of the new one come from.
 struct Lineage {
@@ -16,6 +18,8 @@ struct Lineage {
     new: Vec<char>,
     /// For each new character, its position in the old text, unless it is new.
     sources: Vec<Option<usize>>,
+    /// The positions of each stretch that is replaced, and of what takes its place. A later one has the last word.
+    replaced: Vec<[Range<usize>; 2]>,
 }
 
 /// What to format along with some changes to a text that has the `present` formatting, so that it reads as `new`.
@@ -23,8 +27,7 @@ pub(super) fn plan(present: &Spans, [old, new]: [&str; 2], changes: &[Change]) -
     if present.spans.is_empty() {
         return Spans::default();
     }
-    let replaced = &Vec::from_iter(changes.iter().map(Replaced::from));
-    let lineage = Lineage::of(old, new, replaced);
+    let lineage = Lineage::of(old, new, changes);
     let (mut wanted, mut indexes) = (Spans::default(), BTreeMap::new());
     for spans in present.spans.chunk_by(|one, next| one.attribute == next.attribute) {
         let (attribute, mut old) = (spans[0].attribute, vec![""; lineage.old.len() + 1]);
@@ -33,7 +36,7 @@ pub(super) fn plan(present: &Spans, [old, new]: [&str; 2], changes: &[Change]) -
         }
         let new = match attribute {
             Attribute::PARAGRAPH => lineage.styles(&old),
-            _ => lineage.values(attribute, &old, replaced),
+            _ => lineage.values(attribute, &old),
         };
         let mut end = 0;
         for run in new.chunk_by(|one, next| std::ptr::eq(*one, *next)) {
@@ -49,43 +52,58 @@ pub(super) fn plan(present: &Spans, [old, new]: [&str; 2], changes: &[Change]) -
 }
 
 impl Lineage {
-    fn of(old: &str, new: &str, replaced: &[Replaced]) -> Self {
-        let [old, new] = [old, new].map(|text| Vec::from_iter(text.chars()));
-        let (mut sources, mut done) = (Vec::with_capacity(new.len()), 0);
-        for &Replaced { at, deleted, inserted } in replaced {
-            sources.extend((done..at as usize).map(Some).chain((0..inserted).map(|_| None)));
-            done = (at + deleted) as usize;
+    fn of(old_text: &str, new_text: &str, changes: &[Change]) -> Self {
+        let [old, new] = [old_text, new_text].map(|text| Vec::from_iter(text.chars()));
+        let whole = [0..old.len(), 0..new.len()];
+        let mut lineage = Self { sources: vec![None; new.len()], old, new, replaced: Vec::new() };
+        lineage.follow(whole, changes);
+        let bytes = [old_text, new_text].map(|it| Vec::from_iter(it.char_indices().map(|it| it.0)));
+        let position = |side: usize, byte: usize| bytes[side].partition_point(|&it| it < byte);
+        for diff::Hunk { old, new } in diff::moves(old_text, new_text) {
+            let stretches = [(0, &old), (1, &new)]
+                .map(|(side, it)| position(side, it.start)..position(side, it.end));
+            lineage.follow(stretches, &diff::changes_between(&old_text[old], &new_text[new]));
         }
-        sources.extend((done..old.len()).map(Some));
         // This holds even for characters that are kept, since a dagger may be left at another sentence's end.
-        let earlier = sentences(&old);
-        for (sentence, start) in sentences(&new) {
+        let earlier = sentences(&lineage.old);
+        for (sentence, start) in sentences(&lineage.new) {
             if let Some((start, from)) = start.zip(earlier.get(sentence).copied().flatten()) {
-                (0..sentence.len()).for_each(|it| sources[start + it] = Some(from + it));
+                (0..sentence.len()).for_each(|it| lineage.sources[start + it] = Some(from + it));
             }
         }
-        Self { old, new, sources }
+        lineage
+    }
+
+    /// Records that some changes turn a stretch of the old text into one of the new.
+    fn follow(&mut self, [old, new]: [Range<usize>; 2], changes: &[Change]) {
+        let mut sources = Vec::with_capacity(new.len());
+        let mut done = old.start;
+        for Change { at, delete, insert } in changes {
+            let (at, inserted) = (old.start + *at as usize, insert.chars().count());
+            sources.extend((done..at).map(Some));
+            done = at + *delete as usize;
+            let place = new.start + sources.len();
+            self.replaced.push([at..done, place..place + inserted]);
+            sources.extend(iter::repeat_n(None, inserted));
+        }
+        sources.extend((done..old.end).map(Some));
+        self.sources[new].copy_from_slice(&sources);
     }
 
     /// The value in each new slot of an attribute of words, given that in each old one. New text has the
     /// value of all that it replaces, or else of both its neighbours; but it is never a footnote's dagger.
-    fn values<'a>(
-        &self,
-        attribute: Attribute,
-        old: &[&'a str],
-        replaced: &[Replaced],
-    ) -> Vec<&'a str> {
+    fn values<'a>(&self, attribute: Attribute, old: &[&'a str]) -> Vec<&'a str> {
         let mut values = vec![""; self.new.len() + 1];
         values[0] = old[0];
-        let (mut added, mut removed) = (0, 0);
-        for it in replaced.iter().filter(|_| attribute != Attribute::NOTE) {
-            let [at, deleted, inserted] = [it.at, it.deleted, it.inserted].map(|it| it as usize);
-            let model =
-                if deleted > 0 { old.get(at + 1..=at + deleted) } else { old.get(at..at + 2) };
-            if let Some(model) = model.filter(|all| all.iter().all(|it| *it == all[0])) {
-                values[1 + at + added - removed..][..inserted].fill(model[0]);
+        for [from, to] in self.replaced.iter().filter(|_| attribute != Attribute::NOTE) {
+            let values = &mut values[1..][to.clone()];
+            if from.is_empty() {
+                values.fill(old.get(from.start..from.start + 2).and_then(shared).unwrap_or(""));
+            } else {
+                values.fill("");
+                let texts = [&self.old[from.clone()], &self.new[to.clone()]];
+                inherit(texts, &old[1..][from.clone()], values);
             }
-            (added, removed) = (added + inserted, removed + deleted);
         }
         for (value, source) in values[1..].iter_mut().zip(&self.sources) {
             *value = source.map_or(*value, |it| old[it + 1]);
@@ -133,6 +151,41 @@ impl Lineage {
         let mut origins = vec![None; new_lines.len()];
         heirs.into_iter().for_each(|(origin, (_, index))| origins[index] = Some(origin));
         origins
+    }
+}
+
+/// The value that some slots all have.
+fn shared<'a>(values: &[&'a str]) -> Option<&'a str> {
+    values.first().copied().filter(|first| values.iter().all(|it| it == first))
+}
+
+/// Sets the `values` of a `new` text from the `model`, which has one for each character that it replaces.
+/// If those differ, each run of them passes to the same words, in capitals or not.
+fn inherit<'a>([old, new]: [&[char]; 2], model: &[&'a str], values: &mut [&'a str]) {
+    if let Some(value) = shared(model) {
+        return values.fill(value);
+    }
+    let cuts_word = |text: &[char], at: usize| {
+        at > 0 && text.get(at - 1..=at).is_some_and(|it| it.iter().all(|it| it.is_alphanumeric()))
+    };
+    let (mut end, mut searched) = (0, 0);
+    for run in model.chunk_by(|one, next| one == next) {
+        let start = end;
+        end += run.len();
+        let is_at = |&at: &usize| {
+            let is_same =
+                |(one, other): (&char, &char)| one.to_lowercase().eq(other.to_lowercase());
+            iter::zip(&old[start..end], &new[at..]).all(is_same)
+                && (cuts_word(old, start) || !cuts_word(new, at))
+                && (cuts_word(old, end) || !cuts_word(new, at + run.len()))
+        };
+        let places = searched..(new.len() + 1).saturating_sub(run.len());
+        if !run[0].is_empty()
+            && let Some(at) = places.take(SEARCHED_CHARS).find(is_at)
+        {
+            searched = at + run.len();
+            values[at..searched].fill(run[0]);
+        }
     }
 }
 
