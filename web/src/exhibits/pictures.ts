@@ -4,7 +4,7 @@ import type { Dossier } from "../peer/dossier";
 import { attachFile, contentOf, sizeOf, typeOf } from "./files";
 
 /** Any editor can put a picture in a document, and nobody is asked before it is fetched. */
-const LARGEST_BYTES = 25 * 2 ** 20;
+export const LARGEST_BYTES = 25 * 2 ** 20;
 
 export interface Picture {
   content: Blob;

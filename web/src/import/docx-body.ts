@@ -4,19 +4,24 @@
 import { indented, MOST_CELLS, NOTE_SIGN, newNoteLabel, PLAIN, type Style } from "../format/styles";
 import { Builder } from "./builder";
 import { Bindings } from "./docx-bindings";
+import { Covers } from "./docx-covers";
 import { Fields, follow } from "./docx-fields";
+import { framingOf } from "./docx-framing";
 import { Nesting } from "./docx-nesting";
 import { Labeller, type Marker } from "./docx-numbering";
 import type { Part } from "./docx-package";
 import type { Position } from "./docx-regions";
+import { shapesOf } from "./docx-shapes";
 import { type Look, scriptOf, Styles } from "./docx-styles";
 import { inFont, UNKNOWN_SYMBOL } from "./symbols";
 import { type Element, NOTHING } from "./docx-xml";
+import type { Embedded } from "./framing";
 import { PLACE_CHARS, TRACKED_CHANGES } from "./losses";
 import { inScript } from "./scripts";
 
 const MOST_PICTURES = 100;
 
+const PARTLY_HIDDEN = "a picture that Word may partly hide or alter, so paste a screenshot of it";
 export const ACCEPTED = `${TRACKED_CHANGES}, which were all taken as accepted`;
 
 const named = (list: string) => new Set(list.split(" ").map((name) => `w:${name}`));
@@ -44,11 +49,6 @@ const FOREIGN = new Map([
   ["w:rubyPr", "a guide to pronunciation"],
   ["w:rt", "a guide to pronunciation"],
 ]);
-
-export interface Embedded {
-  bytes: Uint8Array<ArrayBuffer>;
-  extension: string;
-}
 
 /** What an element passes on to those inside it. */
 interface Context {
@@ -84,11 +84,13 @@ export class BodyReader {
   readonly pictures: Embedded[] = [];
   /** Whether a colour or the like sets some words off, which may be a style's doing. */
   isMarked = false;
+  private picturesRead = 0;
   private readonly fields = new Fields(this.builder);
   private readonly bindings: Bindings;
   private readonly styles: Styles;
   private readonly numbering: Element;
   private readonly labellers = new Map<Context["story"], Labeller>();
+  private readonly covers = new Map<Part, Covers>();
   private readonly nesting = new Nesting();
   /** The label of each note that is referred to, by its kind and id. */
   private readonly notes = new Map<string, string>();
@@ -327,31 +329,39 @@ export class BodyReader {
     }
   }
 
-  private readDrawing(drawing: Element, { part, style, look }: Context) {
-    if (look?.isHidden) return this.builder.omit("a hidden picture");
+  private readDrawing(drawing: Element, context: Context) {
+    if (context.look?.isHidden) return this.builder.omit("a hidden picture");
     const shown = drawing.find("w:txbxContent", "a:blip", "v:imagedata");
     const hasOtherWords = drawing.find("a:t", "v:textpath", "c:chart").length > 0;
-    if (!shown.length || hasOtherWords || drawing.name === "w:object")
+    const hasBareShape = shapesOf(drawing).some(
+      (it) => !it.image && !it.element.find("w:txbxContent").length,
+    );
+    if (!shown.length || hasBareShape || hasOtherWords || drawing.name === "w:object")
       this.builder.omit("a chart, a shape or an embedded object");
     if (!drawing.child("wp:anchor")) this.builder.partFigures();
     for (const element of shown) {
       if (element.name === "w:txbxContent") {
         this.builder.omit("the frame of a text box, whose words follow the paragraph");
         this.boxes.push(element);
-        continue;
-      }
-      const target = part.target(element.attributes["r:embed"] ?? element.attributes["r:id"]) ?? "";
-      const extension = /\.(png|jpe?g|gif)$/i
-        .exec(target)?.[1]
-        .toLowerCase()
-        .replace("jpg", "jpeg");
-      const hasRoom = this.pictures.length < MOST_PICTURES && !this.builder.isConfined;
-      const bytes = hasRoom && extension && part.file(target);
-      const index = bytes
-        ? this.pictures.push({ bytes: new Uint8Array(bytes), extension }) - 1
-        : undefined;
-      this.builder.placePicture(index?.toString(), style);
+      } else this.readPicture(element, drawing, context);
     }
+  }
+
+  private readPicture(image: Element, drawing: Element, { part, style }: Context) {
+    const target = part.target(image.attributes["r:embed"] ?? image.attributes["r:id"]) ?? "";
+    const extension = /\.(png|jpe?g|gif)$/i.exec(target)?.[1].toLowerCase().replace("jpg", "jpeg");
+    const bytes = !this.builder.isConfined && extension && part.file(target);
+    if (!bytes || ++this.picturesRead > MOST_PICTURES)
+      return this.builder.placePicture(undefined, style);
+    if (!this.covers.has(part)) this.covers.set(part, new Covers(part.root, this.styles));
+    const shape = this.covers
+      .get(part)!
+      .inFullView(drawing)
+      .find((it) => it.image === image);
+    const framing = shape && framingOf(shape);
+    if (!framing) return this.builder.omit(PARTLY_HIDDEN);
+    this.builder.placePicture(`${this.pictures.length}`, style);
+    this.pictures.push({ bytes: new Uint8Array(bytes), extension, framing });
   }
 
   private referToNote({ name, attributes }: Element, { look }: Context) {

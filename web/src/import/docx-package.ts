@@ -1,13 +1,16 @@
 // The parts of a Word file, and how they refer to each other.
 
 import { unzipSync } from "fflate";
+import { LARGEST_BYTES as LARGEST_PICTURE_BYTES } from "../exhibits/pictures";
 import { type Element, NOTHING, parseXml } from "./docx-xml";
 
-/** The most that is unpacked. The text of a book is a tenth of this. */
+/** The most XML that is unpacked. The text of a book is a tenth of this. */
 const MOST_BYTES = 64 << 20;
+/** Pictures beyond this are left out. */
+const MOST_PICTURE_BYTES = 256 << 20;
 const STORE = /^(customxml\/item\d*|docprops\/(core|app))\.xml$/;
 
-/** By name, in lower case, since Word pays no heed to the case of one. */
+/** By name, in lower case and with forward slashes, since Word pays no heed to either. */
 type Files = Record<string, Uint8Array | undefined>;
 
 export class Part {
@@ -58,13 +61,19 @@ export class Part {
 
 /** Only the XML and the pictures, and no more of it than each part declares, so that no file can fill the memory. */
 function unpack(bytes: Uint8Array): Files {
-  let total = 0;
+  let [total, pictures] = [0, 0];
   const files = unzipSync(bytes, {
     filter({ name, originalSize }) {
-      if (!/\.(xml|rels|png|jpe?g|gif)$/i.test(name)) return false;
+      if (/\.(png|jpe?g|gif)$/i.test(name))
+        return (
+          originalSize <= LARGEST_PICTURE_BYTES && (pictures += originalSize) <= MOST_PICTURE_BYTES
+        );
+      if (!/\.(xml|rels)$/i.test(name)) return false;
       if ((total += originalSize) > MOST_BYTES) throw new RangeError("It is too large.");
       return true;
     },
   });
-  return Object.fromEntries(Object.entries(files).map(([name, it]) => [name.toLowerCase(), it]));
+  return Object.fromEntries(
+    Object.entries(files).map(([name, it]) => [name.toLowerCase().replaceAll("\\", "/"), it]),
+  );
 }

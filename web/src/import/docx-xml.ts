@@ -8,6 +8,7 @@ const PREFIXES: [ending: RegExp, prefix: string][] = [
   [/\/officeDocument\/(2006\/)?relationships$/, "r"],
   [/\/officeDocument\/(2006\/)?math$/, "m"],
   [/\/drawingml\/(2006\/)?main$/, "a"],
+  [/\/drawingml\/(2006\/)?wordprocessingDrawing$/, "wp"],
   [/\/markup-compatibility\/2006$/, "mc"],
   [/:vml$/, "v"],
 ];

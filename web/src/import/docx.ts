@@ -1,8 +1,9 @@
 // Formatted text from a Word document, with a list of what was left out.
 
 import type { RichText } from "../format/formatting";
-import { ACCEPTED, BodyReader, type Embedded } from "./docx-body";
+import { ACCEPTED, BodyReader } from "./docx-body";
 import { Part } from "./docx-package";
+import type { Embedded } from "./framing";
 import { describeLosses, type Loss } from "./losses";
 
 const APPEARANCE = "fonts, colours and alignment";

@@ -1,17 +1,19 @@
 // A file that the user has brought, as a document. Only its name says whether it has formatting: the
 // characters of any other file are never taken for that.
 
-import { attachPicture } from "../exhibits/pictures";
+import { attachPicture, LARGEST_BYTES } from "../exhibits/pictures";
 import type { RichText } from "../format/formatting";
 import type { Dossier } from "../peer/dossier";
 import { readText } from "../text/files";
-import type { Embedded } from "./docx-body";
-import { describeLosses } from "./losses";
+import { type Embedded, framed } from "./framing";
+import { describeLosses, type Loss, PLACE_CHARS } from "./losses";
 
 export interface Brought extends RichText {
   /** What the user should be told about how it was read. */
   cautions: string[];
 }
+
+type Read = Brought & { pictures?: Embedded[] };
 
 /**
  * Reads all of the files or none, and only then attaches their pictures. It fails with a message that
@@ -23,23 +25,34 @@ export async function readDocuments(
   readsMarkdown: boolean,
 ): Promise<Brought[]> {
   const read = await Promise.all(files.map((file) => readDocument(file, readsMarkdown)));
-  for (const [index, { spans, pictures = [] }] of read.entries()) {
-    const exhibits = new Map<string, string>();
-    for (const [number, { bytes, extension }] of pictures.entries()) {
-      const name = files[index].name.replace(/\.docx$/i, `, picture ${number + 1}.${extension}`);
-      const exhibit = await attachPicture(dossier, new File([bytes], name));
-      exhibits.set(`picture ${number}`, `picture ${exhibit}`);
-    }
-    for (const span of spans) span.value = exhibits.get(span.value) ?? span.value;
-  }
+  for (const [index, document] of read.entries())
+    await attachPictures(dossier, files[index], document);
   return read;
 }
 
+/** Attaches what was in sight of each picture, and has the text show those exhibits. */
+async function attachPictures(dossier: Dossier, file: File, read: Read) {
+  const losses: Loss[] = [];
+  for (const [number, picture] of (read.pictures ?? []).entries()) {
+    const spans = read.spans.filter((it) => it.value === `picture ${number}`);
+    const after = read.text.slice(0, spans[0]?.from).slice(-PLACE_CHARS).trim().toWellFormed();
+    const shown = await framed(picture).catch(() => undefined);
+    if (!shown || shown.content.size > LARGEST_BYTES) {
+      losses.push({ what: "a picture that could not be cropped or turned", after });
+      read.spans = read.spans.filter((it) => !spans.includes(it));
+      continue;
+    }
+    if (shown.wasStretched) losses.push({ what: "the stretching of a picture", after });
+    const extension = shown.content.type.slice("image/".length);
+    const name = file.name.replace(/\.docx$/i, `, picture ${number + 1}.${extension}`);
+    const exhibit = await attachPicture(dossier, new File([shown.content], name));
+    for (const span of spans) span.value = `picture ${exhibit}`;
+  }
+  read.cautions.push(...describeLosses(losses).map((it) => `“${file.name}”: ${it}`));
+}
+
 /** The readers are large, and are loaded when they are first needed. */
-async function readDocument(
-  file: File,
-  readsMarkdown: boolean,
-): Promise<Brought & { pictures?: Embedded[] }> {
+async function readDocument(file: File, readsMarkdown: boolean): Promise<Read> {
   const about = (caution: string) => `“${file.name}”: ${caution}`;
   if (/\.docx$/i.test(file.name)) {
     const [{ fromDocx }, bytes] = await Promise.all([import("./docx"), file.arrayBuffer()]);

@@ -1,0 +1,163 @@
+// Which pictures of a Word file may be partly out of sight: under something else, or cut off by what holds them.
+// Nothing here lays out pages, so a picture counts as covered unless the file shows that it is not.
+
+import {
+  type Box,
+  boxOf,
+  isOn,
+  mayOverlap,
+  partsOf,
+  type Placement,
+  placementOf,
+  type Shape,
+  shapesOf,
+  turnOf,
+} from "./docx-shapes";
+import type { Styles } from "./docx-styles";
+import { type Element, NOTHING } from "./docx-xml";
+
+/** No page holds more characters than this, if the end of a paragraph counts as a line of them. */
+const [PAGE_CHARS, LINE_CHARS] = [12_000, 100];
+/** Among more neighbours than this, a picture is not compared with each. */
+const MOST_NEIGHBOURS = 500;
+const TWIPS_PER_POINT = 20;
+/** So little of a picture may be cut off without hiding anything. */
+const SLACK_POINTS = 3;
+
+/** The characters that come before something, with each break of a page counted as a page of them. */
+type Progress = number;
+
+interface Drawing extends Placement {
+  element: Element;
+  at: Progress;
+  /** The width and the height, in points, beyond which it is cut off if it is in line. */
+  room: number[];
+}
+
+export class Covers {
+  private readonly drawings = new Map<Element, Drawing>();
+  /** Where the text has a colour behind it, which hides whatever is further behind. */
+  private readonly shadings: Progress[] = [];
+  /** Where there are paragraphs or tables that float. */
+  private readonly frames: Progress[] = [];
+  private readonly sections: Element[];
+  private progress: Progress = 0;
+
+  /** Reads the body, or the notes. */
+  constructor(
+    root: Element,
+    private readonly styles: Styles,
+  ) {
+    this.sections = root.find("w:sectPr");
+    this.read(root, NOTHING, [Infinity, Infinity], false);
+  }
+
+  /** Those shapes of a drawing that are in full view. */
+  inFullView(element: Element): Shape[] {
+    const [drawing, shapes] = [this.drawings.get(element), shapesOf(element)];
+    const isHidden = partsOf(element, "wp:docPr").some((it) => isOn(it.attributes.hidden));
+    if (!drawing || isHidden || shapes.length > MOST_NEIGHBOURS) return [];
+    if (this.isCutOff(drawing) || this.isUnderAnother(drawing)) return [];
+    const boxes = shapes.map((it) => swept(boxOf(it), turnOf(it.element).degrees % 180 !== 0));
+    return shapes.filter(
+      (_, index) => !boxes.slice(index + 1).some((it) => mayOverlap(boxes[index], it)),
+    );
+  }
+
+  private read(element: Element, paragraph: Element, room: number[], isAside: boolean) {
+    const { name, attributes } = element;
+    if (name === "w:del" || name === "w:moveFrom") return;
+    if (name === "w:p") paragraph = element;
+    // The cells of a row lie side by side, and a box lies beside the text.
+    if (!isAside) this.progress += advanceOf(element);
+    if (name === "w:framePr" || name === "w:tblpPr") this.frames.push(this.progress);
+    const colour =
+      name === "w:shd" ? `${attributes["w:val"]} ${attributes["w:fill"]}` : attributes["w:val"];
+    if (/^w:(shd|highlight)$/.test(name) && !/^(none|nil|clear auto)/.test(colour ?? ""))
+      this.shadings.push(this.progress);
+    const isDrawing = /^w:(drawing|pict|object)$/.test(name);
+    let within = [room[0], Math.min(room[1], this.exactHeightOf(element))];
+    if (isDrawing) {
+      const placement = placementOf(element, paragraph);
+      this.drawings.set(element, { ...placement, element, at: this.progress, room });
+      within = placement.box.map((it) => it.size);
+    }
+    for (const child of element.children)
+      this.read(child, paragraph, within, isAside || isDrawing || name === "w:tr");
+  }
+
+  /** The height in points to which a row, a frame or the lines of a paragraph are fixed. */
+  private exactHeightOf(element: Element): number {
+    const exact = ({ attributes }: Element = NOTHING, rule: string, height: string) =>
+      attributes[rule] === "exact" ? Number(attributes[height]) / TWIPS_PER_POINT : Infinity;
+    if (element.name === "w:tr")
+      return exact(element.child("w:trPr")?.child("w:trHeight"), "w:hRule", "w:val");
+    if (element.name !== "w:p") return Infinity;
+    const layers = [element, ...this.styles.ofParagraph(element)].flatMap((it) => it.all("w:pPr"));
+    const spacing = layers
+      .flatMap((it) => it.all("w:spacing"))
+      .find((it) => it.attributes["w:line"]);
+    const frame = layers.flatMap((it) => it.all("w:framePr")).at(0);
+    return Math.min(exact(spacing, "w:lineRule", "w:line"), exact(frame, "w:hRule", "w:h"));
+  }
+
+  private isCutOff({ layer, box, isTurned, room }: Drawing): boolean {
+    if (layer === "in line" && box.some((it, axis) => it.size > room[axis] + SLACK_POINTS))
+      return true;
+    const overhangs = (section: Element) =>
+      box.some(({ origin, start, size }, axis) => {
+        const points = (name: string, attribute: string) =>
+          Number(section.child(name)?.attributes[attribute]) / TWIPS_PER_POINT;
+        const margin = origin === "page" ? 0 : points("w:pgMar", axis ? "w:top" : "w:left");
+        // A paragraph may be anywhere below the margin.
+        const first =
+          typeof origin === "string" ? margin + start : Math.max(0, margin + start) || 0;
+        return (
+          first < -SLACK_POINTS ||
+          (first || 0) + size > points("w:pgSz", axis ? "w:h" : "w:w") + SLACK_POINTS
+        );
+      });
+    return !isTurned && this.sections.length > 0 && this.sections.every(overhangs);
+  }
+
+  private isUnderAnother(drawing: Drawing): boolean {
+    const isNear = (at: Progress) => Math.abs(at - drawing.at) < PAGE_CHARS;
+    if (drawing.layer === "behind the text" && this.shadings.some(isNear)) return true;
+    if (drawing.layer !== "in line" && this.frames.some(isNear)) return true;
+    const holds = ({ element }: Drawing) =>
+      element.find(drawing.element.name).includes(drawing.element);
+    return [...this.drawings.values()].some(
+      (other) => other !== drawing && isNear(other.at) && mayCover(other, drawing) && !holds(other),
+    );
+  }
+}
+
+function advanceOf(element: Element): Progress {
+  const { name, attributes, text } = element;
+  const breaksPage =
+    name === "w:lastRenderedPageBreak" ||
+    (name === "w:br" && attributes["w:type"] === "page") ||
+    (name === "w:pPr" && element.flag("w:pageBreakBefore"));
+  if (breaksPage) return PAGE_CHARS;
+  return name === "w:p" || name === "w:tr" ? LINE_CHARS : name === "w:t" ? text.length : 0;
+}
+
+/** Whether one drawing may lie on another that is on its page. */
+function mayCover(upper: Drawing, lower: Drawing): boolean {
+  if (lower.layer === "in line") return upper.layer === "over the text";
+  if (upper.layer === "in line") return lower.layer === "behind the text";
+  // The two languages agree only that what is behind the text has a height below nothing.
+  const isComparable = upper.element.name === lower.element.name || upper.height < 0;
+  const isBeneath = isComparable && upper.height < lower.height && lower.height >= 0;
+  return (
+    !isBeneath && mayOverlap(swept(upper.box, upper.isTurned), swept(lower.box, lower.isTurned))
+  );
+}
+
+/** All that a box may reach, if it is turned about its middle. */
+function swept(box: Box, isTurned: boolean): Box {
+  const size = Math.hypot(box[0].size, box[1].size);
+  return isTurned
+    ? (box.map((it) => ({ ...it, start: it.start - (size - it.size) / 2, size })) as Box)
+    : box;
+}
