@@ -48,11 +48,8 @@ of it three times, one doubled a space in that way. It is now adopted if it is a
 | A killed export left hidden copies of the texts | Drafts have a name of their own, and the next export deletes them |
 | Nothing was said of a file that had been deleted or renamed, or of an earlier import that had been excluded. An excluded document was called deleted. | Each is now said |
 
+[An old file in a newer export, and a stale copy of a folder](stale-files.md), cannot be told from an honest edit by the folder's record alone, so the home keeps one too.
+
 ## Not cured
 
-Three cases cannot be told from an honest edit, and are known issues. An old file that is copied over a newer export's reads as changes back. Two copies of a folder that are imported on laptops which are apart
-are two people typing the same, so new lines and documents come twice. And a stale copy brings back what its importer has deleted since: adopting that would silently lose words that she had typed, deleted, and then written in the file.
-
-Each has a story: `lost/old_file_in_a_newer_export_undoes_edits`, `wrong/folder_imported_apart_comes_twice` and `wrong/stale_folder_restores_deleted_words`. The first two leave no mark. The third was tried
-with words in six places, and always left one. Words within a sentence are marked there, and one choice takes them out again. But in the five with a whole sentence or line, only its neighbours were marked,
-with no wording to choose. So that is not harmless: nothing points at the sentence that she had deleted.
+Two copies of a folder that are imported on laptops which are apart are two people typing the same, so new lines and documents come twice: `wrong/folder_imported_apart_comes_twice`.

@@ -37,8 +37,9 @@ pub use tideline::{
     content::{
         AcceptUnfinished, Basis, Character, Choose, Collision, Collisions, Decoded, Document,
         DocumentText, Edit, Excluded, Exported, FolderFile, FolderImport, FolderImported,
-        FolderOwner, FolderVersion, Import, Imported, Misplacement, Passage, PassageCount,
-        PassageFilter, Restored, StrandedKind, StrandedPassage, Unchoose, Unfinished, Wording,
+        FolderOwner, FolderVersion, Import, Imported, LaterEdits, Misplacement, Passage,
+        PassageCount, PassageFilter, Restored, StrandedKind, StrandedPassage, Unchoose, Unfinished,
+        Wording, file_name_as_text,
     },
     count,
     damage::{AcceptLoss, Damage},

@@ -239,7 +239,7 @@ pub enum Request {
     /// Print a document
     Cat { dossier: String, document: String },
     /// Bring in a folder of Markdown files, each named by its path without `.md`
-    Import { dossier: String, folder: PathBuf },
+    Import(Import),
     /// Accept a large change of which only a part will ever arrive, and end the warning for everyone
     AcceptPart {
         dossier: String,
@@ -621,6 +621,23 @@ impl Signing {
             "?despite_damage={despite_damage}&despite_restore={despite_restore}&show_to={show_to}&keep={keep}"
         )
     }
+}
+
+#[derive(Args)]
+pub struct Import {
+    pub dossier: String,
+    pub folder: PathBuf,
+    // These three let in files that are refused for undoing edits. They are off because only a person can
+    // tell an old copy from a deliberate return. Give one when the refusal names it. See journal/stale-files.md.
+    /// For a folder that is no export: replace the texts even where that undoes colleagues' edits
+    #[arg(long)]
+    pub replace: bool,
+    /// This file of an export is an older copy: keep the later edits that it lacks
+    #[arg(long, value_name = "FILE")]
+    pub keep_later: Vec<PathBuf>,
+    /// This file of an export is meant to undo the edits that it lacks
+    #[arg(long, value_name = "FILE")]
+    pub undo_later: Vec<PathBuf>,
 }
 
 #[derive(Args)]

@@ -2,9 +2,6 @@
 
 Cause: `.tideline-version` is the folder's, and a file does not say which export it came from. So it is compared with the later
 version, and what it lacks of that reads as Ann's changes back.
-Fix: none is known that is sure. An import could ask first when a file is nearer to an earlier export than to the folder's own.
-
-Fails with: Ben's figure is undone
 """
 from office import *
 from texts import *

@@ -3,9 +3,6 @@
 Cause: the copy's `.tideline-version` does not record the first import. A change that the document already has is adopted, but not
 if the importer has deleted it, since she may have typed it, deleted it, and then written it in the file. Only the sentences
 on either side are marked, and those marks offer no wording.
-Fix: tell her imports from her typing, and adopt what an import of the same version signed even if it is deleted.
-
-Fails with: the line that Ann deleted is back
 """
 from office import *
 from texts import *

@@ -1761,6 +1761,7 @@ export interface components {
             document: string;
             /** @description Its characters in order, unless they are the document's in the folder's version. */
             stretches?: components["schemas"]["BasisStretch"][] | null;
+            version?: components["schemas"]["FolderVersion"] | null;
         };
         BasisStretch: {
             /** Format: int32 */
@@ -2403,6 +2404,7 @@ export interface components {
         /** @description One file of an exported folder. */
         FolderFile: {
             basis?: components["schemas"]["Basis"] | null;
+            later_edits?: components["schemas"]["LaterEdits"] | null;
             /** @description The name that it gives a new document. */
             name: string;
             /** @description What it holds now. */
@@ -2423,6 +2425,8 @@ export interface components {
             imported: components["schemas"]["Imported"];
             /** @description Whatever its user would not expect about where that went. */
             notes: string[];
+            /** @description Whose latest edits each file has replaced or undone, as a colleague's older file would have too. */
+            taken_back: string[];
             /** @description The folder's version. */
             version: components["schemas"]["FolderVersion"];
         };
@@ -2589,6 +2593,8 @@ export interface components {
             documents: {
                 [key: string]: string;
             };
+            /** @description Whether to go ahead where a text would undo a colleague's edit, or seems to be another document's. */
+            replace?: boolean;
         };
         /** @description What an import did. */
         Imported: {
@@ -2712,6 +2718,11 @@ export interface components {
             /** @description Who. */
             person: components["schemas"]["Person"];
         };
+        /**
+         * @description What is to become of edits that a file would undo, if it may only be older than they are.
+         * @enum {string}
+         */
+        LaterEdits: "keep" | "undo";
         /** @description An exhibit that a history lists. */
         ListedExhibit: {
             /** @description The hash and size of its ciphertext, by which a bundle carries it. */
@@ -3882,6 +3893,7 @@ export type JoinRequests = components['schemas']['JoinRequests'];
 export type Kind = components['schemas']['Kind'];
 export type LackedRevocation = components['schemas']['LackedRevocation'];
 export type LastSeen = components['schemas']['LastSeen'];
+export type LaterEdits = components['schemas']['LaterEdits'];
 export type ListedExhibit = components['schemas']['ListedExhibit'];
 export type LogContent = components['schemas']['LogContent'];
 export type LogLine = components['schemas']['LogLine'];

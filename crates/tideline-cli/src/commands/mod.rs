@@ -186,7 +186,7 @@ impl Context {
             Request::Permissions { dossier } => self.permission_history(&dossier).await,
             Request::Edit(edit) => self.edit(edit).await,
             Request::Cat { dossier, document } => self.cat(&dossier, &document).await,
-            Request::Import { dossier, folder } => self.import(&dossier, &folder).await,
+            Request::Import(request) => self.import(request).await,
             Request::Attach { dossier, file, name } => self.attach(&dossier, &file, name).await,
             Request::Fetch { dossier, name, file } => self.fetch(&dossier, &name, &file).await,
             Request::Exhibits(request) => self.exhibits(request).await,

@@ -8,10 +8,10 @@ use tideline_harness::{Laptop, Sandbox, process::program};
 
 use crate::{colleague, copy_folder, count, founder, refusal};
 
-const LEASE: &str = "The fee is 400 pounds.\nThe pier was sold.\nWe file on Monday.\n";
+pub const LEASE: &str = "The fee is 400 pounds.\nThe pier was sold.\nWe file on Monday.\n";
 
 /// Ann and Ben, who both have the document `lease`, and the file to which Ann has exported it.
-fn exported(sandbox: &Sandbox) -> Result<(Laptop<'_>, Laptop<'_>, PathBuf)> {
+pub fn exported(sandbox: &Sandbox) -> Result<(Laptop<'_>, Laptop<'_>, PathBuf)> {
     let ann = founder(sandbox)?;
     ann.run(&format!("edit d lease --at 0 --insert '{LEASE}'"))?;
     let ben = colleague(sandbox, &ann, "Ben", "editor")?;
@@ -19,16 +19,16 @@ fn exported(sandbox: &Sandbox) -> Result<(Laptop<'_>, Laptop<'_>, PathBuf)> {
     Ok((ann, ben, sandbox.path().join("out/lease.md")))
 }
 
-fn change(laptop: &Laptop, old: &str, new: &str) -> Result<()> {
+pub fn change(laptop: &Laptop, old: &str, new: &str) -> Result<()> {
     let at = laptop.run("cat d lease")?.find(old).context("no such words")?;
     laptop.run(&format!("edit d lease --at {at} --delete {} --insert '{new}'", old.len())).map(drop)
 }
 
-fn change_file(file: &PathBuf, old: &str, new: &str) -> Result<()> {
+pub fn change_file(file: &PathBuf, old: &str, new: &str) -> Result<()> {
     Ok(fs::write(file, fs::read_to_string(file)?.replacen(old, new, 1))?)
 }
 
-fn marks(laptop: &Laptop) -> Result<Value> {
+pub fn marks(laptop: &Laptop) -> Result<Value> {
     Ok(laptop.json("collisions d")?["total"].clone())
 }
 
@@ -295,7 +295,7 @@ fn words_and_a_line_on_either_side_of_a_colleagues_line_are_imported_once() -> R
 }
 
 /// What an import of the folder `out` says on standard error.
-fn import_warnings(laptop: &Laptop) -> Result<String> {
+pub fn import_warnings(laptop: &Laptop) -> Result<String> {
     let output = laptop.command("import d out")?.output()?;
     assert!(output.status.success(), "{output:?}");
     Ok(String::from_utf8(output.stderr)?)

@@ -125,14 +125,14 @@ fn an_import_that_a_removal_cuts_short_is_flagged_until_an_editor_accepts_it() -
 fn an_import_refuses_two_files_that_lead_to_one_document() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let (ann, folder) = (founder(&sandbox)?, sandbox.path().join("folder"));
-    ann.run("edit d plan.md --at 0 --insert start")?;
+    ann.run("edit d plan --at 0 --insert start")?;
     std::fs::create_dir(&folder)?;
-    for name in ["plan.md", "plan.md.md"] {
+    for name in ["plan.md", "plan.MD"] {
         std::fs::write(folder.join(name), name)?;
     }
     let refusal = ann.run("import d folder").err().context("a file was dropped")?.to_string();
     assert!(refusal.contains("would both become the document"), "{refusal}");
-    assert_eq!(ann.run("cat d plan.md")?, "start");
+    assert_eq!(ann.run("cat d plan")?, "start");
     Ok(())
 }
 

@@ -1,5 +1,7 @@
 //! Reading a file as text. Whatever cannot be read with confidence is refused, never mangled.
 
+use std::{borrow::Cow, ffi::OsStr};
+
 use bytes::Bytes;
 use encoding_rs::{Encoding, UTF_8, UTF_16BE, UTF_16LE, WINDOWS_1252};
 use serde::Serialize;
@@ -33,7 +35,20 @@ pub async fn decode(bytes: Bytes) -> Result<Decoded, Problem> {
     tokio::task::spawn_blocking(decode).await.map_err(Problem::unexpected)?
 }
 
+/// Reads a file's name, which an archive from Windows may have left in Windows-1252.
+pub fn file_name_as_text(name: &OsStr) -> Cow<'_, str> {
+    let western = || WINDOWS_1252.decode_without_bom_handling(name.as_encoded_bytes()).0;
+    name.to_str().map_or_else(western, Cow::Borrowed)
+}
+
 impl Decoded {
+    /// Reads a file of valid UTF-8 that was exported with the text `old`. A document may hold what would pass
+    /// for a PDF or for UTF-16, and its file is then taken as it is. Any other may have been saved as one.
+    pub(crate) fn of_exported(name: &str, old: &str, file: String) -> Result<String, Problem> {
+        let is_ordinary = Self::of(name, old.as_bytes()).is_ok_and(|it| it.text == old);
+        if is_ordinary { Self::of(name, file.as_bytes()).map(|it| it.text) } else { Ok(file) }
+    }
+
     /// Reads the bytes of a file, which any problem will call `name`.
     pub fn of(name: &str, bytes: &[u8]) -> Result<Self, Problem> {
         let not_text = |what: &str| {

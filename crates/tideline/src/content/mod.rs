@@ -20,16 +20,18 @@ pub use self::{
         Choose, Collision, Collisions, Remnant, Scope, Unchoose, Wording, choose, collisions,
         unchoose,
     },
-    decoding::{Decoded, decode},
+    decoding::{Decoded, decode, file_name_as_text},
     documents::{
-        Character, Document, DocumentText, Edit, Import, Imported,
+        Character, Document, DocumentText, Edit, Imported,
         basis::{Basis, FolderVersion},
         document_text, documents, edit,
         folder::{
             Exported, FolderFile, FolderImport, FolderImported, FolderOwner, export_folder,
             folder_owner, import_folder,
         },
-        import, text, texts,
+        provenance::LaterEdits,
+        text, texts,
+        whole_texts::{Import, import},
     },
     excluded::{
         Excluded, Listing, Passage, PassageCount, PassageFilter, Restored, count_waiting, dismiss,

@@ -48,7 +48,7 @@ impl Context {
             folder,
             texts,
             owner.dossier,
-            Export { version: Some(version), files: known },
+            Export { version: Some(version), files: known, sent: BTreeMap::new() },
         )?;
         for (file, _, read) in &files {
             self.warn_of_misreadings(&file.display().to_string(), read);

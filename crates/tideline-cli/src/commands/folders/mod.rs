@@ -3,6 +3,7 @@
 mod export;
 mod import;
 mod record;
+mod sources;
 
 use std::{collections::BTreeSet, path::PathBuf};
 
@@ -16,21 +17,26 @@ const EXTENSION: &str = ".md";
 const FILE_NAME_BYTES: usize = 200;
 
 /// A relative path for each document. Names are other people's, so none may lead out of the folder
-/// or onto another's file, even where case and normalization make no difference.
+/// or onto another's file, even where case and normalization make no difference. Nor may a name that had
+/// to be altered come to spell another document's, which its file would replace if it lost its folder.
 fn files_for<'a>(documents: impl Iterator<Item = &'a Document>) -> Vec<PathBuf> {
+    let documents = Vec::from_iter(documents);
+    let names = BTreeSet::from_iter(documents.iter().map(|it| composed(&it.name)));
     let mut taken = BTreeSet::new();
     let file_for = |document: &Document| {
         let stem = document.name.strip_suffix(EXTENSION).unwrap_or(&document.name);
         let plain = Vec::from_iter(stem.split('/').map(harmless_component)).join("/");
         let (mut path, mut attempt) = (plain.clone(), 0);
-        while !taken.insert(composed(&path.to_lowercase())) {
+        while path != document.name && names.contains(&composed(&path))
+            || !taken.insert(composed(&path.to_lowercase()))
+        {
             attempt += 1;
             let number = if attempt > 1 { format!(" {attempt}") } else { String::new() };
             path = format!("{plain} ({:.8}{number})", document.id);
         }
         PathBuf::from(path + EXTENSION)
     };
-    documents.map(file_for).collect()
+    documents.into_iter().map(file_for).collect()
 }
 
 fn harmless_component(name: &str) -> String {

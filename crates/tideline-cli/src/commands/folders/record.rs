@@ -7,7 +7,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tideline_api::{Basis, FolderOwner, FolderVersion, Kind, Problem};
+use tideline_api::{Basis, FolderOwner, FolderVersion, Kind, Problem, file_name_as_text};
 use tideline_core::appearance::composed;
 
 use crate::files::{Draft, Finished, file_problem};
@@ -27,6 +27,10 @@ pub struct Export {
     pub version: Option<FolderVersion>,
     /// By the [`Hasher`]'s hash of [`key_of`] each one's path.
     pub files: BTreeMap<String, KnownFile>,
+    /// The hashes of the files of an import that is under way or was interrupted, by the same keys. The
+    /// dossier may or may not have their changes.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub sent: BTreeMap<String, String>,
 }
 
 /// A file as it was last exported or imported.
@@ -70,11 +74,32 @@ impl FolderRecord {
         Ok(record)
     }
 
+    /// The record that governs a folder, and where the folder lies within that record's. It is the folder's
+    /// own, or else that of the nearest folder above to which one of these `dossiers` was exported.
+    pub fn governing(folder: &Path, dossiers: &[&String]) -> Result<(Self, PathBuf), Problem> {
+        let whole = folder.canonicalize().map_err(|error| file_problem(folder, &error))?;
+        let own = Self::read(folder)?;
+        let above = whole.ancestors().skip(1).filter(|it| it.join(FILE_NAME).is_file());
+        for root in above.filter(|_| own.exports.is_empty()) {
+            let record = Self::read(root)?;
+            if dossiers.iter().any(|&it| record.exports.contains_key(it)) {
+                return Ok((record, whole.strip_prefix(root).map_err(Problem::unexpected)?.into()));
+            }
+        }
+        Ok((own, PathBuf::new()))
+    }
+
+    /// Replaces what the folder remembers of one dossier, durably.
+    pub fn save(&mut self, dossier: &str, export: &Export) -> Result<(), Problem> {
+        self.exports.insert(dossier.into(), export.clone());
+        self.draft()?.publish()
+    }
+
     /// The refusal to import a folder whose record `is` as described.
     pub fn unusable(&self, is: &str) -> Problem {
         let cause = format!("nothing was saved, since {} {is}", self.path.display());
         let hint = "export to a new folder, and make your changes there; or delete that file, and \
-                    the folder's files will replace the present texts";
+                    `import --replace` will give the documents the folder's texts";
         Kind::Conflict.because(cause, hint)
     }
 
@@ -88,5 +113,5 @@ impl FolderRecord {
 
 /// The same for all the spellings that a file's path within the folder may come back with.
 pub fn key_of(relative: &Path) -> String {
-    composed(&relative.with_extension("").to_string_lossy())
+    composed(&Vec::from_iter(relative.with_extension("").iter().map(file_name_as_text)).join("/"))
 }

@@ -16,7 +16,7 @@ use utoipa::ToSchema;
 use crate::{Kind, Problem, lookup, spell};
 
 /// The version that a folder was exported from, and the edits that its files have taken in since.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct FolderVersion {
     /// The names of the version's last operations.
     tips: Vec<String>,
@@ -33,6 +33,9 @@ pub struct Basis {
     /// Its characters in order, unless they are the document's in the folder's version.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     stretches: Option<Vec<BasisStretch>>,
+    /// What stands for the folder's version, if the file came from another.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    version: Option<FolderVersion>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -57,8 +60,11 @@ impl FolderVersion {
     }
 
     pub(super) fn imported(&self, graph: &Graph) -> Result<Vec<[Op; 2]>, Problem> {
-        let ends = |[first, last]: &[String; 2]| Ok([locate(graph, first)?, locate(graph, last)?]);
-        self.imported.iter().map(ends).collect()
+        self.imported.iter().map(|it| locate_stretch(graph, it)).collect()
+    }
+
+    pub(super) fn is_of_same_export(&self, other: &Self) -> bool {
+        self.tips == other.tips
     }
 
     pub(super) fn with_imported(self, graph: &Graph, stretches: &[[Op; 2]]) -> Self {
@@ -70,7 +76,31 @@ impl FolderVersion {
 impl Basis {
     /// That of a file which has just been exported from the document with this id.
     pub fn exported(document: &str) -> Self {
-        Self { document: document.into(), stretches: None }
+        Self { document: document.into(), stretches: None, version: None }
+    }
+
+    /// The same for use outside its folder, which is of this version.
+    #[must_use]
+    pub fn in_version(self, version: FolderVersion) -> Self {
+        Self { version: self.version.or(Some(version)), ..self }
+    }
+
+    /// That of a fresh export of its document.
+    pub(super) fn as_exported(&self) -> Self {
+        Self::exported(&self.document)
+    }
+
+    /// Fails if it is of its folder's version.
+    pub(super) fn own_version(&self) -> Result<&FolderVersion, Problem> {
+        self.version.as_ref().ok_or_else(unknown)
+    }
+
+    pub(super) fn is_of_same_document(&self, other: &Self) -> bool {
+        self.document == other.document
+    }
+
+    pub(super) fn is_of_same_export(&self, other: &Self) -> bool {
+        self.version.as_ref().map(|it| &it.tips) == other.version.as_ref().map(|it| &it.tips)
     }
 
     /// That of a file which holds these characters, in a folder that was exported from `then`.
@@ -91,7 +121,7 @@ impl Basis {
             length: run.len() as u32,
         });
         let document = graph.id(graph.origin(root).0).to_string();
-        Self { document, stretches: Some(stretches.collect()) }
+        Self { document, stretches: Some(stretches.collect()), version: None }
     }
 
     /// Its document, which may have been deleted or excluded since `then`.
@@ -121,6 +151,13 @@ impl Basis {
         let fits = chars.iter().all(|char| in_order.any(|it| it == *char));
         if fits { Ok(chars) } else { Err(unknown()) }
     }
+}
+
+pub(super) fn locate_stretch(
+    graph: &Graph,
+    [first, last]: &[String; 2],
+) -> Result<[Op; 2], Problem> {
+    Ok([locate(graph, first)?, locate(graph, last)?])
 }
 
 fn locate(graph: &Graph, name: &str) -> Result<Op, Problem> {

@@ -13,7 +13,7 @@ use tideline_core::{ActError, Change, Char, Dossier, Rewrite, Styling};
 
 use crate::content::{carried_formats, diff};
 
-/// A deleted passage of this many bytes does not turn up elsewhere by chance.
+/// A passage of this many bytes does not turn up elsewhere by chance.
 const TELLING_BYTES: usize = 16;
 
 /// What a file's changes come to in the present text.
@@ -25,6 +25,8 @@ pub(super) struct Merge {
     pub held: Vec<Char>,
     /// Those of them that are others' insertions, which spell what the user wrote too.
     pub adopted: Vec<Char>,
+    /// Those again that are of changes of which nothing is left in the present text.
+    pub deleted_since: Vec<Char>,
 }
 
 /// A character that is in the file's basis or the present text, or may be from an earlier import.
@@ -49,7 +51,7 @@ struct Alignment<'a> {
 
 impl Merge {
     /// Plans the changes from `basis`, which is in reading order, to `text`. Of each hidden character it
-    /// asks whether it `may_be_imported`: by this user, without the folder's knowing, and deleted by another.
+    /// asks whether it `may_be_imported`: without the folder's knowing, and deleted since.
     pub fn plan(
         dossier: &Dossier,
         root: Char,
@@ -58,7 +60,7 @@ impl Merge {
         may_be_imported: impl Fn(Char) -> bool,
     ) -> Result<Self, ActError> {
         let (view, old) = (dossier.now(), dossier.spell(basis));
-        let new = diff::with_marks_of(&old, with_line_endings_of(&old, text));
+        let new = as_meant(&old, text);
         let present = view.text(root);
         let alignment = Alignment::of(dossier, root, basis, &new, may_be_imported);
         let mut merge = Self::default();
@@ -86,6 +88,9 @@ impl Merge {
                         insert: String::new(),
                     });
                     chars.extend(rest.into_iter().chain(&inserted));
+                    if !inserted.iter().any(|&it| view.shows(it)) {
+                        merge.deleted_since.extend(&inserted);
+                    }
                     merge.adopted.extend(inserted);
                 }
             }
@@ -107,6 +112,11 @@ impl Merge {
         }
         Ok(merge)
     }
+}
+
+/// A file's text without the differences from `old` that its user did not make.
+pub(super) fn as_meant(old: &str, text: String) -> String {
+    diff::with_marks_of(old, with_line_endings_of(old, text))
 }
 
 /// Gives `new` the line endings that `old` has throughout. Those are chosen by whatever program saves a file.
@@ -194,14 +204,29 @@ impl<'a> Alignment<'a> {
                 && graph.chars(chars.clone()).eq(text.chars())
                 && chars.clone().all(|it| others.contains(&it))
         };
-        let mut insertions =
+        let insertions =
             others.iter().filter_map(|&it| Some(graph.origin(it).1).filter(|all| all.start == it));
-        let mut by_author = BTreeMap::<_, Vec<Char>>::new();
+        // Each author's writing is tried both with and without what has been deleted of it.
+        let mut by_author = BTreeMap::<_, [Vec<Char>; 2]>::new();
         for cell in self.cells[gap.clone()].iter().filter(|it| !it.is_in_basis) {
-            by_author.entry(graph.author(graph.origin(cell.char).0)).or_default().push(cell.char);
+            let [shown, all] =
+                by_author.entry(graph.author(graph.origin(cell.char).0)).or_default();
+            shown.extend(cell.is_shown.then_some(cell.char));
+            all.push(cell.char);
         }
-        let stroke = insertions.find(|it| length > 1 && is_same(it)).map(Vec::from_iter);
-        stroke.or_else(|| by_author.into_values().find(|all| self.dossier.spell(all) == text))
+        // A copy of a folder may have been taken when only some of a passage's lines were written.
+        let as_lines_of = |chars: Range<Char>| {
+            let whole = String::from_iter(graph.chars(chars.clone())) + "\n";
+            let before = whole[..whole.find(&format!("{text}\n"))?].chars().count();
+            let part = Vec::from_iter(chars.skip(before).take(length));
+            part.iter().all(|it| others.contains(it)).then_some(part)
+        };
+        let are_telling_lines = text.starts_with('\n') && text.len() >= TELLING_BYTES;
+        let stroke = insertions.clone().find(|it| length > 1 && is_same(it)).map(Vec::from_iter);
+        let is_text = |chars: &Vec<Char>| length > 0 && self.dossier.spell(chars) == text;
+        stroke
+            .or_else(|| by_author.into_values().flatten().find(is_text))
+            .or_else(|| insertions.filter(|_| are_telling_lines).find_map(as_lines_of))
     }
 
     /// Whether some cells were simply deleted, and not moved, by themselves or with what is around them.

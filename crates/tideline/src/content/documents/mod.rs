@@ -2,7 +2,12 @@
 
 pub(crate) mod basis;
 pub(crate) mod folder;
+mod folder_plan;
 mod merge;
+pub(crate) mod provenance;
+mod round_trips;
+mod undone;
+pub(crate) mod whole_texts;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -17,7 +22,6 @@ use tideline_core::{
 };
 use utoipa::ToSchema;
 
-use super::{carried_formats, diff};
 use crate::{Kind, Problem, Service, Signed, Viewed, lookup, service::Desk, sharing::Limit};
 
 /// A document that is shown.
@@ -113,14 +117,6 @@ pub struct Character {
     pub offset: u32,
 }
 
-/// Gives documents these texts, all or none, making those that are missing.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct Import {
-    /// The texts, by document name.
-    pub documents: BTreeMap<String, String>,
-}
-
 /// What an import did.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Imported {
@@ -208,72 +204,6 @@ pub async fn edit(service: &Service, dossier: &str, request: Edit) -> Result<Sig
     service.with(dossier, carry_out).await
 }
 
-/// Brings in whole texts.
-pub async fn import(
-    service: &Service,
-    dossier: &str,
-    request: Import,
-) -> Result<Imported, Problem> {
-    let sign = |desk: &mut Desk, (revisions, imported): (Vec<Revision>, Imported)| {
-        desk.sign(|author| author.revise(&revisions))?;
-        Ok(Imported { caveat: desk.caveat(), ..imported })
-    };
-    service.plan_and_sign(dossier, move |dossier| request.plan(dossier), sign).await
-}
-
-impl Import {
-    fn plan(self, dossier: &Dossier) -> Result<(Vec<Revision>, Imported), Problem> {
-        let (view, total) = (dossier.now(), self.documents.len());
-        let mut claims = Claims::default();
-        let (mut revisions, mut changed) = (Vec::new(), Vec::new());
-        let ambiguous = self.ambiguous_names(&view);
-        for (name, text) in self.documents {
-            let found = view.document(&name);
-            claims.add(&name, found.as_ref().map(|it| it.root))?;
-            let revision = match found {
-                Some(tideline_core::Document { root, .. }) => {
-                    let old = view.text(root);
-                    let text = diff::with_marks_of(&old, text);
-                    let changes = diff::changes_between(&old, &text);
-                    if changes.is_empty() {
-                        continue;
-                    }
-                    if let Some(other) = ambiguous.get(&name) {
-                        let cause = format!(
-                            "{name:?} and {other:?} were given the same name, so the file may be for either"
-                        );
-                        let hint = "nothing was saved; rename one of them, or import a file for each, as `export` writes them";
-                        return Err(Kind::Conflict.because(cause, hint));
-                    }
-                    let spans = carried_formats::plan(&view.spans(root), [&old, &text], &changes);
-                    Revision::Rewrite(dossier.plan_rewrite(
-                        root,
-                        &changes,
-                        &spans,
-                        Styling::BySlot,
-                    )?)
-                }
-                None => new_document(name.clone(), text)?,
-            };
-            revisions.push(revision);
-            changed.push(name);
-        }
-        Ok((revisions, Imported { unchanged: total - changed.len(), changed, caveat: None }))
-    }
-
-    /// The names of the documents that have a namesake which this leaves out, each with the name of that.
-    /// The text may have been written for it, before a colleague's document arrived and took its name.
-    fn ambiguous_names(&self, view: &View) -> BTreeMap<String, String> {
-        let mut names = BTreeMap::new();
-        for group in view.namesakes() {
-            if let Some(other) = group.iter().find(|it| !self.documents.contains_key(&it.name)) {
-                names.extend(group.iter().map(|it| (it.name.clone(), other.name.clone())));
-            }
-        }
-        names
-    }
-}
-
 /// The documents that one import changes or makes, each with the name under which it was given.
 #[derive(Default)]
 struct Claims {
@@ -296,7 +226,8 @@ impl Claims {
 }
 
 fn new_document(name: String, text: String) -> Result<Revision, Problem> {
-    lookup::new_name(&name)?;
+    let quoting = |problem| Problem { cause: format!("{name:?} cannot be a name"), ..problem };
+    lookup::new_name(&name).map_err(quoting)?;
     Ok(Revision::Make { name, text })
 }
 

@@ -2,7 +2,7 @@
 
 use tideline_core::{Founding, Signer, Span};
 
-use super::*;
+use super::{whole_texts::Import, *};
 
 const NOTES: &str = "The port sold the pier.† The mayor knew.†\nNobody objected.\nnote a|Deed of sale.\nnote b|Anonymous source.";
 const CLAUSES: &str = "Terms follow.\nnumber 0 5|Rent is due.\nnumber 0|The tenant repairs.\nnumber 0|No pets are kept.\nSigned today.";
@@ -62,7 +62,8 @@ impl Office {
     fn import(&mut self, text: &str) {
         let names = ["a".into(), "b".into(), format!("c{}", self.dossier.graph().end().0)];
         let documents = BTreeMap::from(names.map(|name| (name, text.to_owned())));
-        let (plan, _) = Import { documents }.plan(&self.dossier).unwrap();
+        let (plan, _) =
+            Import { documents, replace: false }.plan(&self.dossier, None, self.ann.key()).unwrap();
         let mut author = self.dossier.author(&self.ann, 0);
         author.revise(&plan).unwrap();
         author.seal().unwrap().commit();
@@ -177,8 +178,28 @@ fn a_file_that_may_be_for_either_of_two_namesakes_changes_neither() {
     author.seal().unwrap().commit();
     let is_accepted = |names: &[&str]| {
         let documents = names.iter().map(|&name| (name.into(), "New.".into())).collect();
-        Import { documents }.plan(&dossier).is_ok()
+        Import { documents, replace: false }.plan(&dossier, None, ann.key()).is_ok()
     };
     assert!(!is_accepted(&["a", "b"]) && !is_accepted(&["a (2)"]));
     assert!(is_accepted(&["a", "a (2)"]) && is_accepted(&["b"]));
+}
+
+#[test]
+fn struck_words_stay_struck_when_their_neighbours_or_their_case_change() {
+    let mut office = Office::with(0, "It is 400500. He shall not sublet.");
+    office.format(Attribute::STRIKE, 7..10, "1");
+    office.format(Attribute::STRIKE, 24..27, "1");
+    office.import("It is 400600. He SHALL NOT sublet.");
+    assert_eq!(office.styled(), "It is [1:400]600. He SHALL [1:NOT] sublet.");
+    office.import("It is 450. He cannot sublet.");
+    assert_eq!(office.styled(), "It is 450. He cannot sublet.");
+}
+
+#[test]
+fn a_sentence_that_is_both_moved_and_reworded_keeps_its_striking() {
+    let others = "Rent is due in May.\nDisputes go to London.\n";
+    let mut office = Office::with(0, &format!("He shall not sublet the café rooms.\n{others}"));
+    office.format(Attribute::STRIKE, 10..13, "1");
+    office.import(&format!("{others}He shall not sublet the café shop.\n"));
+    assert_eq!(office.styled(), format!("{others}He shall [1:not] sublet the café shop.\n"));
 }

@@ -1,0 +1,353 @@
+//! The edits that the changed files of an exported [folder](super::folder) come to.
+
+use std::{collections::HashSet, mem, ops::Range};
+
+use tideline_core::{
+    Author, Char, Document, Dossier, Key, Op, Refusal, Revision, View,
+    graph::{Cut, Effect},
+};
+
+use super::{
+    Claims, Imported,
+    basis::{Basis, FolderVersion},
+    folder::{FolderFile, FolderImport, FolderImported},
+    merge::Merge,
+    new_document,
+    provenance::{LaterEdits, Provenance, Recorded, Tracer, is_within},
+    round_trips::{NamedStretch, PastImport, RoundTrips},
+};
+use crate::{Kind, Person, Problem, content::Decoded, excerpt, list, spell};
+
+const EXCLUDED_IMPORT: &str = "an earlier import of this folder has been excluded, and importing does not bring that back; \
+                               `tideline excluded` shows it";
+
+/// What an import is to sign and say.
+#[derive(Default)]
+pub(super) struct FolderPlan {
+    /// The first is of the folder's own version.
+    parts: Vec<Part>,
+    changed: Vec<String>,
+    notes: Vec<String>,
+    taken_back: Vec<String>,
+}
+
+/// The files that began in one version.
+struct Part {
+    version: FolderVersion,
+    operations: Cut,
+    /// The stretches of later edits that the files have taken in.
+    taken_in: Vec<[Op; 2]>,
+    edits: Vec<Revision>,
+    files: Vec<PlannedFile>,
+    /// The operations that the edits became.
+    signed: Range<Op>,
+}
+
+struct PlannedFile {
+    /// Its place in the request.
+    index: usize,
+    name: String,
+    /// Its document's root and the characters that it keeps, unless it makes a document.
+    kept: Option<(Char, Vec<Char>)>,
+}
+
+struct Planner<'a> {
+    dossier: &'a Dossier,
+    me: Key,
+    trips: &'a RoundTrips,
+    tracer: Tracer<'a>,
+    plan: FolderPlan,
+    /// The version of each of the plan's parts.
+    views: Vec<View<'a>>,
+    claims: Claims,
+    /// The files of which only their user knows whether they are meant to undo later edits.
+    doubtful: Vec<String>,
+}
+
+/// The characters that a file began as, and the part of the plan that is of their version.
+struct Start {
+    part: usize,
+    document: Document,
+    chars: Vec<Char>,
+}
+
+impl FolderPlan {
+    pub fn of(
+        dossier: &Dossier,
+        me: Key,
+        trips: &RoundTrips,
+        FolderImport { version, files, .. }: FolderImport,
+    ) -> Result<Self, Problem> {
+        let (tracer, (plan, views, claims, doubtful)) =
+            (Tracer::new(dossier, trips), Default::default());
+        let mut planner = Planner { dossier, me, trips, tracer, plan, views, claims, doubtful };
+        let own = planner.part_for(&version)?;
+        if planner.plan.parts[own].taken_in.iter().any(|&[_, last]| !dossier.now().counts(last)) {
+            planner.plan.notes.push(EXCLUDED_IMPORT.into());
+        }
+        for (index, file) in files.into_iter().enumerate() {
+            planner.add(index, file)?;
+        }
+        if planner.doubtful.is_empty() {
+            Ok(planner.plan)
+        } else {
+            Err(may_be_older(&planner.doubtful))
+        }
+    }
+
+    /// The earliest version goes first, since an edit has seen whatever its author's earlier ones have.
+    pub fn sign(&mut self, author: &mut Author) -> Result<(), Refusal> {
+        let (unlimited, mut parts) = (author.recorder().clone(), Vec::from_iter(&mut self.parts));
+        parts.sort_by_key(|it| it.operations.count(author.graph()));
+        for part in parts {
+            let first = author.graph().end();
+            author.recorder().clone_from(&unlimited);
+            author.recorder().planned_on(&part.operations);
+            author.recorder().planned_with(part.taken_in.clone());
+            author.revise(&part.edits)?;
+            part.signed = first..author.graph().end();
+        }
+        Ok(())
+    }
+
+    /// What is to be said once it is signed, and what the home is to remember of each part and its edits.
+    pub fn outcome(
+        self,
+        dossier: &Dossier,
+        caveat: Option<String>,
+    ) -> (FolderImported, Vec<(PastImport, Option<NamedStretch>)>) {
+        let (graph, mut bases, mut imports) = (dossier.graph(), Vec::new(), Vec::new());
+        for mut part in self.parts {
+            let Range { start, end } = part.signed;
+            let signed = (start < end).then(|| [start, Op(end.0 - 1)]);
+            part.taken_in.extend(signed);
+            let version = part.version.clone().with_imported(graph, &part.taken_in);
+            let mut files = Vec::new();
+            for (file, basis) in part.files.iter().zip(part.bases(dossier)) {
+                files.push((file.name.clone(), basis.clone()));
+                let is_the_folders = imports.is_empty();
+                bases.push((
+                    file.index,
+                    if is_the_folders { basis } else { basis.in_version(version.clone()) },
+                ));
+            }
+            let names = signed.map(|ends| ends.map(|op| spell(&graph.name(op))));
+            imports.push((PastImport { version, files }, names));
+        }
+        bases.sort_by_key(|it| it.0);
+        let unchanged = bases.len() - self.changed.len();
+        let imported = FolderImported {
+            bases: bases.into_iter().map(|it| it.1).collect(),
+            imported: Imported { unchanged, changed: self.changed, caveat },
+            notes: self.notes,
+            taken_back: self.taken_back,
+            version: imports[0].0.version.clone(),
+        };
+        (imported, imports)
+    }
+}
+
+impl Part {
+    /// What each file holds now that its changes are signed.
+    fn bases(&self, dossier: &Dossier) -> Vec<Basis> {
+        let (graph, now, then) =
+            (dossier.graph(), dossier.now(), dossier.at(self.operations.clone()));
+        let makings = graph.pieces(self.signed.clone());
+        let mut made = makings
+            .filter(|it| matches!(it.effect(), Effect::NewDocument { .. }))
+            .map(|it| (graph.chars_of(it.first()).start, Vec::new()));
+        let basis = |(root, kept): (Char, Vec<Char>)| {
+            let kept = HashSet::<Char>::from_iter(kept);
+            let chars = then.all_chars(root).flatten().filter(|it| {
+                kept.contains(it) || self.signed.contains(&graph.origin(*it).0) && now.shows(*it)
+            });
+            Basis::of(&then, root, &Vec::from_iter(chars))
+        };
+        self.files
+            .iter()
+            .filter_map(|it| it.kept.clone().or_else(|| made.next()))
+            .map(basis)
+            .collect()
+    }
+}
+
+impl Planner<'_> {
+    fn part_for(&mut self, version: &FolderVersion) -> Result<usize, Problem> {
+        if let Some(index) = self.plan.parts.iter().position(|it| it.version == *version) {
+            return Ok(index);
+        }
+        let graph = self.dossier.graph();
+        let (operations, taken_in) = (version.operations(graph)?, version.imported(graph)?);
+        self.views.push(self.dossier.at(operations.clone()));
+        let (version, edits, files) = (version.clone(), Vec::new(), Vec::new());
+        self.plan.parts.push(Part {
+            version,
+            operations,
+            taken_in,
+            edits,
+            files,
+            signed: Op(0)..Op(0),
+        });
+        Ok(self.views.len() - 1)
+    }
+
+    fn start_at(&mut self, basis: &Basis) -> Result<Start, Problem> {
+        let part = basis.own_version().map_or(Ok(0), |it| self.part_for(it))?;
+        let document = basis.document(&self.dossier.now(), &self.views[part])?;
+        Ok(Start { part, chars: basis.chars(&self.views[part], document.root)?, document })
+    }
+
+    /// Where a file really began, given the `basis` that its folder has for it.
+    fn trace(&mut self, basis: &Basis, file: &mut FolderFile) -> Result<Start, Problem> {
+        let start = self.start_at(basis)?;
+        let (old, text) = (self.dossier.spell(&start.chars), mem::take(&mut file.text));
+        file.text = Decoded::of_exported(&file_name(&file.name), &old, text)?;
+        if file.later_edits == Some(LaterEdits::Undo) {
+            return Ok(start);
+        }
+        let Part { operations, taken_in, .. } = &self.plan.parts[start.part];
+        let recorded = Recorded { basis, chars: &start.chars, operations, taken_in };
+        match self.tracer.trace(recorded, &file.text) {
+            None => {
+                let edits = self.tracer.taken_back(recorded, &file.text);
+                self.plan.taken_back.extend(taking_back(self.dossier, &file.name, &edits));
+                Ok(start)
+            }
+            Some(Provenance::Doubtful(_)) if file.later_edits.is_none() => {
+                self.doubtful.push(file.name.clone());
+                Ok(start)
+            }
+            Some(Provenance::Later(basis) | Provenance::Doubtful(basis)) => self.start_at(&basis),
+        }
+    }
+
+    fn add(&mut self, index: usize, mut file: FolderFile) -> Result<(), Problem> {
+        let traced = file.basis.take().map(|it| self.trace(&it, &mut file)).transpose()?;
+        let (now, FolderFile { name, text, .. }) = (self.dossier.now(), &file);
+        let namesake = now.document(name);
+        let start = if let Some(start) = traced {
+            start
+        } else if let Some(document) = namesake.clone().filter(|it| now.text(it.root) == *text) {
+            Start { part: 0, document, chars: Vec::new() }
+        } else if let Some(basis) = self.tracer.of_new_file(&self.plan.parts[0].version, name, text)
+        {
+            self.start_at(&basis)?
+        } else {
+            self.claims.add(name, None)?;
+            self.plan.notes.extend(namesake.map(|_| {
+                format!("another document has been called {name:?} since the export, so there are now two")
+            }));
+            self.plan.changed.push(name.clone());
+            self.plan.parts[0].files.push(PlannedFile { index, name: name.clone(), kept: None });
+            self.plan.parts[0].edits.push(new_document(file.name, file.text)?);
+            return Ok(());
+        };
+        let root = start.document.root;
+        self.claims.add(name, Some(root))?;
+        let Merge { rewrite, held, adopted, .. } = self.merge(&start, &file)?;
+        let part = &mut self.plan.parts[start.part];
+        part.taken_in.extend(insertions_of(self.dossier, &adopted));
+        part.files.push(PlannedFile { index, name: file.name, kept: Some((root, held)) });
+        if let Some(rewrite) = rewrite {
+            part.edits.push(Revision::Rewrite(rewrite));
+            self.plan.notes.extend(fate_of(&start.document, &self.views[start.part], &now));
+            self.plan.changed.push(start.document.name);
+        }
+        Ok(())
+    }
+
+    /// Words that the file adds may have been added by a copy of it, and deleted since. They stay deleted if
+    /// this home imported them, and are written again if its user typed them. Of anyone else's that is unknown.
+    fn merge(&mut self, start: &Start, file: &FolderFile) -> Result<Merge, Problem> {
+        let (graph, now, part) =
+            (self.dossier.graph(), self.dossier.now(), &self.plan.parts[start.part]);
+        let knows_own_typing = self.trips.is_complete_since(&part.version);
+        let may_be_imported = |char: Char| {
+            let op = graph.origin(char).0;
+            let is_typed =
+                || knows_own_typing && graph.author(op) == self.me && !self.tracer.is_imported(op);
+            file.later_edits != Some(LaterEdits::Undo)
+                && !part.operations.contains(graph, op)
+                && !is_within(&part.taken_in, op)
+                && now.counts(op)
+                && !is_typed()
+        };
+        let merge = Merge::plan(
+            self.dossier,
+            start.document.root,
+            &start.chars,
+            file.text.clone(),
+            may_be_imported,
+        )?;
+        let is_known =
+            merge.deleted_since.iter().all(|&it| self.tracer.is_imported(graph.origin(it).0));
+        if !is_known && file.later_edits.is_none() && !self.doubtful.contains(&file.name) {
+            self.doubtful.push(file.name.clone());
+        }
+        Ok(merge)
+    }
+}
+
+/// What to say of changes to a document that has gone since it was exported.
+fn fate_of(Document { op, name, .. }: &Document, then: &View, now: &View) -> Option<String> {
+    if !now.counts(*op) && then.counts(*op) {
+        return Some(format!(
+            "the making of {name:?} has been excluded since the export, so your changes are without the text \
+             around them; `tideline excluded` shows that"
+        ));
+    }
+    (!now.lists(*op)).then(|| {
+        format!("{name:?} has been deleted since the export; your changes are in it, and the editor can bring it back")
+    })
+}
+
+/// What to say of a file that takes back its document's last edits, which come latest first.
+fn taking_back(dossier: &Dossier, name: &str, edits: &[Op]) -> Option<String> {
+    let (graph, now) = (dossier.graph(), dossier.now());
+    let describe = |&op: &Op| {
+        let piece = graph.pieces(op..graph.end()).next()?;
+        let verb = match piece.effect() {
+            Effect::Typed { .. } | Effect::Pasted { .. } => "wrote",
+            _ => "deleted",
+        };
+        let words = excerpt(piece.chars().flat_map(|it| graph.chars(it)));
+        Some(format!("{} {verb} {words}", Person::of(&now, graph.author(op))))
+    };
+    let edits = Vec::from_iter(edits.iter().filter_map(describe));
+    (!edits.is_empty()).then(|| {
+        let (file, edits) = (file_name(name), list(&edits, "and"));
+        format!("{file} has replaced or undone the last edits before its export, in which {edits}")
+    })
+}
+
+fn file_name(name: &str) -> String {
+    format!("{:?}", format!("{name}.md"))
+}
+
+fn may_be_older(names: &[String]) -> Problem {
+    let files = Vec::from_iter(names.iter().map(|it| file_name(it)));
+    let cause = format!(
+        "nothing was saved, since {} would undo edits in the dossier, and may be from a copy that is older than they are",
+        files.join(" and ")
+    );
+    let each = |flag: &str| Vec::from_iter(files.iter().map(|it| format!("{flag} {it}"))).join(" ");
+    let hint = format!(
+        "add `{}` to keep those edits and bring in only your other changes, or `{}` if you mean to undo them",
+        each("--keep-later"),
+        each("--undo-later")
+    );
+    Kind::Conflict.because(cause, hint)
+}
+
+/// The stretches of edits that inserted these characters.
+fn insertions_of(dossier: &Dossier, chars: &[Char]) -> Vec<[Op; 2]> {
+    let graph = dossier.graph();
+    let mut ops = Vec::from_iter(chars.iter().map(|&char| graph.origin(char).0));
+    ops.sort_unstable();
+    ops.dedup();
+    let follows = |&one: &Op, &next: &Op| {
+        let (branch, seq) = graph.position(one);
+        graph.position(next) == (branch, seq + 1)
+    };
+    ops.chunk_by(follows).map(|run| [run[0], run[run.len() - 1]]).collect()
+}

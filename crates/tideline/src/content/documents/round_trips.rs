@@ -1,0 +1,98 @@
+//! What this home has exported to folders and imported from them.
+//!
+//! A folder's own record goes stale when the folder is copied, and says nothing of a file that was brought
+//! in from elsewhere. This one stays in the home, so an import can tell where a file really [began](super::provenance).
+
+use serde::{Deserialize, Serialize};
+use tideline_core::{Op, graph::Graph};
+use tideline_store::{Durability, Records};
+
+use super::basis::{Basis, FolderVersion, locate_stretch};
+use crate::{Problem, Service};
+
+const RECORD: &str = "round-trips";
+/// How many exports and imports are remembered. An import compares each changed file with them all.
+const REMEMBERED: usize = 16;
+/// For how many imports it is remembered which edits they signed.
+const SIGNED_REMEMBERED: usize = 1000;
+
+/// The names of the first and last of some consecutive edits.
+pub(super) type NamedStretch = [String; 2];
+
+/// Each list is oldest first.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct RoundTrips {
+    pub exports: Vec<FolderVersion>,
+    pub imports: Vec<PastImport>,
+    /// What each import signed.
+    signed: Vec<NamedStretch>,
+    /// How many imports have begun and not been recorded, as when the program was killed during one.
+    pub unfinished: u32,
+}
+
+/// Some files of one version, as an import left them.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct PastImport {
+    pub version: FolderVersion,
+    /// Each file's name and basis.
+    pub files: Vec<(String, Basis)>,
+}
+
+impl RoundTrips {
+    /// A record that cannot be read is empty, and an import then asks about what it would have known.
+    pub fn load(records: &Records) -> Self {
+        let bytes = records.get(RECORD).ok().flatten().unwrap_or_default();
+        serde_json::from_slice(&bytes).unwrap_or_default()
+    }
+
+    /// Changes a dossier's record durably, and returns it as it was before.
+    pub async fn amend(
+        service: &Service,
+        dossier: &str,
+        change: impl FnOnce(&mut Self) + Send + 'static,
+    ) -> Result<Self, Problem> {
+        let queue = service.queues.of(service.find(dossier).await?);
+        let (records, _until_saved) =
+            (service.records(dossier).await?, queue.planning.lock().await);
+        let save = move || {
+            let before = Self::load(&records);
+            let mut after = before.clone();
+            change(&mut after);
+            let bytes = serde_json::to_vec(&after).map_err(Problem::unexpected)?;
+            records.put(RECORD, &bytes, Durability::Durable)?;
+            Ok(before)
+        };
+        service.aside(save).await?
+    }
+
+    pub fn add_export(&mut self, version: FolderVersion) {
+        self.exports.retain(|it| !it.is_of_same_export(&version));
+        push_within(&mut self.exports, version, REMEMBERED);
+    }
+
+    pub fn add_import(&mut self, import: PastImport, signed: Option<NamedStretch>) {
+        if !import.files.is_empty() {
+            push_within(&mut self.imports, import, REMEMBERED);
+        }
+        if let Some(signed) = signed {
+            push_within(&mut self.signed, signed, SIGNED_REMEMBERED);
+        }
+    }
+
+    /// The stretches of the user's edits that imports signed.
+    pub fn imported(&self, graph: &Graph) -> Vec<[Op; 2]> {
+        self.signed.iter().filter_map(|it| locate_stretch(graph, it).ok()).collect()
+    }
+
+    /// Whether [those](Self::imported) are surely all since this version, so that the user typed the rest.
+    pub fn is_complete_since(&self, version: &FolderVersion) -> bool {
+        self.unfinished == 0
+            && self.signed.len() < SIGNED_REMEMBERED
+            && self.exports.iter().any(|it| it.is_of_same_export(version))
+    }
+}
+
+fn push_within<T>(list: &mut Vec<T>, item: T, limit: usize) {
+    list.push(item);
+    list.drain(..list.len().saturating_sub(limit));
+}
