@@ -103,9 +103,9 @@ pub const LISTED_ALARMS: usize = 256;
 pub const SCANNED_ALARMS: usize = 4096;
 /// The most parcels that one page looks at, those from posters whom it passes over included.
 pub const SCANNED_PARCELS: usize = 32_768;
-/// How long one request may take. A full pack takes 70 s to leave the field link.
-pub const MAILBOX_REQUEST_TIMEOUT: Duration = Duration::from_secs(180);
-/// A connection to the mailboxes is closed after this long without a request.
+/// How long a request or its reply may stand still. One that keeps moving may take any time.
+pub const MAILBOX_STALL: Duration = Duration::from_secs(60);
+/// A connection to the mailboxes is closed if no request comes this long after the last reply has arrived.
 pub const MAILBOX_IDLE: Duration = Duration::from_secs(5);
 /// What the mailboxes send before anything is confirmed. An ordinary catch-up that was left in 300
 /// parcels is a page of 370 kB, and is paced by this too. `journal/mailbox.md` has the trade-off.

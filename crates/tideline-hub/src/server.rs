@@ -96,6 +96,11 @@ impl Server {
         self.listen
     }
 
+    /// The socket on which its mailboxes listen.
+    pub fn mailbox_address(&self) -> SocketAddr {
+        self.mailboxes.endpoint.listen_address()
+    }
+
     /// Whether its address means nothing outside its own network, as on a machine behind a router.
     pub fn is_private(&self) -> bool {
         self.is_private

@@ -132,3 +132,19 @@ async fn a_peer_that_restarts_while_its_hub_path_is_muted_is_answered_there() ->
     let ben = Endpoint::bind(config).await?;
     echo(&introduce(&hub, &ben, &ana).await?).await
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dial_goes_through_a_hub_that_is_set_only_after_it_has_begun() -> Result<()> {
+    let hub = Server::start(tideline_hub::Config::new([1; 32], ([127, 0, 0, 1], 0).into())).await?;
+    let (ana, ben) = (bind(2).await?, bind(3).await?);
+    ben.set_hubs([(hub.address().clone(), [ana.key()].into())].into());
+    let silent = tokio::net::UdpSocket::bind("127.0.0.1:0").await?;
+    let old_address = [silent.local_addr()?];
+    let load = async {
+        _ = silent.recv(&mut [0; 2048]).await;
+        ana.set_hubs([(hub.address().clone(), [ben.key()].into())].into());
+    };
+    let (dialled, ()) = tokio::join!(ana.dial(ben.key(), &old_address), load);
+    assert_eq!(dialled?.remote_key(), ben.key());
+    Ok(())
+}

@@ -279,12 +279,14 @@ impl Endpoint {
     ) -> Result<Connection, DialError> {
         let (hubs, direct) = (&self.shared.hubs, self.direct_routes(addresses));
         let dial = async {
-            if hubs.seeks(&key) && !hubs.is_present(&key) {
+            // The peer may come to be sought only during the dial, as when a dossier has loaded.
+            if !hubs.is_present(&key) {
                 hubs.call(key);
                 // Whoever else is at an old address, the peer itself may yet come to a hub.
                 let directly = async {
                     let outcome = self.shake_hands(key, direct.clone(), named, question).await;
-                    Some(outcome).filter(|it| !matches!(it, Err(DialError::Failed(_))))
+                    Some(outcome)
+                        .filter(|it| !(hubs.seeks(&key) && matches!(it, Err(DialError::Failed(_)))))
                 };
                 tokio::select! {
                     Some(outcome) = directly => return outcome,

@@ -7,7 +7,8 @@ use iroh::endpoint::{RecvStream, SendStream};
 use tokio::sync::Notify;
 
 use crate::{
-    Account, Charge, StreamError, limits, quic::Quic, reassembly::OrderedStream, unread::Reader,
+    Account, Charge, Motion, StreamError, limits, quic::Quic, reassembly::OrderedStream,
+    unread::Reader,
 };
 
 const PREFIX_BYTES: usize = size_of::<u32>();
@@ -22,8 +23,16 @@ pub(crate) fn framed(
 ) -> (FrameSender, FrameReceiver) {
     let (stream, charge) = (OrderedStream::new(receive, reader, account), account.charge(0));
     let (prefix, frame) = (Vec::new(), Vec::new());
-    let receiver = FrameReceiver { stream, prefix, frame, charge, _open: quic.clone() };
-    (FrameSender { stream: send, has_sent, _open: quic.clone() }, receiver)
+    let receiver = FrameReceiver {
+        stream,
+        prefix,
+        frame,
+        charge,
+        arrived_bytes: 0,
+        motion: None,
+        _open: quic.clone(),
+    };
+    (FrameSender { stream: send, has_sent, motion: None, _open: quic.clone() }, receiver)
 }
 
 /// The sending half of a stream. Dropping it ends the stream, after what was sent has arrived.
@@ -31,6 +40,7 @@ pub(crate) fn framed(
 pub struct FrameSender {
     stream: SendStream,
     has_sent: Arc<Notify>,
+    motion: Option<Motion>,
     /// Held so that the connection can be closed for as long as the stream keeps it open.
     _open: Quic,
 }
@@ -41,14 +51,23 @@ impl FrameSender {
     /// Not cancel-safe: if the future is dropped, part of the frame may have gone, so drop the
     /// sender too.
     pub async fn send(&mut self, frame: impl Into<Bytes>) -> Result<(), StreamError> {
-        let frame = frame.into();
+        let mut frame = frame.into();
         let length = u32::try_from(frame.len()).map_err(|_| StreamError::TooLarge {
             length_bytes: frame.len(),
             limit_bytes: u32::MAX as usize,
         })?;
-        let prefix = Bytes::copy_from_slice(&length.to_le_bytes());
+        let mut chunks = vec![Bytes::copy_from_slice(&length.to_le_bytes())];
+        if let Some(motion) = &self.motion {
+            chunks.extend(motion.take_steps(&mut frame));
+        }
+        chunks.push(frame);
         self.has_sent.notify_one();
-        Ok(self.stream.write_all_chunks(&mut [prefix, frame]).await?)
+        Ok(self.stream.write_all_chunks(&mut chunks).await?)
+    }
+
+    /// From now on, `motion` is told as the peer confirms each part of a long frame.
+    pub fn report_to(&mut self, motion: &Motion) {
+        self.motion = Some(motion.clone());
     }
 
     /// Streams of a higher priority send first, and equal ones take turns. The default is 0.
@@ -81,6 +100,9 @@ pub struct FrameReceiver {
     frame: Vec<u8>,
     /// For the frame that is partly read.
     charge: Charge,
+    /// How much of that frame has come, in its turn or not.
+    arrived_bytes: usize,
+    motion: Option<Motion>,
     /// Held for the same reason as by a [`FrameSender`].
     _open: Quic,
 }
@@ -107,12 +129,10 @@ impl FrameReceiver {
             return Err(StreamError::TooLarge { length_bytes, limit_bytes });
         }
         while self.frame.len() < length_bytes {
-            let count_bytes = self.read_towards(length_bytes, &mut report).await?;
-            if self.frame.len() < length_bytes && !self.stream.was_early() {
-                report(count_bytes);
-            }
+            self.read_towards(length_bytes, &mut report).await?;
         }
         self.prefix.clear();
+        self.arrived_bytes = 0;
         self.charge.set(0);
         Ok(Some(std::mem::take(&mut self.frame)))
     }
@@ -132,22 +152,39 @@ impl FrameReceiver {
         Ok(Some(&self.frame))
     }
 
+    /// From now on, `motion` is told as each part of a long frame arrives.
+    pub fn report_to(&mut self, motion: &Motion) {
+        self.motion = Some(motion.clone());
+    }
+
     /// The stream's number within its connection, which is the same at both ends.
     pub fn stream_number(&self) -> u64 {
         self.stream.number()
     }
 
-    /// Reads more of a frame of which `length_bytes` are wanted, and says how many bytes came.
+    /// Reads more of a frame of which `length_bytes` are wanted, and reports each part but the last.
     async fn read_towards(
         &mut self,
         length_bytes: usize,
-        report_early: impl FnMut(usize),
-    ) -> Result<usize, StreamError> {
+        mut report: impl FnMut(usize),
+    ) -> Result<(), StreamError> {
         if length_bytes > limits::UNCHARGED_FRAME_BYTES {
             self.charge.set(length_bytes);
         }
         self.frame.reserve_exact(length_bytes - self.frame.len());
-        read_some(&mut self.stream, &mut self.frame, length_bytes, report_early).await
+        let mut report = |count_bytes| {
+            if let Some(motion) = &self.motion {
+                motion.on_arrival(self.arrived_bytes, count_bytes);
+            }
+            self.arrived_bytes += count_bytes;
+            report(count_bytes);
+        };
+        let count_bytes =
+            read_some(&mut self.stream, &mut self.frame, length_bytes, &mut report).await?;
+        if self.frame.len() < length_bytes && !self.stream.was_early() {
+            report(count_bytes);
+        }
+        Ok(())
     }
 
     async fn next_length(&mut self) -> Result<Option<usize>, StreamError> {

@@ -53,6 +53,7 @@ mod hubs;
 mod limits;
 mod lobby;
 mod lost_handshake;
+mod motion;
 mod pinned;
 mod port_mapping;
 mod question;
@@ -72,6 +73,7 @@ pub use error::{BindError, Cause, DialError, Disconnected, StreamError};
 pub use frames::{FrameReceiver, FrameSender};
 pub use hubs::{BadHub, Hub, HubState, Password, RelayClient, RelayFrames, StandIn};
 pub use limits::{INTRODUCTION_BYTES, QUESTION_LIFETIME};
+pub use motion::Motion;
 pub use question::Question;
 
 /// An Ed25519 public key, which names a peer.

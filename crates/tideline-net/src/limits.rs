@@ -63,6 +63,8 @@ pub(crate) const IDLE_METER_PERIOD: Duration = Duration::from_secs(60);
 /// The most that is taken from a stream at once, which is a packet's worth. A piece that comes ahead
 /// of its turn is charged this much however short it is, so that gaps are not free.
 pub(crate) const PIECE_BYTES: usize = 1500;
+/// So much more of a frame must cross for it to count as [moving](crate::Motion). In a minute, that is 2 kbit/s.
+pub(crate) const MOTION_STEP_BYTES: usize = 16 * KIB as usize;
 /// How many sources of packets iroh is told of, which take some 10 MB. A hub's budget has room for
 /// fewer connections than this.
 pub(crate) const ALIASES: usize = 32_768;

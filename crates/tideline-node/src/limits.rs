@@ -83,7 +83,7 @@ pub const REFUSAL_DELAY: Duration = Duration::from_millis(250);
 pub const CROSSING: Duration = Duration::from_secs(1);
 /// Two, so that peers that dial each other at once do not close both.
 pub const CONNECTIONS_PER_PEER: usize = 2;
-/// How long a sync that the user asked for may go with no progress.
+/// How long a sync that the user asked for may go without coming nearer to its end.
 pub const STALL: Duration = Duration::from_secs(60);
 /// How long a join waits for one source of a first copy before it asks the others too.
 pub const SOURCE_HEAD_START: Duration = Duration::from_secs(2);
@@ -218,12 +218,13 @@ pub const MAIL_REMOVAL_PATIENCE: Duration = Duration::from_secs(30);
 pub const MAIL_FORMER_HUB_PATIENCE: Duration = Duration::from_secs(5);
 /// A visit that began at most this long before another is of the same round, and its word will do.
 pub const MAIL_ROUND: Duration = Duration::from_millis(100);
-/// Once a `sync` has settled with one hub, the others have this long, or as long again as that took.
+/// Once a `sync` has settled with one hub, the others are left when nothing long has moved to or from
+/// them for this long, or for as long again as that took.
 pub const MAIL_STRAGGLER_PATIENCE: Duration = Duration::from_secs(5);
 /// How often those who wait look whether a hub has turned out to be down, or their patience has run out.
 pub const MAIL_REVIEW: Duration = Duration::from_millis(20);
-/// How long one request to a mailbox may take. A full pack takes 70 s to leave the field link.
-pub const MAIL_REQUEST_TIMEOUT: Duration = Duration::from_secs(180);
+/// How long a request to a mailbox, or its reply, may stand still, as it does in a busy hub's queue.
+pub const MAIL_STALL: Duration = Duration::from_secs(180);
 /// How long a visit keeps the dossier's thread before other jobs have a turn.
 pub const MAIL_TIME_SLICE: Duration = Duration::from_millis(20);
 /// How many visits a sync that the user asked for may make to one mailbox.
@@ -242,11 +243,11 @@ pub const INVITATION_ROUND: Duration = Duration::from_secs(60);
 pub const EXHIBIT_DOWNLOADS: usize = 2;
 /// How many streams about exhibits may be open with one peer before its next is refused.
 pub const EXHIBIT_STREAMS_PER_PEER: usize = 16;
-/// A holder is given up if a segment takes this long, which is 35 kbit/s.
+/// A holder or a receiver is given up once an exhibit has stood still for this long.
 pub const EXHIBIT_STALL: Duration = Duration::from_secs(60);
 /// Another holder is sought if a segment takes this long. One leaves the field link in just over 4 s.
 pub const SLOW_SEGMENT: Duration = Duration::from_secs(6);
-/// How long a holder waits, with its last segment queued, to hear that the exhibit is stored.
+/// How long a holder waits, once its last segment has stopped moving, to hear that the exhibit is stored.
 pub const EXHIBIT_LAST_WORD: Duration = Duration::from_secs(300);
 /// How often a holder who is waiting to send looks whether the receiver is still a member.
 pub const EXHIBIT_ACCESS_REVIEW: Duration = Duration::from_millis(50);

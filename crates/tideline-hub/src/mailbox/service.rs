@@ -11,7 +11,8 @@ use std::{
 use tideline_core::Key;
 use tideline_mailbox::{Request, limits::FRAME_BYTES};
 use tideline_net::{
-    BindError, Config, Connection, Endpoint, FirstFlight, FrameReceiver, FrameSender, Hub, Password,
+    BindError, Config, Connection, Endpoint, FirstFlight, FrameReceiver, FrameSender, Hub, Motion,
+    Password, StreamError,
 };
 use tokio::{
     task::spawn_blocking,
@@ -104,10 +105,9 @@ impl Service {
     /// Answers one caller's requests in turn, so that each connection has at most one in a queue.
     async fn serve_caller(self: Arc<Self>, connection: Connection) {
         while let Ok(Ok(halves)) = timeout(limits::MAILBOX_IDLE, connection.accept_stream()).await {
-            let answer = timeout(limits::MAILBOX_REQUEST_TIMEOUT, self.answer(&connection, halves));
             // A request whose connection has been cut off must not stay in a queue.
             let is_answered = tokio::select! {
-                answered = answer => answered == Ok(Some(())),
+                answered = self.answer(&connection, halves) => answered.is_some(),
                 _ = connection.closed() => false,
             };
             if !is_answered {
@@ -117,16 +117,23 @@ impl Service {
         connection.close("idle");
     }
 
+    /// Returns only once the caller has all of the reply, since closing would discard the rest.
     async fn answer(
         self: &Arc<Self>,
         connection: &Connection,
         (mut sender, mut receiver): (FrameSender, FrameReceiver),
     ) -> Option<()> {
-        let shown = receiver.receive(size_of::<Password>()).await.ok()??;
-        self.password.matches(&shown).then(|| connection.admit())?;
+        let motion = Motion::default();
+        sender.report_to(&motion);
+        receiver.report_to(&motion);
+        let reading = async {
+            let shown = receiver.receive(size_of::<Password>()).await.ok()??;
+            self.password.matches(&shown).then(|| connection.admit())?;
+            receiver.receive(FRAME_BYTES).await.ok()?
+        };
+        let frame = motion.unless_stalled(limits::MAILBOX_STALL, reading).await??;
         let caller =
             Caller { key: Key(connection.remote_key()), address: connection.remote_address() };
-        let frame = receiver.receive(FRAME_BYTES).await.ok()??;
         let (request, charge) =
             (Request::decode(&frame).ok()?, connection.account().charge(frame.len()));
         drop(frame);
@@ -136,7 +143,12 @@ impl Service {
         let reply = reply.await?.encode();
         drop((charge, turn));
         self.metrics.mailbox_requests.inc();
-        sender.send(self.line.carry(connection.account().charged(reply))).await.ok()
+        let delivery = async {
+            sender.send(self.line.carry(connection.account().charged(reply))).await.ok()?;
+            // A caller who has read the reply may drop the stream before its end has come.
+            matches!(sender.finish().await, Ok(()) | Err(StreamError::Abandoned)).then_some(())
+        };
+        motion.unless_stalled(limits::MAILBOX_STALL, delivery).await?
     }
 
     async fn with_store<T: Send + 'static>(

@@ -2,6 +2,7 @@
 
 mod connections;
 mod local_network;
+mod motion;
 mod routers;
 mod streams;
 

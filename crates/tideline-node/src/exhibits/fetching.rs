@@ -130,7 +130,8 @@ impl<'a> Sources<'a> {
 
     /// A holder's next frame, unless the stream ends, or is so slow that another holder takes over.
     async fn next_frame(&mut self, holder: Key, stream: &mut Asked) -> Option<Vec<u8>> {
-        let frame = timeout(limits::EXHIBIT_STALL, stream.receiver.receive(PROVEN_SEGMENT_BYTES));
+        let frame = stream.receiver.receive(PROVEN_SEGMENT_BYTES);
+        let frame = stream.motion.unless_stalled(limits::EXHIBIT_STALL, frame);
         let another = async {
             sleep(limits::SLOW_SEGMENT).await;
             let Some(another) = self.search.next().await else { return pending().await };
@@ -142,7 +143,7 @@ impl<'a> Sources<'a> {
             .entry(holder)
             .or_insert(limits::SLOW_SEGMENT + limits::HOLDER_BATCH_PAUSE);
         tokio::select! {
-            frame = frame => frame.ok()?.ok()?,
+            frame = frame => frame?.ok()?,
             another = another => {
                 self.replacement = Some(another);
                 None

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rand::seq::SliceRandom;
 use tideline_core::{Attachment, Key, OpId};
-use tideline_net::{FrameReceiver, FrameSender};
+use tideline_net::{FrameReceiver, FrameSender, Motion};
 use tideline_store::blobs::BlobId;
 use tokio::{
     task::JoinSet,
@@ -21,6 +21,8 @@ use crate::{Peer, limits};
 pub(super) struct Asked {
     pub sender: FrameSender,
     pub receiver: FrameReceiver,
+    /// Whether a long answer is arriving.
+    pub motion: Motion,
     _counted: Arc<()>,
 }
 
@@ -140,10 +142,12 @@ impl Peer {
         let _counted = self.count_stream(key);
         let link = self.connect(key, None).await.ok()?;
         let asking = async {
-            let (mut sender, receiver) = link.connection.open_stream().await.ok()?;
+            let (mut sender, mut receiver) = link.connection.open_stream().await.ok()?;
+            let motion = Motion::default();
+            receiver.report_to(&motion);
             sender.send(wire::header(dossier)).await.ok()?;
             sender.send(request.encode()).await.ok()?;
-            Some(Asked { sender, receiver, _counted })
+            Some(Asked { sender, receiver, motion, _counted })
         };
         timeout(limits::HOLDER_PATIENCE, asking).await.ok()?
     }

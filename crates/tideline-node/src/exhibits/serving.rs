@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use tideline_core::{Digest, Key, OpId};
-use tideline_net::{FrameReceiver, FrameSender};
+use tideline_net::{FrameReceiver, FrameSender, Motion};
 use tideline_store::blobs::{BlobId, Condition};
 use tokio::time::{sleep, timeout};
 
@@ -21,6 +21,7 @@ pub(crate) struct Upload {
     peer: Peer,
     dossier: OpId,
     remote: Key,
+    motion: Motion,
     _counted: Arc<()>,
 }
 
@@ -30,7 +31,13 @@ impl Upload {
         let dossier = wire::decode_header(frame)?;
         let _counted = admits(peer, dossier, remote).await.then(|| peer.count_stream(remote))?;
         let has_room = Arc::strong_count(&_counted) <= limits::EXHIBIT_STREAMS_PER_PEER;
-        has_room.then(|| Self { peer: peer.clone(), dossier, remote, _counted })
+        has_room.then(|| Self {
+            peer: peer.clone(),
+            dossier,
+            remote,
+            motion: Motion::default(),
+            _counted,
+        })
     }
 
     /// Answers its one request. If that cannot be done, the stream just ends.
@@ -64,6 +71,7 @@ impl Upload {
             }
             Request::Send { exhibit, segments: wanted } => {
                 sender.set_priority(PRIORITY);
+                sender.report_to(&self.motion);
                 let (id, segments) = self.open(exhibit).await?;
                 wanted.iter().all(|run| run.end <= id.segments()).then_some(())?;
                 let sending = async {
@@ -73,8 +81,9 @@ impl Upload {
                             .inspect_err(|error| tracing::warn!(%error, "an exhibit was not sent"));
                         self.send(proven.ok()?.unwrap_or(LACKING.into()), &mut sender).await?;
                     }
-                    let last = timeout(limits::EXHIBIT_LAST_WORD, receiver.receive(STORED.len()));
-                    (last.await.ok()?.ok()?? == STORED).then_some(())
+                    let last = receiver.receive(STORED.len());
+                    let last = self.motion.unless_stalled(limits::EXHIBIT_LAST_WORD, last);
+                    (last.await?.ok()?? == STORED).then_some(())
                 };
                 let stored = tokio::select! {
                     stored = sending => stored,
@@ -132,7 +141,7 @@ impl Upload {
 
     async fn send(&self, frame: Vec<u8>, sender: &mut FrameSender) -> Option<()> {
         self.is_for_member().then_some(())?;
-        timeout(limits::EXHIBIT_STALL, sender.send(frame)).await.ok()?.ok()
+        self.motion.unless_stalled(limits::EXHIBIT_STALL, sender.send(frame)).await?.ok()
     }
 
     /// Resolves soon after the asker has ceased to be a member.

@@ -8,7 +8,7 @@ use tideline_mailbox::{
     limits::FRAME_BYTES,
     wire::{Alarm, Alarms, MailboxId},
 };
-use tideline_net::{Connection, DialError, Endpoint, Hub};
+use tideline_net::{Connection, DialError, Endpoint, Hub, Motion};
 use tokio::{
     sync::{Mutex, Notify, watch},
     time::timeout,
@@ -43,11 +43,18 @@ pub(super) struct Client {
     greeting: watch::Sender<Option<(Instant, Option<Alarms>)>>,
     /// Told when alarms have come.
     heard: Arc<Notify>,
+    /// Whether a long request or reply is on its way.
+    pub motion: Motion,
 }
 
 impl Client {
     pub fn new(heard: Arc<Notify>) -> Self {
-        Self { idle: Mutex::default(), greeting: watch::Sender::default(), heard }
+        Self {
+            idle: Mutex::default(),
+            greeting: watch::Sender::default(),
+            heard,
+            motion: Motion::default(),
+        }
     }
 
     /// Whether the hub has answered a dial that began no earlier than `since`.
@@ -72,7 +79,7 @@ impl Client {
         // A request that is abandoned takes its connection with it. One that was left idle may have
         // been closed by now, so a failure on it is not final.
         if let Some(connection) = idle.take()
-            && let Ok(reply) = exchange(&connection, hub, frame.clone()).await
+            && let Ok(reply) = self.exchange(&connection, hub, frame.clone()).await
         {
             *idle = Some(connection);
             return Ok(reply);
@@ -81,7 +88,7 @@ impl Client {
             DialError::OtherVersion => MailError::OtherVersion,
             _ => MailError::NoAnswer,
         })?;
-        let reply = exchange(&connection, hub, frame).await?;
+        let reply = self.exchange(&connection, hub, frame).await?;
         *idle = Some(connection);
         Ok(reply)
     }
@@ -91,8 +98,11 @@ impl Client {
         let Ok(connection) = self.dial(endpoint, hub).await else { return };
         // A caller who makes no request stays a stranger, whose next dial the hub may not answer.
         let nothing = Request::Fetch { mailbox: MailboxId::of(dossier), serials: Vec::new() };
-        _ = timeout(limits::MAIL_ANSWER_PATIENCE, exchange(&connection, hub, nothing.encode()))
-            .await;
+        _ = timeout(
+            limits::MAIL_ANSWER_PATIENCE,
+            self.exchange(&connection, hub, nothing.encode()),
+        )
+        .await;
     }
 
     /// Closes the connection, unless a request is using it.
@@ -126,15 +136,23 @@ impl Client {
         }));
         Ok(connection)
     }
-}
 
-async fn exchange(connection: &Connection, hub: &Hub, frame: Vec<u8>) -> Result<Reply, MailError> {
-    let exchange = async {
-        let (mut sender, mut receiver) = connection.open_stream().await.ok()?;
-        sender.send(hub.password()?.0.to_vec()).await.ok()?;
-        sender.send(frame).await.ok()?;
-        receiver.receive(FRAME_BYTES).await.ok()?
-    };
-    let reply = timeout(limits::MAIL_REQUEST_TIMEOUT, exchange).await.ok().flatten();
-    Reply::decode(&reply.ok_or(MailError::Interrupted)?).map_err(|_| VisitError::OutOfTurn.into())
+    async fn exchange(
+        &self,
+        connection: &Connection,
+        hub: &Hub,
+        frame: Vec<u8>,
+    ) -> Result<Reply, MailError> {
+        let exchange = async {
+            let (mut sender, mut receiver) = connection.open_stream().await.ok()?;
+            sender.report_to(&self.motion);
+            receiver.report_to(&self.motion);
+            sender.send(hub.password()?.0.to_vec()).await.ok()?;
+            sender.send(frame).await.ok()?;
+            receiver.receive(FRAME_BYTES).await.ok()?
+        };
+        let reply = self.motion.unless_stalled(limits::MAIL_STALL, exchange).await.flatten();
+        Reply::decode(&reply.ok_or(MailError::Interrupted)?)
+            .map_err(|_| VisitError::OutOfTurn.into())
+    }
 }

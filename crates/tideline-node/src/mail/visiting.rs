@@ -8,7 +8,7 @@ use std::{
 
 use tideline_core::{Key, OpId};
 use tideline_mailbox::{Bookmark, Opened, Outcome, Sealer, Step, Visit, wire::Alarm};
-use tideline_net::Endpoint;
+use tideline_net::{Endpoint, Motion};
 use tokio::{
     sync::{OwnedMutexGuard, oneshot},
     task::{JoinSet, spawn_blocking},
@@ -32,7 +32,8 @@ type Visits = JoinSet<Result<(), Error>>;
 
 impl Peer {
     /// Collects what is waiting for a dossier at each of its hubs, and leaves there what its other
-    /// members lack. It is enough that one hub does both, and the others then have only a while.
+    /// members lack. It is enough that one hub does both, and the others then have only a while,
+    /// unless parcels are on their way.
     pub async fn visit_hubs(&self, id: OpId) -> Result<(), Error> {
         // A dossier that was not closed properly must be loaded to say which hubs it has.
         self.with(id, |_| ()).await?;
@@ -47,7 +48,9 @@ impl Peer {
         let are_heard = routes.iter().all(|it| it.progress.borrow().heard >= Some(began));
         let as_long_again = if are_heard { began.elapsed() } else { Duration::ZERO };
         let patience = as_long_again.max(limits::MAIL_STRAGGLER_PATIENCE);
-        if timeout(patience, async { while visits.join_next().await.is_some() {} }).await.is_err() {
+        let motions = Vec::from_iter(routes.iter().map(|route| &route.client.motion));
+        let rest = async { while visits.join_next().await.is_some() {} };
+        if Motion::unless_all_stalled(&motions, patience, rest).await.is_none() {
             self.leave_stragglers(visits, &routes, began).await;
         }
         outcome.unwrap_or(Err(Error::NoMailbox))

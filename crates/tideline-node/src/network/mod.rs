@@ -1,6 +1,7 @@
 //! Other peers: where they are, which to talk to, and the connections and streams to them.
 
 pub(crate) mod addresses;
+mod approach;
 mod arrivals;
 pub(crate) mod connections;
 mod gossip;

@@ -3,15 +3,16 @@
 use std::{collections::BTreeSet, net::SocketAddr, sync::Arc};
 
 use tideline_core::{Key, OpId};
-use tideline_net::{DialError, HubState};
+use tideline_net::{DialError, HubState, Motion};
 use tideline_sync::{Opening, Outcome, Progress};
 use tokio::{
-    sync::{Mutex, Notify},
+    sync::Mutex,
     task::JoinSet,
     time::{sleep, timeout},
 };
 
 use super::{
+    approach::Approach,
     connections::Link,
     stream::{self, Ending},
 };
@@ -95,6 +96,10 @@ impl Peer {
         self.expect(id);
         // The dossier loads while the handshake is under way.
         self.worker(id, ())?;
+        if self.state().summary(id).is_none() {
+            // One that was not closed properly must be loaded to say at which hubs to seek the peer.
+            self.with(id, |_| ()).await?;
+        }
         self.redirect(key, addresses);
         let mut outcome = Err(Error::Interrupted);
         for attempt in 0..limits::SYNC_ATTEMPTS {
@@ -315,8 +320,8 @@ impl Peer {
         observe: Observer,
     ) -> Result<Progress, Error> {
         let link = self.meet_at(id, key, addresses).await?;
-        let existing = self.stream_ending(id, key);
-        let has_stream = existing.is_some();
+        let (existing, motion) = self.watch_stream(id, key).unzip();
+        let (has_stream, motion) = (existing.is_some(), motion.unwrap_or_default());
         // A session left over from an earlier stream must not be mistaken for the new one.
         self.with(id, move |open| {
             let now = open.peer.now();
@@ -333,12 +338,13 @@ impl Peer {
                 ending.await;
                 return Ending::Other;
             }
-            let stream = stream::open(self.clone(), link.clone(), id, Opening::Requested);
+            let (peer, link) = (self.clone(), link.clone());
+            let stream = stream::open_reporting(peer, link, id, Opening::Requested, motion.clone());
             tokio::spawn(stream).await.unwrap_or(Ending::Other)
         };
         let progress = tokio::select! {
             biased;
-            progress = self.caught_up(id, key, observe) => progress?,
+            progress = self.caught_up(id, key, &motion, observe) => progress?,
             ending = ending => return Err(match ending {
                 Ending::Refused => Error::NotShared,
                 Ending::Other => Error::Interrupted,
@@ -418,22 +424,42 @@ impl Peer {
         used.is_none_or(|used| used.connection.remote_address() == link.connection.remote_address())
     }
 
-    /// Resolves when the present stream to a peer ends, if there is one.
-    fn stream_ending(&self, id: OpId, key: Key) -> Option<impl Future<Output = ()> + use<>> {
-        Some(self.state().dossiers.get(&id)?.streams.get(&key)?.ending())
+    /// The end of the present stream to a peer, and its motion, if there is one.
+    fn watch_stream(
+        &self,
+        id: OpId,
+        key: Key,
+    ) -> Option<(impl Future<Output = ()> + use<>, Motion)> {
+        let state = self.state();
+        let stream = state.dossiers.get(&id)?.streams.get(&key)?;
+        Some((stream.ending(), stream.motion.clone()))
     }
 
-    async fn caught_up(&self, id: OpId, key: Key, observe: Observer) -> Result<Progress, Error> {
-        let moved = Arc::new(Notify::new());
-        let mut last = None::<Progress>;
-        let has_moved = moved.clone();
+    /// Waits for the end of a sync, for as long as it keeps coming nearer or a long pack is in `motion`.
+    async fn caught_up(
+        &self,
+        id: OpId,
+        key: Key,
+        motion: &Motion,
+        observe: Observer,
+    ) -> Result<Progress, Error> {
+        let (mut approach, nearing) = (Approach::new(), motion.clone());
+        let (mut last, mut has_asked_again) = (None::<Progress>, false);
         let check = move |open: &mut OpenDossier| {
             let progress = open.replica.progress(key)?;
             if last.as_ref() != Some(&progress) {
                 observe(&progress);
-                has_moved.notify_one();
+            }
+            if approach.comes_nearer(&progress) {
+                nearing.step();
             }
             let outcome = match progress.outcome {
+                // The stream was still opening when the sync began, and has only compared tips.
+                Outcome::Underway if progress.is_caught_up && !has_asked_again => {
+                    has_asked_again = true;
+                    open.replica.resync(key, open.peer.now());
+                    None
+                }
                 Outcome::Underway => None,
                 Outcome::Done => Some(Ok(progress.clone())),
                 Outcome::Blocked(obstacle) => Some(Err(Error::Stuck(obstacle))),
@@ -441,10 +467,9 @@ impl Peer {
             last = Some(progress);
             outcome
         };
-        let stalled = async { while timeout(limits::STALL, moved.notified()).await.is_ok() {} };
-        tokio::select! {
-            outcome = self.until(id, check) => outcome?,
-            () = stalled => Err(Error::Stalled),
-        }
+        motion
+            .unless_stalled(limits::STALL, self.until(id, check))
+            .await
+            .ok_or(Error::Stalled)??
     }
 }

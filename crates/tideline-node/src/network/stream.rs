@@ -4,7 +4,7 @@
 use std::time::{Duration, Instant};
 
 use tideline_core::{Key, OpId};
-use tideline_net::{Account, FrameReceiver, FrameSender};
+use tideline_net::{Account, FrameReceiver, FrameSender, Motion};
 use tideline_sync::{
     Hello, Message, Millis, Opening,
     limits::{FRAME_BYTES, LONG_HELLO_BYTES},
@@ -41,6 +41,8 @@ const REFUSAL: &[u8] = &[];
 /// A stream, as the rest of the peer knows it.
 pub(crate) struct Stream {
     queues: SendQueues,
+    /// Whether a long frame is on its way, in either direction.
+    pub motion: Motion,
     /// Whether we opened it.
     pub is_ours: bool,
     /// Whether it is there only because its connection is. See [`incidental`].
@@ -75,11 +77,22 @@ pub(crate) enum Ending {
 
 /// Opens a stream, and runs it to its end.
 pub(crate) async fn open(peer: Peer, link: Link, dossier: OpId, opening: Opening) -> Ending {
-    let Ok((sender, receiver)) = link.connection.open_stream().await else { return Ending::Other };
-    Task::run(peer, link, dossier, (sender, receiver), opening, None, false).await
+    open_reporting(peer, link, dossier, opening, Motion::default()).await
 }
 
-/// The same, for a stream that is [`incidental`].
+/// The same, for a stream whose long frames are reported to `motion`.
+pub(super) async fn open_reporting(
+    peer: Peer,
+    link: Link,
+    dossier: OpId,
+    opening: Opening,
+    motion: Motion,
+) -> Ending {
+    let Ok((sender, receiver)) = link.connection.open_stream().await else { return Ending::Other };
+    Task::run(peer, link, dossier, (sender, receiver, motion), opening, None, false).await
+}
+
+/// As [`open`], for a stream that is [`incidental`].
 pub(super) async fn open_incidental(peer: Peer, link: Link, dossier: OpId) -> Ending {
     let Ok((mut sender, receiver)) = link.connection.open_stream().await else {
         return Ending::Other;
@@ -87,7 +100,16 @@ pub(super) async fn open_incidental(peer: Peer, link: Link, dossier: OpId) -> En
     if sender.send(incidental::MARK).await.is_err() {
         return Ending::Other;
     }
-    Task::run(peer, link, dossier, (sender, receiver), Opening::Chosen, None, true).await
+    Task::run(
+        peer,
+        link,
+        dossier,
+        (sender, receiver, Motion::default()),
+        Opening::Chosen,
+        None,
+        true,
+    )
+    .await
 }
 
 /// Answers a stream that a peer opened, and runs it to its end.
@@ -129,7 +151,7 @@ pub(crate) async fn answer(
     };
     drop(charge);
     peer.adopt(&link);
-    let halves = (sender, receiver);
+    let halves = (sender, receiver, Motion::default());
     Task::run(peer, link, dossier, halves, Opening::Accepted, Some(frame), is_incidental).await;
 }
 
@@ -162,7 +184,7 @@ impl Task {
         peer: Peer,
         link: Link,
         dossier: OpId,
-        (sender, receiver): (FrameSender, FrameReceiver),
+        (mut sender, mut receiver, motion): (FrameSender, FrameReceiver, Motion),
         opening: Opening,
         hello: Option<Vec<u8>>,
         is_incidental: bool,
@@ -170,6 +192,8 @@ impl Task {
         sender.set_priority(
             (opening == Opening::Requested || peer.state().focus == Some(dossier)).into(),
         );
+        sender.report_to(&motion);
+        receiver.report_to(&motion);
         let remote = Key(link.connection.remote_key());
         let header = LaneHeader { dossier, main_stream: receiver.stream_number() };
         let (queues, writing) = SendQueues::new(sender, header.open(link.connection.clone()));
@@ -188,7 +212,7 @@ impl Task {
             remote,
             receiver,
         };
-        if task.register(&link, opening != Opening::Accepted, is_incidental, lane_sender) {
+        if task.register(&link, opening != Opening::Accepted, is_incidental, lane_sender, motion) {
             // The reader learns how the peer ended the stream, so a failed write does not end it.
             let writing = async {
                 writing.await;
@@ -211,6 +235,7 @@ impl Task {
         is_ours: bool,
         is_incidental: bool,
         lane: oneshot::Sender<FrameReceiver>,
+        motion: Motion,
     ) -> bool {
         let mut state = self.peer.state();
         let Some(slot) = state.dossiers.get_mut(&self.dossier) else { return false };
@@ -227,6 +252,7 @@ impl Task {
         }
         let stream = Stream {
             queues: self.queues.clone(),
+            motion,
             is_ours,
             is_incidental,
             since: Instant::now(),

@@ -196,10 +196,13 @@ impl Session {
         }
     }
 
-    /// Whether the peer is a member who called us and asked for everything, as its user's sync would.
+    /// Whether a user at either end may be waiting for a sync with a member. That opens a stream and asks
+    /// for everything, or else begins a new epoch on the stream that is there, whoever opened it.
     pub fn may_be_syncing(&self) -> bool {
         let Treatment::Member(member) = &self.treatment else { return false };
-        self.opening == Opening::Accepted && member.their_request() == Some(Request::Everything)
+        self.conversation.epoch() > 0
+            || self.opening == Opening::Accepted
+                && member.their_request() == Some(Request::Everything)
     }
 
     /// Whether we have compared tips without asking for everything.

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use tideline_core::Digest;
-use tideline_sim::disk::Health;
+use tideline_sim::{Link, disk::Health};
 use tideline_sync::{
     CopyState, Decline, End, Incoming, Message, Obstacle, Opening, Outcome, Query, Status, Tips,
     Violation,
@@ -54,6 +54,33 @@ fn work_stranded_behind_damage_blocks_a_sync_unless_that_sync_mends_it() -> Resu
             if can_be_mended { [Outcome::Done; 2] } else { blocked }
         );
         assert_eq!(office.text("ann"), if can_be_mended { "lost stranded" } else { "" });
+    }
+    Ok(())
+}
+
+/// Bob dials two colleagues on his return, and asks only the first for all that he has missed.
+#[test]
+fn a_sync_with_someone_who_is_catching_up_from_a_third_ends_while_colleagues_type() -> Result<()> {
+    for after in [100, 200, 400, 800] {
+        let mut office = Office::of_editors(&["bob", "cy"])?;
+        office.type_keys("cy", 'c', 5000)?;
+        office.write("bob", "away")?;
+        office.connect("ann", "cy")?;
+        office.fleet.run(2000)?;
+        office.fleet.connect(key("bob"), key("cy"), Opening::Chosen, Link::FIELD)?;
+        office.fleet.connect(key("bob"), key("ann"), Opening::Chosen, Link::OFFICE)?;
+        office.fleet.run(after)?;
+        office.write("ann", "before")?;
+        let began = office.fleet.now;
+        office.fleet.laptop(key("ann"))?.replica.resync(key("bob"), began);
+        while office.progress("ann", "bob").outcome != Outcome::Done {
+            assert!(office.fleet.now < began + 10_000, "a sync begun at {after} ms goes on");
+            office.write("ann", "x")?;
+            office.write("cy", "y")?;
+            office.fleet.run(50)?;
+        }
+        assert!(office.text("bob").contains("before") && office.text("ann").contains("away"));
+        assert_eq!(office.text("bob").matches('c').count(), 5000);
     }
     Ok(())
 }
