@@ -217,8 +217,10 @@ pub(crate) const PATH_SWITCH_GAIN: Duration = Duration::from_millis(5);
 /// How many changes a listener may fall behind: a roll call of the largest dossiers.
 pub(crate) const UNREAD_CHANGES: usize = 1024;
 
-/// How long after a router has declined to forward a port it is asked again.
-pub(crate) const PORT_MAPPING_RETRY: Duration = Duration::from_secs(60);
+/// How soon a router that has forwarded no port is asked again, since its answer may only have been lost.
+pub(crate) const PORT_MAPPING_RETRY_SHORTEST: Duration = Duration::from_secs(2);
+/// The pause between requests to such a router doubles, up to this.
+pub(crate) const PORT_MAPPING_RETRY_LONGEST: Duration = Duration::from_secs(60);
 
 /// The kernel's queue must absorb a burst while this process waits for a core.
 pub(crate) const SOCKET_BUFFER_BYTES: usize = 4 * MIB as usize;

@@ -28,6 +28,7 @@ pub(crate) async fn keep_forwarded(quic: iroh::Endpoint, mut changes: broadcast:
 async fn ask_router(quic: &iroh::Endpoint, port: NonZeroU16, offered: &mut Option<SocketAddr>) {
     let client = portmapper::Client::default();
     let mut mapped = client.watch_external_address();
+    let mut pause = limits::PORT_MAPPING_RETRY_SHORTEST;
     loop {
         if offered.is_none() {
             // The client uses whichever protocol the probe finds the router to speak.
@@ -35,11 +36,10 @@ async fn ask_router(quic: &iroh::Endpoint, port: NonZeroU16, offered: &mut Optio
             tracing::debug!(?protocols, "asked the router whether it forwards ports");
             client.update_local_port(port);
         }
-        if let Ok(Err(_client_has_ended)) =
-            timeout(limits::PORT_MAPPING_RETRY, mapped.changed()).await
-        {
+        if let Ok(Err(_client_has_ended)) = timeout(pause, mapped.changed()).await {
             return std::future::pending().await;
         }
+        pause = (2 * pause).min(limits::PORT_MAPPING_RETRY_LONGEST);
         let address = mapped.borrow_and_update().map(SocketAddr::V4);
         replace(quic, offered, address).await;
     }

@@ -91,6 +91,18 @@ fn a_peer_that_maps_a_port_can_be_dialled_on_each_network_that_it_joins() -> Res
 }
 
 #[test]
+fn a_router_that_missed_the_request_for_a_port_is_soon_asked_again() -> Result<()> {
+    let Some(internet) = Internet::start_or_skip(0)? else { return Ok(()) };
+    let home = internet.router(RouterKind::RandomPorts, Link::UNLIMITED)?;
+    let mut laptop = Host::new()?;
+    laptop.join(&home)?;
+    let ana = Peer::start(&laptop, 1, true)?;
+    std::thread::sleep(Duration::from_secs(2));
+    home.offer_port_mapping()?;
+    ana.offers(|address| address.port() != 7433).map(drop)
+}
+
+#[test]
 fn gaining_an_address_is_told_apart_from_changing_networks() -> Result<()> {
     let Some(internet) = Internet::start_or_skip(0)? else { return Ok(()) };
     let home = internet.router(RouterKind::KeepsPorts, Link::UNLIMITED)?;
