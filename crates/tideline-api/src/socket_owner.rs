@@ -145,6 +145,7 @@ mod tests {
     #[test]
     fn the_owner_is_known_on_a_system_that_has_no_table_of_sockets() {
         if Command::new("lsof").arg("-v").output().is_err() {
+            assert!(std::env::var_os("CI").is_none(), "lsof is not installed");
             return eprintln!("skipped: it needs lsof");
         }
         // A machine may lack IPv6.

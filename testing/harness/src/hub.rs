@@ -29,7 +29,21 @@ pub struct HubProcess {
 impl HubProcess {
     /// Starts a hub on loopback. One that had this name before has the same home, and so its address.
     pub fn start(sandbox: &Sandbox, name: &str) -> Result<Self> {
-        Self::start_with(sandbox, name, |command| command.args(["--listen", "127.0.0.1:0"]))
+        Self::start_on_loopback(sandbox, name, |command| command)
+    }
+
+    /// The same, after any changes to its command.
+    pub fn start_on_loopback(
+        sandbox: &Sandbox,
+        name: &str,
+        change: impl FnOnce(&mut Command) -> &mut Command,
+    ) -> Result<Self> {
+        // One that has run before must find its port again by itself.
+        let listen = match sandbox.path().join(name).with_extension("log").exists() {
+            true => "127.0.0.1:0".into(),
+            false => sandbox.lasting_address()?.to_string(),
+        };
+        Self::start_with(sandbox, name, |command| change(command).args(["--listen", &listen]))
     }
 
     /// Starts a hub with only the flags that `change` adds.

@@ -1,17 +1,21 @@
 //! A directory and a process group that do not outlive the lab, however it ends.
 
 use std::{
+    net::SocketAddr,
     os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
 };
 
 use anyhow::{Context, Result};
+use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tideline_netem::LastingPort;
 
 /// Waits for its input to end, which the kernel sees to even if the lab is killed outright. A dying
-/// peer may yet make a file, hence the second try.
-const JANITOR: &str = r#"read _; kill -s KILL -- "-$1"; rm -rf "$2" || { sleep 1; rm -rf "$2"; }"#;
+/// peer may yet make a file, late if the disk is busy, hence the further tries.
+const JANITOR: &str =
+    r#"read _; kill -s KILL -- "-$1"; for _ in $(seq 30); do rm -rf "$2" && break; sleep 1; done"#;
 
 /// A temporary directory, and the processes that work in it. Three hundred peers and their homes
 /// are too much to leave behind, and a signal handler would not see a `kill -9`.
@@ -21,6 +25,7 @@ pub struct Sandbox {
     /// An idle process that keeps the group in being while no peer runs.
     leader: Child,
     janitor: Child,
+    ports: Mutex<Vec<LastingPort>>,
 }
 
 impl Sandbox {
@@ -33,12 +38,20 @@ impl Sandbox {
         let group = leader.id().to_string();
         let janitor =
             detach(Command::new("sh").args(["-c", JANITOR, "sh", &group]).arg(directory.path()))?;
-        Ok(Self { path: directory.keep(), leader, janitor })
+        Ok(Self { path: directory.keep(), leader, janitor, ports: Mutex::default() })
     }
 
     /// The directory.
     pub fn path(&self) -> &Path {
         &self.path
+    }
+
+    /// An address on loopback that no other test is given, even while nothing listens there.
+    pub fn lasting_address(&self) -> Result<SocketAddr> {
+        let port = LastingPort::claim()?;
+        let address = port.address();
+        self.ports.lock().push(port);
+        Ok(address)
     }
 
     /// Makes the process that `command` starts end with the sandbox.

@@ -25,11 +25,13 @@
 
 mod forwarder;
 mod host;
+mod lasting_port;
 mod link;
 mod listener;
 mod network;
 mod reach;
 
 pub use host::{Counters, Host};
+pub use lasting_port::LastingPort;
 pub use link::{Link, Queue};
 pub use network::Network;

@@ -193,8 +193,10 @@ impl Router {
         // The kernel may put off acting on a new carrier for a second, unless it is asked about it.
         other.ip(&format!("link set {device} up\nlink show {device}"))?;
         self.ip(&format!("link show port{nth}\nlink show lan"))?;
+        // Otherwise an IPv6 address is unusable until a worker of the kernel's has come round to it.
+        let at_once = if matches!(self.subnet, Subnet::V6(_)) { "nodad" } else { "" };
         Ok(format!(
-            "address add {}/{} dev {device}\nroute add default via {}",
+            "address add {}/{} dev {device} {at_once}\nroute add default via {}",
             self.subnet.address(nth),
             self.subnet.prefix_bits(),
             self.subnet.address(1),

@@ -131,7 +131,9 @@ fn the_websocket_tells_of_each_change() -> Result<()> {
     ann.up()?;
     let api = ann.process()?.api();
     let url = format!("ws://{}/api/dossiers/d/changes?token={}", api.host(), api.token());
-    let (mut socket, _) = tungstenite::connect(url)?;
+    let stream = TcpStream::connect(api.host())?;
+    stream.set_read_timeout(Some(Duration::from_secs(60)))?;
+    let (mut socket, _) = tungstenite::client(url, stream)?;
     let mut next = || Ok::<Value, anyhow::Error>(socket.read()?.to_text()?.parse()?);
     let operations = ann.json("status d")?["operations"].clone();
     assert_eq!(next()?, json!({ "event": "watching", "operations": operations }));
@@ -139,7 +141,12 @@ fn the_websocket_tells_of_each_change() -> Result<()> {
     ann.run("edit d notes --at 4 --insert '🌊'")?;
     let document = &ann.json("list d")?[0]["id"];
     let change = json!([{ "document": document, "at": 4, "delete": 0, "insert": "🌊" }]);
-    assert_eq!(next()?["text"], change);
+    // That the status may have changed is told whenever the peer has done a chore.
+    let mut notice = next()?;
+    while notice == json!({ "event": "sync" }) {
+        notice = next()?;
+    }
+    assert_eq!(notice["text"], change);
     Ok(())
 }
 

@@ -39,6 +39,7 @@ fn sync_fails_while_the_disk_has_no_room_for_what_is_waiting() -> Result<()> {
     let said = script.arg(ben.home()).arg(disk).output().map(|it| it.stdout).unwrap_or_default();
     let said = String::from_utf8(said)?;
     if !said.starts_with("mounted") {
+        assert!(std::env::var_os("CI").is_none(), "a small disk cannot be mounted here");
         eprintln!("skipped: a small disk cannot be mounted here");
         return Ok(());
     }

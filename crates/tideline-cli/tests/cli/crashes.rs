@@ -2,6 +2,7 @@
 
 use std::{
     process::Stdio,
+    sync::mpsc,
     thread,
     time::{Duration, Instant},
 };
@@ -29,9 +30,14 @@ fn assert_holds(laptop: &Laptop, acknowledged: &[String]) -> Result<()> {
 }
 
 /// Kills the running peer at a random moment while commands are going through it, and returns the
-/// tokens that it acknowledged.
-fn kill_under_load(laptop: &mut Laptop, round: usize, random: &mut impl Rng) -> Vec<String> {
-    let process = laptop.take_process();
+/// tokens that it acknowledged. The time runs from when it has acknowledged `head_start` of them.
+fn kill_under_load(
+    laptop: &mut Laptop,
+    round: usize,
+    head_start: usize,
+    random: &mut impl Rng,
+) -> Vec<String> {
+    let (process, (saved, saves)) = (laptop.take_process(), mpsc::channel());
     let api = process.as_ref().map(|process| process.api().clone());
     let write = |writer: usize| {
         let tokens = (0..).map(|nth| format!("[{round}.{writer}.{nth}]"));
@@ -40,10 +46,11 @@ fn kill_under_load(laptop: &mut Laptop, round: usize, random: &mut impl Rng) -> 
             let post = |api: &tideline_harness::Api| api.post("/dossiers/d/edit", &edit);
             api.as_ref().map(post).is_some_and(|reply: Result<serde_json::Value>| reply.is_ok())
         };
-        Vec::from_iter(tokens.take_while(is_saved))
+        Vec::from_iter(tokens.take_while(is_saved).inspect(|_| _ = saved.send(())))
     };
     thread::scope(|scope| {
         let writers = Vec::from_iter((0..WRITERS).map(|writer| scope.spawn(move || write(writer))));
+        (0..head_start).for_each(|_| _ = saves.recv_timeout(Duration::from_secs(60)));
         thread::sleep(Duration::from_millis(random.random_range(0..150)));
         drop(process);
         writers.into_iter().flat_map(|writer| writer.join().unwrap_or_default()).collect()
@@ -56,9 +63,10 @@ fn a_peer_that_loses_power_at_random_moments_loses_no_acknowledged_edit() -> Res
     let mut random = ChaCha8Rng::seed_from_u64(1);
     let (mut ann, mut acknowledged) = (founder(&sandbox)?, Vec::new());
     let disk = Disk::new(ann.home(), &sandbox.path().join("control"))?;
-    for round in 0..12 {
+    // On a slow disk every one of the first twelve cuts may come before anything is saved.
+    for (round, head_start) in [0; 12].into_iter().chain([1]).enumerate() {
         ann.up_with(|command| disk.attach(command))?;
-        acknowledged.extend(kill_under_load(&mut ann, round, &mut random));
+        acknowledged.extend(kill_under_load(&mut ann, round, head_start, &mut random));
         disk.cut_power()?;
         assert_holds(&ann, &acknowledged)?;
         disk.settle()?;

@@ -1,26 +1,14 @@
 //! The editor's address, under which a browser keeps unsaved typing.
 
-use std::{
-    fs,
-    net::{TcpListener, TcpStream},
-    path::Path,
-    process::Command,
-};
+use std::{fs, net::TcpListener, path::Path, process::Command};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use tideline_harness::{Process, Sandbox, process};
 use tideline_store::{Durability, Home};
 
 use crate::founder;
 
 const LOG: &str = "up.log";
-
-/// A port below those that the system hands out, so that no other test is given it meanwhile.
-fn quiet_address() -> Result<String> {
-    let first = 10_000 + std::process::id() % 10_000;
-    let mut addresses = (first..30_000).map(|port| format!("127.0.0.1:{port}"));
-    addresses.find(|it| TcpStream::connect(it).is_err()).context("no port")
-}
 
 fn up(sandbox: &Sandbox, home: &Path, flags: &[&str]) -> Result<Process> {
     let mut command = Command::new(process::program()?);
@@ -35,7 +23,7 @@ fn a_home_keeps_its_editors_port_or_refuses_to_start() -> Result<()> {
     let ann = founder(&sandbox)?;
     let log = sandbox.path().join(LOG);
     let up = |flags: &[&str]| up(&sandbox, ann.home(), flags);
-    let address = quiet_address()?;
+    let address = sandbox.lasting_address()?.to_string();
     up(&["--api", &address])?.shut_down()?;
     let keeps_its_address = || {
         let again = up(&[])?;
@@ -65,7 +53,7 @@ fn a_home_keeps_its_editors_port_or_refuses_to_start() -> Result<()> {
     let _squatter = TcpListener::bind(&address)?;
     ensure!(up(&[]).is_err(), "it started on another port");
     ensure!(fs::read_to_string(&log)?.contains("another program has this home's editor's address"));
-    up(&["--api", &quiet_address()?])?.shut_down()?;
+    up(&["--api", &sandbox.lasting_address()?.to_string()])?.shut_down()?;
     ensure!(fs::read_to_string(&log)?.contains(&format!("waits for `--api {address}`")));
     Ok(())
 }

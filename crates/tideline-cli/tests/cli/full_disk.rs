@@ -61,9 +61,7 @@ fn a_hub_starts_on_a_full_disk_and_hands_out_what_it_holds() -> Result<()> {
 
     let disk = Disk::new(&sandbox.path().join("hub"), &sandbox.path().join("control"))?;
     disk.set_full(true)?;
-    let _hub = HubProcess::start_with(&sandbox, "hub", |command| {
-        disk.attach(command).args(["--listen", "127.0.0.1:0"])
-    })?;
+    let _hub = HubProcess::start_on_loopback(&sandbox, "hub", |command| disk.attach(command))?;
     // Whatever Ben has to leave is refused.
     _ = ben.run("sync d");
     assert_eq!(ben.run("cat d memo")?, "Left");
@@ -81,9 +79,7 @@ fn it_starts_too_if_its_port_is_not_on_record_or_its_mailboxes_are_damaged() -> 
         std::fs::write(home.join(spoilt), [7; 512])?;
         let disk = Disk::new(&home, &sandbox.path().join("control"))?;
         disk.set_full(true)?;
-        let hub = HubProcess::start_with(&sandbox, "hub", |command| {
-            disk.attach(command).args(["--listen", "127.0.0.1:0"])
-        })?;
+        let hub = HubProcess::start_on_loopback(&sandbox, "hub", |command| disk.attach(command))?;
         disk.set_full(false)?;
         let ann = founder(&sandbox)?;
         ann.run(&format!("hubs d --add {}", hub.address()))?;

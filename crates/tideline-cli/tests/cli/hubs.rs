@@ -22,8 +22,8 @@ fn up_at_home(laptop: &mut Laptop, flags: &[&str]) -> Result<()> {
 
 /// A hub that keeps no parcels, so that work cannot pass by its mailbox when its relay has failed.
 fn relay_only(sandbox: &Sandbox, name: &str) -> Result<HubProcess> {
-    let flags = ["--listen", "127.0.0.1:0", "--mailbox-gigabytes", "0"];
-    HubProcess::start_with(sandbox, name, |command| command.args(flags))
+    let flags = ["--mailbox-gigabytes", "0"];
+    HubProcess::start_on_loopback(sandbox, name, |command| command.args(flags))
 }
 
 fn list(admin: &Laptop, dossier: &str, hub: &HubProcess) -> Result<()> {

@@ -3,7 +3,6 @@
 use std::{
     fs,
     net::TcpListener,
-    os::unix::fs::PermissionsExt,
     path::Path,
     process::{Command, Stdio},
     thread::sleep,
@@ -18,8 +17,11 @@ use tideline_store::Home;
 fn launcher(sandbox: &Sandbox, home: &Path, api: &str) -> Result<Command> {
     let opener = sandbox.path().join("xdg-open");
     if !opener.exists() {
-        fs::write(&opener, "#!/bin/sh\necho \"$1\" >>\"$TMPDIR/opened\"\n")?;
-        fs::set_permissions(&opener, fs::Permissions::from_mode(0o755))?;
+        // A shell writes it. A child that another test is starting could inherit the file from this
+        // process, and nothing can run it while that has it open.
+        let script = "#!/bin/sh\necho \"$1\" >>\"$TMPDIR/opened\"\n";
+        let write = ["-c", r#"printf %s "$0" >"$1" && chmod +x "$1""#, script];
+        ensure!(Command::new("sh").args(write).arg(&opener).status()?.success());
     }
     let mut command = Command::new(process::program()?);
     command.arg("--home").arg(home).args(["launch", "--no-discovery", "--listen", "127.0.0.1:0"]);

@@ -15,8 +15,8 @@ use crate::{
 #[test]
 fn work_that_the_hub_refuses_is_not_said_to_be_left() -> Result<()> {
     let sandbox = Sandbox::new()?;
-    let full = ["--listen", "127.0.0.1:0", "--mailbox-gigabytes", "0"];
-    let hub = HubProcess::start_with(&sandbox, "hub", |command| command.args(full))?;
+    let full = ["--mailbox-gigabytes", "0"];
+    let hub = HubProcess::start_on_loopback(&sandbox, "hub", |command| command.args(full))?;
     let (mut ann, ben) = (founder(&sandbox)?, Laptop::new(&sandbox, "Ben")?);
     ann.run(&format!("hubs d --add {}", hub.address()))?;
     ann.run(&format!("grant d {} --role editor --name Ben", ben.key))?;
@@ -90,9 +90,7 @@ fn nor_once_the_hub_has_answered_that_it_cannot_read_its_disk() -> Result<()> {
     let sandbox = Sandbox::new()?;
     drop(HubProcess::start(&sandbox, "hub")?);
     let disk = Disk::new(&sandbox.path().join("hub"), &sandbox.path().join("control"))?;
-    let hub = HubProcess::start_with(&sandbox, "hub", |command| {
-        disk.attach(command).args(["--listen", "127.0.0.1:0"])
-    })?;
+    let hub = HubProcess::start_on_loopback(&sandbox, "hub", |command| disk.attach(command))?;
     let [ann, _, _] = office(&sandbox, &hub, ["editor", "editor"])?;
     ann.run("edit d notes --at 0 --insert 'Urgent. '")?;
     ann.run("sync d")?;

@@ -250,11 +250,7 @@ fn what_a_hub_has_acknowledged_survives_a_power_cut() -> Result<()> {
     let home = sandbox.path().join("hub");
     fs::create_dir(&home)?;
     let disk = Disk::new(&home, &sandbox.path().join("control"))?;
-    let start = || {
-        HubProcess::start_with(&sandbox, "hub", |it| {
-            disk.attach(it).args(["--listen", "127.0.0.1:0"])
-        })
-    };
+    let start = || HubProcess::start_on_loopback(&sandbox, "hub", |it| disk.attach(it));
     let mut hub = start()?;
     let [ann, ben, _] = office(&sandbox, &hub, ["editor", "editor"])?;
     for text in ["First. ", "Second. "] {

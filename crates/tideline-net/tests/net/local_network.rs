@@ -33,6 +33,7 @@ fn enter_namespace() -> Result<bool> {
         command
     };
     if !unshare(SETUP).output().is_ok_and(|output| output.status.success()) {
+        assert!(std::env::var_os("CI").is_none(), "no network namespace can be made here");
         // Unlike `eprintln!`, this is not captured by the test harness.
         writeln!(io::stderr(), "skipped: a network namespace needs Linux, root, unshare and ip")?;
         return Ok(false);

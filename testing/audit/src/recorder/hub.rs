@@ -6,16 +6,15 @@
 use std::{
     fmt::Display,
     fs::{self, OpenOptions},
-    net::{Ipv4Addr, SocketAddr, TcpStream, UdpSocket},
-    ops::Range,
     path::{Path, PathBuf},
     process::Command,
 };
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use rand::{Rng, seq::SliceRandom};
 use serde::Deserialize;
 use tideline_disk_faults::{Disk, copy_home, falsify_clock};
+use tideline_netem::LastingPort;
 
 use super::{
     cast::tideline,
@@ -32,9 +31,6 @@ const NAME: &str = "hub";
 const FAULTS: [Fault; 6] =
     [Fault::Kill, Fault::Pause, Fault::PowerCut, Fault::FullDisk, Fault::OldDisk, Fault::EmptyDisk];
 
-/// The system hands out none of these by itself, so nobody is given a hub's port while the hub is down.
-const PORTS: Range<u16> = 30_100..32_700;
-
 #[derive(Deserialize)]
 struct Ready {
     hub: String,
@@ -43,9 +39,7 @@ struct Ready {
 pub struct Hub<'a> {
     /// What a dossier lists.
     pub address: String,
-    listen: SocketAddr,
-    /// Keeps other runs off the hub's ports.
-    _claim: UdpSocket,
+    port: LastingPort,
     home: PathBuf,
     disk: Disk,
     clock_ahead_s: i64,
@@ -58,10 +52,9 @@ impl<'a> Hub<'a> {
         tideline(home, &["id"], "key")?;
         copy_home(home, &home.with_extension("blank"))?;
         let disk = Disk::new(home, &home.with_extension("disk"))?;
-        let (listen, _claim) = claim_ports()?;
+        let port = LastingPort::claim()?;
         let (address, home) = (String::new(), home.to_owned());
-        let mut hub =
-            Self { address, listen, _claim, home, disk, clock_ahead_s: 0, journal, running: None };
+        let mut hub = Self { address, port, home, disk, clock_ahead_s: 0, journal, running: None };
         hub.boot()?;
         Ok(hub)
     }
@@ -131,7 +124,7 @@ impl<'a> Hub<'a> {
     pub fn boot(&mut self) -> Result<()> {
         let mut command = Command::new(program("tideline")?);
         command.arg("--home").arg(&self.home).args(["--json", "hub"]);
-        command.args(["--listen", &self.listen.to_string(), "--metrics", "127.0.0.1:0"]);
+        command.args(["--listen", &self.port.address().to_string(), "--metrics", "127.0.0.1:0"]);
         command.stderr(OpenOptions::new().create(true).append(true).open(self.log())?);
         falsify_clock(&mut command, self.clock_ahead_s);
         let mut running = Running::start(self.disk.attach(&mut command))?;
@@ -148,17 +141,4 @@ impl<'a> Hub<'a> {
         let log = fs::read_to_string(self.log())?;
         self.journal.note(NAME, Event::Died(format!("{how}: {}", last_words(&log))))
     }
-}
-
-/// A hub binds one port and the next, and whoever holds the third has claimed those two. They are not
-/// bound as a trial, since a child that another thread is starting could go on holding them.
-fn claim_ports() -> Result<(SocketAddr, UdpSocket)> {
-    let claim = |port| {
-        let claim = UdpSocket::bind((Ipv4Addr::LOCALHOST, port + 2)).ok()?;
-        let listen = SocketAddr::from((Ipv4Addr::LOCALHOST, port));
-        TcpStream::connect(listen).is_err().then_some((listen, claim))
-    };
-    let mut ports = Vec::from_iter(PORTS.step_by(3));
-    ports.shuffle(&mut rand::rng());
-    ports.into_iter().find_map(claim).context("no port is free for a hub")
 }

@@ -85,7 +85,12 @@ fn a_removal_is_not_called_final_while_only_word_of_it_has_come() -> Result<()> 
     ann.up()?;
     Intruder::on(&sandbox, &cy)?.send_word([revocation_of(&mal)?], &ann)?;
     assert_eq!(standing(&ann, &mal)?, "announced");
-    let list = ann.run("members d")?;
+    // A fingerprint's random words may hold "final".
+    let mut list = ann.run("members d")?;
+    for laptop in [&ann, &mal, &cy] {
+        let identity = laptop.json("id")?;
+        list = list.replace(identity["fingerprint"].as_str().expect("a fingerprint"), "");
+    }
     assert!(list.contains("removed (announced)") && !list.contains("final"), "{list}");
 
     let said = ann.run(&format!("revoke d {} --yes", mal.key))?;
