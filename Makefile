@@ -20,8 +20,12 @@ test-dist: dist
 # `make test` leaves the dearest tests to `make test-long`: those of the tools and the alternatives,
 # the examples in the documentation, and any whose name holds one of these. Every command selects
 # the whole workspace, so that each dependency is built once, with one set of features.
-LONG_TESTS = every_file:: hostile:: never_stopped:: set_aside:: quotas:: moving_ \
+LONG_TESTS = every_file:: set_aside:: quotas:: moving_ \
 	closure:: marks:: traces:: untraced:: budgets:: large_work:: parents:: delivery:: gaps:: left:: shelter::
+# These have a deadline of seconds, so they are left to `make test-alone`. So is every test of an attack,
+# to `make test-attacks`.
+TIMED_TESTS = full_disk:: the_one_member_of_300 following_does_not_wait a_running_peer_follows_a_hub
+ATTACK_TESTS = hostile:: never_stopped::
 suites = $(basename $(notdir $(patsubst %/main.rs,%,$(wildcard $(1:=/tests/*.rs) $(1:=/tests/*/main.rs)))))
 ALONE_SUITES = protocol hub_abuse audit departed_keys
 QUICK_SUITES = $(filter-out $(ALONE_SUITES),$(call suites,crates/* testing/core-tests testing/model testing/*sim))
@@ -33,15 +37,19 @@ QUICK = $(TEST) --lib $(addprefix --test ,$(QUICK_SUITES))
 # side by side.
 test: test-rust test-web
 
-.PHONY: test-programs test-rust test-web test-long long-programs test-long-rust test-long-web
+.PHONY: test-programs test-rust test-web test-ci test-long long-programs test-long-rust test-long-web
 test-programs: editor
 	$(QUICK) --no-run
 
 test-rust: test-programs
-	$(QUICK) -- $(addprefix --skip ,$(LONG_TESTS))
+	$(QUICK) -- $(addprefix --skip ,$(LONG_TESTS) $(TIMED_TESTS) $(ATTACK_TESTS))
 
 test-web: test-programs
 	npm --prefix web test
+
+# Plants failures, to see that .ci/run would name them.
+test-ci: web/node_modules
+	python3 -B .ci/test_parts.py
 
 test-long: test-long-rust test-long-web
 
@@ -50,7 +58,7 @@ long-programs: editor
 
 test-long-rust: long-programs
 	failed=0; \
-	$(QUICK) -- $(LONG_TESTS) || failed=1; \
+	$(QUICK) -- $(LONG_TESTS) $(addprefix --skip ,$(TIMED_TESTS) $(ATTACK_TESTS)) || failed=1; \
 	$(TEST) --bins $(addprefix --test ,$(LONG_SUITES)) || failed=1; \
 	$(TEST) --doc || failed=1; \
 	target/debug/examples/removal || failed=1; \
@@ -59,61 +67,86 @@ test-long-rust: long-programs
 test-long-web: long-programs
 	npm --prefix web run test-long
 
-lint: web/node_modules
-	npm --prefix web run lint
-	cargo fmt --all --check
-	cargo clippy --workspace --all-targets --locked -- -D warnings
-	RUSTDOCFLAGS="-D warnings" cargo doc --workspace --no-deps --locked
+.PHONY: lint-format lint-web lint-python lint-rust lint-docs
+lint: lint-format lint-web lint-python lint-rust lint-docs
 
-# Plays the stories of the open bugs, each of which must fail for its own reason.
-.PHONY: known-bugs known-bug-crowd known-bug-floods known-bug-laptop known-bug-overload
-known-bugs: build
-	testing/known-bugs/run
+lint-format:
+	cargo fmt --all --check
+
+lint-web: web/node_modules
+	npm --prefix web run lint
+	for story in testing/stories/*/*.mjs; do node --check $$story || exit 1; done
+
+PYTHON_TOOLS = .ci/failures.py .ci/parts.py .ci/schedule.py testing/stories/run
+lint-python: target/python
+	target/python/bin/ruff check .ci testing/stories $(PYTHON_TOOLS)
+	target/python/bin/mypy --strict --scripts-are-modules --cache-dir target/mypy $(PYTHON_TOOLS)
+
+target/python: .ci/requirements.txt
+	python3 -m venv $@
+	$@/bin/pip install --quiet --requirement $< || { rm -r $@; exit 1; }
+	touch $@
+
+lint-rust: editor
+	cargo clippy --workspace --all-targets --locked --keep-going -- -D warnings
+
+lint-docs: editor
+	RUSTDOCFLAGS="-D warnings" cargo doc --workspace --no-deps --locked --keep-going
+
+# Plays the stories of bugs. Each must hold, or fail for its own reason if its bug is open.
+.PHONY: stories known-bug-crowd known-bug-floods known-bug-laptop known-bug-overload
+stories: build
+	testing/stories/run
 
 known-bug-crowd: build
-	testing/known-bugs/run stops/crowd_jams_its_hubs_line; test $$? = 1
+	testing/stories/run stops/crowd_jams_its_hubs_line; test $$? = 1
 
 known-bug-floods: build
-	testing/known-bugs/run stops/floods_delay_agreement_on_a_removal; test $$? = 1
+	testing/stories/run stops/floods_delay_agreement_on_a_removal; test $$? = 1
 
 known-bug-laptop: build
-	testing/known-bugs/run stops/whole_laptop_returns_slowly_through_a_hub; test $$? = 1
+	testing/stories/run stops/whole_laptop_returns_slowly_through_a_hub; test $$? = 1
 
 known-bug-overload: build
-	testing/known-bugs/run stops/overloaded_peers_miss_ten_seconds; test $$? = 1
+	testing/stories/run stops/overloaded_peers_miss_ten_seconds; test $$? = 1
 
 # The tests and stories that depend on a race, time or memory. Each part needs eight quiet cores.
-.PHONY: alone-programs test-alone alone-protocol alone-hub alone-storms alone-stories
+.PHONY: alone-programs test-alone alone-protocol alone-hub alone-storms alone-stories alone-timed
 ALONE = cargo test --release --locked --no-fail-fast -p tideline-cli -p tideline-lab -p tideline-audit
-test-alone: alone-protocol alone-hub alone-storms alone-stories
+test-alone: alone-protocol alone-hub alone-storms alone-stories alone-timed
 
 alone-programs: editor
 	$(ALONE) --test protocol --test hub_abuse --test audit --no-run
 
 alone-protocol: alone-programs
-	testing/known-bugs/tolerate-luck $(ALONE) --test protocol -- --test-threads 1
+	$(ALONE) --test protocol -- --test-threads 1
 
 alone-hub: alone-programs
-	testing/known-bugs/tolerate-luck $(ALONE) --test hub_abuse -- --test-threads 1
-	cargo test --workspace --locked --test departed_keys
+	$(ALONE) --test hub_abuse -- --test-threads 1
+
+alone-timed: test-programs
+	failed=0; \
+	$(QUICK) -- --test-threads 1 $(TIMED_TESTS) || failed=1; \
+	$(TEST) --test departed_keys || failed=1; \
+	exit $$failed
 
 alone-storms: alone-programs
 	$(ALONE) --test audit -- --test-threads 1
 
 alone-stories: alone-programs
-	testing/known-bugs/run --alone
+	testing/stories/run --alone
 
 # Flips every eleventh byte of a log in turn, where `make test` tries a small sample.
 .PHONY: test-damage
 test-damage: test-programs
 	cargo test --workspace --locked --test store -- --ignored
 
-# The attacks of docs/DEFECTS.md on real peers, with those that are too long for `make test`. They need
-# libfaketime, and 6 GB of memory for each that runs at once.
+# The attacks of docs/DEFECTS.md on real peers. They need libfaketime, and
+# 6 GB of memory for each that runs at once.
 ATTACK_OPTIONS ?= --test-threads 2
 .PHONY: test-attacks
 test-attacks: test-programs
-	cargo test --workspace --locked --test cli -- --include-ignored $(ATTACK_OPTIONS) hostile:: never_stopped::
+	$(QUICK) -- --include-ignored $(ATTACK_OPTIONS) $(ATTACK_TESTS)
 
 # Real peers behind every kind of router, after every kind of absence, where `make test` tries a
 # few. It needs root, and fails if a catch-up takes over ten seconds, or stays relayed where it need not.
@@ -157,9 +190,9 @@ SIM_SEEDS ?= 0..100000
 MAIL_SEEDS ?= 0..1000
 .PHONY: sim
 sim: build
-	target/release/tideline-lab sim --seeds $(SIM_SEEDS)
-	target/release/tideline-lab sim --seeds $(SIM_SEEDS) --charters
-	target/release/tideline-lab sim --seeds $(MAIL_SEEDS) --mail
+	failed=0; for seeds in "$(SIM_SEEDS)" "$(SIM_SEEDS) --charters" "$(MAIL_SEEDS) --mail"; do \
+		target/release/tideline-lab sim --seeds $$seeds || failed=1; \
+	done; exit $$failed
 
 # The fixed seeds that .ci/run tries, each with and without charters.
 .PHONY: sim-fixed
