@@ -5,7 +5,6 @@ For the tab it says only "that cannot be a name", and names no file. For the let
 Promises: 26 (all of a folder's .md files come in), 106 (an error gives its cause).
 Right result: both files of each folder become documents, under names that are mended as need be (109).
 Cause: cli commands/folders/import.rs:169-170 report a name as bad contents, and tideline lookup.rs:132 refuses the whole request without quoting the name.
-Fails with: a Windows-1252 letter
 """
 from office import *
 
