@@ -88,11 +88,11 @@ mod text;
 
 pub use dossier::{
     Act, ActError, Author, Ballot, Batch, Choice, Collision, Deed, Deleters, Difference, Dispute,
-    Document, Dossier, Doubt, Draft, Exhibit, Inheritance, Load, LostRemovals, MissedRemoval,
-    NameChange, NextLinks, Notice, Obstacle, Origin, Orphans, Ouster, Overtaken, Passage,
-    Permissions, Pointer, Preview, Proposal, Reason, Recorder, Reformatting, Rehearsal, Remark,
-    Restoration, Restore, Reversal, RivalFormats, Ruling, Source, Splice, Survey, Thread, Update,
-    View, Voter, Wording,
+    Document, Dossier, Doubt, Draft, Exhibit, ExhibitFact, Inheritance, Load, LostRemovals,
+    MissedRemoval, NameChange, NextLinks, Notice, Obstacle, Origin, Orphans, Ouster, Overtaken,
+    Passage, Permissions, Pointer, Preview, Proposal, Reason, Recorder, Reformatting, Rehearsal,
+    Remark, Restoration, Restore, Reversal, RivalFormats, Ruling, Source, Splice, Survey, Thread,
+    Update, View, Voter, Wording,
 };
 pub use dossier::{Change, Formatting, Replaced, Rewrite, Span, Spans, Styling, style_between};
 pub use dossier::{Naming, Revision, Revival, RowEdit, UnfinishedChange};

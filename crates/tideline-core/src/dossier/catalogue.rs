@@ -3,7 +3,7 @@
 use imbl::{OrdMap, OrdSet};
 
 use crate::{
-    Digest, Edit, Key, Op, OpId, Role, Setting,
+    Digest, Edit, ExhibitFact, Key, Op, OpId, Role, Setting,
     graph::{Effect, Graph},
     paged::Paged,
 };
@@ -27,8 +27,9 @@ pub(super) enum Subject {
     Waived([u8; 32]),
     /// Each record is read by itself, so one value in force means nothing here.
     Transcribed,
-    /// The id of the attachment.
+    /// The id of the attachment. What is shown of it is decided fact by fact.
     Exhibit(Digest),
+    OfExhibit(ExhibitFact, Digest),
     /// A digest of the version's name.
     Version([u8; 32]),
     Remark(Op),

@@ -60,7 +60,7 @@ pub use content::{Document, Remark, Thread};
 pub use decide::Load;
 pub use difference::{Deleters, Difference};
 pub use draft::{Deed, Draft};
-pub use exhibits::Exhibit;
+pub use exhibits::{Exhibit, ExhibitFact};
 pub use formatting::{Formatting, Orphans, Reformatting, Replaced, RivalFormats, Span, Spans};
 pub use inheritance::{Inheritance, LostRemovals, Source};
 pub use merge::collision::{Choice, Collision, Recorder, Reversal, Ruling, Survey, Wording};

@@ -5,7 +5,7 @@ use imbl::OrdSet;
 
 use super::catalogue::{Catalogue, EARLIEST, LATEST, Subject, Succession};
 use crate::{
-    Digest, Edit, Op,
+    Digest, Edit, ExhibitFact, Op,
     graph::{Effect, Graph},
 };
 
@@ -16,11 +16,18 @@ impl Settings {
     /// Records whether an operation takes effect, if it is a setting.
     pub fn revise(&mut self, graph: &Graph, catalogue: &Catalogue, op: Op, takes_effect: bool) {
         let Effect::Edit(Edit::Set { setting, .. }) = graph.piece(op).effect() else { return };
-        let key = (Subject::of(setting), catalogue.succession(graph, op));
-        if takes_effect {
-            self.0.insert(key);
-        } else {
-            self.0.remove(&key);
+        let mut subjects = vec![Subject::of(setting)];
+        if let Subject::Exhibit(id) = subjects[0] {
+            let facts = ExhibitFact::stated_by(graph, op);
+            subjects.extend(facts.into_iter().map(|fact| Subject::OfExhibit(fact, id)));
+        }
+        let succession = catalogue.succession(graph, op);
+        for subject in subjects {
+            if takes_effect {
+                self.0.insert((subject, succession));
+            } else {
+                self.0.remove(&(subject, succession));
+            }
         }
     }
 

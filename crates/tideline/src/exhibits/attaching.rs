@@ -5,7 +5,7 @@ use std::io;
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt};
 use serde::{Deserialize, Serialize};
-use tideline_core::{Attachment, Dossier, OpId, Role, Setting};
+use tideline_core::{Attachment, Dossier, Edit, OpId, Role};
 use tokio_util::io::{StreamReader, SyncIoBridge};
 use utoipa::{IntoParams, ToSchema};
 
@@ -71,14 +71,14 @@ impl Service {
     ) -> Result<Signed, Problem> {
         let plan = move |dossier: &Dossier| {
             require_free(dossier, &name)?;
-            Ok(Setting::Exhibit { attachment: Box::new(attachment), name, is_deleted: false })
+            Ok(dossier.now().plan_exhibit(attachment, &name, false))
         };
-        self.plan_and_sign(&dossier.to_string(), plan, sign_setting).await
+        self.plan_and_sign(&dossier.to_string(), plan, sign_edits).await
     }
 }
 
-pub(super) fn sign_setting(desk: &mut Desk, setting: Setting) -> Result<Signed, Problem> {
-    let edit = desk.dossier().now().set(setting);
-    let op = desk.sign(|author| author.edit(&edit))?;
-    Ok(desk.signed(op))
+/// Signs what [`plan_exhibit`](tideline_core::View::plan_exhibit) gave, which is at least one edit.
+pub(super) fn sign_edits(desk: &mut Desk, edits: Vec<Edit>) -> Result<Signed, Problem> {
+    let ops: Vec<_> = desk.sign(|author| edits.iter().map(|edit| author.edit(edit)).collect())?;
+    Ok(desk.signed(ops[0]))
 }

@@ -1,11 +1,11 @@
 //! Changing the list of exhibits, and which of them this laptop holds.
 
 use serde::{Deserialize, Serialize};
-use tideline_core::{Dossier, Exhibit};
+use tideline_core::Dossier;
 use utoipa::ToSchema;
 
 use super::{
-    attaching::sign_setting,
+    attaching::sign_edits,
     lookup::{Meant, find, require_free},
     names::TakenNames,
 };
@@ -60,15 +60,18 @@ pub async fn change_exhibit(
     };
     let plan = move |dossier: &Dossier| {
         let meant = if is_deleted == Some(false) { Meant::Deleted } else { Meant::Listed };
-        let mut old = find(dossier, &typed, meant)?;
-        if meant == Meant::Deleted && old.is_deleted {
-            old.name = TakenNames::of(&dossier.now()).take(&old.name);
-        }
-        name.as_ref().map_or(Ok(()), |name| require_free(dossier, name))?;
-        let is_deleted = is_deleted.unwrap_or(old.is_deleted);
-        Ok(Exhibit { name: name.unwrap_or(old.name), is_deleted, ..old }.into_setting())
+        let (view, old) = (dossier.now(), find(dossier, &typed, meant)?);
+        let name = match name {
+            Some(name) => require_free(dossier, &name).map(|()| name)?,
+            None if meant == Meant::Deleted && old.is_deleted => {
+                TakenNames::of(&view).take(&old.name)
+            }
+            // The number of a namesake is not signed, since that would beat a colleague's renaming.
+            None => view.exhibit(old.id).map_or(old.name, |it| it.name),
+        };
+        Ok(view.plan_exhibit(old.attachment, &name, is_deleted.unwrap_or(old.is_deleted)))
     };
-    Ok(Some(service.plan_and_sign(dossier, plan, sign_setting).await?))
+    Ok(Some(service.plan_and_sign(dossier, plan, sign_edits).await?))
 }
 
 impl Service {

@@ -2,7 +2,7 @@
 //! them again under their own name.
 
 use serde::{Deserialize, Serialize};
-use tideline_core::{Attachment, Dossier, Edit, Exhibit, Key, Op, Setting};
+use tideline_core::{Attachment, Dossier, Edit, Exhibit, Key, Op};
 use utoipa::ToSchema;
 
 use super::names::TakenNames;
@@ -68,7 +68,7 @@ pub(crate) fn plan_restoration(
             name.insert_str(0, "Restored ");
         }
         let name = taken.take(&name);
-        view.set(Setting::Exhibit { attachment: Box::new(attachment), name, is_deleted: false })
+        view.plan_exhibit(attachment, &name, false)
     };
-    exhibits.into_iter().map(restore).collect()
+    exhibits.into_iter().flat_map(restore).collect()
 }
