@@ -2,7 +2,7 @@
 
 import { execFileSync } from "node:child_process";
 import { expect } from "@playwright/test";
-import { TIDELINE } from "./support/laptop";
+import { type Laptop, TIDELINE } from "./support/laptop";
 import { DOCUMENT, dialog, press, sheet, test, visit } from "./support/office";
 
 test("evidence is of the named version on screen, whose name goes only when that is confirmed", async ({
@@ -40,4 +40,65 @@ test("evidence is of the named version on screen, whose name goes only when that
   expect(await office.ask(ann, "versions")).toHaveLength(1);
   await press(page, "Remove the name");
   await expect.poll(() => office.ask(ann, "versions")).toEqual([]);
+});
+
+test("a named version keeps its documents, their names and their pictures", async ({
+  office,
+  page: blank,
+}) => {
+  const [ann, dee] = await office.found("The claim is denied.", { Dee: "editor" });
+  const make = async (by: Laptop, name: string, text: string, formats?: object) =>
+    (await office.ask(by, "filing", { make: { name, text, formats } })).op as string;
+  const photo = `${office.folder}/roof.png`;
+  await blank.screenshot({ path: photo, clip: { x: 0, y: 0, width: 40, height: 40 } });
+  const attach = ["--home", `${office.folder}/Dee`, "--json", "attach", office.dossier, photo];
+  const { op, exhibit } = JSON.parse(String(execFileSync(TIDELINE, attach)));
+  await make(dee, "Statement", "I saw the lorry leave.");
+  await office.sync(ann, dee);
+  await office.ask(ann, `exhibits/${exhibit}/fetch`, {});
+  const survey = await make(ann, "Draft survey", "The roof", {
+    values: [`picture ${exhibit}`],
+    spans: [{ attribute: "paragraph", from: 0, to: 1, value: 0 }],
+  });
+  await office.ask(ann, "versions", { name: "As filed" });
+  await office.ask(ann, "filing", { delete: { document: survey } });
+  await office.ask(ann, "versions", { name: "As amended" });
+  await office.ask(ann, "filing", { recover: { document: survey } });
+  await office.ask(ann, "filing", { rename: { document: survey, name: "Survey" } });
+  const revoke = ["revoke", office.dossier, dee.key, "--since", op, "--yes"];
+  execFileSync(TIDELINE, ["--home", `${office.folder}/Ann`, ...revoke], { stdio: "pipe" });
+
+  const page = await office.open(ann);
+  await visit(page, "Survey");
+  await expect(sheet(page)).toContainText("The roof");
+  await visit(page, "History");
+  await page.getByLabel("Version, by name").selectOption({ label: "As amended" });
+  await expect(page.getByRole("main")).toContainText("had been deleted");
+  await page.getByLabel("Version, by name").selectOption({ label: "As filed" });
+  await expect(page.getByRole("main")).not.toContainText("had been deleted");
+  await expect(page.getByRole("main")).toContainText("called “Draft survey”");
+  await expect(sheet(page).locator("img[src]")).toHaveJSProperty("naturalWidth", 40);
+  await press(page, "Statement");
+  await expect(sheet(page)).toHaveText("I saw the lorry leave.");
+});
+
+test("restoring first shows what has arrived since the history was opened", async ({ office }) => {
+  const [ann] = await office.found("Rent is due.");
+  await office.ask(ann, "versions", { name: "As filed" });
+  await office.insert(ann, 0, "No pets. ");
+  const page = await office.open(ann);
+  await visit(page, "History");
+  await page.getByLabel("Version, by name").selectOption({ label: "As filed" });
+  await expect(sheet(page)).toHaveText("Rent is due.");
+  await office.insert(ann, 0, "No smoking. ");
+  await press(page, /^Versions/);
+  await press(page, "Restore this version…");
+  await expect(dialog(page)).toContainText("No smoking.");
+
+  await office.insert(ann, 0, "No music. ");
+  await press(page, "Restore");
+  await expect(dialog(page)).toContainText("No music.");
+  expect(await office.text(ann)).toContain("No music.");
+  await press(page, "Restore");
+  await expect.poll(() => office.text(ann)).toBe("Rent is due.");
 });

@@ -114,4 +114,5 @@ pub use tideline_net::{BadHub, Hub, HubState, Traffic};
 pub use tideline_store::{Home, LockedHome};
 pub use tideline_sync::{
     Access, Damage, Decline, Flaw, LeftBehind, Obstacle, Outcome, Progress, QuotaUse,
+    set_aside::Manifest,
 };

@@ -241,7 +241,7 @@ impl<D: Disk> Replica<D> {
             Message::Tips(tips) => {
                 let request = self.request_for(peer);
                 self.with_session(peer, now, |it, local| it.on_tips(local, &tips, request));
-                self.handle_lost_tips(peer, &tips.lost);
+                self.offer_set_aside(peer, &tips);
             }
             Message::Flushed(_) if self.finish_listening_to(peer, now) => {}
             Message::Flushed(end) => {

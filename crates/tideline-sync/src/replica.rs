@@ -236,13 +236,14 @@ impl<D: Disk> Replica<D> {
     pub fn hello(&self) -> Hello {
         let graph = self.dossier.graph();
         let digest = Digest::of_set(graph.whole().tips(graph).into_iter().map(|tip| graph.id(tip)));
-        // A closed dossier stays closed if the digests agree, so they must differ while word is owed.
+        // A closed dossier stays closed if the digests agree, so they must differ while word or
+        // set-aside work is owed.
         let permissions = self.dossier.permissions();
         let notices =
             permissions.needed_notices().into_iter().map(|it| permissions.ledger.id(it).0);
         let notices = Vec::from_iter(BTreeSet::from_iter(notices).into_iter().flatten());
         let is_whole = self.copy_state() == CopyState::Complete && self.loss.tips().is_empty();
-        let digest = is_whole.then(|| digest.and(&notices));
+        let digest = is_whole.then(|| digest.and(&notices).and(&self.manifest().owed_tips(graph)));
         let credentials = credentials(&self.dossier, self.signer.key());
         Hello { dossier: self.dossier.id(), digest, dormant: false, credentials }
     }

@@ -38,6 +38,7 @@ mod service;
 mod sharing;
 pub mod status;
 mod terms;
+mod timeline;
 
 pub use facade::{
     Changes, Dossier, DossierId, Key, OperationId, Peer, PeerAddress, Ticket, Update, errors,
@@ -48,6 +49,7 @@ pub use sharing::Limit;
 pub use terms::{
     NameWarning, Person, Removal, Role, Standing, count, excerpt, list, steers_direction,
 };
+pub use timeline::Position;
 
 use content::{Collisions, Document, Unfinished};
 use damage::Damage;

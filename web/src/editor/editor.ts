@@ -173,7 +173,7 @@ export class Editor implements Screen {
     if (!settled)
       throw new Problem("conflict", "the text is not saved yet", "try again once it is");
     const [from, to] = settled.points;
-    const comment = { document: this.document, operations: settled.operations, from, to, text };
+    const comment = { document: this.document, ...settled.version, from, to, text };
     await this.dossier.post("comments", { comment });
     this.endComment();
   }

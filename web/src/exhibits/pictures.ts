@@ -1,6 +1,7 @@
 // The pictures that documents show. Each is an exhibit, which is fetched when it is first drawn.
 
 import type { Dossier } from "../peer/dossier";
+import type { PastPicture } from "../peer/types";
 import { attachFile, contentOf, sizeOf, typeOf } from "./files";
 
 /** Any editor can put a picture in a document, and nobody is asked before it is fetched. */
@@ -20,7 +21,11 @@ export class Pictures {
   readonly loaded = new Map<string, Picture>();
   private readonly loading = new Map<string, Promise<Picture>>();
 
-  constructor(private readonly dossier: Dossier) {}
+  /** An earlier version gives the pictures that it had. Otherwise they are the listed exhibits. */
+  constructor(
+    private readonly dossier: Dossier,
+    private readonly ofVersion?: PastPicture[],
+  ) {}
 
   /** Fails with a message for the reader. The next call then tries again. */
   load(exhibit: string): Promise<Picture> {
@@ -35,12 +40,18 @@ export class Pictures {
     for (const { address } of this.loaded.values()) URL.revokeObjectURL(address);
   }
 
-  private async fetch(exhibit: string): Promise<Picture> {
+  private async find(exhibit: string): Promise<{ handle: string; bytes: number } | undefined> {
+    if (this.ofVersion) return this.ofVersion.find(({ id }) => id === exhibit);
     const { exhibits } = await this.dossier.get("exhibits");
     const listed = exhibits.find(({ id, deleted }) => id === exhibit && !deleted);
+    return listed && { handle: listed.id, bytes: listed.bytes };
+  }
+
+  private async fetch(exhibit: string): Promise<Picture> {
+    const listed = await this.find(exhibit);
     if (!listed) throw new Error("This picture is not among the exhibits.");
     if (listed.bytes > LARGEST_BYTES) throw new Error("This picture is too large to show here.");
-    const content = await contentOf(this.dossier, exhibit).catch(() =>
+    const content = await contentOf(this.dossier, listed.handle).catch(() =>
       Promise.reject(new Error("Nobody who has this picture can be reached just now.")),
     );
     const address = content.type.startsWith("image/") ? URL.createObjectURL(content) : "";

@@ -23,6 +23,7 @@ import type {
   Notice,
   People,
   Person,
+  Position,
   Status,
   Thread,
   Unread,
@@ -184,6 +185,11 @@ export class Dossier {
       this.documents.value = listed.sort(byName);
       this.deleted.value = deleted.sort(byName);
     });
+  }
+
+  /** The version after so many operations had reached this computer. By default, the present one. */
+  position(operations: number = 2 ** 32 - 1): Promise<Position> {
+    return this.get("positions/{operations}", { operations });
   }
 
   /** Reads what is waiting for a person. Of two readings that overlap, the later one stands. */

@@ -870,6 +870,27 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/api/dossiers/{dossier}/positions/{operations}": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /**
+         * The version that this peer showed when it held so many operations, or the present one if it has no
+         *     more. Any request takes its `version` in place of a number or a named version's id. Unlike a number,
+         *     that cannot come to mean another version when the home is restored.
+         */
+        get: operations["position"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/api/dossiers/{dossier}/preview": {
         parameters: {
             query?: never;
@@ -1907,11 +1928,13 @@ export interface components {
             total: number;
         };
         Commentary: {
-            /** @description The positions are in the text as it was after so many `operations`. */
+            /** @description The positions are in the text as it was after so many `operations`, as `status` counts them. */
             comment: {
                 document: string;
                 /** Format: int32 */
                 from: number;
+                /** @description With this, the two are instead a version that the editor's socket gave. */
+                last?: string | null;
                 /** Format: int32 */
                 operations: number;
                 text: string;
@@ -3085,6 +3108,18 @@ export interface components {
         Passphrase: {
             passphrase: string;
         };
+        PastDocument: {
+            id: string;
+            name: string;
+        };
+        PastPicture: {
+            /** Format: int64 */
+            bytes: number;
+            /** @description What to fetch it by, which is not that id if the exhibit has been excluded since. */
+            handle: string;
+            /** @description The id of its exhibit. */
+            id: string;
+        };
         PeerProof: {
             /**
              * @description In hexadecimal, the HMAC-SHA-256 under the secret of "peer", the `Host` and the challenge,
@@ -3109,6 +3144,16 @@ export interface components {
             /** @description The name that an admin gave them, with `\u{fffd}` for each character that would be hidden. */
             name?: string | null;
             warning?: components["schemas"]["NameWarning"] | null;
+        };
+        /** @description A version that this peer has held. */
+        Position: {
+            /**
+             * Format: int32
+             * @description How many operations this peer then held.
+             */
+            operations: number;
+            /** @description Gives that version in a request, and never any other. */
+            version: string;
         };
         /** @description Why a request failed. One that fails signs nothing. */
         Problem: {
@@ -3708,20 +3753,33 @@ export interface components {
              * @description A time that they claim it is no later than.
              */
             claimed_at_s?: number | null;
+            /** @description Some or all of the documents that this version lists and whose making has been excluded since. */
+            excluded_since: components["schemas"]["PastDocument"][];
             /** @description Whether the document had been made by then. */
             exists: boolean;
             formats: components["schemas"]["Formats"];
+            /** @description Whether it was then among the deleted. */
+            is_deleted: boolean;
+            /** @description What it was then called. */
+            name: string;
+            /** @description Those of its pictures that were then among the exhibits. */
+            pictures: components["schemas"]["PastPicture"][];
             text: string;
         };
         Versioning: {
             /** @description Gives the present version this name. */
             name: string;
         } | {
-            /** @description Gives a name to what this peer showed when it held so many operations, or fails if it cannot. */
+            /**
+             * @description Gives a name to what this peer showed when it held so many operations. It fails if the named
+             *     version would have to hold anything later.
+             */
             label: {
                 name: string;
                 /** Format: int32 */
                 operations: number;
+                /** @description The `version` of that position, which is then used in place of the number. */
+                version?: string | null;
             };
         } | {
             /** @description Takes away the name of the version with this id or name. The version stays in the history. */
@@ -3730,6 +3788,8 @@ export interface components {
             /** @description Makes a document read as it did, by new edits. Later versions stay in the history. */
             restore: {
                 document: string;
+                /** @description The latest version that the user has seen. It fails if the document has changed since. */
+                seen?: string | null;
                 version: string;
             };
         };
@@ -3920,9 +3980,12 @@ export type Passage = components['schemas']['Passage'];
 export type PassageCount = components['schemas']['PassageCount'];
 export type PassageFilter = components['schemas']['PassageFilter'];
 export type Passphrase = components['schemas']['Passphrase'];
+export type PastDocument = components['schemas']['PastDocument'];
+export type PastPicture = components['schemas']['PastPicture'];
 export type PeerProof = components['schemas']['PeerProof'];
 export type People = components['schemas']['People'];
 export type Person = components['schemas']['Person'];
+export type Position = components['schemas']['Position'];
 export type Problem = components['schemas']['Problem'];
 export type Profile = components['schemas']['Profile'];
 export type Progress = components['schemas']['Progress'];
@@ -5856,6 +5919,37 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Deed"][];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    position: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                dossier: string;
+                operations: number;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Position"];
                 };
             };
             /** @description Why it failed, and what to try */

@@ -6,31 +6,30 @@ import { closeDialog, Done } from "../parts/Dialog";
 import { Field, type Fields, Form } from "../parts/Form";
 import { Name } from "../parts/Name";
 import { post } from "../peer/client";
-import type { Verified } from "../peer/types";
+import type { Position, Verified } from "../peer/types";
 import { count } from "../words";
 import type { Within } from "./Shell";
-import type { Version } from "./Versions";
 
 /** Most file systems allow 255 bytes, and a letter can take four. */
 const NAME_LETTERS = 50;
 
 /** Offers the versions that are on screen, beginning with one that has a name. */
-export function Evidence({ dossier, versions }: Within & { versions: Version[] }) {
+export function Evidence({ dossier, versions }: Within & { versions: Position[] }) {
   const [choices] = useState(() =>
-    [...new Set(versions)].map((version) => {
+    [...new Map(versions.map((it) => [it.version, it.operations]))].map(([version, operations]) => {
       const named = dossier.versions.value.find(({ id }) => id === version);
-      const title = named ? `“${named.name}”` : `edit ${version.toLocaleString("en")}`;
-      return { version, named, title };
+      const title = named ? `“${named.name}”` : `edit ${operations.toLocaleString("en")}`;
+      return { version, operations, named, title };
     }),
   );
   const [chosen, choose] = useState(choices.find(({ named }) => named) ?? choices[0]);
   const [verified, setVerified] = useState<Verified | null>(null);
-  const { version, named, title } = chosen;
+  const { version, operations, named, title } = chosen;
   // The name is a colleague's, and goes into a command that the user may paste.
-  const words = named?.name.match(/[\p{L}\p{M}\p{N}]+/gu)?.join("-") ?? `${version}`.slice(0, 12);
+  const words = named?.name.match(/[\p{L}\p{M}\p{N}]+/gu)?.join("-") ?? `${operations}`;
   const name = `evidence-${dossier.id.slice(0, 8)}-${[...words].slice(0, NAME_LETTERS).join("")}.tideline`;
   async function save({ later }: Fields) {
-    const query = { version: `${version}`, with_later_edits: !!later };
+    const query = { version, with_later_edits: !!later };
     const file = await dossier.get("evidence/{version}", query);
     setVerified(await post("verify", file));
     download(name, file);
@@ -63,6 +62,7 @@ export function Evidence({ dossier, versions }: Within & { versions: Version[] }
           and comment, with deleted and excluded text included. Give it only to someone who may read
           all of that.
         </p>
+        <p>It names the exhibits, but does not contain their files or any picture.</p>
         <label class="choice">
           <input type="checkbox" name="later" />
           Include later edits, if this version cannot be proved without them
@@ -70,10 +70,9 @@ export function Evidence({ dossier, versions }: Within & { versions: Version[] }
       </Form>
     );
   }
-  const others =
-    typeof version === "number"
-      ? verified.operations - version
-      : verified.versions.find(({ id }) => id === version)?.others;
+  const others = named
+    ? verified.versions.find(({ id }) => id === version)?.others
+    : verified.operations - operations;
   return (
     <>
       <p>
@@ -94,7 +93,8 @@ export function Evidence({ dossier, versions }: Within & { versions: Version[] }
       </ul>
       <p class="soft">The file does not prove {verified.unproven.join("; nor ")}.</p>
       <p class="soft">
-        To check it elsewhere: <code>tideline verify {name}</code>
+        To check it elsewhere: <code>tideline verify {name}</code>. To read it there:{" "}
+        <code>tideline bundle read {name}</code>
       </p>
       <Done />
     </>

@@ -9,44 +9,72 @@ import { Pictures } from "../exhibits/pictures";
 import { toFormatting } from "../format/wire";
 import { openDialog } from "../parts/Dialog";
 import { Failure } from "../parts/Form";
-import { useAnswer } from "../parts/hooks";
+import { type Answer, useAnswer } from "../parts/hooks";
 import { Menu } from "../parts/Menu";
+import type { Dossier } from "../peer/dossier";
+import type { Comparison, Position, Version } from "../peer/types";
 import { difference, textOf } from "../text/units";
 import { claimedTime, count, nameOf } from "../words";
 import { Evidence } from "./Evidence";
 import { Hunks } from "./Hunks";
 import type { Within } from "./Shell";
-import {
-  NameVersion,
-  RestoreVersion,
-  UnnameVersion,
-  type Version,
-  VersionChoice,
-} from "./Versions";
+import { type Choice, NameVersion, RestoreVersion, UnnameVersion, VersionChoice } from "./Versions";
 
 interface Of extends Within {
   document: string;
 }
 
+/** What the page shows. Whatever is done there is done to these positions, wherever the sliders are. */
+interface Shown {
+  to: Position;
+  from: Position;
+  past?: Version;
+  comparison?: Comparison;
+}
+
 export function History({ dossier, document }: Of) {
-  const latest = useAnswer(() => dossier.get("status", { digest: false }), []);
+  const latest = useAnswer(() => dossier.position(), []);
   return latest.value ? (
-    <Versions dossier={dossier} document={document} latest={latest.value.operations} />
+    <Versions dossier={dossier} document={document} latest={latest.value} />
   ) : (
     <Failure message={latest.failure} />
   );
 }
 
-function Versions({ dossier, document, latest }: Of & { latest: number }) {
-  const [version, setVersion] = useState<Version>(latest);
-  const [earlier, setEarlier] = useState<Version | null>(null);
-  const named = dossier.versions.value.find(({ id }) => id === version);
-  const operationsOf = (it: Version) =>
-    typeof it === "number"
-      ? it
-      : (dossier.versions.value.find(({ id }) => id === it)?.operations ?? latest);
+/** Reads the version `to`, or how it differs from the version `from`. */
+async function read(
+  dossier: Dossier,
+  document: string,
+  to: Position,
+  from?: Position,
+): Promise<Shown> {
+  if (!from) {
+    const query = { document, version: to.version };
+    return { to, from: to, past: await dossier.get("history/{document}/{version}", query) };
+  }
+  const query = { document, from: from.version, to: to.version };
+  return { to, from, comparison: await dossier.get("history/{document}/{from}/{to}", query) };
+}
+
+function Versions({ dossier, document: opened, latest }: Of & { latest: Position }) {
+  const [document, setDocument] = useState(opened);
+  const [version, setVersion] = useState<Choice>(latest.operations);
+  const [earlier, setEarlier] = useState<Choice | null>(null);
+  const namedAs = (choice: Choice) => dossier.versions.value.find(({ id }) => id === choice);
+  const named = namedAs(version);
+  const operationsOf = (choice: Choice) =>
+    typeof choice === "number" ? choice : (namedAs(choice) ?? latest).operations;
+  async function positionOf(choice: Choice): Promise<Position> {
+    if (typeof choice === "string") return { version: choice, operations: operationsOf(choice) };
+    return choice === latest.operations ? latest : dossier.position(choice);
+  }
+  const answer = useAnswer(async () => {
+    const from = earlier === null ? undefined : await positionOf(earlier);
+    return read(dossier, document, await positionOf(version), from);
+  }, [document, version, earlier]);
+  const shown = answer.isStale ? undefined : answer.value;
   const operations = operationsOf(version);
-  const name = dossier.document(document)?.name;
+  const name = dossier.document(document)?.name ?? answer.value?.past?.name;
   return (
     <div class="desk">
       <header class="toolbar">
@@ -72,21 +100,27 @@ function Versions({ dossier, document, latest }: Of & { latest: number }) {
                   "Name the latest version…",
                   () => {
                     // What is named must be what is on screen, whatever has arrived since.
-                    setVersion(latest);
+                    setVersion(latest.operations);
                     openDialog(
                       "Name the latest version",
-                      <NameVersion dossier={dossier} operations={latest} />,
+                      <NameVersion dossier={dossier} position={latest} />,
                     );
                   },
                 ],
-                version !== latest && [
-                  "Restore this version…",
-                  () =>
-                    openDialog(
-                      "Restore this version",
-                      <RestoreVersion dossier={dossier} document={document} version={version} />,
-                    ),
-                ],
+                !!shown &&
+                  shown.to !== latest && [
+                    "Restore this version…",
+                    () =>
+                      openDialog(
+                        "Restore this version",
+                        <RestoreVersion
+                          dossier={dossier}
+                          document={document}
+                          version={shown.to.version}
+                          latest={latest.version}
+                        />,
+                      ),
+                  ],
                 !!named && [
                   "Remove its name",
                   () =>
@@ -95,7 +129,7 @@ function Versions({ dossier, document, latest }: Of & { latest: number }) {
                       <UnnameVersion
                         dossier={dossier}
                         named={named}
-                        done={() => setVersion(latest)}
+                        done={() => setVersion(latest.operations)}
                       />,
                     ),
                 ],
@@ -104,10 +138,11 @@ function Versions({ dossier, document, latest }: Of & { latest: number }) {
           )}
           <button
             class="quiet"
+            disabled={!shown}
             onClick={() =>
               openDialog(
                 "Export as evidence",
-                <Evidence dossier={dossier} versions={[version, earlier ?? version]} />,
+                <Evidence dossier={dossier} versions={[shown!.to, shown!.from]} />,
               )
             }
           >
@@ -124,7 +159,7 @@ function Versions({ dossier, document, latest }: Of & { latest: number }) {
             dossier={dossier}
             label="From"
             value={earlier}
-            latest={latest}
+            latest={latest.operations}
             choose={setEarlier}
           />
         )}
@@ -132,33 +167,35 @@ function Versions({ dossier, document, latest }: Of & { latest: number }) {
           dossier={dossier}
           label={earlier === null ? "Version" : "To"}
           value={version}
-          latest={latest}
+          latest={latest.operations}
           choose={setVersion}
         />
       </div>
       {earlier === null ? (
-        <Past dossier={dossier} document={document} version={version} />
+        <Past dossier={dossier} answer={answer} name={name} open={setDocument} />
       ) : (
-        <Changes
-          dossier={dossier}
-          document={document}
-          from={earlier}
-          to={version}
-          isBackward={operationsOf(version) < operationsOf(earlier)}
-        />
+        <Changes dossier={dossier} answer={answer} />
       )}
     </div>
   );
 }
 
-function Past({ dossier, document, version }: Of & { version: Version }) {
-  const { value, failure, isStale } = useAnswer(
-    () => dossier.get("history/{document}/{version}", { document, version: `${version}` }),
-    [version],
-  );
+interface Showing extends Within {
+  answer: Answer<Shown>;
+}
+
+interface ShowingPast extends Showing {
+  /** What the document is called now. */
+  name?: string;
+  /** Turns to another document of the same version. */
+  open(document: string): void;
+}
+
+function Past({ dossier, answer, name, open }: ShowingPast) {
+  const [{ failure, isStale }, value] = [answer, answer.value?.past];
   const [sheet, view] = [useRef<HTMLDivElement>(null), useRef<EditorView>(null)];
   useLayoutEffect(() => {
-    const pictures = new Pictures(dossier);
+    const pictures = new Pictures(dossier, value?.pictures ?? []);
     const extensions = [
       reading("Text of this version", dossier, pictures),
       EditorState.readOnly.of(true),
@@ -168,7 +205,7 @@ function Past({ dossier, document, version }: Of & { version: Version }) {
       view.current!.destroy();
       pictures.close();
     };
-  }, []);
+  }, [JSON.stringify(value?.pictures ?? [])]);
   useEffect(() => {
     if (!value) return;
     const [{ state }, text] = [view.current!, textOf(value.text)];
@@ -179,6 +216,27 @@ function Past({ dossier, document, version }: Of & { version: Version }) {
     <>
       <Failure message={failure} />
       {value?.exists === false && <p class="note">This document did not exist in this version.</p>}
+      {value?.is_deleted && (
+        <p class="note">
+          This document had been deleted, so it is not part of this version. This is how it last
+          read.
+        </p>
+      )}
+      {value?.exists && value.name !== name && (
+        <p class="note">
+          In this version it was called “<bdi>{value.name}</bdi>”.
+        </p>
+      )}
+      {!!value?.excluded_since.length && (
+        <p class="note">
+          In this version, and excluded since:{" "}
+          {value.excluded_since.map(({ id, name }) => (
+            <button class="quiet" onClick={() => open(id)}>
+              <bdi>{name}</bdi>
+            </button>
+          ))}
+        </p>
+      )}
       <div class="desk-body" aria-busy={isStale}>
         <div ref={sheet} class="sheet past" />
       </div>
@@ -192,24 +250,16 @@ function Past({ dossier, document, version }: Of & { version: Version }) {
   );
 }
 
-function Changes({
-  dossier,
-  document,
-  from,
-  to,
-  isBackward,
-}: Of & { from: Version; to: Version; isBackward: boolean }) {
-  const { value, failure, isStale } = useAnswer(
-    () => dossier.get("history/{document}/{from}/{to}", { document, from: `${from}`, to: `${to}` }),
-    [from, to],
-  );
+function Changes({ dossier, answer: { value: shown, failure, isStale } }: Showing) {
+  const value = shown?.comparison;
+  const isBackward = !!shown && shown.to.operations < shown.from.operations;
   return (
     <>
       <section class="page changes" tabindex={0} aria-label="Changes" aria-busy={isStale}>
         <Failure message={failure} />
         {value && <Hunks dossier={dossier} comparison={value} isBackward={isBackward} />}
         {value?.hunks.length === 0 && !value.reformatted.length && (
-          <p class="soft">This document is the same in both.</p>
+          <p class="soft">This document reads the same in both.</p>
         )}
         {value?.is_cut_short && (
           <p class="note">

@@ -1,19 +1,22 @@
 // Choosing a version of the dossier, naming the present one, and restoring a document to one.
 
+import { useState } from "preact/hooks";
 import { closeDialog } from "../parts/Dialog";
-import { Field, Form } from "../parts/Form";
-import type { NamedVersion } from "../peer/types";
+import { Failure, Field, Form } from "../parts/Form";
+import { useAnswer } from "../parts/hooks";
+import type { NamedVersion, Position } from "../peer/types";
 import { claimedTime, nameOf } from "../words";
+import { Hunks } from "./Hunks";
 import type { Within } from "./Shell";
 
-/** How many edits this computer then held, or the id of a named version. */
-export type Version = number | string;
+/** A place on the slider, as how many edits this computer then held, or the id of a named version. */
+export type Choice = number | string;
 
 interface Choosing extends Within {
   label: string;
-  value: Version;
+  value: Choice;
   latest: number;
-  choose(value: Version): void;
+  choose(value: Choice): void;
 }
 
 /** A slider through every version that this computer has held, and a list of the named ones. */
@@ -51,12 +54,12 @@ export function VersionChoice({ dossier, label, value, latest, choose }: Choosin
   );
 }
 
-export function NameVersion({ dossier, operations }: Within & { operations: number }) {
+export function NameVersion({ dossier, position }: Within & { position: Position }) {
   return (
     <Form
       action="Name it"
       submit={({ name }) =>
-        dossier.post("versions", { label: { name: name.trim(), operations } }).then(closeDialog)
+        dossier.post("versions", { label: { name: name.trim(), ...position } }).then(closeDialog)
       }
       cancel={closeDialog}
     >
@@ -84,22 +87,49 @@ export function UnnameVersion({ dossier, named, done }: Unnaming) {
   );
 }
 
-export function RestoreVersion({
-  dossier,
-  document,
-  version,
-}: Within & { document: string; version: Version }) {
+interface Restoring extends Within {
+  document: string;
+  version: string;
+  /** The latest version that the history shows. */
+  latest: string;
+}
+
+/** Restoring undoes all that came later, so this first shows what has arrived since `latest`. */
+export function RestoreVersion({ dossier, document, version, latest }: Restoring) {
+  const [failures, setFailures] = useState(0);
+  const { value, failure } = useAnswer(async () => {
+    const { version: to } = await dossier.position();
+    const route = "history/{document}/{from}/{to}";
+    const isGone = !dossier.document(document);
+    return { to, news: isGone ? null : await dossier.get(route, { document, from: latest, to }) };
+  }, [failures]);
   async function restore() {
-    await dossier.post("versions", { restore: { document, version: `${version}` } });
+    try {
+      await dossier.post("versions", { restore: { document, version, seen: value?.to ?? latest } });
+    } catch (problem) {
+      setFailures(failures + 1);
+      throw problem;
+    }
     closeDialog();
     location.href = dossier.link("write", { document });
   }
+  const news = value?.news;
   return (
     <Form action="Restore" submit={restore} cancel={closeDialog}>
       <p>
         This document will read as it did then, for everyone. Whatever comes back is signed by you,
         even if it was excluded since. Later versions stay in the history.
       </p>
+      <Failure message={failure} />
+      {news && news.hunks.length + news.reformatted.length > 0 && (
+        <section class="changes" aria-label="Changes since you opened the history">
+          <p class="note warning">
+            These changes were made after you opened the history. Restoring undoes them too.
+            {news.is_cut_short && " There are more than can be shown here."}
+          </p>
+          <Hunks dossier={dossier} comparison={news} isBackward={false} />
+        </section>
+      )}
     </Form>
   );
 }

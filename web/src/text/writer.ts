@@ -115,15 +115,15 @@ export class Writer {
     const settled = this.settledAt(Object.values(positions));
     if (!settled) return;
     const [from, to, anchor, head] = settled.points;
-    this.line.send({ type: "look", base: settled.operations, from, to, anchor, head });
+    this.line.send({ type: "look", base: settled.version.operations, from, to, anchor, head });
   }
 
   /** Positions on screen as the peer knows them, unless it has yet to save some of that text. */
-  settledAt(positions: number[]): { operations: number; points: number[] } | undefined {
+  settledAt(positions: number[]): { version: Moment; points: number[] } | undefined {
     const { queue, version } = this;
     if (!queue || queue.length || !version || !this.isLive) return;
     const points = positions.map((units) => toPoints(queue.confirmed, units));
-    return { operations: version.operations, points };
+    return { version, points };
   }
 
   /** Lets go of the screen. What is unsaved is still saved if it can be, and otherwise kept. */

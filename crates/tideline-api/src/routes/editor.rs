@@ -7,7 +7,7 @@ use axum::{
     response::Response,
 };
 use tideline::{
-    Limit, Service, Signed, Viewed,
+    Limit, Position, Service, Signed, Viewed,
     content::Document,
     editor::{
         self, Commentary, Comparison, Disclosure, Filing, Hit, MarkRead, NamedVersion, Reach,
@@ -24,6 +24,7 @@ pub(super) fn routes() -> OpenApiRouter<Service> {
         .routes(routes!(threads, remark))
         .routes(routes!(evidence))
         .routes(routes!(deleted, file))
+        .routes(routes!(position))
         .routes(routes!(version))
         .routes(routes!(comparison))
         .routes(routes!(own_work))
@@ -90,6 +91,18 @@ async fn file(
     Json(request): Json<Filing>,
 ) -> Answer<Signed> {
     Ok(Json(editor::file(&service, &dossier, request).await?))
+}
+
+/// The version that this peer showed when it held so many operations, or the present one if it has no
+/// more. Any request takes its `version` in place of a number or a named version's id. Unlike a number,
+/// that cannot come to mean another version when the home is restored.
+#[utoipa::path(get, path = "/api/dossiers/{dossier}/positions/{operations}",
+    responses((status = OK, body = Position)))]
+async fn position(
+    State(service): State<Service>,
+    Path((dossier, operations)): Path<(String, u32)>,
+) -> Result<Response, Failure> {
+    as_json(editor::position(&service, &dossier, operations).await?).await
 }
 
 /// One version of a document.

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use tideline_core::Setting;
 use tideline_harness::{Laptop, Sandbox};
 
-use crate::{colleague, founder, write_a_fork, write_unchecked};
+use crate::{colleague, count, founder, write_a_fork, write_unchecked};
 
 /// Names the present version on a running peer, and returns its id.
 fn name(laptop: &Laptop, name: &str) -> Result<String> {
@@ -122,5 +122,33 @@ fn a_document_is_not_restored_to_a_version_from_before_it_existed() -> Result<()
         api.get::<Value>(&format!("/dossiers/d/history/{document}/{version}"))?["exists"],
         false
     );
+    Ok(())
+}
+
+#[test]
+fn a_version_is_not_named_if_it_would_hold_anything_later_than_was_shown() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (mut ann, ben) = (founder(&sandbox)?, Laptop::new(&sandbox, "Ben")?);
+    fs::write(sandbox.path().join("advice"), "Settle.")?;
+    ann.up()?;
+    let api = ann.process()?.api();
+    let document = api.get::<Value>("/dossiers/d/documents")?[0]["id"].clone();
+    let label = |name: &str, operations: u64| {
+        let label = json!({ "label": { "name": name, "operations": operations } });
+        api.post::<Value>("/dossiers/d/versions", &label)
+    };
+    let grant = format!("grant d {} --role reader", ben.field("id", "key")?);
+    for later in ["comment", "attach d advice", &grant] {
+        let shown = count(&ann, "operations")?;
+        label(&format!("First of {shown}"), shown)?;
+        label(&format!("Second of {shown}"), shown)?;
+        if later == "comment" {
+            let comment = json!({ "document": document, "operations": shown, "from": 0, "to": 3, "text": "Privileged" });
+            api.post::<Value>("/dossiers/d/comments", &json!({ "comment": comment }))?;
+        } else {
+            ann.run(later)?;
+        }
+        assert!(format!("{:?}", label("As filed", shown)).contains("has changed since"), "{later}");
+    }
     Ok(())
 }

@@ -442,3 +442,29 @@ fn a_preview_shows_what_work_that_is_set_aside_would_do_once_it_counts_again() -
     assert!(!ann.run("cat d notes")?.contains("Chapter"));
     Ok(())
 }
+
+#[test]
+fn work_within_the_allowance_reaches_colleagues_though_it_is_set_aside() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let mal = colleague(&sandbox, &ann, "Mal", "editor")?;
+    let mut bob = colleague(&sandbox, &ann, "Bob", "editor")?;
+    let cy = colleague(&sandbox, &ann, "Cy", "reader")?;
+    ann.run("revoke d Mal --yes")?;
+    // Each then holds just what Ann has loaded, so a closed dossier has no other cause to open.
+    [&bob, &cy].iter().try_for_each(|laptop| laptop.receive("d", &ann))?;
+    litter(&sandbox, &mal, &ann, Junk::Pastes)?;
+    let excluded = count(&ann, "set_aside")?;
+    assert!(excluded > 0);
+
+    bob.up()?;
+    ann.sync("d", &bob)?;
+    assert_eq!(count(&bob, "excluded")?, excluded);
+    bob.down()?;
+    ann.up()?;
+    bob.sync("d", &ann)?;
+    assert_eq!(count(&ann, "set_aside")?, excluded, "it was loaded for someone who has it");
+    cy.sync("d", &ann)?;
+    assert_eq!(count(&cy, "excluded")?, excluded);
+    Ok(())
+}

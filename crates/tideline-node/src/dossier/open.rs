@@ -340,6 +340,11 @@ impl OpenDossier {
         self.set_aside.whole_copy(&self.replica)
     }
 
+    /// What is known of the excluded work that is set aside, without reading it.
+    pub fn manifest(&self) -> &crate::Manifest {
+        self.replica.manifest()
+    }
+
     /// Loads the excluded work that is set aside, so that new operations can refer to it.
     pub fn bring_back(&mut self) -> Result<(), Error> {
         if self.replica.operations_set_aside() > 0 {

@@ -12,6 +12,15 @@ use tideline_core::{
 use super::account::{Account, accounts_of};
 use crate::limits;
 
+/// The size of an account's allowance in a log.
+pub(crate) fn allowance_bytes(account: Account, log: Log) -> u64 {
+    match (account, log) {
+        (Account::Own(_), Log::Edits) => limits::ALLOWANCE_BYTES,
+        (Account::PuppetsOf(_), Log::Edits) => limits::PUPPET_ALLOWANCE_BYTES,
+        (_, Log::Permissions) => limits::PERMISSION_ALLOWANCE_BYTES,
+    }
+}
+
 /// What a dossier would hold with a batch that is staged in its graph.
 pub(super) struct Totals<'a> {
     /// Its loads are those from before the batch.
@@ -46,17 +55,13 @@ impl Totals<'_> {
                 let loads = Vec::from_iter(branches.iter().map(|&branch| self.load(branch)));
                 let excluded: u64 = loads.iter().map(|load| load.total - load.counted).sum();
                 let forks = loads.iter().filter(|load| load.counted == 0).count();
-                let allowance = match account {
-                    Account::Own(_) => limits::ALLOWANCE_BYTES,
-                    Account::PuppetsOf(_) => limits::PUPPET_ALLOWANCE_BYTES,
-                };
-                forks <= limits::ALLOWANCE_BRANCHES && excluded <= allowance
+                forks <= limits::ALLOWANCE_BRANCHES && excluded <= allowance_bytes(account, log)
             }
             Log::Permissions => {
                 let unkept = branches.iter().map(|&branch| self.unkept_bytes(branch));
                 let unkept = Vec::from_iter(unkept.filter(|&bytes| bytes > 0));
                 unkept.len() <= limits::ALLOWANCE_BRANCHES
-                    && unkept.iter().sum::<u64>() <= limits::PERMISSION_ALLOWANCE_BYTES
+                    && unkept.iter().sum::<u64>() <= allowance_bytes(account, log)
             }
         }
     }

@@ -16,6 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 pub(crate) use account::{Account, accounts_of, sponsor_of};
 use allowance::Totals;
+pub(crate) use allowance::allowance_bytes;
 pub use quota::QuotaUse;
 pub(crate) use quota::{Charge, Quota, Quotas};
 use quota::{Holder, Work};

@@ -67,7 +67,8 @@ impl Division {
         if rest.now().essentials_digest() != self.copy.now().essentials_digest() {
             return Err(Refusal::MissingAncestor);
         }
-        let manifest = Manifest::new(self.parts_beyond(&kept), &self.copy);
+        let arrivals = self.earlier.arrivals().with_all_beyond(graph, &kept);
+        let manifest = Manifest::new(self.parts_beyond(&kept), arrivals, &self.copy);
         Ok(Divided { blocks, snapshot: rest.snapshot(), packs, manifest, end })
     }
 

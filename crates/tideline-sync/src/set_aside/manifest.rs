@@ -1,15 +1,20 @@
 //! What is known of the work that is set aside without reading it: whose it is, how much there is,
 //! and on what grounds it does not count.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tideline_core::{
-    Dossier, Key, Log, Malformed, OpId,
+    Dossier, Key, Log, Malformed, OpId, View,
     codec::{Put, Reader},
     graph::{Graph, Name},
+    rule::{Ledger, Roster},
 };
 
-use crate::limits;
+use super::Arrivals;
+use crate::{
+    admission::{Account, allowance_bytes},
+    limits,
+};
 
 /// A small description of the work that is set aside, which the host keeps beside that work.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -19,6 +24,7 @@ pub struct Manifest {
     grants: Vec<(OpId, bool)>,
     /// The revocations of its authors that stood, each with the grant that gave it its authority.
     revocations: Vec<(OpId, Option<OpId>)>,
+    arrivals: Arrivals,
 }
 
 /// The end of one branch.
@@ -35,12 +41,17 @@ pub(super) struct Part {
 
 impl Manifest {
     /// The manifest of `parts`, none of which counts in `dossier` or would if it were there.
-    pub(super) fn new(parts: Vec<Part>, dossier: &Dossier) -> Self {
+    pub(super) fn new(parts: Vec<Part>, arrivals: Arrivals, dossier: &Dossier) -> Self {
         let (ledger, roster) = (dossier.graph().ledger(), dossier.roster());
         let revocations = authors(&parts).flat_map(|author| ledger.revocations_of(author));
         let ground = |&entry| (ledger.id(entry), roster.appointment(entry).map(|it| ledger.id(it)));
         let revocations = revocations.filter(|&&entry| roster.stands(entry)).map(ground).collect();
-        Self { grants: passed_grants(&parts, dossier), revocations, parts }
+        Self { grants: passed_grants(&parts, ledger, roster), revocations, parts, arrivals }
+    }
+
+    /// Where this work, and all that was set aside before, came in the order of arrival.
+    pub fn arrivals(&self) -> &Arrivals {
+        &self.arrivals
     }
 
     /// Whether it is certain that none of the work would count or pass in `dossier`.
@@ -49,7 +60,15 @@ impl Manifest {
     /// them. So it is enough that no seat has gained, and that no revocation has fallen or been
     /// given another authority, except the quorum's, which keeps less and outranks all.
     pub(super) fn is_still_excluded(&self, dossier: &Dossier) -> bool {
-        let (ledger, roster) = (dossier.graph().ledger(), dossier.roster());
+        self.is_excluded_by(dossier.graph().ledger(), dossier.roster())
+    }
+
+    /// Whether it is certain that none of the work would count or pass in a version.
+    pub fn is_excluded_in(&self, version: &View) -> bool {
+        self.is_excluded_by(version.ledger(), version.roster())
+    }
+
+    fn is_excluded_by(&self, ledger: &Ledger, roster: &Roster) -> bool {
         let holds = |&(revocation, appointment): &(OpId, Option<OpId>)| {
             ledger.find(revocation).is_some_and(|entry| {
                 let now = roster.appointment(entry).map(|grant| ledger.id(grant));
@@ -60,12 +79,53 @@ impl Manifest {
             [stands, true].iter().any(|&stood| self.grants.binary_search(&(grant, stood)).is_ok())
         };
         self.revocations.iter().all(holds)
-            && passed_grants(&self.parts, dossier).iter().all(is_no_gain)
+            && passed_grants(&self.parts, ledger, roster).iter().all(is_no_gain)
     }
 
     /// The parts that `graph` does not hold.
     pub(super) fn absent(&self, graph: &Graph) -> impl Iterator<Item = &Part> {
         self.parts.iter().filter(|part| graph.locate(&part.tip).is_none())
+    }
+
+    /// How many operations those have.
+    pub fn absent_operations(&self, graph: &Graph) -> usize {
+        self.absent(graph).map(|part| part.operations as usize).sum()
+    }
+
+    /// Whether an operation is not in `graph`, and may be among this work.
+    pub fn may_hold(&self, graph: &Graph, name: &Name) -> bool {
+        graph.locate(name).is_none()
+            && self.absent(graph).any(|it| (it.tip.author, it.tip.log) == (name.author, name.log))
+    }
+
+    /// Forgets what `graph` lacks though all the packs have been added to it, since that is lost.
+    pub fn forget_absent(&mut self, graph: &Graph) {
+        self.parts.retain(|part| graph.locate(&part.tip).is_some());
+        self.arrivals.forget_absent(graph);
+    }
+
+    /// The parts that `graph` does not hold and that colleagues would keep, because all that their
+    /// sponsor has here is within the allowances.
+    pub(super) fn owed_to_colleagues(&self, graph: &Graph) -> impl Iterator<Item = &Part> {
+        let (mut totals, mut beyond) = (BTreeMap::<_, (usize, u64)>::new(), BTreeSet::new());
+        for &Part { tip, author, sponsor, bytes, .. } in &self.parts {
+            let account =
+                if author == sponsor { Account::Own(author) } else { Account::PuppetsOf(sponsor) };
+            let total = totals.entry((account, tip.log)).or_default();
+            *total = (total.0 + 1, total.1 + bytes);
+            if total.0 > limits::ALLOWANCE_BRANCHES || total.1 > allowance_bytes(account, tip.log) {
+                beyond.insert(sponsor);
+            }
+        }
+        self.absent(graph).filter(move |part| !beyond.contains(&part.sponsor))
+    }
+
+    /// The names of the tips of those parts, in order, as bytes for a digest.
+    pub(crate) fn owed_tips(&self, graph: &Graph) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        let tips = BTreeSet::from_iter(self.owed_to_colleagues(graph).map(|part| part.tip));
+        tips.iter().for_each(|tip| tip.encode(&mut bytes));
+        bytes
     }
 
     /// Whether it lists anything in this log of `sponsor` or their puppets.
@@ -109,6 +169,7 @@ impl Manifest {
             out.put_option(*appointment, |grant, out| out.put(&grant.0));
         });
         self.parts.iter().for_each(|part| out.put(&part.bytes.to_le_bytes()));
+        self.arrivals.encode(&mut out);
         out
     }
 
@@ -130,9 +191,13 @@ impl Manifest {
             parts: from.list(usize::MAX, WHAT, part)?,
             grants: from.list(usize::MAX, WHAT, grant)?,
             revocations: from.list(usize::MAX, WHAT, revocation)?,
+            arrivals: Arrivals::default(),
         };
         for part in &mut manifest.parts {
             part.bytes = from.array().map_or(0, u64::from_le_bytes);
+        }
+        if !from.rest().is_empty() {
+            manifest.arrivals = Arrivals::decode(from)?;
         }
         Ok(manifest)
     }
@@ -143,8 +208,7 @@ fn authors(parts: &[Part]) -> impl Iterator<Item = Key> {
 }
 
 /// The grants to the authors of `parts` that have passed, each with whether it stands, in order.
-fn passed_grants(parts: &[Part], dossier: &Dossier) -> Vec<(OpId, bool)> {
-    let (ledger, roster) = (dossier.graph().ledger(), dossier.roster());
+fn passed_grants(parts: &[Part], ledger: &Ledger, roster: &Roster) -> Vec<(OpId, bool)> {
     let grants = authors(parts).flat_map(|author| ledger.seats_of(author)).map(|seat| seat.grant);
     let passed = grants.filter(|&grant| roster.passed(grant));
     let mut passed = Vec::from_iter(passed.map(|grant| (ledger.id(grant), roster.stands(grant))));

@@ -6,8 +6,8 @@
 //! is as if it had never come, except that admission does not take it in again.
 //!
 //! It is brought back as soon as a change of permissions could make any of it count, the log turns out
-//! to need it, a member's disk has lost it, or a member's parcel may build on it. The log is then
-//! rewritten again.
+//! to need it, a member's disk has lost it, a member lacks it and would keep it, or a member's parcel may
+//! build on it. The log is then rewritten again.
 //!
 //! A host takes these steps in this order. After a crash between any two, every operation is in the
 //! log or among the packs, and perhaps in both.
@@ -19,12 +19,14 @@
 //! 4. [`Replica::replace_log`].
 //! 5. Remove the earlier packs.
 
+mod arrivals;
 mod burden;
 mod division;
 mod manifest;
 
 use std::{collections::BTreeMap, ops::Range};
 
+pub use arrivals::Arrivals;
 use burden::{Burden, heavy_burdens};
 pub use division::{Divided, Division, add_to_copy};
 use division::{take_all, verified};
@@ -35,7 +37,9 @@ use tideline_core::{
     rule::{Removal, Standing},
 };
 
-use crate::{Access, Disk, Event, Millis, Position, Replica, SaveError, limits, session::Source};
+use crate::{
+    Access, Disk, Event, Millis, Position, Replica, SaveError, Tips, limits, session::Source,
+};
 
 /// What a replica knows of the work that is set aside.
 #[derive(Debug, Default)]
@@ -68,7 +72,7 @@ impl<D: Disk> Replica<D> {
 
     /// How many operations are set aside and not in the graph. All of them are excluded.
     pub fn operations_set_aside(&self) -> usize {
-        self.manifest().absent(self.dossier.graph()).map(|part| part.operations as usize).sum()
+        self.manifest().absent_operations(self.dossier.graph())
     }
 
     /// Whether the graph holds operations that the log does not, so that no snapshot of it would fit.
@@ -88,11 +92,25 @@ impl<D: Disk> Replica<D> {
         self.release_set_aside(now);
         let graph = self.dossier.graph();
         self.loss.add(self.set_aside.manifest.absent(graph).map(|part| part.tip));
-        self.set_aside.manifest.parts.retain(|part| graph.locate(&part.tip).is_some());
+        self.set_aside.manifest.forget_absent(graph);
         self.no_room_for = self.set_aside.manifest.sponsors();
         self.set_aside.is_graph_ahead = true;
         self.set_aside.is_rewrite_due = true;
         self.release_held(now);
+    }
+
+    /// Takes a partner's tips. A session serves only what is loaded, so the work that is set aside is
+    /// wanted for a member who has lost it, or who has room for it and does not say that they hold it.
+    pub(crate) fn offer_set_aside(&mut self, peer: Key, tips: &Tips) {
+        let is_lacking = tips.names.as_ref().is_some_and(|held| {
+            let mut owed = self.manifest().owed_to_colleagues(self.dossier.graph());
+            owed.any(|it| !tips.no_room_for.contains(&it.sponsor) && !held.names.contains(&it.tip))
+        });
+        if is_lacking && self.access(peer) == Access::Member {
+            self.events.push_back(Event::SetAsideWanted(peer));
+        } else {
+            self.handle_lost_tips(peer, &tips.lost);
+        }
     }
 
     /// Takes a partner's word of the tips that its disk has lost. Nobody else can send what all have
@@ -181,6 +199,7 @@ impl<D: Disk> Replica<D> {
 
     /// Takes up the manifest of a division, so that the inventory no longer expects its work of the log.
     pub fn adopt_manifest(&mut self, manifest: Manifest) {
+        self.no_room_for = manifest.sponsors();
         self.set_aside.manifest = manifest;
     }
 

@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use tideline_core::{
-    Key, Log, Op,
-    graph::{Cut, Graph},
+    Key, Log, Op, View,
+    graph::{Cut, Graph, Name},
 };
 use tideline_store::{Durability, Records};
 
-use crate::{Problem, lookup, service::spell};
+use crate::{Problem, lookup, service::spell, timeline::Timeline};
 
 const RECORD: &str = "bookmarks";
 
@@ -27,8 +27,13 @@ pub(super) struct Bookmarks {
 }
 
 impl Bookmark {
-    pub fn at(graph: &Graph, version: &Cut) -> Self {
-        Self(version.tips(graph).into_iter().map(|tip| spell(&graph.name(tip))).collect())
+    /// That of a `version`, which `view` shows. It also names the ends of what counts, since the excluded
+    /// work beyond them may be set aside.
+    pub fn at(view: &View, version: &Cut) -> Self {
+        let graph = view.graph();
+        let tips =
+            BTreeSet::from_iter([version.tips(graph), view.essentials().tips(graph)].concat());
+        Self(tips.into_iter().map(|tip| spell(&graph.name(tip))).collect())
     }
 
     /// Whether nothing had been marked as read yet.
@@ -38,8 +43,11 @@ impl Bookmark {
 
     /// What there was at this bookmark. A tip that has been lost only makes more unread.
     pub fn read(&self, graph: &Graph) -> Cut {
-        let tips = self.0.iter().filter_map(|name| graph.locate(&lookup::name(name).ok()?));
-        graph.cut_of(tips.chain([Op(0)]))
+        graph.cut_of(self.tips().filter_map(|name| graph.locate(&name)).chain([Op(0)]))
+    }
+
+    fn tips(&self) -> impl Iterator<Item = Name> {
+        self.0.iter().filter_map(|name| lookup::name(name).ok())
     }
 
     /// What `reader` has no need to be shown of `version`: what they have read, and their own edits
@@ -62,10 +70,15 @@ impl Bookmark {
 }
 
 impl Bookmarks {
-    /// A record that cannot be read only means that everything is unread again.
-    pub fn load(records: &Records) -> Self {
+    /// It fails if the timeline lacks set-aside work that counted at one of them. A record that cannot
+    /// be read only means that everything is unread again.
+    pub fn load(records: &Records, timeline: &Timeline) -> Result<Self, Problem> {
         let bytes = records.get(RECORD).ok().flatten().unwrap_or_default();
-        serde_json::from_slice(&bytes).unwrap_or_default()
+        let bookmarks: Self = serde_json::from_slice(&bytes).unwrap_or_default();
+        for bookmark in bookmarks.all().filter(|it| it.tips().any(|tip| timeline.is_aside(&tip))) {
+            timeline.require_all_that_counted(&bookmark.read(timeline.dossier.graph()))?;
+        }
+        Ok(bookmarks)
     }
 
     pub fn save(&self, records: &Records) -> Result<(), Problem> {

@@ -6,9 +6,10 @@ use serde::{Deserialize, Serialize};
 use tideline_core::{self as core, Dossier, Edit, Key, Setting, View};
 use utoipa::ToSchema;
 
-use super::{claimed_times::ClaimedTimes, find_document, position_after, view_after};
+use super::{claimed_times::ClaimedTimes, find_document, position_after, protocol::Moment};
 use crate::{
     Kind, Person, Problem, Service, Signed, Viewed, lookup, service::Desk, sharing::Limit,
+    timeline::Timeline,
 };
 
 const QUOTE_CHARS: u32 = 160;
@@ -40,10 +41,13 @@ pub struct Remark {
 #[derive(Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum Commentary {
-    /// The positions are in the text as it was after so many `operations`.
+    /// The positions are in the text as it was after so many `operations`, as `status` counts them.
     Comment {
         document: String,
         operations: u32,
+        /// With this, the two are instead a version that the editor's socket gave.
+        #[serde(default)]
+        last: Option<String>,
         from: u32,
         to: u32,
         text: String,
@@ -99,16 +103,30 @@ pub async fn remark(
         Ok(desk.signed(op))
     };
     let me = service.peer.key();
-    service.plan_and_sign(dossier, move |dossier| request.plan(dossier, me), sign).await
+    let count = match request {
+        Commentary::Comment { operations, last: None, .. } => operations,
+        _ => u32::MAX,
+    };
+    let order = service.load_past(dossier, move |past| past.first(count).map(drop)).await?;
+    let plan = move |dossier: &Dossier| request.plan(&Timeline::new(dossier, &order), me);
+    service.plan_and_sign(dossier, plan, sign).await
 }
 
 impl Commentary {
-    fn plan(self, dossier: &Dossier, me: Key) -> Result<Edit, Problem> {
-        let view = dossier.now();
+    fn plan(self, timeline: &Timeline, me: Key) -> Result<Edit, Problem> {
+        let view = timeline.dossier.now();
         Ok(match self {
-            Self::Comment { document, operations, from, to, text } => {
+            Self::Comment { document, operations, last, from, to, text } => {
                 let root = find_document(&view, &document)?.root;
-                let then = view_after(dossier, operations);
+                let then = timeline.view(match last {
+                    None => timeline.first(operations)?,
+                    Some(last) => {
+                        let end = Moment { operations, last }.locate(view.graph(), 0);
+                        let moved =
+                            || Kind::Conflict.because("the dossier has just changed", "try again");
+                        view.graph().before(end.ok_or_else(moved)?)
+                    }
+                });
                 let chars = then.shown_chars(root).flatten();
                 let mut chars = chars.take(to as usize).skip(from as usize);
                 let nothing = || Kind::Invalid.because("nothing is selected", "select some text");

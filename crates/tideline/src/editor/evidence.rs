@@ -11,8 +11,10 @@ use serde::Deserialize;
 use tideline_core::{Dossier, graph::Cut};
 use utoipa::IntoParams;
 
-use super::versions::operations_of;
-use crate::{Damage, Kind, Person, Problem, Service, Viewed, bundle, count, service::Desk};
+use crate::{
+    Damage, Kind, Person, Problem, Service, Viewed, bundle, count, service::Desk,
+    timeline::Timeline,
+};
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -34,8 +36,9 @@ pub async fn evidence(
     let peer = service.peer.clone();
     let limit = |desk: &mut Desk| Ok(desk.open.shareable().zip(Damage::of(desk.open)));
     let limit = service.with(dossier, limit).await?;
-    let pack = move |dossier: &Dossier| {
-        let (version, mut copy) = (operations_of(dossier, &version)?, dossier.clone());
+    let pack = move |timeline: &Timeline| {
+        timeline.require_whole()?;
+        let (version, mut copy) = (timeline.find(&version)?, timeline.dossier.clone());
         copy.prove_own_ends(peer.signer(), &version);
         // A branch that ends where a fork leaves it needs no signature there, since the fork's proves it.
         // A provable history would run on past that end, so the version is first tried as it is.
@@ -47,7 +50,9 @@ pub async fn evidence(
         let mut provable = Cut::default();
         copy.graph().add_provable_history(&mut provable, version.tips(copy.graph()));
         // Like any bundle, it could be passed on to someone whose removal is missing.
-        if let Some((_, damage)) = limit.filter(|(shareable, _)| !shareable.covers(&provable)) {
+        if let Some((_, damage)) =
+            limit.clone().filter(|(shareable, _)| !shareable.covers(&provable))
+        {
             return Err(damage.into());
         }
         if !version.covers(&provable) && !disclosure.with_later_edits {
@@ -55,7 +60,7 @@ pub async fn evidence(
         }
         bundle::of_version(&copy, &provable)
     };
-    service.view(dossier, pack).await
+    service.view_past(dossier, pack).await
 }
 
 fn refusal(dossier: &Dossier, version: &Cut, provable: &Cut) -> Problem {

@@ -1,7 +1,7 @@
 //! Reading and comparing earlier [versions](super::versions).
 
 use serde::Serialize;
-use tideline_core::Dossier;
+use tideline_core::{Document, View};
 use utoipa::ToSchema;
 
 use super::{
@@ -9,20 +9,54 @@ use super::{
     comparison::{Comparison, compare},
     find_document,
     formats::Formats,
-    versions::find_version,
 };
-use crate::{Person, Problem, Service, Viewed};
+use crate::{Person, Position, Problem, Service, Viewed, sharing::share_out, timeline::Timeline};
+
+/// A page offers no more documents than a person would look through.
+const LISTED_DOCUMENTS: usize = 100;
 
 #[derive(Serialize, ToSchema)]
 pub struct Version {
     /// Whether the document had been made by then.
     exists: bool,
+    /// Whether it was then among the deleted.
+    is_deleted: bool,
+    /// What it was then called.
+    name: String,
     text: String,
     formats: Formats,
+    /// Those of its pictures that were then among the exhibits.
+    pictures: Vec<PastPicture>,
+    /// Some or all of the documents that this version lists and whose making has been excluded since.
+    excluded_since: Vec<PastDocument>,
     /// Who signed its last operation.
     author: Person,
     /// A time that they claim it is no later than.
     claimed_at_s: Option<u32>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct PastPicture {
+    /// The id of its exhibit.
+    id: String,
+    /// What to fetch it by, which is not that id if the exhibit has been excluded since.
+    handle: String,
+    bytes: u64,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct PastDocument {
+    id: String,
+    name: String,
+}
+
+/// The position after so many operations, or the present one if there are no more.
+pub async fn position(
+    service: &Service,
+    dossier: &str,
+    operations: u32,
+) -> Result<Viewed<Position>, Problem> {
+    service.view_past(dossier, move |timeline| timeline.position(operations)).await
 }
 
 /// One version of a document.
@@ -32,19 +66,53 @@ pub async fn version(
     document: String,
     version: String,
 ) -> Result<Viewed<Version>, Problem> {
-    let read = move |dossier: &Dossier| {
-        let graph = dossier.graph();
-        let tideline_core::Document { id, root, .. } = find_document(&dossier.now(), &document)?;
-        let (view, last) = find_version(dossier, &version)?;
+    let read = move |timeline: &Timeline| {
+        let (dossier, version) = (timeline.dossier, timeline.find(&version)?);
+        let (graph, count_after) = (dossier.graph(), timeline.counter());
+        let last = version.tips(graph).into_iter().max_by_key(|&tip| count_after(tip));
+        let (view, now) = (timeline.view(version), dossier.now());
+        let Document { op, id, root, name } = find_in_any(&[&view, &now], &document)?;
+        let (exists, last) = (view.document_with_id(id).is_some(), last.unwrap_or(op));
+        let spans = view.spans(root);
         Ok(Version {
-            exists: view.document_with_id(id).is_some(),
+            exists,
+            is_deleted: exists && !view.lists(op),
+            name,
             text: view.text(root),
-            formats: view.spans(root).into(),
-            author: Person::of(&dossier.now(), graph.author(last)),
+            pictures: pictures(&view, &now, spans.iter().map(|(.., value)| value)),
+            excluded_since: excluded_since(&view, &now),
+            formats: spans.into(),
+            author: Person::of(&now, graph.author(last)),
             claimed_at_s: ClaimedTimes::in_graph(graph).of(last),
         })
     };
-    service.view(dossier, read).await
+    service.view_past(dossier, read).await
+}
+
+/// The pictures that some values of formats show in an earlier version.
+fn pictures<'a>(
+    then: &View,
+    now: &View,
+    values: impl Iterator<Item = &'a str>,
+) -> Vec<PastPicture> {
+    let picture = |value: &str| {
+        let exhibit = then.exhibit(value.strip_prefix("picture ")?.parse().ok()?)?;
+        let handle = match now.exhibit(exhibit.id) {
+            Some(_) => exhibit.id.to_string(),
+            None => then.graph().id(exhibit.attached).to_string(),
+        };
+        let (id, bytes) = (exhibit.id.to_string(), exhibit.attachment.size_bytes);
+        (!exhibit.is_deleted).then_some(PastPicture { id, handle, bytes })
+    };
+    values.filter_map(picture).collect()
+}
+
+fn excluded_since(then: &View, now: &View) -> Vec<PastDocument> {
+    let mut documents = then.documents();
+    documents.retain(|it| now.document_with_id(it.id).is_none());
+    let origin = |it: &Document| (then.graph().author(it.op), it.op);
+    let describe = |it: Document| PastDocument { id: it.id.to_string(), name: it.name };
+    share_out(documents, LISTED_DOCUMENTS, origin).into_iter().map(describe).collect()
 }
 
 /// How a document changed from one version to another.
@@ -55,10 +123,17 @@ pub async fn comparison(
     from: String,
     to: String,
 ) -> Result<Viewed<Comparison>, Problem> {
-    let read = move |dossier: &Dossier| {
-        let root = find_document(&dossier.now(), &document)?.root;
-        let ((from, _), (to, _)) = (find_version(dossier, &from)?, find_version(dossier, &to)?);
-        Ok(compare(dossier, &from, &to, root))
+    let read = move |timeline: &Timeline| {
+        let (from, to) = (timeline.view(timeline.find(&from)?), timeline.view(timeline.find(&to)?));
+        let root = find_in_any(&[&from, &to, &timeline.dossier.now()], &document)?.root;
+        Ok(compare(timeline.dossier, &from, &to, root))
     };
-    service.view(dossier, read).await
+    service.view_past(dossier, read).await
+}
+
+/// A document as it is in the first of some versions that has it. One that an earlier version had is
+/// gone from the present if its making has been excluded since.
+pub(super) fn find_in_any(views: &[&View], id: &str) -> Result<Document, Problem> {
+    let found = views.iter().find_map(|view| find_document(view, id).ok());
+    found.map_or_else(|| find_document(views[0], id), Ok)
 }

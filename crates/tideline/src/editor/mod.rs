@@ -38,7 +38,7 @@ pub use self::{
     comparison::Comparison,
     evidence::{Disclosure, evidence},
     filing::{Filing, deleted, file},
-    history::{Version, comparison, version},
+    history::{Version, comparison, position, version},
     live::Live,
     own_work::own_work,
     protocol::{Reply, Request},

@@ -37,7 +37,7 @@ pub struct Step {
 pub struct Moment {
     pub operations: u32,
     /// The id of the last, which would differ if the home were put back from a backup.
-    last: String,
+    pub last: String,
 }
 
 /// One keystroke or command.

@@ -15,11 +15,10 @@ use utoipa::ToSchema;
 use super::{
     bookmarks::{Bookmark, Bookmarks},
     comparison::{Comparison, compare},
-    find_document,
+    history::find_in_any,
     unread_events::{self, Events},
-    view_after,
 };
-use crate::{Kind, Person, Problem, Service, Viewed, lookup, service::spell};
+use crate::{Person, Problem, Service, Viewed, timeline::Timeline};
 
 /// The page lists no more remarks on one document than a person would read.
 const LISTED_REMARKS: usize = 50;
@@ -90,19 +89,18 @@ struct Activity {
 /// What has changed since it was last marked as read.
 pub async fn unread(service: &Service, dossier: &str) -> Result<Viewed<Unread>, Problem> {
     let (me, records) = (service.peer.key(), service.records(dossier).await?);
-    let list = move |dossier: &Dossier| {
-        let graph = dossier.graph();
-        let last = graph.end().0.checked_sub(1).map(Op);
-        let bookmarks = Bookmarks::load(&records);
-        let [exhibits, others] = unread_events::survey(dossier, me, &bookmarks, graph.end());
+    let list = move |timeline: &Timeline| {
+        let (dossier, whole) = (timeline.dossier, timeline.dossier.graph().whole());
+        let (bookmarks, now) = (Bookmarks::load(&records, timeline)?, dossier.now());
+        let [exhibits, others] = unread_events::survey(dossier, me, &bookmarks, &now, &whole);
         Ok(Unread {
-            version: last.map(|op| spell(&graph.name(op))).unwrap_or_default(),
-            documents: survey(dossier, me, &bookmarks, graph.end()),
+            version: timeline.position(u32::MAX)?.version,
+            documents: survey(dossier, me, &bookmarks, &now, &whole),
             exhibits,
             others,
         })
     };
-    service.view(dossier, list).await
+    service.view_past(dossier, list).await
 }
 
 /// How one document has changed, from when it was last marked as read until a version.
@@ -113,13 +111,14 @@ pub async fn unread_changes(
     until: String,
 ) -> Result<Viewed<Comparison>, Problem> {
     let (me, records) = (service.peer.key(), service.records(dossier).await?);
-    let read = move |dossier: &Dossier| {
-        let (graph, end) = (dossier.graph(), end_of(dossier.graph(), &until)?);
-        let root = find_document(&dossier.now(), &document)?.root;
-        let known = Bookmarks::load(&records).of(&document).known_to(me, graph, &graph.before(end));
-        Ok(compare(dossier, &dossier.at(known), &view_after(dossier, end.0), root))
+    let read = move |timeline: &Timeline| {
+        let (dossier, until) = (timeline.dossier, timeline.find(&until)?);
+        let bookmarks = Bookmarks::load(&records, timeline)?;
+        let known = dossier.at(bookmarks.of(&document).known_to(me, dossier.graph(), &until));
+        let root = find_in_any(&[&dossier.now(), &known], &document)?.root;
+        Ok(compare(dossier, &known, &timeline.view(until), root))
     };
-    service.view(dossier, read).await
+    service.view_past(dossier, read).await
 }
 
 /// Marks one document, or all, as read up to a version.
@@ -129,41 +128,39 @@ pub async fn mark_read(
     MarkRead { version, document }: MarkRead,
 ) -> Result<Viewed<()>, Problem> {
     let (me, records) = (service.peer.key(), service.records(dossier).await?);
-    let mark = move |dossier: &Dossier| {
-        let (graph, end) = (dossier.graph(), end_of(dossier.graph(), &version)?);
-        let bookmarks = Bookmarks::load(&records);
-        let unread = survey(dossier, me, &bookmarks, end).into_iter().map(|it| it.id);
-        let events = unread_events::survey(dossier, me, &bookmarks, end);
+    let mark = move |timeline: &Timeline| {
+        let (dossier, read) = (timeline.dossier, timeline.find(&version)?);
+        let (bookmarks, now) = (Bookmarks::load(&records, timeline)?, timeline.view(read.clone()));
+        let unread = survey(dossier, me, &bookmarks, &now, &read).into_iter().map(|it| it.id);
+        let events = unread_events::survey(dossier, me, &bookmarks, &now, &read);
         let lists = unread_events::LISTS.into_iter().zip(events).filter(|(_, it)| it.total > 0);
         let unread = unread.chain(lists.map(|(name, _)| name.to_owned()));
         let still_unread = unread.filter(|id| document.as_ref().is_some_and(|read| read != id));
-        bookmarks.advance(Bookmark::at(graph, &graph.before(end)), still_unread).save(&records)?;
-        Ok(())
+        bookmarks.advance(Bookmark::at(&now, &read), still_unread).save(&records)
     };
-    service.view(dossier, mark).await
+    service.view_past(dossier, mark).await
 }
 
-/// The first operation that arrived after a version.
-fn end_of(graph: &Graph, version: &str) -> Result<Op, Problem> {
-    let gone = || Kind::Conflict.because("the dossier has changed meanwhile", "look again");
-    graph.locate(&lookup::name(version)?).map(|last| Op(last.0 + 1)).ok_or_else(gone)
-}
-
-/// The documents that are unread in the version before `end`.
-fn survey(dossier: &Dossier, me: Key, bookmarks: &Bookmarks, end: Op) -> Vec<UnreadDocument> {
-    if end == Op(0) {
-        return Vec::new();
+/// The documents that are unread in a `version`, which `now` shows.
+fn survey(
+    dossier: &Dossier,
+    me: Key,
+    bookmarks: &Bookmarks,
+    now: &View,
+    version: &Cut,
+) -> Vec<UnreadDocument> {
+    let (graph, mut unread) = (dossier.graph(), Vec::new());
+    if graph.end() == Op(0) {
+        return unread;
     }
-    let (graph, now) = (dossier.graph(), view_after(dossier, end.0));
-    let (version, mut unread): (Cut, _) = (graph.before(end), Vec::new());
-    let worked_on = LazyCell::new(|| documents_worked_on(dossier, me, &now));
+    let worked_on = LazyCell::new(|| documents_worked_on(dossier, me, now));
     for (index, bookmark) in bookmarks.all().enumerate() {
-        let then = dossier.at(bookmark.known_to(me, graph, &version));
-        for (root, activity) in activities(dossier, me, &then, &now) {
+        let then = dossier.at(bookmark.known_to(me, graph, version));
+        for (root, activity) in activities(dossier, me, &then, now) {
             // Someone who has written in a document knows it, though they never marked it as read.
             let made = graph.origin(root).0;
             let was_known = then.lists(made) || !then.holds(made) && worked_on.contains(&root);
-            let document = describe(dossier, me, [&then, &now], root, was_known, activity);
+            let document = describe(dossier, me, [&then, now], root, was_known, activity);
             unread.extend(document.filter(|it| bookmarks.index_of(&it.id) == index));
         }
     }

@@ -2,12 +2,12 @@
 
 use serde::Serialize;
 use tideline_core::{
-    Dossier, Edit, Key, Log, Op, Setting, View,
-    graph::{Effect, Piece},
+    Dossier, Edit, ExhibitFact, Key, Log, Op, Setting, View,
+    graph::{Cut, Effect, Piece},
 };
 use utoipa::ToSchema;
 
-use super::{bookmarks::Bookmarks, claimed_times::ClaimedTimes, view_after};
+use super::{bookmarks::Bookmarks, claimed_times::ClaimedTimes};
 use crate::{Person, excerpt, history::why, permissions, sharing::share_out};
 
 /// The names by which the two lists are marked as read, as a document is by its id.
@@ -34,39 +34,47 @@ pub struct Event {
     exhibit: Option<String>,
 }
 
-/// The events of each of the [`LISTS`] that are unread in the version before `end`.
-pub(super) fn survey(dossier: &Dossier, me: Key, bookmarks: &Bookmarks, end: Op) -> [Events; 2] {
-    if end == Op(0) {
+/// The events of each of the [`LISTS`] that are unread in a `version`, which `now` shows.
+pub(super) fn survey(
+    dossier: &Dossier,
+    me: Key,
+    bookmarks: &Bookmarks,
+    now: &View,
+    version: &Cut,
+) -> [Events; 2] {
+    let graph = dossier.graph();
+    if graph.end() == Op(0) {
         return Default::default();
     }
-    let (graph, now) = (dossier.graph(), view_after(dossier, end.0));
     let [exhibits_read, others_read] = LISTS.map(|list| bookmarks.of(list));
-    let then = dossier.at(exhibits_read.known_to(me, graph, &graph.before(end)));
-    let is_exhibit = |piece: &Piece| matches!(setting(piece), Some(Setting::Exhibit { .. }));
-    let changed = then.edits_that_differ(&now).into_iter().filter(is_exhibit);
-    let exhibits = list(dossier, &now, changed.map(|it| it.first()), |op| {
-        of_exhibit(&then, &now, op).unwrap_or_default()
+    let then = dossier.at(exhibits_read.known_to(me, graph, version));
+    let is_exhibit = |piece: &Piece| {
+        setting(piece).is_some() && !ExhibitFact::stated_by(graph, piece.first()).is_empty()
+    };
+    let changed = then.edits_that_differ(now).into_iter().filter(is_exhibit);
+    let exhibits = list(dossier, now, changed.map(|it| it.first()), |op| {
+        of_exhibit(&then, now, op).unwrap_or_default()
     });
 
     // A newcomer has no need of all that happened before they first did anything themselves.
     let own = [Log::Permissions, Log::Edits].map(|log| graph.branches_of(me, log));
     let own =
         own.into_iter().flatten().map(|&it| graph.branch(it)).map(|it| it.op_at(it.seqs.start));
-    let start = if others_read.is_blank() { own.min().unwrap_or(end) } else { Op(0) };
-    let then = dossier.at(others_read.known_to(me, graph, &graph.before(end)));
+    let start = if others_read.is_blank() { own.min().unwrap_or(graph.end()) } else { Op(0) };
+    let then = dossier.at(others_read.known_to(me, graph, version));
     let read = dossier.at(others_read.read(graph));
     let acts = now.ledger().entries().map(|entry| graph.op_of(entry));
-    let acts = acts.filter(|&op| op < end && !read.holds(op) && graph.author(op) != me);
+    let acts = acts.filter(|&op| now.holds(op) && !read.holds(op) && graph.author(op) != me);
     let is_news = |piece: &Piece| match setting(piece) {
         Some(Setting::PersonName(who, _)) => then.person_name(*who).is_some(),
         Some(Setting::Title(_) | Setting::Resolved(..) | Setting::Version(..)) => true,
         Some(Setting::Hub(..) | Setting::MovedTo(_)) => true,
         _ => false,
     };
-    let settings = then.edits_that_differ(&now).into_iter().filter(is_news).map(|it| it.first());
+    let settings = then.edits_that_differ(now).into_iter().filter(is_news).map(|it| it.first());
     let times = std::cell::LazyCell::new(|| ClaimedTimes::in_graph(graph));
-    let others = list(dossier, &now, acts.chain(settings).filter(|&op| op >= start), |op| {
-        let act = graph.entry_of(op).map(|it| permissions::history::summary(&now, &times, it));
+    let others = list(dossier, now, acts.chain(settings).filter(|&op| op >= start), |op| {
+        let act = graph.entry_of(op).map(|it| permissions::history::summary(now, &times, it));
         (act.unwrap_or_else(|| why::summary(dossier, op)), None)
     });
     [exhibits, others]
@@ -103,14 +111,14 @@ fn of_exhibit(then: &View, now: &View, op: Op) -> Option<(String, Option<String>
     };
     let (id, quoted) = (attachment.id(), excerpt(name.chars()));
     let (former, present) = (then.exhibit(id), now.exhibit(id));
-    let is_first = present.as_ref().or(former.as_ref()).is_none_or(|it| it.attached == op);
+    let states = |fact| ExhibitFact::stated_by(now.graph(), op).contains(&fact);
     let summary = match former {
-        _ if *is_deleted => format!("deleted {quoted}"),
-        _ if is_first => format!("added {quoted}"),
-        Some(former) if former.name != *name => {
+        _ if *is_deleted && states(ExhibitFact::Deletion) => format!("deleted {quoted}"),
+        _ if states(ExhibitFact::Existence) => format!("added {quoted}"),
+        _ if states(ExhibitFact::Deletion) => format!("brought back {quoted}"),
+        Some(former) if former.name != *name && states(ExhibitFact::Name) => {
             format!("renamed {} to {quoted}", excerpt(former.name.chars()))
         }
-        Some(former) if former.is_deleted => format!("brought back {quoted}"),
         _ => format!("listed an exhibit as {quoted}"),
     };
     Some((summary, present.map(|_| id.to_string())))

@@ -1,7 +1,6 @@
 //! Naming versions, and restoring a document to one.
 //!
-//! A request gives a version as a number, for what this peer showed when it held that many
-//! operations, or as the id of a named version, which reads the same on every peer.
+//! A request gives a version in any of the ways that [`crate::timeline`] lists.
 
 use serde::{Deserialize, Serialize};
 use tideline_core::{
@@ -12,10 +11,10 @@ use tideline_core::{
 };
 use utoipa::ToSchema;
 
-use super::{claimed_times::ClaimedTimes, find_document, view_after};
+use super::{claimed_times::ClaimedTimes, history::find_in_any};
 use crate::{
     Kind, Person, Problem, Service, Signed, Viewed, content::diff::changes_between, lookup,
-    service::Desk, sharing::Limit,
+    service::Desk, sharing::Limit, timeline::Timeline,
 };
 
 /// A version of the whole dossier, as the person who named it saw it.
@@ -34,12 +33,25 @@ pub struct NamedVersion {
 pub enum Versioning {
     /// Gives the present version this name.
     Name(String),
-    /// Gives a name to what this peer showed when it held so many operations, or fails if it cannot.
-    Label { name: String, operations: u32 },
+    /// Gives a name to what this peer showed when it held so many operations. It fails if the named
+    /// version would have to hold anything later.
+    Label {
+        name: String,
+        operations: u32,
+        /// The `version` of that position, which is then used in place of the number.
+        #[serde(default)]
+        version: Option<String>,
+    },
     /// Takes away the name of the version with this id or name. The version stays in the history.
     Unname(String),
     /// Makes a document read as it did, by new edits. Later versions stay in the history.
-    Restore { document: String, version: String },
+    Restore {
+        document: String,
+        version: String,
+        /// The latest version that the user has seen. It fails if the document has changed since.
+        #[serde(default)]
+        seen: Option<String>,
+    },
 }
 
 enum Plan {
@@ -54,7 +66,8 @@ pub async fn named(
     dossier: &str,
     limit: Limit,
 ) -> Result<Viewed<Vec<NamedVersion>>, Problem> {
-    let list = move |dossier: &Dossier| {
+    let list = move |timeline: &Timeline| {
+        let (dossier, count_after) = (timeline.dossier, timeline.counter());
         let (graph, view) = (dossier.graph(), dossier.now());
         let mut versions = limit.cut(graph, view.named_versions().collect(), |&(op, _)| op);
         versions.sort_unstable();
@@ -62,13 +75,13 @@ pub async fn named(
         let describe = |(op, name): (Op, &str)| NamedVersion {
             id: graph.id(op).to_string(),
             name: name.into(),
-            operations: op.0 + 1,
+            operations: count_after(op),
             author: Person::of(&view, graph.author(op)),
             claimed_at_s: times.of(op),
         };
         Ok(Vec::from_iter(versions.into_iter().rev().map(describe)))
     };
-    service.view(dossier, list).await
+    service.view_past(dossier, list).await
 }
 
 /// Names the present version, takes a name away, or restores a document.
@@ -85,8 +98,11 @@ pub async fn change(
         desk.sign(|author| plan.sign(author))?;
         Ok(desk.signed(first))
     };
-    let me = service.peer.key();
-    service.plan_and_sign(dossier, move |dossier| request.plan(dossier, me), sign).await
+    let (me, versions) = (service.peer.key(), request.versions());
+    let seek = move |past: &Timeline| versions.iter().try_for_each(|it| past.find(it).map(drop));
+    let order = service.load_past(dossier, seek).await?;
+    let plan = move |dossier: &Dossier| request.plan(&Timeline::new(dossier, &order), me);
+    service.plan_and_sign(dossier, plan, sign).await
 }
 
 impl Plan {
@@ -103,15 +119,35 @@ impl Plan {
 }
 
 impl Versioning {
-    fn plan(self, dossier: &Dossier, me: Key) -> Result<Plan, Problem> {
-        let view = dossier.now();
+    /// The past versions that it gives.
+    fn versions(&self) -> Vec<String> {
         match self {
-            Self::Name(name) => plan_naming(dossier, me, name, u32::MAX),
-            Self::Label { name, operations } => plan_naming(dossier, me, name, operations),
+            Self::Name(_) | Self::Unname(_) => Vec::new(),
+            Self::Label { operations, version, .. } => {
+                vec![version.clone().unwrap_or_else(|| operations.to_string())]
+            }
+            Self::Restore { version, seen, .. } => seen.iter().chain([version]).cloned().collect(),
+        }
+    }
+
+    fn plan(self, timeline: &Timeline, me: Key) -> Result<Plan, Problem> {
+        let (dossier, view) = (timeline.dossier, timeline.dossier.now());
+        match self {
+            Self::Name(name) => plan_naming(timeline, me, name, dossier.graph().whole()),
+            Self::Label { ref name, .. } => {
+                plan_naming(timeline, me, name.clone(), timeline.find(&self.versions()[0])?)
+            }
             Self::Unname(typed) => plan_unnaming(&view, &typed),
-            Self::Restore { document, version } => {
-                let Document { id, root, .. } = find_document(&view, &document)?;
-                let (then, _) = find_version(dossier, &version)?;
+            Self::Restore { document, version, seen } => {
+                let then = timeline.view(timeline.find(&version)?);
+                let Document { id, root, .. } = find_in_any(&[&then, &view], &document)?;
+                if let Some(seen) = seen {
+                    let seen = timeline.view(timeline.find(&seen)?);
+                    if (seen.text(root), seen.spans(root)) != (view.text(root), view.spans(root)) {
+                        let cause = "nothing was restored, since the document has just changed";
+                        return Err(Kind::Conflict.because(cause, "read the change, and try again"));
+                    }
+                }
                 if then.document_with_id(id).is_none() {
                     let cause = "this document did not exist in that version";
                     return Err(Kind::Invalid.because(cause, "choose a later version"));
@@ -131,32 +167,28 @@ impl Versioning {
     }
 }
 
-/// An edit whose history reads as the dossier did after so many operations.
-fn plan_naming(dossier: &Dossier, me: Key, name: String, operations: u32) -> Result<Plan, Problem> {
-    let (graph, now, shown) = (dossier.graph(), dossier.now(), view_after(dossier, operations));
+/// An edit whose history is the version that was `shown`. It follows its author's own edits and the
+/// latest permissions, so it cannot be made once any of those is later than that version.
+fn plan_naming(timeline: &Timeline, me: Key, name: String, shown: Cut) -> Result<Plan, Problem> {
+    let dossier = timeline.dossier;
     lookup::new_name(&name)?;
-    if now.named_versions().any(|it| is_same_name(it.1, &name)) {
+    if dossier.now().named_versions().any(|it| is_same_name(it.1, &name)) {
         return Err(Kind::Conflict.because("a version has that name already", "choose another"));
     }
-    let naming = dossier.plan_naming(me, &shown, name);
-    if operations < graph.end().0
-        && shown.edits_that_differ(&dossier.at(naming.version().clone())).iter().any(is_visible)
-    {
-        let cause = "the documents have changed since that version was shown";
+    let naming = dossier.plan_naming(me, &timeline.view(shown.clone()), name);
+    if !dossier.graph().pieces_between(&shown, naming.version()).all(is_naming) {
+        let cause = "the dossier has changed since that version was shown";
         return Err(Kind::Conflict.because(cause, "open the history again, and name what it shows"));
     }
     Ok(Plan::Name(naming))
 }
 
-/// Whether a piece changes the text, formatting, name or listing of a document.
-fn is_visible(piece: &Piece) -> bool {
-    match piece.effect() {
-        Effect::Edit(Edit::Set { setting, .. }) => {
-            matches!(setting, Setting::DocumentName(..) | Setting::DocumentDeleted(..))
-        }
-        Effect::Edit(Edit::Format(_)) | Effect::NewDocument { .. } => true,
-        _ => piece.chars().next().is_some(),
-    }
+/// Whether a piece only gives a version a name, or takes one away.
+fn is_naming(piece: Piece) -> bool {
+    matches!(
+        piece.effect(),
+        Effect::Edit(Edit::Set { setting: Setting::Version(..) | Setting::ProvenVersion(_), .. })
+    )
 }
 
 /// Two people who were apart can have given one name to two versions. Each is unnamed by itself.
@@ -171,28 +203,6 @@ fn plan_unnaming(view: &View, typed: &str) -> Result<Plan, Problem> {
         [] => Err(Kind::NotFound.because("no version has that name", "reload")),
         _ => Err(Kind::Invalid.because("several versions have that name", "give the id of one")),
     }
-}
-
-/// The operations of the version that a request gives.
-pub(super) fn operations_of(dossier: &Dossier, typed: &str) -> Result<Cut, Problem> {
-    let graph = dossier.graph();
-    match typed.parse::<u32>() {
-        Ok(operations) => Ok(graph.before(Op(operations.clamp(1, graph.end().0)))),
-        Err(_) => Ok(graph.history([lookup::operation(graph, typed)?])),
-    }
-}
-
-/// The version that a request gives, and its last operation.
-pub(super) fn find_version<'a>(
-    dossier: &'a Dossier,
-    typed: &str,
-) -> Result<(View<'a>, Op), Problem> {
-    let graph = dossier.graph();
-    if let Ok(operations) = typed.parse::<u32>() {
-        return Ok((view_after(dossier, operations), Op(operations.clamp(1, graph.end().0) - 1)));
-    }
-    let op = lookup::operation(graph, typed)?;
-    Ok((dossier.at(graph.history([op])), op))
 }
 
 #[cfg(test)]
@@ -234,7 +244,8 @@ mod tests {
 
             let [mut anns, bens] = [&signers[0], &signers[1]].map(|signer| {
                 let (document, version) = (lease.id.to_string(), filed.0.to_string());
-                let plan = Versioning::Restore { document, version }.plan(&dossier, signer.key());
+                let plan = Versioning::Restore { document, version, seen: None }
+                    .plan(&Timeline::new(&dossier, &Default::default()), signer.key());
                 let mut own = dossier.clone();
                 sign(&mut own, signer, |author| plan.unwrap().sign(author));
                 assert_eq!(

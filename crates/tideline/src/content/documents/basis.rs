@@ -13,7 +13,7 @@ use tideline_core::{
 };
 use utoipa::ToSchema;
 
-use crate::{Kind, Problem, lookup, spell};
+use crate::{Kind, Problem, lookup, spell, timeline::Timeline};
 
 /// The version that a folder was exported from, and the edits that its files have taken in since.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -52,6 +52,14 @@ impl FolderVersion {
         let graph = view.graph();
         let tips = view.essentials().tips(graph).into_iter().map(|tip| spell(&graph.name(tip)));
         Self { tips: tips.collect(), imported: Vec::new() }
+    }
+
+    /// Fails if the timeline lacks some of it that is set aside.
+    pub(super) fn require_in(&self, timeline: &Timeline) -> Result<(), Problem> {
+        let names = self.tips.iter().chain(self.imported.iter().flatten());
+        let is_aside =
+            names.filter_map(|it| lookup::name(it).ok()).any(|it| timeline.is_aside(&it));
+        if is_aside { timeline.require_whole() } else { Ok(()) }
     }
 
     pub(super) fn operations(&self, graph: &Graph) -> Result<Cut, Problem> {

@@ -12,7 +12,7 @@ use super::{
     provenance::LaterEdits,
     round_trips::RoundTrips,
 };
-use crate::{Kind, Problem, Service, Viewed, service::Desk};
+use crate::{Kind, Problem, Service, Viewed, service::Desk, timeline::Timeline};
 
 /// What is needed to read or write a folder's record of a dossier.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -119,6 +119,13 @@ pub async fn import_folder(
     dossier: &str,
     request: FolderImport,
 ) -> Result<FolderImported, Problem> {
+    let bases = request.files.iter().filter_map(|file| file.basis.as_ref()?.own_version().ok());
+    let mut versions = Vec::from_iter(bases.chain([&request.version]).cloned());
+    // A file may really have begun in any earlier round trip.
+    let earlier = RoundTrips::load(&service.records(dossier).await?);
+    versions.extend(earlier.imports.into_iter().map(|it| it.version).chain(earlier.exports));
+    let seek = move |past: &Timeline| versions.iter().try_for_each(|it| it.require_in(past));
+    service.load_past(dossier, seek).await?;
     let trips = RoundTrips::amend(service, dossier, |it| it.unfinished += 1).await?;
     let me = service.peer.key();
     let plan = move |dossier: &Dossier| FolderPlan::of(dossier, me, &trips, request);
