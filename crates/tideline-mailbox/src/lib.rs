@@ -34,6 +34,7 @@ mod sealer;
 mod shortage;
 mod spared;
 mod strangers;
+mod testimony;
 mod uncollected;
 mod visit;
 pub mod wire;

@@ -20,6 +20,7 @@ use crate::{
     shortage::Shortage,
     spared::Spared,
     strangers::Strangers,
+    testimony::Testimony,
     uncollected::Awaited,
     wire::{
         Alarm, Audience, Collect, Cursor, KeyId, MailboxId, Page, PosterHint, Reply, Request,
@@ -56,6 +57,7 @@ pub struct Mailbox {
     /// When everything was last collected, in Unix seconds.
     pub(crate) visited_at_s: u32,
     pub(crate) gap: Gap,
+    pub(crate) testimony: Testimony,
     /// Counts the times that the user's parcel keys were replaced because someone doubted them.
     pub(crate) generation: u32,
     /// The user's latest parcel keys that the hub was seen to hold.
@@ -202,12 +204,15 @@ impl Mailbox {
     /// Forgets all that was believed to be at the hub, which has lost some of it.
     fn forget_contents(&mut self) {
         self.coverage.forget();
+        self.testimony.note_lost_disk();
         (self.cursor, self.furthest) = Default::default();
         self.strangers = Strangers::default();
         self.posted_keys.clear();
         self.spared.forget();
         self.outsiders_served_at = None;
         self.repair.forget_reports();
+        // A restored colleague can now hear the user here only if the user posts something.
+        self.repair.make_report_due();
         self.reported_listing = None;
     }
 
@@ -292,6 +297,7 @@ impl Mailbox {
         self.gap.encode(out);
         self.awaited.encode(replica, out);
         self.spared.encode(out);
+        self.testimony.encode(out);
         bytes
     }
 
@@ -331,6 +337,7 @@ impl Mailbox {
         } else {
             mailbox.gap = Gap::decode(from)?;
             (mailbox.awaited, mailbox.spared) = (Awaited::decode(from)?, Spared::decode(from)?);
+            mailbox.testimony = Testimony::decode(from)?;
         }
         Ok(mailbox)
     }

@@ -127,6 +127,7 @@ pub struct Visit {
     /// Whether notices have been held since the host was last told to save them.
     has_unsaved_notices: bool,
     is_volunteer: bool,
+    is_only_collecting: bool,
     outcome: Outcome,
     room_bytes: u64,
     rounds: u32,
@@ -139,6 +140,11 @@ impl Visit {
     /// Former members too are served only by a volunteer.
     pub fn new(is_volunteer: bool) -> Self {
         Self { is_volunteer, ..Self::default() }
+    }
+
+    /// A visit that collects everything, and ends as [`Outcome::Unfinished`] where it would begin to post.
+    pub fn collecting() -> Self {
+        Self { is_only_collecting: true, ..Self::default() }
     }
 
     /// Whether every removal that was waiting at the start is enforced. That is usually so as soon as
@@ -208,6 +214,7 @@ impl Visit {
         match self.phase {
             Phase::Taking { .. } => self.take_parcel(Collector { mailbox, replica, now, now_s }),
             Phase::Listing => Ok(self.exchange(mailbox, replica, Vec::new(), false)),
+            Phase::Posting if self.is_only_collecting => Ok(Step::Over(self.outcome)),
             Phase::Posting if self.is_volunteer && mailbox.lost_work.load(replica) => {
                 Ok(Step::Again)
             }
@@ -343,6 +350,7 @@ impl Visit {
         self.disowned.take_past_of(&mut collector, &parcel);
         self.has_whole_copy |= collector.take(&parcel)?;
         self.awaits_receipt &= !parcel.is_receipt();
+        collector.mailbox.testimony.note_parcel(&parcel);
         self.account_for(&mut collector, &parcel, was_needed);
         let is_pending = parcel.holds_notices() && collector.lacks_removals(&parcel);
         if is_pending && self.notices.len() < limits::RETRIED_NOTICES {
@@ -411,7 +419,7 @@ impl Visit {
         mailbox.spared.end_search();
         self.disowned = Disowned::default();
         mailbox.note_collected(replica, now_s);
-        replica.note_listened(now);
+        mailbox.testimony.conclude(replica, &mailbox.gap, now);
         self.notices.clear();
         if self.awaits_receipt { Err(VisitError::Dropped) } else { Ok(()) }
     }

@@ -5,6 +5,10 @@
 //! round trip. So, as in TCP Veno, a loss is passed on only if there is a queue, or if losses are too
 //! many to be chance. On a congested link this is just CUBIC, and shares as CUBIC does.
 //! `journal/congestion.md` has the measurements.
+//!
+//! The way through a hub is TCP, which loses nothing, so CUBIC alone would fill it with a whole stream's
+//! window. Nothing can overtake what waits there, and a removal cannot take it back. So the window also
+//! has a [`Ceiling`], which comes down while packets wait for too long.
 
 use std::{
     any::Any,
@@ -24,6 +28,11 @@ const RANDOM_LOSS: f64 = 0.05;
 /// That share is an average over about this many packets.
 const AVERAGED_PACKETS: f64 = 200.0;
 
+/// The longest that packets should wait in queues. A router drops them sooner.
+const LONGEST_WAIT: Duration = Duration::from_millis(750);
+/// The lowest that a [`Ceiling`] comes.
+const LOWEST_CEILING_BYTES: u64 = 16 * 1024;
+
 /// Gives the first congestion window of each new path: the bytes that are sent before any is confirmed.
 pub type FirstFlight = Arc<dyn Fn() -> u32 + Send + Sync>;
 
@@ -35,7 +44,7 @@ impl ControllerFactory for Factory {
         let mut config = CubicConfig::default();
         config.initial_window(self.0().into());
         let cubic = Cubic::new(config.into(), now, packet_bytes);
-        Box::new(LossFilter { cubic, signs: Signs::default() })
+        Box::new(LossFilter { cubic, signs: Signs::default(), ceiling: Ceiling::NONE })
     }
 }
 
@@ -65,9 +74,26 @@ impl Signs {
     }
 }
 
+/// The most that a path may have in flight, in bytes.
+#[derive(Clone, Copy, Debug)]
+struct Ceiling(u64);
+
+impl Ceiling {
+    const NONE: Self = Self(u64::MAX);
+
+    /// In a round trip, it comes down to half of the `window` or rises by a quarter.
+    fn on_delivered(&mut self, bytes: u64, wait: Duration, window: u64) {
+        self.0 = match wait > LONGEST_WAIT {
+            true => window.saturating_sub(bytes / 2).max(LOWEST_CEILING_BYTES),
+            false => self.0.saturating_add(bytes / 4),
+        };
+    }
+}
+
 #[derive(Clone, Debug)]
 struct LossFilter {
     cubic: Cubic,
+    ceiling: Ceiling,
     signs: Signs,
 }
 
@@ -82,6 +108,12 @@ impl Controller for LossFilter {
         round_trip: &RttEstimator,
     ) {
         self.signs.on_delivered(round_trip.get(), round_trip.min());
+        // A small packet that was slow, as to a peer who was paused, says nothing of the window.
+        if !is_underused {
+            let wait = now.saturating_duration_since(sent).saturating_sub(round_trip.min());
+            self.ceiling.on_delivered(bytes, wait, self.window());
+        }
+        let is_underused = is_underused || self.ceiling.0 < self.cubic.window();
         self.cubic.on_ack(now, sent, bytes, number, is_underused, round_trip);
     }
 
@@ -108,7 +140,7 @@ impl Controller for LossFilter {
     }
 
     fn window(&self) -> u64 {
-        self.cubic.window()
+        self.cubic.window().min(self.ceiling.0)
     }
 
     fn initial_window(&self) -> u64 {
@@ -144,6 +176,24 @@ mod tests {
     fn a_few_losses_are_congestion_only_while_there_is_a_queue() {
         assert!(is_congested(&[0, 100, 30], 1));
         assert!(!is_congested(&[0, 100, 10], 4));
+    }
+
+    /// The line carries 0.5 Mbit/s with a round trip of 60 ms, and never loses a packet.
+    #[test]
+    fn a_line_that_loses_nothing_is_given_about_a_second_of_packets_and_kept_busy() {
+        let (packet_bytes, packet_ms, round_trip_ms) = (1250, 20, 60);
+        let (mut ceiling, mut cubic_bytes) = (Ceiling::NONE, 256 * 1024);
+        let mut sent_at_ms = std::collections::VecDeque::new();
+        for now_ms in (0..60_000_u64).step_by(packet_ms) {
+            while (sent_at_ms.len() as u64) * packet_bytes < ceiling.0.min(cubic_bytes) {
+                sent_at_ms.push_back(now_ms);
+            }
+            let flight_ms = now_ms - sent_at_ms.pop_front().unwrap();
+            let wait = Duration::from_millis(flight_ms.saturating_sub(round_trip_ms));
+            ceiling.on_delivered(packet_bytes, wait, ceiling.0.min(cubic_bytes));
+            cubic_bytes += packet_bytes;
+            assert!(now_ms < 15_000 || (round_trip_ms..1250).contains(&flight_ms), "{flight_ms}");
+        }
     }
 
     #[test]

@@ -158,6 +158,11 @@ impl Connection {
         self.quic.close(reason);
     }
 
+    /// Whether it has ended because this side closed it.
+    pub fn was_closed_here(&self) -> bool {
+        self.quic.close_reason().map(Disconnected::from) == Some(Disconnected::Locally)
+    }
+
     /// Waits until the connection has ended.
     pub async fn closed(&self) -> Disconnected {
         self.quic.closed().await.into()

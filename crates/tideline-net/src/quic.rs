@@ -174,6 +174,10 @@ impl Quic {
         either!(self, it => it.close(0_u32.into(), reason.as_bytes()));
     }
 
+    pub fn close_reason(&self) -> Option<ConnectionError> {
+        either!(self, it => it.close_reason())
+    }
+
     pub async fn closed(&self) -> ConnectionError {
         either!(self, it => it.closed().await)
     }

@@ -94,3 +94,8 @@ impl From<SaveError<tideline_store::Error>> for Error {
         }
     }
 }
+
+/// Why none of a dossier's history may be written to a file.
+#[derive(Debug, thiserror::Error)]
+#[error("a removal may have missed the move, and a bundle could not tell its reader so")]
+pub struct UnsettledMove;

@@ -97,7 +97,7 @@ pub use dossier::{
     open::{Event, OpenDossier, Report},
     summary::{Summary, Unreadable},
 };
-pub use error::Error;
+pub use error::{Error, UnsettledMove};
 pub use exhibits::{Availability, ExhibitReader, Intake, Segments, blob_id};
 pub use founding::Founded;
 pub use invitation::{Checked, Decision, Invitation, Link};

@@ -207,12 +207,24 @@ pub const MAIL_OTHERS_DELAY: Duration = Duration::from_secs(2);
 pub const MAIL_SPREAD: Duration = Duration::from_millis(200);
 /// How long a peer that is shutting down spends on leaving its last work.
 pub const MAIL_FAREWELL: Duration = Duration::from_secs(3);
-/// On a new network, other peers wait this long for a silent hub. That is a round trip of the field
-/// link, with time to spare for a lost packet on most others.
+/// Peers and posts wait this long for a hub that does not answer a dial. That is a round trip of the
+/// field link, with time to spare for a lost packet.
 pub const MAIL_ANSWER_PATIENCE: Duration = Duration::from_millis(1500);
-/// They wait only this long if another of the dossier's hubs has been heard.
-pub const MAIL_SECOND_HUB_PATIENCE: Duration = Duration::from_millis(500);
-/// They wait this long in all for a hub that has answered, and may hold a removal.
+/// Peers wait this long if the hub's relay is connected, which shows that the hub is there.
+pub const MAIL_LINKED_HUB_PATIENCE: Duration = Duration::from_secs(4);
+/// A post waits only this long for a hub that has been silent since an earlier dial.
+pub const MAIL_DEAD_HUB_PATIENCE: Duration = Duration::from_millis(500);
+/// How long after a hub's handshake its alarms are waited for, before its mailbox is read without them.
+pub const MAIL_ALARMS_PATIENCE: Duration = Duration::from_millis(250);
+/// How many visits to a hub that answers may break off before it is no longer waited for.
+pub const MAIL_TRIES: usize = 3;
+/// A reply counts as arriving while it grows by this much
+pub const MAIL_REPLY_STEP_BYTES: usize = 16 * 1024;
+/// in this time, which is 26 kbit/s.
+pub const MAIL_REPLY_STEP: Duration = Duration::from_secs(5);
+/// The most that a hub can keep peers and posts waiting by replies that are arriving.
+pub const MAIL_REPLY_PATIENCE: Duration = Duration::from_secs(600);
+/// Otherwise they wait this long for a hub that has answered, and may hold a removal.
 pub const MAIL_REMOVAL_PATIENCE: Duration = Duration::from_secs(30);
 /// They wait only this long for such a hub if it has been dropped, perhaps for being slow.
 pub const MAIL_FORMER_HUB_PATIENCE: Duration = Duration::from_secs(5);

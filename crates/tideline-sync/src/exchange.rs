@@ -243,7 +243,8 @@ impl<D: Disk> Replica<D> {
                 self.with_session(peer, now, |it, local| it.on_tips(local, &tips, request));
                 self.offer_set_aside(peer, &tips);
             }
-            Message::Flushed(_) if self.finish_listening_to(peer, now) => {}
+            Message::Flushed(end)
+                if self.finish_listening_to(peer, end.status.map(|it| it.copy), now) => {}
             Message::Flushed(end) => {
                 let has_sent_all =
                     self.with_session(peer, now, |it, local| it.on_flushed(local, end));

@@ -12,6 +12,7 @@ use tideline_core::{
 use crate::{
     Position,
     bars::{Bars, Removals},
+    listening::Listening,
     rollback::Rollback,
 };
 
@@ -107,6 +108,7 @@ impl Inventory {
             has_stubs,
             self.has_unlisted_removals,
             !denied.is_empty(),
+            self.rollback.listening.is_some(),
         ];
         out.put_byte(flags.into_iter().rev().fold(0, |byte, flag| byte << 1 | u8::from(flag)));
         if has_stubs {
@@ -115,6 +117,10 @@ impl Inventory {
         if !denied.is_empty() {
             put_keys(denied.keys(), &mut out);
             put_revocations(denied, &mut out);
+        }
+        if let Some(Listening { known, heard }) = &self.rollback.listening {
+            put_keys(known, &mut out);
+            put_keys(heard, &mut out);
         }
         out
     }
@@ -140,8 +146,11 @@ impl Inventory {
             read_revocations(&mut inventory.bars.given_up, from)?;
             inventory.has_lost_notices = from.flag()?;
             inventory.survivors = from.option(|from| from.list(usize::MAX, WHAT, Name::decode))?;
-            inventory.rollback =
-                Rollback { must_listen: from.flag()?, heard_trustees: from.option(keys)? };
+            inventory.rollback = Rollback {
+                must_listen: from.flag()?,
+                heard_trustees: from.option(keys)?,
+                listening: None,
+            };
             let flags = from.byte()?;
             (inventory.is_incomplete, inventory.has_unlisted_blocks) =
                 (flags & 1 != 0, flags & 2 != 0);
@@ -152,6 +161,10 @@ impl Inventory {
             if flags & 16 != 0 {
                 inventory.bars.denied_text = keys(from)?.into_iter().map(nothing_known).collect();
                 read_revocations(&mut inventory.bars.denied_text, from)?;
+            }
+            if flags & 32 != 0 {
+                inventory.rollback.listening =
+                    Some(Listening { known: keys(from)?, heard: keys(from)? });
             }
         }
         Ok(inventory)

@@ -35,6 +35,7 @@ mod fair_share;
 mod incoming;
 mod inventory;
 pub mod limits;
+mod listening;
 mod load;
 mod loader;
 mod lost_notices;

@@ -69,6 +69,9 @@ pub enum Obstacle {
     /// Some of ours do, and the peer could not mend it.
     #[error("this side has work that it cannot send, because its copy is still damaged")]
     OurDamage,
+    /// The peer sends nothing yet, since its copy is restored or only half received.
+    #[error("the other side sends nothing yet, because its copy is restored or incomplete")]
+    TheirCopyIsBehind,
     /// The user is a member here, and the peer has seen all that shows it and still disagrees.
     #[error("the other side does not take you for a member, and has sent you nothing new")]
     Unwelcome,

@@ -112,6 +112,8 @@ pub struct Replica<D> {
     pub(crate) index: BlockIndex,
     pub(crate) loss: Loss,
     pub(crate) rollback: Rollback,
+    /// See [`Replica::rely_on`].
+    pub(crate) relied_on: BTreeSet<Key>,
     /// See [`Replica::sendable`].
     pub(crate) sendable: Option<Cut>,
     /// The people whom the host bars, for a removal in another dossier.
@@ -161,6 +163,7 @@ impl<D: Disk> Replica<D> {
             index,
             rollback: std::mem::take(&mut loss.lacking.rollback),
             loss,
+            relied_on: BTreeSet::new(),
             sendable: None,
             notice_pacer: NoticePacer::default(),
             notice_share: NoticeShare::default(),

@@ -1,7 +1,7 @@
 //! Catching up after a disk has gone back in time, as when a home is restored from a backup.
 //!
 //! Such a copy is not damaged: its owner types, writes bundles and removes people. But it may have
-//! forgotten a removal, so it listens to one member or hub before it sends anything. And it may have
+//! forgotten a removal, so it [listens](crate::listening) before it sends anything. And it may have
 //! forgotten its owner's votes, of which only the other trustees may know, so further votes wait
 //! until it has caught up with each of those.
 
@@ -12,13 +12,15 @@ use tideline_core::{
     rule::{Removal, Standing},
 };
 
-use crate::{Access, Disk, Event, Millis, Replica, session::Session};
+use crate::{CopyState, Disk, Event, Millis, Replica, listening::Listening};
 
 /// What a replica has yet to hear because its disk went back in time. The default is nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Rollback {
-    /// Whether it has yet to hear any member or hub.
+    /// Whether it has yet to hear enough to send anything.
     pub must_listen: bool,
+    /// Meanwhile: how far it has got.
+    pub listening: Option<Listening>,
     /// While votes wait: the trustees with whom it has caught up.
     pub heard_trustees: Option<BTreeSet<Key>>,
 }
@@ -26,7 +28,7 @@ pub(crate) struct Rollback {
 impl<D: Disk> Replica<D> {
     /// Notes that the disk is a copy of an earlier one.
     pub fn note_restored(&mut self, now: Millis) {
-        self.rollback.must_listen = true;
+        (self.rollback.must_listen, self.rollback.listening) = (true, None);
         self.note_forgotten_votes();
         self.review_access(now);
     }
@@ -45,21 +47,6 @@ impl<D: Disk> Replica<D> {
         self.events.push_back(Event::InventoryChanged);
     }
 
-    /// Whether it sends nothing until it has heard a member or a hub.
-    pub fn must_listen(&self) -> bool {
-        self.rollback.must_listen
-    }
-
-    /// Notes that a member has sent all that they had, or that all of a hub's mailbox has been read.
-    pub fn note_listened(&mut self, now: Millis) {
-        if std::mem::take(&mut self.rollback.must_listen) {
-            self.end_wait_for_trustees();
-            self.events.push_back(Event::InventoryChanged);
-            // A copy that lacks a removal may still have nothing to send, and must now say why.
-            self.review_sessions(true, now);
-        }
-    }
-
     /// The trustees who may hold a vote that the user has cast and this copy has forgotten.
     pub fn unheard_trustees(&self) -> Vec<Key> {
         let Some(heard) = &self.rollback.heard_trustees else { return Vec::new() };
@@ -69,15 +56,16 @@ impl<D: Disk> Replica<D> {
         roster.trustees().iter().copied().filter(is_unheard).collect()
     }
 
-    /// Ends the listening if `peer`, who has just said that they have sent everything, is a member
-    /// who was asked for it. Says whether it did, in which case every session has begun afresh.
-    pub(crate) fn finish_listening_to(&mut self, peer: Key, now: Millis) -> bool {
-        let counts = |it: &Session| it.access() == Access::Member && !it.is_in_reserve();
-        let is_over = self.must_listen() && self.sessions.get(&peer).is_some_and(counts);
-        if is_over {
-            self.note_listened(now);
-        }
-        is_over
+    /// [Hears out](Replica::note_heard_out) `peer`, who has just said that they have sent everything, if they
+    /// were asked for it. Says whether that has ended the listening.
+    pub(crate) fn finish_listening_to(
+        &mut self,
+        peer: Key,
+        copy: Option<CopyState>,
+        now: Millis,
+    ) -> bool {
+        self.sessions.get(&peer).is_some_and(|it| !it.is_in_reserve())
+            && self.note_heard_out(peer, copy == Some(CopyState::Complete), now)
     }
 
     /// Strikes `peer` off the trustees who are waited for, if they `have_sent_all` of a whole copy
@@ -92,7 +80,7 @@ impl<D: Disk> Replica<D> {
     }
 
     /// An old copy may name too few trustees, so the wait goes on until some colleague is heard.
-    fn end_wait_for_trustees(&mut self) {
+    pub(crate) fn end_wait_for_trustees(&mut self) {
         if self.is_complete && !self.must_listen() && self.unheard_trustees().is_empty() {
             self.rollback.heard_trustees = None;
         }

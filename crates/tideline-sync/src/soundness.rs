@@ -65,7 +65,7 @@ impl<D: Disk> Replica<D> {
     }
 
     /// Brings the bars up to date, and with them what may be sent and what a removal may let its
-    /// subject read. Says whether more may be sent than before.
+    /// subject read. Says whether more may be sent than before, or the listening has ended.
     pub(crate) fn review_soundness(&mut self) -> bool {
         let (graph, lacks_permissions) = (self.dossier.graph(), self.loss.has_permissions());
         let (me, survivors) = (self.signer.key(), self.survivors().unwrap_or_default());
@@ -86,6 +86,7 @@ impl<D: Disk> Replica<D> {
         let bars_member = self.barred_by_host.iter().any(|&who| roster.role(who).is_some());
         let nothing = bars_member.then(Cut::default);
         self.dossier.set_horizon(nothing.or(survivors.clone()));
+        let has_listened = self.review_listening();
         let sendable = if self.must_listen() {
             Some(Cut::default())
         } else if self.lacks_removal() {
@@ -96,7 +97,8 @@ impl<D: Disk> Replica<D> {
             None
         };
         let before = std::mem::replace(&mut self.sendable, sendable);
-        before.is_some_and(|it| self.sendable.as_ref().is_none_or(|now| !it.covers(now)))
+        has_listened
+            || before.is_some_and(|it| self.sendable.as_ref().is_none_or(|now| !it.covers(now)))
     }
 
     /// While a removal may be missing: what cannot have been written after it.

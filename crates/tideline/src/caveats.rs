@@ -20,8 +20,9 @@ pub(crate) fn of_copy(view: &View, me: tideline_core::Key, report: &Report) -> V
         }));
     }
     if report.must_listen {
-        let caveat = "This copy may be an old one, so it sends nothing until it has heard from a \
-                      colleague or a hub.";
+        let caveat = "This copy may be an old one, so it sends nothing until it has heard from two \
+                      colleagues, or a hub that has lost nothing. One is enough if you know that \
+                      they are still a member, and name them in `tideline sync --with`.";
         caveats.push(caveat.into());
     }
     if !report.unheard_trustees.is_empty() && view.roster().trustees().contains(&me) {

@@ -159,10 +159,18 @@ impl Service {
         Ok(listen)
     }
 
-    /// Puts an offline peer online just far enough to dial these addresses, and no others.
+    /// Puts an offline peer online just far enough to dial these addresses, and the hubs that must be
+    /// heard before anyone is served.
     pub(crate) async fn reach_for(&self, addresses: &[SocketAddr]) -> Result<(), Problem> {
         if self.activity.is_online() {
             return Ok(());
+        }
+        let hubs =
+            self.peer.listing().await.0.into_iter().flat_map(|it| self.peer.visited_hubs(it.id));
+        let mut addresses = addresses.to_vec();
+        // With no address given, any may have to be dialled.
+        if !addresses.is_empty() {
+            addresses.extend(hubs.flat_map(|hub| hub.mailbox_sockets()));
         }
         let all = |is: fn(&SocketAddr) -> bool| !addresses.is_empty() && addresses.iter().all(is);
         let ip: IpAddr = match (all(SocketAddr::is_ipv6), all(|it| it.ip().is_loopback())) {
@@ -359,6 +367,9 @@ pub async fn sync(
             service.reach_for(address.as_slice()).await?;
             let observer = service.activity.observer();
             let _forced = request.force.then(|| service.peer.force(id, key)).transpose()?;
+            if service.peer.dossiers().contains(&id) {
+                service.peer.with(id, move |open| open.rely_on(key)).await?;
+            }
             let progress = service.peer.sync(id, key, address.as_slice(), observer).await?;
             let withheld = (progress.access != Access::Member).then(|| NOTHING_NEW_FOR_THEM.into());
             let caveats = withheld.into_iter().chain(quotas::left_behind(progress.left_behind));

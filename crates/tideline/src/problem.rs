@@ -78,6 +78,13 @@ fn with_sources(error: &dyn Error) -> String {
     message
 }
 
+impl From<tideline_node::UnsettledMove> for Problem {
+    fn from(cause: tideline_node::UnsettledMove) -> Self {
+        let hint = "`tideline status` says how to settle it; `tideline export` gives the text";
+        Kind::Conflict.because(cause, hint)
+    }
+}
+
 impl From<ActError> for Problem {
     fn from(error: ActError) -> Self {
         let (kind, hint) = match error {
@@ -297,6 +304,9 @@ fn way_round(obstacle: Obstacle) -> &'static str {
             "nothing is lost; `tideline bundle` carries the rest"
         }
         Obstacle::Unwelcome => "sync with a third member, and see what `tideline status` says",
+        Obstacle::TheirCopyIsBehind => {
+            "they should sync with another member or a hub, or themselves run `tideline sync --with` you"
+        }
         Obstacle::TheirDamage => "they should sync with other members, who may hold what they lost",
         Obstacle::OurDamage => {
             "sync with other members, who may hold what was lost here, and failing that run \

@@ -10,7 +10,7 @@ use tideline_sync::limits::LOADED_EXCLUDED_BYTES;
 use crate::{
     colleague, copy_of, founder,
     moving_steps::{
-        claiming_origin, concerns, gets_news, hand_over, id_of, join, purge, record_of, set,
+        claiming_origin, concerns, gets_news, hand_over, id_of, join_forged, purge, record_of, set,
         set_unchecked, sign, signer_of, transcribed,
     },
     refusal,
@@ -361,7 +361,7 @@ fn leaks_to_a_false_successor(role: &str) -> Result<[bool; 2]> {
     let bait = bait.id().to_string();
     mal.up()?;
     ben.up()?;
-    join(&ben, &mal, &bait)?;
+    join_forged(&ben, &mal, &bait)?;
     ben.run(&format!("edit {bait} notes --at 0 --insert Hello"))?;
     _ = mal.sync(&bait, &ben);
     let has_removal = concerns(&mal, &bait)?.contains(&"barred".into());

@@ -38,6 +38,13 @@ pub fn join(guest: &Laptop, host: &Laptop, dossier: &str) -> Result<String> {
     guest.run(&format!("join {}", host.field(&format!("ticket {dossier}"), "ticket")?))
 }
 
+/// The same, for a dossier that was [handed over](hand_over) to its own founder. His home takes that for a
+/// restored copy, so he must first name the guest as one whom it may serve.
+pub fn join_forged(guest: &Laptop, host: &Laptop, dossier: &str) -> Result<String> {
+    _ = host.run(&format!("sync {dossier} --with {}", guest.key));
+    join(guest, host, dossier)
+}
+
 /// Whether `reader` has these words in a dossier, after asking the running peer of `holder` for it.
 pub fn gets(reader: &Laptop, holder: &Laptop, dossier: &str, words: &str) -> Result<bool> {
     let ticket = holder.field(&format!("ticket {dossier}"), "ticket")?;

@@ -9,8 +9,8 @@ use tideline_harness::{HubProcess, Sandbox};
 use crate::{
     colleague, copy_of_dossier, founder,
     moving_steps::{
-        claiming_origin, concerns, flood, gets_news, hand_over, id_of, join, record_of,
-        remove_keeping_revocation, set, set_unchecked, sign, signer_of, transcribed,
+        claiming_origin, concerns, flood, gets_news, hand_over, id_of, join, join_forged,
+        record_of, remove_keeping_revocation, set, set_unchecked, sign, signer_of, transcribed,
     },
     refusal,
 };
@@ -234,7 +234,7 @@ fn a_barred_admin_gets_neither_files_nor_text_by_moving_again() -> Result<()> {
 
     mal.up()?;
     ben.up()?;
-    join(&ben, &mal, &third)?;
+    join_forged(&ben, &mal, &third)?;
     assert!(!gets_news(&mal, &ben, &third)?);
     assert!(refusal(&ben, &format!("follow {second} --yes"))?.contains("barred"));
     // Not even once he has lifted his bar there, by removing his remover.
@@ -267,6 +267,10 @@ fn a_removed_mover_is_copied_no_later_work_and_told_no_later_removal_unless_he_i
     // Ben may neither tell Mal of Dee's removal, nor give him text that he would pass on to her.
     assert!(!gets_news(&mal, &ben, &new)?);
     assert!(mal.receive(&new, &ben).is_err() && !concerns(&mal, &new)?.contains(&"barred".into()));
+    let (api, name) = (ben.process()?.api(), serde_json::json!({ "name": "As served" }));
+    let version: serde_json::Value = api.post(&format!("/dossiers/{new}/versions"), &name)?;
+    let path = format!("/dossiers/{new}/evidence/{}", version["op"].as_str().unwrap());
+    assert!(api.get_bytes(&path).is_err_and(|why| format!("{why:#}").contains("missed the move")));
 
     ben.run(&format!("move {new} --trust-mover"))?;
     assert!(gets_news(&mal, &ben, &new)? && !gets_news(&dee, &ben, &new)?);

@@ -9,7 +9,10 @@ use tideline_harness::{HubProcess, Laptop, Sandbox};
 use crate::{
     colleague, copy_folder,
     damage::{assert_sound, ruin},
-    founder, refusal, standing,
+    founder,
+    gate::wiped,
+    mailbox::office,
+    refusal, standing,
     trustees::{as_trustees, trustees},
 };
 
@@ -192,6 +195,46 @@ fn a_restored_copy_leaves_its_work_at_a_hub_that_holds_nothing_yet() -> Result<(
     ann.run("sync d")?;
     bob.run("sync d")?;
     assert_eq!(bob.run("cat d notes")?, "New. The tide");
+    Ok(())
+}
+
+#[test]
+fn at_a_wiped_hub_a_restored_copy_waits_for_its_colleagues_to_come_back() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let hub = HubProcess::start(&sandbox, "hub")?;
+    let [ann, ben, cy] = office(&sandbox, &hub, ["editor"; 2])?;
+    let backup = sandbox.path().join("backup");
+    copy_folder(ann.home(), &backup)?;
+    copy_folder(&backup, ann.home())?;
+    let _hub = wiped(&sandbox, hub)?;
+    ann.run("edit d notes --at 0 --insert 'New. '")?;
+    for (colleague, text) in [(&ben, "The tide"), (&cy, "New. The tide")] {
+        for laptop in [&ann, colleague, &ann, &ben] {
+            _ = laptop.run("sync d");
+        }
+        assert_eq!(ben.run("cat d notes")?, text);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_first_caller_is_told_why_he_gets_nothing_and_counts_after_a_restart() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let bob = colleague(&sandbox, &ann, "Bob", "editor")?;
+    let cy = colleague(&sandbox, &ann, "Cy", "editor")?;
+    colleague(&sandbox, &ann, "Dee", "editor")?;
+    let backup = sandbox.path().join("backup");
+    copy_folder(ann.home(), &backup)?;
+    copy_folder(&backup, ann.home())?;
+    ann.run("edit d notes --at 0 --insert 'New. '")?;
+    ann.up()?;
+    let complaint = refusal(&bob, &format!("sync d --with {}", ann.address()?))?;
+    assert!(complaint.contains("restored"), "{complaint}");
+    drop(ann.take_process());
+    ann.up()?;
+    cy.sync("d", &ann)?;
+    assert_eq!(cy.run("cat d notes")?, "New. The tide");
     Ok(())
 }
 

@@ -26,7 +26,7 @@ use super::{
     sending::Sender,
     set_aside::{SNAPSHOT, SetAsideWork},
 };
-use crate::{Error, Peer, Summary, limits, network::send_queues::SendQueues};
+use crate::{Error, Peer, Summary, UnsettledMove, limits, network::send_queues::SendQueues};
 
 /// A record that exists from before a dossier's first block is stored until its last is. If a
 /// complete copy has lost its first block and must begin again, it holds the inventory of that copy.
@@ -285,6 +285,11 @@ impl OpenDossier {
         Ok(self.forget_incompleteness()?)
     }
 
+    /// Notes that the user has chosen to sync with `peer`, so that a restored copy need hear nobody else.
+    pub fn rely_on(&mut self, peer: Key) {
+        self.replica.rely_on(peer);
+    }
+
     /// Whether the first copy is complete.
     pub fn is_complete(&self) -> bool {
         self.replica.is_complete()
@@ -316,8 +321,11 @@ impl OpenDossier {
     }
 
     /// All that colleagues may be given, while a removal is missing that they could not be told of.
-    pub fn shareable(&self) -> Option<Cut> {
-        self.replica.shareable()
+    pub fn shareable(&mut self) -> Result<Option<Cut>, UnsettledMove> {
+        match self.inheritance().is_some_and(|it| it.sends_nothing()) {
+            true => Err(UnsettledMove),
+            false => Ok(self.replica.shareable()),
+        }
     }
 
     /// Stops waiting for what the disk has lost. Whoever is barred stays so, unless told to `readmit`.

@@ -43,6 +43,8 @@ pub struct Summary {
     pub complete: bool,
     /// Whether the disk has lost something.
     pub damaged: bool,
+    /// Whether it may lack a removal, being half a first copy, restored or damaged, and so holds work back.
+    pub(crate) is_withholding: bool,
     /// The members who are served, by key. A lost revocation may leave some out.
     pub members: Vec<Key>,
     /// The hubs that its admins have listed, as many as are used.
@@ -102,6 +104,7 @@ impl Summary {
             operations: dossier.graph().end().0 + replica.operations_set_aside() as u32,
             complete: replica.is_complete(),
             damaged: replica.is_damaged(),
+            is_withholding: !replica.is_complete() || replica.sendable().is_some(),
             members: members.filter(|&key| replica.access(key) == Access::Member).collect(),
             hubs: dossier
                 .now()
@@ -167,6 +170,7 @@ impl Summary {
         out.put_number(self.operations);
         out.put_byte(self.complete.into());
         out.put_byte(self.damaged.into());
+        out.put_byte(self.is_withholding.into());
         for keys in [&self.members, &self.admins, &self.named, &self.dialled] {
             out.put_list(keys, |key, out| out.put(&key.0));
         }
@@ -227,6 +231,7 @@ impl Summary {
             operations: from.number()?,
             complete: from.flag()?,
             damaged: from.flag()?,
+            is_withholding: from.flag()?,
             members: from.list(usize::MAX, WHAT, Key::decode)?,
             admins: from.list(usize::MAX, WHAT, Key::decode)?,
             named: from.list(usize::MAX, WHAT, Key::decode)?,

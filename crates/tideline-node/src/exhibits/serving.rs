@@ -11,7 +11,7 @@ use super::{
     blob::{Segments, blob_id, on_disk},
     wire::{self, Holding, LACKING, REQUEST_BYTES, Request, STORED},
 };
-use crate::{OpenDossier, Peer, limits};
+use crate::{OpenDossier, Peer, limits, mail::Clearance};
 
 /// Below that of every other stream, so that no edit waits behind a file.
 const PRIORITY: i32 = -1;
@@ -56,6 +56,7 @@ impl Upload {
                 sender.send(on_disk::<Vec<u8>>(look).await.ok()?).await.ok()
             }
             Request::Prove { blob, challenge } => {
+                let clearance = self.clear(self.dossier).await?;
                 self.take_back(blob).await;
                 let (peer, dossier) = (self.peer.clone(), self.dossier);
                 let open = move || match holding(&peer, dossier, blob) {
@@ -64,14 +65,19 @@ impl Upload {
                 };
                 let segments = Segments::of(on_disk(open).await.ok()??);
                 for segment in 0..blob.segments() {
-                    self.send(segments.respond(segment, challenge).await.ok()??, &mut sender)
-                        .await?;
+                    self.send(
+                        clearance,
+                        segments.respond(segment, challenge).await.ok()??,
+                        &mut sender,
+                    )
+                    .await?;
                 }
                 Some(())
             }
             Request::Send { exhibit, segments: wanted } => {
                 sender.set_priority(PRIORITY);
                 sender.report_to(&self.motion);
+                let clearance = self.clear(self.dossier).await?;
                 let (id, segments) = self.open(exhibit).await?;
                 wanted.iter().all(|run| run.end <= id.segments()).then_some(())?;
                 let sending = async {
@@ -79,7 +85,8 @@ impl Upload {
                         let proven = segments.get(segment).await;
                         let proven = proven
                             .inspect_err(|error| tracing::warn!(%error, "an exhibit was not sent"));
-                        self.send(proven.ok()?.unwrap_or(LACKING.into()), &mut sender).await?;
+                        self.send(clearance, proven.ok()?.unwrap_or(LACKING.into()), &mut sender)
+                            .await?;
                     }
                     let last = receiver.receive(STORED.len());
                     let last = self.motion.unless_stalled(limits::EXHIBIT_LAST_WORD, last);
@@ -87,9 +94,9 @@ impl Upload {
                 };
                 let stored = tokio::select! {
                     stored = sending => stored,
-                    () = self.removal() => None,
+                    () = self.removal(clearance) => None,
                 };
-                if stored.is_none() && !self.is_for_member() {
+                if stored.is_none() && !self.is_served(clearance) {
                     // Megabytes may be queued, and they must not follow the removal.
                     sender.abort();
                     return None;
@@ -103,7 +110,6 @@ impl Upload {
 
     /// What is here of an exhibit, if an edit that counts names it.
     async fn open(&self, exhibit: Digest) -> Option<(BlobId, Segments)> {
-        self.peer.await_mail(self.dossier).await;
         let look_up = move |open: &mut OpenDossier| open.dossier().now().exhibit(exhibit);
         let id = blob_id(&self.peer.with(self.dossier, look_up).await.ok()??.attachment);
         Some((id, Segments::open(&self.peer, self.dossier, id).await.ok()??))
@@ -128,7 +134,7 @@ impl Upload {
     async fn take_back(&self, blob: BlobId) {
         let (peer, old) = (&self.peer, self.dossier);
         for new in peer.successors(old) {
-            if admits(peer, new, self.remote).await {
+            if admits(peer, new, self.remote).await && self.clear(new).await.is_some() {
                 let peer = peer.clone();
                 let share = move || match holding(&peer, new, blob) {
                     Holding::Whole => peer.share(new, old, blob),
@@ -139,20 +145,30 @@ impl Upload {
         }
     }
 
-    async fn send(&self, frame: Vec<u8>, sender: &mut FrameSender) -> Option<()> {
-        self.is_for_member().then_some(())?;
+    /// A clearance, if the asker is still to be served once a dossier's hubs have been heard.
+    async fn clear(&self, dossier: OpId) -> Option<Clearance> {
+        self.peer.clear(dossier).await.filter(|&it| self.is_served(it))
+    }
+
+    async fn send(
+        &self,
+        clearance: Clearance,
+        frame: Vec<u8>,
+        sender: &mut FrameSender,
+    ) -> Option<()> {
+        self.is_served(clearance).then_some(())?;
         self.motion.unless_stalled(limits::EXHIBIT_STALL, sender.send(frame)).await?.ok()
     }
 
     /// Resolves soon after the asker has ceased to be a member.
-    async fn removal(&self) {
-        while self.is_for_member() {
+    async fn removal(&self, clearance: Clearance) {
+        while self.is_served(clearance) {
             sleep(limits::EXHIBIT_ACCESS_REVIEW).await;
         }
     }
 
-    fn is_for_member(&self) -> bool {
-        is_served(&self.peer, self.dossier, self.remote)
+    fn is_served(&self, clearance: Clearance) -> bool {
+        clearance.lets_exhibits_reach(&self.peer, self.remote)
     }
 }
 
@@ -166,16 +182,16 @@ fn holding(peer: &Peer, dossier: OpId, id: BlobId) -> Holding {
     }
 }
 
-/// Whether a dossier serves `remote`. One that was not closed properly has no summary until it has been
+/// Whether a dossier hears `remote`. One that was not closed properly has no summary until it has been
 /// loaded. Nor does one that was moved know until then whom the old dossier has removed.
 async fn admits(peer: &Peer, dossier: OpId, remote: Key) -> bool {
     let summary = peer.state().summary(dossier);
     let must_load = summary.is_none_or(|summary| summary.moved_from.is_some());
-    (!must_load || peer.with(dossier, |_| {}).await.is_ok()) && is_served(peer, dossier, remote)
+    (!must_load || peer.with(dossier, |_| {}).await.is_ok()) && is_member(peer, dossier, remote)
 }
 
-/// Half a first copy lists people whose removal is in the other half, so it serves nobody.
-fn is_served(peer: &Peer, dossier: OpId, remote: Key) -> bool {
+/// Half a first copy lists people whose removal is in the other half, so it believes in nobody.
+fn is_member(peer: &Peer, dossier: OpId, remote: Key) -> bool {
     let summary = peer.state().summary(dossier);
     summary.is_some_and(|summary| summary.complete && summary.is_member(remote))
 }

@@ -14,6 +14,7 @@ use tokio::{
     time::timeout,
 };
 
+use super::route::Route;
 use crate::limits;
 
 /// Why a visit to a mailbox failed.
@@ -45,24 +46,67 @@ pub(super) struct Client {
     heard: Arc<Notify>,
     /// Whether a long request or reply is on its way.
     pub motion: Motion,
+    signs: watch::Sender<SignsOfLife>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct SignsOfLife {
+    /// When the hub last completed a handshake.
+    connected_at: Option<Instant>,
+    /// When it last sent any part of a reply.
+    replied_at: Option<Instant>,
+    /// When a reply last grew by [`limits::MAIL_REPLY_STEP_BYTES`].
+    stepped_at: Option<Instant>,
+    /// When it was first dialled after the last thing that it sent.
+    silent_since: Option<Instant>,
+    /// The same, unless it has been asked for its alarms again since.
+    unanswered: Option<Instant>,
+}
+
+impl SignsOfLife {
+    fn note_dial(&mut self, at: Instant) {
+        self.silent_since.get_or_insert(at);
+        self.unanswered.get_or_insert(at);
+    }
+
+    /// Ends the silence, and gives the time.
+    fn note_answer(&mut self) -> Option<Instant> {
+        (self.silent_since, self.unanswered) = (None, None);
+        Some(Instant::now())
+    }
 }
 
 impl Client {
     pub fn new(heard: Arc<Notify>) -> Self {
-        Self {
-            idle: Mutex::default(),
-            greeting: watch::Sender::default(),
-            heard,
-            motion: Motion::default(),
-        }
+        let (greeting, motion, signs) = Default::default();
+        Self { idle: Mutex::default(), greeting, heard, motion, signs }
     }
 
-    /// Whether the hub has answered a dial that began no earlier than `since`.
+    /// Whether the hub has sent anything from `since` on, and since it was last dialled.
     pub fn has_answered(&self, since: Instant) -> bool {
-        self.greeting.borrow().as_ref().is_some_and(|(began, _)| *began >= since)
+        let SignsOfLife { connected_at, replied_at, silent_since, .. } = *self.signs.borrow();
+        silent_since.is_none() && connected_at.max(replied_at) >= Some(since)
     }
 
-    /// Whether that answer shows anything urgent for a dossier since the `known` alarm, if it tells.
+    /// When the hub was first dialled after the last thing that it sent, if it has been.
+    pub fn silent_since(&self) -> Option<Instant> {
+        self.signs.borrow().silent_since
+    }
+
+    /// Whether a long reply is arriving at a pace that a thin line explains.
+    pub fn is_receiving(&self) -> bool {
+        self.signs.borrow().stepped_at.is_some_and(|at| at.elapsed() < limits::MAIL_REPLY_STEP)
+    }
+
+    /// Whether a handshake has only just ended, and its alarms have yet to follow.
+    pub fn expects_alarms(&self) -> bool {
+        let connected_at = self.signs.borrow().connected_at;
+        connected_at.is_some_and(|at| at.elapsed() < limits::MAIL_ALARMS_PATIENCE)
+            && matches!(*self.greeting.borrow(), Some((_, None)))
+    }
+
+    /// Whether the answer to a dial that began no earlier than `since` shows anything urgent for a
+    /// dossier after the `known` alarm, if it tells.
     pub fn has_news(&self, dossier: OpId, known: Option<Alarm>, since: Instant) -> Option<bool> {
         let greeting = self.greeting.borrow();
         let (_, alarms) = greeting.as_ref().filter(|(began, _)| *began >= since)?;
@@ -84,25 +128,45 @@ impl Client {
             *idle = Some(connection);
             return Ok(reply);
         }
-        let connection = self.dial(endpoint, hub).await.map_err(|error| match error {
-            DialError::OtherVersion => MailError::OtherVersion,
-            _ => MailError::NoAnswer,
-        })?;
-        let reply = self.exchange(&connection, hub, frame).await?;
-        *idle = Some(connection);
-        Ok(reply)
+        let mut may_redial = true;
+        loop {
+            let connection = self.dial(endpoint, hub).await.map_err(|error| match error {
+                DialError::OtherVersion => MailError::OtherVersion,
+                _ => MailError::NoAnswer,
+            })?;
+            match self.exchange(&connection, hub, frame.clone()).await {
+                // The transport gives up a connection whose handshake lost a packet, but not twice running.
+                Err(_) if connection.was_closed_here() && std::mem::take(&mut may_redial) => {}
+                reply => return reply.inspect(|_| *idle = Some(connection)),
+            }
+        }
     }
 
-    /// Asks for the alarms afresh, on a connection of its own, so that no long request is in the way.
-    pub async fn greet(&self, endpoint: &Endpoint, hub: &Hub, dossier: OpId) {
-        let Ok(connection) = self.dial(endpoint, hub).await else { return };
+    /// Asks for the alarms afresh, unless a dial that began no earlier than `since` is still unanswered.
+    /// Gives the time of asking. It uses a connection of its own, so that no long request is in the way.
+    pub fn ask_for_alarms(
+        self: &Arc<Self>,
+        endpoint: &Endpoint,
+        route: &Route,
+        since: Instant,
+    ) -> Instant {
+        if let Some(asked_at) = self.signs.borrow().unanswered.filter(|&at| at >= since) {
+            return asked_at;
+        }
+        let asked_at = Instant::now();
+        self.signs.send_modify(|it| {
+            it.unanswered = None;
+            it.note_dial(asked_at);
+        });
+        let (client, endpoint, hub) = (self.clone(), endpoint.clone(), route.hub.clone());
         // A caller who makes no request stays a stranger, whose next dial the hub may not answer.
-        let nothing = Request::Fetch { mailbox: MailboxId::of(dossier), serials: Vec::new() };
-        _ = timeout(
-            limits::MAIL_ANSWER_PATIENCE,
-            self.exchange(&connection, hub, nothing.encode()),
-        )
-        .await;
+        let nothing = Request::Fetch { mailbox: MailboxId::of(route.dossier), serials: Vec::new() };
+        tokio::spawn(async move {
+            let Ok(connection) = client.dial(&endpoint, &hub).await else { return };
+            let request = client.exchange(&connection, &hub, nothing.encode());
+            _ = timeout(limits::MAIL_ANSWER_PATIENCE, request).await;
+        });
+        asked_at
     }
 
     /// Closes the connection, unless a request is using it.
@@ -115,6 +179,7 @@ impl Client {
     async fn dial(&self, endpoint: &Endpoint, hub: &Hub) -> Result<Connection, DialError> {
         let (key, password) = hub.key().zip(hub.password()).ok_or(DialError::InvalidKey)?;
         let began = Instant::now();
+        self.signs.send_modify(|it| it.note_dial(began));
         let connection = match endpoint.dial_asking(key, &hub.mailbox_sockets(), &password.0).await
         {
             // Something else has the port beside the hub's.
@@ -122,6 +187,7 @@ impl Client {
             dialled => dialled,
         }?;
         self.greeting.send_replace(Some((began, None)));
+        self.signs.send_modify(|it| it.connected_at = it.note_answer());
         let (asked, greeting, heard) =
             (connection.clone(), self.greeting.clone(), self.heard.clone());
         tokio::spawn(timeout(limits::MAIL_ANSWER_PATIENCE, async move {
@@ -143,13 +209,24 @@ impl Client {
         hub: &Hub,
         frame: Vec<u8>,
     ) -> Result<Reply, MailError> {
+        let mut step_bytes = 0;
+        let mut note_arrival = |bytes: usize| {
+            step_bytes += bytes;
+            self.signs.send_modify(|it| {
+                it.replied_at = it.note_answer();
+                if step_bytes >= limits::MAIL_REPLY_STEP_BYTES {
+                    (it.stepped_at, step_bytes) = (it.replied_at, 0);
+                }
+            });
+        };
         let exchange = async {
             let (mut sender, mut receiver) = connection.open_stream().await.ok()?;
             sender.report_to(&self.motion);
             receiver.report_to(&self.motion);
             sender.send(hub.password()?.0.to_vec()).await.ok()?;
             sender.send(frame).await.ok()?;
-            receiver.receive(FRAME_BYTES).await.ok()?
+            let reply = receiver.receive_reporting(FRAME_BYTES, &mut note_arrival).await.ok()?;
+            reply.inspect(|_| note_arrival(0))
         };
         let reply = self.motion.unless_stalled(limits::MAIL_STALL, exchange).await.flatten();
         Reply::decode(&reply.ok_or(MailError::Interrupted)?)

@@ -1,33 +1,64 @@
-//! Holding peers back on a new network until the dossier's hubs have been heard, so that a removal
-//! which was left at one is enforced before anything is sent. A post of packs to one hub waits for
-//! the others in the same way, in every round of visits.
+//! The gate, which is closed for each dossier until its hubs have been [heard](super::hearing), so that
+//! a removal which was left at one is enforced before anything is sent.
 //!
-//! A hub's first answer comes with its handshake, in the round trip that a colleague's takes anyway,
-//! and usually rules out a removal. Otherwise the gate opens once a visit has enforced what is there.
+//! Whatever sends to a peer takes a [`Clearance`], which only [`Peer::clear`] gives. A post of packs to
+//! one hub waits for the others in the same way, in every round of visits.
 
 use std::{
     collections::BTreeMap,
-    sync::Arc,
+    sync::{Arc, PoisonError},
     time::{Duration, Instant},
 };
 
-use tideline_core::OpId;
+use tideline_core::{Key, OpId};
 use tideline_net::{Endpoint, Hub, HubState};
+use tideline_sync::{Millis, Opening, Preview};
 use tokio::time::timeout;
 
-use super::route::Route;
-use crate::{Peer, limits};
+use super::{
+    hearing::{Hearing, Word, within_last},
+    route::Route,
+};
+use crate::{OpenDossier, Peer, limits, network::send_queues::SendQueues};
 
-/// What one hub has said on this network, or in this round.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Word {
-    /// Every removal that was left there is enforced, or none was.
-    Heard,
-    /// It cannot be reached, or its visit failed.
-    Failed,
-    /// It has answered, and a removal may be waiting there.
-    Pending,
-    Silent,
+/// Proof that a dossier's hubs have been heard on this network, or have had their time to answer.
+#[derive(Clone, Copy)]
+pub(crate) struct Clearance(OpId);
+
+impl Clearance {
+    /// Begins a session with `remote`, in place of any other, whose frames go to `queues`.
+    pub fn attach(
+        self,
+        open: &mut OpenDossier,
+        remote: Key,
+        queues: SendQueues,
+        opening: Opening,
+        round_trip: Millis,
+    ) {
+        debug_assert_eq!(self.0, open.dossier().id());
+        if let Some(replaced) = open.send_queues.insert(remote, queues) {
+            replaced.close();
+        }
+        open.replica.attach(remote, opening, round_trip, open.peer.now());
+    }
+
+    /// What to tell someone who is dialling, ahead of any session.
+    pub fn preview(self, open: &OpenDossier, caller: Key) -> Option<Preview> {
+        debug_assert_eq!(self.0, open.dossier().id());
+        open.replica.preview_for(caller)
+    }
+
+    /// Whether `remote` may be told of the dossier's exhibits, or sent one, at this moment.
+    pub fn lets_exhibits_reach(self, peer: &Peer, remote: Key) -> bool {
+        peer.state().summary(self.0).is_some_and(|it| !it.is_withholding && it.is_member(remote))
+    }
+}
+
+/// The hearing of one hub that all peers wait for.
+pub(super) struct Gate {
+    hearing: Hearing,
+    /// When it first let a peer through.
+    opened_at: Option<Instant>,
 }
 
 /// How much longer the posts of one round may wait for each hub that has kept one of them waiting.
@@ -46,15 +77,22 @@ impl PatienceLeft {
 }
 
 impl Peer {
-    /// Waits until no removal can be waiting for a dossier at a hub that answers.
-    pub(crate) async fn await_mail(&self, id: OpId) {
-        loop {
+    /// Waits until no removal can be waiting for a dossier at a hub that answers. There is no clearance
+    /// for one that cannot be loaded to say which hubs it has.
+    pub(crate) async fn clear(&self, id: OpId) -> Option<Clearance> {
+        let endpoint = self.0.endpoint.get()?;
+        if self.state().summary(id).is_none() {
+            self.with(id, |_| ()).await.ok()?;
+        }
+        // Half a first copy sends nothing, and must not be kept from the other half.
+        while self.state().summary(id)?.complete {
             let news = self.0.mail_heard.notified();
-            if !self.is_mail_awaited(id) {
-                return;
+            if !self.holds_peers_back(endpoint, id) {
+                break;
             }
             _ = timeout(limits::MAIL_REVIEW, news).await;
         }
+        Some(Clearance(id))
     }
 
     /// Waits until no removal that was left before `since` can be waiting at any of these hubs that
@@ -67,41 +105,97 @@ impl Peer {
         since: Instant,
         left: &mut PatienceLeft,
     ) {
-        let began = Instant::now();
-        let mut routes = Vec::from_iter(routes.iter().filter(|it| !left.has_run_out_for(&it.hub)));
-        for &route in routes.iter().filter(|route| self.word(route, since) == Word::Silent) {
-            let (endpoint, route) = (endpoint.clone(), route.clone());
-            tokio::spawn(
-                async move { route.client.greet(&endpoint, &route.hub, route.dossier).await },
-            );
-        }
-        let mut unvisited = routes.clone();
+        let mut hearings =
+            Vec::from_iter(routes.iter().map(|it| (it, Hearing::new(self, it, since))));
         loop {
             let news = self.0.mail_heard.notified();
-            let words = routes.iter().map(|route| self.word(route, since));
-            let words = Vec::from_iter(words.chain([Word::Heard]));
-            let pending =
-                unvisited.extract_if(.., |route| self.word(route, since) == Word::Pending);
-            pending.for_each(|route| self.visit_at_once(route, since));
-            if !words.contains(&Word::Pending) && began.elapsed() >= patience(&words) {
+            hearings.retain(|(route, _)| !left.has_run_out_for(&route.hub));
+            let (mut is_awaited, mut dawdlers) = (false, Vec::new());
+            for (route, hearing) in &mut hearings {
+                match hearing.advance(self, endpoint, route) {
+                    Word::Heard | Word::Failed => {}
+                    Word::Silent(waited) => is_awaited |= self.is_awaited_by_posts(route, waited),
+                    Word::Pending(waited) => {
+                        is_awaited = true;
+                        dawdlers.extend((!self.is_replying(route, waited)).then_some(*route));
+                    }
+                }
+            }
+            if !is_awaited {
                 return;
             }
             let paused = Instant::now();
             _ = timeout(limits::MAIL_REVIEW, news).await;
-            for (route, _) in routes.iter().zip(words).filter(|(_, word)| *word == Word::Pending) {
+            for route in dawdlers {
                 let rest = left.0.entry(route.hub.clone()).or_insert(self.patience_with(route));
                 *rest = rest.saturating_sub(paused.elapsed());
             }
-            routes.retain(|route| !left.has_run_out_for(&route.hub));
         }
+    }
+
+    /// Advances the hearing of each of a dossier's hubs, and says whether any is still waited for.
+    fn holds_peers_back(&self, endpoint: &Endpoint, id: OpId) -> bool {
+        let Some(network_since) = self.state().network_since else { return true };
+        let is_manual = !self.is_roaming();
+        let mut is_closed = false;
+        for route in self.routes(id) {
+            let mut gate = route.gate.lock().unwrap_or_else(PoisonError::into_inner);
+            // A manual peer does not poll its hubs, so what it has heard is good only for as long as a poll.
+            let has_expired = |at: Instant| is_manual && at.elapsed() > limits::MAIL_POLL;
+            gate.take_if(|it| {
+                it.hearing.since < network_since || it.opened_at.is_some_and(has_expired)
+            });
+            let since = match is_manual {
+                true => within_last(limits::MAIL_ANSWER_PATIENCE, network_since),
+                false => network_since,
+            };
+            let gate = gate.get_or_insert_with(|| Gate {
+                hearing: Hearing::new(self, &route, since),
+                opened_at: None,
+            });
+            if self.is_awaited_by_peers(&route, gate.hearing.advance(self, endpoint, &route)) {
+                is_closed = true;
+            } else {
+                gate.opened_at.get_or_insert_with(Instant::now);
+            }
+        }
+        is_closed
+    }
+
+    fn is_awaited_by_peers(&self, route: &Route, word: Word) -> bool {
+        let is_linked = || self.hubs().contains(&(route.hub.clone(), HubState::Connected));
+        match word {
+            Word::Heard | Word::Failed => false,
+            Word::Silent(waited) if is_linked() => waited < limits::MAIL_LINKED_HUB_PATIENCE,
+            Word::Silent(waited) => waited < limits::MAIL_ANSWER_PATIENCE,
+            Word::Pending(waited) => {
+                waited < self.patience_with(route) || self.is_replying(route, waited)
+            }
+        }
+    }
+
+    /// Whether a post goes on waiting for a silent hub. A dead one must not cost every post the whole patience.
+    fn is_awaited_by_posts(&self, route: &Route, waited: Duration) -> bool {
+        let silent_since = route.client.silent_since().max(self.state().network_since);
+        waited < limits::MAIL_DEAD_HUB_PATIENCE
+            || silent_since.is_some_and(|at| at.elapsed() < limits::MAIL_ANSWER_PATIENCE)
+    }
+
+    /// Whether a listed hub's reply is arriving, so that the wait is the line's doing and not the hub's.
+    fn is_replying(&self, route: &Route, waited: Duration) -> bool {
+        waited < limits::MAIL_REPLY_PATIENCE && route.client.is_receiving() && self.is_listed(route)
     }
 
     /// How long a hub that has answered may keep peers waiting, or the posts of one round.
     fn patience_with(&self, route: &Route) -> Duration {
-        match self.state().mailbox_hubs(route.dossier).iter().any(|(_, hub)| *hub == route.hub) {
+        match self.is_listed(route) {
             true => limits::MAIL_REMOVAL_PATIENCE,
             false => limits::MAIL_FORMER_HUB_PATIENCE,
         }
+    }
+
+    fn is_listed(&self, route: &Route) -> bool {
+        self.state().mailbox_hubs(route.dossier).iter().any(|(_, hub)| *hub == route.hub)
     }
 
     /// Another peer has been reached. That counts as a new network if nobody else is connected, and
@@ -131,50 +225,4 @@ impl Peer {
             |(hub, state): &_| *hub == route.hub && matches!(state, HubState::Unreachable(_));
         self.hubs().iter().any(is_down)
     }
-
-    fn is_mail_awaited(&self, id: OpId) -> bool {
-        let (since, summary) = {
-            let state = self.state();
-            (state.network_since.filter(|_| !state.is_manual), state.summary(id))
-        };
-        let Some(since) = since.filter(|since| since.elapsed() < limits::MAIL_REMOVAL_PATIENCE)
-        else {
-            return false;
-        };
-        // A post can afford to wait for a hub whose relay is down, but a colleague cannot.
-        let word_for_peers = |route: &Arc<Route>| match self.word(route, since) {
-            Word::Silent if self.is_down(route) => Word::Failed,
-            Word::Pending if since.elapsed() >= self.patience_with(route) => Word::Failed,
-            word => word,
-        };
-        let words = match summary {
-            None => vec![Word::Silent],
-            Some(summary) if !summary.complete => Vec::new(),
-            Some(_) => self.routes(id).iter().map(word_for_peers).collect(),
-        };
-        since.elapsed() < patience(&words)
-    }
-
-    fn word(&self, route: &Route, since: Instant) -> Word {
-        let progress = *route.progress.borrow();
-        let has_failed = progress.last.is_some_and(|it| it.began >= since && it.failure.is_some());
-        match route.client.has_news(route.dossier, progress.alarm, since) {
-            _ if progress.heard >= Some(since) => Word::Heard,
-            Some(false) => Word::Heard,
-            _ if has_failed => Word::Failed,
-            _ if route.client.has_answered(since) => Word::Pending,
-            _ => Word::Silent,
-        }
-    }
-}
-
-/// How long peers or posts are held back, given the word of each hub.
-fn patience(words: &[Word]) -> Duration {
-    let patience_with = |word: &Word| match word {
-        Word::Heard | Word::Failed => Duration::ZERO,
-        Word::Pending => limits::MAIL_REMOVAL_PATIENCE,
-        Word::Silent if words.contains(&Word::Heard) => limits::MAIL_SECOND_HUB_PATIENCE,
-        Word::Silent => limits::MAIL_ANSWER_PATIENCE,
-    };
-    words.iter().map(patience_with).max().unwrap_or_default()
 }

@@ -3,11 +3,13 @@
 
 mod client;
 mod gate;
+mod hearing;
 mod route;
 mod schedule;
 mod visiting;
 
 pub use client::MailError;
+pub(crate) use gate::Clearance;
 pub use route::LastVisit;
 pub(crate) use route::Mail;
 pub(crate) use schedule::keep_routes;

@@ -8,15 +8,18 @@ use std::{
 
 use tideline_core::{Key, OpId};
 use tideline_mailbox::{
-    Reply, Request, Sealer, VisitError,
+    Bookmark, Reply, Request, Sealer, VisitError,
     limits::VISIT_BELIEVED_S,
     wire::{Alarm, Refusal},
 };
 use tideline_net::Hub;
 use tokio::sync::{Mutex, Notify, watch};
 
-use super::client::{Client, MailError};
-use crate::{Peer, peer::State};
+use super::{
+    client::{Client, MailError},
+    gate::Gate,
+};
+use crate::{Peer, dossier::mailboxes::saved_mailbox, peer::State};
 
 /// How the latest visit to a mailbox ended.
 #[derive(Clone, Copy, Debug)]
@@ -68,6 +71,8 @@ pub(super) struct Route {
     /// Told when a visit cannot wait for the pause after the last.
     pub summons: Notify,
     pub progress: watch::Sender<Progress>,
+    /// Absent until a peer is to be served.
+    pub gate: std::sync::Mutex<Option<Gate>>,
 }
 
 /// How far visits have got. The time of a visit is that at which it began.
@@ -75,7 +80,7 @@ pub(super) struct Route {
 pub(super) struct Progress {
     /// The latest visit that has enforced all the removals that were waiting.
     pub heard: Option<Instant>,
-    /// The alarm that was last saved with the mailbox, once a visit has begun, unless the hub has yet
+    /// The alarm that was last saved with the mailbox, once that has been read, unless the hub has yet
     /// to be told of some member whose posts must change it.
     pub alarm: Option<Alarm>,
     pub last: Option<LastVisit>,
@@ -89,6 +94,25 @@ pub(super) struct Progress {
 }
 
 impl Route {
+    /// Whether every removal that was left before `since` is enforced, or the alarms rule one out.
+    pub fn is_heard_since(&self, since: Instant) -> bool {
+        let Progress { heard, alarm, .. } = *self.progress.borrow();
+        heard >= Some(since) || self.client.has_news(self.dossier, alarm, since) == Some(false)
+    }
+
+    /// Reads what the last visit saved, and notes which alarm rules out a removal.
+    pub fn read_bookmark(&self, peer: &Peer) -> Option<Bookmark> {
+        let records = peer.home().dossier_records(&self.dossier.0);
+        let bookmark = Bookmark::decode(&saved_mailbox(&records, self.hub_key));
+        let summary = peer.state().summary(self.dossier);
+        let alarm = match bookmark.as_ref().zip(summary) {
+            Some((bookmark, summary)) => bookmark.heeds(&summary.members).then_some(bookmark.alarm),
+            None => Some(Alarm::default()),
+        };
+        self.progress.send_modify(|progress| progress.alarm = alarm);
+        bookmark
+    }
+
     /// Asks for a visit at once.
     pub fn summon(&self) {
         self.hasten(Duration::ZERO);
@@ -173,6 +197,7 @@ impl Peer {
             due: watch::Sender::new(Some(Instant::now())),
             summons: Notify::new(),
             progress: watch::Sender::default(),
+            gate: std::sync::Mutex::default(),
         };
         Some(routes.entry((dossier, hub.clone())).or_insert_with(|| Arc::new(new())).clone())
     }

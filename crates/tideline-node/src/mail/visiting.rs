@@ -7,7 +7,7 @@ use std::{
 };
 
 use tideline_core::{Key, OpId};
-use tideline_mailbox::{Bookmark, Opened, Outcome, Sealer, Step, Visit, wire::Alarm};
+use tideline_mailbox::{Bookmark, Opened, Outcome, Sealer, Step, Visit};
 use tideline_net::{Endpoint, Motion};
 use tokio::{
     sync::{OwnedMutexGuard, oneshot},
@@ -22,7 +22,7 @@ use super::{
 };
 use crate::{
     Error, OpenDossier, Peer, Ticket,
-    dossier::{mailboxes::saved_mailbox, worker::Worker},
+    dossier::worker::Worker,
     limits,
     peer::{Slot, unix_seconds},
 };
@@ -126,23 +126,29 @@ impl Peer {
         visits
     }
 
-    /// Has a mailbox visited at once, or as soon as the visit that is under way has ended. If that
-    /// one began before `since`, it waits for no other hub.
-    pub(super) fn visit_at_once(&self, route: &Arc<Route>, since: Instant) {
+    /// Collects from a mailbox and posts nothing, unless it turns out to have been heard `since`. It calls
+    /// `on_loaded` once the dossier is in memory. An earlier visit that is under way then waits for no other hub.
+    pub(super) async fn listen(
+        &self,
+        route: &Route,
+        since: Instant,
+        on_loaded: impl FnOnce(),
+    ) -> Option<()> {
+        let is_needed = || (!route.is_heard_since(since)).then_some(());
+        let endpoint = is_needed().and(self.0.endpoint.get())?;
+        on_thread(&self.stream_worker(route.dossier).await.ok()?, |_| ()).await.ok()?;
+        on_loaded();
         route.progress.send_modify(|it| it.awaited = it.awaited.max(Some(since)));
-        if route.sealer.try_lock().is_err() {
-            route.summon();
-            // Only a peer that roams has a task which answers that.
-            if self.is_roaming() {
-                return;
-            }
-        }
-        let (peer, route) = (self.clone(), route.clone());
-        tokio::spawn(async move {
-            if peer.visit(&route, false).await != Ok(Outcome::Settled) {
-                route.hasten(Duration::ZERO);
-            }
-        });
+        let sealer = route.sealer.clone().lock_owned().await;
+        is_needed()?;
+        let trip = Trip { peer: self, endpoint, route, began: Instant::now() };
+        let patience = &mut PatienceLeft::default();
+        let failure = trip.converse(Visit::collecting(), sealer, patience).await.err();
+        // Only a visit that may post can say that all is well.
+        let last = failure.map(|_| LastVisit { began: trip.began, failure });
+        route.progress.send_modify(|progress| progress.last = last.or(progress.last));
+        route.hasten(Duration::ZERO);
+        Some(())
     }
 
     /// Makes one [visit](Visit::new) to a mailbox.
@@ -165,10 +171,10 @@ impl Peer {
         let sealer = route.sealer.clone().lock_owned().await;
         let began = Instant::now();
         route.due.send_replace(None);
-        let trip = Trip { peer: self, endpoint, route, began, is_volunteer };
-        let bookmark = trip.read_bookmark();
+        let trip = Trip { peer: self, endpoint, route, began };
+        let bookmark = route.read_bookmark(self);
         let outcome = match trip.peek(bookmark).await {
-            Ok(false) => trip.converse(sealer, patience).await,
+            Ok(false) => trip.converse(Visit::new(is_volunteer), sealer, patience).await,
             peeked => peeked.map(|_| trip.note_heard()).map(|()| Outcome::Settled),
         };
         let last = LastVisit { began, failure: outcome.err() };
@@ -183,7 +189,6 @@ struct Trip<'a> {
     endpoint: &'a Endpoint,
     route: &'a Route,
     began: Instant,
-    is_volunteer: bool,
 }
 
 impl Trip<'_> {
@@ -212,20 +217,6 @@ impl Trip<'_> {
         }
     }
 
-    /// Reads what the last visit saved, and tells the gate which alarm rules out a removal.
-    fn read_bookmark(&self) -> Option<Bookmark> {
-        let Route { dossier, hub_key, progress, .. } = self.route;
-        let records = self.peer.home().dossier_records(&dossier.0);
-        let bookmark = Bookmark::decode(&saved_mailbox(&records, *hub_key));
-        let summary = self.peer.state().summary(*dossier);
-        let alarm = match bookmark.as_ref().zip(summary) {
-            Some((bookmark, summary)) => bookmark.heeds(&summary.members).then_some(bookmark.alarm),
-            None => Some(Alarm::default()),
-        };
-        progress.send_modify(|progress| progress.alarm = alarm);
-        bookmark
-    }
-
     /// Says whether a closed dossier can stay closed, because neither side has news.
     async fn peek(&self, bookmark: Option<Bookmark>) -> Result<bool, MailError> {
         let Route { dossier, hub, client, .. } = self.route;
@@ -239,25 +230,26 @@ impl Trip<'_> {
 
     async fn converse(
         &self,
+        visit: Visit,
         sealer: OwnedMutexGuard<Sealer>,
         patience: &mut PatienceLeft,
     ) -> Result<Outcome, MailError> {
         let worker = self.peer.background_worker(self.route.dossier).await;
         let (worker, hub) = (worker.map_err(|_| MailError::Interrupted)?, self.route.hub_key);
-        let outcome = self.take_turns(&worker, sealer, patience).await;
+        let outcome = self.take_turns(&worker, visit, sealer, patience).await;
         on_thread(&worker, move |open| open.end_visit(hub, has_listed(outcome.err()))).await?;
-        self.read_bookmark();
+        self.route.read_bookmark(self.peer);
         outcome
     }
 
     async fn take_turns(
         &self,
         worker: &Worker,
+        mut visit: Visit,
         mut sealer: OwnedMutexGuard<Sealer>,
         patience: &mut PatienceLeft,
     ) -> Result<Outcome, MailError> {
-        let (mut visit, mut reply, mut wrapping) = (Visit::new(self.is_volunteer), None, None);
-        let mut awaited = None;
+        let (mut reply, mut wrapping, mut awaited) = (None, None, None);
         loop {
             let step;
             (visit, step) = advance(worker, self.route.hub_key, visit, reply.take()).await?;

@@ -408,6 +408,7 @@ mod tests {
             operations: 1,
             complete: true,
             damaged: false,
+            is_withholding: false,
             hubs: Vec::new(),
             admins: vec![members[1]],
             named: members.clone(),

@@ -73,9 +73,9 @@ fn may_have_news(peer: &Peer, request: &PreviewRequest) -> bool {
 async fn answer(peer: Peer, dossier: OpId, question: Question) {
     peer.note_contact();
     let Ok(worker) = peer.background_worker(dossier).await else { return };
-    peer.await_mail(dossier).await;
+    let Some(clearance) = peer.clear(dossier).await else { return };
     worker.post(move |open| {
-        if let Some(preview) = open.replica.preview_for(Key(question.caller)) {
+        if let Some(preview) = clearance.preview(open, Key(question.caller)) {
             question.answer(&preview.encode());
         }
     });

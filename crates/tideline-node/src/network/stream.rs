@@ -283,16 +283,9 @@ impl Task {
                 None => (opening, hello),
             };
         let worker = self.peer.stream_worker(self.dossier).await.ok()?;
-        self.peer.await_mail(self.dossier).await;
-        let remote = self.remote;
-        let queues = self.queues.clone();
-        let round_trip = self.round_trip;
-        worker.post(move |open| {
-            if let Some(replaced) = open.send_queues.insert(remote, queues) {
-                replaced.close();
-            }
-            open.replica.attach(remote, opening, round_trip, open.peer.now());
-        });
+        let clearance = self.peer.clear(self.dossier).await?;
+        let (remote, queues, round_trip) = (self.remote, self.queues.clone(), self.round_trip);
+        worker.post(move |open| clearance.attach(open, remote, queues, opening, round_trip));
         self.worker = Some(worker.clone());
         let queues = self.queues.clone();
         let previewing = preview::receive(link, self.dossier, &worker);

@@ -206,6 +206,27 @@ fn a_restored_copy_sends_nothing_until_it_has_heard_a_member_out() -> Result<()>
 }
 
 #[test]
+fn a_restored_copy_believes_neither_its_first_caller_nor_the_keys_that_he_has_made() -> Result<()> {
+    let mut office = Office::with(&[("bob", Role::Editor), ("mal", Role::Admin)])?;
+    office.remove("ann", "mal")?;
+    office.fleet.laptop(key("bob"))?.replica.note_restored(0);
+    office.write("bob", "secret")?;
+    for puppet in ["pip", "pup"] {
+        office.grant("mal", puppet, Role::Editor)?;
+        office.start(puppet, Default::default());
+        office.sync(puppet, "mal")?;
+    }
+    for name in ["mal", "pip", "pup", "mal"] {
+        office.sync(name, "bob")?;
+        office.start("bob", office.peer("bob").home());
+        assert_eq!(office.text(name), "");
+    }
+    office.sync("ann", "bob")?;
+    assert_eq!(office.text("ann"), "secret");
+    Ok(())
+}
+
+#[test]
 fn two_restored_copies_do_not_wait_for_each_other() -> Result<()> {
     let mut office = Office::of_editors(&["bob"])?;
     for name in ["ann", "bob"] {

@@ -34,7 +34,7 @@ pub async fn evidence(
     disclosure: Disclosure,
 ) -> Result<Viewed<Vec<u8>>, Problem> {
     let peer = service.peer.clone();
-    let limit = |desk: &mut Desk| Ok(desk.open.shareable().zip(Damage::of(desk.open)));
+    let limit = |desk: &mut Desk| Ok(desk.open.shareable()?.zip(Damage::of(desk.open)));
     let limit = service.with(dossier, limit).await?;
     let pack = move |timeline: &Timeline| {
         timeline.require_whole()?;

@@ -111,16 +111,8 @@ impl Service {
     /// `copy` and all that it holds. But while a removal is missing, a bundle holds nothing new,
     /// since whoever reads it could pass that on to the person removed.
     async fn shareable(&self, dossier: &str, copy: Dossier) -> Result<(Dossier, Cut), Problem> {
-        let part = |desk: &mut Desk| {
-            if desk.open.inheritance().is_some_and(|it| it.sends_nothing()) {
-                let cause =
-                    "a removal may have missed the move, and a bundle could not tell its reader so";
-                let hint =
-                    "`tideline status` says how to settle it; `tideline export` gives the text";
-                return Err(Kind::Conflict.because(cause, hint));
-            }
-            Ok(desk.open.shareable().map(|it| (desk.dossier().clone(), it)))
-        };
+        let part =
+            |desk: &mut Desk| Ok(desk.open.shareable()?.map(|it| (desk.dossier().clone(), it)));
         let whole = copy.graph().whole();
         Ok(self.with(dossier, part).await?.unwrap_or((copy, whole)))
     }

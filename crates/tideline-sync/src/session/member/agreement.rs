@@ -10,6 +10,8 @@ use crate::{CopyState, Millis, Obstacle, Status, limits, session::local::Local};
 enum Doubt {
     OurDamage,
     TheirDamage,
+    /// The digests differ, and the peer has said that its copy is incomplete.
+    TheirCopyIsBehind(Digest, Digest),
     /// Our digest and theirs.
     Digests(Digest, Digest),
 }
@@ -104,7 +106,9 @@ impl Agreement {
     pub fn conclude(&mut self, local: Local, status: Status, was_in_full: bool) -> bool {
         let should_match = was_in_full && !self.has_other_news && !status.has_other_news;
         if should_match && local.digest() != status.digest {
-            self.doubt = self.doubt.or(Some(Doubt::Digests(local.digest(), status.digest)));
+            let is_behind = status.copy == CopyState::Incomplete;
+            let doubt = if is_behind { Doubt::TheirCopyIsBehind } else { Doubt::Digests };
+            self.doubt = self.doubt.or(Some(doubt(local.digest(), status.digest)));
         }
         std::mem::replace(&mut self.last_doubt, self.doubt) != self.doubt && self.doubt.is_some()
     }
@@ -118,6 +122,9 @@ impl Agreement {
         match self.last_doubt? {
             Doubt::OurDamage => (local.copy == CopyState::Damaged).then_some(Obstacle::OurDamage),
             Doubt::TheirDamage => Some(Obstacle::TheirDamage),
+            Doubt::TheirCopyIsBehind(..) => {
+                (!self.matches(local)).then_some(Obstacle::TheirCopyIsBehind)
+            }
             Doubt::Digests(..) => (!self.matches(local)).then_some(Obstacle::DigestsDiffer),
         }
     }
