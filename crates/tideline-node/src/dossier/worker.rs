@@ -98,6 +98,8 @@ impl Worker {
         let own = worker.clone();
         std::thread::spawn(move || {
             let _until_closed = (StopOnExit(own.clone()), is_running);
+            // The peer holds the home's lock, so it must be dropped before the thread is said to have ended.
+            let peer = { peer };
             if let Some(predecessor) = predecessor {
                 own.runtime.block_on(predecessor.stopped());
             }
