@@ -163,6 +163,11 @@ impl Connection {
         self.quic.close_reason().map(Disconnected::from) == Some(Disconnected::Locally)
     }
 
+    /// Whether the connection has ended.
+    pub fn is_closed(&self) -> bool {
+        self.quic.close_reason().is_some()
+    }
+
     /// Waits until the connection has ended.
     pub async fn closed(&self) -> Disconnected {
         self.quic.closed().await.into()

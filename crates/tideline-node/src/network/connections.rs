@@ -298,6 +298,10 @@ impl Peer {
         let key = Key(link.connection.remote_key());
         self.note_contact();
         let mut state = self.state();
+        // A stream may be read after its connection has ended. Nothing would ever drop that one again.
+        if link.connection.is_closed() {
+            return;
+        }
         if state.has_heard_of(key) {
             state.book.hint(key, link.connection.remote_address().as_slice());
         }
@@ -378,5 +382,33 @@ impl Peer {
         if !is_known && contact.connections.is_empty() {
             state.contacts.remove(&key);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tideline_store::Home;
+
+    use super::*;
+
+    /// A stream can be read, and its connection adopted, after that connection has been parted with.
+    #[tokio::test]
+    async fn a_connection_that_has_ended_is_not_adopted_again() -> anyhow::Result<()> {
+        let homes = tempfile::tempdir()?;
+        let start = async |name| -> anyhow::Result<Peer> {
+            let home = Home::open(&homes.path().join(name))?;
+            let peer = Peer::open(home.lock(Duration::from_secs(60))?)?;
+            peer.go_online(Network::on("127.0.0.1:0".parse()?)).await?;
+            Ok(peer)
+        };
+        let (ann, ben) = (start("ann").await?, start("ben").await?);
+        ann.introduce(ben.key(), &ben.addresses());
+        let link = ann.connect(ben.key(), None).await?;
+        ann.part_with(&link);
+        ann.adopt(&link);
+        assert!(ann.link_to(ben.key()).is_none());
+        Ok(())
     }
 }
