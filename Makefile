@@ -24,7 +24,7 @@ LONG_TESTS = every_file:: set_aside:: quotas:: moving_ \
 	closure:: marks:: traces:: untraced:: budgets:: large_work:: parents:: delivery:: gaps:: left:: shelter::
 # These have a deadline of seconds, so they are left to `make test-alone`. So is every test of an attack,
 # to `make test-attacks`.
-TIMED_TESTS = full_disk:: the_one_member_of_300 following_does_not_wait a_running_peer_follows_a_hub
+TIMED_TESTS = timed:: full_disk:: the_one_member_of_300 following_does_not_wait a_running_peer_follows_a_hub
 ATTACK_TESTS = hostile:: never_stopped::
 suites = $(basename $(notdir $(patsubst %/main.rs,%,$(wildcard $(1:=/tests/*.rs) $(1:=/tests/*/main.rs)))))
 ALONE_SUITES = protocol hub_abuse audit departed_keys

@@ -1,6 +1,6 @@
 # Two hundred busy peers on a few cores miss the ten seconds (open)
 
-**How it showed.** `stops/overloaded_peers_miss_ten_seconds`. [Scale](../../docs/SCALE.md#since-the-fixes) has the eleven runs since the fixes.
+**How it showed.** `stops/overloaded_peers_miss_ten_seconds`. [Scale](../../docs/SCALE.md#overload) has the eleven runs since the fixes.
 
 **Cause.** The machine is too small: with twelve cores and the homes in memory, the same morning holds. On four, the peak and the rush each ask for more processor time than there is, and the fleet is behind until it has worked that off.
 
