@@ -1,0 +1,34 @@
+#!/usr/bin/env node
+// A letter ends in a picture with no caption, such as a signature. Select all, cut and paste: the picture is cut, but never reaches the clipboard. It is gone, with no notice. A copy lacks it likewise.
+// Promise: 50, 48.
+// Right result: the picture is pasted with the rest.
+// Cause: web/src/editor/transfers.ts `selectionAsHtml` takes a selection that ends at the start of a line to hold nothing of that line, though the line feed that is cut carries the picture.
+// Fails with: all was cut and pasted back, and the picture is gone. Notice
+import { desk, spansOf, sleep, verdict, FAULT } from "../lib/desk.mjs";
+import { attach, picture, open, notices } from "../lib/papers.mjs";
+verdict(await desk(async (it) => {
+  const exhibit = await attach(it, "plan.png", await picture(it, 100, 60, [["red", 0, 0, 100, 60]]));
+  const ann = await write(it, [["", "We agree."], ["", "Signed:"], [`picture ${exhibit}`, FAULT ? "" : "Ann"]]);
+  await ann.press("Control+a");
+  await ann.press("Control+x");
+  await ann.press("Control+v");
+  const now = await ann.read();
+  if (!now.text.includes("Signed")) throw new Error("nothing was pasted");
+  return spansOf(now, "paragraph").some(([, style]) => style === `picture ${exhibit}`) ? [] : [`all was cut and pasted back, and the picture is gone. Notice: "${await notices(it.page)}"`];
+}));
+
+/** Opens a new document of [style, text] lines, with some [attribute, words, value], and gives ways to work on it by keyboard. */
+async function write(it, lines, looks = []) {
+  const text = lines.map(([, words]) => words).join("\n"), values = [], spans = [];
+  const add = (attribute, from, length, value) => spans.push({ attribute, from, to: from + length, value: values.push(value) - 1 });
+  lines.reduce((slot, [style, words]) => (style && add("paragraph", slot, 1, style), slot + words.length + 1), 0);
+  for (const [attribute, words, value = "1"] of looks) add(attribute, text.indexOf(words) + 1, words.length, value);
+  const { op: id } = await it.peer.ask(`dossiers/${it.dossier}/filing`, { make: { name: "lease", text, formats: { values, spans } } });
+  await open(it, id);
+  await it.page.locator(".cm-content").focus();
+  const press = async (key, times = 1) => { while (times--) await it.page.keyboard.press(key); };
+  const read = async () => (await sleep(800), it.peer.ask(`dossiers/${it.dossier}/history/${id}/1000000000`));
+  const before = async (words) => { const at = (await read()).text.indexOf(words); if (at < 0) throw new Error(`no ${words}`); await press("Control+Home"); await press("ArrowRight", at); };
+  const select = async (words) => { await before(words); await press("Shift+ArrowRight", words.length); };
+  return { id, press, read, before, select };
+}
