@@ -398,7 +398,7 @@ mod tests {
     async fn a_connection_that_has_ended_is_not_adopted_again() -> anyhow::Result<()> {
         let homes = tempfile::tempdir()?;
         let start = async |name| -> anyhow::Result<Peer> {
-            let home = Home::open(&homes.path().join(name))?;
+            let home = Home::open(homes.path().join(name))?;
             let peer = Peer::open(home.lock(Duration::from_secs(60))?)?;
             peer.go_online(Network::on("127.0.0.1:0".parse()?)).await?;
             Ok(peer)
