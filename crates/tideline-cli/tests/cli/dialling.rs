@@ -57,6 +57,11 @@ fn so_is_a_peer_that_may_not_know_every_kind_of_setting() -> Result<()> {
     is_named_as_another_version(b"tideline/5")
 }
 
+#[test]
+fn so_is_a_peer_that_would_number_clauses_otherwise() -> Result<()> {
+    is_named_as_another_version(b"tideline/7")
+}
+
 fn is_named_as_another_version(protocol: &[u8]) -> Result<()> {
     let (sandbox, runtime) = (Sandbox::new()?, tokio::runtime::Runtime::new()?);
     let ann = founder(&sandbox)?;

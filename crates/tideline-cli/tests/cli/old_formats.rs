@@ -80,7 +80,7 @@ fn assert_upgraded(laptop: &Laptop) -> Result<()> {
     laptop.run("verify d")?;
     laptop.run("edit d story --at 0 --insert 'New. '")?;
     assert!(laptop.run("cat d story")?.starts_with("New. "));
-    assert!(laptop.home().join("format-6").exists() && !laptop.home().join("format-3").exists());
+    assert!(laptop.home().join("format-7").exists() && !laptop.home().join("format-3").exists());
     Ok(())
 }
 
@@ -152,7 +152,7 @@ fn a_hub_raises_the_format_of_its_home_so_that_the_earlier_program_refuses_it() 
     let sandbox = Sandbox::new()?;
     let home = with_old_home(&sandbox, "closed")?.home().to_owned();
     let _hub = HubProcess::start(&sandbox, "closed")?;
-    assert!(home.join("format-6").exists() && !home.join("format-3").exists());
+    assert!(home.join("format-7").exists() && !home.join("format-3").exists());
     Ok(())
 }
 
@@ -178,12 +178,12 @@ fn a_home_and_a_bundle_of_version_4_are_read_but_no_longer_written() -> Result<(
     let (ann, ben) = (crate::founder(&sandbox)?, Laptop::new(&sandbox, "Ben")?);
     fs::write(sandbox.path().join("deed"), "The deed")?;
     ann.run("attach d deed")?;
-    fs::rename(ann.home().join("format-6"), ann.home().join("format-4"))?;
+    fs::rename(ann.home().join("format-7"), ann.home().join("format-4"))?;
     ann.run("bundle write d latest")?;
-    assert!(ann.home().join("format-6").exists() && !ann.home().join("format-4").exists());
+    assert!(ann.home().join("format-7").exists() && !ann.home().join("format-4").exists());
 
     let latest = fs::read(sandbox.path().join("latest"))?;
-    let rest = latest.strip_prefix(b"tideline bundle 6\n").context("another version")?;
+    let rest = latest.strip_prefix(b"tideline bundle 7\n").context("another version")?;
     fs::write(sandbox.path().join("earlier"), [b"tideline bundle 4\n", rest].concat())?;
     ben.run("bundle read earlier")?;
     assert_eq!(ben.run("cat d notes")?, "The tide");

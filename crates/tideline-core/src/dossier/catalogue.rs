@@ -70,6 +70,32 @@ pub(super) const EARLIEST: Succession = (0, OpId([0; 32]), Op(0));
 /// Comes after every [`Succession`].
 pub(super) const LATEST: Succession = (u32::MAX, OpId([u8::MAX; 32]), Op(u32::MAX));
 
+/// Whether an operation is indexed by what it says, and so is read again when a snapshot is loaded or a
+/// past version is shown. Every kind is listed, so that a new one cannot be forgotten. Snapshots hold
+/// the answers, so a change here needs a new version of those.
+pub(super) fn is_notable(effect: &Effect) -> bool {
+    match effect {
+        Effect::NewDocument { .. } | Effect::Permission { .. } => true,
+        Effect::Typed { .. } | Effect::Pasted { .. } | Effect::Erased { .. } => false,
+        Effect::Edit(edit) => match edit {
+            Edit::NewDocument { .. }
+            | Edit::Comment { .. }
+            | Edit::Reply { .. }
+            | Edit::Set { .. }
+            | Edit::Format(_) => true,
+            // A snapshot holds the text and the index of collisions whole.
+            Edit::Insert { .. }
+            | Edit::Delete { .. }
+            | Edit::Seen { .. }
+            | Edit::Mark { .. }
+            | Edit::Choose { .. }
+            | Edit::Moved(_)
+            | Edit::Restored(_)
+            | Edit::MovedLines(_) => false,
+        },
+    }
+}
+
 /// Each list is in order of arrival.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Catalogue {
@@ -108,13 +134,10 @@ impl Catalogue {
                     self.chain(op, earlier);
                 }
                 if setting.needs_admin() {
-                    // A seat that covers an edit has arrived before it, so this one never will be.
-                    // Later seats are left out, since a dossier that is loaded has them all already.
-                    let seats = graph.ledger().seats_of(graph.author(op));
-                    if seats
-                        .iter()
-                        .all(|seat| seat.role != Role::Admin || graph.op_of(seat.grant) > op)
-                    {
+                    // Only a seat that an edit holds can cover it, whatever arrives before or after.
+                    let seats = graph.ledger().seats_of(graph.author(op)).iter();
+                    let mut as_admin = seats.filter(|seat| seat.role == Role::Admin);
+                    if !as_admin.any(|seat| graph.has_claimed(Some(op), graph.op_of(seat.grant))) {
                         return false;
                     }
                     self.admin_settings.push(op);

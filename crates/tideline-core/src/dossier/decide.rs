@@ -8,6 +8,7 @@ use std::{
 
 use super::{
     Dossier, Update,
+    catalogue::is_notable,
     coverage::{Coverage, News, Walks, Windows},
     names::NameWarnings,
     reindex::Revised,
@@ -71,7 +72,12 @@ impl Verdicts {
 impl Dossier {
     pub(super) fn decide(&mut self, since: Mark, list_changes: bool) -> Update {
         self.text.place_all(&self.graph, since.end..self.graph.end());
+        let filed = self.notable.len();
         let (mut update, revised) = self.judge(since);
+        update.catalogue |= self.file_notable(filed);
+        if update.permissions || update.catalogue || self.graph.branches().len() > since.branches {
+            self.verdicts.name_warnings = Arc::default();
+        }
         let Self { graph, directory, text, .. } = self;
         let mut documents = BTreeSet::new();
         text.refresh(|text, chars, show| {
@@ -84,7 +90,7 @@ impl Dossier {
             }
         });
         update.catalogue |= !documents.is_empty();
-        self.reindex(update.added.clone(), revised, documents);
+        self.reindex(filed, revised, documents);
         self.graph.compact();
         update
     }
@@ -92,18 +98,24 @@ impl Dossier {
     /// Decides everything again for a dossier that has just been read from a snapshot. Only the
     /// notable operations are visited, and any edits whose verdict is not the one that was stored.
     pub(super) fn decide_afresh(&mut self) {
-        let Self { graph, catalogue, notable, pinned, .. } = self;
-        for piece in notable.iter().map(|&op| graph.piece(op)) {
-            catalogue.take_in(graph, piece.first(), &piece.effect());
-            piece.pins().for_each(|op| _ = pinned.insert(op.0));
-        }
+        self.file_notable(0);
         Arc::make_mut(&mut self.roster).catch_up(self.graph.ledger());
         let end = self.graph.end();
         self.revise(upheavals(&self.graph, 0), &mut Update::of(end..end, false));
         self.text.refresh(|_, _, _| {});
-        let notable = self.notable.iter().map(|&op| self.graph.position(op));
-        let notable = notable.map(|(branch, seq)| (branch, seq..seq + 1)).collect();
-        self.reindex(Op(0)..Op(0), notable, BTreeSet::new());
+        self.reindex(0, Revised::new(), BTreeSet::new());
+    }
+
+    /// Catalogues the notable operations after the first so many, and says whether any of them can
+    /// change the documents listed, a name or a comment.
+    fn file_notable(&mut self, filed: usize) -> bool {
+        let Self { graph, catalogue, notable, pinned, .. } = self;
+        let mut changes_lists = false;
+        for piece in (filed..notable.len()).map(|nth| graph.piece(notable[nth])) {
+            changes_lists |= catalogue.take_in(graph, piece.first(), &piece.effect());
+            piece.pins().for_each(|op| _ = pinned.insert(op.0));
+        }
+        changes_lists
     }
 
     /// Judges every edit as a program with another rule might have.
@@ -129,9 +141,6 @@ impl Dossier {
         }
         let revised = self.revise(news, &mut update);
         self.count_new(&update);
-        if permissions || update.catalogue || self.graph.branches().len() > since.branches {
-            self.verdicts.name_warnings = Arc::default();
-        }
         (update, revised)
     }
 
@@ -156,7 +165,7 @@ impl Dossier {
 
     /// Does what no verdict affects, and returns the branches of edits that are new or have new links.
     fn take_in(&mut self, since: Mark, update: &mut Update) -> BTreeMap<BranchId, News> {
-        let Self { graph, verdicts, catalogue, collision_index, notable, pinned, .. } = self;
+        let Self { graph, verdicts, catalogue, collision_index, notable, .. } = self;
         verdicts.windows.resize_with(graph.branches().len(), Windows::default);
         verdicts.loads.resize_with(graph.branches().len(), Load::default);
         let mut news = upheavals(graph, since.branches);
@@ -168,10 +177,8 @@ impl Dossier {
             update.catalogue |=
                 matches!(effect, Effect::Edit(Edit::Moved(_) | Edit::MovedLines(_)))
                     && catalogue.comments.len() > 0;
-            if is_notable(&piece) {
+            if is_notable(&effect) {
                 notable.push(piece.first());
-                update.catalogue |= catalogue.take_in(graph, piece.first(), &effect);
-                piece.pins().for_each(|op| _ = pinned.insert(op.0));
             }
             if !piece.claims().is_empty() {
                 news.entry(piece.branch()).or_default().claims.extend(piece.claims());
@@ -242,10 +249,6 @@ fn upheavals(graph: &Graph, skipped: usize) -> BTreeMap<BranchId, News> {
     let branches = (skipped as u32..graph.branches().len() as u32).map(BranchId);
     let branches = branches.filter(|&it| graph.branch(it).log == Log::Edits);
     branches.map(|branch| (branch, News { is_upheaval: true, ..News::default() })).collect()
-}
-
-fn is_notable(piece: &Piece) -> bool {
-    piece.chars().next().is_none() && !piece.is_note()
 }
 
 fn flip(piece: &Piece, counts: bool, loads: &mut [Load], visibility: &mut Visibility) {

@@ -108,8 +108,8 @@ pub struct Dossier {
     settings: settings::Settings,
     formats: formatting::Formats,
     directory: directory::Directory,
-    /// The operations that are neither changes to text nor [notes](crate::graph::Piece::is_note).
-    /// They are few, and what follows from them is worked out again when a snapshot is loaded.
+    /// The [notable](catalogue::is_notable) operations, from which the catalogue, the settings, the
+    /// formats and the directory are built, whether they arrive or are loaded.
     notable: Paged<Op>,
     /// Operations whose signatures must outlive compaction: see [`crate::pack`].
     pinned: Bits,

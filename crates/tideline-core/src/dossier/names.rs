@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use super::{View, catalogue::Subject};
 use crate::{
-    Edit, Key, Op, Role, Setting,
+    Edit, Key, Op, Setting,
     appearance::{Appearance, NameWarning, SHOWN_KEY_DIGITS},
     graph::Effect,
 };
@@ -42,16 +42,8 @@ impl<'a> View<'a> {
             }
             _ => None,
         };
-        // The index also holds the settings of someone whose appointment merely arrived before them.
-        let graph = self.graph();
-        let is_as_admin = move |op: Op| {
-            let seats = graph.ledger().seats_of(graph.author(op)).iter();
-            let mut grants =
-                seats.filter(|it| it.role == Role::Admin).map(|it| graph.op_of(it.grant));
-            self.takes_effect(op) || grants.any(|grant| graph.has_claimed(Some(op), grant))
-        };
         let settings = self.dossier.catalogue.admin_settings.iter();
-        let held = settings.filter(move |&&op| self.holds(op) && is_as_admin(op));
+        let held = settings.filter(move |&&op| self.holds(op));
         held.filter_map(move |&op| {
             let (who, name, replaces) = naming(op)?;
             let replaced = replaces.and_then(naming).filter(|&(subject, ..)| subject == who);

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, ops::Range};
 
-use super::Dossier;
+use super::{Dossier, catalogue::is_notable};
 use crate::{
     Edit, Op, Setting,
     graph::{BranchId, Effect},
@@ -12,17 +12,19 @@ use crate::{
 pub(super) type Revised = Vec<(BranchId, Range<u32>)>;
 
 impl Dossier {
-    /// Takes account of new operations, revised verdicts, and `documents` whose text has changed.
+    /// Takes account of the notable operations after the first so many, revised verdicts, and
+    /// `documents` whose text has changed. It reads no other kind of operation, since a load cannot.
     pub(super) fn reindex(
         &mut self,
-        added: Range<Op>,
+        indexed: usize,
         revised: Revised,
         mut documents: BTreeSet<Op>,
     ) {
         let mut formats = std::mem::take(&mut self.formats);
         let (mut settings, view) = (std::mem::take(&mut self.settings), self.now());
         let revised = revised.into_iter().flat_map(|(id, seqs)| self.graph.pieces_on(id, seqs));
-        for piece in self.graph.pieces(added).chain(revised) {
+        let added = (indexed..self.notable.len()).map(|nth| self.graph.piece(self.notable[nth]));
+        for piece in added.chain(revised.filter(|piece| is_notable(&piece.effect()))) {
             let op = piece.first();
             match piece.effect() {
                 Effect::NewDocument { .. } => _ = documents.insert(op),

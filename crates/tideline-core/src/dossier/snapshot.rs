@@ -24,8 +24,9 @@ use crate::{
     text::Text,
 };
 
-/// To be raised whenever the bytes of anything [`Storable`] change. Old snapshots are then ignored.
-const VERSION: u8 = 23;
+/// To be raised whenever the bytes of anything [`Storable`] change, or what goes into them. Old
+/// snapshots are then ignored.
+const VERSION: u8 = 24;
 
 const TRAILER_BYTES: usize = size_of::<u64>() + size_of::<OpId>() + 1;
 const ANOTHER_LOG: &str = "this snapshot is of another log";

@@ -22,7 +22,7 @@ use crate::{
 
 const RECORD: &str = "summary";
 /// Begins each stamp, so that a summary whose digest meant something else is taken for stale.
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 
 /// A dossier at a glance.
 #[derive(Clone, Debug, PartialEq, Eq)]
