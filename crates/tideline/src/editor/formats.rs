@@ -107,34 +107,30 @@ pub(super) fn reformatted(
     replaced: &[core::Replaced],
     (text, chars): (&[char], &[Char]),
 ) -> Vec<Reformatted> {
-    let formats = std::cell::LazyCell::new(|| new_formats(dossier, [old, new], root));
-    // Places are compared in the present text, since a format can begin or end on a hidden character.
-    let author_of = |attribute, value: &str, slot: usize| {
-        let char = slot.checked_sub(1).and_then(|at| chars.get(at)).unwrap_or(&root);
-        let at = dossier.position_of(*char);
-        let covering = formats.iter().filter(|(format, reach, _)| {
-            format.attribute == attribute && format.value == value && reach.contains(&at)
-        });
-        covering.map(|it| it.2).max().map(|op| dossier.graph().author(op).to_string())
+    let in_force = new.formats_in_force(root);
+    let author_of = &|attribute, slot: usize| {
+        let char = slot.checked_sub(1).map_or_else(|| new.first_head(root), |at| chars[at]);
+        let format = in_force(attribute, char).filter(|&format| !old.counts(format))?;
+        Some(dossier.graph().author(format).to_string())
     };
     let describe = |(attribute, slots, value): (core::Attribute, Range<u32>, &str)| {
         let Range { start, end } = slots.start as usize..slots.end as usize;
         let quotations = if attribute == core::Attribute::PARAGRAPH {
             let starts = (start..end).filter(|&it| it == 0 || text[it - 1] == '\n');
-            let lines = starts.filter_map(|it| text[it..].split(|&char| char == '\n').next());
-            Vec::from_iter(lines.take(LISTED_REFORMATTINGS + 1).map(quote))
+            let line = |at: usize| Some((at, quote(text[at..].split(|&it| it == '\n').next()?)));
+            Vec::from_iter(starts.filter_map(line).take(LISTED_REFORMATTINGS + 1))
         } else {
             let words = &text[start.saturating_sub(1)..end - 1];
-            Vec::from_iter(words.iter().any(|it| !it.is_whitespace()).then(|| quote(words)))
+            let has_letters = words.iter().any(|it| !it.is_whitespace());
+            Vec::from_iter(has_letters.then(|| (start.max(1), quote(words))))
         };
-        let author = quotations.first().and_then(|_| author_of(attribute, value, start));
-        let (attribute, value) = (Attribute::named(attribute), value.to_owned());
-        let describe = move |text| {
+        let value = value.to_owned();
+        let describe = move |(slot, text)| {
             Some(Reformatted {
                 text,
-                attribute: attribute?,
+                attribute: Attribute::named(attribute)?,
                 value: value.clone(),
-                author: author.clone(),
+                author: author_of(attribute, slot),
             })
         };
         quotations.into_iter().filter_map(describe)
@@ -144,25 +140,6 @@ pub(super) fn reformatted(
         .flat_map(describe)
         .take(LISTED_REFORMATTINGS + 1)
         .collect()
-}
-
-/// The formats of one document that count only in the second version, each with the positions that it
-/// spans now.
-fn new_formats<'a>(
-    dossier: &core::Dossier,
-    [old, new]: [&'a View; 2],
-    root: Char,
-) -> Vec<(&'a core::Format, Range<u32>, core::Op)> {
-    let described = |piece: core::graph::Piece<'a>| match piece.effect() {
-        core::graph::Effect::Edit(core::Edit::Format(format))
-            if new.counts(piece.first()) && dossier.root_of(format.first) == root =>
-        {
-            let [first, last] = [format.first, format.last].map(|it| dossier.position_of(it));
-            Some((format, first.saturating_sub(1)..last + 1, piece.first()))
-        }
-        _ => None,
-    };
-    old.edits_that_differ(new).into_iter().filter_map(described).collect()
 }
 
 /// A long stretch is given by both of its ends, or its start would pass for the whole.
@@ -253,5 +230,45 @@ impl Told {
         } else if !slots.is_empty() {
             self.guessed.push(slots);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tideline_core::{Anchor, Founding, Signer, graph::Cut};
+
+    use super::*;
+
+    #[test]
+    fn both_laptops_credit_one_author_with_a_style_that_two_people_gave() {
+        let signers = [1, 2].map(|seed| Signer::from_seed([seed; 32]));
+        let mut founding = Founding::sole(signers[0].key(), [7; 32]);
+        founding.admins.push(signers[1].key());
+        let mut plain = Dossier::create(founding, &signers[0], 0).unwrap();
+        let mut author = plain.author(&signers[0], 0);
+        let root = author.new_document("lease").unwrap();
+        author.insert(Anchor::after(root), "Notice").unwrap();
+        author.seal().unwrap().commit();
+
+        let mut heading = core::Spans::default();
+        heading.set(core::Attribute::PARAGRAPH, 0..1, "heading 1");
+        let [hers, his] = signers.map(|signer| {
+            let mut copy = plain.clone();
+            let mut author = copy.author(&signer, 0);
+            author.format(root, &[], &heading).unwrap();
+            author.seal().unwrap().commit();
+            copy
+        });
+        let text = Vec::from_iter("Notice".chars());
+        let chars = Vec::from_iter(plain.now().shown_chars(root).flatten());
+        let credited = |mut ours: Dossier, theirs: &Dossier| {
+            for pack in theirs.graph().packs(&mut Cut::default(), &theirs.graph().whole()).unwrap()
+            {
+                ours.receive(&pack).unwrap();
+            }
+            let views = [&ours.at(plain.graph().whole()), &ours.now()];
+            reformatted(&ours, views, root, &[], (&text, &chars))[0].author.clone().unwrap()
+        };
+        assert_eq!(credited(hers.clone(), &his), credited(his.clone(), &hers));
     }
 }

@@ -82,6 +82,14 @@ impl View<'_> {
         spans.finish()
     }
 
+    /// A function that finds the format in force for an attribute at a character of this document, even
+    /// if that is one which removes the attribute.
+    pub fn formats_in_force(&self, root: Char) -> impl Fn(Attribute, Char) -> Option<Op> {
+        let layers = Attribute::all().map(|it| (it, Layer::new(self, root, it)));
+        let layers = BTreeMap::from_iter(layers);
+        move |attribute, char| layers.get(&attribute)?.format_at(char)
+    }
+
     /// Whether any format counts in the document with this root, besides records of its lines.
     pub fn has_formats(&self, root: Char) -> bool {
         let formats = self.formats().of(root);
