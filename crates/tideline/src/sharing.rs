@@ -41,7 +41,8 @@ pub(crate) fn share_out<T>(
         theirs.sort_unstable();
         turns.extend(theirs.into_iter().enumerate());
     }
-    turns.sort_unstable();
+    // Within a turn authors go by key, since the order in which their work arrived differs by laptop.
+    turns.sort_by_key(|&(turn, _)| turn);
     let mut is_taken = vec![false; items.len()];
     turns[..limit].iter().for_each(|&(_, (_, index))| is_taken[index] = true);
     items
@@ -54,6 +55,14 @@ pub(crate) fn share_out<T>(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_same_are_taken_whichever_arrived_first() {
+        let origin = |&(author, op): &(u8, u32)| (Key([author; 32]), Op(op));
+        for items in [[(1, 0), (2, 1)], [(1, 1), (2, 0)]] {
+            assert_eq!(share_out(items.into(), 1, origin), items[..1]);
+        }
+    }
 
     #[test]
     fn a_flood_pushes_out_only_its_own_latest() {

@@ -231,6 +231,7 @@ impl<'a> View<'a> {
 
     /// The names of versions, each after the edit whose [history](crate::graph::Graph::history) it names.
     /// A name stands until a setting of the same name replaces it, so two versions can share one.
+    /// Each comes after those that its version holds, in the same order on every replica.
     pub fn named_versions(&self) -> impl Iterator<Item = (Op, &'a str)> {
         let settings = Vec::from_iter(self.settings().of_versions().filter_map(|op| {
             match self.graph().piece(op).effect() {
@@ -248,7 +249,9 @@ impl<'a> View<'a> {
         );
         let named =
             settings.into_iter().filter_map(|(op, name, names, _)| names.then_some((op, name)));
-        named.filter(move |named| !replaced.contains(named))
+        let mut named = Vec::from_iter(named);
+        super::version_order::sort(self.graph(), &mut named);
+        named.into_iter().filter(move |named| !replaced.contains(named))
     }
 
     /// The edit that gives a setting a new value in place of the one in force.

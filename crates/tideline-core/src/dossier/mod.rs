@@ -45,6 +45,7 @@ mod settings;
 mod snapshot;
 mod transcript;
 mod typing;
+mod version_order;
 mod view;
 mod vouching;
 mod waivers;

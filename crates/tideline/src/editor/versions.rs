@@ -60,7 +60,7 @@ enum Plan {
     Restore(Rewrite, Revival),
 }
 
-/// The named versions, the last to have arrived first.
+/// The named versions, the latest first.
 pub async fn named(
     service: &Service,
     dossier: &str,
@@ -69,8 +69,7 @@ pub async fn named(
     let list = move |timeline: &Timeline| {
         let (dossier, count_after) = (timeline.dossier, timeline.counter());
         let (graph, view) = (dossier.graph(), dossier.now());
-        let mut versions = limit.cut(graph, view.named_versions().collect(), |&(op, _)| op);
-        versions.sort_unstable();
+        let versions = limit.cut(graph, view.named_versions().collect(), |&(op, _)| op);
         let times = ClaimedTimes::in_graph(graph);
         let describe = |(op, name): (Op, &str)| NamedVersion {
             id: graph.id(op).to_string(),

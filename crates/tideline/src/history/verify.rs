@@ -219,8 +219,7 @@ fn describe(dossier: &Dossier, extent: Extent) -> Verified {
 }
 
 fn versions_in(view: &View, extent: Extent) -> Vec<HeldVersion> {
-    let (graph, mut named) = (view.graph(), Vec::from_iter(view.named_versions()));
-    named.sort_unstable();
+    let (graph, named) = (view.graph(), Vec::from_iter(view.named_versions()));
     let describe = |(op, name): (Op, &str)| HeldVersion {
         id: graph.id(op).to_string(),
         name: name.into(),
