@@ -7,6 +7,8 @@
 //! | [`judge`] | The two together: what the engine makes of a history |
 //! | [`trace`] | A recorded editing session, as signed operations |
 //! | [`oracle`] | What the naive model says that a replica should show |
+//! | [`observation`] | All that a user can observe of a replica |
+//! | [`paths`] | That must be the same, however a replica came by its operations |
 //! | [`office`] | Random sessions among people who use the engine as the program does |
 //! | [`handwritten`] | Packs as an attacker would write them |
 //! | [`hostile`] | What must hold whatever bytes a replica is sent |
@@ -19,8 +21,10 @@ pub mod enact;
 pub mod handwritten;
 pub mod hostile;
 pub mod judge;
+pub mod observation;
 pub mod office;
 pub mod oracle;
+pub mod paths;
 pub mod trace;
 
 use tideline_core::Signer;

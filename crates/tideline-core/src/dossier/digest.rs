@@ -1,11 +1,16 @@
 //! One hash of all that a version shows, by which two replicas can be seen to agree.
 
-use super::View;
-use crate::{Digest, Document, Edit, Setting, codec::Put, graph::Effect, rule::Standing};
+use super::{View, formatting::Layer};
+use crate::{
+    Attribute, Digest, Document, Edit, Setting, codec::Put, graph::Effect, rule::Standing,
+};
 
 impl View<'_> {
     /// One digest of every document's bytes and formatting, the comments, the exhibits, the names,
     /// the other settings, who stands where, and the charter in force.
+    ///
+    /// Marks, the places of comments and who wrote what take too long to work out for every status.
+    /// They follow from the edits that count, so it covers those instead.
     pub fn digest(&self) -> Digest {
         let graph = self.graph();
         let mut state = graph.ledger().dossier().0.to_vec();
@@ -53,13 +58,13 @@ impl View<'_> {
             }
         }
         let exhibits = self.exhibits();
-        // A dossier that has none keeps the digest that it had before there were exhibits.
         if !exhibits.is_empty() {
             state.put_byte(b'x');
             state.put_list(&exhibits, |exhibit, out| {
                 out.put(&exhibit.id.0);
                 out.put_bytes(exhibit.name.as_bytes());
                 out.put_byte(exhibit.is_deleted.into());
+                out.put(&graph.id(exhibit.attached).0);
             });
         }
         let others = self.settings().all_in_force().filter(|&op| {
@@ -70,6 +75,14 @@ impl View<'_> {
             state.put_byte(b's');
             state.put(&Digest::of_set(others).0);
         }
+        let line_records = documents.iter().chain(&deleted).flat_map(|document| {
+            [Attribute::GONE, Attribute::SEAM].map(|it| Layer::new(self, document.root, it))
+        });
+        for layer in line_records {
+            state.put_list(&Vec::from_iter(layer.formats()), |&op, out| out.put(&graph.id(op).0));
+        }
+        let counted = self.counted_edits().tips(graph);
+        state.put(&Digest::of_set(counted.into_iter().map(|tip| graph.id(tip))).0);
         Digest(blake3::derive_key("tideline 1: the state of a dossier", &state))
     }
 }

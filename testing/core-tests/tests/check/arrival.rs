@@ -12,7 +12,10 @@ use tideline_core::{
     Attribute, Char, Dossier, Edit, Format, Growth, Move, Op, OpId, Role, Ruling, Span, Spans,
     Survey, graph::Cut, limits,
 };
-use tideline_core_tests::delivery::{deliver, packs, restore};
+use tideline_core_tests::{
+    delivery::{deliver, packs, restore},
+    paths,
+};
 
 use crate::{
     collisions::{
@@ -91,7 +94,7 @@ fn compare_arrivals(ann: &Writer, dice: &mut ChaCha8Rng) -> Result<()> {
     // A choice signs a mark at each run of clashes, which excluded text can cut in two.
     let essential = account_of(&essentials_of(whole)?, ann)?;
     assert_eq!(Account { choices: expected.choices.clone(), ..essential }, expected);
-    Ok(())
+    paths::check_all(whole)
 }
 
 /// A replica that has got the last edits of the branches in a random order, each with all that it needs.

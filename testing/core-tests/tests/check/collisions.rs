@@ -38,7 +38,7 @@ pub fn meet<const N: usize>(mut writers: [&mut Writer; N]) -> Result<()> {
     for writer in &writers {
         assert_eq!(portable(&writer.dossier), portable(&writers[0].dossier));
     }
-    Ok(())
+    tideline_core_tests::paths::check_all(&writers[0].dossier)
 }
 
 pub type PortableCollision = (u32, u32, bool, Vec<(Vec<Key>, String)>);

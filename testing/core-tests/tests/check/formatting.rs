@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use anyhow::{Context, Result};
 use tideline_core::{Attribute, Change, Op, Replaced, Restore, Span, Spans};
-use tideline_core_tests::{delivery::copy, office::Office, oracle};
+use tideline_core_tests::{delivery::copy, office::Office, oracle, paths};
 
 use crate::{seeds, writer::Writer};
 
@@ -21,6 +21,7 @@ fn any_order_and_any_exclusion_give_the_formatting_of_the_model() -> Result<()> 
         let past = dossier.at(graph.before(Op(graph.end().0 * 2 / 3)));
         oracle::check_text(&past).with_context(|| format!("seed {seed}, in the past"))?;
         assert_eq!(copy(dossier, &graph.whole())?.now().digest(), now.digest(), "seed {seed}");
+        paths::check_all(dossier).with_context(|| format!("seed {seed}"))?;
         for laptop in &office.laptops {
             let mut restore = Restore::begin(dossier.id(), laptop.dossier.snapshot())?;
             laptop.disk.iter().try_for_each(|block| restore.feed(&block.pack).map(drop))?;
@@ -104,7 +105,8 @@ fn formatting_is_in_the_digest_and_goes_with_its_author() -> Result<()> {
     assert_ne!(ann.dossier.now().digest(), plain);
     dee.hear(&ann)?;
     format(&mut dee, "old pier", Attribute::BOLD, "")?;
-    assert_eq!(dee.dossier.now().digest(), plain);
+    assert_eq!(dee.dossier.now().spans(root(&dee)), Spans::default());
+    assert_ne!(dee.dossier.now().digest(), ann.dossier.now().digest());
     format(&mut dee, "the", Attribute::STRIKE, "1")?;
 
     ann.remove(&dee)?;

@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use tideline_core::{Op, graph::Cut};
 use tideline_core_tests::{
     office::{Clock, Office},
-    oracle,
+    oracle, paths,
 };
 
 use crate::seeds;
@@ -19,6 +19,7 @@ fn laptops_that_have_heard_everything_agree_with_each_other_the_model_and_their_
         office.settle()?;
         let first = office.laptops[0].dossier.now();
         oracle::check(&first).with_context(|| format!("seed {seed}"))?;
+        paths::check_all(&office.laptops[0].dossier).with_context(|| format!("seed {seed}"))?;
         for laptop in &office.laptops {
             assert_eq!(laptop.dossier.now().digest(), first.digest(), "seed {seed}");
             let restarted = laptop.restart()?;

@@ -5,10 +5,15 @@ use std::{
     collections::{BTreeMap, BTreeSet},
 };
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use tideline_attacks::is_marked;
 use tideline_core::{Dossier, Edit, Key, Log, Op, Pack, graph::Graph, rule::Roster};
-use tideline_core_tests::{delivery::packs, oracle};
+use tideline_core_tests::{
+    delivery::packs,
+    observation::{Scope, observe},
+    oracle,
+    paths::{self, Path},
+};
 use tideline_sync::{Message, Millis, Replica, limits};
 
 use super::{HONEST, Outcome, Story};
@@ -68,6 +73,7 @@ impl Story {
         let within_reach = self.pool(&self.on_speaking_terms(&all))?;
         let members = self.served_members(&within_reach, &HONEST);
         self.check_convergence(&within_reach, &members)?;
+        self.check_paths(&within_reach, &members)?;
         self.check_second_endorsements(&members)?;
         self.check_outcasts_work(&all)?;
         let held = self.fleet.laptops().values().flat_map(|laptop| laptop.dossier().graph().ids());
@@ -162,6 +168,18 @@ impl Story {
             );
         }
         Ok(())
+    }
+
+    /// A member shows all that the pool does, and would by another path. The members and the paths take
+    /// turns from day to day, which keeps a day short.
+    fn check_paths(&self, all: &Dossier, members: &[&str]) -> Result<()> {
+        let [member, path, ..] = all.id().0.map(usize::from);
+        let Some(name) = members.iter().cycle().nth(member) else { return Ok(()) };
+        let shown =
+            paths::check(self.laptop_of(name).dossier(), &[Path::ALL[path % Path::ALL.len()]]);
+        shown
+            .and_then(|shown| shown.require_same(&observe(all), Scope::Digest))
+            .with_context(|| format!("what {name} shows depends on more than the operations"))
     }
 
     /// This holds on every laptop, even one that is left out of the pool.

@@ -2,6 +2,7 @@
 
 use anyhow::{Result, ensure};
 use tideline_core::{Attribute, Change, Role, Spans, Styling};
+use tideline_core_tests::paths;
 
 use super::intents::{Action, Intents, Kind, Paragraph, Reading, Understanding};
 use crate::writer::Writer;
@@ -130,6 +131,7 @@ impl Office {
         let mut merged = self.admin.clone();
         excluded.map_or(Ok(()), |who| merged.remove(&self.editors[who]))?;
         steps.iter().try_for_each(|it| merged.hear(&it.writer))?;
+        paths::check_all(&merged.dossier)?;
         let verdict = match (leads_to(&self.intents, steps, excluded, &merged), merged.is_marked())
         {
             (true, false) => Verdict::Right,
