@@ -166,7 +166,7 @@ impl Peer {
                 book: book.unwrap_or_default(),
                 ..State::default()
             }),
-            signer: Signer::from_seed(seed),
+            signer: Signer::from_seed(seed).with_entropy(draw_salt),
             seed,
             home,
             started: Instant::now(),
@@ -542,6 +542,12 @@ impl Peer {
     pub(crate) fn now(&self) -> Millis {
         self.0.started.elapsed().as_millis() as Millis
     }
+}
+
+/// Random bytes from the system. A generator in this process would repeat itself if its memory were put back.
+fn draw_salt() -> tideline_core::Salt {
+    use rand::{Rng, TryRngCore, rngs::OsRng};
+    OsRng.unwrap_err().random()
 }
 
 /// The time by this computer's clock, as it is claimed beside a signature.

@@ -23,6 +23,7 @@ pub(super) fn hellos(signer: &Signer, id: OpId, dossier: &Dossier) -> Vec<Hello>
         prev: None,
         basis: vec![id],
         after: None,
+        salt: None,
         action: Action::Grant { who: signer.key(), role: Role::Admin, waives: Vec::new() },
     };
     let founder = borrowed.first().map_or(signer.key(), |create| create.permission.author);

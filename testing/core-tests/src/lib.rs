@@ -27,11 +27,21 @@ pub mod oracle;
 pub mod paths;
 pub mod trace;
 
+use std::sync::atomic::{AtomicU64, Ordering};
+
 use tideline_core::Signer;
 
 /// The signer who goes by `name`. Anyone can work out the secret.
 pub fn signer_named(name: &str) -> Signer {
     Signer::from_seed(secret_named(name))
+}
+
+/// The same person as the program signs for them, so that each new act is a new operation. Its entropy
+/// is a count that its clones share, and so is the same in every run.
+pub fn salting_signer_named(name: &str) -> Signer {
+    let draws = AtomicU64::new(0);
+    signer_named(name)
+        .with_entropy(move || u128::from(draws.fetch_add(1, Ordering::Relaxed)).to_le_bytes())
 }
 
 /// The secret of [that signer](signer_named).

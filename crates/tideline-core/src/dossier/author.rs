@@ -30,6 +30,8 @@ pub struct Author<'a> {
     lapsed: Vec<Op>,
     /// What the replica will remember having signed, unless the links were chosen by the caller.
     signed: Option<LastSigned>,
+    /// Whether the next edit must have a salt, even if it has nothing new to link.
+    needs_salt: bool,
     /// What some colleague is known to hold.
     shared: Cut,
     recorder: Recorder,
@@ -44,7 +46,9 @@ impl Dossier {
     pub fn author<'a>(&'a mut self, signer: &'a Signer, claimed_at_s: u32) -> Author<'a> {
         let signed = self.last_signed.get(&signer.key()).cloned().unwrap_or_default();
         let links = self.now().next_links_after(signer.key(), &signed);
-        Author { signed: Some(signed), ..self.author_on(links, signer, claimed_at_s) }
+        // Whatever this replica has not just signed may have been followed already, by an edit that is forgotten.
+        let needs_salt = links.last_edit != signed.edit;
+        Author { signed: Some(signed), needs_salt, ..self.author_on(links, signer, claimed_at_s) }
     }
 
     /// Keeps the edits beyond `horizon` out of the past of the permission operations that are signed
@@ -90,6 +94,7 @@ impl Dossier {
             links,
             lapsed,
             signed: None,
+            needs_salt: true,
             shared: Cut::default(),
             recorder,
             inserted: Vec::new(),
@@ -171,12 +176,17 @@ impl<'a> Author<'a> {
             self.claim_lapsed(self.graph().references(edit));
         }
         self.name_waived();
+        if self.needs_salt && self.links.after.is_empty() && self.signer.has_entropy() {
+            // Only an `after` brings a salt, and this one adds nothing to the edit's past.
+            self.links.after.extend(self.links.last_edit);
+        }
         let NextLinks { last_edit: prev, after, claims, .. } = &self.links;
         let mut links =
             Links { author: self.signer.key(), prev: *prev, after: After::unsalted(after), claims };
         links.after.salt = self.draft.salt(self.signer, links, edit);
         let op = self.draft.edit(links, edit)?;
 
+        self.needs_salt = false;
         self.links.last_edit = Some(op);
         self.links.after.clear();
         self.links.claims.clear();
@@ -186,6 +196,12 @@ impl<'a> Author<'a> {
             signed.heads.clone_from(&self.links.basis);
         }
         Ok(op)
+    }
+
+    /// Gives the next edit a salt, as the first that a replica signs has. A host calls this whenever its
+    /// memory may have been put back to an earlier state.
+    pub fn salt_next_edit(&mut self) {
+        self.needs_salt = true;
     }
 
     /// Gives the next edit these edits in its past. Otherwise it has only those that it refers to.
@@ -297,7 +313,11 @@ impl<'a> Author<'a> {
         };
         let after = self.graph().fair_share(after);
         self.claim_lapsed([basis.as_slice(), &after].concat());
-        self.draft.deed(self.key(), prev, &basis, &after, deed)
+        let (mut permission, kept) = self.draft.spell_out(self.key(), prev, &basis, &after, deed);
+        if self.signer.has_entropy() {
+            permission.salt = Some(self.signer.salt(permission.id(self.dossier().id())));
+        }
+        self.draft.permission(permission, &after, &kept)
     }
 
     /// Signs a permission operation that was made on an earlier version, with the links that it has.

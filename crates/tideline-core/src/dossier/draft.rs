@@ -145,6 +145,19 @@ impl<'a> Draft<'a> {
         after: &[Op],
         deed: &Deed,
     ) -> Result<Op, Refusal> {
+        let (permission, kept_edits) = self.spell_out(author, prev, basis, after, deed);
+        self.permission(permission, after, &kept_edits)
+    }
+
+    /// A deed as an operation with no salt, and the edits that it keeps.
+    pub(super) fn spell_out(
+        &self,
+        author: Key,
+        prev: Option<Op>,
+        basis: &[Op],
+        after: &[Op],
+        deed: &Deed,
+    ) -> (Permission, Vec<Op>) {
         let graph = self.graph();
         let sorted_ids = |ops: &[Op]| {
             let mut ids = Vec::from_iter(ops.iter().map(|&op| graph.id(op)));
@@ -183,9 +196,10 @@ impl<'a> Draft<'a> {
             prev,
             basis: sorted_ids(basis),
             after: graph.digest_of(after),
+            salt: None,
             action,
         };
-        self.permission(permission, after, &kept_edits)
+        (permission, kept_edits)
     }
 
     /// Adds a permission operation, given the operations that its two digests stand for.

@@ -115,8 +115,10 @@ impl Graph {
         ops.sort_unstable();
         let id = AfterId(NonZeroU32::MIN.saturating_add(self.afters.len() as u32));
         self.afters.push(StoredAfter { ops: ops.into(), salt: after.salt });
-        let branch = Arc::make_mut(&mut self.branches[branch.index()]);
-        branch.last_after.set_from(branch.seqs.end, id);
+        if self.names_a_permission(id) {
+            let branch = Arc::make_mut(&mut self.branches[branch.index()]);
+            branch.last_after.set_from(branch.seqs.end, id);
+        }
         Some(id)
     }
 

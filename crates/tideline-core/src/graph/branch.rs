@@ -152,7 +152,11 @@ impl Graph {
         })
     }
 
-    /// The `after` of `edit`, or else of the nearest edit before it that has one, in ascending order.
+    pub(super) fn names_a_permission(&self, after: AfterId) -> bool {
+        self.after(Some(after)).ops.iter().any(|&op| self.entry_of(op).is_some())
+    }
+
+    /// The last `after` that names a permission operation, of `edit` or an edit before it, in ascending order.
     pub fn last_after(&self, edit: Op) -> &[Op] {
         let (branch, seq) = self.position(edit);
         self.after(self.branch(branch).last_after.at(seq).copied()).ops

@@ -215,7 +215,8 @@ impl Graph {
             let (id, seq) = self.position(op);
             claims.entry(id).or_default().push((seq, Arc::clone(grants)));
         }
-        for Growth { author, log, prev, end, runs, afters, .. } in growths {
+        for Growth { author, log, prev, end, runs, mut afters, .. } in growths {
+            afters.retain(|&(_, after)| self.names_a_permission(after));
             let id = self.start_branch(author, log, prev);
             let branch = Arc::make_mut(&mut self.branches[id.index()]);
             branch.seqs.end = end;

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, fmt, str::FromStr};
 
 use super::{Digest, Key, Log, OpId};
 use crate::{
-    Malformed,
+    Malformed, Salt,
     codec::{Put, Reader},
     error::require,
     limits,
@@ -12,6 +12,9 @@ use crate::{
 
 /// Stands in for the dossier in the id of a create, which is the dossier's own id.
 const NO_DOSSIER: OpId = OpId(*b"tideline 1: a dossier is created");
+
+/// Begins the encoding of an operation that has a salt, in place of the number of its log.
+const SALTED: u8 = 2;
 
 /// What a seat allows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -71,7 +74,8 @@ impl Founding {
     pub fn create(self) -> Result<Permission, Malformed> {
         let author = *self.admins.first().ok_or(Malformed::Invalid("a dossier needs an admin"))?;
         let action = Action::Create(self);
-        let create = Permission { author, prev: None, basis: Vec::new(), after: None, action };
+        let create =
+            Permission { author, prev: None, basis: Vec::new(), after: None, salt: None, action };
         create.check()?;
         Ok(create)
     }
@@ -163,6 +167,8 @@ pub struct Permission {
     pub basis: Vec<OpId>,
     /// The [digest](Digest::of_set) of the heads of any kind that the author saw.
     pub after: Option<Digest>,
+    /// Tells it from an operation with the same links and action, which its author has forgotten signing.
+    pub salt: Option<Salt>,
     /// What it does.
     pub action: Action,
 }
@@ -249,7 +255,8 @@ impl Permission {
 
     /// Appends the canonical encoding.
     pub fn encode(&self, out: &mut Vec<u8>) {
-        out.put_byte(Log::Permissions as u8);
+        out.put_byte(if self.salt.is_some() { SALTED } else { Log::Permissions as u8 });
+        self.salt.iter().for_each(|salt| out.put(salt));
         out.put(&self.author.0);
         out.put_option(self.prev, |id, out| out.put(&id.0));
         out.put_list(&self.basis, |id, out| out.put(&id.0));
@@ -291,8 +298,10 @@ impl Permission {
 
     /// Reads the canonical encoding.
     pub fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
-        require(reader.byte()? == Log::Permissions as u8, "expected a permission operation")?;
+        let tag = reader.byte()?;
+        require(tag == Log::Permissions as u8 || tag == SALTED, "expected a permission operation")?;
         Ok(Self {
+            salt: (tag == SALTED).then(|| reader.array()).transpose()?,
             author: Key::decode(reader)?,
             prev: reader.option(OpId::decode)?,
             basis: reader.list(limits::LINKS, "a basis", OpId::decode)?,

@@ -1,12 +1,12 @@
 //! Ed25519 under ZIP-215, where checking one by one and checking in a batch always agree.
 
-use std::convert::Infallible;
+use std::{convert::Infallible, panic::RefUnwindSafe, sync::Arc};
 
 use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes, batch};
 
 use super::{Key, OpId};
 use crate::{
-    Malformed,
+    Malformed, Salt,
     codec::{Put, Reader},
 };
 
@@ -18,13 +18,29 @@ pub type Signature = [u8; 64];
 pub struct Signer {
     secret: SigningKey,
     key: Key,
+    entropy: Option<Arc<dyn Fn() -> Salt + Send + Sync + RefUnwindSafe>>,
 }
 
 impl Signer {
-    /// The signer whose secret is `seed`.
+    /// The signer whose secret is `seed`. One that signs a person's work needs [entropy](Signer::with_entropy).
     pub fn from_seed(seed: [u8; 32]) -> Self {
         let secret = SigningKey::from(seed);
-        Self { key: Key(secret.verification_key().into()), secret }
+        Self { key: Key(secret.verification_key().into()), secret, entropy: None }
+    }
+
+    /// The same signer, with a source of bytes that never repeat, even if its computer is put back to an
+    /// earlier state. Each new act is then a new operation. Otherwise a copy that has forgotten an
+    /// operation may sign it again, id and all, and whatever undid the first undoes the second.
+    pub fn with_entropy(
+        self,
+        entropy: impl Fn() -> Salt + Send + Sync + RefUnwindSafe + 'static,
+    ) -> Self {
+        Self { entropy: Some(Arc::new(entropy)), ..self }
+    }
+
+    /// Whether its salts differ every time.
+    pub(crate) fn has_entropy(&self) -> bool {
+        self.entropy.is_some()
     }
 
     /// The public half.
@@ -38,10 +54,12 @@ impl Signer {
         self.secret.sign(message).to_bytes()
     }
 
-    /// Bytes that nobody without the secret key can predict, and that differ for each `id`.
-    pub(crate) fn salt(&self, id: OpId) -> [u8; 16] {
+    /// Bytes that nobody without the secret key can predict, and that differ for each `id`. With entropy
+    /// they differ for each call too.
+    pub(crate) fn salt(&self, id: OpId) -> Salt {
         let key = blake3::derive_key("tideline 2: the salt of an edit", self.secret.as_ref());
-        let hash = blake3::keyed_hash(&key, &id.0);
+        let fresh = self.entropy.as_ref().map(|draw| draw());
+        let hash = blake3::keyed_hash(&key, &[&id.0, fresh.as_slice().as_flattened()].concat());
         std::array::from_fn(|index| hash.as_bytes()[index])
     }
 

@@ -101,6 +101,8 @@ pub struct OpenDossier {
     /// Whether permissions have changed since it was last asked if a second endorsement is due.
     may_owe_endorsement: bool,
     pub(super) notice_records: NoticeRecords,
+    /// When the user last signed anything in it, by this computer's clock.
+    signed_at_s: u32,
     /// Whether something has happened since the records were anchored that a backup must not undo
     /// unnoticed.
     is_anchor_due: bool,
@@ -185,6 +187,7 @@ impl OpenDossier {
             last_snapshot: Instant::now(),
             snapshot_writer: None,
             notice_records,
+            signed_at_s: 0,
             room_review: None,
             // The anchor of an earlier version names no inventory.
             is_anchor_due: provenance != Provenance::Original || records.anchored_serial() == 0,
@@ -226,7 +229,14 @@ impl OpenDossier {
         // One that could not be recorded earlier must still go ahead of the user's next words.
         self.record_bars();
         let permissions_before = self.dossier().graph().ledger().len();
-        let signed = self.replica.sign(crate::peer::unix_seconds(), self.peer.now(), write);
+        let now_s = crate::peer::unix_seconds();
+        let pause_s = now_s.abs_diff(std::mem::replace(&mut self.signed_at_s, now_s));
+        let signed = self.replica.sign(now_s, self.peer.now(), |author| {
+            if pause_s >= limits::SALTING_PAUSE_S {
+                author.salt_next_edit();
+            }
+            write(author)
+        });
         self.publish();
         if self.dossier().graph().ledger().len() > permissions_before {
             self.renew_anchor();

@@ -223,6 +223,7 @@ mod tests {
                 prev: Some(OpId([by; 32])),
                 basis: vec![OpId([by; 32])],
                 after: None,
+                salt: None,
                 action,
             };
             Notice { permission, proof: Proof { signature: [0; 64], claimed_at_s: 0 } }

@@ -1,7 +1,7 @@
 //! One history shows one dossier, and its digest tells apart whatever a user can.
 
 use anyhow::Result;
-use tideline_core::{Attribute, Change, Edit, Spans, Styling};
+use tideline_core::{Attribute, Change, Edit, Format, Growth, Op, Spans, Styling};
 use tideline_core_tests::paths::{self, Path};
 
 use crate::{
@@ -31,6 +31,26 @@ fn clauses_keep_their_numbers_after_a_restart() -> Result<()> {
 #[test]
 fn clauses_keep_their_numbers_in_a_past_version() -> Result<()> {
     paths::check(&after_dropping_a_heading()?.dossier, &[Path::Past]).map(drop)
+}
+
+#[test]
+fn a_later_record_of_a_line_prevails_whatever_its_id() -> Result<()> {
+    let mut ann = after_dropping_a_heading()?;
+    let (root, attribute) = (ann.root(), Attribute::GONE);
+    let in_force = |ann: &Writer| ann.dossier.now().formats_in_force(root)(attribute, root);
+    for value in ["kept", "gone"].repeat(4).into_iter().map(String::from) {
+        let (growth, replaces) = (Growth::None, in_force(&ann));
+        ann.sign(&Edit::Format(Format {
+            first: root,
+            last: root,
+            growth,
+            attribute,
+            value,
+            replaces,
+        }))?;
+        assert_eq!(in_force(&ann), Some(Op(ann.dossier.graph().end().0 - 1)));
+    }
+    Ok(())
 }
 
 #[test]

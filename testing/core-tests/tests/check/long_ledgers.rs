@@ -19,7 +19,7 @@ enum Forks {
 
 fn sign(ledger: &mut Ledger, author: Key, prev: Option<OpId>, action: Action) -> OpId {
     let basis = Vec::from_iter(ledger.entries().next_back().map(|latest| ledger.id(latest)));
-    let permission = Permission { author, prev, basis, after: None, action };
+    let permission = Permission { author, prev, basis, after: None, salt: None, action };
     let entry = ledger.insert(permission).expect("it is well formed");
     ledger.id(entry)
 }
@@ -43,7 +43,8 @@ fn cost_of(terms: usize, forks: Forks) -> u64 {
             let (basis, after) =
                 (vec![start], Some(Digest::of_set([ledger.id(Entry(term as u32))])));
             let action = grant(puppet, Role::Admin);
-            let appointment = Permission { author: admin, prev: None, basis, after, action };
+            let appointment =
+                Permission { author: admin, prev: None, basis, after, salt: None, action };
             ledger.insert(appointment).expect("it is well formed");
             sign(ledger, puppet, None, grant(reader, Role::Reader));
             continue;
@@ -94,7 +95,7 @@ fn cost_of_rival_removals(terms: usize) -> u64 {
     ledger.insert(create).expect("it is the create");
     let add = |ledger: &mut Ledger, author, basis, nth: usize, action| {
         let (basis, after) = (vec![basis], Some(Digest::of_set([ledger.id(Entry(nth as u32))])));
-        let permission = Permission { author, prev: None, basis, after, action };
+        let permission = Permission { author, prev: None, basis, after, salt: None, action };
         let entry = ledger.insert(permission).expect("it is well formed");
         ledger.id(entry)
     };

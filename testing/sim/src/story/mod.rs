@@ -23,7 +23,7 @@ pub(crate) use promises::tells_outsiders_nothing_new;
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use tideline_core::{Deed, Dossier, Founding, Key, Op, OpId, Role, Signer, graph::Cut};
-use tideline_core_tests::{office::prose, signer_named};
+use tideline_core_tests::{office::prose, salting_signer_named};
 use tideline_sync::{Access, Millis, Opening};
 
 use crate::{
@@ -95,6 +95,8 @@ struct Story {
     dawn: (Dossier, Cut),
     /// What honest people were told had been saved, unless its last copy was destroyed.
     acknowledged: BTreeSet<OpId>,
+    /// Everything that honest people have signed, lost or not.
+    signed: BTreeSet<OpId>,
     /// Those who, with part of a copy, ever took the outcast for a member.
     welcomed_outcast: Rc<RefCell<BTreeSet<Key>>>,
     /// Whose it was, for each write that may have been stored without its replica's knowing.
@@ -107,7 +109,7 @@ impl Story {
     fn begin(seed: u64) -> Result<Self> {
         let mut dice = ChaCha8Rng::seed_from_u64(seed);
         let signers = BTreeMap::from_iter(
-            HONEST.into_iter().chain(HOSTILE).map(|name| (name, signer_named(name))),
+            HONEST.into_iter().chain(HOSTILE).map(|name| (name, salting_signer_named(name))),
         );
         let key = |name| signers[name].key();
         let admins = Vec::from(["ann", "bob", "cy"].map(key));
@@ -156,6 +158,7 @@ impl Story {
             backups,
             dawn,
             acknowledged: BTreeSet::new(),
+            signed: BTreeSet::new(),
             doubtful_writes: Vec::new(),
             welcomed_outcast,
             losses: BTreeMap::new(),
@@ -216,6 +219,8 @@ impl Story {
         let is_saved = sign(laptop, now).is_ok();
         let added = Vec::from_iter(laptop.dossier().graph().ids().skip(before));
         anyhow::ensure!(is_saved || added.is_empty(), "{who} is shown what was not saved");
+        let are_new = added.iter().all(|&id| self.signed.insert(id));
+        anyhow::ensure!(are_new, "{who} has signed a forgotten operation again");
         self.acknowledged.extend(added);
         Ok(if is_saved { "" } else { ", in vain" })
     }

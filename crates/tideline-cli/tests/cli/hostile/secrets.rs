@@ -36,11 +36,11 @@ fn a_removed_editor_can_neither_guess_a_later_keystroke_nor_have_a_guess_confirm
     let links = Links { author, prev: next.last_edit, after, claims: &next.claims };
     let keystroke = Edit::Insert { anchor, text: "J".into() };
     let mut draft = intruder.dossier.draft();
-    let salt = draft.salt(&Intruder::on(&sandbox, &ann)?.signer, links, &keystroke);
+    let salt = truth.graph().piece(Op(end - 4)).salted_after().salt;
     let unaided = draft.edit(links, &keystroke)?;
-    let with_her_secret =
+    let with_her_salt =
         draft.edit(Links { after: After { salt, ..after }, ..links }, &keystroke)?;
-    assert_eq!(draft.graph().name(with_her_secret), names[1]);
+    assert_eq!(draft.graph().name(with_her_salt), names[1]);
     assert_ne!(draft.graph().name(unaided), names[1]);
     Ok(())
 }

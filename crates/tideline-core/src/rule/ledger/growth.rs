@@ -220,8 +220,14 @@ mod tests {
             basis.sort_unstable();
             let who = Key(*blake3::hash(&ledger.len().to_le_bytes()).as_bytes());
             let action = Action::Revoke { who, keep: Vec::new(), keep_edits: None };
-            let entry =
-                ledger.insert(Permission { author, prev: None, basis, after: None, action })?;
+            let entry = ledger.insert(Permission {
+                author,
+                prev: None,
+                basis,
+                after: None,
+                salt: None,
+                action,
+            })?;
             Ok::<_, Refusal>(ledger.id(entry))
         };
         let root = vec![Founding::sole(author, [0; 32]).create()?.dossier_id()];

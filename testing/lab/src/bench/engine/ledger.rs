@@ -204,7 +204,7 @@ impl Forger {
 
     fn sign(&mut self, author: Key, prev: Option<OpId>, basis: &[OpId], action: Action) -> OpId {
         let mut permission =
-            Permission { author, prev, basis: basis.to_vec(), after: None, action };
+            Permission { author, prev, basis: basis.to_vec(), after: None, salt: None, action };
         permission.basis.sort_unstable();
         let id = permission.id(self.create);
         self.permissions.push(permission);
