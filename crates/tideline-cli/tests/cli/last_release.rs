@@ -1,4 +1,4 @@
-//! What release 0.1.0 stored shows just what that release showed, and its unsent work still arrives.
+//! What earlier releases stored shows just what they showed, and their unsent work still arrives.
 
 use std::{
     collections::BTreeMap,
@@ -13,10 +13,11 @@ use tideline_disk_faults::copy_home;
 use tideline_harness::{HubProcess, Laptop, Sandbox};
 
 const FORMAT_5: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/format-5");
+const FORMAT_6: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/format-6");
 
-fn with_stored_home<'a>(sandbox: &'a Sandbox, name: &str) -> Result<Laptop<'a>> {
+fn with_stored_home<'a>(sandbox: &'a Sandbox, stored: &str, name: &str) -> Result<Laptop<'a>> {
     let laptop = Laptop::new(sandbox, name)?;
-    copy_home(&Path::new(FORMAT_5).join(name), laptop.home())?;
+    copy_home(&Path::new(stored).join(name), laptop.home())?;
     fs::write(sandbox.path().join("passphrase"), "the tide turned at noon")?;
     Ok(laptop)
 }
@@ -41,8 +42,8 @@ fn in_fields_of(earlier: &Value, mut answer: Value) -> Value {
 }
 
 /// Checks that a running peer answers as the release did for the home with this name.
-fn assert_shows_as(sandbox: &Sandbox, laptop: &Laptop, name: &str) -> Result<()> {
-    let shown = fs::read(Path::new(FORMAT_5).join(name).with_extension("json"))?;
+fn assert_shows_as(sandbox: &Sandbox, laptop: &Laptop, stored: &str, name: &str) -> Result<()> {
+    let shown = fs::read(Path::new(stored).join(name).with_extension("json"))?;
     for (route, earlier) in serde_json::from_slice::<BTreeMap<String, Value>>(&shown)? {
         let answer = laptop.process()?.api().get(&format!("/dossiers/d/{route}"))?;
         assert_eq!(in_fields_of(&earlier, answer), earlier, "{route} in {name}");
@@ -50,17 +51,17 @@ fn assert_shows_as(sandbox: &Sandbox, laptop: &Laptop, name: &str) -> Result<()>
     laptop.run("verify d")?;
     laptop.run("fetch d deed.txt deed")?;
     assert_eq!(fs::read(sandbox.path().join("deed"))?, b"The deed of the pier.\n");
-    Ok(())
+    Ok(fs::remove_file(sandbox.path().join("deed"))?)
 }
 
 #[test]
 fn a_closed_a_killed_and_a_sealed_home_show_what_they_did() -> Result<()> {
     for name in ["closed", "killed", "sealed"] {
         let sandbox = Sandbox::new()?;
-        let mut laptop = with_stored_home(&sandbox, name)?;
+        let mut laptop = with_stored_home(&sandbox, FORMAT_5, name)?;
         let passphrase = sandbox.path().join("passphrase");
         laptop.up_with(|it| it.args(["--manual", "--passphrase-file"]).arg(passphrase))?;
-        assert_shows_as(&sandbox, &laptop, name)?;
+        assert_shows_as(&sandbox, &laptop, FORMAT_5, name)?;
         assert!(!laptop.home().join("format-5").exists());
     }
     Ok(())
@@ -68,19 +69,33 @@ fn a_closed_a_killed_and_a_sealed_home_show_what_they_did() -> Result<()> {
 
 #[test]
 fn a_bundle_shows_what_its_home_did() -> Result<()> {
-    let sandbox = Sandbox::new()?;
-    let mut judge = Laptop::new(&sandbox, "Judge")?;
-    judge.run(&format!("verify --file {FORMAT_5}/bundle"))?;
-    judge.run(&format!("bundle read {FORMAT_5}/bundle"))?;
-    judge.up()?;
-    assert_shows_as(&sandbox, &judge, "closed")
+    for stored in [FORMAT_5, FORMAT_6] {
+        let sandbox = Sandbox::new()?;
+        let mut judge = Laptop::new(&sandbox, "Judge")?;
+        judge.run(&format!("verify --file {stored}/bundle"))?;
+        judge.run(&format!("bundle read {stored}/bundle"))?;
+        judge.up()?;
+        assert_shows_as(&sandbox, &judge, stored, "closed")?;
+    }
+    Ok(())
 }
 
 #[test]
-fn parcels_at_a_hub_and_work_that_was_never_sent_reach_colleagues() -> Result<()> {
+fn a_home_whose_snapshot_forgot_the_records_of_lines_heals_and_stays_healed() -> Result<()> {
     let sandbox = Sandbox::new()?;
-    let (ann, ben) = (with_stored_home(&sandbox, "closed")?, with_stored_home(&sandbox, "killed")?);
-    copy_home(&Path::new(FORMAT_5).join("hub"), &sandbox.path().join("hub"))?;
+    let mut ann = with_stored_home(&sandbox, FORMAT_6, "closed")?;
+    for _ in 0..2 {
+        ann.up_with(|it| it.arg("--manual"))?;
+        assert_shows_as(&sandbox, &ann, FORMAT_6, "closed")?;
+        ann.down()?;
+    }
+    assert!(!ann.home().join("format-6").exists());
+    Ok(())
+}
+
+/// Starts the hub that was stored, and has these laptops list it.
+fn start_stored_hub(sandbox: &Sandbox, stored: &str, laptops: &[&Laptop]) -> Result<HubProcess> {
+    copy_home(&Path::new(stored).join("hub"), &sandbox.path().join("hub"))?;
     // They would otherwise expire a month after they were stored.
     let now_s = SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs() as i64;
     let file = rusqlite::Connection::open(sandbox.path().join("hub/mailboxes.db"))?;
@@ -89,11 +104,33 @@ fn parcels_at_a_hub_and_work_that_was_never_sent_reach_colleagues() -> Result<()
     }
     drop(file);
     // Its old port may be taken, so it is listed at the one that it gets.
-    let hub = HubProcess::start(&sandbox, "hub")?;
+    let hub = HubProcess::start(sandbox, "hub")?;
     let old = hub.address().replace(&hub.listen_address().to_string(), "127.0.0.1:24715");
-    for laptop in [&ann, &ben] {
+    for laptop in laptops {
         laptop.run(&format!("hubs d --add {} --remove {old}", hub.address()))?;
     }
+    Ok(hub)
+}
+
+#[test]
+fn a_parcel_that_a_hub_kept_in_format_6_is_collected() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = with_stored_home(&sandbox, FORMAT_6, "closed")?;
+    let _hub = start_stored_hub(&sandbox, FORMAT_6, &[&ann])?;
+    // Ben has not heard of the hub's new port, so the sync may report that her own work cannot reach him.
+    ann.command("sync d")?.output()?;
+    assert_eq!(ann.run("cat d note")?, "Left at the hub.");
+    Ok(())
+}
+
+#[test]
+fn parcels_at_a_hub_and_work_that_was_never_sent_reach_colleagues() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, ben) = (
+        with_stored_home(&sandbox, FORMAT_5, "closed")?,
+        with_stored_home(&sandbox, FORMAT_5, "killed")?,
+    );
+    let _hub = start_stored_hub(&sandbox, FORMAT_5, &[&ann, &ben])?;
     for laptop in [&ann, &ben, &ann] {
         laptop.run("sync d")?;
     }
