@@ -62,6 +62,11 @@ pub const OBSERVED_PER_CLIENT: usize = 8;
 
 /// What the mailboxes may take of the disk, unless the operator says otherwise.
 pub const MAILBOX_CAPACITY_BYTES: u64 = 8 << 30;
+/// What posts leave free on the disk. Removing a parcel moves as much of the file through its log, so this
+/// is more than the largest parcel.
+pub const DISK_RESERVE_BYTES: u64 = 6 << 20;
+/// With less than this free, the log is emptied before each post, so that what is free can be believed.
+pub const DISK_LOW_BYTES: u64 = 128 << 20;
 /// A parcel is removed after thirty days.
 pub const PARCEL_LIFETIME_S: u32 = 30 * 24 * 3600;
 /// For this long it is not removed even to make room for its poster's newer parcels.

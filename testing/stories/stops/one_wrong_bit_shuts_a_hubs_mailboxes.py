@@ -4,7 +4,6 @@ Laptops are told that "its disk is full or failing". A laptop's own log with the
 Promises: 23, 115; MAILBOX, What a hub keeps: "A damaged file is thrown away."
 Right result: the hub begins afresh, and Ben collects Ann's work.
 Cause: hub mailbox/store.rs `is_damage` takes SQLite's ReadOnly for a passing state of the disk, though byte 18 of the file itself can cause it.
-Fails with: after one wrong bit, the hub takes no posts, even once restarted
 """
 from office import *
 from hubs import *

@@ -5,7 +5,6 @@ Promises: 22, 23 (a hub that drops things costs only time; MAILBOX: a damaged fi
 Right result: Ben collects her work within a few visits, or she is not told that it is left.
 Cause: hub mailbox/store.rs keeps its rows with no checksum, posting.rs never writes a known key's wraps again, and listing.rs `add_parcels` moves Ben's
 cursor past what it does not show him. Ann's receipt is her own wrap alone, and she goes on using that key.
-Fails with: Ann is told that her work is left at the hub, and after four visits
 """
 from office import *
 from hubs import *

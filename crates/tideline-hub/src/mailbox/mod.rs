@@ -2,6 +2,7 @@
 //! is shown to the keys that its poster wrapped it for.
 
 mod alarms;
+mod expiry;
 mod line;
 mod listing;
 mod losses;
@@ -10,6 +11,7 @@ mod service;
 mod shares;
 mod shelter;
 mod slots;
+mod soundness;
 mod store;
 mod turns;
 

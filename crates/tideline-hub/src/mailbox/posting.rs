@@ -11,6 +11,7 @@ use tideline_mailbox::{
 use super::{
     Caller, alarms, losses, shares,
     shelter::{Claim, IS_LOOSE},
+    soundness,
 };
 use crate::limits;
 
@@ -56,7 +57,8 @@ impl Post<'_> {
             let key =
                 match (self.find_key(mailbox, parcel)?, keys.iter().find(|it| it.id == parcel.key))
                 {
-                    (Some(known), _) => known,
+                    (Some(known), _) if used_keys.contains(&known) => known,
+                    (Some(known), _) => soundness::check_key(database, known).map(|()| known)?,
                     (None, Some(new)) => {
                         bytes += shares::key_bytes(new.wraps.len());
                         self.store_key(mailbox, new)?

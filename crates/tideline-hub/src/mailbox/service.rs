@@ -93,12 +93,13 @@ impl Service {
         }
     }
 
-    /// Removes expired parcels now and then, for ever.
+    /// Removes expired parcels and looks for damage, now and then, for ever.
     pub async fn expire(self: Arc<Self>) {
         let mut period = interval(limits::EXPIRY_PERIOD);
         loop {
             period.tick().await;
             _ = self.clone().with_store(|store| store.expire(unix_seconds())).await;
+            _ = self.clone().with_store(Store::check).await;
         }
     }
 

@@ -12,7 +12,7 @@ use rusqlite::{Connection, ErrorCode, Transaction};
 use tideline_core::Key;
 use tideline_mailbox::wire::{Alarms, Page, Refusal, Reply, Request};
 
-use super::{Caller, alarms, listing, losses, posting::Post, shares, slots};
+use super::{Caller, alarms, expiry, listing, posting::Post, shares, slots, soundness};
 use crate::limits;
 
 const SCHEMA: &str = "
@@ -96,6 +96,10 @@ impl Store {
 
     /// Answers a request from `caller`, at this time in Unix seconds.
     pub fn answer(&mut self, caller: impl Into<Caller>, request: &Request, now_s: u32) -> Reply {
+        if !self.has_room_for(request) {
+            tracing::warn!("a post was refused, because the disk is nearly full");
+            return Reply::Refused(Refusal::NoSpace);
+        }
         let (caller, run, capacity_bytes) = (caller.into(), self.run, self.capacity_bytes);
         let answered = self.transact(|database| match request {
             Request::Slot { slot, note } => {
@@ -150,23 +154,42 @@ impl Store {
     pub fn expire(&mut self, now_s: u32) {
         let before_s = now_s.saturating_sub(limits::PARCEL_LIFETIME_S);
         let capacity_bytes = self.capacity_bytes;
-        _ = self.transact(|database| {
-            let mut expired = database.prepare(
-                "SELECT mailbox, max(serial) FROM parcels WHERE posted_at_s < ? GROUP BY mailbox",
-            )?;
-            for lost in expired.query_map([before_s], |row| row.try_into())? {
-                let (mailbox, serial) = lost?;
-                losses::note(database, mailbox, None, serial)?;
+        // A removal needs room in the log, so on a disk that is nearly full it goes in smaller steps.
+        let mut count = 1 << 20;
+        while count > 0 {
+            match self.transact(|it| expiry::remove_parcels(it, before_s, count).map(Ok)) {
+                Ok(removed) if removed < count as usize => count = 0,
+                Ok(_) => count = count.saturating_mul(2),
+                Err(_) => count /= 2,
             }
-            database.execute("DELETE FROM parcels WHERE posted_at_s < ?1", [before_s])?;
-            database.execute("DELETE FROM slots WHERE posted_at_s < ?1", [before_s])?;
-            database.execute(
-                "DELETE FROM keys WHERE NOT EXISTS (SELECT 1 FROM parcels WHERE key = keys.row)",
-                [],
-            )?;
-            losses::forget_emptied(database, capacity_bytes)?;
-            shares::recount(database).map(Ok)
-        });
+            self.empty_log();
+        }
+        _ = self.transact(|it| expiry::remove_the_rest(it, before_s, capacity_bytes).map(Ok));
+    }
+
+    /// Throws the file away if it has damage that no request would show.
+    pub fn check(&mut self) {
+        _ = self.transact(|database| soundness::check_all(database).map(Ok));
+    }
+
+    /// Whether the disk can take a post, in the log and again in the file, and keep the room that expiry needs.
+    fn has_room_for(&self, request: &Request) -> bool {
+        let Request::Exchange { keys, parcels, .. } = request else { return true };
+        let free_bytes = || fs4::available_space(self.path.as_ref()?).ok();
+        if !request.is_adding() || free_bytes().is_none_or(|it| it >= limits::DISK_LOW_BYTES) {
+            return true;
+        }
+        self.empty_log();
+        let of_keys = keys.iter().map(|key| shares::key_bytes(key.wraps.len()));
+        let bytes: usize = parcels.iter().map(shares::parcel_bytes).chain(of_keys).sum();
+        free_bytes() >= Some(2 * bytes as u64 + limits::DISK_RESERVE_BYTES)
+    }
+
+    /// Moves what the write-ahead log holds into the file, and gives its room back to the disk.
+    fn empty_log(&self) {
+        if let Err(error) = self.database.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)") {
+            tracing::warn!(%error, "the mailboxes' log could not be emptied");
+        }
     }
 
     /// The size of the file.
@@ -206,6 +229,7 @@ impl Store {
 }
 
 fn connect(path: Option<&Path>) -> rusqlite::Result<Connection> {
+    path.map(soundness::check_header).transpose()?;
     let connect_with = |setting| {
         let database = path.map_or_else(Connection::open_in_memory, Connection::open)?;
         database.execute_batch(setting).and_then(|()| database.execute_batch(SCHEMA))?;
