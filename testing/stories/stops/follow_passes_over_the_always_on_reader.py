@@ -4,7 +4,6 @@ That seeks only Ann and fails, though the reader that he has just synced with is
 Promises: 30, 108 (commands work with or without a peer).
 Right result: he joins through the reader, as he does if his peer runs.
 Cause: node network/request.rs:274-283 (`ticket_after_move`) lists the mover and those who are connected just now, and a command's own peer has no connections.
-Fails with: `follow` fails, though the reader is online and has the new dossier
 """
 from office import *
 from moves import move, offline_office

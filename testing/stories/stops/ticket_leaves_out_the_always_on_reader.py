@@ -5,7 +5,6 @@ online and has his grant.
 Promise: 98 (the walk-throughs work as printed).
 Right result: the ticket names the reader, and Ben joins there.
 Cause: node network/request.rs:264 (`Peer::ticket`) names only members with an open stream just now, and not those who last answered (`likely_to_answer`).
-Fails with: Ben's ticket does not lead to the always-on reader
 """
 from office import *
 from disks import admit, offline_founder

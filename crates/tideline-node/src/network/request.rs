@@ -257,7 +257,7 @@ impl Peer {
     }
 
     /// A ticket to a dossier. It names the dossier's hubs, this peer, and members that it is connected
-    /// to, or else admins, whom a hub may find.
+    /// to, or else admins, whom a hub may find, or else those who answered last.
     pub fn ticket(&self, id: OpId) -> Ticket {
         let (me, addresses) = (self.key(), self.addresses());
         let state = self.state();
@@ -266,7 +266,9 @@ impl Peer {
             return Ticket { dossier: id, peers, hubs: Vec::new() };
         };
         let admins = summary.admins.iter().filter(|_| !summary.hubs.is_empty());
-        for &key in slot.streams.keys().chain(admins).filter(|&&key| summary.is_member(key)) {
+        let others =
+            slot.streams.keys().chain(admins).copied().chain(state.book.likely_to_answer());
+        for key in others.filter(|&key| summary.is_member(key)) {
             if peers.len() < Ticket::PEERS && peers.iter().all(|peer| peer.key != key) {
                 peers.push(state.book.whereabouts(key));
             }
@@ -275,12 +277,14 @@ impl Peer {
     }
 
     /// A ticket to the dossier `new`, to which `mover` has moved the work of `old`. It lists them, and
-    /// every member of `old` at hand, since any may have followed already. So it is too long to hand out.
+    /// every member of `old` who may answer, since any may have followed already. So it is too long to hand out.
     pub fn ticket_after_move(&self, old: OpId, new: OpId, mover: Key) -> Ticket {
         let (ticket, connected) = (self.ticket(old), self.connected());
         let state = self.state();
         let is_member = |&key: &Key| state.summary(old).is_some_and(|it| it.is_member(key));
-        let mut others = BTreeSet::from_iter(connected.into_iter().filter(is_member));
+        let mut others = BTreeSet::from_iter(
+            connected.into_iter().chain(state.book.likely_to_answer()).filter(is_member),
+        );
         others.extend(ticket.peers.iter().map(|it| it.key));
         others.retain(|&key| key != self.key() && key != mover);
         let peers = [mover].into_iter().chain(others).map(|key| state.book.whereabouts(key));
