@@ -238,11 +238,15 @@ impl OpenDossier {
             write(author)
         });
         self.publish();
-        if self.dossier().graph().ledger().len() > permissions_before {
+        let has_permissions = self.dossier().graph().ledger().len() > permissions_before;
+        if has_permissions {
             self.renew_anchor();
         }
         self.peer.note_signed(self.dossier().id());
         self.peer.post_soon(self.dossier().id());
+        if has_permissions {
+            self.peer.retry_failed_hubs(self.dossier().id());
+        }
         Ok(signed?)
     }
 

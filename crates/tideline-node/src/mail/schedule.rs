@@ -71,7 +71,10 @@ async fn keep_visiting(peer: Peer, route: Arc<Route>) {
             }
             Err(why) => {
                 tracing::debug!(%why, hub = route.hub.place(), "a mailbox could not be visited");
-                _ = timeout(pause, route.summons.notified()).await;
+                if timeout(pause, route.summons.notified()).await.is_ok() {
+                    pause = limits::MAIL_PAUSE;
+                    continue;
+                }
                 // Room may be made at any moment, and the hub is not what needs a rest.
                 let is_ours = why == MailError::Visit(VisitError::Disk);
                 pause = if is_ours { limits::MAIL_ROOM_PAUSE } else { limits::MAIL_POLL }
@@ -98,6 +101,10 @@ async fn next_visit(route: &Route) {
     }
 }
 
+fn has_failed(route: &Route) -> bool {
+    route.progress.borrow().last.is_some_and(|it| it.failure.is_some())
+}
+
 /// Calls for a visit whenever the link to a route's hub comes back, and until then has the last one doubted.
 async fn watch_link(endpoint: Endpoint, route: Arc<Route>) {
     let mut changes = endpoint.changes();
@@ -109,8 +116,8 @@ async fn watch_link(endpoint: Endpoint, route: Arc<Route>) {
         }
         was_up = !was_up;
         // The link's first coming is no news, unless a visit has failed for want of it.
-        let Progress { last, relinked, .. } = *route.progress.borrow();
-        if !was_up || relinked.is_some() || last.is_some_and(|it| it.failure.is_some()) {
+        let relinked = route.progress.borrow().relinked;
+        if !was_up || relinked.is_some() || has_failed(&route) {
             route.progress.send_modify(|progress| progress.relinked = Some(Instant::now()));
             if was_up {
                 route.summon();
@@ -126,6 +133,11 @@ impl Peer {
             route.progress.send_modify(|progress| progress.outdated = Some(Instant::now()));
             route.hasten(limits::MAIL_OWN_DELAY);
         }
+    }
+
+    /// Ends the pauses that follow failed visits, for the sake of news that cannot wait, such as a removal.
+    pub(crate) fn retry_failed_hubs(&self, id: OpId) {
+        self.routes(id).iter().filter(|route| has_failed(route)).for_each(|route| route.summon());
     }
 
     /// Someone else's work has come. Its author has probably left it at the hubs already.
@@ -147,12 +159,14 @@ impl Peer {
         for route in self.automatic_routes() {
             let peer = self.clone();
             visits.spawn(async move {
-                // A hub whose last visit failed is not waited for, unless it has come back since.
+                // After a failed visit, a hub is waited for only if it is connected, or has been since.
+                let is_up = peer.hubs().contains(&(route.hub.clone(), HubState::Connected));
                 let Progress { last, relinked, .. } = *route.progress.borrow();
-                if last.is_none_or(|it| it.failure.is_none() || Some(it.began) < relinked) {
+                if is_up || last.is_none_or(|it| it.failure.is_none() || Some(it.began) < relinked)
+                {
                     // A visit that is under way may be enough.
                     drop(route.sealer.lock().await);
-                    if route.due.borrow().is_some() {
+                    if route.due.borrow().is_some() || has_failed(&route) {
                         _ = peer.visit(&route, true).await;
                     }
                 }

@@ -45,6 +45,8 @@ struct Company {
     /// Whether any dossier has fewer partners than it should, and someone left to try.
     is_searching: bool,
     search: Search,
+    /// When each dossier without a summary was last loaded. They take turns, since a load may fail.
+    loads: BTreeMap<OpId, Instant>,
     /// How much longer than usual a dial may take, because this machine is busy.
     slack: Duration,
 }
@@ -137,7 +139,7 @@ impl Company {
         // Whoever is drawn for a small dossier can often serve a larger one too, on one connection.
         let members = |slot: &Slot| slot.summary.as_ref().map(|summary| summary.members.len());
         slots.sort_by_key(|(id, slot)| (state.focus != Some(**id), members(slot)));
-        let (mut unloaded, mut lonely) = (None, Vec::new());
+        let (mut unloaded, mut lonely) = (Vec::new(), Vec::new());
         for (&id, slot) in slots {
             match &slot.summary {
                 Some(summary) => {
@@ -154,7 +156,7 @@ impl Company {
                     );
                     lonely.extend(is_lonely.then_some(&**summary));
                 }
-                None if slot.open_worker().is_none() => unloaded = unloaded.or(Some(id)),
+                None if slot.open_worker().is_none() => unloaded.push(id),
                 None => {}
             }
         }
@@ -169,7 +171,9 @@ impl Company {
         for &key in review.chosen.keys() {
             state.contacts.entry(key).or_default().dialling_since = Some(Instant::now());
         }
-        unloaded
+        let next = unloaded.into_iter().min_by_key(|id| self.loads.get(id).copied())?;
+        self.loads.insert(next, Instant::now());
+        Some(next)
     }
 
     /// Whom to visit for one dossier, besides those already chosen for others.
