@@ -44,6 +44,7 @@ pub use tideline::{
     count,
     damage::{AcceptLoss, Damage},
     dossiers::{Created, Identity, NewDossier, Summary},
+    editor::Stint,
     excerpt,
     exhibits::{
         Attached, ExcludedExhibit, Exhibit, ExhibitChange, Exhibits, ExhibitsRead, Fetched,

@@ -298,6 +298,14 @@ pub enum Request {
     },
     /// Print every operation as a line of JSON, ancestors first
     Log { dossier: String },
+    /// List someone's acts, newest first, each with the id that --since takes
+    Moments {
+        dossier: String,
+        who: String,
+        /// At most so many
+        #[arg(long, value_name = "N", default_value_t = 50, value_parser = clap::value_parser!(u32).range(1..))]
+        limit: u32,
+    },
     /// Explain why an operation counts, or does not
     Why { dossier: String, op: String },
     /// Read excluded work in its context

@@ -69,7 +69,12 @@ export class Dossier {
   /** It outlasts a removal that is only announced, and may never stand. */
   private readonly role = computed(() => this.status.value?.role);
   readonly isAdmin = computed(() => this.role.value === "admin");
-  readonly isRemoved = computed(() => ["final", "contestable"].includes(this.standing.value ?? ""));
+  /** Someone whose invitation has been undone has no standing, and only the alert. */
+  readonly isRemoved = computed(() =>
+    this.standing.value
+      ? ["final", "contestable"].includes(this.standing.value)
+      : !!this.status.value?.alerts.some(({ concern }) => concern === "removed"),
+  );
   readonly isRemovalExpected = computed(
     () => !!this.status.value?.alerts.some(({ concern }) => concern === "removal_expected"),
   );

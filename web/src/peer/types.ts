@@ -1728,6 +1728,8 @@ export interface components {
             meanwhile?: string[];
             /** @description Whose steps are still missing, in sentences. */
             missing_steps?: string[];
+            /** @description If it is a removal, everyone else whose role it changed. */
+            others?: components["schemas"]["Change"][];
             removal?: components["schemas"]["Removal"] | null;
         };
         /** @description Something that needs a person's attention. */
@@ -1991,6 +1993,8 @@ export interface components {
         };
         /** @description What an act would change, as far as this peer knows. */
         Consequences: components["schemas"]["Effects"] & {
+            /** @description If it replaces a key or reaches back to a moment, the acts that would go and those that would stay. */
+            acts: components["schemas"]["Fates"];
             after_votes?: components["schemas"]["Effects"] | null;
             /** @description Risks that the signer might not expect, in sentences. */
             cautions: string[];
@@ -2141,7 +2145,10 @@ export interface components {
         };
         /** @description What removing someone everywhere would change. Each dossier then takes its own revocation. */
         Dismissal: {
-            /** @description The dossiers of which they are a member, or whose copy cannot tell. Never empty. */
+            /**
+             * @description The dossiers of which they are a member or could contest their way back into, or whose copy
+             *     cannot tell. Never empty.
+             */
             dossiers: components["schemas"]["Prospect"][];
             /** @description Their whole key. */
             key: string;
@@ -2385,6 +2392,13 @@ export interface components {
         Extent: "whole" | "after_loss" | "damaged" | "part";
         /** @enum {string} */
         Fate: "same" | "added" | "removed";
+        /** @description The acts on either side of the moment that a removal reaches back to, newest first. */
+        Fates: {
+            /** @description Those of the removed key that would still count. */
+            kept: components["schemas"]["Stint"][];
+            /** @description Those that would cease to count, whoever signed them. */
+            undone: components["schemas"]["Stint"][];
+        };
         /** @description An exhibit that is here whole, and verified. */
         Fetched: {
             /**
@@ -3525,17 +3539,27 @@ export interface components {
          * @enum {string}
          */
         StepKind: "vote" | "sync" | "confirm" | "repair" | "move";
-        /** @description Consecutive edits, up to the end of a sentence. */
+        /**
+         * @description One act: a permission operation, an edit, or the keystrokes that type or erase in one place, up to
+         *     the end of a sentence.
+         */
         Stint: {
-            /** Format: int32 */
+            /** @description Whose key signed it. */
+            author: components["schemas"]["Person"];
+            /**
+             * Format: int32
+             * @description The time claimed for it, in Unix seconds. It is for display only.
+             */
             claimed_at_s?: number | null;
-            /** @description How many characters they delete. */
+            /** @description How many characters it deletes. */
             deleted: number;
-            /** @description Whether this is the last that is listed, and there is earlier work for a higher limit to find. */
+            /** @description Whether this is the last that is listed, and a limit has left out others. */
             follows_unlisted: boolean;
-            /** @description The id of the first. */
+            /** @description The id of its first operation. */
             op: string;
-            /** @description The start of what they insert. */
+            /** @description What it did, in words that follow their name. */
+            summary: string;
+            /** @description The start of what it inserts. */
             text: string;
         };
         /**
@@ -3919,6 +3943,7 @@ export type Explanation = components['schemas']['Explanation'];
 export type Exported = components['schemas']['Exported'];
 export type Extent = components['schemas']['Extent'];
 export type Fate = components['schemas']['Fate'];
+export type Fates = components['schemas']['Fates'];
 export type Fetched = components['schemas']['Fetched'];
 export type Filing = components['schemas']['Filing'];
 export type Fingerprint = components['schemas']['Fingerprint'];

@@ -3,8 +3,15 @@
 import { Details } from "../parts/Gist";
 import { Name, Sentence } from "../parts/Name";
 import { Unsettled } from "../parts/Unsettled";
-import type { Charter, Consequences as Foreseen, Effects, Standing, Work } from "../peer/types";
-import { reopened } from "../trustees/forecast";
+import type {
+  Charter,
+  Consequences as Foreseen,
+  Effects,
+  Standing,
+  Stint,
+  Work,
+} from "../peer/types";
+import { reopened, tooManyToName } from "../trustees/forecast";
 import { sentence, type Voice, WHAT_A_CHARTER_IS } from "../trustees/sentences";
 import { claimedTime, count } from "../words";
 
@@ -26,8 +33,16 @@ interface Props {
 export function Warnings({ voice, foreseen }: Props) {
   const excluded = [...foreseen.excluded, ...(foreseen.after_votes?.excluded ?? [])];
   const undone = reopened(foreseen).map(({ person }) => person);
+  const people = tooManyToName(foreseen);
   return (
     <>
+      {people.length > 0 && (
+        <ul class="consequences" aria-label="Everyone who is affected">
+          <Changes people={people} excluded={[]} restored={[]} />
+        </ul>
+      )}
+      <Acts heading="These acts will be undone" acts={foreseen.acts.undone} />
+      <Acts heading="These acts will still count" acts={foreseen.acts.kept} />
       {excluded.map((work) => (
         <p class="note warning">
           <Fate work={work} fate="will be excluded" />
@@ -47,6 +62,25 @@ export function Warnings({ voice, foreseen }: Props) {
       ))}
     </>
   );
+}
+
+function Acts({ heading, acts }: { heading: string; acts: Stint[] }) {
+  return acts.length ? (
+    <>
+      <h3>{heading}</h3>
+      <ul class="consequences acts" aria-label={heading} tabIndex={0}>
+        {acts.map(({ author, summary }) => (
+          <li>
+            <Name person={author} />{" "}
+            <bdi>
+              <Sentence text={summary} />
+            </bdi>
+          </li>
+        ))}
+        {acts.at(-1)?.follows_unlisted && <li>And earlier ones</li>}
+      </ul>
+    </>
+  ) : null;
 }
 
 export function Particulars({ voice, foreseen }: Props) {

@@ -3,8 +3,9 @@
 import { useState } from "preact/hooks";
 import { Failure } from "../parts/Form";
 import { useAnswer } from "../parts/hooks";
+import { withoutKeys } from "../parts/Name";
 import type { Person } from "../peer/types";
-import { claimedTime, count } from "../words";
+import { claimedTime, nameOf } from "../words";
 import type { Within } from "./Shell";
 
 const LISTED_AT_FIRST = 300;
@@ -29,28 +30,21 @@ export function Moments({ dossier, person, since, choose, none }: Props) {
   return (
     <>
       <p class="soft">
-        For a stolen laptop or a vandal, choose the earliest work that you do not trust: it and
-        everything after it is excluded. Go by the words, since a thief can fake the dates.
+        For a stolen laptop or a vandal, choose the earliest act that you do not trust: it and
+        everything after it is undone. Go by what was done, since a thief can fake the dates.
       </p>
       <fieldset class="stints">
-        <legend>Their work, newest first</legend>
+        <legend>Their acts, newest first</legend>
         <label class="choice">
           <input type="radio" name="since" checked={since === null} onChange={() => choose(null)} />
           <span>{none}</span>
         </label>
-        {stints.map(({ op, text, deleted, claimed_at_s }, index) => (
+        {stints.map(({ op, text, summary, claimed_at_s }, index) => (
           <label class={`choice ${index <= chosen ? "doomed" : ""}`}>
             <input type="radio" name="since" checked={op === since} onChange={() => choose(op)} />
             <span>
-              <bdi>{text.trim() || (deleted ? "" : "A comment, a name or a space")}</bdi>
-              <small>
-                {[
-                  deleted > 0 && `Deleted ${count(deleted, "character")}`,
-                  claimedTime(claimed_at_s),
-                ]
-                  .filter(Boolean)
-                  .join(" · ")}
-              </small>
+              <bdi>{text.trim() || `${nameOf(person)} ${withoutKeys(summary)}`}</bdi>
+              <small>{claimedTime(claimed_at_s)}</small>
             </span>
           </label>
         ))}

@@ -135,7 +135,7 @@ export function Removed({ dossier }: Within) {
   const removal = dossier.deeds.value.findLast(
     ({ kind, stands, who }) => kind === "revoke" && stands && who?.key === dossier.me,
   );
-  const isFinal = dossier.standing.value === "final";
+  const isFinal = dossier.standing.value !== "contestable";
   const alert = dossier.status.value?.alerts.find(({ concern }) => concern === "removed");
   const canContest = alert?.remedy === "contest";
   const outlook = canContest

@@ -4,7 +4,7 @@ import type { Change, Consequences, Effects, Intention } from "../peer/types";
 import { count, listOf } from "../words";
 import { asNoun, isOut, sentence, type Voice } from "./sentences";
 
-/** Any more changes than this are counted in the sentence, and listed under "Details". */
+/** Any more changes than this are counted in the sentence, and listed below it. */
 const CHANGES_NAMED = 3;
 
 export function whatIsSo(voice: Voice, act: Intention, foreseen?: Consequences): string {
@@ -23,7 +23,7 @@ export function whatIsSo(voice: Voice, act: Intention, foreseen?: Consequences):
 }
 
 export function whatItDoes(voice: Voice, act: Intention, foreseen: Consequences): string {
-  const clauses = isReplacement(act) ? replacement(foreseen) : doings(voice, foreseen);
+  const clauses = isReplacement(act) ? replacement(voice, act, foreseen) : doings(voice, foreseen);
   if (!clauses.length) return "This changes nobody’s role.";
   const loss = foreseen.revoked.length ? "; their work counts only if it has reached you" : "";
   const last = clauses.pop();
@@ -68,20 +68,38 @@ function isRepair(act: Intention): boolean {
   return act !== "contest" && ("repair" in act || ("vote" in act && !!act.vote.repair));
 }
 
-function isReplacement(act: Intention): boolean {
+type Replacement = Extract<Intention, { replace_key: unknown }>;
+
+function isReplacement(act: Intention): act is Replacement {
   return act !== "contest" && "replace_key" in act;
 }
 
 /** The two keys have one name, so they are told apart as the old and the new. */
-function replacement({ charter }: Consequences): string[] {
-  const swap = ["gives their role and name to the new key", "locks the old key out"];
-  return charter ? [...swap, "casts your vote to make the new key a trustee in its place"] : swap;
+function replacement(voice: Voice, act: Replacement, foreseen: Consequences): string[] {
+  const { who, key } = act.replace_key;
+  const others = changed(foreseen).filter(({ person }) => ![who, key].includes(person.key));
+  return [
+    "gives their role and name to the new key",
+    "locks the old key out",
+    ...effects(voice, others),
+    ...(foreseen.charter ? ["casts your vote to make the new key a trustee in its place"] : []),
+  ];
+}
+
+function effects(voice: Voice, changes: Change[]): string[] {
+  const clauses = changes.map((change) => effect(voice, change));
+  const unnamed = clauses.splice(CHANGES_NAMED).length;
+  return unnamed ? [...clauses, `affects ${count(unnamed, "other")}`] : clauses;
+}
+
+/** All whose standing would change at once, if they are too many for the sentence to name. */
+export function tooManyToName(foreseen: Consequences): Change[] {
+  const changes = changed(foreseen);
+  return changes.length > CHANGES_NAMED ? changes : [];
 }
 
 function doings(voice: Voice, foreseen: Consequences): string[] {
-  const changes = changed(foreseen).map((change) => effect(voice, change));
-  const unnamed = changes.splice(CHANGES_NAMED).length;
-  if (unnamed) changes.push(`affects ${count(unnamed, "other")}`);
+  const changes = effects(voice, changed(foreseen));
   const ballot = vote(voice, foreseen);
   // A deciding vote causes the changes. Any other vote comes on top of them.
   return isDeciding(foreseen) ? [...ballot, ...changes] : [...changes, ...ballot];

@@ -14,8 +14,8 @@ use crate::{
     client::within,
 };
 
-const IF_STOLEN: &str = "Beware: all that the old key has written stays. If it was stolen, find the \
-    thief's first edit with `tideline log`, and add --since OP.";
+const IF_STOLEN: &str = "Beware: all that the old key has done stays. If it was stolen, find the \
+    thief's first act with `tideline moments`, and add --since OP.";
 
 impl Context {
     pub async fn grant(&mut self, grant: Grant) -> Outcome {
@@ -110,7 +110,7 @@ impl Context {
         let mut done = std::collections::BTreeMap::new();
         let mut failures = Vec::new();
         for Prospect { dossier, consequences, problem, .. } in dossiers {
-            let shown = consequences.filter(|_| !self.console.json).map(|it| it.outline);
+            let shown = consequences.map(|it| it.outline);
             let revoked = match problem {
                 Some(problem) => Err(problem),
                 None => self.carry_out::<Acted>(&dossier.id, act.clone(), shown, &consent).await,

@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use indicatif::HumanDuration;
 use tideline_api::{
     Change, Charter, Consequences, Effects, IdentityCheck, LastSeen, Person, Removal, Standing,
-    Work, count, list,
+    Stint, Work, count, list,
 };
 
 /// What is true now, what saying yes will do, whose step is next, and what follows from that step.
@@ -17,6 +17,8 @@ pub fn describe(consequences: &Consequences) -> Vec<String> {
     for (heading, sentences) in [
         ("Now:", present_state(consequences)),
         ("If you say yes:", immediate_effects(consequences)),
+        ("These acts will be undone:", moments(&consequences.acts.undone)),
+        ("These acts will still count:", moments(&consequences.acts.kept)),
         ("Next:", missing_steps.clone()),
         ("After that:", after_votes.iter().flat_map(effects).collect()),
     ] {
@@ -30,6 +32,16 @@ pub fn describe(consequences: &Consequences) -> Vec<String> {
         lines.push(format!("{purpose}, the command needs: {}", options.join(" ")));
     }
     lines
+}
+
+/// Some acts, each with the id that `--since` takes.
+pub fn moments(stints: &[Stint]) -> Vec<String> {
+    let line = |Stint { op, author, summary, .. }: &Stint| {
+        format!("{op:.16}  {} {summary}", author.plain())
+    };
+    let rest = stints.last().filter(|it| it.follows_unlisted);
+    let rest = rest.map(|_| "There are more, which `tideline moments --limit N` lists.".to_owned());
+    stints.iter().map(line).chain(rest).collect()
 }
 
 fn present_state(

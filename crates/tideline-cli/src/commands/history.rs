@@ -1,8 +1,8 @@
 //! Commands about the operations themselves: listing and explaining them.
 
-use tideline_api::Explanation;
+use tideline_api::{Explanation, Stint};
 
-use super::{Context, Outcome};
+use super::{Context, Outcome, consequences::moments};
 use crate::client::{next_chunk, segment, within};
 
 impl Context {
@@ -12,6 +12,17 @@ impl Context {
             self.console.write_text(&chunk)?;
         }
         Ok(())
+    }
+
+    pub async fn moments(&self, dossier: &str, who: &str, limit: u32) -> Outcome {
+        let path = within(dossier, &format!("stints/{}?limit={limit}", segment(who)));
+        let stints: Vec<Stint> = self.client.get(&path).await?;
+        self.console.report(&serde_json::json!({ "moments": stints }), |_| {
+            match stints.is_empty() {
+                true => vec!["Nothing that they have signed counts here.".into()],
+                false => moments(&stints),
+            }
+        })
     }
 
     pub async fn why(&self, dossier: &str, op: &str) -> Outcome {

@@ -201,6 +201,7 @@ impl Context {
             Request::Bundle(Bundle::Read { file }) => self.read_bundle(&file).await,
             Request::Status { dossier, review } => self.status(&dossier, review).await,
             Request::Log { dossier } => self.log(&dossier).await,
+            Request::Moments { dossier, who, limit } => self.moments(&dossier, &who, limit).await,
             Request::Why { dossier, op } => self.why(&dossier, &op).await,
             Request::Excluded { dossier, by, skip } => self.excluded(&dossier, by, skip).await,
             Request::Restore(passages) => self.restore(passages).await,

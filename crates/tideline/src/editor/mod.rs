@@ -27,7 +27,7 @@ mod redline;
 mod resume;
 mod search;
 pub(crate) mod session;
-mod stints;
+pub(crate) mod stints;
 mod unread;
 mod unread_events;
 mod versions;

@@ -1,5 +1,7 @@
 //! What an operation did, and why it counts or does not, in plain words.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use tideline_core::{Action, Char, Dossier, Edit, Op, Reason, Setting, View, graph::Effect};
 use utoipa::ToSchema;
@@ -118,20 +120,15 @@ fn ground(view: &View, op: Op, reason: Reason) -> Ground {
 
 pub(crate) fn summary(dossier: &Dossier, op: Op) -> String {
     let (view, graph) = (dossier.now(), dossier.graph());
-    let document = |char: Char| excerpt(view.document_name(dossier.root_of(char)).chars());
+    let document = |char| document_of(dossier, char);
     let quote = |chars| excerpt(graph.chars(chars));
     match graph.piece(op).effect() {
         Effect::Typed { chars, .. } | Effect::Pasted { chars, .. } => {
-            format!("inserted {} in {}", quote(chars.clone()), document(chars.start))
+            insertion(dossier, chars.start, graph.chars(chars))
         }
-        Effect::Erased { chars, .. } => {
-            format!("deleted {} from {}", quote(chars.clone()), document(chars.start))
-        }
+        Effect::Erased { chars, .. } => deletion(dossier, &[chars]),
         Effect::NewDocument { name, .. } => format!("made the document {}", excerpt(name.chars())),
-        Effect::Edit(Edit::Delete { ranges }) => {
-            let text = ranges.iter().flat_map(|chars| graph.chars(chars.clone()));
-            format!("deleted {} from {}", excerpt(text), document(ranges[0].start))
-        }
+        Effect::Edit(Edit::Delete { ranges }) => deletion(dossier, ranges),
         Effect::Edit(Edit::Comment { text, .. } | Edit::Reply { text, .. }) => {
             format!("commented {}", excerpt(text.chars()))
         }
@@ -154,6 +151,25 @@ pub(crate) fn summary(dossier: &Dossier, op: Op) -> String {
         Effect::Edit(Edit::Insert { .. } | Edit::NewDocument { .. }) => "edited".into(),
         Effect::Permission { entry, .. } => action_summary(&view, &view.ledger().get(entry).action),
     }
+}
+
+/// The summary of inserting `text`, of which `first` is the first character.
+pub(crate) fn insertion(
+    dossier: &Dossier,
+    first: Char,
+    text: impl Iterator<Item = char>,
+) -> String {
+    format!("inserted {} in {}", excerpt(text), document_of(dossier, first))
+}
+
+/// The summary of deleting one range of characters or more.
+pub(crate) fn deletion(dossier: &Dossier, ranges: &[Range<Char>]) -> String {
+    let text = ranges.iter().flat_map(|chars| dossier.graph().chars(chars.clone()));
+    format!("deleted {} from {}", excerpt(text), document_of(dossier, ranges[0].start))
+}
+
+fn document_of(dossier: &Dossier, char: Char) -> String {
+    excerpt(dossier.now().document_name(dossier.root_of(char)).chars())
 }
 
 fn setting_summary(view: &View, setting: &Setting) -> String {

@@ -6,7 +6,7 @@ use tideline_node::Barred;
 use utoipa::{IntoParams, ToSchema};
 
 use super::{
-    consequences::Consequences,
+    consequences::{Change, Consequences},
     droppable::Droppable,
     finality,
     intention::{Grant, Intention, Propose, Repair, ReplaceKey, Revoke, Subject, Vote, VoteOut},
@@ -45,6 +45,9 @@ pub struct Acted {
     /// Whether the person whom it removes, or whose removal it confirms, can still undo that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub removal: Option<Removal>,
+    /// If it is a removal, everyone else whose role it changed.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub others: Vec<Change>,
     /// Whose steps are still missing, in sentences.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub missing_steps: Vec<String>,
@@ -237,6 +240,7 @@ impl Service {
             let acted = Acted {
                 signed: desk.signed(plan.principal()),
                 removal: plan.removed.and_then(|who| finality::removal(&view, who)),
+                others: plan.others_affected(),
                 missing_steps: plan.missing_steps(),
                 meanwhile: Vec::new(),
             };

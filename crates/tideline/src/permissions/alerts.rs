@@ -122,6 +122,14 @@ impl Alerts<'_> {
         access.standing(self.me).filter(|_| is_out).or(applied.standing(self.me))
     }
 
+    /// Whether the reader was let in only by grants that fell with their author's seat. The rule gives
+    /// such a person no standing at all.
+    fn has_lost_invitation(&self) -> bool {
+        self.standing().is_none()
+            && self.view.permissions().roster.standing(self.me).is_none()
+            && self.view.ledger().names(self.me)
+    }
+
     /// The alerts that follow from the applied roster.
     pub fn of_permissions(&self) -> Vec<Alert> {
         let (view, roster) = (self.view, self.view.roster());
@@ -131,6 +139,9 @@ impl Alerts<'_> {
         if let Some(Standing::Removed(removal)) = self.standing() {
             let first = [self.removed(removal)].into_iter().chain(self.no_admin());
             return first.chain(sides).chain(self.ways_back()).collect();
+        }
+        if self.has_lost_invitation() {
+            return vec![self.removed(Removal::Final)];
         }
         let members = || roster.members().map(|(who, _)| who);
         let contestable = roster.removed().filter(|&(_, it)| it == Removal::Contestable);

@@ -13,6 +13,7 @@ use super::{
     cautions::{cautions, notes},
     charters::{Charter, deciders},
     droppable::Droppable,
+    fates::Fates,
     names::IdentityCheck,
     next_step::NextStep,
     outline::Outline,
@@ -44,6 +45,8 @@ pub struct Consequences {
     pub after_votes: Option<Effects>,
     /// Whom it revokes. Any work of theirs that has not reached this peer will be excluded too.
     pub revoked: Vec<LastSeen>,
+    /// If it replaces a key or reaches back to a moment, the acts that would go and those that would stay.
+    pub acts: Fates,
     /// The removed trustees to whom it would show the text. It is signed only if `show_to` names each.
     pub shown_to: Vec<Person>,
     /// The members whose bars it would end. It removes each whom `keep` does not name.
@@ -151,7 +154,10 @@ impl Consequences {
 
         let revocations = plan.entries().filter(|&entry| after.ledger().is_revocation(entry));
         let revoked = revocations.filter_map(|entry| after.ledger().get(entry).who());
+        let outcome = with_quorum.as_ref().unwrap_or(&preview);
+        let suspect = plan.removed.filter(|_| plan.suspects_theft);
         Ok(Self {
+            acts: suspect.map(|who| Fates::of(plan.before, who, outcome)).unwrap_or_default(),
             subjects: identities(plan),
             revoked: revoked.filter(|&who| who != me).map(|who| last_seen(&view, who)).collect(),
             shown_to: people(plan, plan.shown_to()),
@@ -160,7 +166,7 @@ impl Consequences {
             missing_steps: plan.missing_steps(),
             step: plan.next_step(),
             notes: notes(plan),
-            cautions: cautions(plan, &with_quorum.as_ref().unwrap_or(&preview).roster),
+            cautions: cautions(plan, &outcome.roster),
             outline: outline.to_string(),
             charter,
             rewrites: plan.rewrites,
@@ -169,6 +175,18 @@ impl Consequences {
             at_once,
             after_votes,
         })
+    }
+}
+
+impl Change {
+    /// How the standing of `who` differs between `view` and `after`, as `me` is told it.
+    pub(super) fn of(view: &View, after: Permissions, me: Key, who: Key) -> Self {
+        Self {
+            person: Person::of(view, who),
+            is_you: who == me,
+            before: Standing::of(view.permissions(), me, who),
+            after: Standing::of(after, me, who),
+        }
     }
 }
 
@@ -185,20 +203,12 @@ impl Effects {
     pub(super) fn people(view: &View, me: Key, subjects: &[Key], preview: &Preview) -> Vec<Change> {
         let (before, after) = (view.permissions().roster, &preview.roster);
         let was = |who| Standing::of(view.permissions(), me, who);
-        let will_be = |who| {
-            let (roster, applied_roster) = (after, &preview.applied_roster);
-            Standing::of(Permissions { roster, applied_roster, ..view.permissions() }, me, who)
-        };
+        let applied_roster = &preview.applied_roster;
+        let outcome = Permissions { roster: after, applied_roster, ..view.permissions() };
         let everyone = before.people().chain(after.people()).map(|(who, _)| who);
-        let changed = everyone.filter(|&who| was(who) != will_be(who));
-        let change = |who| Change {
-            person: Person::of(view, who),
-            is_you: who == me,
-            before: was(who),
-            after: will_be(who),
-        };
+        let changed = everyone.filter(|&who| was(who) != Standing::of(outcome, me, who));
         let people = BTreeSet::from_iter(changed.chain(subjects.iter().copied()));
-        people.into_iter().map(change).collect()
+        people.into_iter().map(|who| Change::of(view, outcome, me, who)).collect()
     }
 
     /// What these add to `earlier`, or undo of it.

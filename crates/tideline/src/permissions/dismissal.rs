@@ -1,9 +1,14 @@
 //! Removing one person from every dossier, as when they leave the cooperative.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
+use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
-use tideline_core::Key;
+use tideline_core::{
+    Key, Permissions, Role,
+    rule::{Removal, Standing},
+};
+use tokio::time::timeout;
 use utoipa::ToSchema;
 
 use crate::{
@@ -11,12 +16,16 @@ use crate::{
     lookup, service::Desk, status,
 };
 
+/// A slow hub must not hold up the removals from the other dossiers for longer.
+const HUB_PATIENCE: Duration = Duration::from_secs(8);
+
 /// What removing someone everywhere would change. Each dossier then takes its own revocation.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Dismissal {
     /// Their whole key.
     pub key: String,
-    /// The dossiers of which they are a member, or whose copy cannot tell. Never empty.
+    /// The dossiers of which they are a member or could contest their way back into, or whose copy
+    /// cannot tell. Never empty.
     pub dossiers: Vec<Prospect>,
 }
 
@@ -40,16 +49,13 @@ pub async fn preview_dismissal(
     Subject { who, .. }: Subject,
 ) -> Result<Dismissal, Problem> {
     let key = identify(service, &who).await?;
+    let summaries = service.summaries().await?;
+    let news = join_all(summaries.iter().map(|it| catch_up(service, &it.id, key))).await;
     let mut dossiers = Vec::new();
-    for mut dossier in service.summaries().await? {
-        let is_member = move |desk: &mut Desk| {
-            let permissions = desk.dossier().permissions();
-            Ok(permissions.roster.role(key).max(permissions.applied_roster.role(key)).is_some())
-        };
+    for (mut dossier, caught_up) in summaries.into_iter().zip(news) {
         // A dossier that cannot be opened must not leave the person in all the others.
-        if service.with(&dossier.id, is_member).await.unwrap_or(false) {
-            // Work that has not arrived by the preview is not kept, so whoever is at hand is asked.
-            service.peer.refresh(service.find(&dossier.id).await?).await;
+        if service.with(&dossier.id, move |desk| Ok(has_foothold(desk, key))).await.unwrap_or(false)
+        {
             let peer = service.peer.clone();
             let observe = move |desk: &mut Desk| {
                 let report = desk.open.report();
@@ -64,7 +70,9 @@ pub async fn preview_dismissal(
             let outcome = service.foresee(&dossier.id, removal, risks.clone()).await;
             let (consequences, problem) = (outcome.clone().ok(), outcome.err());
             dossiers.push(Prospect { dossier, peers, consequences, problem });
-        } else if let Err(problem) = service.with(&dossier.id, knows_its_members).await {
+        } else if let Err(problem) =
+            service.with(&dossier.id, knows_its_members).await.and(caught_up)
+        {
             let problem = Some(problem);
             dossiers.push(Prospect { dossier, peers: Vec::new(), consequences: None, problem });
         }
@@ -73,6 +81,33 @@ pub async fn preview_dismissal(
         return Err(nowhere(&who));
     }
     Ok(Dismissal { key: key.to_string(), dossiers })
+}
+
+/// Whether `who` is a member, or could contest their removal and be one again.
+fn has_foothold(desk: &Desk, who: Key) -> bool {
+    let Permissions { roster, applied_roster, .. } = desk.dossier().permissions();
+    let mut standings = [roster, applied_roster].into_iter().filter_map(|it| it.standing(who));
+    standings.any(|it| it != Standing::Removed(Removal::Final))
+}
+
+/// Asks the members at hand for their news, since work that has not arrived by the preview is not kept.
+/// Where `who` seems to have no place a grant may be waiting at a hub, so this fails if none answers.
+async fn catch_up(service: &Service, dossier: &str, who: Key) -> Result<(), Problem> {
+    let id = service.find(dossier).await?;
+    service.peer.refresh(id).await;
+    let would_be_passed_over =
+        move |desk: &mut Desk| Ok(desk.require(Role::Admin).is_ok() && !has_foothold(desk, who));
+    if !service.with(dossier, would_be_passed_over).await? || !service.reach_for_hubs(id).await? {
+        return Ok(());
+    }
+    let peer = service.peer.clone();
+    match timeout(HUB_PATIENCE, tokio::spawn(async move { peer.visit_hubs(id).await })).await {
+        Ok(Ok(Ok(()))) => Ok(()),
+        _ => Err(Kind::Conflict.because(
+            "they are no member in your copy, but no hub has said whether a colleague has let them in",
+            "do this again when you are online",
+        )),
+    }
 }
 
 /// Fails if a grant may be among what the copy lacks.

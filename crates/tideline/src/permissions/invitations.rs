@@ -267,7 +267,13 @@ impl Service {
             let own = grants.filter(|&it| permissions.ledger.get(it).author == desk.me()).max();
             let op = permissions.roster.role(who).and(own).and_then(|it| permissions.op_of(it));
             let (removal, missing_steps, meanwhile) = Default::default();
-            Ok(op.map(|op| Acted { signed: desk.signed(op), removal, missing_steps, meanwhile }))
+            Ok(op.map(|op| Acted {
+                signed: desk.signed(op),
+                removal,
+                others: Vec::new(),
+                missing_steps,
+                meanwhile,
+            }))
         })
         .await
     }

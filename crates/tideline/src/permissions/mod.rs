@@ -12,12 +12,14 @@ pub(crate) mod consequences;
 pub(crate) mod dead_ends;
 pub(crate) mod dismissal;
 pub(crate) mod droppable;
+pub(crate) mod fates;
 pub(crate) mod finality;
 pub(crate) mod history;
 pub(crate) mod intention;
 pub(crate) mod invitations;
 pub(crate) mod names;
 pub(crate) mod next_step;
+pub(crate) mod outcome;
 pub(crate) mod outline;
 pub(crate) mod people;
 pub(crate) mod plan;
@@ -40,6 +42,7 @@ pub use self::{
     consequences::{Change, Consequences, Effects, LastSeen, Work},
     dismissal::{Dismissal, Prospect, preview_dismissal},
     droppable::Droppable,
+    fates::Fates,
     history::{CharterFate, CharterMention, Deed, DeedKind, Latest, permissions},
     intention::{Grant, Intention, Propose, Repair, ReplaceKey, Revoke, Subject, Vote, VoteOut},
     invitations::{

@@ -8,9 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tideline_core::{
     Act, ActError, Author, Deed, Dossier, Key, Op, Preview, Proposal, Refusal, Rehearsal, Role,
-    Setting, Signer, View, Voter,
-    graph::Cut,
-    rule::{Entry, Standing},
+    Setting, Signer, View, Voter, graph::Cut, rule::Entry,
 };
 
 use super::{
@@ -19,7 +17,7 @@ use super::{
     next_step::NextStep,
     remedies::{Unnamed, plan_dropping_unnamed},
     replacement::{
-        key_replaced_by, names_after_replacing, replacement_in, require_known_owner,
+        key_replaced_by, last_role, names_after_replacing, replacement_in, require_known_owner,
         require_same_person, with_replacement,
     },
 };
@@ -43,6 +41,8 @@ pub(crate) struct Plan<'a> {
     pub rewrites: bool,
     /// The members whose bars it ends, and whom it therefore removes unless they were kept by name.
     pub freed: Vec<Key>,
+    /// Whether it replaces a key or reaches back to a moment, so that each act of that key is in question.
+    pub suspects_theft: bool,
     drops: Vec<Op>,
     upholds: Vec<Op>,
     /// What each connected peer is known to hold.
@@ -66,6 +66,8 @@ impl<'a> Plan<'a> {
             drops: find(drops)?,
             upholds: find(upholds)?,
             holdings,
+            suspects_theft: intention.since().is_some()
+                || matches!(intention, Intention::ReplaceKey(_)),
             ..Self::empty(dossier, signer)
         };
         let view = dossier.now();
@@ -106,7 +108,7 @@ impl<'a> Plan<'a> {
                 plan.add_vote(|voter| voter.repeal(motion))?;
             }
         }
-        since.map_or(Ok(()), |since| plan.require_excluded(since))?;
+        plan.check_outcome(intention, since)?;
         Ok(plan)
     }
 
@@ -139,6 +141,7 @@ impl<'a> Plan<'a> {
             unnamed: Vec::new(),
             rewrites: false,
             freed: Vec::new(),
+            suspects_theft: false,
             drops: Vec::new(),
             upholds: Vec::new(),
             holdings: &[],
@@ -359,21 +362,6 @@ impl<'a> Plan<'a> {
         existing.map_or_else(|| self.revoke(who, Some(since)), Ok)
     }
 
-    /// Nobody's revocation reaches back before their own appointment, unless the trustees carry it.
-    fn require_excluded(&self, since: Op) -> Result<(), Problem> {
-        let Some(who) = self.removed else { return Ok(()) };
-        let (at_once, with_quorum) = self.previews()?;
-        let outcome = with_quorum.unwrap_or(at_once);
-        match self.before.now().excludes_all_since(self.me(), who, since, &outcome) {
-            true => Ok(()),
-            false => Err(Kind::Conflict.because(
-                "nothing was signed, since you cannot exclude work from before your own appointment",
-                "remove them without --since, and ask a more senior admin, or the trustees with \
-                 `vote-out --since`, to exclude it",
-            )),
-        }
-    }
-
     fn contest(&mut self) -> Result<(), Problem> {
         let (view, me) = (self.before.now(), self.me());
         if view.would_repeat_contest(me) {
@@ -442,7 +430,7 @@ impl<'a> Plan<'a> {
         let (named, new) = (lookup::person(&view, who)?, lookup::key(key)?);
         // The first trustee's step has moved the name to the new key.
         let old = if named == new { key_replaced_by(&view, new)? } else { named };
-        let (ledger, roster) = (view.ledger(), view.roster());
+        let roster = view.roster();
         if old == self.me() {
             let cause = "you cannot replace your own key";
             return Err(Kind::Invalid.because(cause, "another admin can do it for you"));
@@ -460,14 +448,18 @@ impl<'a> Plan<'a> {
             return self.vote(proposal.op);
         }
 
-        require_same_person(&view, old, new)?;
-        let last_seat = ledger.seats_of(old).iter().rfind(|seat| roster.stands(seat.grant));
-        let role = match roster.standing(old) {
-            _ if is_trustee => Some(Role::Admin),
-            Some(Standing::Member(role)) => Some(role),
-            _ => last_seat.map(|seat| seat.role),
+        // The role and the name are the owner's, so they are read with the thief's acts undone.
+        let mut undone = Self::empty(self.before, self.signer);
+        if since.is_some_and(|since| view.removal_since(old, since).is_none()) {
+            undone.add(|view, me| view.plan_removal(me, old, since))?;
+        }
+        let trusted = undone.after.now();
+        require_same_person(&trusted, old, new)?;
+        let role = match is_trustee {
+            true => Some(Role::Admin),
+            false => roster.role(old).max(last_role(&trusted, old)),
         };
-        self.names = names_after_replacing(&view, old, new);
+        self.names = names_after_replacing(&trusted, old, new);
         let has_taken_over =
             roster.role(new).is_some() && roster.role(new) >= role && self.names.is_empty();
         if !is_trustee && roster.role(old).is_none() && has_taken_over {

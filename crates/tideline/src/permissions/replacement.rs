@@ -1,8 +1,14 @@
 //! Replacing a key: whose the new key is, the names that follow, and the charter if it is a trustee's.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
 
-use tideline_core::{Action, Key, Proposal, View, rule::Entry};
+use tideline_core::{
+    Action, Key, Proposal, Role, View,
+    rule::{Entry, Seat},
+};
 
 use crate::{Kind, Person, Problem, lookup};
 
@@ -65,6 +71,20 @@ pub(crate) fn require_known_owner(view: &View, old: Key, new: Key) -> Result<(),
         format!("{new} was let in with no name, and may be someone other than {old}"),
         "check the key; if they are one person, first give both keys the same name",
     ))
+}
+
+/// The role that `who` has, or had when they were removed. A seat that a demotion had closed by then
+/// has one more revocation against it, and one whose grant crossed the removal was never open.
+pub(crate) fn last_role(view: &View, who: Key) -> Option<Role> {
+    let (ledger, roster) = (view.ledger(), view.roster());
+    let claim = |seat: &&Seat| {
+        let revocations = ledger.revocations_of(who).iter();
+        let mut closers = revocations.filter(|&&it| roster.stands(it) && ledger.closes(it, seat));
+        let count = closers.clone().count();
+        (Reverse(count), closers.all(|&it| ledger.in_past(seat.grant, it)), seat.role)
+    };
+    let seats = ledger.seats_of(who).iter().filter(|seat| roster.stands(seat.grant));
+    seats.max_by_key(claim).map(|seat| seat.role)
 }
 
 /// The names to give so that `new` alone has that of `old`. There are none once that is so.

@@ -44,9 +44,8 @@ impl View<'_> {
     }
 
     /// Removes `who`, keeping all that is here of theirs; or if they are already removed, what still
-    /// counts or stands. With `since`, only what came before that operation stays: what arrived here
-    /// before an edit, or what is in the past of a permission operation. If it repeats a removal that
-    /// is only a notice, it keeps no more than that would.
+    /// counts or stands. With `since`, only what came before that operation stays. If it repeats a
+    /// removal that is only a notice, it keeps no more than that would.
     pub fn plan_removal(&self, by: Key, who: Key, since: Option<Op>) -> Result<Act, ActError> {
         self.require(by, Role::Admin)?;
         if !self.permissions().ledger.names(who) {
@@ -104,8 +103,10 @@ impl View<'_> {
         let (earlier, author) = (graph.before(since), graph.author(since));
         let ledger = graph.ledger();
         let links_less = |it| ledger.may_be_discreet(it) || ledger.may_have_restored_a_trustee(it);
-        if graph.entry_of(since).is_none_or(links_less) {
-            return earlier;
+        match graph.entry_of(since) {
+            None => return self.without_overtaking_deeds(since, earlier),
+            Some(entry) if links_less(entry) => return earlier,
+            Some(_) => {}
         }
         let mut past = graph.past(since);
         if graph.is_heavy_backlog(author, &past, &earlier) {
@@ -114,6 +115,31 @@ impl View<'_> {
             past.merge(&graph.cut_of(own.filter_map(|&branch| earlier.last(graph, branch))));
         }
         past
+    }
+
+    /// What arrived `earlier` than an edit, less the permission operations that its author may have signed
+    /// after it. Those can leave the edit out of their past, and overtake it. But an honest edit links
+    /// all that came before it, so the only others to stay are those of another copy of the same key.
+    fn without_overtaking_deeds(&self, edit: Op, mut earlier: Cut) -> Cut {
+        let graph = self.graph();
+        let (author, own_line) = (graph.author(edit), graph.cut_of([edit]));
+        let forks = graph.branches_of(author, Log::Edits).iter();
+        let mut kept = graph.history(forks.filter_map(|&it| earlier.last(graph, it)).chain([edit]));
+        let is_forked_edit = |&op: &Op| {
+            graph.author(op) == author
+                && graph.entry_of(op).is_none()
+                && !own_line.contains(graph, op)
+        };
+        let mut elsewhere = BTreeSet::new();
+        for op in self.ledger().authored_by(author).iter().map(|&entry| graph.op_of(entry)) {
+            let follows_one = graph.prev(op).is_some_and(|prev| elsewhere.contains(&prev));
+            if op < edit && (follows_one || graph.piece(op).after().iter().any(is_forked_edit)) {
+                elsewhere.insert(op);
+            }
+        }
+        kept.merge(&graph.cut_of(elsewhere));
+        earlier.intersect_on(graph.branches_of(author, Log::Permissions), &kept);
+        earlier
     }
 
     fn kept_by_removal(&self, who: Key, since: Option<Op>) -> Cut {
