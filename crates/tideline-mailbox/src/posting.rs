@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tideline_core::{
     Digest, Key, Notice, Op, OpId, PackOptions, Permissions, Role,
     graph::{Cut, Graph, Piece},
+    rule::Entry,
 };
 use tideline_sync::{Access, Bare, Disk, Message, Replica};
 
@@ -67,6 +68,49 @@ impl<'a, D: Disk> Post<'a, D> {
         is_volunteer: bool,
         now_s: u32,
     ) -> Self {
+        let mut post = Self::empty(mailbox, replica, is_volunteer, now_s);
+        if post.may_tell() {
+            post.add_members_notices(mailbox);
+            post.is_urgent = !post.parcels.is_empty();
+            if post.is_urgent {
+                return post;
+            }
+            post.add_work(mailbox, room_bytes);
+        }
+        mailbox.held_back = post.held_back;
+        if !post.is_full() && mailbox.report_due_at_s(replica) <= now_s {
+            post.add_report(mailbox);
+        }
+        post
+    }
+
+    /// Word of a removal of the user's that has not been left yet, for a mailbox that is only partly read.
+    /// It holds no text, and claims to serve nobody, so the ordinary post still follows.
+    pub fn early_word(mailbox: &mut Mailbox, replica: &'a Replica<D>, now_s: u32) -> Vec<Outgoing> {
+        let mut post = Self::empty(mailbox, replica, false, now_s);
+        if !post.may_tell() || post.unannounced(mailbox).is_none() {
+            return Vec::new();
+        }
+        let untold = post.untold(mailbox);
+        if let Some(base) = common(untold.values())
+            && let Some(notices) = post.announcements.notices(&base)
+        {
+            let word = |frame: Vec<Notice>| {
+                let word = replica.word_for_members(frame.clone(), &base);
+                if has_bare_edits(&word) { Message::Notices(frame) } else { word }
+            };
+            let (members, latest) = (post.members.clone(), post.announcements.latest());
+            post.add_notices(members, Served::default(), latest, notices, word);
+        }
+        post.parcels
+    }
+
+    fn empty(
+        mailbox: &mut Mailbox,
+        replica: &'a Replica<D>,
+        is_volunteer: bool,
+        now_s: u32,
+    ) -> Self {
         // Someone who has been let back in is owed the news of their next removal.
         for (_, recipient) in mailbox
             .coverage
@@ -91,7 +135,7 @@ impl<'a, D: Disk> Post<'a, D> {
         }
         let (read_through, announcements) = (mailbox.cursor.serial, Announcements::of(replica));
         let rests_on = mailbox.coverage.rests_on.unwrap_or(read_through.saturating_add(1));
-        let mut post = Self {
+        Self {
             replica,
             members,
             covered,
@@ -106,21 +150,18 @@ impl<'a, D: Disk> Post<'a, D> {
             is_urgent: false,
             has_deferred: false,
             parcels: Vec::new(),
-        };
-        // Half a first copy lists people whose removal is in the other half, so it posts no work.
-        if replica.is_complete() && post.removals.len() <= limits::REMOVALS {
-            post.add_members_notices(mailbox);
-            post.is_urgent = !post.parcels.is_empty();
-            if post.is_urgent {
-                return post;
-            }
-            post.add_work(mailbox, room_bytes);
         }
-        mailbox.held_back = post.held_back;
-        if !post.is_full() && mailbox.report_due_at_s(replica) <= now_s {
-            post.add_report(mailbox);
-        }
-        post
+    }
+
+    /// Half a first copy lists people whose removal is in the other half, so it posts only reports.
+    fn may_tell(&self) -> bool {
+        self.replica.is_complete() && self.removals.len() <= limits::REMOVALS
+    }
+
+    /// The user's last announcement, unless they have left it here.
+    fn unannounced(&self, mailbox: &Mailbox) -> Option<Entry> {
+        let is_users = |entry| self.permissions().ledger.get(entry).author == self.replica.owner();
+        self.announcements.unannounced(is_users, &mailbox.coverage.announced_by_user)
     }
 
     /// Whether there may be more to post than this.
@@ -130,7 +171,6 @@ impl<'a, D: Disk> Post<'a, D> {
 
     /// Whether it holds anything that a removed person must not read.
     pub fn holds_packs(&self) -> bool {
-        let has_bare_edits = |word: &Message| word.bare().iter().any(Bare::has_edits);
         self.parcels.iter().any(|it| {
             matches!(it.label, Label::Pack { .. }) || it.body.as_ref().is_some_and(has_bare_edits)
         })
@@ -223,12 +263,10 @@ impl<'a, D: Disk> Post<'a, D> {
     /// The members who may not have heard the latest announcements, and what each holds. A colleague
     /// may have lied about leaving the user's own, so of those only each member's own word is taken.
     fn untold(&self, mailbox: &Mailbox) -> BTreeMap<Key, Cut> {
-        let (permissions, me) = (self.permissions(), self.replica.owner());
+        let permissions = self.permissions();
         let latest = self.announcements.latest();
         let digest = Digest::of_set(latest.iter().copied()).0;
-        let is_users = |entry| permissions.ledger.get(entry).author == me;
-        let own = self.announcements.unannounced(is_users, &mailbox.coverage.announced_by_user);
-        let own = own.and_then(|entry| permissions.op_of(entry));
+        let own = self.unannounced(mailbox).and_then(|entry| permissions.op_of(entry));
         let mut untold = BTreeMap::new();
         for (&key, Holding { operations, told, .. }) in &self.covered {
             let reported = mailbox.coverage.recipients.get(&key).map(|it| &it.reported.operations);
@@ -483,6 +521,10 @@ impl<'a, D: Disk> Post<'a, D> {
         let grounds = Grounds { reached, ..self.grounds.clone() };
         self.parcels.push(Outgoing { audience, label, grounds, body });
     }
+}
+
+fn has_bare_edits(word: &Message) -> bool {
+    word.bare().iter().any(Bare::has_edits)
 }
 
 /// The one of some cuts that is in the middle by size, if there are any.

@@ -1,5 +1,5 @@
 //! One visit to a mailbox: collect everything, and only then post. So a revocation that was left
-//! there is enforced before anything new is sealed.
+//! there is enforced before any new text is sealed. Only word of the user's own removal goes ahead of a fetch.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -126,6 +126,10 @@ pub struct Visit {
     notices_tried_at: Option<usize>,
     /// Whether notices have been held since the host was last told to save them.
     has_unsaved_notices: bool,
+    /// The size of the ledger when it was last looked through for early word to leave.
+    early_word_at: Option<usize>,
+    /// Whether the request that is under way is such word.
+    is_leaving_early_word: bool,
     is_volunteer: bool,
     is_only_collecting: bool,
     outcome: Outcome,
@@ -161,6 +165,10 @@ impl Visit {
 
     /// Takes the reply to the last request.
     pub fn handle(&mut self, mailbox: &mut Mailbox, reply: Opened) -> Result<(), VisitError> {
+        // The ordinary post makes up for a refusal, and the page will be listed again in its turn.
+        if std::mem::take(&mut self.is_leaving_early_word) {
+            return Ok(());
+        }
         match (reply.0, &mut self.phase) {
             (Contents::Refused(Refusal::UnknownKey), _) if !mailbox.posted_keys.is_empty() => {
                 mailbox.posted_keys.clear();
@@ -325,7 +333,9 @@ impl Visit {
             let bodies =
                 notices.into_iter().chain(packs).filter_map(|it| collector.wanted_body(it));
             let fetch = Drafted::Fetch(bodies.collect());
-            return Ok(self.send(fetch));
+            let end = *end;
+            let draft = self.early_word(collector, end).unwrap_or(fetch);
+            return Ok(self.send(draft));
         }
         if self.has_unsaved_notices && parcels.iter().any(|it| collector.rests_on_notices(it)) {
             self.has_unsaved_notices = false;
@@ -359,6 +369,28 @@ impl Visit {
             self.disowned.keep(&mut collector, parcel);
         }
         Ok(Step::Again)
+    }
+
+    /// The post of a removal of the user's that would otherwise wait for all that is to be fetched.
+    fn early_word<D: Disk>(&mut self, collector: Collector<D>, end: PageEnd) -> Option<Drafted> {
+        let Collector { mailbox, replica, now_s, .. } = collector;
+        let ledger_size = replica.dossier().permissions().ledger.len();
+        // Only the receipt for the latest post is recognised.
+        let is_receipt_to_come = self.awaits_receipt && end.has_more;
+        if is_receipt_to_come || self.early_word_at.replace(ledger_size) == Some(ledger_size) {
+            return None;
+        }
+        let parcels = Post::early_word(mailbox, replica, now_s);
+        self.is_leaving_early_word = !parcels.is_empty();
+        let posters = self.asked.posters.clone();
+        self.is_leaving_early_word.then(|| Drafted::Exchange {
+            parcels,
+            is_urgent: true,
+            generation: mailbox.generation,
+            posted_keys: mailbox.posted_keys.clone(),
+            collect: Collect { cursor: end.cursor, posters, ..Collect::default() },
+            members: audience(replica),
+        })
     }
 
     /// Notes whether a parcel that has been taken was of use. Admission has charged for a pack that was.

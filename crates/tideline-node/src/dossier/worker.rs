@@ -78,6 +78,8 @@ pub(crate) struct Worker {
     /// Its sender is dropped when the thread has closed the log.
     running: watch::Receiver<()>,
     runtime: Handle,
+    /// Each visit to a hub holds a clone, so that the dossier is not closed as idle under it.
+    pub visits: Arc<()>,
     /// Shared by the dossier's streams, which check their frames before the thread sees them.
     pub signatures: SignatureCache,
 }
@@ -93,7 +95,8 @@ impl Worker {
     ) -> Self {
         let (is_running, running) = watch::channel(());
         let (runtime, signatures) = (Handle::current(), SignatureCache::default());
-        let worker = Self { queue: Arc::default(), running, runtime, signatures };
+        let worker =
+            Self { queue: Arc::default(), running, runtime, visits: Arc::default(), signatures };
         worker.queue().lease = lease;
         let own = worker.clone();
         std::thread::spawn(move || {
@@ -205,7 +208,9 @@ impl Worker {
                 }
                 None if self.is_stopping() => return open.close(),
                 None if last_used.elapsed() < limits::IDLE => open.do_chores(last_used),
-                None if waiting.is_empty() && !open.is_wanted() => self.stop(),
+                None if waiting.is_empty() && !open.is_wanted() && !self.is_visiting() => {
+                    self.stop()
+                }
                 None => last_used = Instant::now(),
             }
             open.keep_time();
@@ -216,6 +221,10 @@ impl Worker {
             has_had_stream |= !open.send_queues.is_empty();
             self.make_room(|| has_had_stream && waiting.is_empty() && open.is_in_sync());
         }
+    }
+
+    fn is_visiting(&self) -> bool {
+        Arc::strong_count(&self.visits) > 1
     }
 
     /// If another dossier is waiting for this one's lease, closes it as soon as it `is_done`.

@@ -126,7 +126,7 @@ impl Peer {
         visits
     }
 
-    /// Collects from a mailbox and posts nothing, unless it turns out to have been heard `since`. It calls
+    /// Collects from a mailbox and posts no work, unless it turns out to have been heard `since`. It calls
     /// `on_loaded` once the dossier is in memory. An earlier visit that is under way then waits for no other hub.
     pub(super) async fn listen(
         &self,
@@ -236,6 +236,7 @@ impl Trip<'_> {
     ) -> Result<Outcome, MailError> {
         let worker = self.peer.background_worker(self.route.dossier).await;
         let (worker, hub) = (worker.map_err(|_| MailError::Interrupted)?, self.route.hub_key);
+        let _visiting = worker.visits.clone();
         let outcome = self.take_turns(&worker, visit, sealer, patience).await;
         on_thread(&worker, move |open| open.end_visit(hub, has_listed(outcome.err()))).await?;
         self.route.read_bookmark(self.peer);

@@ -8,6 +8,7 @@ mod hostile;
 mod keeping;
 mod left;
 mod lost_disk;
+mod overtaking;
 mod rot;
 mod secrecy;
 mod shelter;
