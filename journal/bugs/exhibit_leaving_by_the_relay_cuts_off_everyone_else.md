@@ -10,4 +10,4 @@
 
 **Cost.** As there.
 
-**Test.** The story `stops/exhibit_leaving_by_the_relay_cuts_off_everyone_else`.
+**Test.** The story `stops/exhibit_leaving_by_the_relay_cuts_off_everyone_else`, and `stops/relayed_exhibit_holds_up_edits`.

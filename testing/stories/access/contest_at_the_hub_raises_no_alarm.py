@@ -9,7 +9,6 @@ Right result: Mal does not get Ben's text, and Ann does.
 Cause: mailbox visit.rs:205-207 names only the present members as those whose posts raise the visitor's alarm (hub mailbox/alarms.rs:26-30).
 Someone who can still contest or vote is not among them, so the alarm stays as saved, and node mail/gate.rs:163 takes the hub for heard.
 Needs: root, unshare, nsenter, ip, nft
-Fails with: Ben's peer gave Mal his new text, though Ann's contest was waiting at
 """
 from wires import *
 from office import *

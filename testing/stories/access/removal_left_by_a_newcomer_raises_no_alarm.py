@@ -9,7 +9,6 @@ Right result: Mal does not get Ben's text, and Ann does.
 Cause: the hub raises Ben's alarm only for posters whom he knew at his last visit (hub mailbox/alarms.rs:26-30), and only grants of admin are
 posted as urgent (mailbox announcing.rs:35-40). Yet Cat's notice counts as having told him (reach.rs:160), so no colleague posts it again.
 Needs: root, unshare, nsenter, ip, nft
-Fails with: Ben's peer gave Mal his new text, though Cat had left the removal at
 """
 from wires import *
 from office import *

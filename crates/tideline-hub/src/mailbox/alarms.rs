@@ -13,6 +13,11 @@ use tideline_mailbox::wire::{Alarm, Alarms, MailboxId};
 
 use crate::limits;
 
+/// In mailbox ?1, gives alarm ?2 to each listener who is a recipient of parcel key ?3, and heeds poster ?4.
+const ALERT_LISTENERS: &str = "UPDATE listeners SET alarm = ?2
+    WHERE mailbox = ?1 AND recipient IN (SELECT recipient FROM wraps WHERE key = ?3)
+    AND EXISTS (SELECT 1 FROM wraps WHERE key = listeners.key AND recipient = ?4)";
+
 /// Draws a new alarm for the recipients of the parcel keys in these rows.
 pub(super) fn raise(
     database: &Connection,
@@ -24,15 +29,23 @@ pub(super) fn raise(
         "INSERT OR REPLACE INTO alarms SELECT NULL, key, recipient, ?, ? FROM wraps WHERE key = ?",
     )?;
     let mut update = database.prepare_cached(
-        "UPDATE listeners SET alarm = ?2
-         WHERE mailbox = ?1 AND recipient IN (SELECT recipient FROM wraps WHERE key = ?3)
-         AND EXISTS (SELECT 1 FROM wraps WHERE key = listeners.key AND recipient = ?4)",
+        ALERT_LISTENERS,
     )?;
     let alarm: Alarm = rand::random();
     keys.iter().try_for_each(|key| {
         replace.execute(params![mailbox, alarm, key])?;
         update.execute(params![mailbox, alarm, key, poster.0]).map(drop)
     })
+}
+
+/// Draws a new alarm for the listeners who heed `poster`, if the parcel key in this row shows that their
+/// audience is out of date. A newcomer whom they do not heed could otherwise leave a removal unnoticed.
+pub(super) fn note_new_key(database: &Connection, mailbox: i64, poster: Key, key: i64) -> Result<()> {
+    let mut update = database.prepare_cached(&format!(
+        "{ALERT_LISTENERS} AND (SELECT audience FROM keys WHERE row = listeners.key)
+         != (SELECT audience FROM keys WHERE row = ?3)"
+    ))?;
+    update.execute(params![mailbox, rand::random::<Alarm>(), key, poster.0]).map(drop)
 }
 
 /// Has `recipient` heed only the members of `audience` from now on, and returns their alarm. An

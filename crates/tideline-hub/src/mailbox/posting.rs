@@ -61,7 +61,9 @@ impl Post<'_> {
                     (Some(known), _) => soundness::check_key(database, known).map(|()| known)?,
                     (None, Some(new)) => {
                         bytes += shares::key_bytes(new.wraps.len());
-                        self.store_key(mailbox, new)?
+                        let key = self.store_key(mailbox, new)?;
+                        alarms::note_new_key(database, mailbox, poster.key, key)?;
+                        key
                     }
                     (None, None) => return Ok(Err(Refusal::UnknownKey)),
                 };

@@ -106,7 +106,8 @@ impl Route {
         let bookmark = Bookmark::decode(&saved_mailbox(&records, self.hub_key));
         let summary = peer.state().summary(self.dossier);
         let alarm = match bookmark.as_ref().zip(summary) {
-            Some((bookmark, summary)) => bookmark.heeds(&summary.members).then_some(bookmark.alarm),
+            // Someone who may still contest their removal is no member, and so raises no alarm.
+            Some((bookmark, summary)) => bookmark.heeds(&summary.dialled).then_some(bookmark.alarm),
             None => Some(Alarm::default()),
         };
         self.progress.send_modify(|progress| progress.alarm = alarm);

@@ -58,6 +58,21 @@ fn a_new_admin_is_news_and_so_is_her_first_removal() -> Result<()> {
     Ok(())
 }
 
+/// Ben's alarm does not heed Cy, who could otherwise leave a removal that he would not look for.
+#[test]
+fn a_new_editor_is_news_too() -> Result<()> {
+    let mut office = Office::of_editors(&["ben"])?;
+    office.visits(&["ben"])?;
+    office.invite("ann", "cy", Role::Editor)?;
+    office.visits(&["ann", "cy"])?;
+    assert!(has_news(&office, "ben")?);
+    office.visits(&["ben"])?;
+    office.write("cy", "An edit")?;
+    office.visits(&["cy"])?;
+    assert!(!has_news(&office, "ben")?);
+    Ok(())
+}
+
 /// The hub goes on heeding only those whom Ben named last, whatever he has saved since.
 #[test]
 fn no_alarm_is_trusted_until_the_hub_has_been_told_of_a_new_admin() -> Result<()> {
