@@ -8,7 +8,7 @@ with Dee's removal had been read.
 **Fix.** Bundles use the same list as streams and mailboxes, `Permissions::urgent`: every removal and vote, applied or not. A bundle of an
 earlier version lists only those in that version.
 
-**Cost.** A bundle holds those permission operations twice. One that an earlier build wrote is read as before, without this protection.
+**Cost.** A bundle holds those permission operations twice. One of an earlier format is [read twice](old_bundle_brings_text_ahead_of_removal.md).
 
 **Test.** `a_bundle_whose_last_pack_is_lost_still_brings_word_of_the_removal_in_it`. Only the story was seen to fail before the fix.
 

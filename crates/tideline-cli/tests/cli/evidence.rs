@@ -132,6 +132,29 @@ fn a_bundle_whose_last_pack_is_lost_still_brings_word_of_the_removal_in_it() -> 
     Ok(())
 }
 
+/// The reading is stopped, by a bad pack, just before the one with the removal.
+#[test]
+fn a_bundle_of_format_5_brings_word_of_its_removal_before_any_text() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
+    let cat = colleague(&sandbox, &ann, "Cat", "editor")?;
+    crate::import(&sandbox, &dee, "report", 6_000_000)?;
+    ann.receive("d", &dee)?;
+    ann.run("revoke d Dee --yes")?;
+    ann.run("bundle write d whole")?;
+    let bytes = fs::read(sandbox.path().join("whole"))?;
+    let mut bundle = Bundle { notices: Vec::new(), ..Bundle::decode(&bytes)? };
+    bundle.packs.insert(bundle.packs.len() - 1, b"not a pack");
+    let mut old = bundle.encode();
+    old["tideline bundle ".len()] = b'5';
+    fs::write(sandbox.path().join("old"), old)?;
+
+    refusal(&cat, "bundle read old")?;
+    assert_eq!(crate::standing(&cat, &dee)?, "announced");
+    Ok(())
+}
+
 #[test]
 fn evidence_of_an_earlier_version_holds_nothing_later() -> Result<()> {
     let sandbox = Sandbox::new()?;

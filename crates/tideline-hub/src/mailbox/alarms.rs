@@ -28,9 +28,7 @@ pub(super) fn raise(
     let mut replace = database.prepare_cached(
         "INSERT OR REPLACE INTO alarms SELECT NULL, key, recipient, ?, ? FROM wraps WHERE key = ?",
     )?;
-    let mut update = database.prepare_cached(
-        ALERT_LISTENERS,
-    )?;
+    let mut update = database.prepare_cached(ALERT_LISTENERS)?;
     let alarm: Alarm = rand::random();
     keys.iter().try_for_each(|key| {
         replace.execute(params![mailbox, alarm, key])?;
@@ -40,7 +38,12 @@ pub(super) fn raise(
 
 /// Draws a new alarm for the listeners who heed `poster`, if the parcel key in this row shows that their
 /// audience is out of date. A newcomer whom they do not heed could otherwise leave a removal unnoticed.
-pub(super) fn note_new_key(database: &Connection, mailbox: i64, poster: Key, key: i64) -> Result<()> {
+pub(super) fn note_new_key(
+    database: &Connection,
+    mailbox: i64,
+    poster: Key,
+    key: i64,
+) -> Result<()> {
     let mut update = database.prepare_cached(&format!(
         "{ALERT_LISTENERS} AND (SELECT audience FROM keys WHERE row = listeners.key)
          != (SELECT audience FROM keys WHERE row = ?3)"

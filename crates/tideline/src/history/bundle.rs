@@ -147,6 +147,19 @@ pub(crate) fn between(
     pack(dossier, have, want, extent, is_present)
 }
 
+/// Whether a bundle is of a version that may hold removals in its packs, and not list them as notices.
+pub(crate) fn may_lack_notices(bytes: &[u8]) -> bool {
+    matches!(bytes.strip_prefix(MAGIC), Some([b'3'..=b'5', b'\n', ..]))
+}
+
+/// Word of the removals that `packs` would bring to `copy`. Those that cannot be applied bring none.
+pub(crate) fn notices_within(mut copy: Dossier, packs: &[&[u8]]) -> Vec<Notice> {
+    packs.iter().for_each(|pack| _ = copy.receive(pack));
+    let permissions = copy.permissions();
+    let entries = permissions.with_past(permissions.urgent(), |_| false);
+    entries.into_iter().filter_map(|entry| permissions.notice(entry)).collect()
+}
+
 /// A bundle of one version for outsiders. It has no word of any removal that the version lacks.
 pub(crate) fn of_version(dossier: &Dossier, version: &Cut) -> Result<Vec<u8>, Problem> {
     pack(dossier, Cut::default(), version, Extent::Part, false)

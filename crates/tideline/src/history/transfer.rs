@@ -125,12 +125,22 @@ pub async fn read_bundle(
     bytes: Bytes,
 ) -> Result<BundleRead, Problem> {
     let id = service.find_or_await(dossier).await?;
-    let Bundle { dossier, extent, packs, notices } = Bundle::decode(&bytes)?;
+    let Bundle { dossier, extent, packs, mut notices } = Bundle::decode(&bytes)?;
     if dossier != id {
         let hint = "send it to the dossier whose id it holds";
         return Err(Kind::Invalid.because("that bundle is of another dossier", hint));
     }
     service.peer.expect(id);
+    // A whole copy passes each pack on as it is taken, so word of a removal in a later one must go first.
+    if packs.len() > 1 && bundle::may_lack_notices(&bytes) {
+        let whole = |open: &mut OpenDossier| open.is_complete().then(|| open.dossier().clone());
+        if let Some(copy) = service.peer.with(id, whole).await? {
+            let bytes = bytes.clone();
+            let find =
+                move || Bundle::decode(&bytes).map(|it| bundle::notices_within(copy, &it.packs));
+            notices.splice(..0, service.aside(find).await??);
+        }
+    }
     if !service.peer.with(id, |open| open.import_notices(notices)).await? {
         return Err(unsound(Refusal::BadSignature));
     }
