@@ -132,13 +132,14 @@ async fn await_turn(home: &Home) -> Result<Turn, Problem> {
 }
 
 /// Shows whoever has the home that this process waits for it, until the result is dropped. It is a
-/// shared lock on the home's folder, which needs no room on the disk and ends with the process.
+/// shared lock on a folder, which needs no room on the disk and ends with the process.
 fn claim_next_turn(home: &Home) -> Option<File> {
-    File::open(home.path()).ok().filter(|folder| folder.try_lock_shared().is_ok())
+    File::open(home.waiting_room()).ok().filter(|folder| folder.try_lock_shared().is_ok())
 }
 
 fn is_claimed(home: &Home) -> bool {
-    File::open(home.path()).is_ok_and(|it| matches!(it.try_lock(), Err(TryLockError::WouldBlock)))
+    File::open(home.waiting_room())
+        .is_ok_and(|it| matches!(it.try_lock(), Err(TryLockError::WouldBlock)))
 }
 
 /// Resolves once another process is waiting for the home.

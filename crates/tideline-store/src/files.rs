@@ -3,7 +3,7 @@
 use std::{
     fs::{self, DirBuilder, File, OpenOptions},
     io::{self, Write},
-    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
+    os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::atomic::{AtomicU64, Ordering},
 };
@@ -83,11 +83,15 @@ pub(crate) fn files_in(directory: &Path) -> io::Result<Vec<PathBuf>> {
 }
 
 /// Overwrites a small file, if there is one, and then deletes it durably. A disk that writes each
-/// change to a new place may keep the old bytes all the same.
+/// change to a new place may keep the old bytes all the same. A file that has another name too, as
+/// in a backup made of links, only loses this one.
 pub(crate) fn shred(path: &Path) -> io::Result<()> {
-    let Some(mut file) = if_present(File::options().write(true).open(path))? else { return Ok(()) };
-    file.write_all(&vec![0; file.metadata()?.len() as usize])?;
-    file.sync_all()?;
+    let Some(metadata) = if_present(path.symlink_metadata())? else { return Ok(()) };
+    if metadata.is_file() && metadata.nlink() == 1 {
+        let mut file = File::options().write(true).open(path)?;
+        file.write_all(&vec![0; metadata.len() as usize])?;
+        file.sync_all()?;
+    }
     fs::remove_file(path)?;
     sync_parent(path)
 }

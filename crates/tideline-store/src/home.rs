@@ -26,7 +26,7 @@ pub(crate) const DOSSIERS: &str = "dossiers";
 const BLOBS: &str = "blobs";
 pub(crate) const RECORDS: &str = "records";
 /// An empty record, by which a recovered key can be recognized in a sealed home that holds no other.
-const KEY_CHECK_RECORD: &str = "key-check";
+pub(crate) const KEY_CHECK_RECORD: &str = "key-check";
 /// The extension of the file that says how far a log has been acknowledged.
 const MARK: &str = "mark";
 const RECOVERED_RECORD: &str = "recovered";
@@ -40,7 +40,7 @@ pub struct Home {
 }
 
 impl Home {
-    /// Opens the home at `path`. On first use it is made, and made private to this user. A
+    /// Opens the home at `path`. It is made on first use, and kept private to this user. A
     /// home in a format that is not read is refused, and nothing in it is changed.
     pub fn open(path: impl AsRef<Path>) -> Result<Self, Error> {
         let path = std::path::absolute(&path).at(path.as_ref())?;
@@ -52,6 +52,9 @@ impl Home {
             files::make_private_directory(&path).at(&path)?;
             fs::set_permissions(&path, Permissions::from_mode(0o700)).at(&path)?;
             format::declare(&path)?;
+        } else if path.metadata().at(&path)?.permissions().mode() & 0o077 != 0 {
+            // A copy comes back from a stick open to all. On the stick itself no mode can be set.
+            _ = fs::set_permissions(&path, Permissions::from_mode(0o700));
         }
         for name in [RECORDS, DOSSIERS] {
             files::make_private_directory(&path.join(name)).at(&path)?;
@@ -62,6 +65,11 @@ impl Home {
     /// Where the home is.
     pub fn path(&self) -> &Path {
         &self.path
+    }
+
+    /// A folder that the store never locks, so processes may lock it to show that they wait for the home.
+    pub fn waiting_room(&self) -> PathBuf {
+        self.path.join(RECORDS)
     }
 
     /// The seed of this peer's key, drawn at random on first use. Processes that race all get the
@@ -93,6 +101,7 @@ impl Home {
     /// Puts the key, and with it everything else, under a new passphrase. Logs may stay open.
     pub fn seal(&self, passphrase: &str) -> Result<(), Error> {
         let seed = self.seed()?;
+        self.keyring.make_way(&seed)?;
         self.records().put(KEY_CHECK_RECORD, &[], Durability::Durable)?;
         self.keyring.keep(seed, Some(passphrase))
     }
@@ -118,7 +127,10 @@ impl Home {
         if !is_its_own && !is_unused()? {
             return Err(Error::OtherKey(self.path.clone()));
         }
-        let replaced = (!is_its_own).then(|| self.move_key_aside()).transpose()?;
+        let replaced = match is_its_own {
+            true => self.keyring.make_way(&seed)?,
+            false => key::make_way(&self.path, &seed, true)?,
+        };
         self.keyring.remember(seed);
         let has_lost_records = is_new || !ownership::opens_a_record(&self.path, &seed);
         match passphrase {
@@ -131,16 +143,6 @@ impl Home {
             self.records().put(RECOVERED_RECORD, &[], Durability::Durable)?;
         }
         Ok(replaced)
-    }
-
-    /// The key is kept, since an admin may have let it in already.
-    fn move_key_aside(&self) -> Result<PathBuf, Error> {
-        let place = |number: usize| self.path.join(format!("replaced-key-{number}"));
-        let aside = place((1..).take_while(|&number| place(number).exists()).count() + 1);
-        files::make_private_directory(&aside).at(&aside)?;
-        fs::rename(self.path.join(RECORDS), aside.join(RECORDS)).at(&aside)?;
-        files::make_private_directory(&self.path.join(RECORDS)).at(&self.path)?;
-        key::move_to(&self.path, &aside).map(|()| aside)
     }
 
     /// Whether its key had another home before it was [recovered](Home::recover) into this one.

@@ -4,18 +4,19 @@
 //! the key under a passphrase, and no text is ever on the disk in the clear. A readable key that is
 //! not sealed takes precedence, so a crash while sealing leaves the home either as it was or sealed.
 //!
-//! A file that holds some other key is never used, and never mended: it may be somebody's only copy.
+//! A file that holds some other key is never used, and never written over: it may be somebody's only
+//! copy. It is [moved aside](crate::replaced) when its name is needed, or the home is sealed.
 
 use std::{
     fs::{self, File},
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use crate::{
     Seed,
     error::{At, Error},
     files::{self, Durability},
-    ownership, passphrase,
+    ownership, passphrase, replaced,
 };
 
 const COPIES: [&str; 2] = ["key", "key.copy"];
@@ -30,12 +31,20 @@ const CONVINCING_BYTES: usize = 24;
 /// The seed kept in `home`. If there has never been one it is `fresh`, and without that it is lost.
 pub(crate) fn read_or_create(home: &Path, fresh: Option<Seed>) -> Result<Seed, Error> {
     // The second copy is written only when the first is durable, so two good copies need no lock.
-    if let copies @ [Some(_), Some(_)] = read_copies(home)?
+    if let copies @ [Some(first), Some(second)] = read_copies(home)?
+        && first == second
         && let Some(seed) = own_seed(home, copies)
     {
         return Ok(seed);
     }
     let _turn = take_turn(home)?;
+    if let [Some(restored), Some(other)] = read_copies(home)?
+        && restored != other
+        && !ownership::has_logs(home)
+    {
+        // Otherwise damage to the first copy would bring the other key back. It can wait for room.
+        _ = move_others_aside(home, &restored, false);
+    }
     let copies = read_copies(home)?;
     let found = if copies == [None; 2] { [piece_together(home), None] } else { copies };
     let surviving = own_seed(home, found);
@@ -61,11 +70,29 @@ pub(crate) fn is_sealed(home: &Path) -> Result<bool, Error> {
     Ok(has_any(home, SEALED_COPIES) && own_seed(home, read_copies(home)?).is_none())
 }
 
-/// The first of `copies` that may be the key of what the home holds.
+/// The first of `copies` that may be the key of what the home holds. Logs outrank records, since a
+/// single start makes a key and a few records, and a backup may then be put on top of them.
 fn own_seed(home: &Path, copies: [Option<Seed>; 2]) -> Option<Seed> {
     let seeds = || copies.into_iter().flatten();
-    let proven = seeds().find(|seed| ownership::is_proven(home, seed));
-    proven.or_else(|| seeds().find(|seed| !ownership::is_refuted(home, seed)))
+    if !ownership::has_logs(home) {
+        return seeds().next();
+    }
+    seeds().find(|seed| ownership::opens_a_log(home, seed)).or_else(|| {
+        let unrivalled = || seeds().filter(|seed| !has_other_sealed(home, seed));
+        let proven = unrivalled().find(|seed| ownership::opens_a_record(home, seed));
+        proven.or_else(|| unrivalled().find(|seed| !ownership::is_refuted(home, seed)))
+    })
+}
+
+/// Whether `home` has a sealed key that is not `seed`.
+pub(crate) fn has_other_sealed(home: &Path, seed: &Seed) -> bool {
+    has_any(home, SEALED_COPIES) && ownership::was_sealed_by_another(home, seed)
+}
+
+/// The key that `home` keeps in the clear, if there is one.
+pub(crate) fn in_the_clear(home: &Path) -> Result<Option<Seed>, Error> {
+    let copies @ [first, second] = read_copies(home)?;
+    Ok(own_seed(home, copies).or(first).or(second).or_else(|| piece_together(home)))
 }
 
 /// Whether there is any file of a key, however damaged.
@@ -73,7 +100,8 @@ pub(crate) fn exists(home: &Path) -> bool {
     has_any(home, COPIES) || has_any(home, SEALED_COPIES)
 }
 
-/// Keeps `seed` only in its `wrapped` form, or if there is none, in the clear.
+/// Keeps `seed` only in its `wrapped` form, or if there is none, in the clear. Any other key must
+/// have [made way](make_way).
 pub(crate) fn keep(home: &Path, seed: &Seed, wrapped: Option<&[u8]>) -> Result<(), Error> {
     let (names, label, bytes, superseded) = match wrapped {
         Some(wrapped) => {
@@ -93,13 +121,30 @@ pub(crate) fn keep(home: &Path, seed: &Seed, wrapped: Option<&[u8]>) -> Result<(
     leftovers.try_for_each(|file| files::shred(&file).at(&file))
 }
 
-/// Durably moves the files of the key in `home` to another folder.
-pub(crate) fn move_to(home: &Path, folder: &Path) -> Result<(), Error> {
+/// Moves every key but `seed` to a folder of its own, and returns that if there was any. The caller
+/// says whether the files that cannot be read, being sealed or damaged, are another key's.
+pub(crate) fn make_way(
+    home: &Path,
+    seed: &Seed,
+    is_unread_foreign: bool,
+) -> Result<Option<PathBuf>, Error> {
     let _turn = take_turn(home)?;
-    for name in COPIES.into_iter().chain(SEALED_COPIES) {
-        files::if_present(fs::rename(home.join(name), folder.join(name))).at(folder)?;
-    }
-    files::sync_parent(&folder.join(COPIES[0])).and_then(|()| files::sync_parent(folder)).at(folder)
+    move_others_aside(home, seed, is_unread_foreign)
+}
+
+/// [`make_way`], for a caller whose turn it is.
+fn move_others_aside(
+    home: &Path,
+    seed: &Seed,
+    is_unread_foreign: bool,
+) -> Result<Option<PathBuf>, Error> {
+    let copies = read_copies(home).unwrap_or_default();
+    let unread = SEALED_COPIES.into_iter().chain([replaced::ESCROW]).map(|name| (name, None));
+    let files = COPIES.into_iter().zip(copies).chain(unread);
+    let foreign = files.filter(|(_, held)| held.map_or(is_unread_foreign, |it| it != *seed));
+    let names = Vec::from_iter(foreign.map(|it| it.0).filter(|name| home.join(name).exists()));
+    let others = Vec::from_iter(copies.into_iter().flatten().filter(|it| it != seed));
+    (!names.is_empty()).then(|| replaced::move_aside(home, &names, seed, &others)).transpose()
 }
 
 /// Writes the key again from memory, in the form in which it was kept, if both its copies are lost.

@@ -2,7 +2,7 @@
 
 use std::{
     fmt, io,
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError},
 };
 
@@ -12,7 +12,7 @@ use crate::{
     error::{At, Error},
     files,
     home::DOSSIERS,
-    key, passphrase,
+    key, passphrase, replaced,
 };
 
 /// The key of one home, as far as this process has it. Clones share what they learn.
@@ -66,11 +66,50 @@ impl Keyring {
         let (seed, wrapped) = key::unseal(&self.home, passphrase)?;
         self.remember(seed);
         *kept = Some(wrapped);
+        // A full or read-only disk must not keep the home shut, and the next unlocking tries again.
+        _ = self.seal_strays(&seed, passphrase);
         Ok(())
     }
 
-    /// Keeps `seed` under `passphrase` and in no other way, or without one, in the clear.
+    /// Seals the other keys that lie in the clear in a sealed home, as after a backup was unpacked there.
+    fn seal_strays(&self, seed: &Seed, passphrase: &str) -> Result<(), Error> {
+        if key::is_sealed(&self.home)? {
+            key::make_way(&self.home, seed, false)?;
+            self.keep_replaced(seed, Some(passphrase), key::in_the_clear)?;
+        }
+        Ok(())
+    }
+
+    /// Moves every key but `seed` out of the way, and says where to if there was any.
+    pub fn make_way(&self, seed: &Seed) -> Result<Option<PathBuf>, Error> {
+        let is_sealed_foreign = self.wrapped().is_none() && key::has_other_sealed(&self.home, seed);
+        key::make_way(&self.home, seed, is_sealed_foreign)
+    }
+
+    /// Keeps each replaced key that `find` gives in the same way as the home's own.
+    fn keep_replaced(
+        &self,
+        own: &Seed,
+        passphrase: Option<&str>,
+        find: impl Fn(&Path) -> Result<Option<Seed>, Error>,
+    ) -> Result<(), Error> {
+        for folder in replaced::folders(&self.home)? {
+            if let Some(seed) = find(&folder)? {
+                let keyring = Self::new(folder);
+                keyring.make_way(&seed)?;
+                replaced::escrow(&keyring.home, &seed, own)?;
+                keyring.keep(seed, passphrase)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Keeps `seed` under `passphrase` and in no other way, or without one, in the clear. The keys
+    /// that it has replaced go first, so that a home is never sealed while one of them is not.
     pub fn keep(&self, seed: Seed, passphrase: Option<&str>) -> Result<(), Error> {
+        self.keep_replaced(&seed, passphrase, |folder| {
+            Ok(key::in_the_clear(folder)?.or_else(|| replaced::escrowed(folder, &seed)))
+        })?;
         let wrapped = passphrase.map(|it| passphrase::wrap(&seed, it)).transpose().at(&self.home)?;
         let mut kept = self.wrapped();
         self.remember(seed);

@@ -45,6 +45,7 @@ mod log;
 mod ownership;
 mod passphrase;
 mod records;
+mod replaced;
 
 pub use anchor::Provenance;
 pub use error::{Damage, Error};

@@ -13,7 +13,7 @@ use hex::FromHex;
 use crate::{
     DossierId, Seed,
     cipher::Cipher,
-    home::{DOSSIERS, RECORDS},
+    home::{DOSSIERS, KEY_CHECK_RECORD, RECORDS},
     log, records,
 };
 
@@ -26,7 +26,23 @@ pub(crate) fn is_proven(home: &Path, seed: &Seed) -> bool {
 /// refutes nothing, since that file may be damaged or a stray.
 pub(crate) fn is_refuted(home: &Path, seed: &Seed) -> bool {
     let failures = trials(home, seed).try_fold(0, |count, opens| (!opens).then_some(count + 1));
-    failures > Some(1) && files_in(home.join(DOSSIERS)).next().is_some()
+    failures > Some(1) && has_logs(home)
+}
+
+/// Whether the home has any file of a dossier.
+pub(crate) fn has_logs(home: &Path) -> bool {
+    files_in(home.join(DOSSIERS)).next().is_some()
+}
+
+/// Whether `seed` opens any log of the home.
+pub(crate) fn opens_a_log(home: &Path, seed: &Seed) -> bool {
+    trials_of_logs(home, seed).any(|opens| opens)
+}
+
+/// Whether the home has the record that sealing writes, and `seed` does not open it.
+pub(crate) fn was_sealed_by_another(home: &Path, seed: &Seed) -> bool {
+    let check = home.join(RECORDS).join(KEY_CHECK_RECORD).with_extension("record");
+    records::is_under(&check, &Cipher::of_home(seed)) == Some(false)
 }
 
 /// Whether `seed` opens any record of the home.

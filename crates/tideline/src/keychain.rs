@@ -1,8 +1,9 @@
 //! Sealing a home under the system's keychain, so that logging in to the computer unlocks it.
 //!
-//! The keychain holds a random passphrase, and the home is sealed under that like any other. A public
-//! record names the keychain's entry. Both are in place before the home is sealed, and are removed only
-//! after it has another passphrase, so no crash locks its owner out. Every call here may block.
+//! The keychain holds a random passphrase, and the home is sealed under that like any other. Two public
+//! records name the keychain's entry. They are in place before the home is sealed, and are removed only
+//! after it has another passphrase, so no crash locks its owner out. The entry itself is never changed
+//! or removed, since every copy of the home shares it. Every call here may block.
 
 use keyring::Entry;
 use tideline_store::{Durability, Error, Home};
@@ -10,58 +11,82 @@ use tideline_store::{Durability, Error, Home};
 use crate::{Kind, Problem};
 
 const SERVICE: &str = "Tideline";
-const ENTRY_RECORD: &str = "keychain";
+const ENTRY_RECORDS: [&str; 2] = ["keychain", "keychain-copy"];
+
+/// An entry of the keychain.
+struct Kept {
+    name: Vec<u8>,
+    passphrase: String,
+}
 
 /// Whether the keychain has been given a passphrase for this home.
 pub fn is_in_use(home: &Home) -> Result<bool, Problem> {
-    Ok(home.public_records().get(ENTRY_RECORD)?.is_some())
+    Ok(!names(home)?.is_empty())
 }
 
 /// Unlocks a home with the keychain's passphrase, and says whether there was one that fits.
 pub fn unlock(home: &Home) -> Result<bool, Problem> {
-    let Some(passphrase) = passphrase(home)? else { return Ok(false) };
-    match home.unlock(&passphrase) {
-        // A crash came between a change of passphrase and the change to the keychain.
-        Err(Error::WrongPassphrase) => Ok(false),
-        unlocked => Ok(unlocked.map(|()| true)?),
+    for Kept { name, passphrase } in entries(names(home)?)? {
+        match home.unlock(&passphrase) {
+            // A crash came between a change of passphrase and the change to the records.
+            Err(Error::WrongPassphrase) => continue,
+            unlocked => unlocked?,
+        }
+        // Mending a record can wait for a day when there is room.
+        _ = record(home, &name);
+        return Ok(true);
     }
+    Ok(false)
 }
 
 /// Seals a home under the keychain's passphrase, which is made if there is none.
 pub(crate) fn seal(home: &Home) -> Result<(), Problem> {
-    if passphrase(home)?.is_none() {
-        let mut random = [0; 48];
-        getrandom::fill(&mut random).map_err(Problem::unexpected)?;
-        let (name, fresh) = (hex::encode(&random[..16]), hex::encode(&random[16..]));
-        Entry::new(SERVICE, &name).and_then(|it| it.set_password(&fresh)).map_err(unavailable)?;
-        home.public_records().put(ENTRY_RECORD, name.as_bytes(), Durability::Durable)?;
-    }
-    // What is used is what the keychain gives back, or one that keeps nothing would lose the home.
-    let kept = passphrase(home)?.ok_or_else(|| unavailable(keyring::Error::NoEntry))?;
-    Ok(home.seal(&kept)?)
+    let Kept { name, passphrase } = entries(names(home)?)?.pop().map_or_else(make_entry, Ok)?;
+    record(home, &name)?;
+    Ok(home.seal(&passphrase)?)
 }
 
 /// Stops using the keychain, once the home no longer needs its passphrase.
 pub fn forget(home: &Home) -> Result<(), Problem> {
-    if is_in_use(home)? {
-        // An entry that cannot be removed opens nothing but older backups.
-        _ = entry(home).map(|entry| entry.map(|entry| entry.delete_credential()));
-        home.public_records().remove(ENTRY_RECORD)?;
-    }
-    Ok(())
+    Ok(ENTRY_RECORDS.iter().try_for_each(|record| home.public_records().remove(record))?)
 }
 
-fn passphrase(home: &Home) -> Result<Option<String>, Problem> {
-    match entry(home)?.map(|entry| entry.get_password()) {
-        None | Some(Err(keyring::Error::NoEntry)) => Ok(None),
-        Some(read) => read.map(Some).map_err(unavailable),
-    }
+fn make_entry() -> Result<Kept, Problem> {
+    let mut random = [0; 48];
+    getrandom::fill(&mut random).map_err(Problem::unexpected)?;
+    let (name, fresh) = (hex::encode(&random[..16]), hex::encode(&random[16..]));
+    Entry::new(SERVICE, &name).and_then(|it| it.set_password(&fresh)).map_err(unavailable)?;
+    // What is used is what the keychain gives back, or one that keeps nothing would lose the home.
+    entries(vec![name.into_bytes()])?.pop().ok_or_else(|| unavailable(keyring::Error::NoEntry))
 }
 
-fn entry(home: &Home) -> Result<Option<Entry>, Problem> {
-    let name = home.public_records().get(ENTRY_RECORD)?;
-    let entry = name.map(|name| Entry::new(SERVICE, &String::from_utf8_lossy(&name)));
-    entry.transpose().map_err(unavailable)
+/// Makes both records name this entry.
+fn record(home: &Home, name: &[u8]) -> Result<(), Error> {
+    let records = home.public_records();
+    let is_due = |record: &&str| records.get(record).ok().flatten().as_deref() != Some(name);
+    let mut due = ENTRY_RECORDS.into_iter().filter(is_due);
+    due.try_for_each(|record| records.put(record, name, Durability::Durable))
+}
+
+/// The names in the records. One that the disk cannot read counts as damaged, if the other is good.
+fn names(home: &Home) -> Result<Vec<Vec<u8>>, Error> {
+    let mut names = match ENTRY_RECORDS.map(|record| home.public_records().get(record)) {
+        [Ok(Some(name)), Err(_)] | [Err(_), Ok(Some(name))] => vec![name],
+        [first, second] => first?.into_iter().chain(second?).collect(),
+    };
+    names.dedup();
+    Ok(names)
+}
+
+/// The entries that the keychain has under these names.
+fn entries(names: Vec<Vec<u8>>) -> Result<Vec<Kept>, Problem> {
+    let read = |name: Vec<u8>| match Entry::new(SERVICE, &String::from_utf8_lossy(&name))
+        .and_then(|it| it.get_password())
+    {
+        Err(keyring::Error::NoEntry) => None,
+        read => Some(read.map(|passphrase| Kept { name, passphrase }).map_err(unavailable)),
+    };
+    names.into_iter().filter_map(read).collect()
 }
 
 fn unavailable(error: keyring::Error) -> Problem {

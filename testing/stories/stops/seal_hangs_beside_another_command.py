@@ -5,7 +5,6 @@ Promise: 108, 31. Any number of commands run at once, and no request hangs.
 Right: both finish within seconds.
 Cause: one flock on the home's folder serves two ends. Whoever waits for the home holds it shared (cli home.rs `claim_next_turn`), and whoever has the
 home blocks on it to write the key (store key.rs `take_turn`, from `keep`, `unseal` and `read_or_create`). Each waits for the other.
-Fails with: `seal` and `cat` on one home are both still waiting after 25 s
 """
 from office import *
 from upkeep import secret

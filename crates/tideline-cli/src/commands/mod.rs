@@ -68,10 +68,18 @@ pub async fn run(arguments: Arguments, console: Console) -> Outcome {
         }
         Command::Ask(request) => {
             let home = home::open(home)?;
+            let was_sealed = home.is_sealed()?;
             // For a home that is about to be sealed, it is the new passphrase.
-            let is_sealing = matches!(request, Request::Seal { .. }) && !home.is_sealed()?;
+            let is_sealing = matches!(request, Request::Seal { .. }) && !was_sealed;
             home::unlock(&home, passphrase.as_deref().filter(|_| !is_sealing), console).await?;
-            let client = Client::connect(&home).await?;
+            let client = match Client::connect(&home).await {
+                // The command that this one waited for has sealed the home.
+                Err(_) if !was_sealed && home.needs_passphrase()? => {
+                    home::unlock(&home, passphrase.as_deref(), console).await?;
+                    Client::connect(&home).await?
+                }
+                connected => connected?,
+            };
             if matches!(client, Client::Own { .. }) {
                 spool::begin();
             }

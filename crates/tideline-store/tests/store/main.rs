@@ -11,6 +11,7 @@ mod fixture;
 #[cfg(target_os = "linux")]
 mod full_disk;
 mod home;
+mod keys;
 mod log;
 mod ownership;
 mod sealing;

@@ -1,0 +1,124 @@
+//! No sequence of sealing, recovering and restoring destroys a key, or leaves one readable in a sealed home.
+
+use std::{
+    fs::{self, File, Permissions},
+    os::unix::fs::PermissionsExt,
+    path::Path,
+};
+
+use tempfile::{TempDir, tempdir};
+use tideline_disk_faults::copy_home;
+use tideline_store::{Durability, Home, Seed};
+
+use crate::fixture::*;
+
+const PASSPHRASES: [&str; 2] = ["four unrelated plain words", "and some other words"];
+/// The key that has the work.
+const OWN: Seed = [1; 32];
+/// The key that a new laptop made at its first start.
+const FIRST: Seed = [2; 32];
+
+fn home_of(seed: Seed) -> TempDir {
+    let root = tempdir().unwrap();
+    lock(root.path()).seed_or(seed).unwrap();
+    let name = format!("name-{}", seed[0]);
+    lock(root.path()).records().put(&name, b"Ann", Durability::Cache).unwrap();
+    if seed == OWN {
+        append(&mut open_log(root.path()), &[Sample::keystroke(0)]);
+    }
+    root
+}
+
+/// The home at `path`, which must need `passphrase` if there is one, and none otherwise.
+fn opened(path: &Path, passphrase: Option<&str>) -> Home {
+    let home = Home::open(path).unwrap();
+    assert_eq!(home.needs_passphrase().unwrap(), passphrase.is_some(), "{}", path.display());
+    passphrase.into_iter().for_each(|it| home.unlock(it).unwrap());
+    home
+}
+
+fn holds(path: &Path, seed: &Seed) -> bool {
+    match fs::read_dir(path) {
+        Ok(mut entries) => entries.any(|it| holds(&it.unwrap().path(), seed)),
+        Err(_) => fs::read(path).unwrap().windows(seed.len()).any(|it| it == seed),
+    }
+}
+
+/// Both keys can be had with `passphrase`, and if there is one, neither without it.
+fn assert_both_are_kept(path: &Path, passphrase: Option<&str>) {
+    assert_eq!(opened(path, passphrase).seed().unwrap(), OWN);
+    let replaced = opened(&path.join("replaced-key-1"), passphrase);
+    assert_eq!(replaced.seed().unwrap(), FIRST);
+    assert_eq!(replaced.records().get("name-2").unwrap().unwrap(), b"Ann");
+    assert_eq!([OWN, FIRST].map(|seed| holds(path, &seed)), [passphrase.is_none(); 2]);
+}
+
+#[test]
+fn a_replaced_key_is_sealed_with_its_home_and_outlives_a_forgotten_passphrase() {
+    let (new, [first, second]) = (home_of(FIRST), PASSPHRASES);
+    lock(new.path()).recover(OWN, Some(first)).unwrap();
+    assert_both_are_kept(new.path(), Some(first));
+    opened(new.path(), Some(first)).seal(second).unwrap();
+    assert_both_are_kept(new.path(), Some(second));
+    lock(new.path()).recover(OWN, None).unwrap();
+    assert_both_are_kept(new.path(), None);
+}
+
+#[test]
+fn a_key_beside_rescued_logs_is_kept_whether_or_not_it_is_sealed() {
+    for passphrase in [None, Some(PASSPHRASES[0])] {
+        let (dead, new) = (home_of(OWN), home_of(FIRST));
+        passphrase.into_iter().for_each(|it| lock(new.path()).seal(it).unwrap());
+        fs::copy(log_path(dead.path()), log_path(new.path())).unwrap();
+        let aside = lock(new.path()).recover(OWN, None).unwrap().expect("the key is gone");
+        assert_eq!(opened(&aside, passphrase).seed().unwrap(), FIRST);
+        assert_eq!(load_undamaged(&mut open_log(new.path())), [Sample::keystroke(0)]);
+    }
+}
+
+#[test]
+fn a_sealed_backup_that_is_unpacked_over_a_first_start_opens_and_seals_the_other_key() {
+    let (backup, new) = (home_of(OWN), home_of(FIRST));
+    lock(backup.path()).seal(PASSPHRASES[0]).unwrap();
+    for part in ["key.sealed", "key.sealed.copy", "dossiers", "records/key-check.record"] {
+        copy_home(&backup.path().join(part), &new.path().join(part)).unwrap();
+    }
+    assert_both_are_kept(new.path(), Some(PASSPHRASES[0]));
+}
+
+#[test]
+fn a_key_that_is_put_back_after_a_first_start_takes_the_place_of_both_copies() {
+    let (backup, new) = (home_of(OWN), home_of(FIRST));
+    fs::copy(backup.path().join("key"), new.path().join("key")).unwrap();
+    assert_both_are_kept(new.path(), None);
+    fs::remove_file(new.path().join("key")).unwrap();
+    assert_both_are_kept(new.path(), None);
+}
+
+#[test]
+fn sealing_keeps_a_stray_key() {
+    let (home, other) = (home_of(OWN), home_of(FIRST));
+    fs::copy(other.path().join("key"), home.path().join("key")).unwrap();
+    lock(home.path()).seal(PASSPHRASES[0]).unwrap();
+    let replaced = opened(&home.path().join("replaced-key-1"), Some(PASSPHRASES[0]));
+    assert_eq!(replaced.seed().unwrap(), FIRST);
+}
+
+#[test]
+fn sealing_spares_a_backup_that_is_made_of_links_and_waits_for_no_waiter() {
+    let (home, backup) = (home_of(OWN), tempdir().unwrap());
+    fs::hard_link(home.path().join("key"), backup.path().join("key")).unwrap();
+    let waiter = File::open(lock(home.path()).waiting_room()).unwrap();
+    waiter.lock_shared().unwrap();
+    lock(home.path()).seal(PASSPHRASES[0]).unwrap();
+    assert_eq!(opened(backup.path(), None).seed().unwrap(), OWN);
+    assert!(!holds(home.path(), &OWN));
+}
+
+#[test]
+fn a_home_that_has_come_back_open_to_all_is_made_private_again() {
+    let home = home_of(OWN);
+    fs::set_permissions(home.path(), Permissions::from_mode(0o755)).unwrap();
+    Home::open(home.path()).unwrap();
+    assert_eq!(home.path().metadata().unwrap().permissions().mode() & 0o777, 0o700);
+}
