@@ -370,7 +370,7 @@ pub enum Request {
 }
 
 #[derive(Args)]
-#[group(required = true, multiple = false)]
+#[command(group(clap::ArgGroup::new("what").required(true).args(["subject", "file", "dossier"])))]
 pub struct Verify {
     /// A file or a dossier; a word that could be either is refused
     #[arg(value_name = "DOSSIER|FILE")]
@@ -381,6 +381,9 @@ pub struct Verify {
     /// This dossier, whatever files there are
     #[arg(long)]
     pub dossier: Option<String>,
+    /// Pass a sound file even if it says that it is no whole backup
+    #[arg(long)]
+    pub allow_part: bool,
 }
 
 #[derive(Args)]

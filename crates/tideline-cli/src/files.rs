@@ -11,7 +11,7 @@ use std::{
 use tempfile::{NamedTempFile, TempPath};
 use tideline_api::{Kind, Problem};
 
-const DRAFT_PREFIX: &str = ".tideline-draft-";
+use crate::leftovers::{DRAFT_PREFIX, Leftovers};
 
 /// A file for a user, under a hidden name until it is whole. If it is dropped, nothing has changed.
 pub struct Draft {
@@ -50,11 +50,14 @@ impl Draft {
     }
 
     fn beside(target: &Path, permissions: Permissions, may_replace: bool) -> Result<Self, Problem> {
+        let mut leftovers = Leftovers::lock();
+        leftovers.enter(folder_of(target))?;
         let file = tempfile::Builder::new()
             .prefix(DRAFT_PREFIX)
             .permissions(permissions)
             .tempfile_in(folder_of(target));
         let file = file.map_err(|error| file_problem(target, &error))?;
+        leftovers.add(file.path());
         Ok(Self { file, target: target.to_owned(), may_replace })
     }
 
@@ -84,6 +87,7 @@ impl Finished {
     /// The same for many, with one wait for each folder.
     pub fn publish_all(files: Vec<Self>) -> Result<(), Problem> {
         let folders = BTreeSet::from_iter(files.iter().map(|it| folder_of(&it.target).to_owned()));
+        let _uninterrupted = Leftovers::lock();
         files.into_iter().try_for_each(Self::rename)?;
         folders.iter().try_for_each(|folder| sync_folder(folder))
     }
@@ -99,15 +103,6 @@ impl Finished {
         });
         named.map_err(|refusal| file_problem(&target, &refusal.error))
     }
-}
-
-/// Deletes the drafts that a killed command has left in a folder, whose text would be handed on unseen.
-pub fn remove_drafts(folder: &Path) -> Result<(), Problem> {
-    let entries = fs::read_dir(folder).into_iter().flatten().flatten();
-    let drafts = entries.filter(|it| it.file_name().to_string_lossy().starts_with(DRAFT_PREFIX));
-    drafts
-        .map(|it| it.path())
-        .try_for_each(|it| fs::remove_file(&it).map_err(|error| file_problem(&it, &error)))
 }
 
 /// Makes a folder and those above it, durably.

@@ -11,8 +11,10 @@ mod commands;
 mod console;
 mod files;
 mod home;
+mod leftovers;
 mod passphrase;
 mod piped;
+mod signals;
 mod spool;
 mod unseen;
 

@@ -11,6 +11,7 @@ use tideline_store::{Durability, Error, Home};
 use crate::{Kind, Problem};
 
 const SERVICE: &str = "Tideline";
+const ABSENT: &str = "this computer has no keychain that answers";
 const ENTRY_RECORDS: [&str; 2] = ["keychain", "keychain-copy"];
 
 /// An entry of the keychain.
@@ -49,6 +50,11 @@ pub(crate) fn seal(home: &Home) -> Result<(), Problem> {
 /// Stops using the keychain, once the home no longer needs its passphrase.
 pub fn forget(home: &Home) -> Result<(), Problem> {
     Ok(ENTRY_RECORDS.iter().try_for_each(|record| home.public_records().remove(record))?)
+}
+
+/// Whether a call here failed because no keychain is running, and not because one refused.
+pub fn is_absent(problem: &Problem) -> bool {
+    problem.cause == ABSENT
 }
 
 fn make_entry() -> Result<Kept, Problem> {
@@ -93,7 +99,7 @@ fn unavailable(error: keyring::Error) -> Problem {
     let (cause, step) = match error {
         // The library looks for a keychain only once in a process.
         keyring::Error::NoDefaultStore => (
-            "this computer has no keychain that answers".into(),
+            ABSENT.into(),
             "start the keychain's service, and then stop tideline and start it again",
         ),
         error => (

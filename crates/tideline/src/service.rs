@@ -161,13 +161,23 @@ impl Service {
 
     /// As [`Service::copy`], with the excluded work that is set aside, which can take a second or two.
     pub(crate) async fn whole_copy(&self, dossier: &str) -> Result<Dossier, Problem> {
-        let work = self.with(dossier, |desk| Ok(desk.open.whole_copy())).await?;
+        Ok(self.whole_copy_and(dossier, |_| Ok(())).await?.0)
+    }
+
+    /// A [whole copy](Service::whole_copy), and what `read` finds at the moment that it is taken.
+    pub(crate) async fn whole_copy_and<T: Send + 'static>(
+        &self,
+        dossier: &str,
+        read: fn(&Desk) -> Result<T, Problem>,
+    ) -> Result<(Dossier, T), Problem> {
+        let begin = move |desk: &mut Desk| Ok((read(desk)?, desk.open.whole_copy()));
+        let (found, work) = self.with(dossier, begin).await?;
         if let Some(copy) = self.aside(work).await?? {
-            return Ok(copy);
+            return Ok((copy, found));
         }
-        let what_is_left = |desk: &mut Desk| {
+        let what_is_left = move |desk: &mut Desk| {
             desk.open.bring_back()?;
-            Ok(desk.dossier().clone())
+            Ok((desk.dossier().clone(), read(desk)?))
         };
         self.with(dossier, what_is_left).await
     }

@@ -202,7 +202,7 @@ fn survey(
     alerts.extend(waivers::alerts(dossier, me, || Dismissed::load(&records)));
     alerts.extend(cut_short::alerts(&view, me, &records));
     alerts.extend(quotas::alerts(dossier, me, &report));
-    alerts.extend(exhibits::damage::alert(&view, dossier.id(), &peer, me));
+    alerts.extend(exhibits::damage::alert(dossier, &peer, me));
     let network = Reachability { peer: &peer, view: &view, deposits: &deposits, is_online: online };
     Status {
         digest: detail.wants_digest().then(|| view.digest().to_string()),

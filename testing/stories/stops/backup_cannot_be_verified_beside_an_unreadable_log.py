@@ -4,7 +4,6 @@ Promises: 76, 64 (a file is checked on any computer), 90.
 Right result: the file is verified, with a note that it could not be compared with her own copy.
 Cause: tideline history/verify.rs `verify_bundle` passes on the failure to load the copy with which it only means to compare.
 Needs: strace
-Fails with: a sound backup does not verify, because the log that it backs up is
 """
 from office import *
 from disks import *

@@ -4,7 +4,6 @@ and both of its commands exit 0, though it lacks the rest of the dossier.
 Promises: 27 (a bundle is the whole history), 76, 92.
 Right result: the bundle does not pass for the whole history.
 Cause: tideline history/bundle.rs:42-52 takes an accepted half copy for complete, with nothing given up.
-Fails with: a backup that 'holds the whole history' has
 """
 from office import *
 from disks import *
@@ -31,6 +30,11 @@ def story():
     has, written = len(archivist.cat("report")), len(ann.cat("report"))
     if has_succeeded and "holds the whole history" in said and has < written:
         yield f"a backup that 'holds the whole history' has {has} of the report's {written} letters"
+
+    ann.up("--manual")
+    bob.ask("sync", "d", "--with", ann.address)
+    if not nightly(bob, "later.bundle")[1]:
+        yield "the backup still fails when the rest has come"
 
 
 tell(story)

@@ -4,7 +4,6 @@
 Promise: 76 (`verify` lists the revocations that a file lacks).
 Right result: it says that the file lacks Ann's removal of Mal.
 Cause: tideline history/verify.rs `compare` walks only the applied ledger (`view.ledger()`), and not `permissions()`, which has the notices.
-Fails with: Ben's laptop enforces Mal's removal, and says that a file without it
 """
 from office import *
 from disks import *

@@ -2344,6 +2344,8 @@ export interface components {
         };
         /** @description A dossier's exhibits. */
         Exhibits: {
+            /** @description The names of the excluded ones that wait to be restored, and that this laptop's disk has damaged. */
+            damaged_excluded?: string[];
             /** @description By name, with the deleted ones last. */
             exhibits: components["schemas"]["Exhibit"][];
             /** @description Whether this peer fetches every one by itself, for use offline. */
@@ -2380,6 +2382,8 @@ export interface components {
         Exported: {
             /** @description The documents. */
             documents: components["schemas"]["DocumentText"][];
+            /** @description Whether this copy is damaged, half received or restored, and so may lack text that it once had. */
+            is_doubtful?: boolean;
             /** @description Their dossier. */
             owner: components["schemas"]["FolderOwner"];
             /** @description The version that the texts are of. */
@@ -2389,7 +2393,7 @@ export interface components {
          * @description How much of a history a bundle says that it holds. This is its maker's word, and is not signed.
          * @enum {string}
          */
-        Extent: "whole" | "after_loss" | "damaged" | "part";
+        Extent: "whole" | "after_loss" | "damaged" | "part" | "behind" | "half" | "stopped" | "moved";
         /** @enum {string} */
         Fate: "same" | "added" | "removed";
         /** @description The acts on either side of the moment that a removal reaches back to, newest first. */

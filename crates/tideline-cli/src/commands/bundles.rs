@@ -51,7 +51,11 @@ impl Context {
         let mut file = draft.reopen()?;
         file.seek(SeekFrom::Start(history.len() as u64)).map_err(|it| file_problem(&path, &it))?;
         let listed = exhibits.iter().map(|it| (it.name.clone(), it.blob.clone()));
-        let carried = Carried::find(file, listed).await?;
+        let mut carried = Carried::find(file, listed).await?;
+        // Reading the files has shown which are damaged.
+        let Exhibits { damaged_excluded, .. } =
+            self.client.get(&within(&dossier, "exhibits")).await?;
+        carried.left_out.extend(damaged_excluded.iter().cloned());
         draft.finish()?.publish()?;
 
         let reply = json!({ "bytes": bytes, "extent": extent, "exhibits": carried.whole, "left_out": carried.left_out, "moved_to": moved_to });
@@ -72,7 +76,7 @@ impl Context {
         })?;
         // The file is kept all the same. Otherwise one exhibit that nobody holds would end every backup.
         let is_lacking = |it: &Exhibit| !it.deleted && !carried.blobs.contains(&it.blob);
-        let lacking = exhibits.iter().filter(|it| is_lacking(it)).count();
+        let lacking = exhibits.iter().filter(|it| is_lacking(it)).count() + damaged_excluded.len();
         if lacking == 0 || no_exhibits || allow_missing_exhibits {
             return Ok(());
         }

@@ -129,7 +129,7 @@ impl Context {
             self.client.post::<Value>(&within(&dossier, "exhibits"), &change).await?;
         }
         let listed = self.client.get(&within(&dossier, "exhibits?ask=true")).await?;
-        self.console.report(&listed, |Exhibits { exhibits, keeps_all }| {
+        self.console.report(&listed, |Exhibits { exhibits, keeps_all, .. }| {
             let mut lines = table(exhibits.iter().map(row).collect());
             lines.extend(exhibits.is_empty().then(|| "It has no exhibits.".into()));
             lines.extend(keeps_all.then(|| "A running peer fetches all of them by itself.".into()));

@@ -10,10 +10,9 @@ use serde::Serialize;
 use tideline_api::{Kind, Problem};
 use tideline_hub::{Config, Server, StartError};
 use tideline_store::{Durability, Home};
-use tokio::signal::unix::{SignalKind, signal};
 
 use super::{Outcome, up::start_logging};
-use crate::{arguments::Hub, console::Console};
+use crate::{arguments::Hub, console::Console, signals::Stops};
 
 /// A hotel may pass nothing but the first. Only a privileged user can bind it, hence the second.
 const USUAL_PORTS: [u16; 2] = [443, 7443];
@@ -31,8 +30,7 @@ struct Ready {
 
 pub async fn run(home: &Home, options: Hub, console: Console) -> Outcome {
     start_logging();
-    let mut terminate = signal(SignalKind::terminate()).map_err(Problem::unexpected)?;
-    let mut interrupt = signal(SignalKind::interrupt()).map_err(Problem::unexpected)?;
+    let mut stops = Stops::of_service()?;
     let mut server = start(home, &options, console).await?;
     let metrics = serve_metrics(&mut server, options.metrics).await?;
     let (hub, listen) = (server.address().to_string(), server.listen_address());
@@ -46,11 +44,11 @@ pub async fn run(home: &Home, options: Hub, console: Console) -> Outcome {
         console
             .warn("this hub is not on port 443, which is all that some hotels and offices pass.");
     }
-    greet(&Ready { hub, listen, metrics: format!("http://{metrics}/metrics") }, console)?;
-    tokio::select! {
-        _ = terminate.recv() => {}
-        _ = interrupt.recv() => {}
-    }
+    // Its log may be on a full disk, which must not stop it.
+    greet(&Ready { hub, listen, metrics: format!("http://{metrics}/metrics") }, console)
+        .unwrap_or_else(|problem| console.complain(&problem));
+    let signal = stops.next().await.name;
+    console.warn(&format!("the hub stops, because it was sent {signal}."));
     server.stop().await;
     Ok(())
 }

@@ -3,13 +3,16 @@
 use std::{
     io::{self, IsTerminal},
     net::{Ipv4Addr, SocketAddr, SocketAddrV4},
+    os::unix::process::CommandExt,
+    process::Command,
+    time::Duration,
 };
 
 use serde::Serialize;
-use tideline_api::{Entry, Kind, Problem, Server, Service, parse_hub};
+use tideline_api::{Entry, Kind, Problem, Server, Service, keychain, parse_hub};
 use tideline_node::{Network, Peer};
 use tideline_store::{Home, LockedHome};
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::sleep;
 use tracing_subscriber::{filter::Targets, prelude::*};
 
 use super::{Outcome, browser, editor_address, launch};
@@ -17,11 +20,14 @@ use crate::{
     arguments::Up,
     console::Console,
     home::{self, Turn},
+    signals::Stops,
 };
 
 /// Fixed ports keep tickets and bookmarks good from one day to the next.
 const USUAL_LISTEN: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 7433);
 const USUAL_API: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::LOCALHOST, 7434);
+const UNSEALING_CHECK: Duration = Duration::from_secs(1);
+const KEYCHAIN_RETRY: Duration = Duration::from_secs(5);
 
 #[derive(Serialize)]
 struct Ready {
@@ -40,7 +46,14 @@ pub async fn run(home: &Home, passphrase: Option<&str>, up: Up, console: Console
     let is_watched = !console.json && (up.is_launched || io::stdout().is_terminal());
     let asks_in_browser = passphrase.is_none() && (shows_editor || !console.is_attended());
     if asks_in_browser {
-        home::unlock_by_keychain(home, None).await?;
+        match home::unlock_by_keychain(home, None).await {
+            // At login a service can start before the keychain does.
+            Err(problem) if !is_watched && keychain::is_absent(&problem) => {
+                console.alarm(&problem.cause, "nothing syncs until its service is started");
+                return Err(start_again().await);
+            }
+            unlocked => unlocked?,
+        }
     } else {
         home::unlock(home, passphrase, console).await?;
     }
@@ -63,8 +76,7 @@ pub async fn run(home: &Home, passphrase: Option<&str>, up: Up, console: Console
     } else {
         turn
     };
-    let mut terminate = signal(SignalKind::terminate()).map_err(Problem::unexpected)?;
-    let mut interrupt = signal(SignalKind::interrupt()).map_err(Problem::unexpected)?;
+    let mut stops = Stops::of_service()?;
     let relay = up.relay.as_deref().map(parse_hub).transpose()?;
     let peer = Peer::open(turn)?;
     peer.tie_earlier_moves().await;
@@ -91,13 +103,14 @@ pub async fn run(home: &Home, passphrase: Option<&str>, up: Up, console: Console
     if is_watched {
         greet(&ready, &server.offer_entry(home)?, opens_browser, console)?;
     } else {
-        Console { json: true }.report(&ready, |_| Vec::new())?;
+        // Its log may be on a full disk too.
+        let said = Console { json: true }.report(&ready, |_| Vec::new());
+        said.unwrap_or_else(|problem| console.complain(&problem));
     }
     let outcome = tokio::select! {
         outcome = server.serve(service, access.clone()) => outcome,
         never = home::keep_announcing(home, &access) => match never {},
-        _ = terminate.recv() => Ok(()),
-        _ = interrupt.recv() => Ok(()),
+        _ = stops.next() => Ok(()),
     };
     let withdrawn = home::withdraw(home);
     peer.shut_down().await;
@@ -115,7 +128,24 @@ async fn ask_in_browser(server: &Server, home: &Home, opens_it: bool, console: C
         // The address has been shown, so the user can go there by hand.
         _ = open::that_detached(editor);
     }
-    server.await_passphrase(home).await
+    tokio::select! {
+        outcome = server.await_passphrase(home) => outcome,
+        () = await_unsealing(home) => Ok(()),
+    }
+}
+
+/// Resolves once `tideline recover` has left the home with no passphrase to wait for.
+async fn await_unsealing(home: &Home) {
+    while home.is_sealed().unwrap_or(true) {
+        sleep(UNSEALING_CHECK).await;
+    }
+}
+
+/// Runs this command afresh after a pause, since a process looks for a keychain only once.
+async fn start_again() -> Problem {
+    sleep(KEYCHAIN_RETRY).await;
+    let mut words = std::env::args_os();
+    Problem::unexpected(Command::new(words.next().unwrap_or_default()).args(words).exec())
 }
 
 async fn take_turn(home: &Home) -> Result<LockedHome, Problem> {
@@ -152,6 +182,7 @@ fn greet(ready: &Ready, entry: &Entry, opens_browser: bool, console: Console) ->
 /// `TIDELINE_LOG=debug` or `TIDELINE_LOG=tideline_net=debug` says more.
 pub fn start_logging() {
     let asked = std::env::var("TIDELINE_LOG").unwrap_or_else(|_| "tideline=warn".into());
-    let layer = tracing_subscriber::fmt::layer().with_writer(io::stderr);
+    // Complaining of a line that cannot be written, as to a closed terminal, would be a panic.
+    let layer = tracing_subscriber::fmt::layer().with_writer(io::stderr).log_internal_errors(false);
     tracing_subscriber::registry().with(layer).with(asked.parse::<Targets>().ok()).init();
 }

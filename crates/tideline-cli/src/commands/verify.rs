@@ -23,11 +23,12 @@ struct VerifiedFile<'a> {
 }
 
 impl Context {
-    pub async fn verify(&mut self, Verify { subject, file, dossier }: Verify) -> Outcome {
+    pub async fn verify(&mut self, request: Verify) -> Outcome {
+        let Verify { subject, file, dossier, allow_part } = request;
         match (file, subject) {
-            (Some(file), _) => self.verify_file(&file).await,
+            (Some(file), _) => self.verify_file(&file, allow_part).await,
             (None, Some(word)) if self.means_file(&word).await? => {
-                self.verify_file(Path::new(&word)).await
+                self.verify_file(Path::new(&word), allow_part).await
             }
             (None, word) => self.verify_dossier(&word.or(dossier).unwrap_or_default()).await,
         }
@@ -49,7 +50,7 @@ impl Context {
         }
     }
 
-    async fn verify_file(&mut self, file: &Path) -> Outcome {
+    async fn verify_file(&mut self, file: &Path, allow_part: bool) -> Outcome {
         let (history, rest) = self.read_input(file, || bundles::open(file)).await?;
         let request = self.client.post_bytes("/api/verify", history);
         let verified: Verified = self.client.with_progress("Verifying", request).await?;
@@ -57,7 +58,16 @@ impl Context {
         let carried = Carried::find(rest, listed).await?;
         let subject = format!("the file {}", file.display());
         let reply = VerifiedFile { verified: &verified, left_out: &carried.left_out };
-        self.console.report(&reply, |_| verdict(&subject, &verified, Some(&carried)))
+        self.console.report(&reply, |_| verdict(&subject, &verified, Some(&carried)))?;
+        let Some(remedy) = verified.extent.remedy().filter(|_| !allow_part) else { return Ok(()) };
+        let contents = verified.extent.contents();
+        Err(Kind::Conflict.because(
+            format!("{subject} is sound, but is no whole backup: it holds {contents}"),
+            format!(
+                "keep your earlier backups, {remedy}, and write another; if a part is all that you \
+                 expect, add --allow-part"
+            ),
+        ))
     }
 
     async fn verify_dossier(&self, dossier: &str) -> Outcome {

@@ -150,7 +150,8 @@ fn a_bundle_that_omits_stranded_edits_says_so_and_completes_no_copy() -> Result<
     ruin(&ann, 1)?;
 
     assert!(ann.run("bundle write d part")?.contains("only part"));
-    assert!(dee.run("verify part")?.contains("only part"));
+    assert!(refusal(&dee, "verify part")?.contains("only part"));
+    assert!(dee.run("verify part --allow-part")?.contains("only part"));
     assert_eq!(dee.json("bundle read part")?["complete"], false);
     ann.run("accept-loss d --yes")?;
     assert_sound(&ann)?;

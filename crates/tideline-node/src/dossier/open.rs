@@ -32,6 +32,9 @@ use crate::{Error, Peer, Summary, UnsettledMove, limits, network::send_queues::S
 /// complete copy has lost its first block and must begin again, it holds the inventory of that copy.
 const INCOMPLETE: &str = "incomplete";
 
+/// A record that exists from when half a first copy is accepted until the rest is known to have come.
+const HALF_COPY: &str = "half-copy";
+
 const QUOTAS: &str = "quotas";
 
 /// Something that happened to a dossier.
@@ -100,6 +103,7 @@ pub struct OpenDossier {
     was_damaged: bool,
     /// Whether permissions have changed since it was last asked if a second endorsement is due.
     may_owe_endorsement: bool,
+    is_half_copy: bool,
     pub(super) notice_records: NoticeRecords,
     /// When the user last signed anything in it, by this computer's clock.
     signed_at_s: u32,
@@ -199,6 +203,7 @@ impl OpenDossier {
             heeded: Heeded::default(),
             ledger_facts: RefCell::default(),
             may_owe_endorsement: true,
+            is_half_copy: records.contains(HALF_COPY)?,
         };
         open.damage_records.follow(&mut open.replica, true, open.peer.now());
         open.damage_records.catch_up(&mut open.replica);
@@ -278,7 +283,18 @@ impl OpenDossier {
         if !self.is_complete() && self.has_lost_a_disk() {
             self.replica.note_restored(self.peer.now());
         }
+        self.note_rest_of_copy();
         self.complete();
+    }
+
+    /// Whether the user works with half a first copy, whose rest is not known to have come.
+    pub fn is_half_copy(&self) -> bool {
+        self.is_half_copy
+    }
+
+    /// Notes that this copy holds all that some complete one does.
+    fn note_rest_of_copy(&mut self) {
+        self.is_half_copy = self.is_half_copy && self.records().remove(HALF_COPY).is_err();
     }
 
     /// Declares the first copy complete, on the host's word that it lacks nothing that its owner signed.
@@ -289,6 +305,8 @@ impl OpenDossier {
 
     /// Stops waiting for the rest of a first copy, so that the user can sign with what is here.
     pub fn accept_half_copy(&mut self) -> Result<(), Error> {
+        self.records().mark(HALF_COPY, HALF_COPY)?;
+        self.is_half_copy = true;
         // The disk must say that this copy listens first before it stops saying that it is a part.
         self.replica.note_restored(self.peer.now());
         self.damage_records.save_inventory_now(&mut self.replica)?;
@@ -501,6 +519,9 @@ impl OpenDossier {
             _ = self.events.send(event);
         }
         self.replica.list_changes(self.events.receiver_count() > 0);
+        if self.is_half_copy && self.report().peers.iter().any(|it| it.is_in_sync) {
+            self.note_rest_of_copy();
+        }
         if has_permissions || is_inventory_due {
             // The inventory must not list a notice that a crash could still lose.
             self.keep_notices();

@@ -1,10 +1,11 @@
 //! Exhibits that the disk has damaged. Each is reported until it is mended or destroyed.
 
-use tideline_core::{Attachment, Exhibit, Key, OpId, View};
+use tideline_core::{Attachment, Dossier, Exhibit, Key, OpId};
 use tideline_node::{Error, Peer, blob_id};
 use tideline_store::blobs::Condition;
 
-use crate::{Alert, Concern, Kind, Person, Problem, Service, list};
+use super::excluded;
+use crate::{Alert, Concern, Kind, Person, Problem, Service, content::dismissed::Dismissed, list};
 
 const HINT: &str = "the rest is kept; fetch it again while a colleague who has it is online, or \
                     read a backup with `tideline bundle read`";
@@ -15,18 +16,34 @@ pub(super) fn unmended(names: &[String]) -> Problem {
 }
 
 /// The alert about the exhibits that are known to be damaged here. It reads none of them.
-pub(crate) fn alert(view: &View, dossier: OpId, peer: &Peer, me: Key) -> Option<Alert> {
-    let blobs = Some(peer.home().blobs(&dossier.0)).filter(|blobs| blobs.has_damage())?;
-    let is_damaged = |it: &Exhibit| blobs.condition(blob_id(&it.attachment)) == Condition::Damaged;
-    let names = Vec::from_iter(view.exhibits().into_iter().filter(is_damaged).map(|it| it.name));
+pub(crate) fn alert(dossier: &Dossier, peer: &Peer, me: Key) -> Option<Alert> {
+    let all = peer.home().blobs(&dossier.id().0).has_damage().then(|| wanted(dossier, peer))?;
+    let names = names_of_damaged(all, dossier, peer);
     (!names.is_empty()).then(|| Alert {
         concern: Concern::DamagedExhibit,
-        person: Person::of(view, me),
+        person: Person::of(&dossier.now(), me),
         message: format!("On this laptop, {}.", describe(&names)),
         hint: format!("Nothing else is lost: {HINT}."),
         remedy: None,
         step: None,
     })
+}
+
+/// The exhibits whose files must be kept sound: those that count, and those that wait to be restored.
+fn wanted(dossier: &Dossier, peer: &Peer) -> Vec<Exhibit> {
+    [dossier.now().exhibits(), waiting(dossier, peer)].concat()
+}
+
+fn waiting(dossier: &Dossier, peer: &Peer) -> Vec<Exhibit> {
+    let dismissed = Dismissed::load(&peer.home().dossier_records(&dossier.id().0));
+    let all = excluded::select(dossier, None, &[]).into_iter();
+    all.filter(|it| excluded::is_waiting(it, &dismissed)).collect()
+}
+
+fn names_of_damaged(exhibits: Vec<Exhibit>, dossier: &Dossier, peer: &Peer) -> Vec<String> {
+    let blobs = peer.home().blobs(&dossier.id().0);
+    let is_damaged = |it: &Exhibit| blobs.condition(blob_id(&it.attachment)) == Condition::Damaged;
+    exhibits.into_iter().filter(is_damaged).map(|it| it.name).collect()
 }
 
 fn describe(names: &[String]) -> String {
@@ -50,10 +67,19 @@ pub(super) async fn read_through(
 }
 
 impl Service {
-    /// Reads every exhibit that is here, and fails if any is damaged.
-    pub(crate) async fn require_sound_exhibits(&self, dossier: &str) -> Result<(), Problem> {
-        let copy = self.copy(dossier).await?;
-        let (id, exhibits) = self.aside(move || (copy.id(), copy.now().exhibits())).await?;
+    /// The names of the excluded exhibits that wait to be restored, and are known to be damaged here.
+    pub(super) async fn damaged_excluded(&self, dossier: OpId) -> Result<Vec<String>, Problem> {
+        if !self.peer.home().blobs(&dossier.0).has_damage() {
+            return Ok(Vec::new());
+        }
+        let (copy, peer) = (self.whole_copy(&dossier.to_string()).await?, self.peer.clone());
+        self.aside(move || names_of_damaged(waiting(&copy, &peer), &copy, &peer)).await
+    }
+
+    /// Reads every exhibit of `copy` that is here, and fails if any is damaged.
+    pub(crate) async fn require_sound_exhibits(&self, copy: Dossier) -> Result<(), Problem> {
+        let peer = self.peer.clone();
+        let (id, exhibits) = self.aside(move || (copy.id(), wanted(&copy, &peer))).await?;
         let mut damaged = Vec::new();
         for exhibit in exhibits {
             read_through(&self.peer, id, &exhibit.attachment).await?;

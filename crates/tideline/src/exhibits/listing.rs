@@ -15,6 +15,9 @@ pub struct Exhibits {
     pub exhibits: Vec<Exhibit>,
     /// Whether this peer fetches every one by itself, for use offline.
     pub keeps_all: bool,
+    /// The names of the excluded ones that wait to be restored, and that this laptop's disk has damaged.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub damaged_excluded: Vec<String>,
 }
 
 /// An attached file.
@@ -71,6 +74,7 @@ pub async fn exhibits(
     }
     let found = service.peer.availability(id, attachments).await?;
     let keeps_all = service.peer.keeps_exhibits(id);
+    let damaged_excluded = service.damaged_excluded(id).await?;
     let describe = move || {
         let view = copy.now();
         // The deleted ones come last.
@@ -94,7 +98,7 @@ pub async fn exhibits(
                 holders: holders.into_iter().map(|key| Person::of(&view, key)).collect(),
             }
         });
-        Exhibits { exhibits: exhibits.collect(), keeps_all }
+        Exhibits { exhibits: exhibits.collect(), keeps_all, damaged_excluded }
     };
     service.aside(describe).await
 }

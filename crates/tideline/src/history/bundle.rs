@@ -6,10 +6,9 @@ use tideline_core::{
     codec::{Put, Reader},
     graph::Cut,
 };
-use tideline_node::OpenDossier;
 use utoipa::ToSchema;
 
-use crate::{Kind, Problem};
+use crate::{Kind, Problem, service::Desk};
 
 /// A bundle's first line is this, and then its version.
 const MAGIC: &[u8] = b"tideline bundle ";
@@ -33,17 +32,44 @@ pub enum Extent {
     Damaged,
     /// An earlier version, or what somebody else lacked.
     Part,
+    /// All that its maker held, who had word of a change of permissions and lacked the work before it.
+    Behind,
+    /// The part of a first copy with which its maker had chosen to work.
+    Half,
+    /// All that its maker held, who had been removed and was sent nothing new.
+    Stopped,
+    /// All that its maker held of a dossier whose work had moved to another.
+    Moved,
 }
 
 impl Extent {
-    const ALL: [Self; 4] = [Self::Whole, Self::AfterLoss, Self::Damaged, Self::Part];
+    const ALL: [Self; 8] = [
+        Self::Whole,
+        Self::AfterLoss,
+        Self::Damaged,
+        Self::Part,
+        Self::Behind,
+        Self::Half,
+        Self::Stopped,
+        Self::Moved,
+    ];
 
-    /// That of a bundle of all that can be packed from this copy.
-    pub(crate) fn of(open: &OpenDossier) -> Self {
+    /// That of a bundle of all that can be packed from this copy: the gravest that applies.
+    pub(crate) fn of(desk: &Desk) -> Self {
+        let (open, permissions) = (&desk.open, desk.dossier().permissions());
+        let is_member = |who| permissions.roster.role(who).is_some();
+        // A removed admin could send word of work that never comes, and so fail every backup.
+        let is_awaited = |entry| is_member(permissions.ledger.get(entry).author);
         if open.damage().is_some() {
             Self::Damaged
-        } else if !open.is_complete() {
-            Self::Part
+        } else if !open.is_complete() || open.is_half_copy() {
+            Self::Half
+        } else if !is_member(desk.me()) && permissions.roster.standing(desk.me()).is_some() {
+            Self::Stopped
+        } else if permissions.notice_entries().any(is_awaited) {
+            Self::Behind
+        } else if desk.dossier().now().sound_pointer().is_some() {
+            Self::Moved
         } else if open.given_up() > 0 {
             Self::AfterLoss
         } else {
@@ -53,7 +79,20 @@ impl Extent {
 
     /// Whether such a bundle is enough for a first copy.
     pub fn is_complete(self) -> bool {
-        matches!(self, Self::Whole | Self::AfterLoss)
+        !matches!(self, Self::Damaged | Self::Part | Self::Half)
+    }
+
+    /// What its maker must do to get a whole backup, if such a bundle lacks work that nobody chose to
+    /// leave out.
+    pub fn remedy(self) -> Option<&'static str> {
+        match self {
+            Self::Whole | Self::AfterLoss | Self::Part => None,
+            Self::Damaged => Some("mend that copy or accept its loss"),
+            Self::Behind => Some("let that copy finish syncing"),
+            Self::Half => Some("sync that copy directly with a colleague"),
+            Self::Stopped => Some("have an admin let its maker back in"),
+            Self::Moved => Some("run `tideline follow` to get the new dossier"),
+        }
     }
 
     /// What such a bundle holds, for a sentence that begins "It holds".
@@ -63,6 +102,10 @@ impl Extent {
             Self::AfterLoss => "the history except for work that was lost to damage",
             Self::Damaged => "only part of the history, as the copy that it came from is damaged",
             Self::Part => "only part of the history",
+            Self::Behind => "only part of the history, as the copy that it came from awaits work",
+            Self::Half => "only part of the history, as it came from half a first copy",
+            Self::Stopped => "the history only until its maker was removed",
+            Self::Moved => "the history of a dossier that has moved, and no work in the new one",
         }
     }
 }

@@ -86,10 +86,10 @@ pub async fn tips(
 
 /// A bundle of the whole history.
 pub async fn write_bundle(service: &Service, dossier: &str) -> Result<Vec<u8>, Problem> {
-    let copy = service.whole_copy(dossier).await?;
-    let extent = |desk: &mut Desk| desk.require_complete().map(|()| Extent::of(desk.open));
-    let extent = service.with(dossier, extent).await?;
+    let extent = |desk: &Desk| desk.require_complete().map(|()| Extent::of(desk));
+    let (copy, extent) = service.whole_copy_and(dossier, extent).await?;
     let (copy, want) = service.shareable(dossier, copy).await?;
+    let extent = if want.covers(&copy.graph().whole()) { extent } else { Extent::Damaged };
     let pack = move || bundle::between(&copy, Cut::default(), &want, extent);
     service.aside(pack).await?
 }

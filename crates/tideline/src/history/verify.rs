@@ -113,13 +113,9 @@ pub async fn verify_dossier(service: &Service, dossier: &str) -> Result<Verified
     let inspection = service.with(dossier, |desk| Ok(desk.open.disk_inspection())).await?;
     let is_sound = service.aside(inspection).await?;
     let mended = service.with(dossier, move |desk| Ok(desk.open.check_disk(is_sound)?)).await?;
-    let copy = service.whole_copy(dossier).await?;
-    let read = |desk: &mut Desk| {
-        desk.require_sound()?;
-        Ok(Extent::of(desk.open))
-    };
-    let extent = service.with(dossier, read).await?;
-    service.require_sound_exhibits(dossier).await?;
+    let extent = |desk: &Desk| desk.require_sound().map(|()| Extent::of(desk));
+    let (copy, extent) = service.whole_copy_and(dossier, extent).await?;
+    service.require_sound_exhibits(copy.clone()).await?;
     let check = move || {
         let bytes = bundle::between(&copy, Cut::default(), &copy.graph().whole(), extent)?;
         let verified = describe(&rebuild(&Bundle::decode(&bytes)?)?, extent);
@@ -136,32 +132,41 @@ pub async fn verify_dossier(service: &Service, dossier: &str) -> Result<Verified
 /// one.
 pub async fn verify_bundle(service: &Service, bytes: Bytes) -> Result<Verified, Problem> {
     let id = Bundle::decode(&bytes)?.dossier;
-    let mut ours = None;
+    let (mut ours, mut uncompared) = (None, None);
     if service.peer.dossiers().contains(&id) {
-        ours = Some(service.copy(&id.to_string()).await?);
+        // A backup is most needed when the copy here cannot be read.
+        match service.copy(&id.to_string()).await {
+            Ok(copy) => ours = Some(copy),
+            Err(Problem { cause, .. }) => {
+                uncompared = Some(format!("that it has the revocations of your own copy: {cause}"));
+            }
+        }
     }
     let check = move || {
         let bundle = Bundle::decode(&bytes)?;
         let file = rebuild(&bundle)?;
         let omissions = ours.map(|ours| compare(&file, &ours));
-        Ok(Verified { omissions, ..describe(&file, bundle.extent) })
+        let mut verified = Verified { omissions, ..describe(&file, bundle.extent) };
+        verified.unproven.extend(uncompared);
+        Ok(verified)
     };
     service.aside(check).await?
 }
 
 fn compare(file: &Dossier, ours: &Dossier) -> Omissions {
-    let (view, graph) = (ours.now(), ours.graph());
-    let (ledger, id) = (view.ledger(), |entry| graph.id(graph.op_of(entry)));
+    // These include the removals of which only word has come.
+    let (view, permissions) = (ours.now(), ours.permissions());
+    let (ledger, id) = (permissions.ledger, |entry| permissions.ledger.id(entry));
     let lacked = ledger.entries().filter(|&entry| file.graph().ledger().find(id(entry)).is_none());
     let (mut revocations, others): (Vec<_>, Vec<_>) =
         lacked.partition(|&entry| ledger.is_revocation(entry));
-    revocations.sort_by_key(|&entry| !view.roster().stands(entry));
+    revocations.sort_by_key(|&entry| !permissions.roster.stands(entry));
     let describe = |&entry| {
         Some(LackedRevocation {
             op: id(entry).to_string(),
             author: Person::of(&view, ledger.get(entry).author),
             who: Person::of(&view, ledger.get(entry).who()?),
-            stands: view.roster().stands(entry),
+            stands: permissions.roster.stands(entry),
         })
     };
     Omissions {

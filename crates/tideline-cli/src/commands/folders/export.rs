@@ -6,7 +6,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use serde_json::json;
+use serde_json::{Value, json};
 use tideline_api::{Basis, Exported, Kind, Problem, count, steers_direction};
 use tideline_core::appearance::{composed, decomposed};
 
@@ -17,15 +17,16 @@ use super::{
 use crate::{
     client::within,
     commands::{Context, Outcome, text::LOOKALIKE},
-    files::{Draft, Finished, file_problem, make_folder, remove_drafts},
+    files::{Draft, Finished, file_problem, make_folder},
 };
 
 impl Context {
     pub async fn export(&self, dossier: &str, folder: &Path, force: bool) -> Outcome {
         self.warn_of_unfinished(dossier).await?;
         self.warn_of_collisions(dossier, "will be exported reading").await?;
-        let Exported { owner, version, documents } =
+        let Exported { owner, version, documents, is_doubtful } =
             self.client.get(&within(dossier, "folder")).await?;
+        let may_lose_text = is_doubtful && !self.holds_last_export(&owner.dossier, folder).await?;
         let hasher = Hasher::of(&owner)?;
         let paths = files_for(documents.iter().map(|it| &it.document));
         let (mut files, mut known) = (Vec::new(), BTreeMap::new());
@@ -35,6 +36,15 @@ impl Context {
             let file = folder.join(&path);
             // Whatever program opens the file would obey marks of direction.
             let text = read.text.replace(steers_direction, "");
+            if may_lose_text && holds_other_than(&file, &text)? {
+                let cause = format!(
+                    "{} may hold text that this copy lacks, so nothing was written",
+                    file.display()
+                );
+                let hint =
+                    "keep that folder and export to a new one, or bring this copy up to date first";
+                return Err(Kind::Conflict.because(cause, hint));
+            }
             if !force && holds_other_than(&file, &text)? {
                 let cause = format!("{} holds something else", file.display());
                 return Err(Kind::Conflict.because(cause, "choose another folder, or add --force"));
@@ -67,6 +77,15 @@ impl Context {
             vec![format!("Wrote {} to {}.", count(files.len(), "document"), folder.display())]
         })
     }
+
+    /// Whether this copy has all the work that was last exported to `folder`, or imported from it.
+    async fn holds_last_export(&self, dossier: &str, folder: &Path) -> Result<bool, Problem> {
+        let export = FolderRecord::read(folder).ok().and_then(|mut it| it.exports.remove(dossier));
+        let Some(version) = export.and_then(|it| it.version) else { return Ok(false) };
+        let request = json!({ "names": version.last_names(), "timeout_ms": 0 });
+        let answer: Value = self.client.post(&within(dossier, "await"), &request).await?;
+        Ok(answer["held"] == true)
+    }
 }
 
 /// Writes the files of an export, and its record. Nothing is replaced until all is on the disk, so a
@@ -80,7 +99,6 @@ fn write_folder<'a>(
     let parents = texts.clone().filter_map(|(file, _)| file.parent());
     for parent in BTreeSet::from_iter(parents.chain([folder])) {
         make_folder(parent)?;
-        remove_drafts(parent)?;
     }
     let mut drafts = Vec::new();
     for (file, text) in texts {

@@ -48,6 +48,11 @@ struct BasisStretch {
 }
 
 impl FolderVersion {
+    /// The names of operations that have all of it in their past.
+    pub fn last_names(&self) -> Vec<&String> {
+        self.tips.iter().chain(self.imported.iter().map(|[_, last]| last)).collect()
+    }
+
     pub(super) fn of(view: &View) -> Self {
         let graph = view.graph();
         let tips = view.essentials().tips(graph).into_iter().map(|tip| spell(&graph.name(tip)));

@@ -35,6 +35,9 @@ pub struct Exported {
     pub version: FolderVersion,
     /// The documents.
     pub documents: Vec<DocumentText>,
+    /// Whether this copy is damaged, half received or restored, and so may lack text that it once had.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_doubtful: bool,
 }
 
 /// Brings in the changes to some files of an exported folder, all or none.
@@ -102,9 +105,12 @@ pub async fn folder_owner(
 
 /// Every document with its text, and the version that they are of.
 pub async fn export_folder(service: &Service, dossier: &str) -> Result<Viewed<Exported>, Problem> {
+    // This is asked first, or a copy that is mended meanwhile could vouch for its damaged texts.
+    let doubt = |desk: &mut Desk| Ok(desk.open.flaw().is_some() || desk.open.report().must_listen);
+    let is_doubtful = service.with(dossier, doubt).await?;
     let read = move |dossier: &Dossier| {
         let (version, documents) = (FolderVersion::of(&dossier.now()), all_texts(dossier));
-        Ok(Exported { owner: FolderOwner::of(dossier)?, version, documents })
+        Ok(Exported { owner: FolderOwner::of(dossier)?, version, documents, is_doubtful })
     };
     let exported = service.view(dossier, read).await?;
     let version = exported.value.version.clone();

@@ -1,0 +1,93 @@
+//! Leaving no draft in a user's folder, where its text would be handed on unseen.
+//!
+//! A command that is told to stop deletes its own drafts. Those of one that was killed outright are
+//! deleted by the next that writes there. Writers share a lock on the folder, so that a draft which
+//! is still being written is never taken for one of those.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File, TryLockError},
+    io::ErrorKind,
+    path::{Path, PathBuf},
+    sync::{Mutex, MutexGuard, PoisonError},
+    time::{Duration, Instant},
+};
+
+use tideline_api::Problem;
+
+use crate::{files::file_problem, signals::Stops};
+
+/// How the hidden name of a draft begins.
+pub const DRAFT_PREFIX: &str = ".tideline-draft-";
+/// Clearing a folder takes far less. A longer lock is some other program's, as under `flock`.
+const CLEARING_PATIENCE: Duration = Duration::from_secs(1);
+const LOCK_RETRY: Duration = Duration::from_millis(5);
+/// Each lock takes an open file, and an export can have any number of folders.
+const MOST_LOCKS: usize = 64;
+
+static LEFTOVERS: Mutex<Leftovers> =
+    Mutex::new(Leftovers { drafts: Vec::new(), folders: BTreeMap::new() });
+
+/// What this process would leave behind if it ended now.
+pub struct Leftovers {
+    drafts: Vec<PathBuf>,
+    /// The folders that it writes to, each with its lock.
+    folders: BTreeMap<PathBuf, Option<File>>,
+}
+
+impl Leftovers {
+    /// No signal that asks the process to stop takes effect until the result is dropped.
+    pub fn lock() -> MutexGuard<'static, Self> {
+        LEFTOVERS.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Makes ready to write drafts in `folder`.
+    pub fn enter(&mut self, folder: &Path) -> Result<(), Problem> {
+        if self.folders.is_empty() {
+            tokio::spawn(clear_up_on(Stops::unless_ignored()?));
+        }
+        if !self.folders.contains_key(folder) {
+            let lock = clear_and_lock(folder)?.filter(|_| self.folders.len() < MOST_LOCKS);
+            self.folders.insert(folder.to_owned(), lock);
+        }
+        Ok(())
+    }
+
+    /// Has a draft deleted if the process is told to stop.
+    pub fn add(&mut self, draft: &Path) {
+        self.drafts.push(draft.to_owned());
+    }
+}
+
+async fn clear_up_on(mut stops: Stops) {
+    let stop = stops.next().await;
+    let leftovers = Leftovers::lock();
+    // Those that were published or dropped are gone already.
+    leftovers.drafts.iter().for_each(|draft| _ = fs::remove_file(draft));
+    stop.end_process();
+}
+
+/// Deletes the drafts in a folder if nobody is writing there, and then takes a writer's lock.
+fn clear_and_lock(folder: &Path) -> Result<Option<File>, Problem> {
+    // A drop box cannot be opened, and a missing folder is reported when the draft is made.
+    let Ok(lock) = File::open(folder) else { return Ok(None) };
+    let is_refused = |outcome| matches!(outcome, Err(TryLockError::WouldBlock));
+    if !is_refused(lock.try_lock()) {
+        remove_drafts(folder)?;
+    }
+    let began = Instant::now();
+    while is_refused(lock.try_lock_shared()) && began.elapsed() < CLEARING_PATIENCE {
+        std::thread::sleep(LOCK_RETRY);
+    }
+    Ok(Some(lock))
+}
+
+fn remove_drafts(folder: &Path) -> Result<(), Problem> {
+    let entries = fs::read_dir(folder).into_iter().flatten().flatten();
+    let drafts = entries.filter(|it| it.file_name().to_string_lossy().starts_with(DRAFT_PREFIX));
+    drafts.map(|it| it.path()).try_for_each(|draft| match fs::remove_file(&draft) {
+        // In a shared folder it may be another user's.
+        Err(error) if error.kind() == ErrorKind::PermissionDenied => Ok(()),
+        outcome => outcome.map_err(|error| file_problem(&draft, &error)),
+    })
+}
