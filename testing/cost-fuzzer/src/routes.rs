@@ -231,7 +231,7 @@ fn argument(name: &str, history: &History) -> Result<String> {
         "who" | "key" => Person::Attacker.key().to_string(),
         "from" => (operations / 2).to_string(),
         // The present would need no version to be worked out.
-        "to" | "version" => (operations - 1).to_string(),
+        "to" | "version" | "operations" => (operations - 1).to_string(),
         "until" => latest_name(history),
         "words" | "challenge" => "nowhere".into(),
         _ => bail!("the parameter {name} needs a value in routes.rs"),
