@@ -11,3 +11,6 @@
 **Cost.** Moved lines are typed again in full.
 
 **Test.** `no_record_lends_its_words_to_another_however_they_are_sorted_dropped_and_reworded` in `content/diff/tests.rs`, on 2,100 lists.
+
+**Left open.** On real peers, 38 of 80 random lists went wrong before, and 13 do now. All 13 are among the 20 whose lines are long and end in no stop. The import moves those lines whole too, but the engine
+reads a run of them as one wrapped sentence, so the colleague's wording of it lacks the lines that moved in. See `a_correction_is_carried_into_a_sorted_list_of_long_lines_without_stops`.

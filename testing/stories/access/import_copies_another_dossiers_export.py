@@ -3,7 +3,6 @@
 Promises: 67 (only what you changed), 14.
 Right result: the other dossier's files stay out and her change is saved; or the second export, or the import, is refused.
 Cause: cli commands/folders/export.rs `write_folder` keeps several dossiers in one record on purpose, but import.rs `merge_changes` looks only at this dossier's entry, so the files that the record lists for another pass for new ones.
-Fails with: Ben reads the other dossier's
 """
 from office import *
 from texts import *

@@ -3,7 +3,6 @@
 Promises: 67, 68 (import keeps styles).
 Right result: the door's photograph stays under its label, and the window's goes; or the import says that it could not tell.
 Cause: tideline content/diff.rs compares characters alone, where a picture is a bare line feed like any other, and content/carried_formats.rs gives a line with no words no way to find its style again.
-Fails with: she deleted the window and its photograph, and the report reads
 """
 from office import *
 from texts import *

@@ -247,3 +247,44 @@ fn an_exported_file_that_is_edited_beside_a_mark_of_direction_does_not_delete_it
     assert_eq!(printed, "Owed \u{200e}-500 and só \u{202a}7 8\u{202c} more or 10 now.");
     Ok(())
 }
+
+/// Dee sorts a list whose lines `end` so, while Ann corrects a `figure`. Ann then chooses her own wording.
+fn sort_during_a_correction(end: &str, figure: &str) -> Result<()> {
+    let mut lines = [
+        "King is owed 490 pounds for oil\n",
+        "Abbot is owed 802 pounds for copper\n",
+        "Shaw is owed 321 pounds for zinc\n",
+        "Reed is owed 532 pounds for tar\n",
+        "Quinn is owed 843 pounds for wire\n",
+        "Owens is owed 129 pounds for rope\n",
+    ]
+    .map(|it| it.replace('\n', end));
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    import(&sandbox, &ann, &lines.concat())?;
+    let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
+    let at = lines.concat().find(figure).context("no figure")?;
+    ann.run(&format!("edit d transcript --at {at} --delete 3 --insert 999"))?;
+    lines.sort();
+    import(&sandbox, &dee, &lines.concat())?;
+    ann.receive("d", &dee)?;
+    let mark = &ann.json("collisions d")?["listed"][0];
+    let mut wordings = mark["wordings"].as_array().context("no mark")?.iter();
+    let hers =
+        wordings.position(|it| it["text"].to_string().contains("999")).context("not offered")?;
+    ann.run(&format!("choose d {} {}", mark["id"].as_str().context("no id")?, hers + 1))?;
+    let text = ann.run("cat d transcript")?;
+    assert_eq!(text, lines.concat().replace(figure, "999"), "the choice changed other lines");
+    Ok(())
+}
+
+#[test]
+fn a_correction_is_carried_into_a_list_that_an_import_sorted() -> Result<()> {
+    sort_during_a_correction(".\n", "490")
+}
+
+#[test]
+#[should_panic(expected = "the choice changed other lines")] // Known bug.
+fn a_correction_is_carried_into_a_sorted_list_of_long_lines_without_stops() {
+    sort_during_a_correction("\n", "802").unwrap();
+}

@@ -164,3 +164,40 @@ fn odd_names_are_mended_and_strays_are_left_out() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn carriage_returns_in_place_of_line_feeds_are_no_change() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, _, file) = exported(&sandbox)?;
+    fs::write(file, LEASE.replace('\n', "\r"))?;
+    assert_eq!(ann.json("import d out")?["changed"], json!([]));
+    Ok(())
+}
+
+#[test]
+fn an_exported_file_that_has_become_empty_erases_its_document_only_if_asked() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, _, file) = exported(&sandbox)?;
+    fs::write(file, "")?;
+    assert!(refusal(&ann, "import d out")?.contains("lease.md is empty"));
+    ann.run("import d out --undo-later out/lease.md")?;
+    assert_eq!(ann.run("cat d lease")?, "");
+    Ok(())
+}
+
+#[test]
+fn the_files_of_another_dossier_in_the_same_folder_stay_out() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, ben, file) = exported(&sandbox)?;
+    ann.run("new sources")?;
+    ann.run("edit sources informant --at 0 --insert Gray")?;
+    ann.run("export sources out")?;
+    change_file(&file, "400", "900")?;
+    assert!(refusal(&ben, "import d out")?.contains("cannot be told apart"));
+    assert_eq!(ann.json("import d out")?["changed"], json!(["lease"]));
+
+    ann.run("edit sources notes --at 0 --insert Gray")?;
+    ann.run("export sources out --force")?;
+    assert!(refusal(&ann, "import d out")?.contains("cannot be told apart"));
+    Ok(())
+}

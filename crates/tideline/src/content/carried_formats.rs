@@ -143,6 +143,10 @@ impl Lineage {
                     *shares.entry(origin).or_default() += if at < line.end { 2 } else { 1 };
                 }
             }
+            // A line with no words, such as a picture's, is known better by the line break before it.
+            let head = line.start.checked_sub(1).map_or(Some(0), |it| Some(self.sources[it]? + 1));
+            let was_empty = |start: &usize| self.old.get(*start).is_none_or(|&it| it == '\n');
+            shares.extend(head.filter(|it| line.is_empty() && was_empty(it)).map(|it| (it, 2)));
             if let Some((origin, share)) = shares.into_iter().min_by_key(|it| Reverse(it.1)) {
                 let heir = heirs.entry(origin).or_insert((share, index));
                 *heir = if share > heir.0 { (share, index) } else { *heir };

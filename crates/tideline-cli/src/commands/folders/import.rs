@@ -44,6 +44,9 @@ impl Context {
             }
             Some(export) => {
                 let hasher = Hasher::of(&owner)?;
+                for other in record.exports.iter().filter(|it| !dossiers.contains(&it.0)) {
+                    self.leave_out_files_of(other, (&export, &hasher), &mut sources).await?;
+                }
                 self.warn_of_part(&export, &hasher, &sources, &place);
                 self.merge_changes(id, &mut record, export, &hasher, sources).await?
             }
@@ -66,6 +69,37 @@ impl Context {
         let documents = texts.collect::<Result<_, Problem>>()?;
         let (path, import) = (within(dossier, "import"), Import { documents, replace });
         self.client.with_progress("Importing", self.client.post(&path, &import)).await
+    }
+
+    /// Keeps out the files of another dossier that was exported to the same folder, which would pass for new ones.
+    async fn leave_out_files_of(
+        &self,
+        (other, theirs): (&String, &Export),
+        (ours, hasher): (&Export, &Hasher),
+        sources: &mut Vec<Source>,
+    ) -> Outcome {
+        let mixed = || {
+            let cause = format!(
+                "nothing was saved, since the dossier {other:.12} was exported to this folder too, and its files cannot be told apart"
+            );
+            Kind::Conflict.because(
+                cause,
+                "export to a new folder, and copy there the files that you have changed",
+            )
+        };
+        let owner = self.client.get(&within(other, "folder-owner")).await.map_err(|_| mixed())?;
+        let their_hasher = Hasher::of(&owner)?;
+        let is_theirs = |it: &mut Source| theirs.files.contains_key(&their_hasher.hash(&it.key));
+        for source in Vec::from_iter(sources.extract_if(.., is_theirs)) {
+            match ours.files.get(&hasher.hash(&source.key)) {
+                Some(known) if known.hash == hasher.hash(&source.bytes) => sources.push(source),
+                Some(_) => return Err(mixed()),
+                None => self
+                    .console
+                    .warn(&format!("left out {}: it is of another dossier", source.path.display())),
+            }
+        }
+        Ok(())
     }
 
     /// Says so if the `sources`, from a folder at `place` within an export, are not all of that.
@@ -157,6 +191,20 @@ impl Context {
                 "{} is left from a document that has been renamed or deleted, so it becomes a new one",
                 source.path.display()
             ));
+        }
+        if basis.is_some()
+            && source.bytes.is_empty()
+            && source.later_edits != Some(LaterEdits::Undo)
+        {
+            let file = &source.path;
+            let cause = format!(
+                "nothing was saved, since {} is empty, as a failed save may leave it",
+                file.display()
+            );
+            let hint = format!(
+                "delete the file to keep its document's text, or add `--undo-later {file:?}` to erase that"
+            );
+            return Err(Kind::Conflict.because(cause, hint));
         }
         // The peer knows what was exported, and so whether such a file is what it seems to be.
         let text = match str::from_utf8(&source.bytes) {

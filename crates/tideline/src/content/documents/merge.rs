@@ -121,6 +121,8 @@ pub(super) fn as_meant(old: &str, text: String) -> String {
 
 /// Gives `new` the line endings that `old` has throughout. Those are chosen by whatever program saves a file.
 fn with_line_endings_of(old: &str, new: String) -> String {
+    let has_bare_returns = old.contains('\n') && !new.contains('\n');
+    let new = if has_bare_returns { new.replace('\r', "\n") } else { new };
     match old.matches("\r\n").count() {
         0 => new.replace("\r\n", "\n"),
         all if all == old.matches('\n').count() => new.replace("\r\n", "\n").replace('\n', "\r\n"),
