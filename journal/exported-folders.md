@@ -52,4 +52,4 @@ of it three times, one doubled a space in that way. It is now adopted if it is a
 
 ## Not cured
 
-Two copies of a folder that are imported on laptops which are apart are two people typing the same, so new lines and documents come twice: `wrong/folder_imported_apart_comes_twice`.
+Two copies of a folder that are imported on laptops which are apart are two people typing the same, so new lines and documents come twice. [They are marked](bugs/folder_imported_apart_comes_twice.md), and stay until someone chooses: `wrong/folder_imported_apart_comes_twice`.

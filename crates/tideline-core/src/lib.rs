@@ -95,7 +95,9 @@ pub use dossier::{
     Update, View, Voter, Wording,
 };
 pub use dossier::{Change, Formatting, Replaced, Rewrite, Span, Spans, Styling, style_between};
-pub use dossier::{Naming, Revision, Revival, RowEdit, UnfinishedChange};
+pub use dossier::{
+    Naming, RepeatedDocument, RepeatedText, Revision, Revival, RowEdit, UnfinishedChange,
+};
 pub use error::{Malformed, Refusal, Unprovable};
 pub use graph::{After, Links, Salt};
 pub use operation::{

@@ -10,6 +10,7 @@ use crate::{
     Alert, Damage, HubStatus, Isolation, Moved, Person, Problem, Role, Service, Standing,
     Unfinished, caveats,
     content::misplaced::Layout,
+    content::repeats::Repeat,
     content::rival_formats::FormatDispute,
     content::{cut_short, dismissed::Dismissed, excluded, surveys::Surveys},
     exhibits,
@@ -213,7 +214,10 @@ fn survey(
         review: (reviewing.review == Some(true)).then(|| Review {
             collisions: surveys.places_at_hand(dossier).map(|places| {
                 let misplaced: usize = Layout::all(dossier, None).map(|it| it.marks().len()).sum();
-                places.len() + misplaced + FormatDispute::all(dossier, None).len()
+                places.len()
+                    + misplaced
+                    + FormatDispute::all(dossier, None).len()
+                    + Repeat::all(dossier, None, &places).len()
             }),
             excluded_passages: excluded::waiting(dossier, &Dismissed::load(&records)),
         }),

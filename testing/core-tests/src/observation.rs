@@ -113,6 +113,7 @@ impl Observation {
         let rivals: Vec<RivalFormats> = dossier.rival_formats(root);
         self.add(Scope::Digest, "rival formats", Some(id), rivals);
         self.add(Scope::Digest, "orphans", Some(id), dossier.orphans(root));
+        self.add(Scope::Digest, "repeated text", Some(id), dossier.repeated_text(root));
         let (mut edits_of, mut rows, mut start) = (dossier.row_edits(root), Vec::new(), 0);
         let view = dossier.now();
         for line in view.text(root).split('\n') {

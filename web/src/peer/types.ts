@@ -2850,7 +2850,7 @@ export interface components {
          * @description What is wrong with words that read as someone wrote them.
          * @enum {string}
          */
-        Misplacement: "ragged_row" | "shifted_row" | "stray_text" | "orphaned_text" | "rival_formats";
+        Misplacement: "ragged_row" | "shifted_row" | "stray_text" | "orphaned_text" | "rival_formats" | "repeated_text" | "repeated_document";
         /** @description The first so many operations to reach this peer. */
         Moment: {
             /** @description The id of the last, which would differ if the home were put back from a backup. */

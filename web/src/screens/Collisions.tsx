@@ -146,6 +146,10 @@ function causeOf({ follows_exclusion, follows_move, misplacement }: Collision): 
     return "This row has more or fewer cells than its table, so a figure may be under the wrong heading.";
   if (misplacement === "shifted_row")
     return "This row was made while its table had other columns, so a figure may be under the wrong heading.";
+  if (misplacement === "repeated_text")
+    return "The same text was added here on two computers, so it is there twice.";
+  if (misplacement === "repeated_document")
+    return "The same document was made on two computers. Using a wording below keeps the other copy with that wording, and deletes this one.";
   if (misplacement === "rival_formats")
     return "It was formatted differently on several computers at once, or formatted on one while it was written or moved on another. The first below is what shows.";
   if (misplacement === "orphaned_text")

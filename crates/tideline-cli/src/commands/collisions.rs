@@ -83,6 +83,10 @@ fn with_wordings(collision: &Collision) -> Vec<String> {
         Some(Misplacement::StrayText) => "words have strayed into a new footnote or row".into(),
         Some(Misplacement::OrphanedText) => "words have outlived their own paragraph".into(),
         Some(Misplacement::RivalFormats) => "words were formatted differently at once".into(),
+        Some(Misplacement::RepeatedText) => "the same text was added on two laptops".into(),
+        Some(Misplacement::RepeatedDocument) => {
+            "the same document was made on two laptops, and choosing a wording leaves one".into()
+        }
         None => format!("{cause} has left"),
     };
     let mut lines = vec![format!("{id:.12}  In {document_name:?} at {at}, {trouble}:")];

@@ -7,6 +7,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::{
     diff,
     misplaced::{Layout, Mending, Misplacement},
+    repeats::{Pruning, Repeat},
     rival_formats::FormatDispute,
     surveys::Place,
 };
@@ -105,6 +106,8 @@ enum Settling {
     Choice(Box<Choice>),
     /// An edit of the text or its formatting.
     Mending(Mending),
+    /// The removal of a second copy, or the record that it is wanted.
+    Pruning(Pruning),
 }
 
 /// The collisions in the documents that are not deleted.
@@ -120,6 +123,8 @@ pub async fn collisions(
         Layout::all(dossier, scope.document.as_deref()).for_each(|it| collisions.add(it.marks()));
         let disputes = FormatDispute::all(dossier, scope.document.as_deref());
         collisions.add(disputes.iter().map(FormatDispute::describe));
+        let repeats = Repeat::all(dossier, scope.document.as_deref(), &places);
+        collisions.add(repeats.iter().map(Repeat::describe));
         Ok(collisions)
     };
     service.view(dossier, list).await
@@ -135,11 +140,15 @@ pub async fn choose(service: &Service, dossier: &str, request: Choose) -> Result
         if let Some(format) = FormatDispute::plan(&disputes, &request).filter(|_| is_named) {
             return format.map(|rewrite| Settling::Mending(Mending { sentence: None, rewrite }));
         }
-        match is_named.then(|| layouts.find_map(|it| it.plan(&request))).flatten() {
-            Some(mending) => mending.map(Settling::Mending),
-            None => {
-                request.plan(dossier, surveys.places(dossier)).map(Box::new).map(Settling::Choice)
-            }
+        if let Some(mending) = is_named.then(|| layouts.find_map(|it| it.plan(&request))).flatten()
+        {
+            return mending.map(Settling::Mending);
+        }
+        let places = surveys.places(dossier);
+        let repeats = Repeat::all(dossier, request.document.as_deref(), &places);
+        match Repeat::plan(&repeats, &request).filter(|_| is_named) {
+            Some(pruning) => pruning.map(Settling::Pruning),
+            None => request.plan(dossier, places).map(Box::new).map(Settling::Choice),
         }
     };
     let sign = |desk: &mut Desk, settling: Settling| {
@@ -149,6 +158,10 @@ pub async fn choose(service: &Service, dossier: &str, request: Choose) -> Result
             Settling::Mending(Mending { sentence, rewrite }) => {
                 sentence.iter().try_for_each(|it| author.choose(it).map(drop))?;
                 author.revise(&[Revision::Rewrite(rewrite)]).map(|()| first)
+            }
+            Settling::Pruning(Pruning { rewrite, filing }) => {
+                author.revise(&[Revision::Rewrite(rewrite)])?;
+                filing.iter().try_for_each(|it| author.edit(it).map(drop)).map(|()| first)
             }
         })?;
         Ok(desk.signed(op))

@@ -15,8 +15,8 @@ use tideline_core::{
 };
 
 use crate::{
-    Person, content::misplaced::Layout, content::rival_formats::FormatDispute,
-    content::surveys::Place,
+    Person, content::misplaced::Layout, content::repeats::Repeat,
+    content::rival_formats::FormatDispute, content::surveys::Place,
 };
 
 /// What follows the name of a document that is copied for the second time.
@@ -70,7 +70,10 @@ impl Contents {
         let misplaced =
             Layout::all(dossier, None).flat_map(|it| Vec::from_iter(it.faults_of_history()));
         let formats = FormatDispute::all(dossier, None).into_iter().map(|it| it.place());
-        for (document, at) in sentences.chain(remains).chain(misplaced).chain(formats) {
+        let repeats = Repeat::all(dossier, None, &[]).into_iter().filter_map(|it| it.place());
+        for (document, at) in
+            sentences.chain(remains).chain(misplaced).chain(formats).chain(repeats)
+        {
             if let Some(document) = documents.get_mut(&document) {
                 document.collisions.push(at);
             }

@@ -7,10 +7,12 @@
 //! |---|---|
 //! | `collision` | Sentences and moves: it finds those that nobody wrote, and carries out a choice |
 //! | `lines` | Lines, with their styles and numbers |
+//! | `repeats` | Lines and documents that two laptops both added |
 //! | `tables` | The rows of a table |
 //!
 //! Disputes over formats are found in `formatting`, beside the index that they read.
 
 pub(super) mod collision;
 pub(super) mod lines;
+pub(super) mod repeats;
 pub(super) mod tables;

@@ -41,6 +41,10 @@ pub enum Misplacement {
     OrphanedText,
     /// Two people formatted them differently at once. Each wording ends with its format, in brackets.
     RivalFormats,
+    /// Two laptops added the same lines or sentences here while they were apart. Each wording has them once.
+    RepeatedText,
+    /// Two laptops made this document while they were apart. A wording goes to the other copy, and deletes this one.
+    RepeatedDocument,
 }
 
 /// A paragraph that is a row or the text of a footnote, or that holds orphans.
