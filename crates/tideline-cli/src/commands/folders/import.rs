@@ -89,15 +89,16 @@ impl Context {
         };
         let owner = self.client.get(&within(other, "folder-owner")).await.map_err(|_| mixed())?;
         let their_hasher = Hasher::of(&owner)?;
-        let is_theirs = |it: &mut Source| theirs.files.contains_key(&their_hasher.hash(&it.key));
-        for source in Vec::from_iter(sources.extract_if(.., is_theirs)) {
-            match ours.files.get(&hasher.hash(&source.key)) {
-                Some(known) if known.hash == hasher.hash(&source.bytes) => sources.push(source),
-                Some(_) => return Err(mixed()),
-                None => self
-                    .console
-                    .warn(&format!("left out {}: it is of another dossier", source.path.display())),
-            }
+        let is_theirs = |it: &Source| theirs.files.contains_key(&their_hasher.hash(&it.key));
+        let known = |it: &Source| ours.files.get(&hasher.hash(&it.key));
+        let is_changed =
+            |it: &Source| known(it).is_some_and(|file| file.hash != hasher.hash(&it.bytes));
+        if sources.iter().any(|it| is_theirs(it) && is_changed(it)) {
+            return Err(mixed());
+        }
+        for Source { path, .. } in sources.extract_if(.., |it| is_theirs(it) && known(it).is_none())
+        {
+            self.console.warn(&format!("left out {}: it is of another dossier", path.display()));
         }
         Ok(())
     }
