@@ -3,7 +3,6 @@
 // Promise: 57.
 // Right result: it stands as in Word, or the notice says that its turning was left out.
 // Cause: web/src/import/docx-body.ts `readDrawing` ignores `rot`, `flipH` and `flipV` of `a:xfrm`.
-// Fails with: upright in Word, the picture is
 import { desk, para, run, verdict, FAULT } from "../lib/desk.mjs";
 import { picture, open, drawing, withPicture } from "../lib/papers.mjs";
 verdict(await desk(async (it) => {
