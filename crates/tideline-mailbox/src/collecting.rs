@@ -195,6 +195,11 @@ impl<D: Disk> Collector<'_, D> {
         if matches!(outcome, Err(Rejection::MissingAncestor)) && is_needed && is_relied_on {
             self.mailbox.spared.is_wanted = true;
             self.replica.seek_ancestor_aside(poster);
+        } else if matches!(outcome, Err(Rejection::MissingAncestor | Rejection::Declined))
+            && self.replica.expect_more_of_set_aside(poster, &lacking)
+        {
+            self.mailbox.spared.awaits_loading.get_or_insert(serial);
+            return Ok(());
         }
         match outcome {
             Err(Rejection::Disk) => return Err(VisitError::Disk),

@@ -20,6 +20,8 @@ pub(crate) struct Spared {
     pub is_wanted: bool,
     /// Whether this visit has fetched as much as it will of [former members' packs](crate::disowned).
     pub has_enough_disowned: bool,
+    /// The first pack that goes on from set-aside work, which is being loaded for it. It is not saved.
+    pub awaits_loading: Option<Serial>,
 }
 
 impl Spared {

@@ -419,6 +419,12 @@ impl Visit {
     /// Goes back to a pack that could not be taken, if more has come since, or to the
     /// [excluded work](crate::spared) that it may build on. Says whether it did.
     fn retry<D: Disk>(&mut self, mailbox: &mut Mailbox, replica: &Replica<D>) -> bool {
+        if let Some(serial) = mailbox.spared.awaits_loading.take()
+            && self.retries < limits::VISIT_RETRIES
+        {
+            self.go_back(mailbox, serial);
+            return true;
+        }
         let Some((serial, end)) = self.stuck.take() else { return false };
         let spared = mailbox.spared.take_wanted();
         let serial = spared.map_or(serial, |first| first.min(serial));
@@ -426,10 +432,14 @@ impl Visit {
             && mailbox.needs_repair(replica)
             && self.retries < limits::VISIT_RETRIES;
         if is_worth_it {
-            self.retries += 1;
-            mailbox.cursor.serial = mailbox.cursor.serial.min(serial.saturating_sub(1));
+            self.go_back(mailbox, serial);
         }
         is_worth_it
+    }
+
+    fn go_back(&mut self, mailbox: &mut Mailbox, serial: Serial) {
+        self.retries += 1;
+        mailbox.cursor.serial = mailbox.cursor.serial.min(serial.saturating_sub(1));
     }
 
     fn end_page<D: Disk>(

@@ -138,6 +138,7 @@ impl<D: Disk> Replica<D> {
             denied_text: self.loss.denied_text(),
             no_room_for: &self.no_room_for,
             lost: self.loss.tips(),
+            set_aside: self.manifest(),
             partners: self.sessions.len(),
             is_receiving_bulk: self.is_receiving_bulk(now),
             lateness: self.load.lateness(),
@@ -231,6 +232,9 @@ impl<D: Disk> Replica<D> {
         message: Message,
         now: Millis,
     ) -> Result<(), Violation> {
+        if let Message::Probe(query) = &message {
+            self.expect_more_of_set_aside(peer, &query.names);
+        }
         match message {
             Message::Hello(hello) => return self.handle_hello(peer, &hello, now),
             Message::Notices(notices) => self.handle_notices(peer, notices, now),
@@ -241,7 +245,7 @@ impl<D: Disk> Replica<D> {
             Message::Tips(tips) => {
                 let request = self.request_for(peer);
                 self.with_session(peer, now, |it, local| it.on_tips(local, &tips, request));
-                self.offer_set_aside(peer, &tips);
+                self.compare_set_aside(peer, &tips);
             }
             Message::Flushed(end)
                 if self.finish_listening_to(peer, end.status.map(|it| it.copy), now) => {}
@@ -414,6 +418,7 @@ impl<D: Disk> Replica<D> {
             && self.no_room_for.len() < limits::DECLINED_SPONSORS
         {
             self.no_room_for.push(sponsor);
+            self.note_overdrawn(sponsor);
         }
     }
 }

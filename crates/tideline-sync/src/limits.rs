@@ -39,6 +39,8 @@ pub(crate) const SUMMARY_DIGESTS: usize = 32;
 pub(crate) const DECLINED_SPONSORS: usize = 1024;
 /// The most lost tips that a damaged peer asks for at once.
 pub const LOST_TIPS: usize = 64;
+/// The most tips of set-aside work that a peer names.
+pub(crate) const SET_ASIDE_TIPS: usize = 512;
 /// The longest message of presence.
 pub const PRESENCE_BYTES: usize = 1024;
 

@@ -72,6 +72,8 @@ pub struct Tips {
     pub no_room_for: Vec<Key>,
     /// Some tips that the sender's disk has lost. They are wanted even if they are set aside.
     pub lost: Vec<Name>,
+    /// The tips of the work that the sender has set aside and would still take more of.
+    pub set_aside: Vec<Name>,
 }
 
 /// The tips of logs that are crowded, or have nothing essential. Each list deals its tips out by the
@@ -263,6 +265,7 @@ impl Message {
                 }
                 out.put_list(&tips.no_room_for, |key, out| out.put(&key.0));
                 out.put_list(&tips.lost, Name::encode);
+                out.put_list(&tips.set_aside, Name::encode);
             }
             Self::Probe(query) => query.encode(tagged(tag::PROBE, out)),
             Self::Holds(number, bits) => {
@@ -387,6 +390,7 @@ impl Message {
                     Key::decode,
                 )?,
                 lost: from.list(limits::LOST_TIPS, "a list of lost tips", Name::decode)?,
+                set_aside: from.list(limits::SET_ASIDE_TIPS, "a list of tips", Name::decode)?,
             }),
             tag::PROBE => Self::Probe(Query::decode(from)?),
             tag::HOLDS => Self::Holds(from.number()?, bits(from)?),

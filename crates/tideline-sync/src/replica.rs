@@ -173,7 +173,7 @@ impl<D: Disk> Replica<D> {
             load: Load::default(),
             shortage: None,
             next_ping: 0,
-            no_room_for: manifest.sponsors(),
+            no_room_for: Vec::new(),
             set_aside: SetAside::new(manifest),
             accounts: BTreeMap::new(),
             quotas: Quotas::default(),
@@ -183,6 +183,7 @@ impl<D: Disk> Replica<D> {
             witnessed: BTreeSet::new(),
             events: VecDeque::new(),
         };
+        replica.review_allowances();
         replica.release_held(now);
         replica.review_soundness();
         replica
@@ -480,7 +481,7 @@ impl<D: Disk> Replica<D> {
                     self.loss.lacking.bars.given_up.remove(&who);
                 }
             }
-            self.no_room_for = self.set_aside.manifest.sponsors();
+            self.review_allowances();
             self.review_access(now);
         }
         let has_permissions = update.permissions;

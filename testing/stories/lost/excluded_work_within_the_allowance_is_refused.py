@@ -4,11 +4,8 @@ Dee gives Ben a report of 3 MB before either has heard of her removal, and types
 even under `sync --force`: it is "more than colleagues keep". It is lost with her laptop, unless she carries a bundle.
 With CONTROL=1 she hands over the very same work after Ben has heard, and all of it is kept.
 
-Promise: 19, 1 (W1 excepts only what is past 16 MiB).
+Promise: 19, 1.
 Right result: Ben holds the sentence.
-Cause: sync admission/mod.rs `is_used_up` takes any set-aside work for a spent allowance of 16 MiB, but work is set aside from 6 MiB
-(set_aside/burden.rs `is_modest`), at once when the removal comes. Count the manifest's bytes instead.
-Fails with: Ben refuses Dee's last sentence, though her excluded work is far
 """
 from office import *
 

@@ -468,3 +468,52 @@ fn work_within_the_allowance_reaches_colleagues_though_it_is_set_aside() -> Resu
     assert_eq!(count(&cy, "excluded")?, excluded);
     Ok(())
 }
+
+/// Mal writes a long report, which Ann gets and sets aside, and then a sentence that she has yet to get.
+/// Returns the command that asks about that sentence.
+fn leave_a_sentence(
+    sandbox: &Sandbox,
+    [ann, mal]: [&Laptop; 2],
+    hand_over: impl Fn() -> Result<()>,
+) -> Result<String> {
+    let first = mal.field("edit d notes --at 0 --insert 'My first. '", "op")?;
+    fs::create_dir(sandbox.path().join("folder"))?;
+    fs::write(sandbox.path().join("folder/report.md"), "A long report. ".repeat(220_000))?;
+    mal.run("import d folder")?;
+    hand_over()?;
+    let last = mal.field("edit d notes --at 0 --insert 'My last. '", "op")?;
+    ann.run(&format!("revoke d Mal --since {first} --yes"))?;
+    ensure!(count(ann, "set_aside")? > 0);
+    Ok(format!("why d {last}"))
+}
+
+#[test]
+fn setting_work_aside_leaves_the_rest_of_its_authors_allowance() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let mal = colleague(&sandbox, &ann, "Mal", "editor")?;
+    let why = leave_a_sentence(&sandbox, [&ann, &mal], || ann.receive("d", &mal))?;
+    let bob = colleague(&sandbox, &ann, "Bob", "editor")?;
+    assert!(count(&bob, "set_aside")? > 0);
+    for partner in [&mal, &bob] {
+        ann.up()?;
+        partner.sync("d", &ann)?;
+        ann.down()?;
+        assert!(count(&ann, "set_aside")? > 0);
+    }
+    assert_eq!(bob.json(&why)?["excluded"], true);
+    Ok(())
+}
+
+#[test]
+fn the_rest_of_an_allowance_can_be_handed_over_through_a_mailbox() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let hub = HubProcess::start(&sandbox, "hub")?;
+    let [ann, ..] = crate::mailbox::office(&sandbox, &hub, ["editor", "editor"])?;
+    let mal = colleague(&sandbox, &ann, "Mal", "editor")?;
+    let hand_over = || [&ann, &mal, &ann].iter().try_for_each(|it| it.run("sync d").map(drop));
+    let why = leave_a_sentence(&sandbox, [&ann, &mal], hand_over)?;
+    hand_over()?;
+    assert_eq!(ann.json(&why)?["excluded"], true);
+    Ok(())
+}

@@ -71,9 +71,10 @@ impl Offer<'_> {
             let is_wanted = is_relayed || (self.is_needed && is_member);
             let needs_allowance = |log| !is_wanted && !self.may_write(&roster, account, log);
             let logs = BTreeSet::from_iter(branches.iter().map(|&id| graph.branch(id).log));
-            // Work is set aside only when there is a great deal, so it uses up any allowance.
             let is_used_up = |log| {
-                self.set_aside.has_work_of(sponsor, log) || !totals.fits_allowance(account, log)
+                self.set_aside.has_work_of(sponsor, log)
+                    && self.set_aside.sponsors_without_room(graph).contains(&sponsor)
+                    || !totals.fits_allowance(account, log)
             };
             if logs.iter().any(|&log| needs_allowance(log) && is_used_up(log)) {
                 return Err(Decline::Allowance(sponsor));

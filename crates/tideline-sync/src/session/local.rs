@@ -10,7 +10,7 @@ use tideline_core::{
 
 use crate::{
     CopyState, Millis, admission::accounts_of, announced::Announced, bare::WaitingBare,
-    bars::Removals,
+    bars::Removals, set_aside::Manifest,
 };
 
 /// The local replica at one moment.
@@ -38,6 +38,8 @@ pub(crate) struct Local<'a> {
     pub no_room_for: &'a [Key],
     /// The tips that the disk has lost.
     pub lost: &'a BTreeSet<Name>,
+    /// What is set aside.
+    pub set_aside: &'a Manifest,
     /// How many sessions there are.
     pub partners: usize,
     /// Whether some partner seems to be bringing a bulk.

@@ -1,7 +1,7 @@
 //! What is known of the work that is set aside without reading it: whose it is, how much there is,
 //! and on what grounds it does not count.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use tideline_core::{
     Dossier, Key, Log, Malformed, OpId, View,
@@ -11,10 +11,6 @@ use tideline_core::{
 };
 
 use super::Arrivals;
-use crate::{
-    admission::{Account, allowance_bytes},
-    limits,
-};
 
 /// A small description of the work that is set aside, which the host keeps beside that work.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -25,6 +21,8 @@ pub struct Manifest {
     /// The revocations of its authors that stood, each with the grant that gave it its authority.
     revocations: Vec<(OpId, Option<OpId>)>,
     arrivals: Arrivals,
+    /// The sponsors who have offered more than their allowance, though what was taken may fit it.
+    pub(super) overdrawn: Vec<Key>,
 }
 
 /// The end of one branch.
@@ -46,7 +44,13 @@ impl Manifest {
         let revocations = authors(&parts).flat_map(|author| ledger.revocations_of(author));
         let ground = |&entry| (ledger.id(entry), roster.appointment(entry).map(|it| ledger.id(it)));
         let revocations = revocations.filter(|&&entry| roster.stands(entry)).map(ground).collect();
-        Self { grants: passed_grants(&parts, ledger, roster), revocations, parts, arrivals }
+        Self {
+            grants: passed_grants(&parts, ledger, roster),
+            revocations,
+            parts,
+            arrivals,
+            overdrawn: Vec::new(),
+        }
     }
 
     /// Where this work, and all that was set aside before, came in the order of arrival.
@@ -94,38 +98,13 @@ impl Manifest {
 
     /// Whether an operation is not in `graph`, and may be among this work.
     pub fn may_hold(&self, graph: &Graph, name: &Name) -> bool {
-        graph.locate(name).is_none()
-            && self.absent(graph).any(|it| (it.tip.author, it.tip.log) == (name.author, name.log))
+        graph.locate(name).is_none() && self.absent(graph).any(|it| it.is_in_log_of(name))
     }
 
     /// Forgets what `graph` lacks though all the packs have been added to it, since that is lost.
     pub fn forget_absent(&mut self, graph: &Graph) {
         self.parts.retain(|part| graph.locate(&part.tip).is_some());
         self.arrivals.forget_absent(graph);
-    }
-
-    /// The parts that `graph` does not hold and that colleagues would keep, because all that their
-    /// sponsor has here is within the allowances.
-    pub(super) fn owed_to_colleagues(&self, graph: &Graph) -> impl Iterator<Item = &Part> {
-        let (mut totals, mut beyond) = (BTreeMap::<_, (usize, u64)>::new(), BTreeSet::new());
-        for &Part { tip, author, sponsor, bytes, .. } in &self.parts {
-            let account =
-                if author == sponsor { Account::Own(author) } else { Account::PuppetsOf(sponsor) };
-            let total = totals.entry((account, tip.log)).or_default();
-            *total = (total.0 + 1, total.1 + bytes);
-            if total.0 > limits::ALLOWANCE_BRANCHES || total.1 > allowance_bytes(account, tip.log) {
-                beyond.insert(sponsor);
-            }
-        }
-        self.absent(graph).filter(move |part| !beyond.contains(&part.sponsor))
-    }
-
-    /// The names of the tips of those parts, in order, as bytes for a digest.
-    pub(crate) fn owed_tips(&self, graph: &Graph) -> Vec<u8> {
-        let mut bytes = Vec::new();
-        let tips = BTreeSet::from_iter(self.owed_to_colleagues(graph).map(|part| part.tip));
-        tips.iter().for_each(|tip| tip.encode(&mut bytes));
-        bytes
     }
 
     /// Whether it lists anything in this log of `sponsor` or their puppets.
@@ -136,12 +115,6 @@ impl Manifest {
     /// The size of the work of `sponsor` and their puppets that `graph` does not hold.
     pub(crate) fn absent_bytes_of(&self, sponsor: Key, graph: &Graph) -> u64 {
         self.absent(graph).filter(|part| part.sponsor == sponsor).map(|part| part.bytes).sum()
-    }
-
-    /// As many of those who answer for the work as a partner can be told to spare us.
-    pub(crate) fn sponsors(&self) -> Vec<Key> {
-        let sponsors = BTreeSet::from_iter(self.parts.iter().map(|part| part.sponsor));
-        sponsors.into_iter().take(limits::DECLINED_SPONSORS).collect()
     }
 
     /// The last operation of each part.
@@ -170,6 +143,7 @@ impl Manifest {
         });
         self.parts.iter().for_each(|part| out.put(&part.bytes.to_le_bytes()));
         self.arrivals.encode(&mut out);
+        out.put_list(&self.overdrawn, |sponsor, out| out.put(&sponsor.0));
         out
     }
 
@@ -192,12 +166,14 @@ impl Manifest {
             grants: from.list(usize::MAX, WHAT, grant)?,
             revocations: from.list(usize::MAX, WHAT, revocation)?,
             arrivals: Arrivals::default(),
+            overdrawn: Vec::new(),
         };
         for part in &mut manifest.parts {
             part.bytes = from.array().map_or(0, u64::from_le_bytes);
         }
         if !from.rest().is_empty() {
             manifest.arrivals = Arrivals::decode(from)?;
+            manifest.overdrawn = from.list(usize::MAX, WHAT, Key::decode)?;
         }
         Ok(manifest)
     }

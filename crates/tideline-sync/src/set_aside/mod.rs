@@ -6,7 +6,7 @@
 //! is as if it had never come, except that admission does not take it in again.
 //!
 //! It is brought back as soon as a change of permissions could make any of it count, the log turns out
-//! to need it, a member's disk has lost it, a member lacks it and would keep it, or a member's parcel may
+//! to need it, a member's disk has lost it, it is to be shared or added to, or a member's parcel may
 //! build on it. The log is then rewritten again.
 //!
 //! A host takes these steps in this order. After a crash between any two, every operation is in the
@@ -23,6 +23,7 @@ mod arrivals;
 mod burden;
 mod division;
 mod manifest;
+mod sharing;
 
 use std::{collections::BTreeMap, ops::Range};
 
@@ -37,9 +38,7 @@ use tideline_core::{
     rule::{Removal, Standing},
 };
 
-use crate::{
-    Access, Disk, Event, Millis, Position, Replica, SaveError, Tips, limits, session::Source,
-};
+use crate::{Access, Disk, Event, Millis, Position, Replica, SaveError, limits, session::Source};
 
 /// What a replica knows of the work that is set aside.
 #[derive(Debug, Default)]
@@ -93,24 +92,10 @@ impl<D: Disk> Replica<D> {
         let graph = self.dossier.graph();
         self.loss.add(self.set_aside.manifest.absent(graph).map(|part| part.tip));
         self.set_aside.manifest.forget_absent(graph);
-        self.no_room_for = self.set_aside.manifest.sponsors();
+        self.review_allowances();
         self.set_aside.is_graph_ahead = true;
         self.set_aside.is_rewrite_due = true;
         self.release_held(now);
-    }
-
-    /// Takes a partner's tips. A session serves only what is loaded, so the work that is set aside is
-    /// wanted for a member who has lost it, or who has room for it and does not say that they hold it.
-    pub(crate) fn offer_set_aside(&mut self, peer: Key, tips: &Tips) {
-        let is_lacking = tips.names.as_ref().is_some_and(|held| {
-            let mut owed = self.manifest().owed_to_colleagues(self.dossier.graph());
-            owed.any(|it| !tips.no_room_for.contains(&it.sponsor) && !held.names.contains(&it.tip))
-        });
-        if is_lacking && self.access(peer) == Access::Member {
-            self.events.push_back(Event::SetAsideWanted(peer));
-        } else {
-            self.handle_lost_tips(peer, &tips.lost);
-        }
     }
 
     /// Takes a partner's word of the tips that its disk has lost. Nobody else can send what all have
@@ -118,7 +103,7 @@ impl<D: Disk> Replica<D> {
     pub fn handle_lost_tips(&mut self, peer: Key, lost: &[Name]) {
         let is_set_aside = |lost: &Name| {
             let mut parts = self.manifest().absent(self.dossier.graph());
-            parts.any(|part| (part.tip.author, part.tip.log) == (lost.author, lost.log))
+            parts.any(|part| part.is_in_log_of(lost))
         };
         if self.access(peer) == Access::Member && lost.iter().any(is_set_aside) {
             self.events.push_back(Event::SetAsideWanted(peer));
@@ -159,7 +144,7 @@ impl<D: Disk> Replica<D> {
 
     /// Whether a division is better left until the dossier is closed or next opened. It copies the
     /// whole log, so in a large dossier a removed person must not be able to cause one at will.
-    /// And it uses up their allowance, so in no dossier may it overtake work that they are still
+    /// And in no dossier should it overtake work that they are still
     /// handing over, which is the only other cause than a change of permissions.
     pub fn can_division_wait(&self, have_permissions_changed: bool) -> bool {
         let (dossier, SetAside { manifest, is_rewrite_due, .. }) = (&self.dossier, &self.set_aside);
@@ -199,8 +184,11 @@ impl<D: Disk> Replica<D> {
 
     /// Takes up the manifest of a division, so that the inventory no longer expects its work of the log.
     pub fn adopt_manifest(&mut self, manifest: Manifest) {
-        self.no_room_for = manifest.sponsors();
+        let mut overdrawn = std::mem::take(&mut self.set_aside.manifest.overdrawn);
+        overdrawn.retain(|&sponsor| manifest.parts.iter().any(|part| part.sponsor == sponsor));
         self.set_aside.manifest = manifest;
+        self.set_aside.manifest.overdrawn = overdrawn;
+        self.review_allowances();
     }
 
     /// Replaces the log, given the `end` of a [`Divided`]. `install` must put that one's blocks in the

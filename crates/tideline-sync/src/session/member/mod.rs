@@ -172,6 +172,7 @@ impl Member {
         tips.summary = all.summary(local.graph);
         tips.no_room_for = local.no_room_for.into();
         tips.lost = local.lost.iter().copied().take(limits::LOST_TIPS).collect();
+        tips.set_aside = local.set_aside.open_ends(local.graph);
         self.epoch.announced = local.graph.whole();
         (self.epoch.named_tips, self.epoch.tips_query) = (all.listed, Some(number));
     }
