@@ -7,4 +7,5 @@
 
 **Fix.** Evidence first packs the version as it is, since the writer of packs knows that. The test is `so_it_is_where_a_fork_that_the_version_lacks_arrived_first`.
 
-**What is left, by reading.** The fork and the edit that it leaves from must fit one pack. If more than a pack of the version's work arrived between them, that laptop still refuses, and gives no wrong file. It has no test.
+The fork and the edit that it leaves from must also share a pack, which they did not if more than a pack of work had arrived between them. Such a fork is now packed first,
+with just its own past. The test is `so_it_is_where_more_than_a_pack_of_work_arrived_between_the_two_sides`.

@@ -60,6 +60,16 @@ fn evidence_is_just_the_named_version_whoever_makes_it_and_however_late() -> Res
 
 #[test]
 fn so_it_is_where_a_fork_that_the_version_lacks_arrived_first() -> Result<()> {
+    prove_one_side_of_a_fork(0)
+}
+
+#[test]
+fn so_it_is_where_more_than_a_pack_of_work_arrived_between_the_two_sides() -> Result<()> {
+    prove_one_side_of_a_fork(400_000)
+}
+
+/// Cat gets so many `sentences` of Ann's after the side that the version lacks, and before the other.
+fn prove_one_side_of_a_fork(sentences: usize) -> Result<()> {
     let sandbox = Sandbox::new()?;
     let (mut ann, judge) = (founder(&sandbox)?, Laptop::new(&sandbox, "Judge")?);
     let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
@@ -68,6 +78,11 @@ fn so_it_is_where_a_fork_that_the_version_lacks_arrived_first() -> Result<()> {
     ann.receive("d", &dee)?;
     dee.run("edit d notes --at 0 --insert 'Privileged. '")?;
     cat.receive("d", &dee)?;
+    if sentences > 0 {
+        fs::create_dir(sandbox.path().join("folder"))?;
+        fs::write(sandbox.path().join("folder/report.md"), "A long report. ".repeat(sentences))?;
+        ann.run("import d folder")?;
+    }
     write_a_fork(&dee, &ann, &ann, 1)?;
     ann.up()?;
     let version = name(&ann, "As served")?;

@@ -79,6 +79,39 @@ impl Graph {
         }
     }
 
+    /// The steps by which to pack `want` for someone who holds `have`. The last is `want` itself.
+    ///
+    /// A branch that ends with no kept signature where a fork leaves it is proved only by that fork, so
+    /// the two must share a pack. Each such fork therefore goes with just its own past, ahead of whatever
+    /// else arrived between them.
+    pub fn stages_through_forks(&self, have: &Cut, want: &Cut) -> Vec<Cut> {
+        let proven = |op| self.next_proven(op).filter(|&it| want.contains(self, it));
+        let forks = want.branches_beyond(have).map(|id| self.branch(id)).filter_map(|fork| {
+            let first = fork.op_at(fork.seqs.start);
+            let root = self.prev(first).filter(|&root| !have.contains(self, root))?;
+            (want.last(self, fork.parent?) == Some(root) && self.proof(root).is_none())
+                .then_some(first)
+        });
+        let (mut stages, mut stage) = (Vec::new(), have.clone());
+        for first in forks {
+            let mut wanted = vec![first];
+            while !wanted.is_empty() {
+                self.add_history(&mut stage, wanted);
+                wanted = stage.tips(self).into_iter().filter_map(proven).collect();
+                wanted.retain(|&op| !stage.contains(self, op));
+            }
+            if stage
+                .tips(self)
+                .into_iter()
+                .all(|tip| self.proof(tip).is_some() || have.contains(self, tip))
+            {
+                stages.push(stage.clone());
+            }
+        }
+        stages.push(want.clone());
+        stages
+    }
+
     /// Adds to `cut` the part of the history of `ops` that needs no walk. Usually they reach by `prev`
     /// all that arrived up to some point, and that has no past but itself.
     pub(crate) fn add_history_without_walking(&self, cut: &mut Cut, ops: &[Op]) {

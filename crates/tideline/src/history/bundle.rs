@@ -223,7 +223,10 @@ fn pack(
     });
     let entries = permissions.with_past(urgent, is_held);
     let notices = entries.into_iter().filter_map(|entry| permissions.notice(entry)).collect();
-    let packs = graph.packs(&mut have, want)?;
+    let mut packs = Vec::new();
+    for stage in graph.stages_through_forks(&have, want) {
+        packs.extend(graph.packs(&mut have, &stage)?);
+    }
     let packs = packs.iter().map(Vec::as_slice).collect();
     Ok(Bundle { dossier: dossier.id(), extent, packs, notices }.encode())
 }
