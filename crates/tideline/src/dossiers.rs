@@ -9,7 +9,8 @@ use tideline_store::Durability;
 use utoipa::ToSchema;
 
 use crate::{
-    ChangeHubs, Problem, Role, Service, fingerprint::fingerprint, lookup, service::random_bytes,
+    ChangeHubs, Problem, Role, Service, fingerprint::fingerprint, history::extract::is_extract,
+    lookup, service::random_bytes,
 };
 
 const NAME_RECORD: &str = "name";
@@ -52,6 +53,9 @@ pub struct Summary {
     pub operations: u32,
     /// Whether the first copy is complete.
     pub complete: bool,
+    /// Whether it is instead just what an outsider has read from part of a history, such as evidence.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub extract: bool,
     /// Whether its file has lost something.
     pub damaged: bool,
     /// Why it cannot be opened, if it cannot. Only its id and its last name are then known.
@@ -146,6 +150,8 @@ impl Service {
             role: summary.role.map(Role::from),
             operations: summary.operations,
             complete: summary.complete,
+            extract: !summary.complete
+                && is_extract(&self.peer.home().dossier_records(&summary.id.0), summary.operations),
             damaged: summary.damaged,
             unreadable: None,
         };
@@ -156,6 +162,7 @@ impl Service {
             role: None,
             operations: 0,
             complete: false,
+            extract: false,
             damaged: true,
             unreadable: Some(Problem::from(error).cause),
         };

@@ -14,6 +14,7 @@ use crate::{
     content::rival_formats::FormatDispute,
     content::{cut_short, dismissed::Dismissed, excluded, surveys::Surveys},
     exhibits,
+    history::extract::is_extract,
     permissions::{alerts::Alerts, dead_ends, quotas, waivers},
     reachability::Reachability,
     service::Desk,
@@ -48,6 +49,9 @@ pub struct Status {
     pub role: Option<Role>,
     /// Whether the first copy is complete. Until it is, nothing can be signed.
     pub complete: bool,
+    /// Whether it is instead just what an outsider has read from part of a history, such as evidence.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub extract: bool,
     /// What its file has lost, until that is back or the loss is accepted.
     pub damage: Option<Damage>,
     /// What this copy holds back or waits for, because it lost a removal or was restored.
@@ -205,9 +209,10 @@ fn survey(
     alerts.extend(quotas::alerts(dossier, me, &report));
     alerts.extend(exhibits::damage::alert(dossier, &peer, me));
     let network = Reachability { peer: &peer, view: &view, deposits: &deposits, is_online: online };
+    let operations = view.graph().end().0 + report.set_aside as u32;
     Status {
         digest: detail.wants_digest().then(|| view.digest().to_string()),
-        operations: view.graph().end().0 + report.set_aside as u32,
+        operations,
         excluded: view.excluded_count() + report.set_aside,
         set_aside: report.set_aside,
         held: report.held,
@@ -228,6 +233,7 @@ fn survey(
         standing: describe.shown_standing(),
         role: view.roster().role(me).map(Role::from),
         complete: report.complete,
+        extract: !report.complete && is_extract(&records, operations),
         caveats: caveats::of_copy(&view, me, &report),
         damage: report.damage.map(|damage| Damage::describe(dossier, &damage)),
         disk_full: report.disk_full,

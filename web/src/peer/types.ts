@@ -3494,6 +3494,8 @@ export interface components {
             dossier: string;
             /** @description How many of those are excluded. */
             excluded: number;
+            /** @description Whether it is instead just what an outsider has read from part of a history, such as evidence. */
+            extract?: boolean;
             /** @description How many more are held, and not applied, for want of an ancestor. */
             held: number;
             /** @description The hubs that its admins have listed. */
@@ -3595,6 +3597,8 @@ export interface components {
             complete: boolean;
             /** @description Whether its file has lost something. */
             damaged: boolean;
+            /** @description Whether it is instead just what an outsider has read from part of a history, such as evidence. */
+            extract?: boolean;
             /** @description Its id. */
             id: string;
             /** @description The id of the dossier that an admin says it has moved to. */

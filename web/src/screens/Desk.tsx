@@ -188,6 +188,7 @@ function truth({ dossier, editor }: AtDesk): [state: string, words: string] {
   if (strandedIn(editor.document).length)
     return ["unsaved", "Some of your typing is not saved. It is shown above the text."];
   if (dossier.isRemoved.value) return ["waiting", "Your copy stops here"];
+  if (dossier.status.value.extract) return ["waiting", "As a file gave it, for reading only"];
   if (!dossier.status.value.complete)
     return ["waiting", "Still arriving. You can write once it is all here."];
   if (dossier.isWritingPaused.value) {

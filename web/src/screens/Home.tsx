@@ -95,8 +95,19 @@ export function Home({ me, changed }: { me: Identity; changed(): void }) {
   );
 }
 
-function Card({ id, name, role, operations, complete, moved_to, damaged, unreadable }: Summary) {
-  const standing = !complete ? "Still arriving" : role ? STANDINGS[role] : "Removed";
+function Card({
+  id,
+  name,
+  role,
+  operations,
+  complete,
+  extract,
+  moved_to,
+  damaged,
+  unreadable,
+}: Summary) {
+  const partial = extract ? "As a file gave it" : "Still arriving";
+  const standing = !complete ? partial : role ? STANDINGS[role] : "Removed";
   return (
     <li>
       <a href={link({ dossier: id, page: "write" })}>

@@ -81,12 +81,15 @@ export function Sync({ dossier }: Within) {
 }
 
 function obstacles(status: Status, isReachable: boolean): string[] {
-  const { complete, disk_full, held, caveats = [] } = status;
+  const { complete, extract, disk_full, held, caveats = [] } = status;
+  const isArriving = !complete && !extract;
   return [
     !isReachable &&
       "Tideline is not running on this computer, so nothing is being saved or sent. Start it again.",
-    !complete && "Your copy is not complete yet. You can write once a colleague has sent the rest.",
-    !complete &&
+    !!extract && "This is the dossier as a file gave it. Any later work is not here.",
+    isArriving &&
+      "Your copy is not complete yet. You can write once a colleague has sent the rest.",
+    isArriving &&
       "If nobody can send it, “tideline accept-loss --half-copy” in a terminal lets you work with what is here.",
     disk_full &&
       "The disk is full, so nothing new can be saved. Free some space; nothing saved is lost.",

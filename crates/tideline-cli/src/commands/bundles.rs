@@ -111,7 +111,7 @@ impl Context {
                 lines.push(format!("{held} more wait for their ancestors, and are not saved."));
             }
             if !complete {
-                lines.push("Your copy is not complete yet, so you cannot edit it.".into());
+                lines.push("Your copy is not complete yet, so you cannot edit it. `tideline list` and `tideline cat` read it.".into());
             }
             lines
         })

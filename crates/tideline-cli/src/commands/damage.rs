@@ -33,7 +33,9 @@ impl Context {
         let Some(dossier) = dossier_read_by(request) else { return Ok(()) };
         let path = within(dossier, "status?digest=false&moves=false");
         let status: Status = self.client.get(&path).await?;
-        if !status.complete && status.damage.is_none() {
+        if status.extract {
+            self.console.warn("This is the dossier as a file gave it. Any later work is not here.");
+        } else if !status.complete && status.damage.is_none() {
             self.console.alarm(
                 "Only part of this dossier has arrived, so its text may be old or missing.",
                 "finish the first copy with `tideline join` or `tideline sync`",

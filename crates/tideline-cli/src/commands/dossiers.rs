@@ -41,6 +41,7 @@ impl Context {
                 count(summary.operations, "operation"),
                 match (summary.damaged, summary.complete) {
                     (true, _) => "damaged",
+                    (false, false) if summary.extract => "as a file gave it",
                     (false, false) => "first copy incomplete",
                     (false, true) if summary.moved_to.is_some() => "moved",
                     (false, true) => "",

@@ -38,7 +38,9 @@ fn saved(status: &Status) -> Vec<String> {
         let held = count(status.held, "operation");
         lines.push(format!("Held     {held}, not applied until missing ancestors arrive"));
     }
-    if !status.complete {
+    if status.extract {
+        lines.push("Copy     as a file gave it, to be read; any later work is not here".into());
+    } else if !status.complete {
         lines.push("Copy     incomplete, so you cannot edit; sync with any member".into());
     }
     if status.disk_full {

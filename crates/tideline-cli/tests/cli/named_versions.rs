@@ -167,3 +167,17 @@ fn a_version_is_not_named_if_it_would_hold_anything_later_than_was_shown() -> Re
     }
     Ok(())
 }
+
+#[test]
+fn evidence_that_an_outsider_has_read_is_not_said_to_be_arriving() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (mut ann, judge) = (founder(&sandbox)?, Laptop::new(&sandbox, "Judge")?);
+    ann.up()?;
+    save_evidence(&sandbox, &ann, &name(&ann, "As served")?)?;
+    assert!(judge.run("bundle read evidence")?.contains("`tideline cat`"));
+    for command in ["list", "status d"] {
+        let said = judge.run(command)?;
+        assert!(said.contains("as a file gave it") && !said.contains("incomplete"), "{said}");
+    }
+    Ok(())
+}

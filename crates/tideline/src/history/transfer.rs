@@ -151,6 +151,19 @@ pub async fn read_bundle(
         is_whole &= is_applied;
         added += new;
     }
+    let (me, records) = (service.peer.key(), service.peer.home().dossier_records(&id.0));
+    let note_extract = move |open: &mut OpenDossier| {
+        let (report, dossier) = (open.report(), open.dossier());
+        match !report.complete && report.held == 0 && dossier.roster().standing(me).is_none() {
+            true => {
+                super::extract::note(&records, dossier.graph().end().0 + report.set_aside as u32)
+            }
+            false => Ok(()),
+        }
+    };
+    if extent == Extent::Part && added > 0 {
+        service.peer.with(id, note_extract).await??;
+    }
     let finish = move |open: &mut OpenDossier| {
         let is_first_copy = is_whole && !open.is_complete();
         if is_whole {
