@@ -124,7 +124,7 @@ struct Epoch {
 
 /// What there is to send of the operations that a member has asked for.
 enum Next {
-    Pack(Outgoing),
+    Pack(Box<Outgoing>),
     /// Something that must wait.
     Later,
     Nothing,
@@ -510,7 +510,7 @@ impl Member {
         };
         let is_finished = match progress {
             Next::Pack(pack) => {
-                self.epoch.preface.pack = Some(pack);
+                self.epoch.preface.pack = Some(*pack);
                 return self.prefaced_pack(local);
             }
             Next::Later => false,
@@ -609,7 +609,7 @@ impl Member {
         if let Some(&last) = mark.and(pack.ends.iter().max()) {
             upload.on_sent(last, local.now);
         }
-        Next::Pack(pack)
+        Next::Pack(Box::new(pack))
     }
 
     /// Asks for operations that they have offered.
