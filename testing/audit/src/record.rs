@@ -299,6 +299,8 @@ pub struct Reading {
     pub charter: String,
     /// The marked sentences, in the order listed.
     pub collisions: Vec<Collision>,
+    /// A hash of each other view, by its route: documents, comments, versions and clauses.
+    pub views: std::collections::BTreeMap<String, String>,
     /// The [`short`] id of every operation, in the order listed.
     pub log: Vec<String>,
     /// Those that were marked as excluded.

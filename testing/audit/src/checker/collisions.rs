@@ -1,7 +1,6 @@
 //! Peers with equal operations mark the same sentences.
 //!
-//! A digest leaves the marks out, so equal digests alone promise nothing while work is on its way.
-//! Once members have converged, though, they must agree on the marks, whatever excluded work each holds.
+//! Once members have converged, they must agree on the marks, whatever excluded work each holds.
 
 use std::{collections::HashMap, hash::Hash};
 

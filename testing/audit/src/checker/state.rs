@@ -23,7 +23,7 @@ pub fn agreement(evidence: &Evidence) -> Verdict {
     let (mut by_operations, mut by_digest) = (HashMap::new(), HashMap::new());
     let mut were_two_compared = false;
     for &(entry, reading) in evidence.readings.iter().filter(|(_, reading)| reading.is_still()) {
-        let bytes = (&reading.text, &reading.links, &reading.roster);
+        let bytes = (&reading.text, &reading.links, &reading.roster, &reading.views);
         let shown = (bytes, &reading.status.digest, set(&reading.excluded));
         let differs = |other, what| {
             format!("{} and {} have equal {what}", evidence.who(entry), evidence.who(other))

@@ -68,6 +68,7 @@ impl Cast {
         for person in people[FOUNDERS..].iter().filter(|person| person.part != Part::Stranger) {
             tideline(&founder, &["grant", &dossier, &person.key, "--role", "editor"], "op")?;
         }
+        super::views::furnish(&founder, &dossier)?;
         tideline(&founder, &["edit", &dossier, DOCUMENT, "--at", "0", "--insert", ""], "op")?;
         let clerk = tideline(&directory.join("clerk"), &["id"], "key")?;
         let cast = Self { dossier, people, clerk };

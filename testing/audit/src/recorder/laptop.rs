@@ -72,10 +72,10 @@ impl Drop for Running {
 }
 
 #[derive(Deserialize)]
-struct Ready {
+pub struct Ready {
     listen: SocketAddr,
-    api: String,
-    token: String,
+    pub api: String,
+    pub token: String,
 }
 
 pub struct Laptop<'a> {

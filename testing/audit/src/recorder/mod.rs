@@ -21,6 +21,7 @@ mod reader;
 mod shifts;
 pub mod storm;
 mod typist;
+mod views;
 
 use std::{path::PathBuf, time::Duration};
 

@@ -17,7 +17,7 @@ use super::{
     charters::Trustees,
     journal::now,
     laptop::Laptop,
-    links,
+    links, views,
 };
 use crate::record::{Collision, DOCUMENT, Event, Quote, Reading, Status, short};
 
@@ -155,6 +155,7 @@ fn ask(api: &Api, clerk: &str) -> Answer<(Reading, Vec<Operation>, LeftOut)> {
     let Collisions { listed: collisions } = api.get("collisions")?;
     let mut reading =
         Reading { status, text, links, roster, access, charter, collisions, ..Reading::default() };
+    reading.views = views::read(api)?;
     let (mut operations, mut left_out) = (Vec::new(), LeftOut::default());
     for line in api.bytes("log")?.split_inclusive(|&byte| byte == b'\n') {
         let LogLine { operation, excluded } = parse("log", line)?;

@@ -167,6 +167,7 @@ fn a_forgotten_operation_or_dossier_is_caught() {
 fn equal_operations_with_different_bytes_are_caught() {
     assert!(breaches(Promise::Agreement, |it| it.reread(|reading| reading.text.push('!'))) > 0);
     assert!(breaches(Promise::Agreement, |it| it.reread(|it| it.status.digest.clear())) > 0);
+    assert!(breaches(Promise::Agreement, |it| it.reread(|it| _ = it.views.pop_last())) > 0);
 }
 
 #[test]
