@@ -14,7 +14,7 @@ use super::{
 use crate::{
     Anchor, Attribute, Char, Edit, Format, Key, Log, Op, Refusal,
     bits::{masks, stretches},
-    graph::{Effect, Piece},
+    graph::{Effect, Graph, Piece},
     limits,
     ranges::{covers, union, word_of},
 };
@@ -98,7 +98,7 @@ impl Dossier {
         if pieces.is_empty() {
             return Vec::new();
         }
-        let (would_show, deleters) = (self.shown_with(&pieces), deleters(&pieces));
+        let (would_show, deleters) = (self.shown_with(&pieces), deleters(&self.graph, &pieces));
         let places = self.places(union(pieces.iter().flat_map(Piece::chars)));
         let continues = self.continuations(&pieces, &places);
         let numbered = Vec::from_iter(places.iter().enumerate());
@@ -279,22 +279,56 @@ impl Dossier {
             let (_, &(end, index)) = stretches.range(..=char).next_back()?;
             (char < end).then_some(index)
         };
-        let spans = pieces.iter().filter_map(|piece| {
-            let mut ends = piece.chars().flat_map(|chars| [chars.start, chars.end - 1]);
-            let first = ends.next()?;
-            let follower = match piece.effect() {
-                Effect::Typed { anchor, .. } | Effect::Pasted { anchor, .. } => {
-                    self.text.follower(anchor)
+        let mut spans = Vec::new();
+        let mut join = |chars: &[Char]| {
+            let indexes = chars.iter().filter_map(|&char| Some((char, place_of(char)?)));
+            let indexes = indexes.filter(|it| self.root_of(it.0) == self.root_of(chars[0]));
+            let ends =
+                indexes.map(|it| (it.1, it.1)).reduce(|all, it| (all.0.min(it.0), all.1.max(it.1)));
+            spans.extend(ends.map(|(first, last)| first + 1..last + 1).filter(|it| !it.is_empty()));
+        };
+        // Replicas cut keystrokes into pieces as they arrive, so one that begins a piece is treated as any other.
+        for piece in pieces {
+            let before =
+                self.graph.prev(piece.first()).filter(|&it| !self.verdicts.counts(&self.graph, it));
+            match (before.map(|it| self.graph.piece(it).effect()), piece.effect()) {
+                (Some(Effect::Typed { chars: earlier, .. }), Effect::Typed { anchor, chars })
+                    if anchor == Anchor::after(earlier.start) =>
+                {
+                    join(&[earlier.start, chars.end - 1])
                 }
-                _ => None,
-            };
-            let root = self.root_of(first);
-            let others = ends.chain(follower).filter(|&char| self.root_of(char) == root);
-            let indexes = others.chain([first]).filter_map(place_of);
-            let indexes = Vec::from_iter(indexes);
-            Some(indexes.iter().min()? + 1..indexes.iter().max()? + 1)
-        });
-        union(spans)
+                (_, Effect::Typed { anchor, chars } | Effect::Pasted { anchor, chars }) => join(&[
+                    chars.start,
+                    chars.end - 1,
+                    self.text.follower(anchor).unwrap_or(chars.start),
+                ]),
+                (before, Effect::Erased { chars, backward }) => {
+                    let first = if backward { chars.end - 1 } else { chars.start };
+                    let with_earlier = match before {
+                        Some(Effect::Erased { chars: earlier, .. }) => {
+                            Some([first.min(earlier.start), first.max(earlier.start)])
+                        }
+                        _ => None,
+                    };
+                    // Only where another stretch begins can two neighbours be in different places.
+                    let within =
+                        stretches.range(chars.start + 1..chars.end).map(|(&it, _)| [it - 1, it]);
+                    let pairs = with_earlier.into_iter().chain(within);
+                    pairs.filter(|&it| self.were_written_in_turn(it)).for_each(|it| join(&it));
+                }
+                _ => join(&Vec::from_iter(piece.chars().flat_map(|it| [it.start, it.end - 1]))),
+            }
+        }
+        union(spans.into_iter())
+    }
+
+    /// Whether one character was the next that its author wrote after another, with no other edit between.
+    fn were_written_in_turn(&self, [earlier, later]: [Char; 2]) -> bool {
+        let [(one, its), (next, theirs)] = [earlier, later].map(|it| self.graph.origin(it));
+        if one == next {
+            return earlier + 1 == later;
+        }
+        earlier + 1 == its.end && later == theirs.start && self.graph.prev(next) == Some(one)
     }
 }
 
@@ -354,19 +388,27 @@ fn inserts(piece: &Piece) -> bool {
     matches!(piece.effect(), Effect::Typed { .. } | Effect::Pasted { .. })
 }
 
-/// For each deleted character, the nearest entry at or before it names a piece that deletes it.
-fn deleters(pieces: &[Piece]) -> BTreeMap<Char, Op> {
+/// For each deleted character, the nearest entry at or before it names an edit that deletes it, which is
+/// the same on every replica.
+fn deleters(graph: &Graph, pieces: &[Piece]) -> BTreeMap<Char, Op> {
     let mut deletions = Vec::new();
     for piece in pieces {
         match piece.effect() {
-            Effect::Erased { chars, .. } => deletions.push((chars, piece.first())),
+            Effect::Erased { chars, backward } => deletions.extend(chars.clone().map(|char| {
+                let nth = if backward { chars.end - 1 - char } else { char - chars.start };
+                (char..char + 1, Op(piece.first().0 + nth))
+            })),
             Effect::Edit(Edit::Delete { ranges }) => {
                 deletions.extend(ranges.iter().map(|chars| (chars.clone(), piece.first())));
             }
             _ => {}
         }
     }
-    deletions.sort_unstable_by_key(|(chars, _)| chars.start);
+    deletions.sort_unstable_by(|&(ref chars, op), &(ref others, other)| {
+        (chars.start.cmp(&others.start))
+            .then_with(|| graph.position(op).1.cmp(&graph.position(other).1))
+            .then_with(|| graph.id(op).cmp(&graph.id(other)))
+    });
     let (mut starts, mut done) = (BTreeMap::new(), 0);
     for (chars, op) in deletions {
         if chars.end > done {

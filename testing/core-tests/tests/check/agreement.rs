@@ -2,7 +2,10 @@
 
 use anyhow::Result;
 use tideline_core::{Attribute, Change, Edit, Format, Growth, Op, Spans, Styling};
-use tideline_core_tests::paths::{self, Path};
+use tideline_core_tests::{
+    observation::{Scope, observe},
+    paths::{self, Path},
+};
 
 use crate::{
     collisions::{meet, team},
@@ -51,6 +54,24 @@ fn a_later_record_of_a_line_prevails_whatever_its_id() -> Result<()> {
         assert_eq!(in_force(&ann), Some(Op(ann.dossier.graph().end().0 - 1)));
     }
     Ok(())
+}
+
+#[test]
+fn excluded_passages_are_the_same_whether_keystrokes_arrived_singly_or_together() -> Result<()> {
+    let [mut ann, mut bob, mut cy] = team(0, "The pier is sold. It was cheap.")?;
+    let mut watcher = cy.clone();
+    let typing = (0..).zip(["N", "o", "w", " "]).map(|(at, letter)| (at, 0, letter));
+    for (at, delete, letter) in typing.chain([(33, 1, ""), (32, 1, ""), (31, 1, "")]) {
+        bob.splice(at, delete, letter)?;
+        watcher.hear(&bob)?;
+        watcher.sign(&Edit::NewDocument { name: "sources".into() })?;
+    }
+    cy.hear(&bob)?;
+    cy.splice(2, 0, "-")?;
+    ann.remove(&bob)?;
+    meet([&mut watcher, &mut ann, &mut cy])?;
+    assert_eq!(watcher.dossier.excluded_passages(bob.signer.key()).len(), 2);
+    observe(&watcher.dossier).require_same(&observe(&cy.dossier), Scope::Operations)
 }
 
 #[test]
