@@ -529,3 +529,27 @@ fn a_barred_admin_who_lets_the_other_back_in_frees_nobody() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn a_bar_outlasts_its_author_but_he_raises_none_afterwards() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let mal = colleague(&sandbox, &ann, "Mal", "editor")?;
+    let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
+    let ben = colleague(&sandbox, &ann, "Ben", "admin")?;
+    let (old, new) = (id_of(&ann)?, ann.field("move d --yes", "dossier")?);
+    ben.run("revoke d Mal --yes")?;
+    ann.receive(&old, &ben)?;
+    ann.run(&format!("revoke {new} Ben --yes"))?;
+    ben.run("revoke d Dee --yes")?;
+    ann.receive(&old, &ben)?;
+    ann.up()?;
+    assert!(!gets_news(&mal, &ann, &new)?);
+    assert!(gets_news(&dee, &ann, &new)?);
+    assert!(concerns(&dee, &new)?.contains(&"barred".into()));
+
+    let third = ann.field(&format!("move {new} --yes"), "dossier")?;
+    let members = &ann.json(&format!("members {third}"))?["members"];
+    assert!(members[&mal.key].is_null() && members[&dee.key] == "editor", "{members}");
+    Ok(())
+}

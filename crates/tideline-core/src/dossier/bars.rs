@@ -64,13 +64,40 @@ impl View<'_> {
         }
     }
 
-    /// Whether a removal that missed the move bars its subject. Its author must be an admin here, or
-    /// those from whom the move was an escape could shut everyone out of the new dossier too. For the
-    /// same reason it must not be one that had fallen at the move, and that their votes have revived.
+    /// Whether a removal that missed the move bars its subject. Its author must be an admin here, or have
+    /// been one when it was recorded. Otherwise those from whom the move was an escape could shut everyone
+    /// out of the new dossier too. For the same reason it must not be one that had fallen at the move, and
+    /// that their votes have revived.
     pub fn is_binding(&self, missed: &MissedRemoval) -> bool {
         missed.role_left.is_none()
             && !missed.was_seen
-            && self.permissions().roster.role(missed.author) == Some(Role::Admin)
+            && (self.permissions().roster.role(missed.author) == Some(Role::Admin)
+                || self.outlasts_its_author(missed))
+    }
+
+    /// Whether a bar stays though its author is an admin no more. It does if another admin had recorded
+    /// it by then, so he can raise none afterwards. But its subject can still escape by removing him.
+    fn outlasts_its_author(&self, missed: &MissedRemoval) -> bool {
+        let (graph, ledger, roster) = (self.graph(), self.ledger(), self.roster());
+        let was_admin = |who| {
+            let mut seats = ledger.seats_of(who).iter();
+            seats.any(|seat| seat.role == Role::Admin && roster.stands(seat.grant))
+        };
+        let departures =
+            ledger.revocations_of(missed.author).iter().filter(|&&it| roster.stands(it));
+        let is_escape = departures.clone().any(|&it| ledger.get(it).author == missed.who);
+        if is_escape || !was_admin(missed.author) {
+            return false;
+        }
+        let records = self.settings().all_of(Subject::Transcribed);
+        records.filter_map(|op| self.record_in(op)).any(|(op, record)| {
+            let follows = |&it| graph.is_found_in_past(graph.op_of(it), op, usize::MAX);
+            record.permission.author == missed.author
+                && graph.author(op) != missed.author
+                && was_admin(graph.author(op))
+                && record.id() == missed.revocation
+                && !departures.clone().any(follows)
+        })
     }
 
     /// The `barred`, and whoever only they have made an admin. Nor does a waiver come into force because

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::View;
+use super::{View, moving::Origin};
 use crate::{
     Action, Key, Permissions, Role,
     rule::{Entry, Seat},
@@ -30,6 +30,41 @@ impl View<'_> {
         if suspects.is_empty() {
             return Unvouched::default();
         }
+        let (roster, trusted) = (self.permissions().roster, self.vouched_roles(trusted, suspects));
+        let below = |role| {
+            let people = roster.people().map(|(who, _)| who);
+            people.filter(|who| trusted.get(who) < Some(&role)).collect()
+        };
+        Unvouched { readers: below(Role::Reader), admins: below(Role::Admin) }
+    }
+
+    /// The members who are not `barred`, but whom only the barred have promoted, each with the role that
+    /// they would otherwise have.
+    pub fn promoted_by(&self, origin: &Origin, barred: &BTreeSet<Key>) -> BTreeMap<Key, Role> {
+        if barred.is_empty() {
+            return BTreeMap::new();
+        }
+        let Permissions { ledger, roster, .. } = self.permissions();
+        let vouched = self.vouched_roles(&origin.carried, barred);
+        let is_sound = |seat: &&Seat| {
+            let is_by_admin = vouched.get(&ledger.get(seat.grant).author) == Some(&Role::Admin);
+            roster.is_open(ledger, seat) && (is_by_admin || seat.grant == Entry::CREATE)
+        };
+        let promoted = |(who, role): (Key, Role)| {
+            let &highest = vouched.get(&who)?;
+            let sound = ledger.seats_of(who).iter().filter(is_sound).map(|seat| seat.role);
+            let due = sound.max().unwrap_or(highest);
+            (due < role).then_some((who, due))
+        };
+        roster.members().filter_map(promoted).collect()
+    }
+
+    /// The highest role that each person has had on the word of anyone but the suspects.
+    fn vouched_roles(
+        &self,
+        trusted: &BTreeMap<Key, Role>,
+        suspects: &BTreeSet<Key>,
+    ) -> BTreeMap<Key, Role> {
         let Permissions { ledger, roster, .. } = self.permissions();
         let mut trusted = trusted.clone();
         trusted.retain(|who, _| !suspects.contains(who));
@@ -43,11 +78,7 @@ impl View<'_> {
                 *highest = role.max(*highest);
             }
         }
-        let below = |role| {
-            let people = roster.people().map(|(who, _)| who);
-            people.filter(|who| trusted.get(who) < Some(&role)).collect()
-        };
-        Unvouched { readers: below(Role::Reader), admins: below(Role::Admin) }
+        trusted
     }
 
     /// Whether a grant of `role` to `who` that comes next after `prev` only gives back part of what

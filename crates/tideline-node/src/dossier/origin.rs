@@ -6,7 +6,7 @@
 //! members who lack the old dossier.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, Mutex, PoisonError, Weak, mpsc},
 };
 
@@ -24,6 +24,8 @@ pub struct Barred {
     pub lost: BTreeSet<Key>,
     /// Those whose removal is, or may be hidden, in a dossier from which this one was moved.
     pub missed: BTreeSet<Key>,
+    /// Other members whom only the barred have promoted since a move, each with their earlier role.
+    pub promoted: BTreeMap<Key, Role>,
 }
 
 /// A copy of the dossier from which one was moved, with what it knows of its own origin.
@@ -91,20 +93,21 @@ impl OpenDossier {
     pub fn barred(&self) -> Barred {
         let (view, mut everyone) =
             (self.dossier().now(), BTreeSet::from_iter(self.replica.barred()));
-        let mut missed = BTreeSet::new();
+        let (mut missed, mut promoted) = (BTreeSet::new(), BTreeMap::new());
         if let Some(inheritance) = &self.inheritance {
             let binding = inheritance.missed.iter().filter(|it| view.is_binding(it));
             missed
                 .extend(binding.filter(|it| inheritance.is_unsettled(&view, it)).map(|it| it.who));
             missed.extend(view.barred_by_fork().get(&inheritance.origin.mover));
             everyone.extend(&inheritance.barred);
+            promoted = view.promoted_by(&inheritance.origin, &inheritance.barred);
             for loss in inheritance.losses.values() {
                 let barred = inheritance.barred_by(&view, loss);
                 missed.extend(barred.intersection(&loss.subjects));
                 everyone.extend(barred);
             }
         }
-        Barred { everyone, lost: self.replica.lost_removals(), missed }
+        Barred { everyone, lost: self.replica.lost_removals(), missed, promoted }
     }
 
     /// Forgets what it has inherited, because it has just been tied to its origin.

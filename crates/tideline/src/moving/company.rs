@@ -1,6 +1,6 @@
 //! Who comes along to a new dossier, and with what role and name.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, collections::BTreeMap};
 
 use serde_json::json;
 use tideline_core::{
@@ -32,6 +32,16 @@ impl Company {
     /// The members of a dossier, but for those whom the request leaves out or a notice removes.
     /// Someone whom a notice demotes comes with the lower role.
     pub fn of(view: &View, me: Key, request: &Move) -> Result<Self, Problem> {
+        Self::with_lowered(view, me, request, &BTreeMap::new())
+    }
+
+    /// The same, where some come with no more than a `lowered` role.
+    fn with_lowered(
+        view: &View,
+        me: Key,
+        request: &Move,
+        lowered: &BTreeMap<Key, Role>,
+    ) -> Result<Self, Problem> {
         let (ledger, roster) = (view.ledger(), view.roster());
         let find = |typed: &[String]| {
             typed.iter().map(|it| lookup::person(view, it)).collect::<Result<Vec<_>, _>>()
@@ -41,6 +51,7 @@ impl Company {
         let is_wanted = |key| !unwanted.contains(&key) && (only.is_empty() || only.contains(&key));
         let (mut left_out, mut coming) = (Vec::new(), vec![(me, Role::Admin)]);
         for (key, role) in roster.members().filter(|&(key, _)| key != me) {
+            let role = lowered.get(&key).map_or(role, |&lower| role.min(lower));
             match access.role(key).filter(|_| is_wanted(key)) {
                 Some(noticed) => coming.push((key, role.min(noticed))),
                 None => left_out.push(key),
@@ -90,7 +101,8 @@ impl Company {
         Ok(members.filter(|&key| ouster.authors.contains(&key) || is_gone(key)).collect())
     }
 
-    /// These people, less those whom an earlier move left barred by a remover who comes along too.
+    /// These people, less those whom an earlier move left barred, and without the promotions that those
+    /// have given. A remover whom this move leaves out bars nobody.
     pub fn without_the_barred(
         self,
         view: &View,
@@ -99,14 +111,16 @@ impl Company {
     ) -> Result<Self, Problem> {
         let Some(Inheritance { origin, missed, .. }) = &inheritance else { return Ok(self) };
         let (me, comes) = (self.members[0].key, |who| self.members.iter().any(|it| it.key == who));
-        let missed = Vec::from_iter(missed.iter().filter(|it| comes(it.author)).cloned());
+        let heeded = missed.iter().filter(|it| !self.left_out.contains(&it.author));
+        let missed = Vec::from_iter(heeded.cloned());
         let barred = view.bars(origin, &missed);
         if barred.contains(&me) {
             let hint = "another admin must waive it, or its author must stay behind";
             return Err(Kind::Forbidden.because("a removal of you missed the last move", hint));
         }
+        let lowered = view.promoted_by(origin, &barred);
         request.without.extend(barred.into_iter().filter(|&it| comes(it)).map(|it| it.to_string()));
-        Ok(Self { inheritance, ..Self::of(view, me, &request)? })
+        Ok(Self { inheritance, ..Self::with_lowered(view, me, &request, &lowered)? })
     }
 
     /// A digest of all that gives anyone power in the new dossier.

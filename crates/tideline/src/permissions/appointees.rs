@@ -1,4 +1,4 @@
-//! Removing a barred admin removes the keys that are barred for his sake too.
+//! Removing a barred admin removes the keys that are barred for his sake too, and takes back his promotions.
 //!
 //! His removal was lost with a disk, or missed a move. A fresh one keeps the grants that he has made
 //! since, and ends every bar that rested on his. So without this, his puppets would be served again.
@@ -15,7 +15,8 @@ use crate::{Kind, Person, Problem, list};
 const MOST_REMOVED: usize = 64;
 
 impl Plan<'_> {
-    /// Adds a removal of each member whose bar this would end, but for those who are `kept`.
+    /// Adds a removal of each member whose bar this would end, and a demotion of each whom only the barred
+    /// have promoted, but for those who are `kept`.
     pub(super) fn remove_the_freed(
         &mut self,
         barred: &Barred,
@@ -37,12 +38,16 @@ impl Plan<'_> {
         }
         self.freed = Vec::from_iter(freed);
         for who in self.freed.clone().into_iter().filter(|who| !kept.contains(who)) {
-            self.add(|view, me| view.plan_removal(me, who, None))?;
+            self.add(|view, me| match barred.promoted.get(&who) {
+                Some(&role) if !barred.everyone.contains(&who) => view.plan_grant(me, who, role),
+                _ => view.plan_removal(me, who, None),
+            })?;
         }
         Ok(())
     }
 
-    /// The open seats' grants of the barred members who would be served after this plan, oldest first.
+    /// The open seats' grants of the barred members who would be served after this plan, and the
+    /// promotions that would no longer be in doubt, oldest first.
     fn grants_to_the_freed(&self, barred: &Barred) -> Vec<Entry> {
         let Permissions { ledger, roster, .. } = self.after.permissions();
         let revocations =
@@ -59,9 +64,11 @@ impl Plan<'_> {
         let subjects = &barred.lost | &barred.missed;
         // The last bar takes with it those on people whom its subject restored without any grant.
         let ends_every_bar = sponsors.is_superset(&subjects);
-        for grant in ledger.entries().filter(|&it| ledger.is_grant(it) && roster.stands(it)) {
-            if sponsors.contains(&ledger.get(grant).author) {
-                sponsors.extend(ledger.get(grant).who());
+        // A puppet whom an honest admin has demoted keeps a seat even if the plan undoes its first grant.
+        let Permissions { ledger: earlier, roster: before, .. } = self.before.permissions();
+        for grant in earlier.entries().filter(|&it| earlier.is_grant(it) && before.stands(it)) {
+            if sponsors.contains(&earlier.get(grant).author) {
+                sponsors.extend(earlier.get(grant).who());
             }
         }
         let is_freed = |&&who: &&Key| {
@@ -70,15 +77,23 @@ impl Plan<'_> {
                 && (ends_every_bar || sponsors.contains(&who))
         };
         let seats = barred.everyone.iter().filter(is_freed).flat_map(|&who| ledger.seats_of(who));
-        let open = seats.filter(|seat| roster.stands(seat.grant) && roster.is_open(ledger, seat));
+        let promoted = barred.promoted.iter().filter(|(who, _)| is_freed(who));
+        let promotions = promoted.flat_map(|(&who, &due)| {
+            ledger.seats_of(who).iter().filter(move |seat| seat.role > due)
+        });
+        let open = seats
+            .chain(promotions)
+            .filter(|seat| roster.stands(seat.grant) && roster.is_open(ledger, seat));
         Vec::from_iter(BTreeSet::from_iter(open.map(|seat| seat.grant)))
     }
 }
 
 /// What a plan does about those whose bars it ends, in sentences.
 pub(super) fn cautions(plan: &Plan) -> impl Iterator<Item = String> {
-    let is_kept = |&who: &Key| plan.after.permissions().roster.role(who).is_some();
-    let (kept, removed): (Vec<Key>, Vec<Key>) = plan.freed.iter().copied().partition(is_kept);
+    let [before, after] = [plan.before, &plan.after].map(|it| it.permissions().roster);
+    let (staying, removed): (Vec<Key>, Vec<Key>) =
+        plan.freed.iter().partition(|&&who| after.role(who).is_some());
+    let (lowered, kept) = staying.iter().partition(|&&who| after.role(who) < before.role(who));
     let names = |keys: Vec<Key>| {
         let people = Vec::from_iter(keys.into_iter().map(|it| Person::of(&plan.before.now(), it)));
         (!people.is_empty()).then(|| list(&people, "and"))
@@ -88,8 +103,13 @@ pub(super) fn cautions(plan: &Plan) -> impl Iterator<Item = String> {
             "This also removes {names}, whom only the barred have let in, unless you keep them."
         )
     });
-    let kept = names(kept).map(|names| {
-        format!("You keep {names}, whom only the barred have let in. They will be sent everything.")
+    let lowered = names(lowered).map(|names| {
+        format!(
+            "This also demotes {names}, whom only the barred have promoted, unless you keep them."
+        )
     });
-    removed.into_iter().chain(kept)
+    let kept = names(kept).map(|names| {
+        format!("You keep {names}, whom only the barred have let in or promoted. They will be sent everything.")
+    });
+    removed.into_iter().chain(lowered).chain(kept)
 }
