@@ -107,6 +107,11 @@ impl<D: Disk> Replica<D> {
         Some(self.sessions.get(&peer)?.progress(self.local(0)))
     }
 
+    /// What a peer has named, and the catch-up with them has yet to bring.
+    pub fn unreceived(&self, peer: Key) -> Vec<tideline_core::graph::Name> {
+        self.sessions.get(&peer).map(Session::unreceived).unwrap_or_default()
+    }
+
     /// The peers that have sessions.
     pub fn peers(&self) -> impl Iterator<Item = Key> {
         self.sessions.keys().copied()

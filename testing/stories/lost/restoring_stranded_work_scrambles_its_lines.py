@@ -4,7 +4,6 @@
 Promises: 90 (edits after a lost one can be restored), 1, 33.
 Right result: the restored lease reads as she wrote it.
 Cause: core pack/stranded.rs:146 (`Sheet::left_of`) ignores `Anchor::is_line`, and puts each insertion right beside its anchor. Whole lines sort last there.
-Fails with: the lease comes back as
 """
 from office import *
 from disks import *

@@ -5,7 +5,6 @@ The deed's file and the block with its key are intact, but no command gives it b
 Promises: 90 (edits after a lost one can be restored), 25, 1.
 Right result: some command gives the deed back, such as `fetch`, or a `restore --all` into a new dossier.
 Cause: with no founding she is no member of an incomplete copy, so `restore` and tideline damage.rs `accept_half_copy` refuse, and `fetch` looks at no stranded exhibit.
-Fails with: `excluded` offers the deed, but neither `restore` nor `fetch` gives
 """
 from office import *
 from disks import *

@@ -4,7 +4,6 @@ and the next `restore --all` signs a second lease, with the withdrawn 400, for a
 Promise: 19 (work can be restored, once), 90.
 Right result: what has been restored is not restored again.
 Cause: tideline content/stranded.rs `Recovery::plan` takes work for restored only while some document still has exactly its name and text. Nothing retires it.
-Fails with: the stranded lease was restored twice: {
 """
 from office import *
 from disks import *

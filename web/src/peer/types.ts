@@ -3400,6 +3400,8 @@ export interface components {
             documents?: string[];
             /** @description How many exhibits. */
             exhibits?: number;
+            /** @description The id of the new dossier that has taken all this, if the disk has lost the old one's founding. */
+            new_dossier?: string | null;
             /** @description How many passages. */
             passages: number;
         };
@@ -3572,7 +3574,7 @@ export interface components {
          * @description What was done with some stranded text.
          * @enum {string}
          */
-        StrandedKind: "wrote" | "deleted" | "commented" | "attached";
+        StrandedKind: "wrote" | "deleted" | "struck" | "unstruck" | "commented" | "attached";
         /** @description Something that one person did after an edit which the disk has lost. */
         StrandedPassage: {
             /** @description The name of its document, if that is known. */

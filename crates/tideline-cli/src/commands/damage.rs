@@ -73,7 +73,10 @@ impl Context {
         let accepted: Damage = self.client.post(&path, &request).await?;
         self.console.report(&accepted, |_| {
             let folder = self.home.path().join("dossiers");
-            vec![format!("The loss is accepted. What was damaged is kept in {}.", folder.display())]
+            vec![
+                format!("The loss is accepted. What was damaged is kept in {}.", folder.display()),
+                "`tideline excluded` shows any text or exhibit that can still be restored.".into(),
+            ]
         })
     }
 }

@@ -134,12 +134,16 @@ impl Context {
     pub async fn restore(&self, Passages { dossier, ops, by, .. }: Passages) -> Outcome {
         let filter = PassageFilter { ops, by };
         let restored = self.client.post(&within(&dossier, "restore"), &filter).await?;
-        self.console.report(&restored, |Restored { passages, exhibits, documents, caveat }| {
+        self.console.report(&restored, |restored| {
+            let Restored { passages, exhibits, documents, new_dossier, caveat } = restored;
             let files = (*exhibits > 0).then(|| format!(" and {}", count(*exhibits, "exhibit")));
             let (passages, files) = (count(*passages, "passage"), files.unwrap_or_default());
             let all = format!("Restored {passages}{files}, signed as your own work.");
             let made = documents.iter().map(|name| format!("Stranded work is now in {name:?}."));
-            std::iter::once(all).chain(made).chain(caveat.clone()).collect()
+            let moved = new_dossier.iter().map(|id| {
+                format!("The disk has lost this dossier's founding, so all that is in a new one, {id:.12}.")
+            });
+            std::iter::once(all).chain(moved).chain(made).chain(caveat.clone()).collect()
         })
     }
 
@@ -181,6 +185,8 @@ fn stranded_lines(StrandedPassage { document, kind, text, .. }: &StrandedPassage
     let verb = match kind {
         StrandedKind::Wrote => "Written",
         StrandedKind::Deleted => "Deleted",
+        StrandedKind::Struck => "Struck out",
+        StrandedKind::Unstruck => "No longer struck out",
         StrandedKind::Commented => "Said in a comment",
         StrandedKind::Attached => "Attached as an exhibit",
     };

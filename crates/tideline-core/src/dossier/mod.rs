@@ -66,6 +66,7 @@ pub use formatting::{Formatting, Orphans, Reformatting, Replaced, RivalFormats, 
 pub use inheritance::{Inheritance, LostRemovals, Source};
 pub use merge::collision::{Choice, Collision, Recorder, Reversal, Ruling, Survey, Wording};
 pub use merge::lines::{Change, Rewrite, Styling, style_between};
+pub(crate) use merge::lines::{GONE, LEAD};
 pub use merge::repeats::{RepeatedDocument, RepeatedText};
 pub use merge::tables::RowEdit;
 pub use missed_removals::MissedRemoval;

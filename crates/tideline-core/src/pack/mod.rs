@@ -25,6 +25,7 @@ mod scout;
 mod select;
 mod skim;
 mod stranded;
+mod stranded_tree;
 mod witness;
 mod work;
 mod write;

@@ -263,9 +263,10 @@ impl<'a> Attempt<'a> {
 const UNEVEN: &str = "a pack does not come out even";
 
 impl LinkReader for Attempt<'_> {
-    /// No text depends on which operation is linked.
+    /// A stranded operation has no handle, so each is known by its first character, as a document by its root.
     fn op(&mut self, from: &mut Reader) -> Result<Op, Refusal> {
-        Ok(self.link(from).map(|_| Op(0))?)
+        let (lane, seq) = self.link(from)?;
+        Ok(Op(self.chars_at(lane, seq).0.and_then(|mut chars| chars.next()).unwrap_or(LOST)))
     }
 
     fn char(&mut self, from: &mut Reader) -> Result<Char, Refusal> {

@@ -1,22 +1,28 @@
-//! The text and the exhibits in stranded blocks: those that are intact, and follow one that a disk has lost.
+//! The text, formatting and exhibits in stranded blocks: those that are intact, and follow one that a disk has lost.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
     Pack,
     skim::{Hint, Skimmer, hint},
+    stranded_tree::{Letter, LetterId, Reading},
 };
-use crate::{Anchor, Attachment, Char, Digest, Edit, Key, Setting, Side, graph::Graph, limits};
+use crate::{
+    Anchor, Attachment, Attribute, Char, Digest, Edit, Format, Growth, Key, Op, Setting, Side,
+    Spans, graph::Graph, limits,
+};
 
 /// Something that an author did in stranded blocks.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum StrandedText {
     /// A document that was made in them, with its text as they leave it.
     Document {
-        /// Its first name.
+        /// Its last name.
         name: String,
         /// Its text.
         text: String,
+        /// Its formatting.
+        spans: Spans,
     },
     /// Text that was written at one place, as they leave it.
     Written {
@@ -24,17 +30,30 @@ pub enum StrandedText {
         beside: Option<Char>,
         /// The text.
         text: String,
+        /// The formatting that they give it.
+        spans: Spans,
+    },
+    /// Characters of the graph that were struck out, or whose striking was undone.
+    Striking {
+        /// They begin at this side of this character.
+        from: (Char, Side),
+        /// They end at this side of this one.
+        to: (Char, Side),
+        /// Which of the two was done.
+        is_struck: bool,
     },
     /// Characters of the graph that were deleted.
     Deleted(std::ops::Range<Char>),
     /// A comment, a reply, or a new wording of one.
     Remark(String),
-    /// A file that they leave on the list. They may hold its only key.
+    /// A file that they name. They may hold its only key.
     Exhibit {
         /// How to recognise and decrypt its bytes.
         attachment: Box<Attachment>,
         /// Its last name.
         name: String,
+        /// Whether they take it off the list.
+        is_deleted: bool,
     },
 }
 
@@ -52,7 +71,11 @@ impl Graph {
             match skimmer.skim(pack) {
                 Some(edits) => edits.into_iter().for_each(|(by, edit)| sheet.apply(by, edit)),
                 None if pack.witnesses.iter().any(|it| it.author == author) => {
-                    let written = |text| StrandedText::Written { beside: None, text };
+                    let written = |text| StrandedText::Written {
+                        beside: None,
+                        text,
+                        spans: Spans::default(),
+                    };
                     sheet.loose.extend(pack.bare_text().map(written));
                 }
                 None => {}
@@ -72,29 +95,29 @@ impl Pack {
     }
 }
 
-/// A stranded character, in a list with its neighbours.
-struct Letter {
-    /// It is absent if it is deleted, or is another author's, or begins a passage.
-    char: Option<char>,
-    before: usize,
-    after: usize,
-}
-
-/// The stranded characters in passages. Each passage is a ring, which begins at a blank letter.
+/// The stranded characters in passages, each of which hangs from a root of its own.
 #[derive(Default)]
 struct Sheet {
     /// The handle of the first stranded character.
     first: Char,
     author: Hint,
     letters: Vec<Letter>,
-    /// The letter of each stranded character.
-    by_handle: Vec<usize>,
-    /// Each passage's blank letter, and the passage with no text yet.
-    passages: Vec<(usize, StrandedText)>,
+    /// The letter of each stranded character, and the root of its passage.
+    by_handle: Vec<(LetterId, LetterId)>,
+    /// By their roots.
+    passages: BTreeMap<LetterId, Passage>,
+    formats: Vec<Format>,
     deleted: BTreeSet<Char>,
     exhibits: BTreeMap<Digest, StrandedText>,
     /// What has no place in a passage.
     loose: Vec<StrandedText>,
+}
+
+enum Passage {
+    /// A document, with its name.
+    Document(String),
+    /// Text at one side of a character of the graph, or else of a lost one.
+    Beside(Option<(Char, Side)>),
 }
 
 impl Sheet {
@@ -102,21 +125,37 @@ impl Sheet {
         let is_wanted = by == self.author;
         match edit {
             Edit::NewDocument { name } => {
-                let root = self.begin(StrandedText::Document { name, text: String::new() });
-                self.by_handle.push(root);
+                let root = self.begin(Passage::Document(name));
+                self.by_handle.push((root, root));
             }
-            Edit::Insert { anchor, text } => {
-                let mut left = self.left_of(anchor);
+            Edit::Insert { anchor: Anchor { char, side, is_line }, text } => {
+                let (mut hook, root) = match self.letter_of(char) {
+                    Some((parent, root)) => ((parent, side, is_line), root),
+                    None => {
+                        let beside = (char < self.first).then_some((char, side));
+                        let root = self.begin(Passage::Beside(beside));
+                        ((root, Side::After, false), root)
+                    }
+                };
                 for char in text.chars() {
-                    left = self.put_after(left, is_wanted.then_some(char));
-                    self.by_handle.push(left);
+                    let letter = self.letters.len() as LetterId;
+                    self.letters.push(Letter { char: is_wanted.then_some(char), hook: Some(hook) });
+                    self.by_handle.push((letter, root));
+                    hook = (letter, Side::After, false);
+                }
+            }
+            Edit::Format(format) if is_wanted => self.formats.push(format),
+            Edit::Set { setting: Setting::DocumentName(Op(root), name), .. } if is_wanted => {
+                let passage = self.letter_of(root).and_then(|it| self.passages.get_mut(&it.0));
+                if let Some(Passage::Document(old)) = passage {
+                    *old = name;
                 }
             }
             Edit::Delete { ranges } if is_wanted => {
                 let end = self.first.saturating_add(self.by_handle.len() as u32);
                 for char in ranges.into_iter().flat_map(|range| range.start..range.end.min(end)) {
                     match self.letter_of(char) {
-                        Some(letter) => self.letters[letter].char = None,
+                        Some((letter, _)) => self.letters[letter as usize].char = None,
                         None => _ = self.deleted.insert(char),
                     }
                 }
@@ -132,60 +171,77 @@ impl Sheet {
                 if is_wanted =>
             {
                 let id = attachment.id();
-                match is_deleted {
-                    true => self.exhibits.remove(&id),
-                    false => self.exhibits.insert(id, StrandedText::Exhibit { attachment, name }),
-                };
+                self.exhibits.insert(id, StrandedText::Exhibit { attachment, name, is_deleted });
             }
             _ => {}
         }
     }
 
-    /// The letter after which an insertion goes. One author's insertions are never concurrent, so
-    /// each goes right beside its anchor.
-    fn left_of(&mut self, Anchor { char, side, .. }: Anchor) -> usize {
-        match (self.letter_of(char), side) {
-            (Some(letter), Side::After) => letter,
-            (Some(letter), Side::Before) => self.letters[letter].before,
-            (None, _) => {
-                let beside = (char < self.first).then_some(char);
-                self.begin(StrandedText::Written { beside, text: String::new() })
-            }
-        }
-    }
-
-    fn letter_of(&self, char: Char) -> Option<usize> {
+    /// The letter of a stranded character, and the root of its passage.
+    fn letter_of(&self, char: Char) -> Option<(LetterId, LetterId)> {
         self.by_handle.get(char.checked_sub(self.first)? as usize).copied()
     }
 
-    fn begin(&mut self, passage: StrandedText) -> usize {
-        let blank = self.letters.len();
-        self.letters.push(Letter { char: None, before: blank, after: blank });
-        self.passages.push((blank, passage));
-        blank
+    fn begin(&mut self, passage: Passage) -> LetterId {
+        let root = self.letters.len() as LetterId;
+        self.letters.push(Letter { char: None, hook: None });
+        self.passages.insert(root, passage);
+        root
     }
 
-    fn put_after(&mut self, before: usize, char: Option<char>) -> usize {
-        let (new, after) = (self.letters.len(), self.letters[before].after);
-        self.letters.push(Letter { char, before, after });
-        self.letters[before].after = new;
-        self.letters[after].before = new;
-        new
+    /// Lays a format on the passages in which it begins and ends.
+    fn paint<'a>(&self, reading: &mut Reading<'a>, format: &'a Format) {
+        let place_in = |root, char| {
+            self.letter_of(char).filter(|it| it.1 == root).map(|it| reading.places(it.0).start)
+        };
+        let ending = self.letter_of(format.last).map(|(last, root)| {
+            let grown = reading.places(last);
+            let end = match format.growth {
+                Growth::None | Growth::Heads => grown.start + 1,
+                Growth::Unbounded => grown.end,
+                Growth::Until(limit) => place_in(root, limit)
+                    .map_or(grown.end, |it| it.clamp(grown.start + 1, grown.end)),
+            };
+            place_in(root, format.first).unwrap_or(reading.places(root).start + 1)..end
+        });
+        let beginning =
+            self.letter_of(format.first).filter(|it| place_in(it.1, format.last).is_none());
+        let beginning =
+            beginning.map(|(first, root)| reading.places(first).start..reading.places(root).end);
+        beginning.into_iter().chain(ending).for_each(|places| reading.paint(format, places));
+    }
+
+    /// What a format does to the striking of the graph's own characters, if that is known.
+    fn striking(&self, format: &Format) -> Option<StrandedText> {
+        let edge = |char, side| match self.letter_of(char).map(|it| &self.passages[&it.1]) {
+            Some(Passage::Beside(place)) => *place,
+            Some(Passage::Document(_)) => None,
+            None => (char < self.first).then_some((char, side)),
+        };
+        let (from, to) = (edge(format.first, Side::Before)?, edge(format.last, Side::After)?);
+        let is_struck = !format.value.is_empty();
+        (format.attribute == Attribute::STRIKE && from != to).then_some(StrandedText::Striking {
+            from,
+            to,
+            is_struck,
+        })
     }
 
     fn finish(self) -> Vec<StrandedText> {
-        let mut all = Vec::new();
-        for (blank, mut passage) in self.passages {
-            if let StrandedText::Document { text, .. } | StrandedText::Written { text, .. } =
-                &mut passage
-            {
-                let next =
-                    |&letter: &usize| Some(self.letters[letter].after).filter(|&it| it != blank);
-                let ring = std::iter::successors(Some(blank), next);
-                text.extend(ring.filter_map(|letter| self.letters[letter].char));
+        let mut reading = Reading::of(&self.letters);
+        self.formats.iter().for_each(|format| self.paint(&mut reading, format));
+        let mut all = Vec::from_iter(self.passages.iter().map(|(&root, passage)| {
+            let (text, spans) = reading.passage(root);
+            match passage {
+                Passage::Document(name) => {
+                    StrandedText::Document { name: name.clone(), text, spans }
+                }
+                Passage::Beside(place) => {
+                    StrandedText::Written { beside: place.map(|it| it.0), text, spans }
+                }
             }
-            all.push(passage);
-        }
+        }));
+        all.extend(self.formats.iter().filter_map(|format| self.striking(format)));
         for char in self.deleted {
             match all.last_mut() {
                 Some(StrandedText::Deleted(range)) if range.end == char => range.end += 1,
@@ -206,7 +262,7 @@ impl StrandedText {
                 text.is_empty()
             }
             Self::Deleted(chars) => chars.is_empty(),
-            Self::Exhibit { .. } => false,
+            Self::Striking { .. } | Self::Exhibit { .. } => false,
         }
     }
 }

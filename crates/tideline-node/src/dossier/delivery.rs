@@ -205,6 +205,7 @@ impl OpenDossier {
         queues.close();
         if self.is_current(remote, queues) {
             self.send_queues.remove(&remote);
+            self.note_awaited(remote);
             self.replica.detach(remote, self.peer.now());
         }
     }

@@ -1,6 +1,7 @@
 //! One dossier on this peer: its thread and its log while it is open, and its summary while not.
 
 mod addendum;
+mod awaited;
 mod checking;
 pub(crate) mod damage;
 pub(crate) mod delivery;

@@ -333,6 +333,7 @@ impl Peer {
                 open.replica.resync(key, now);
             } else if let Some(queues) = open.send_queues.remove(&key) {
                 queues.close();
+                open.note_awaited(key);
                 open.replica.detach(key, now);
             }
         })

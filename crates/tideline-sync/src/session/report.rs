@@ -82,6 +82,13 @@ impl Session {
         }
     }
 
+    /// What the peer has named, and this catch-up has yet to bring.
+    pub fn unreceived(&self) -> Vec<Name> {
+        let holdings = self.known_holdings();
+        let all = holdings.offered.iter().chain(&holdings.asked).copied();
+        all.filter(|_| self.conversation.phase() != Phase::CAUGHT_UP).collect()
+    }
+
     fn outcome(&self, local: Local) -> Outcome {
         if let Some((_, why)) = self.conversation.pause() {
             return Outcome::Blocked(Obstacle::DeclinedByThem(why));

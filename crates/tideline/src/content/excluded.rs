@@ -12,7 +12,8 @@ use utoipa::{IntoParams, ToSchema};
 use super::{
     cut_short,
     dismissed::Dismissed,
-    stranded::{Recovery, Stranded, StrandedPassage},
+    recovery::{self, Recovery},
+    stranded::{Stranded, StrandedPassage},
     surroundings::surroundings,
 };
 use crate::{
@@ -144,6 +145,9 @@ pub struct Restored {
     /// The documents that were made for those of them that were stranded.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub documents: Vec<String>,
+    /// The id of the new dossier that has taken all this, if the disk has lost the old one's founding.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub new_dossier: Option<String>,
     /// A warning, if only part of someone's work is here.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub caveat: Option<String>,
@@ -183,13 +187,20 @@ pub async fn restore(
     dossier: &str,
     filter: PassageFilter,
 ) -> Result<Restored, Problem> {
+    let refuge = match filter.ops.is_empty() {
+        true => service.refuge(dossier, filter.by.clone()).await?,
+        false => None,
+    };
+    let (new_dossier, rescued) = refuge.map(|(id, passages)| (id.to_string(), passages)).unzip();
+    let dossier = &new_dossier.clone().unwrap_or_else(|| dossier.into());
     let stranded = Stranded::read(service, dossier).await?;
     let (me, records) = (service.peer.key(), service.records(dossier).await?);
     let plan = move |dossier: &Dossier| {
-        let recovery = match filter.ops.is_empty() {
-            true => Recovery::plan(dossier, &stranded.passages(dossier, filter.by.as_deref())?),
-            false => Recovery::default(),
+        let stranded = match rescued {
+            None if filter.ops.is_empty() => stranded.passages(dossier, filter.by.as_deref())?,
+            rescued => rescued.unwrap_or_default(),
         };
+        let mut recovery = Recovery::plan(dossier, &records, &stranded);
         let (passages, exhibits) = match filter.select(dossier) {
             Err(problem) if problem.kind == Kind::NotFound && !recovery.is_empty() => {
                 <_>::default()
@@ -197,24 +208,26 @@ pub async fn restore(
             selected => selected?,
         };
         let exhibits = exhibits.into_iter().map(|it| (it.attachment, it.name));
-        let exhibits = Vec::from_iter(exhibits.chain(recovery.exhibits));
+        let exhibits = Vec::from_iter(exhibits.chain(recovery.exhibits.drain(..)));
         let authors = passages.iter().map(|passage| passage.author);
         let restored = Restored {
-            passages: passages.len() + recovery.passages,
+            passages: passages.len() + recovery.passages(),
             exhibits: exhibits.len(),
-            documents: recovery.documents,
+            documents: recovery.names(),
+            new_dossier,
             caveat: cut_short::caveat(&dossier.now(), me, &records, authors),
         };
         let listings = exhibits::excluded::plan_restoration(dossier, exhibits);
-        Ok((dossier.plan_restoration(&passages), listings, recovery.revisions, restored))
+        Ok((dossier.plan_restoration(&passages), listings, recovery, restored))
     };
-    let sign = |desk: &mut Desk, plan: (_, Vec<_>, Vec<_>, Restored)| {
-        let (restoration, listings, revisions, restored) = plan;
-        desk.sign(|author| {
+    let sign = |desk: &mut Desk, plan: (_, Vec<_>, Recovery, Restored)| {
+        let (restoration, listings, recovery, restored) = plan;
+        let copies = desk.sign(|author| {
             author.restore(&restoration)?;
             listings.iter().try_for_each(|edit| author.edit(edit).map(drop))?;
-            author.revise(&revisions)
+            recovery.write(author)
         })?;
+        recovery::note_copies(&desk.open.records(), copies);
         Ok(restored)
     };
     service.with(dossier, |desk| Ok(desk.open.bring_back()?)).await?;

@@ -9,6 +9,7 @@ pub(crate) mod dismissed;
 pub(crate) mod documents;
 pub(crate) mod excluded;
 pub(crate) mod misplaced;
+mod recovery;
 pub(crate) mod repeats;
 pub(crate) mod rival_formats;
 pub(crate) mod stranded;

@@ -9,7 +9,7 @@ use tideline_core::{Attachment, Dossier, Edit, OpId, Role};
 use tokio_util::io::{StreamReader, SyncIoBridge};
 use utoipa::{IntoParams, ToSchema};
 
-use super::lookup::require_free;
+use super::{lookup::require_free, spare_keys};
 use crate::{Problem, Service, Signed, service::Desk};
 
 /// The name of a file that is being attached.
@@ -48,9 +48,13 @@ pub async fn attach(
     let file = SyncIoBridge::new(StreamReader::new(parts));
     let attachment = service.peer.store_attachment(id, file).await?;
     // The bytes are durable first, so that no crash can leave a name without them.
-    let signed = service.list_attachment(id, attachment, name).await;
+    let signed = service.list_attachment(id, attachment, name.clone()).await;
     if signed.is_err() {
         _ = service.peer.destroy_attachment(id, &attachment).await;
+    } else {
+        let records = service.peer.home().dossier_records(&id.0);
+        // The exhibit is saved and listed, so a disk that has filled since must not make this fail.
+        _ = service.aside(move || spare_keys::keep(&records, attachment, name)).await;
     }
     Ok(Attached { signed: signed?, exhibit: attachment.id().to_string() })
 }

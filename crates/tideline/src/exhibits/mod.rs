@@ -12,6 +12,7 @@ pub(crate) mod excluded;
 pub(crate) mod listing;
 mod lookup;
 mod names;
+pub(crate) mod spare_keys;
 
 pub use self::{
     attaching::{Attached, Naming, attach},

@@ -32,7 +32,7 @@ pub enum Extent {
     Damaged,
     /// An earlier version, or what somebody else lacked.
     Part,
-    /// All that its maker held, who had word of a change of permissions and lacked the work before it.
+    /// All that its maker held, who had word of other work that had yet to come.
     Behind,
     /// The part of a first copy with which its maker had chosen to work.
     Half,
@@ -66,7 +66,7 @@ impl Extent {
             Self::Half
         } else if !is_member(desk.me()) && permissions.roster.standing(desk.me()).is_some() {
             Self::Stopped
-        } else if permissions.notice_entries().any(is_awaited) {
+        } else if permissions.notice_entries().any(is_awaited) || open.awaits_work() {
             Self::Behind
         } else if desk.dossier().now().sound_pointer().is_some() {
             Self::Moved

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tideline_core::{Edit, Op, Pack, StrandedText};
+use tideline_core::{Attribute, Change, Edit, Op, Pack, Side, Spans, StrandedText, Styling};
 
 use crate::{seeds, writer::Writer};
 
@@ -54,6 +54,7 @@ fn every_letter_that_was_written_after_a_loss_and_not_deleted_is_read() -> Resul
                 StrandedText::Document { text, .. } => later = text,
                 StrandedText::Written { text, .. } => in_notes.extend(text.bytes()),
                 StrandedText::Deleted(_)
+                | StrandedText::Striking { .. }
                 | StrandedText::Remark(_)
                 | StrandedText::Exhibit { .. } => {}
             }
@@ -65,5 +66,87 @@ fn every_letter_that_was_written_after_a_loss_and_not_deleted_is_read() -> Resul
         [&mut written, &mut in_notes].into_iter().for_each(|letters| letters.sort_unstable());
         assert_eq!(in_notes, written, "seed {seed}");
     }
+    Ok(())
+}
+
+/// Each slot's formats, leaving out those that are never read from there.
+fn looks(text: &str, spans: &Spans) -> Vec<(Attribute, u32, String)> {
+    let is_read = |attribute, slot: u32| match attribute {
+        Attribute::PARAGRAPH => slot == 0 || text.as_bytes()[slot as usize - 1] == b'\n',
+        _ => slot > 0 && !attribute.is_line_record(),
+    };
+    let all =
+        spans.iter().flat_map(|(its, slots, value)| slots.map(move |it| (its, it, value.into())));
+    all.filter(|it| is_read(it.0, it.1)).collect()
+}
+
+/// What `survivor` reads of all that `ann` has done since they were the same.
+fn stranded_since(survivor: &Writer, ann: &Writer) -> Result<Vec<StrandedText>> {
+    let (held, all) = (survivor.dossier.graph(), ann.dossier.graph());
+    let pack = Pack::decode(&all.block(held.end()..all.end())?.pack)?;
+    Ok(held.stranded_text([&pack], ann.signer.key()))
+}
+
+#[test]
+fn a_stranded_document_has_the_lines_and_the_formatting_that_its_author_saw() -> Result<()> {
+    const PIECES: [&str; 7] = ["", "a", "\n", "rent ", "\nThe tenant", "Pay it.\n", "One\ntwo\n"];
+    for seed in seeds(200) {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let [mut ann] = Writer::team(["ann"], 1, [0; 32])?;
+        let survivor = ann.clone();
+        ann.sign(&Edit::NewDocument { name: "lease".into() })?;
+        for _ in 0..30 {
+            let (text, mut spans) = (ann.text(), Spans::default());
+            let heads = text.match_indices('\n').map(|it| it.0 as u32 + 1);
+            let starts = Vec::from_iter([0].into_iter().chain(heads));
+            let line = random.random_range(0..starts.len());
+            let at = random.random_range(0..=text.len() as u32);
+            let (at, length) = match random.random_bool(0.5) {
+                true => (at, random.random_range(0..9).min(text.len() as u32 - at)),
+                false => (starts[line], starts.get(line + 1).map_or(0, |it| it - starts[line])),
+            };
+            let (mut changes, choice) = (Vec::new(), random.random_range(0..3));
+            match random.random_range(0..6) {
+                0 => spans.set(Attribute::STRIKE, at + 1..at + 1 + length, ["", "1", "1"][choice]),
+                1 => {
+                    let style = ["", "quote", "number 0"][choice];
+                    spans.set(Attribute::PARAGRAPH, starts[line]..starts[line] + 1, style);
+                }
+                _ => {
+                    let insert = PIECES[random.random_range(0..PIECES.len())].into();
+                    changes.push(Change {
+                        at,
+                        delete: if choice == 0 { length } else { 0 },
+                        insert,
+                    });
+                }
+            }
+            ann.change(&changes, &spans, Styling::ByLine)?;
+        }
+        let (text, spans) = match stranded_since(&survivor, &ann)?.pop() {
+            Some(StrandedText::Document { text, spans, .. }) => (text, spans),
+            _ => Default::default(),
+        };
+        assert_eq!(text, ann.text(), "seed {seed}");
+        let seen = ann.dossier.now().spans(ann.root());
+        assert_eq!(looks(&text, &spans), looks(&text, &seen), "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_stranded_striking_of_older_words_is_read() -> Result<()> {
+    let [mut ann] = Writer::team(["ann"], 1, [0; 32])?;
+    ann.splice(0, 0, "Rent 400.")?;
+    let (survivor, mut spans) = (ann.clone(), Spans::default());
+    spans.set(Attribute::STRIKE, 6..9, "1");
+    ann.change(&[], &spans, Styling::ByLine)?;
+    let [StrandedText::Striking { from, to, is_struck: true }] =
+        stranded_since(&survivor, &ann)?[..]
+    else {
+        panic!("the striking is lost");
+    };
+    let places = [from, to].map(|(char, side)| (survivor.dossier.position_of(char), side));
+    assert_eq!(places, [(5, Side::Before), (7, Side::After)]);
     Ok(())
 }

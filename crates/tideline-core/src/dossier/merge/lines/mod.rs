@@ -28,11 +28,11 @@ use crate::dossier::Splice;
 use crate::{Anchor, Attribute, Char};
 
 /// The value of [`Attribute::GONE`] over lines that were dropped whole.
-pub(in crate::dossier) const GONE: &str = "gone";
+pub(crate) const GONE: &str = "gone";
 /// The value of [`Attribute::SEAM`] from a line's last character to the head of the one that was joined to it.
 const JOINED: &str = "joined";
 /// Its value on a head that was hidden because its line came to be the first.
-pub(in crate::dossier) const LEAD: &str = "lead";
+pub(crate) const LEAD: &str = "lead";
 
 /// Replaces a stretch of a document. Positions count code points.
 #[derive(Clone, Debug, PartialEq, Eq)]

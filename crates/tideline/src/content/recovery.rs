@@ -1,0 +1,199 @@
+//! Signing [stranded](super::stranded) work again.
+//!
+//! It is restored into documents of its own. Its places in the others cannot be known for certain,
+//! and if the lost work ever comes back it is applied there after all. An exhibit is simply listed again.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tideline_core::{Attachment, Author, Dossier, OpId, Refusal, Revision, Spans, limits};
+use tideline_store::{Durability, Records};
+
+use super::stranded::{Stranded, StrandedKind, StrandedPassage};
+use crate::{
+    Problem, Service,
+    dossiers::{self, NewDossier},
+    service::Desk,
+};
+
+/// The name of the document for what belongs to none that is known.
+const HOMELESS: &str = "Stranded work";
+/// The room that is left in a name for saying that it is recovered.
+const SUFFIX_BYTES: usize = 32;
+/// The record of the [`Copies`] that have been made.
+const COPIES_RECORD: &str = "recovered-documents";
+/// The record that names the dossier which has taken the work of one that lost its founding.
+const REFUGE_RECORD: &str = "recovered-into";
+
+/// The hash of each stranded document's name and text, and then the id of a document that restored it.
+type Copies = Vec<[[u8; 32]; 2]>;
+
+/// New documents that hold stranded passages, and the exhibits to list again.
+#[derive(Default)]
+pub(super) struct Recovery {
+    /// By their new names.
+    documents: BTreeMap<String, Recovered>,
+    /// Each with its name.
+    pub exhibits: Vec<(Attachment, String)>,
+}
+
+/// The stranded passages of one document.
+#[derive(Default)]
+struct Recovered {
+    text: String,
+    /// How many characters the text has.
+    length: u32,
+    spans: Spans,
+    passages: usize,
+    hash: [u8; 32],
+}
+
+impl Recovery {
+    /// Plans one for each document that has passages, unless the one that an earlier recovery made is
+    /// still there. `records` are those of `dossier`.
+    pub fn plan(dossier: &Dossier, records: &Records, passages: &[StrandedPassage]) -> Self {
+        let (mut recovery, mut found) = (Self::default(), BTreeMap::<&str, Recovered>::new());
+        for passage in passages {
+            let name = passage.document.as_deref().unwrap_or(HOMELESS);
+            match passage.attachment {
+                Some(attachment) => recovery.exhibits.push((attachment, passage.text.clone())),
+                None => found.entry(name).or_default().add(passage),
+            }
+        }
+        let view = dossier.now();
+        let listed =
+            BTreeSet::from_iter(view.documents().iter().map(|it| dossier.graph().id(it.op).0));
+        let copies = load_copies(records).into_iter().filter(|[_, copy]| listed.contains(copy));
+        let restored = BTreeSet::from_iter(copies.map(|[hash, _]| hash));
+        for (name, mut document) in found {
+            let key = blake3::hash(name.as_bytes());
+            document.hash = blake3::keyed_hash(key.as_bytes(), document.text.as_bytes()).into();
+            // Equal text shows an earlier recovery too, should the record be lost.
+            let text_of = |name: &str| view.document(name).map(|it| view.text(it.root));
+            let fits = |name: &String| {
+                !recovery.documents.contains_key(name)
+                    && text_of(name).is_none_or(|it| it == document.text)
+            };
+            if !restored.contains(&document.hash)
+                && let Some(name) = names_for(name).find(fits).filter(|it| text_of(it).is_none())
+            {
+                recovery.documents.insert(name, document);
+            }
+        }
+        recovery
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.documents.is_empty() && self.exhibits.is_empty()
+    }
+
+    /// The names of its documents.
+    pub fn names(&self) -> Vec<String> {
+        self.documents.keys().cloned().collect()
+    }
+
+    /// How many passages they hold.
+    pub fn passages(&self) -> usize {
+        self.documents.values().map(|it| it.passages).sum()
+    }
+
+    /// Signs its documents. Once they are saved, the result is for [`note_copies`].
+    pub fn write(self, author: &mut Author) -> Result<Copies, Refusal> {
+        let write = |(name, Recovered { text, length, spans, hash, .. })| {
+            let root = author.graph().char_count();
+            author.revise(&[Revision::Make { name, text }])?;
+            author.format_new(root, length, &spans)?;
+            Ok([hash, author.graph().id(author.graph().origin(root).0).0])
+        };
+        self.documents.into_iter().map(write).collect()
+    }
+}
+
+impl Recovered {
+    /// Adds a passage as a paragraph of its own.
+    fn add(&mut self, StrandedPassage { kind, text, spans, .. }: &StrandedPassage) {
+        if self.passages > 0 {
+            self.push("\n\n");
+        }
+        for (attribute, slots, value) in spans.iter() {
+            self.spans.set(attribute, slots.start + self.length..slots.end + self.length, value);
+        }
+        self.passages += 1;
+        let label = match kind {
+            StrandedKind::Wrote | StrandedKind::Attached => return self.push(text),
+            StrandedKind::Deleted => "Deleted",
+            StrandedKind::Struck => "Struck out",
+            StrandedKind::Unstruck => "No longer struck out",
+            StrandedKind::Commented => "Comment",
+        };
+        self.push(&format!("[{label}: {text}]"));
+    }
+
+    fn push(&mut self, text: &str) {
+        self.text += text;
+        self.length += text.chars().count() as u32;
+    }
+}
+
+/// Remembers what has been restored. A failure means only that it could be restored again.
+pub(super) fn note_copies(records: &Records, copies: Copies) {
+    if !copies.is_empty() {
+        let all = [load_copies(records), copies].concat();
+        _ = records.put(COPIES_RECORD, all.as_flattened().as_flattened(), Durability::Durable);
+    }
+}
+
+fn load_copies(records: &Records) -> Copies {
+    let bytes = records.get(COPIES_RECORD).ok().flatten().unwrap_or_default();
+    bytes.as_chunks::<32>().0.as_chunks().0.to_vec()
+}
+
+/// The names that the recovered part of a document can have, the best first.
+fn names_for(name: &str) -> impl Iterator<Item = String> {
+    let numbered = (2..).map(move |nth: u32| format!("{} (recovered {nth})", stem(name)));
+    [name.to_owned(), format!("{} (recovered)", stem(name))].into_iter().chain(numbered)
+}
+
+fn stem(name: &str) -> &str {
+    &name[..name.floor_char_boundary(limits::NAME_BYTES - SUFFIX_BYTES)]
+}
+
+impl Service {
+    /// Nothing can be signed in a dossier whose founding is lost. Once that loss is accepted, this gives
+    /// its stranded work, and a dossier of the user's alone that has its files and is to take it.
+    pub(super) async fn refuge(
+        &self,
+        dossier: &str,
+        by: Option<String>,
+    ) -> Result<Option<(OpId, Vec<StrandedPassage>)>, Problem> {
+        let unfounded = |desk: &mut Desk| {
+            let is_lost =
+                desk.dossier().graph().ledger().is_empty() && desk.open.damage().is_none();
+            Ok(is_lost.then(|| (desk.dossier().clone(), desk.open.records())))
+        };
+        let Some((copy, records)) = self.with(dossier, unfounded).await? else { return Ok(None) };
+        let (old, stranded) = (copy.id(), Stranded::read(self, dossier).await?);
+        let passages = self.aside(move || stranded.passages(&copy, by.as_deref())).await??;
+        if passages.is_empty() {
+            return Ok(None);
+        }
+        let recorded = records.get(REFUGE_RECORD)?.and_then(|it| it.try_into().ok()).map(OpId);
+        let new = match recorded.filter(|it| self.peer.dossiers().contains(it)) {
+            Some(new) => new,
+            None => self.make_refuge(old).await?,
+        };
+        records.put(REFUGE_RECORD, &new.0, Durability::Durable)?;
+        let files = passages.iter().filter_map(|it| it.attachment).collect();
+        self.peer.share_attachments(old, new, files).await?;
+        Ok(Some((new, passages)))
+    }
+
+    async fn make_refuge(&self, old: OpId) -> Result<OpId, Problem> {
+        let summary = self.summaries().await?.into_iter().find(|it| it.id == old.to_string());
+        let title = summary.and_then(|it| it.name).unwrap_or_else(|| HOMELESS.into());
+        let (admins, trustees, quorum, hubs) = Default::default();
+        let name = format!("{} (recovered)", stem(&title));
+        let made =
+            dossiers::create(self, NewDossier { name, admins, trustees, quorum, hubs }).await?;
+        self.find(&made.dossier).await
+    }
+}
