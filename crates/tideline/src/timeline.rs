@@ -161,6 +161,13 @@ impl Service {
         self.view_whole(dossier, answer).await
     }
 
+    /// Whether any of a dossier's work is set aside.
+    pub(crate) async fn has_set_aside(&self, dossier: &str) -> Result<bool, Problem> {
+        let count =
+            |desk: &mut Desk| Ok(desk.open.manifest().absent_operations(desk.dossier().graph()));
+        Ok(self.with(dossier, count).await? > 0)
+    }
+
     /// Brings back the work that is set aside if `seek` needs it, so that a plan can then refer to it.
     /// Returns what that plan needs for its own [`Timeline`].
     pub(crate) async fn load_past(

@@ -125,13 +125,7 @@ pub async fn import_folder(
     dossier: &str,
     request: FolderImport,
 ) -> Result<FolderImported, Problem> {
-    let bases = request.files.iter().filter_map(|file| file.basis.as_ref()?.own_version().ok());
-    let mut versions = Vec::from_iter(bases.chain([&request.version]).cloned());
-    // A file may really have begun in any earlier round trip.
-    let earlier = RoundTrips::load(&service.records(dossier).await?);
-    versions.extend(earlier.imports.into_iter().map(|it| it.version).chain(earlier.exports));
-    let seek = move |past: &Timeline| versions.iter().try_for_each(|it| it.require_in(past));
-    service.load_past(dossier, seek).await?;
+    load_versions(service, dossier, &request).await?;
     let trips = RoundTrips::amend(service, dossier, |it| it.unfinished += 1).await?;
     let me = service.peer.key();
     let plan = move |dossier: &Dossier| FolderPlan::of(dossier, me, &trips, request);
@@ -154,4 +148,23 @@ pub async fn import_folder(
     // The edits are saved whether or not this is, and the record then says that it is incomplete.
     _ = RoundTrips::amend(service, dossier, finish).await;
     imported
+}
+
+/// Brings back the work that is set aside, if a file may have begun in a version that has some of it.
+async fn load_versions(
+    service: &Service,
+    dossier: &str,
+    request: &FolderImport,
+) -> Result<(), Problem> {
+    // The search takes a copy of the dossier, for which saves wait.
+    if !service.has_set_aside(dossier).await? {
+        return Ok(());
+    }
+    let bases = request.files.iter().filter_map(|file| file.basis.as_ref()?.own_version().ok());
+    let mut versions = Vec::from_iter(bases.chain([&request.version]).cloned());
+    // A file may really have begun in any earlier round trip.
+    let earlier = RoundTrips::load(&service.records(dossier).await?);
+    versions.extend(earlier.imports.into_iter().map(|it| it.version).chain(earlier.exports));
+    let seek = move |past: &Timeline| versions.iter().try_for_each(|it| it.require_in(past));
+    service.load_past(dossier, seek).await.map(drop)
 }

@@ -97,15 +97,18 @@ impl FolderPlan {
 
     /// The earliest version goes first, since an edit has seen whatever its author's earlier ones have.
     pub fn sign(&mut self, author: &mut Author) -> Result<(), Refusal> {
-        let (unlimited, mut parts) = (author.recorder().clone(), Vec::from_iter(&mut self.parts));
+        let (count, mut parts) = (self.parts.len(), Vec::from_iter(&mut self.parts));
         parts.sort_by_key(|it| it.operations.count(author.graph()));
-        for part in parts {
+        for (index, part) in parts.into_iter().enumerate() {
             let first = author.graph().end();
-            author.recorder().clone_from(&unlimited);
+            let for_next_part = (index + 1 < count).then(|| author.recorder().clone());
             author.recorder().planned_on(&part.operations);
             author.recorder().planned_with(part.taken_in.clone());
             author.revise(&part.edits)?;
             part.signed = first..author.graph().end();
+            if let Some(unlimited) = for_next_part {
+                *author.recorder() = unlimited;
+            }
         }
         Ok(())
     }
