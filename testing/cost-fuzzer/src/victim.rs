@@ -55,6 +55,8 @@ async fn run(history: &History, reach: Reach, homes: &Path) -> Result<(Costs, bo
     let mut victim = Victim { peer, dossier, costs };
     victim.settle().await?;
     if reach == Reach::Network {
+        // A home that got its owner's work from a bundle is a restored one, and would wait for two members.
+        victim.peer.with(dossier, |open| open.rely_on(Person::Deputy.key())).await?;
         victim.peer.go_online(loopback()).await?;
         for (name, who) in [("a member", Person::Deputy), ("a removed peer", Person::Leaver)] {
             let start = &history.packs[..history.peaceful_packs];

@@ -188,7 +188,8 @@ pub fn die_before_pointing(laptop: &Laptop, old: &str) -> Result<()> {
     let before = files_of(laptop, old)?.into_iter().map(read).collect::<Result<Vec<_>>>()?;
     let (record, home) =
         (laptop.home().join(format!("records/{old}.move.record")), Home::open(laptop.home())?);
-    let dossiers = home.dossiers()?;
+    let (dossiers, records) = (home.dossiers()?, home.dossier_records(&old.parse::<OpId>()?.0));
+    let serial = records.anchored_serial();
     for _ in 0..20 {
         let mut moving =
             laptop.command(&format!("move {old} --yes"))?.stdout(Stdio::null()).spawn()?;
@@ -198,6 +199,8 @@ pub fn die_before_pointing(laptop: &Laptop, old: &str) -> Result<()> {
         }
         files_of(laptop, old)?.iter().try_for_each(fs::remove_file)?;
         before.iter().try_for_each(|(bytes, path)| fs::write(path, bytes))?;
+        // Files that were put back look like a restored backup, which a kill does not.
+        records.anchor_at(serial)?;
         if let Some(attempt) = attempt {
             return Ok(fs::write(record, attempt)?);
         }
