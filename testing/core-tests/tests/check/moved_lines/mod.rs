@@ -2,6 +2,7 @@
 
 mod intents;
 mod oracle;
+mod quoting;
 mod stories;
 
 use anyhow::{Context, Result};

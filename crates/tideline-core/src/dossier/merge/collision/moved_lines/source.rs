@@ -1,6 +1,6 @@
 //! Moved lines as they would read had nobody cut them, with any sub-clauses that were added under them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::Inquest;
 use crate::{Attribute, Char, Op, dossier::merge::lines::GONE};
@@ -32,6 +32,7 @@ impl Inquest<'_, '_> {
     pub(super) fn source(&mut self) -> Option<Vec<Vec<Letter>>> {
         let mut letters = self.walk()?;
         self.revive_withdrawn_moves(&mut letters)?;
+        self.revive_cleared_remains(&mut letters);
         // A newline that is typed before the first word makes a line above, which has not been moved.
         let first_word = letters.iter().skip(1).position(|it| it.typing.is_none() && it.is_kept());
         let leading = letters[1..1 + first_word.unwrap_or(0)].iter();
@@ -83,6 +84,31 @@ impl Inquest<'_, '_> {
             }
         }
         Some(())
+    }
+
+    /// Forgets the deletions that only cleared a colleague's letters out of the line where the move had left them.
+    /// Those say nothing of the moved line, which would otherwise read as the colleague never had it. A deletion
+    /// after the move is heeded only from someone who was still writing there, and so left letters of their own.
+    fn revive_cleared_remains(&self, letters: &mut [Letter]) {
+        let graph = &self.dossier.graph;
+        let lines = letters.split_mut(|it| it.is_newline);
+        // A new line shows whole wherever it is, so whoever changes it sees what they are changing.
+        let moved = lines.filter(|line| line.iter().any(|it| it.typing.is_none()));
+        for typed in moved.flat_map(|line| line.split_mut(|it| it.typing.is_none())) {
+            let writers = BTreeSet::from_iter(typed.iter().filter_map(|letter| {
+                let author = graph.author(graph.origin(letter.char).0);
+                let withdraws = |&it: &Op| graph.author(it) == author || self.is_apart(it);
+                (!letter.deletions.iter().any(withdraws)).then_some(author)
+            }));
+            for letter in typed {
+                let insertion = graph.origin(letter.char).0;
+                letter.deletions.retain(|&it| {
+                    writers.contains(&graph.author(it))
+                        || self.is_apart(it)
+                        || graph.author(it) == graph.author(insertion) && !self.is_apart(insertion)
+                });
+            }
+        }
     }
 
     /// A newline begins a line unless it was typed among the mover's words, or was deleted to join two lines.

@@ -3,7 +3,7 @@
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
-    ops::{Range, RangeInclusive},
+    ops::Range,
 };
 
 use super::{
@@ -37,6 +37,30 @@ pub(in crate::dossier::merge::collision) struct Stale {
     pub(super) covered: Vec<Collision>,
 }
 
+/// The old places of some moved lines, taken together. One sentence may hold the remains of several moves.
+struct OldPlaces {
+    /// For the address at which each source starts, the furthest that it or any earlier one reaches.
+    reaches: BTreeMap<u64, u64>,
+    remains: BTreeSet<Char>,
+}
+
+impl OldPlaces {
+    fn of<'a>(dossier: &Dossier, moves: impl Iterator<Item = &'a Stale> + Clone) -> Self {
+        let sources = moves.clone().flat_map(|it| &it.sources);
+        let sources = BTreeSet::from_iter(sources.map(|it| it.map(|it| dossier.text.address(it))));
+        let reaches = sources.into_iter().scan(0, |reach, [first, last]| {
+            *reach = last.max(*reach);
+            Some((first, *reach))
+        });
+        let remains = moves.flat_map(|it| &it.remains).copied().collect();
+        Self { reaches: reaches.collect(), remains }
+    }
+
+    fn include(&self, address: u64) -> bool {
+        self.reaches.range(..=address).next_back().is_some_and(|it| address <= *it.1)
+    }
+}
+
 impl Dossier {
     /// The moved lines that lack a colleague's changes, given the [places](crate::Survey::places) that a
     /// survey of this version found. It removes the places that those lines stand for.
@@ -45,32 +69,45 @@ impl Dossier {
         if moves.is_empty() {
             return moves;
         }
-        let mut left = BTreeMap::from_iter(
+        let all = BTreeMap::from_iter(
             places.iter().map(|&it| ((self.root_of(it), self.position_of(it)), it)),
         );
-        let mut described = BTreeMap::new();
+        let old_places = OldPlaces::of(self, moves.iter().filter_map(|it| it.lines.as_deref()));
+        let (mut left, mut covered) = (all.clone(), BTreeMap::new());
         for Collision { root, positions, lines, .. } in &mut moves {
             let Some(stale) = lines else { continue };
             let [first, last] = [stale.sources[0][0], stale.sources[stale.sources.len() - 1][1]];
             let (old_root, old) =
                 (self.root_of(first), self.position_of(first)..self.position_of(last) + 1);
             let [from, to] = [old.start, old.end].map(|it| (old_root, it));
-            let within = left
+            let within = all
                 .range((*root, positions.start)..=(*root, positions.end))
-                .chain(left.range(from..to));
-            let beside = left.range(..from).next_back().into_iter().chain(left.range(to..).next());
+                .chain(all.range(from..to));
+            let beside = all.range(..from).next_back().into_iter().chain(all.range(to..).next());
             let beside = beside.filter(|it| it.0.0 == old_root);
-            for (place, first) in BTreeMap::from_iter(within.chain(beside).map(|it| (*it.0, *it.1)))
-            {
-                let describe = || self.collisions_at([first].into_iter()).next().map(|it| it.1);
-                let Some(it) = described.entry(first).or_insert_with(describe) else { continue };
-                if left.contains_key(&place) && self.is_covered(it, stale) {
-                    let settled =
-                        (it.root, it.positions.start)..(it.root, it.positions.end.max(place.1 + 1));
-                    Vec::from_iter(left.range(settled).map(|it| *it.0))
-                        .iter()
-                        .for_each(|it| _ = left.remove(it));
+            let (own, mut done) = (OldPlaces::of(self, std::iter::once(&**stale)), None);
+            for (&place, &first) in BTreeMap::from_iter(within.chain(beside)) {
+                if done.is_some_and(|end| place < end) {
+                    continue;
+                }
+                let describe = || {
+                    let (_, it) = self.collisions_at([first].into_iter()).next()?;
+                    let chars = self.text.chars_at(it.root, it.positions.clone());
+                    let chars = Vec::from_iter(chars.flatten());
+                    self.is_covered(&it, &chars, &old_places).then_some((it, chars))
+                };
+                let Some((it, chars)) = covered.entry(first).or_insert_with(describe) else {
+                    continue;
+                };
+                if it.causes.iter().any(|&it| own.include(self.text.address(it)))
+                    || chars.iter().any(|it| own.remains.contains(it))
+                {
+                    let end = (it.root, it.positions.end.max(place.1 + 1));
+                    for (settled, _) in all.range((it.root, it.positions.start)..end) {
+                        left.remove(settled);
+                    }
                     stale.covered.push(it.clone());
+                    done = Some(end);
                 }
             }
         }
@@ -103,20 +140,10 @@ impl Dossier {
         moves.flat_map(|it| it.lines).flat_map(|it| it.remains).collect()
     }
 
-    /// Whether a sentence is marked only for what was done to these lines before they were moved.
-    fn is_covered(&self, sentence: &Collision, stale: &Stale) -> bool {
-        let address = |char| self.text.address(char);
-        let sources = Vec::<RangeInclusive<u64>>::from_iter(
-            stale.sources.iter().map(|it| address(it[0])..=address(it[1])),
-        );
-        let is_source = |&char: &Char| sources.iter().any(|it| it.contains(&address(char)));
-        let chars =
-            Vec::from_iter(self.text.chars_at(sentence.root, sentence.positions.clone()).flatten());
-        let is_remains = |char: Char| {
-            stale.remains.binary_search_by_key(&address(char), |&it| address(it)).is_ok()
-        };
-        let rest = Vec::from_iter(chars.iter().copied().filter(|&it| !is_remains(it)));
-        if !sentence.causes.iter().all(is_source) {
+    /// Whether a sentence, which has these characters, is marked only for what was done to lines that were moved.
+    fn is_covered(&self, sentence: &Collision, chars: &[Char], old: &OldPlaces) -> bool {
+        let rest = Vec::from_iter(chars.iter().copied().filter(|it| !old.remains.contains(it)));
+        if !sentence.causes.iter().all(|&it| old.include(self.text.address(it))) {
             return false;
         }
         if rest.len() == chars.len() {
