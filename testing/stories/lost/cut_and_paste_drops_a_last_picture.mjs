@@ -3,7 +3,6 @@
 // Promise: 50, 48.
 // Right result: the picture is pasted with the rest.
 // Cause: web/src/editor/transfers.ts `selectionAsHtml` takes a selection that ends at the start of a line to hold nothing of that line, though the line feed that is cut carries the picture.
-// Fails with: all was cut and pasted back, and the picture is gone. Notice
 import { desk, spansOf, sleep, verdict, FAULT } from "../lib/desk.mjs";
 import { attach, picture, open, notices } from "../lib/papers.mjs";
 verdict(await desk(async (it) => {

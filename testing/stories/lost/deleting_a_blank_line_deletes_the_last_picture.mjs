@@ -3,7 +3,6 @@
 // Promise: 48, 49.
 // Right result: the blank line goes, and the picture stays.
 // Cause: web/src/editor/state.ts `spansToSet`: `isLeft` is false for an empty last line, so the picture's style goes with its line feed.
-// Fails with: she deleted the blank line above the picture, and the picture went
 import { desk, spansOf, sleep, verdict, FAULT } from "../lib/desk.mjs";
 import { attach, picture, open } from "../lib/papers.mjs";
 verdict(await desk(async (it) => {

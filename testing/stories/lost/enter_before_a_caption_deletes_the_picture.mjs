@@ -3,7 +3,6 @@
 // Promise: 48, 1.
 // Right result: the picture stays, with its caption.
 // Cause: web/src/editor/state.ts `spansToSet` (isPushedDown) moves the picture's style to the second line, and editor/commands.ts `newParagraph` then overwrites that with `nextStyle`, which it spares only a heading.
-// Fails with: after one Enter the document has no picture. Notice
 import { desk, spansOf, sleep, verdict, FAULT } from "../lib/desk.mjs";
 import { attach, picture, open, notices } from "../lib/papers.mjs";
 verdict(await desk(async (it) => {

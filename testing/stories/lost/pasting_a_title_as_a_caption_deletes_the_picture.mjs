@@ -3,7 +3,6 @@
 // Promise: 50, 48.
 // Right result: the picture stays, and the words are pasted.
 // Cause: web/src/editor/insertion.ts `replacement` lets the first pasted paragraph bring its style to the start of any line but a note's, and a picture is only a style.
-// Fails with: she pasted a caption, and the picture is gone. Notice
 import { desk, spansOf, sleep, verdict, FAULT } from "../lib/desk.mjs";
 import { attach, picture, open, notices } from "../lib/papers.mjs";
 verdict(await desk(async (it) => {

@@ -97,18 +97,19 @@ export function currentLine(state: EditorState): Line {
   return state.doc.lineAt(state.selection.main.from);
 }
 
-/** Gives each selected paragraph a style. Footnotes and pictures keep theirs unless they are selected alone, and rows do always. */
+/** Gives each selected paragraph a style. Footnotes keep theirs unless they are selected alone, and rows and pictures do always. */
 function restyle(state: EditorState, change: (style: Style, index: number) => Style) {
   const { from, to } = state.selection.main;
   const [first, last] = [from, Math.max(from, to - 1)].map((it) => state.doc.lineAt(it).number);
   const lines = Array.from({ length: last - first + 1 }, (_, index) =>
     state.doc.line(first + index),
   );
-  const prose = lines.filter(
-    (line) => !["row", "note", "picture"].includes(styleOf(state, line).kind),
-  );
-  const changed = prose.length ? prose : lines.filter((it) => styleOf(state, it).kind !== "row");
-  const refusal = "Nothing was changed. A cell cannot be a list, a heading or a quotation.";
+  const kindOf = (line: Line) => styleOf(state, line).kind;
+  const free = lines.filter((it) => kindOf(it) !== "row" && kindOf(it) !== "picture");
+  const prose = free.filter((it) => kindOf(it) !== "note");
+  const changed = prose.length ? prose : free;
+  const fixed = kindOf(lines[0]) === "row" ? "cell" : "caption";
+  const refusal = `Nothing was changed. A ${fixed} cannot be a list, a heading or a quotation.`;
   if (!changed.length) return { effects: explain.of(refusal) };
   const styles = changed.map((line, index) =>
     styleSpan(line.from, change(styleOf(state, line), index)),
@@ -160,11 +161,11 @@ export const newParagraph = command((state) => {
   const isEmpty = from === to && !line.length && style.kind !== "picture";
   if (isEmpty && (style.kind !== "plain" || style.indent)) return stepOut(line, style);
   const keepsText = to < state.doc.lineAt(to).to;
-  const spans = [
-    styleSpan(from + 1, style.kind === "heading" && keepsText ? style : nextStyle(style)),
-  ];
-  if (style.kind === "heading" && from === line.from && keepsText)
-    spans.push(styleSpan(from, PLAIN));
+  const isTitle = style.kind === "heading" || style.kind === "picture";
+  const isPushedDown = isTitle && from === line.from && keepsText;
+  const goesOn = isPushedDown || (style.kind === "heading" && keepsText);
+  const spans = [styleSpan(from + 1, goesOn ? style : nextStyle(style))];
+  if (isPushedDown) spans.push(styleSpan(from, PLAIN));
   const split = { changes: { from, to, insert: "\n" }, selection: { anchor: from + 1 } };
   return { ...split, ...formatting(spans), userEvent: "input" };
 });

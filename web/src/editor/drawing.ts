@@ -37,7 +37,8 @@ class Drawing {
   private draw({ state, visibleRanges }: EditorView) {
     const [drawn, cells]: Drawn[] = [[], []];
     let done = -1;
-    for (const { from, to } of visibleRanges) {
+    // A text of no characters has no visible range, but its one line may be a picture.
+    for (const { from, to } of state.doc.length ? visibleRanges : [{ from: 0, to: 0 }]) {
       for (let at = Math.max(from, done + 1); at <= to; at = done + 1) {
         const line = state.doc.lineAt(at);
         drawLine(state, line, drawn, cells);

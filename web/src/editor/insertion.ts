@@ -144,7 +144,10 @@ function replacement(state: EditorState, from: number, to: number, rich: RichTex
   const isInNote = around.kind === "note" && !isAbove;
   const placed = isAbove || isInList(state, from, to) ? forList(state, from, rich) : rich;
   const fitted = isInNote ? forNote(placed, around) : forBody(state, from, to, placed);
-  const { text, spans } = setApart(fitted, from > line.from || isInNote, to < last.to);
+  // A picture stands before its caption, as words would.
+  const isCaption = around.kind === "picture" && to === line.to;
+  const isAtStart = from === line.from && !isCaption;
+  const { text, spans } = setApart(fitted, !isAtStart || isInNote, to < last.to);
   const end = from + text.length;
   const cleared = ATTRIBUTES.map((attribute): Span => ({
     attribute,
@@ -153,7 +156,7 @@ function replacement(state: EditorState, from: number, to: number, rich: RichTex
     value: "",
   }));
   // The first paragraph brings its style only to the start of a line.
-  const own = shiftSpans(spans, from).filter((span) => span.from > from || from === line.from);
+  const own = shiftSpans(spans, from).filter((span) => span.from > from || isAtStart);
   const wanted = [...cleared, ...(isAbove ? [styleSpan(from, PLAIN)] : []), ...own];
   // Whatever followed on the line keeps its style.
   const lastStart = from + text.lastIndexOf("\n") + 1;

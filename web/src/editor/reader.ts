@@ -13,6 +13,7 @@ import { lineEndings } from "./line-endings";
 import { pictureSource } from "./pictures";
 import { pointingInTables } from "./pointing";
 import { copying } from "./transfers";
+import { keepingPictures } from "./keeping-pictures";
 import { wholeRows } from "./whole-rows";
 
 export function reading(label: string, dossier: Dossier, pictures: Pictures): Extension {
@@ -30,6 +31,7 @@ export function reading(label: string, dossier: Dossier, pictures: Pictures): Ex
     followingReferences,
     pointingInTables,
     cellBounds,
+    keepingPictures,
     copying(dossier),
   ];
 }

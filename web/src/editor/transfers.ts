@@ -18,6 +18,7 @@ import type { Dossier } from "../peer/dossier";
 import { withoutMarks } from "../text/direction";
 import { dragging } from "./dragging";
 import { goesAbove, insertion, wouldSplitRow } from "./insertion";
+import { pictureAtEnd } from "./keeping-pictures";
 import { insertPicture } from "./pictures";
 import { formattingOf, styleOf } from "./state";
 
@@ -76,7 +77,8 @@ function copied({ doc, selection: { main } }: EditorState): { from: number; to: 
 function selectionAsHtml(state: EditorState): string {
   const { from, to } = copied(state);
   // A line's ending brings nothing of the next paragraph, which would come as an empty item or row.
-  const hasEnding = to > from && state.doc.lineAt(to).from === to;
+  const hasEnding =
+    to > from && state.doc.lineAt(to).from === to && pictureAtEnd(state, from, to) !== "taken";
   const paragraphs = paragraphsOf(state.doc, formattingOf(state), from, to - Number(hasEnding));
   if (hasEnding || state.selection.main.empty) paragraphs.push({ style: PLAIN, runs: [] });
   return toHtml(paragraphs);
