@@ -3091,7 +3091,7 @@ export interface components {
             author: components["schemas"]["Person"];
             /** @description The text just before. */
             before: string;
-            /** @description What they deleted, which therefore still shows. It may be empty. */
+            /** @description What they deleted. It still shows, unless it is excluded too. It may be empty. */
             deleted: string;
             /** @description The name of its document. */
             document: string;

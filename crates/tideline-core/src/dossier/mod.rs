@@ -38,6 +38,7 @@ mod reason;
 mod recorded;
 mod rehearsal;
 mod reindex;
+mod restored_copies;
 mod restoring_motions;
 mod revision;
 mod revival;

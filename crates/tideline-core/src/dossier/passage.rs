@@ -40,6 +40,9 @@ pub struct Passage {
     pub inserted: Vec<Char>,
     /// The shown characters that would vanish, in reading order.
     pub deleted: Vec<Char>,
+    /// The characters that the author deleted from other people's excluded text, in reading order. Restoring
+    /// the passage takes them out of that text, whether that is restored at the same time or later.
+    pub withdrawn: Vec<Char>,
     /// How the text from the first character to the last would be formatted. If there is one, nothing
     /// is inserted or deleted.
     pub reformatting: Option<Reformatting>,
@@ -52,6 +55,15 @@ pub struct Passage {
 struct Place {
     /// In reading order. Never empty.
     chars: Vec<Range<Char>>,
+}
+
+/// What one author's excluded edits do to the text.
+struct Work {
+    author: Key,
+    typed: Vec<Range<Char>>,
+    deleted: Vec<Range<Char>>,
+    /// From [`deleters`].
+    deleters: BTreeMap<Char, Op>,
 }
 
 impl<'a> View<'a> {
@@ -98,18 +110,34 @@ impl Dossier {
         if pieces.is_empty() {
             return Vec::new();
         }
-        let (would_show, deleters) = (self.shown_with(&pieces), deleters(&self.graph, &pieces));
-        let places = self.places(union(pieces.iter().flat_map(Piece::chars)));
+        let typed = union(pieces.iter().filter(|it| inserts(it)).flat_map(Piece::chars));
+        let mut deletions = deletions(&pieces);
+        deletions.extend(self.deletions_of_restored_copies(&deletions, &typed));
+        let deleted = union(deletions.iter().map(|it| it.0.clone()));
+        let places =
+            self.places(union(pieces.iter().flat_map(Piece::chars).chain(deleted.clone())));
+        let work = Work { author, typed, deleted, deleters: deleters(&self.graph, deletions) };
         let continues = self.continuations(&pieces, &places);
         let numbered = Vec::from_iter(places.iter().enumerate());
         let groups = numbered.chunk_by(|_, &(next, _)| covers(&continues, next as u32));
-        let passages = groups.filter_map(|group| {
-            self.passage(author, group.iter().map(|&(_, place)| place), &would_show, &deleters)
-        });
+        let passages =
+            groups.filter_map(|group| self.passage(&work, group.iter().map(|&(_, place)| place)));
         let reformatted = self.reformattings(&pieces).into_iter().map(|(op, change)| {
-            let ((first, last, _), (inserted, deleted, parts)) = (change.chars, Default::default());
+            let (first, last, _) = change.chars;
+            let (inserted, deleted, withdrawn, parts) = Default::default();
             let (root, reformatting) = (self.root_of(first), Some(change));
-            Passage { author, op, root, first, last, inserted, deleted, reformatting, parts }
+            Passage {
+                author,
+                op,
+                root,
+                first,
+                last,
+                inserted,
+                deleted,
+                withdrawn,
+                reformatting,
+                parts,
+            }
         });
         passages.chain(reformatted).collect()
     }
@@ -123,7 +151,8 @@ impl Dossier {
         let passages = by_author.into_iter().flat_map(|(author, ops)| {
             let named = union(ops.iter().flat_map(|&op| self.graph.piece(op).chars()));
             self.excluded_passages(author).into_iter().filter(move |passage| {
-                let mut chars = passage.inserted.iter().chain(&passage.deleted);
+                let mut chars =
+                    passage.inserted.iter().chain(&passage.deleted).chain(&passage.withdrawn);
                 ops.contains(&passage.op) || chars.any(|&char| covers(&named, char))
             })
         });
@@ -140,22 +169,24 @@ impl Dossier {
     /// The passage that neighbouring places make, unless nothing there would change.
     fn passage<'a>(
         &self,
-        author: Key,
+        &Work { author, ref typed, deleted: ref erased, ref deleters }: &Work,
         places: impl Iterator<Item = &'a Place>,
-        would_show: &impl Fn(u32) -> u64,
-        deleters: &BTreeMap<Char, Op>,
     ) -> Option<Passage> {
-        let (mut inserted, mut deleted) = (Vec::new(), Vec::new());
+        let (mut inserted, mut deleted, mut withdrawn) = (Vec::new(), Vec::new(), Vec::new());
         let (mut parts, mut ends) = (Vec::new(), None);
         for place in places {
             let start = inserted.len();
             for (word, mask) in place.chars.iter().cloned().flat_map(masks) {
                 let shown = self.text.shown().word(word);
-                let changed = mask & (shown ^ would_show(word));
+                let (typed, erased) = (word_of(typed, word), word_of(erased, word));
+                let would_show = self.text.visibility.word_with(word, typed) & !erased;
+                let changed = mask & (shown ^ would_show);
+                let others = mask & erased & !typed & self.restorable(word);
                 let chars = |bits| stretches(bits, word * 64).flatten();
                 inserted.extend(chars(changed & !shown));
                 deleted.extend(chars(changed & shown));
-                for stretch in stretches(changed, word * 64) {
+                withdrawn.extend(chars(others));
+                for stretch in stretches(changed | others, word * 64) {
                     ends.get_or_insert((stretch.start, 0)).1 = stretch.end - 1;
                 }
             }
@@ -177,6 +208,7 @@ impl Dossier {
             last,
             inserted,
             deleted,
+            withdrawn,
             reformatting: None,
             parts,
         })
@@ -215,18 +247,24 @@ impl Dossier {
     /// # Ok::<(), Box<dyn std::error::Error>>(())
     /// ```
     pub fn plan_restoration(&self, passages: &[Passage]) -> Restoration {
-        let mut formatting = CopyFormatting::new(self);
-        let records = ExcludedRecords::of(self, passages.iter().map(|it| it.author).collect());
+        let withdrawn = passages.iter().flat_map(|it| &it.withdrawn);
+        let withdrawn = union(withdrawn.map(|&char| char..char + 1));
+        let passages = &Vec::from_iter(passages.iter().map(|it| self.as_copied(it, &withdrawn)));
+        let authors = BTreeSet::from_iter(passages.iter().map(|it| it.author));
+        let mut formatting = CopyFormatting::restoring(self, authors.clone());
+        let records = ExcludedRecords::of(self, authors);
         let plan =
-            |&Passage { author, root, ref inserted, ref deleted, ref parts, .. }: &Passage| {
+            |&Passage {
+                 author, root, ref inserted, ref deleted, ref withdrawn, ref parts, ..
+             }: &Passage| {
                 let insertions = parts.iter().map(|&(left, ref indexes)| {
                     let chars = &inserted[indexes.clone()];
-                    let mut spans = formatting.of(Some(author), left, chars);
+                    let mut spans = formatting.of(left, chars);
                     // A first line's own head cannot be copied, so its style goes to the one that the copy will have.
                     let head = self.text.previous(chars[0]);
                     let takes_first_head = records.is_lead(head) && self.position_of(head) == 0;
                     if takes_first_head {
-                        spans.set(Attribute::PARAGRAPH, 0..1, formatting.style_of(author, head));
+                        spans.set(Attribute::PARAGRAPH, 0..1, formatting.style_of(head));
                     }
                     RestoredText {
                         left: if takes_first_head { root } else { left },
@@ -241,6 +279,7 @@ impl Dossier {
                 RestoredPassage {
                     root,
                     deleted: self.deletable(deleted.iter().chain(&leads).chain(inserted).copied()),
+                    withdrawn: self.deletable(withdrawn.iter().copied()),
                     records: records.of_deleting(author, deleted),
                     insertions: insertions.collect(),
                 }
@@ -250,14 +289,44 @@ impl Dossier {
         Restoration { notes, reformattings, passages: passages.iter().map(plan).collect() }
     }
 
-    /// Which characters of each word would be shown if these edits counted.
-    fn shown_with(&self, pieces: &[Piece]) -> impl Fn(u32) -> u64 {
-        let inserted = union(pieces.iter().filter(|it| inserts(it)).flat_map(Piece::chars));
-        let deleted = union(pieces.iter().filter(|it| !inserts(it)).flat_map(Piece::chars));
-        move |word| {
-            self.text.visibility.word_with(word, word_of(&inserted, word))
-                & !word_of(&deleted, word)
+    /// A passage without some `withdrawn` characters, and cut wherever someone else's excluded text stands in it.
+    /// Each part is copied to just before its original, so that text has its place whenever it is restored.
+    fn as_copied(&self, passage: &Passage, withdrawn: &[Range<Char>]) -> Passage {
+        let is_others = |char: Char| {
+            self.restorable(char / 64) >> (char % 64) & 1 == 1
+                && self.graph.author(self.graph.origin(char).0) != passage.author
+        };
+        let adjoin = |&one: &Char, &next: &Char| {
+            self.text.previous(next) == one
+                || !self.text.following(one).flatten().take_while(|&it| it != next).any(is_others)
+        };
+        let (mut inserted, mut parts) = (Vec::new(), Vec::new());
+        for (left, indexes) in &passage.parts {
+            let chars = passage.inserted[indexes.clone()].iter().copied();
+            let kept = Vec::from_iter(chars.filter(|&it| !covers(withdrawn, it)));
+            for (index, part) in kept.chunk_by(adjoin).enumerate() {
+                let is_at_start = index == 0 && adjoin(left, &part[0]);
+                let left = if is_at_start { *left } else { self.text.previous(part[0]) };
+                parts.push((left, inserted.len()..inserted.len() + part.len()));
+                inserted.extend(part);
+            }
         }
+        Passage { inserted, parts, ..passage.clone() }
+    }
+
+    /// Which characters of a word are hidden only because their insertion is excluded.
+    pub(super) fn restorable(&self, word: u32) -> u64 {
+        let visibility = &self.text.visibility;
+        visibility.word_with(word, u64::MAX) & !visibility.inserted_word(word)
+    }
+
+    /// What the author of a passage deleted, in reading order, whether it shows or is excluded too.
+    pub fn deleted_text(&self, passage: &Passage) -> String {
+        let mut chars = [&passage.deleted[..], &passage.withdrawn].concat();
+        if !passage.withdrawn.is_empty() {
+            chars.sort_by_cached_key(|&it| self.text.address(it));
+        }
+        self.spell(&chars)
     }
 
     /// Groups characters into places, in reading order.
@@ -344,6 +413,7 @@ pub struct Restoration {
 struct RestoredPassage {
     root: Char,
     deleted: Vec<Range<Char>>,
+    withdrawn: Vec<Range<Char>>,
     /// What becomes of the lines whose heads are deleted.
     records: Vec<Format>,
     insertions: Vec<RestoredText>,
@@ -364,7 +434,9 @@ impl Author<'_> {
     pub fn restore(&mut self, restoration: &Restoration) -> Result<(), Refusal> {
         self.announce_restoring(&restoration.notes)?;
         restoration.reformattings.iter().try_for_each(|it| self.reformat(it))?;
-        for RestoredPassage { root, deleted, records, insertions } in &restoration.passages {
+        for RestoredPassage { root, deleted, withdrawn, records, insertions } in
+            &restoration.passages
+        {
             // The deletion comes last, so that whoever reads the text as of it sees the copy.
             let (mut copies, mut cut) = (Vec::new(), None);
             for RestoredText { left, anchor, text, parts, spans } in insertions {
@@ -379,6 +451,10 @@ impl Author<'_> {
             for (parts, start) in copies {
                 cut.map_or(Ok(()), |cut| self.note_restored(parts, start, cut))?;
             }
+            // These have no copies, so they are kept out of the cut that ties originals to theirs.
+            for ranges in withdrawn.chunks(limits::DELETE_RANGES) {
+                self.edit(&Edit::Delete { ranges: ranges.into() })?;
+            }
         }
         Ok(())
     }
@@ -388,9 +464,8 @@ fn inserts(piece: &Piece) -> bool {
     matches!(piece.effect(), Effect::Typed { .. } | Effect::Pasted { .. })
 }
 
-/// For each deleted character, the nearest entry at or before it names an edit that deletes it, which is
-/// the same on every replica.
-fn deleters(graph: &Graph, pieces: &[Piece]) -> BTreeMap<Char, Op> {
+/// What some edits delete, each range with the piece that does.
+fn deletions(pieces: &[Piece]) -> Vec<(Range<Char>, Op)> {
     let mut deletions = Vec::new();
     for piece in pieces {
         match piece.effect() {
@@ -404,6 +479,12 @@ fn deleters(graph: &Graph, pieces: &[Piece]) -> BTreeMap<Char, Op> {
             _ => {}
         }
     }
+    deletions
+}
+
+/// For each deleted character, the nearest entry at or before it names an edit that deletes it, which is
+/// the same on every replica.
+pub(super) fn deleters(graph: &Graph, mut deletions: Vec<(Range<Char>, Op)>) -> BTreeMap<Char, Op> {
     deletions.sort_unstable_by(|&(ref chars, op), &(ref others, other)| {
         (chars.start.cmp(&others.start))
             .then_with(|| graph.position(op).1.cmp(&graph.position(other).1))

@@ -65,6 +65,11 @@ impl Visibility {
         self.word_with(word, 0)
     }
 
+    /// The characters of a word whose insertions count, deleted or not.
+    pub fn inserted_word(&self, word: u32) -> u64 {
+        self.inserted.word(word)
+    }
+
     /// As [`Visibility::word`], if the insertion of the characters in `also_inserted` counted too.
     pub fn word_with(&self, word: u32, also_inserted: u64) -> u64 {
         let mut levels = self.blocks.iter().enumerate();

@@ -61,8 +61,12 @@ impl Dismissed {
     }
 }
 
-fn fingerprint(dossier: &Dossier, Passage { op, inserted, deleted, .. }: &Passage) -> Fingerprint {
-    let parts =
-        [dossier.graph().id(*op).to_string(), dossier.spell(inserted), dossier.spell(deleted)];
+fn fingerprint(dossier: &Dossier, passage: &Passage) -> Fingerprint {
+    let Passage { op, inserted, .. } = passage;
+    let parts = [
+        dossier.graph().id(*op).to_string(),
+        dossier.spell(inserted),
+        dossier.deleted_text(passage),
+    ];
     blake3::hash(serde_json::json!(parts).to_string().as_bytes()).into()
 }

@@ -83,7 +83,7 @@ pub struct Passage {
     pub at: u32,
     /// The text just before.
     pub before: String,
-    /// What they deleted, which therefore still shows. It may be empty.
+    /// What they deleted. It still shows, unless it is excluded too. It may be empty.
     pub deleted: String,
     /// What they wrote. It may be empty.
     pub text: String,
@@ -384,7 +384,7 @@ fn in_context(
         document: view.document_name(passage.root).into(),
         at,
         before,
-        deleted: dossier.spell(&passage.deleted),
+        deleted: dossier.deleted_text(passage),
         text: dossier.spell(&passage.inserted),
         formatted: passage.reformatting.as_ref().map(|it| Formatted {
             text: dossier.text_at(passage.root, at..end.min(at + FORMATTED_CHARS)),

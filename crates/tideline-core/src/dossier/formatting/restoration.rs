@@ -1,7 +1,7 @@
 //! The formatting of hidden text, for the copy that brings it back. Excluded text is copied with the
 //! formatting that it would have if its author counted.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Formats, Formatting, Spans, spans::Builder};
 use crate::{Attribute, Author, Char, Dossier, Key, Refusal};
@@ -9,25 +9,34 @@ use crate::{Attribute, Author, Char, Dossier, Key, Refusal};
 /// Works out the formatting of copies, reading each author and document once.
 pub(in crate::dossier) struct CopyFormatting<'a> {
     dossier: &'a Dossier,
-    /// The formats that count, or that would if an author did.
-    formats: BTreeMap<Option<Key>, Formats>,
-    /// By root, and by the author whose excluded formats are included, if any.
-    formattings: BTreeMap<(Char, Option<Key>), Formatting>,
+    /// The people whose excluded formats are taken to count.
+    authors: BTreeSet<Key>,
+    /// The formats that count, by whether theirs are included.
+    formats: BTreeMap<bool, Formats>,
+    /// By root, and by whether their formats are included.
+    formattings: BTreeMap<(Char, bool), Formatting>,
 }
 
 impl<'a> CopyFormatting<'a> {
     pub fn new(dossier: &'a Dossier) -> Self {
-        Self { dossier, formats: BTreeMap::new(), formattings: BTreeMap::new() }
+        Self::restoring(dossier, BTreeSet::new())
+    }
+
+    /// For copies of some people's excluded work, to which the formats of them all apply.
+    pub fn restoring(dossier: &'a Dossier, authors: BTreeSet<Key>) -> Self {
+        Self { dossier, authors, formats: BTreeMap::new(), formattings: BTreeMap::new() }
     }
 
     /// What to set on a copy of `chars` that is put after `left`. Slot 0 is `left`, which has the
-    /// style of the paragraph if the copy begins one. The excluded formats of `author` are taken to count.
-    pub fn of(&mut self, author: Option<Key>, left: Char, chars: &[Char]) -> Spans {
+    /// style of the paragraph if the copy begins one.
+    pub fn of(&mut self, left: Char, chars: &[Char]) -> Spans {
         let (dossier, root) = (self.dossier, self.dossier.root_of(left));
-        for key in [author, None] {
+        let keys = [!self.authors.is_empty(), false];
+        for key in keys {
             let formats = self.formats.entry(key).or_insert_with(|| {
                 let mut formats = dossier.formats.clone();
-                for piece in key.iter().flat_map(|&author| dossier.now().excluded_edits(author)) {
+                let authors = self.authors.iter().filter(|_| key);
+                for piece in authors.flat_map(|&author| dossier.now().excluded_edits(author)) {
                     formats.revise(dossier, piece.first(), true);
                 }
                 formats
@@ -35,7 +44,7 @@ impl<'a> CopyFormatting<'a> {
             let work_out = || Formatting::from_formats(dossier, root, formats.of(root));
             self.formattings.entry((root, key)).or_insert_with(work_out);
         }
-        let [wanted, present] = [author, None].map(|key| &self.formattings[&(root, key)]);
+        let [wanted, present] = keys.map(|key| &self.formattings[&(root, key)]);
 
         let mut spans = Builder::default();
         for attribute in Attribute::all().filter(|it| wanted.is_set(*it) || present.is_set(*it)) {
@@ -58,9 +67,9 @@ impl<'a> CopyFormatting<'a> {
         spans.finish()
     }
 
-    /// The style that an author's formats give a head, before which a copy has been [planned](Self::of).
-    pub fn style_of(&self, author: Key, head: Char) -> &'a str {
-        let formatting = self.formattings.get(&(self.dossier.root_of(head), Some(author)));
+    /// The style that the authors' formats give a head, before which a copy has been [planned](Self::of).
+    pub fn style_of(&self, head: Char) -> &'a str {
+        let formatting = self.formattings.get(&(self.dossier.root_of(head), true));
         let format =
             formatting.and_then(|it| it.in_force(self.dossier, Attribute::PARAGRAPH, head));
         format.map_or("", |it| self.dossier.value_of(it))

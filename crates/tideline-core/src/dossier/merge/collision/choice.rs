@@ -127,7 +127,7 @@ impl Dossier {
                     lines: takes_lines.then(plan).transpose()?,
                     splice,
                     text: String::from_iter(&letters[typed]),
-                    formatting: copied.map(|chars| (left, formatting.of(None, left, chars))),
+                    formatting: copied.map(|chars| (left, formatting.of(left, chars))),
                 });
             }
             (done, first_typed) = (offset + 1, index + 1);
@@ -205,7 +205,7 @@ impl Dossier {
             Replacement {
                 splice: Splice { deleted: Vec::new(), anchor },
                 text: self.spell(chars),
-                formatting: Some((left, formatting.of(None, left, chars))),
+                formatting: Some((left, formatting.of(left, chars))),
                 lines: None,
             }
         });
