@@ -2,7 +2,7 @@
 
 import { expect } from "@playwright/test";
 import type { RichText, Span } from "../src/format/formatting";
-import { lines, saved } from "./support/formatted";
+import { paragraphsIn, saved, spell } from "./support/formatted";
 import { sheet, test } from "./support/office";
 
 const STYLES: Record<string, string> = { "@": "picture aa", "%": "picture bb", "#": "heading 1" };
@@ -55,7 +55,7 @@ for (const [name, before, keys, after] of CASES) {
     const [ann] = await office.found(richOf(before));
     const page = await office.open(ann);
     for (const key of ["Control+Home", ...keys.split(" ")]) await page.keyboard.press(key);
-    await expect.poll(() => saved(office, ann)).toEqual(lines(richOf(after)));
+    await expect.poll(() => saved(office, ann)).toEqual(spell(paragraphsIn(richOf(after))));
   });
 }
 
