@@ -247,11 +247,29 @@ impl Dossier {
     /// # Ok::<(), Box<dyn std::error::Error>>(())
     /// ```
     pub fn plan_restoration(&self, passages: &[Passage]) -> Restoration {
+        self.plan_restoration_with_formats_of(passages, &[])
+    }
+
+    /// The same, where the restored text also gets the excluded formats that some `others` gave it.
+    pub fn plan_restoration_with_formats_of(
+        &self,
+        passages: &[Passage],
+        others: &[Key],
+    ) -> Restoration {
+        let (mut passages, mut replacements) = (passages.to_vec(), BTreeSet::new());
+        // Two people who each restored one text have replaced it alike, and that is restored once.
+        for it in passages.iter_mut().filter(|it| !it.withdrawn.is_empty()) {
+            let is_copy = self.spell(&it.inserted) == self.spell(&it.withdrawn);
+            if is_copy && !replacements.insert(it.withdrawn.clone()) {
+                it.withdrawn = it.inserted.clone();
+            }
+        }
         let withdrawn = passages.iter().flat_map(|it| &it.withdrawn);
         let withdrawn = union(withdrawn.map(|&char| char..char + 1));
         let passages = &Vec::from_iter(passages.iter().map(|it| self.as_copied(it, &withdrawn)));
         let authors = BTreeSet::from_iter(passages.iter().map(|it| it.author));
-        let mut formatting = CopyFormatting::restoring(self, authors.clone());
+        let mut formatting =
+            CopyFormatting::restoring(self, authors.iter().chain(others).copied().collect());
         let records = ExcludedRecords::of(self, authors);
         let plan =
             |&Passage {

@@ -218,7 +218,11 @@ pub async fn restore(
             caveat: cut_short::caveat(&dossier.now(), me, &records, authors),
         };
         let listings = exhibits::excluded::plan_restoration(dossier, exhibits);
-        Ok((dossier.plan_restoration(&passages), listings, recovery, restored))
+        // Someone who only formatted excluded text has no passage to show for it.
+        let is_all = filter.ops.is_empty() && filter.by.is_none();
+        let others = if is_all { Authors::of(dossier, None).read } else { Vec::new() };
+        let restoration = dossier.plan_restoration_with_formats_of(&passages, &others);
+        Ok((restoration, listings, recovery, restored))
     };
     let sign = |desk: &mut Desk, plan: (_, Vec<_>, Recovery, Restored)| {
         let (restoration, listings, recovery, restored) = plan;
