@@ -18,6 +18,10 @@ impl Plan<'_> {
         let (Some(who), Revoke(_) | VoteOut(_) | ReplaceKey(_)) = (self.removed, intention) else {
             return Ok(());
         };
+        // Previews judge the whole ledger again, and saves wait for that.
+        if since.is_none() && self.after.permissions().roster.role(who).is_none() {
+            return Ok(());
+        }
         let (at_once, with_quorum) = self.previews()?;
         let outcome = with_quorum.unwrap_or(at_once);
         if let Some(since) = since {
