@@ -69,6 +69,8 @@ pub(crate) struct State {
     pub newcomers: crate::network::introductions::Newcomers,
     pub focus: Option<OpId>,
     pub is_manual: bool,
+    /// See [`Peer::turn_away`].
+    pub turned_away: Option<Key>,
     /// The tickets with which first copies are being fetched.
     pub tickets: Vec<Arc<Ticket>>,
     /// When this peer went online, or last changed its network.

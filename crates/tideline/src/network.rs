@@ -154,6 +154,11 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 impl Service {
     /// Starts listening for other peers, and returns the socket that was bound.
     pub async fn go_online(&self, network: Network) -> Result<SocketAddr, Problem> {
+        self.peer.turn_away(None);
+        self.listen(network).await
+    }
+
+    async fn listen(&self, network: Network) -> Result<SocketAddr, Problem> {
         let listen = self.peer.go_online(network).await?;
         self.activity.is_online.store(true, Ordering::Relaxed);
         Ok(listen)
@@ -173,14 +178,17 @@ impl Service {
             addresses.extend(hubs.flat_map(|hub| hub.mailbox_sockets()));
         }
         let all = |is: fn(&SocketAddr) -> bool| !addresses.is_empty() && addresses.iter().all(is);
-        let ip: IpAddr = match (all(SocketAddr::is_ipv6), all(|it| it.ip().is_loopback())) {
+        // A socket on loopback reaches only its own family.
+        let is_one_family = all(SocketAddr::is_ipv4) || all(SocketAddr::is_ipv6);
+        let is_loopback_enough = is_one_family && all(|it| it.ip().is_loopback());
+        let ip: IpAddr = match (all(SocketAddr::is_ipv6), is_loopback_enough) {
             (false, false) => Ipv4Addr::UNSPECIFIED.into(),
             (false, true) => Ipv4Addr::LOCALHOST.into(),
             (true, false) => Ipv6Addr::UNSPECIFIED.into(),
             (true, true) => Ipv6Addr::LOCALHOST.into(),
         };
         self.peer.set_roaming(false);
-        self.go_online(Network::on((ip, 0).into())).await.map(drop)
+        self.listen(Network::on((ip, 0).into())).await.map(drop)
     }
 
     /// Fetches a first copy from one of a ticket's peers.

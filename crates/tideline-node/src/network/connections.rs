@@ -145,9 +145,15 @@ impl Peer {
     pub fn set_roaming(&self, is_roaming: bool) {
         let mut state = self.state();
         state.is_manual = !is_roaming;
+        state.turned_away.take_if(|_| is_roaming);
         self.0.routes_changed.notify_one();
         state.contacts.values_mut().for_each(|contact| contact.failures = None);
         self.reconsider_partners();
+    }
+
+    /// Answers no call from `who`, until this is called again or the peer is told to roam.
+    pub fn turn_away(&self, who: Option<Key>) {
+        self.state().turned_away = who;
     }
 
     /// Whether it chooses partners and reconnects unasked.
@@ -329,6 +335,9 @@ impl Peer {
 
     async fn answer_calls(self, endpoint: Endpoint) {
         while let Some(connection) = endpoint.accept().await {
+            if self.state().turned_away == Some(Key(connection.remote_key())) {
+                continue;
+            }
             let link = Link { connection, since: Instant::now(), previewed: None };
             tokio::spawn(self.clone().serve(link));
         }

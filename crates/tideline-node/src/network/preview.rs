@@ -61,7 +61,9 @@ pub(super) async fn answer_requests(peer: Peer, endpoint: Endpoint) {
 /// What is asked, if the question is a member's.
 fn members_request(peer: &Peer, question: &Question) -> Option<PreviewRequest> {
     let request = PreviewRequest::decode(&question.bytes).ok()?;
-    peer.state().summary(request.dossier)?.is_member(Key(question.caller)).then_some(request)
+    let (state, caller) = (peer.state(), Key(question.caller));
+    let is_member = state.summary(request.dossier)?.is_member(caller);
+    (is_member && state.turned_away != Some(caller)).then_some(request)
 }
 
 fn may_have_news(peer: &Peer, request: &PreviewRequest) -> bool {

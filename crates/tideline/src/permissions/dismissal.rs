@@ -8,7 +8,7 @@ use tideline_core::{
     Key, Permissions, Role,
     rule::{Removal, Standing},
 };
-use tokio::time::timeout;
+use tokio::{sync::Notify, time::timeout};
 use utoipa::ToSchema;
 
 use crate::{
@@ -16,7 +16,7 @@ use crate::{
     lookup, service::Desk, status,
 };
 
-/// A slow hub must not hold up the removals from the other dossiers for longer.
+/// A slow hub must not hold up the removals from the other dossiers for longer, once no visit succeeds.
 const HUB_PATIENCE: Duration = Duration::from_secs(8);
 
 /// What removing someone everywhere would change. Each dossier then takes its own revocation.
@@ -50,7 +50,12 @@ pub async fn preview_dismissal(
 ) -> Result<Dismissal, Problem> {
     let key = identify(service, &who).await?;
     let summaries = service.summaries().await?;
-    let news = join_all(summaries.iter().map(|it| catch_up(service, &it.id, key))).await;
+    if !service.activity.is_online() {
+        // Going online to ask the hubs must not give them a last sync.
+        service.peer.turn_away(Some(key));
+    }
+    let visited = Notify::new();
+    let news = join_all(summaries.iter().map(|it| catch_up(service, &it.id, key, &visited))).await;
     let mut dossiers = Vec::new();
     for (mut dossier, caught_up) in summaries.into_iter().zip(news) {
         // A dossier that cannot be opened must not leave the person in all the others.
@@ -92,7 +97,13 @@ fn has_foothold(desk: &Desk, who: Key) -> bool {
 
 /// Asks the members at hand for their news, since work that has not arrived by the preview is not kept.
 /// Where `who` seems to have no place a grant may be waiting at a hub, so this fails if none answers.
-async fn catch_up(service: &Service, dossier: &str, who: Key) -> Result<(), Problem> {
+/// The dossiers take turns at a hub, so each that has `visited` renews the patience of the others.
+async fn catch_up(
+    service: &Service,
+    dossier: &str,
+    who: Key,
+    visited: &Notify,
+) -> Result<(), Problem> {
     let id = service.find(dossier).await?;
     service.peer.refresh(id).await;
     let would_be_passed_over =
@@ -101,13 +112,20 @@ async fn catch_up(service: &Service, dossier: &str, who: Key) -> Result<(), Prob
         return Ok(());
     }
     let peer = service.peer.clone();
-    match timeout(HUB_PATIENCE, tokio::spawn(async move { peer.visit_hubs(id).await })).await {
-        Ok(Ok(Ok(()))) => Ok(()),
-        _ => Err(Kind::Conflict.because(
+    let visit = tokio::spawn(async move { peer.visit_hubs(id).await });
+    let stall = async { while timeout(HUB_PATIENCE, visited.notified()).await.is_ok() {} };
+    let is_heard = tokio::select! {
+        outcome = visit => matches!(outcome, Ok(Ok(()))),
+        () = stall => false,
+    };
+    if !is_heard {
+        return Err(Kind::Conflict.because(
             "they are no member in your copy, but no hub has said whether a colleague has let them in",
             "do this again when you are online",
-        )),
+        ));
     }
+    visited.notify_waiters();
+    Ok(())
 }
 
 /// Fails if a grant may be among what the copy lacks.
