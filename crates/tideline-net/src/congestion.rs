@@ -32,6 +32,8 @@ const AVERAGED_PACKETS: f64 = 200.0;
 const LONGEST_WAIT: Duration = Duration::from_millis(750);
 /// The lowest that a [`Ceiling`] comes.
 const LOWEST_CEILING_BYTES: u64 = 16 * 1024;
+/// Too little to make a queue that the lowest [`Ceiling`] would shorten.
+const TRICKLE_BYTES: u64 = LOWEST_CEILING_BYTES / 4;
 
 /// Gives the first congestion window of each new path: the bytes that are sent before any is confirmed.
 pub type FirstFlight = Arc<dyn Fn() -> u32 + Send + Sync>;
@@ -44,7 +46,8 @@ impl ControllerFactory for Factory {
         let mut config = CubicConfig::default();
         config.initial_window(self.0().into());
         let cubic = Cubic::new(config.into(), now, packet_bytes);
-        Box::new(LossFilter { cubic, signs: Signs::default(), ceiling: Ceiling::NONE })
+        let (signs, detour) = Default::default();
+        Box::new(LossFilter { cubic, signs, detour, ceiling: Ceiling::NONE })
     }
 }
 
@@ -90,8 +93,36 @@ impl Ceiling {
     }
 }
 
+/// The delay beyond the shortest round trip that is not of our making, as when the route has grown longer.
+#[derive(Clone, Debug, Default)]
+struct Detour {
+    delivered_bytes: u64,
+    /// When that count last passed a multiple of [`TRICKLE_BYTES`], the earlier time first.
+    trickled_at: [Option<Instant>; 2],
+    /// The waits of the last two packets that had only a trickle ahead. One may have met a paused peer.
+    lone_waits: [Duration; 2],
+    /// When the second of those was delivered.
+    sampled_at: Option<Instant>,
+}
+
+impl Detour {
+    /// Notes a delivery, and returns the part of its `wait` that was behind our own packets.
+    fn own_wait(&mut self, sent: Instant, now: Instant, bytes: u64, wait: Duration) -> Duration {
+        if self.trickled_at[0].max(self.sampled_at) <= Some(sent) {
+            (self.lone_waits, self.sampled_at) = ([self.lone_waits[1], wait], Some(now));
+        }
+        self.delivered_bytes += bytes;
+        if self.delivered_bytes % TRICKLE_BYTES < bytes {
+            self.trickled_at = [self.trickled_at[1], Some(now)];
+        }
+        self.lone_waits = self.lone_waits.map(|it| it.min(wait));
+        wait - self.lone_waits[0]
+    }
+}
+
 #[derive(Clone, Debug)]
 struct LossFilter {
+    detour: Detour,
     cubic: Cubic,
     ceiling: Ceiling,
     signs: Signs,
@@ -108,9 +139,10 @@ impl Controller for LossFilter {
         round_trip: &RttEstimator,
     ) {
         self.signs.on_delivered(round_trip.get(), round_trip.min());
+        let wait = now.saturating_duration_since(sent).saturating_sub(round_trip.min());
+        let wait = self.detour.own_wait(sent, now, bytes, wait);
         // A small packet that was slow, as to a peer who was paused, says nothing of the window.
         if !is_underused {
-            let wait = now.saturating_duration_since(sent).saturating_sub(round_trip.min());
             self.ceiling.on_delivered(bytes, wait, self.window());
         }
         let is_underused = is_underused || self.ceiling.0 < self.cubic.window();
