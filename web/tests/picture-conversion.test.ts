@@ -76,6 +76,26 @@ for (const [how, body] of Object.entries(SHOWN))
     expect(cautions.join()).toMatch(/a shape|a text box/);
   });
 
+test("Word: a floating picture comes in if the text or the margins keep a box off it", async () => {
+  const hung = (content: string, height: number, side: string, down = 0) =>
+    floating(content, { height, wrap: "Square" }).replace(
+      /<wp:posOffset>.*<\/wp:positionH>/,
+      `<wp:align>${side}</wp:align></wp:positionH><wp:positionV relativeFrom="paragraph">` +
+        `<wp:posOffset>${down * 12700}</wp:posOffset></wp:positionV>`,
+    );
+  const [picture, text] = [hung(photo(), 1, "left"), paragraph(run("word ".repeat(600)))];
+  const opposite = paragraph(picture + hung(box(0), 2, "right"));
+  const bodies = [
+    paragraph(picture) + text + paragraph(hung(box(0), 2, "left")),
+    opposite + PAGE,
+    paragraph(picture) + paragraph(hung(box(0), 2, "left")),
+    paragraph(picture) + text + paragraph(hung(box(0), 2, "left", -200)),
+    opposite + PAGE.replace("12000", "3000"),
+  ];
+  const files = await Promise.all(bodies.map(read));
+  expect(files.map((it) => it.pictures.length)).toEqual([1, 1, 0, 0, 0]);
+});
+
 test("Word: each way to write a crop or a turn is read", async () => {
   const turn = 'rot="5400000" flipH="1"';
   for (const content of [

@@ -18,6 +18,8 @@ import { type Element, NOTHING } from "./docx-xml";
 
 /** No page holds more characters than this, if the end of a paragraph counts as a line of them. */
 const [PAGE_CHARS, LINE_CHARS] = [12_000, 100];
+/** The height that so many characters take at least, and the text's width if the file gives none. */
+const [PAGE_POINTS, LINE_POINTS] = [600, 432];
 /** Among more neighbours than this, a picture is not compared with each. */
 const MOST_NEIGHBOURS = 500;
 const TWIPS_PER_POINT = 20;
@@ -32,15 +34,22 @@ interface Drawing extends Placement {
   at: Progress;
   /** The width and the height, in points, beyond which it is cut off if it is in line. */
   room: number[];
+  /** Whether it is in a table or a box. */
+  isAside: boolean;
 }
 
 export class Covers {
   private readonly drawings = new Map<Element, Drawing>();
+  /** Where each paragraph begins. */
+  private readonly paragraphs = new Map<unknown, Progress>();
   /** Where the text has a colour behind it, which hides whatever is further behind. */
   private readonly shadings: Progress[] = [];
   /** Where there are paragraphs or tables that float. */
   private readonly frames: Progress[] = [];
   private readonly sections: Element[];
+  private readonly hasColumns: boolean;
+  /** The width in points of the text of the narrowest section. */
+  private readonly width: number;
   private progress: Progress = 0;
 
   /** Reads the body, or the notes. */
@@ -49,6 +58,10 @@ export class Covers {
     private readonly styles: Styles,
   ) {
     this.sections = root.find("w:sectPr");
+    this.hasColumns = this.sections.some(
+      (it) => Number(it.child("w:cols")?.attributes["w:num"]) > 1,
+    );
+    this.width = this.sections.map(widthOf).sort((one, other) => one - other)[0] ?? LINE_POINTS;
     this.read(root, NOTHING, [Infinity, Infinity], false);
   }
 
@@ -67,7 +80,10 @@ export class Covers {
   private read(element: Element, paragraph: Element, room: number[], isAside: boolean) {
     const { name, attributes } = element;
     if (name === "w:del" || name === "w:moveFrom") return;
-    if (name === "w:p") paragraph = element;
+    if (name === "w:p") {
+      paragraph = element;
+      this.paragraphs.set(element, this.progress);
+    }
     // The cells of a row lie side by side, and a box lies beside the text.
     if (!isAside) this.progress += advanceOf(element);
     if (name === "w:framePr" || name === "w:tblpPr") this.frames.push(this.progress);
@@ -79,7 +95,7 @@ export class Covers {
     let within = [room[0], Math.min(room[1], this.exactHeightOf(element))];
     if (isDrawing) {
       const placement = placementOf(element, paragraph);
-      this.drawings.set(element, { ...placement, element, at: this.progress, room });
+      this.drawings.set(element, { ...placement, element, at: this.progress, room, isAside });
       within = placement.box.map((it) => it.size);
     }
     for (const child of element.children)
@@ -127,9 +143,45 @@ export class Covers {
     const holds = ({ element }: Drawing) =>
       element.find(drawing.element.name).includes(drawing.element);
     return [...this.drawings.values()].some(
-      (other) => other !== drawing && isNear(other.at) && mayCover(other, drawing) && !holds(other),
+      (other) =>
+        other !== drawing &&
+        isNear(other.at) &&
+        mayCover(other, drawing) &&
+        !this.endsBefore(other, drawing) &&
+        !this.endsBefore(drawing, other) &&
+        !holds(other),
     );
   }
+
+  /** Whether one floating drawing ends above another, given the text between them, or to the left of it. */
+  private endsBefore(first: Drawing, second: Drawing): boolean {
+    if (this.hasColumns || [first, second].some((it) => it.isTurned || it.isAside)) return false;
+    const [[left, top], [right, bottom]] = [first.box, second.box];
+    // A drawing is measured from the top of its paragraph, wherever in that it is tied.
+    const [from, to] = [top, bottom].map((it) => this.paragraphs.get(it.origin) ?? NaN);
+    const drop = ((to - from) * PAGE_POINTS) / PAGE_CHARS;
+    const areOpposite =
+      left.side === "left" &&
+      right.side === "right" &&
+      left.origin === right.origin &&
+      /^(column|margin|page)$/.test(`${left.origin}`);
+    return (
+      (drop > 0 && top.start + top.size <= drop + bottom.start) ||
+      (areOpposite && left.size + right.size <= this.width)
+    );
+  }
+}
+
+/** The width in points of a section's text. */
+function widthOf(section: Element): number {
+  const margins = (section.child("w:pgMar") ?? NOTHING).attributes;
+  const unused = ["w:left", "w:right", "w:gutter"].reduce(
+    (sum, it) => sum + (Number(margins[it]) || 0),
+    0,
+  );
+  return (
+    (Number(section.child("w:pgSz")?.attributes["w:w"]) - unused) / TWIPS_PER_POINT || LINE_POINTS
+  );
 }
 
 function advanceOf(element: Element): Progress {

@@ -8,6 +8,8 @@ export interface Reach {
   origin: unknown;
   start: number;
   size: number;
+  /** The side of `origin` against which it is set, if that is given in place of a start. */
+  side?: string;
 }
 
 /** Across, and down. */
@@ -139,6 +141,7 @@ function drawingMlPlacement(holder: Element): Omit<Placement, "isTurned"> {
     origin: holder.child(name)?.attributes.relativeFrom,
     start: Number(holder.child(name)?.child("wp:posOffset")?.text) / EMUS_PER_POINT,
     size: Number(holder.child("wp:extent")?.attributes[length]) / EMUS_PER_POINT,
+    side: holder.child(name)?.child("wp:align")?.text,
   });
   const { behindDoc, relativeHeight } = holder.attributes;
   const wraps = holder.children.some((it) => /^wp:wrap(?!None)/.test(it.name));
