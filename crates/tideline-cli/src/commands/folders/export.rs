@@ -13,6 +13,7 @@ use tideline_core::appearance::{composed, decomposed};
 use super::{
     files_for,
     record::{Export, FolderRecord, Hasher, KnownFile, key_of},
+    sources::keys_in,
 };
 use crate::{
     client::within,
@@ -57,6 +58,7 @@ impl Context {
         write_folder(
             folder,
             texts,
+            self.record_for_export(&owner.dossier, folder).await?,
             owner.dossier,
             Export { version: Some(version), files: known, sent: BTreeMap::new() },
         )?;
@@ -78,6 +80,26 @@ impl Context {
         })
     }
 
+    /// A folder's record, without the files of other dossiers that are gone, so that their names are free.
+    /// Files that cannot be shown to be gone stay in it, and so stay out of imports.
+    async fn record_for_export(
+        &self,
+        dossier: &str,
+        folder: &Path,
+    ) -> Result<FolderRecord, Problem> {
+        let mut record = FolderRecord::read(folder).unwrap_or_else(|_| FolderRecord::empty(folder));
+        for (other, export) in record.exports.iter_mut().filter(|it| it.0 != dossier) {
+            if let Ok(owner) = self.client.get(&within(other, "folder-owner")).await
+                && let Ok(keys) = keys_in(folder)
+            {
+                let hasher = Hasher::of(&owner)?;
+                let present = BTreeSet::from_iter(keys.iter().map(|it| hasher.hash(it)));
+                export.files.retain(|key, _| present.contains(key));
+            }
+        }
+        Ok(record)
+    }
+
     /// Whether this copy has all the work that was last exported to `folder`, or imported from it.
     async fn holds_last_export(&self, dossier: &str, folder: &Path) -> Result<bool, Problem> {
         let export = FolderRecord::read(folder).ok().and_then(|mut it| it.exports.remove(dossier));
@@ -93,6 +115,7 @@ impl Context {
 fn write_folder<'a>(
     folder: &Path,
     texts: impl Iterator<Item = (&'a Path, &'a str)> + Clone,
+    mut record: FolderRecord,
     dossier: String,
     mut export: Export,
 ) -> Outcome {
@@ -106,7 +129,6 @@ fn write_folder<'a>(
         draft.write(text.as_bytes())?;
         drafts.push(draft.finish()?);
     }
-    let mut record = FolderRecord::read(folder).unwrap_or_else(|_| FolderRecord::empty(folder));
     // The file of a document that has been renamed or deleted stays, and must not pass for a new one.
     for (key, mut left) in record.exports.remove(&dossier).into_iter().flat_map(|it| it.files) {
         left.basis = None;

@@ -79,6 +79,12 @@ impl Context {
     }
 }
 
+/// The [keys](key_of) of the Markdown files that an import of a folder would find.
+pub(super) fn keys_in(folder: &Path) -> Result<Vec<String>, Problem> {
+    let files = files_in(folder)?.0.into_iter().filter(|it| is_markdown(it));
+    Ok(files.map(|it| key_of(it.strip_prefix(folder).unwrap_or(&it))).collect())
+}
+
 /// A document's name can hold no control character. Each becomes its own picture, such as ␉ for a tab, since
 /// a space in its place could spell the name of another document.
 fn name_of(relative: &Path) -> String {
