@@ -2274,7 +2274,7 @@ export interface components {
             author: components["schemas"]["Person"];
             /** @description Why it is excluded. */
             grounds: components["schemas"]["Ground"][];
-            /** @description Whether this person has dismissed it, or its own author deleted it. It can still be restored. */
+            /** @description Whether this person has dismissed it, or it was deleted. It can still be restored. */
             is_dismissed: boolean;
             /** @description Its name. */
             name: string;

@@ -142,12 +142,21 @@ impl View<'_> {
 
 impl Dossier {
     /// Each excluded edit of a file that no edit which counts attaches, as that edit describes it and as
-    /// if that had attached it. Those of one exhibit are together, from the latest.
+    /// if that had attached it, but with any name or deletion that counts. Those of one exhibit are together,
+    /// from the latest.
     pub fn excluded_exhibits(&self) -> Vec<Exhibit> {
         let (view, graph) = (self.now(), &self.graph);
         let excluded = self.catalogue.settings.iter().filter(|&&op| !view.counts(op));
         let all = excluded.filter_map(|&op| described_by(graph, op)).map(|(exhibit, _)| exhibit);
         let mut exhibits = Vec::from_iter(all.filter(|it| view.exhibit(it.id).is_none()));
+        for exhibit in &mut exhibits {
+            if let Some(named) = view.deciding(ExhibitFact::Name, exhibit.id) {
+                exhibit.name = named.name;
+            }
+            if let Some(flagged) = view.deciding(ExhibitFact::Deletion, exhibit.id) {
+                exhibit.is_deleted = flagged.is_deleted;
+            }
+        }
         exhibits.sort_by_cached_key(|it| {
             (it.id, Reverse(self.catalogue.succession(graph, it.attached)))
         });

@@ -273,7 +273,7 @@ impl PassageFilter {
             named.filter(|passage| by.is_none_or(|by| by == passage.author)).collect()
         };
         let mut exhibits = exhibits::excluded::select(dossier, by, &ops);
-        // One that its own author deleted comes back only if it is asked for.
+        // One that was deleted comes back only if it is asked for.
         exhibits.retain(|it| !it.is_deleted || !ops.is_empty());
         if passages.is_empty() && exhibits.is_empty() {
             let hint = "`tideline excluded` lists the passages";

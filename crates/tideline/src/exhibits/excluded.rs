@@ -23,7 +23,7 @@ pub struct ExcludedExhibit {
     pub name: String,
     /// Why it is excluded.
     pub grounds: Vec<Ground>,
-    /// Whether this person has dismissed it, or its own author deleted it. It can still be restored.
+    /// Whether this person has dismissed it, or it was deleted. It can still be restored.
     pub is_dismissed: bool,
 }
 

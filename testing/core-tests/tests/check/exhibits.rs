@@ -115,9 +115,11 @@ fn no_act_but_a_restoration_adopts_an_excluded_exhibit() -> Result<()> {
         cat.hear(&bob)?;
         cat.act_on_exhibit(acts[0], "Exhibit 7")?;
         cat.act_on_exhibit(acts[1], "Exhibit 8")?;
+        let as_cat_left_it = state(&cat.dossier.now());
         cat.hear(&ann)?;
         assert_eq!(state(&cat.dossier.now()), None, "{acts:?}");
-        assert_eq!(cat.dossier.excluded_exhibits()[0].name, "invoice");
+        let offered = cat.dossier.excluded_exhibits().remove(0);
+        assert_eq!(Some((offered.name, offered.is_deleted)), as_cat_left_it, "{acts:?}");
         cat.act_on_exhibit(Act::Attach, "invoice")?;
         assert_eq!(cat.dossier.excluded_exhibits(), []);
     }
