@@ -288,7 +288,10 @@ fn a_file_from_a_later_export_brings_back_nothing_that_was_deleted_since() -> Re
     change(&ann, LINE, "")?;
     fs::rename(sandbox.path().join("later/lease.md"), &file)?;
     change_file(&file, "400", "900")?;
-    ann.run("import d out")?;
+    // She might as well have written the line in the file herself.
+    assert!(refusal(&ann, "import d out")?.contains("--keep-later \"lease.md\""));
+    assert_eq!(ann.run("cat d lease")?, LEASE);
+    ann.run("import d out --keep-later lease.md")?;
     assert_eq!(ann.run("cat d lease")?, LEASE.replace("400", "900"));
     Ok(())
 }

@@ -47,7 +47,7 @@ pub enum LaterEdits {
 pub(super) enum Provenance {
     /// It has all the changes that lead to this later text.
     Later(Basis),
-    /// Either it began as this earlier text, or its user has changed it back.
+    /// Either it began as this text, which edits have overtaken, or its user has changed it back to that.
     Doubtful(Basis),
 }
 
@@ -88,6 +88,8 @@ struct Candidate {
     text: String,
     /// Whether its version lacks something of the folder's.
     is_earlier: bool,
+    /// Whether an export wrote it, rather than an import.
+    is_exported: bool,
 }
 
 /// A file beside the text that its folder says it began as.
@@ -177,7 +179,19 @@ impl<'a> Tracer<'a> {
         }
         let on_the_way =
             later.into_iter().rev().filter_map(|it| Some((file.passes_through(&it.text)?, it)));
-        on_the_way.min_by_key(|it| it.0).map(|(_, it)| Provenance::Later(it.basis))
+        let (_, nearest) = on_the_way.min_by_key(|it| it.0)?;
+        // The user may have written the same words afresh, and they would never be saved.
+        if nearest.is_exported && !self.shows_additions(&nearest.basis, chars).ok()? {
+            return Some(Provenance::Doubtful(nearest.basis));
+        }
+        Some(Provenance::Later(nearest.basis))
+    }
+
+    /// Whether the dossier still shows all that a `later` text adds to the characters of an `earlier` one.
+    fn shows_additions(&self, later: &Basis, earlier: &[Char]) -> Result<bool, Problem> {
+        let (now, earlier) = (self.dossier.now(), HashSet::<&Char>::from_iter(earlier));
+        let chars = self.chars_of(later, later.own_version()?.operations(now.graph())?)?;
+        Ok(chars.iter().all(|it| earlier.contains(it) || now.shows(*it)))
     }
 
     /// The earlier text that a file is most like, if it may well have begun as that.
@@ -293,7 +307,12 @@ impl<'a> Tracer<'a> {
                     if balance > 0 {
                         break;
                     }
-                    balance < 0
+                    // A pause in typing can leave the space before a passage in a run of its own.
+                    let leads_in = |&next: &Op| {
+                        graph.author(next) == graph.author(piece.first())
+                            && piece.chars().flatten().all(|it| dropped.contains(&it))
+                    };
+                    balance < 0 || undone.last().is_some_and(leads_in)
                 } else {
                     let words = String::from_iter(piece.chars().flat_map(|it| graph.chars(it)));
                     let words = words.trim_matches(|it| !is_weighed(it));
@@ -338,15 +357,22 @@ impl<'a> Tracer<'a> {
             text: self.dossier.spell(&basis.chars(then, document.root).ok()?),
             basis: basis.in_version(known.version.clone()),
             is_earlier: !known.operations.covers(folders),
+            is_exported: known.files.is_none(),
         })
     }
 
     /// The same for a basis that has a version of its own.
     fn read(&self, basis: Basis, folders: &Cut) -> Result<Candidate, Problem> {
         let operations = basis.own_version()?.operations(self.dossier.graph())?;
-        let (is_earlier, then) = (!operations.covers(folders), self.dossier.at(operations));
-        let root = basis.document(&self.dossier.now(), &then)?.root;
-        Ok(Candidate { text: self.dossier.spell(&basis.chars(&then, root)?), basis, is_earlier })
+        let is_earlier = !operations.covers(folders);
+        let text = self.dossier.spell(&self.chars_of(&basis, operations)?);
+        Ok(Candidate { text, basis, is_earlier, is_exported: true })
+    }
+
+    /// The characters of a basis whose version has these `operations`.
+    fn chars_of(&self, basis: &Basis, operations: Cut) -> Result<Vec<Char>, Problem> {
+        let then = self.dossier.at(operations);
+        basis.chars(&then, basis.document(&self.dossier.now(), &then)?.root)
     }
 }
 
@@ -363,7 +389,15 @@ impl Comparison {
         }
         let (there, onward) =
             (changes_between(&self.old, other), changes_between(other, &self.new));
-        (size(&there) + size(&onward) <= size(&self.changes)).then(|| size(&onward))
+        // A file that moves or replaces a passage lacks whatever was deleted within it, wherever it began.
+        let mut growth = 0;
+        let hides_deletion = there.iter().any(|edit| {
+            let at = edit.at.wrapping_add_signed(growth);
+            growth += edit.insert.chars().count() as i32 - edit.delete as i32;
+            edit.insert.is_empty() && reaches_into(&onward, at.saturating_sub(1)..at + 1)
+        });
+        let is_direct = size(&there) + size(&onward) <= size(&self.changes);
+        (is_direct && !hides_deletion).then(|| size(&onward))
     }
 
     fn likeness_to(&self, earlier: &str) -> Option<Likeness> {
