@@ -5,13 +5,15 @@ build: editor
 	cargo build --release --locked -p tideline-cli -p tideline-lab
 
 # Leaves the packages for this system in target/dist, with their checksums. Rust's own linker, which
-# it uses only on x86-64 Linux, can fold functions that are alike and pack the relocations.
+# it uses only on x86-64 Linux, can fold functions and strings that are alike and pack the relocations.
 ifeq ($(shell uname -sm),Linux x86_64)
-SHRINK = -C link-arg=-Wl,--icf=all,-z,pack-relative-relocs
+SHRINK = -C link-arg=-Wl,-O2,--icf=all,-z,pack-relative-relocs
 endif
+SMALL = MAKEFLAGS= MFLAGS= RUSTC_WRAPPER="$(CURDIR)/packaging/small-rustc" \
+	LIBSQLITE3_FLAGS="$(addprefix -USQLITE_ENABLE_,FTS3 FTS5 RTREE DBSTAT_VTAB STAT4) -DSQLITE_OMIT_LOAD_EXTENSION"
 .PHONY: dist test-dist
 dist: editor
-	cargo rustc --profile shipped --locked -p tideline-cli --bin tideline -- $(SHRINK)
+	$(SMALL) cargo rustc --profile shipped --locked -p tideline-cli --bin tideline -- $(SHRINK)
 	packaging/build target/shipped/tideline target/dist
 
 test-dist: dist
