@@ -45,6 +45,11 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [Discovery](discovery.md) | A laptop calls for its colleagues under a throwaway key, and never announces itself |
 | [Gaps](gaps.md) | A laptop that has missed parcels says so until someone who missed none has answered, and reads no clock for it |
 | [The mailbox](mailbox.md) | Each poster has their own keys, and one rule says what to post: whatever some member has not been left |
+| [One gate](gate.md) | Nothing leaves a laptop without a clearance, for which its hubs are really asked |
+| [New acts](new-acts.md) | A random salt keeps a restored home from signing a forgotten operation again |
+| [Positions](positions.md) | A past version is a set of ids, whatever is set aside |
+| [Which line is which](pairing-passages.md) | An import pairs whole passages before it compares words |
+| [Stale files](stale-files.md) | A home remembers its exports and imports, and asks about a file that is not what its folder says |
 | [Invitations](invitations.md) | A link carries a secret and grants nothing; the admin's own peer makes it expire and work once |
 | [Names](names.md) | A name is content that only an admin seat can set; likenesses warn and never decide |
 | [A crowd of strangers](strangers.md) | Only a few callers at a time may send a whole catch-up before they are known |
@@ -99,3 +104,8 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [The audit's errands](audit-errands.md) | Evidence files, folders and gaps at a hub are checked after each storm, by whole texts |
 | [Changed tests](changed-tests.md) | Whether each test that was changed is as strict as it was, and what must be put back |
 | [Hostile reviews](hostile-reviews.md) | What readers of the source broke while every test passed, and what remains |
+| [One history, one document](one-history-one-document.md) | All that a user can observe is compared on every path to it |
+| [The main job at full size](main-job-at-full-size.md) | One story plays a return to two million operations, and compares every view |
+| [CI](ci.md) | It names what failed, and no test depends on luck |
+| [Work that never landed](unlanded.md) | What a second run of 40,000 peers found |
+| [The cost of format 7](cost-of-format-7.md) | What its fixes take in time, bytes and availability |
