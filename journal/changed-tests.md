@@ -339,3 +339,28 @@ These close what the tables above found to be looser than the tests that were re
 
 The recorder takes that step only where the record proves that a change of permissions is lost for good, and no admin could repeat it. Every other storm is judged as before, and a false acceptance is caught by a doctored record.
 **In that one state the check is looser:** it used to demand exhibits of a laptop that barred everyone, and now demands them only after its owner has acted. That is the README's limit, so the change is kept.
+
+## Format 7
+
+An engineer who wrote none of these changes read the whole difference from b38d5bc3. The verdicts come from reading, and no suite was run for them.
+
+| The test | What changed | As strict? |
+|---|---|---|
+| The fixtures of format 5 | Their digests are no longer compared, since a digest covers more | **Looser** until the new digests are pinned. Nothing else holds a stored home to one. |
+| `formatting_is_in_the_digest_…` | Bold and then plain had to give the first digest. It must now give no spans, and another digest than the bold one. | **Looser** until then too. Any edit now changes a digest, so this would pass with formats left out of it. So would the tests of names and exhibits. |
+| The new story `main_job_at_full_size` | It adds its slowest view to the time of catching up | **Looser than its promise** until one clock runs from the start to the last answer. Two requests go untimed, earlier views warm later ones, and some may be read after the tenth second. |
+| The story of a killed import | Unchanged, but its kill now comes before anything is saved | It no longer reaches its bug. `a_file_that_has_changed_since_a_killed_import_of_it_is_refused` has taken that over. |
+| The Makefile and CI | Timed tests and attacks have parts of their own | Yes. Each name that one target skips another runs, on the same suites. The same four large stories and the year of imports are left out. No failure is put down to luck any more, and a missing namespace or mount fails. |
+| The stories | They have moved, and those that are fixed must hold | Stricter. Beside their originals, they lose an unused import and an unused name, and one gains a check. An open one that holds now fails, even if it plays alone. |
+| `a_peer_that_loses_power_at_random_moments_…` | A thirteenth cut waits for one save | Yes. The first twelve have the same timing and checks. |
+| `the_websocket_tells_of_each_change` | It passes over notices of the status, and has a deadline | Yes. The next notice of any other kind must be the exact change. |
+| `a_removal_is_not_called_final_…` | Fingerprints are taken out before it looks for "final" | Yes |
+| `a_removed_editor_can_neither_guess_…` | Its control reads the salt, which is now random | Yes. Both demands stand. |
+| `an_import_refuses_two_files_…` | The files are `plan.md` and `plan.MD`, since the old pair are now two documents | Yes. The refusal and the unchanged text are still demanded. |
+| Three tests of forged successors | The forger names his guest first | Yes. That only helps him, and the assertions are the same. |
+| `a_bundle_that_omits_stranded_edits_…` | `verify` must fail, unless a part is allowed | Stricter |
+| The editor's "a version is not named if one's own later edit would be part of it" | It expects "has changed since that version was shown" for "have changed" | Stricter. Only that refusal has those words. |
+| The simulator | Its people sign with salts, so a seed gives other ids. Two checks are added. | Yes. Seeds, steps and limits are the same, though ties between ids may fall otherwise. |
+| The audit, and the core's random tests | They compare more views, and each way of loading a dossier | Stricter |
+| The harnesses | Hubs and editors get ports that no other test can take. Clearing up tries for longer, a shell writes the opener, and IPv6 addresses work at once. | Yes. A hub that restarts must still find its port by itself. |
+| Numbers of formats, new arguments, and the tests of `diff.rs`, which moved | No demand | Yes |
