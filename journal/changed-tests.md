@@ -364,3 +364,5 @@ An engineer who wrote none of these changes read the whole difference from b38d5
 | The audit, and the core's random tests | They compare more views, and each way of loading a dossier | Stricter |
 | The harnesses | Hubs and editors get ports that no other test can take. Clearing up tries for longer, a shell writes the opener, and IPv6 addresses work at once. | Yes. A hub that restarts must still find its port by itself. |
 | Numbers of formats, new arguments, and the tests of `diff.rs`, which moved | No demand | Yes |
+| `die_before_pointing`, in the tests of moves | It puts the anchor back with the files | Yes. It stands for a kill, and had looked like a restored backup. Seeds, steps and assertions are the same. |
+| The cost fuzzer's victim | It relies on its deputy before it serves | Yes. It would otherwise send nothing to measure. The budgets are the same. |
