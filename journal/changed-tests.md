@@ -366,3 +366,5 @@ An engineer who wrote none of these changes read the whole difference from b38d5
 | Numbers of formats, new arguments, and the tests of `diff.rs`, which moved | No demand | Yes |
 | `die_before_pointing`, in the tests of moves | It puts the anchor back with the files | Yes. It stands for a kill, and had looked like a restored backup. Seeds, steps and assertions are the same. |
 | The cost fuzzer's victim | It relies on its deputy before it serves | Yes. It would otherwise send nothing to measure. The budgets are the same. |
+| `a_file_from_a_later_export_brings_back_nothing_…` | The import must first refuse and change nothing, and then merge with `--keep-later` | Yes, for a changed behaviour. The final text is the same. |
+| `no_act_but_a_restoration_adopts_an_excluded_exhibit` | The exhibit must be offered as it was last left, and not under its first name | Yes, for a changed behaviour. It compares the name and the deletion, and the exhibit must still be unlisted. |
