@@ -24,7 +24,7 @@ class Failure(NamedTuple):
 def first_error(said: str) -> str:
     """Leaves out what a test printed before it failed, and makes one line of the rest."""
     error = re.split(PANIC, said, maxsplit=1, flags=re.MULTILINE)[-1]
-    return " ".join(error.partition("note: run with `RUST_BACKTRACE")[0].split())
+    return " ".join(re.split("note: run with `RUST_BACKTRACE|[Ss]tack backtrace:", error)[0].split())
 
 
 def last_words(output: str) -> str:

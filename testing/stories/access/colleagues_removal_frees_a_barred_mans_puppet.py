@@ -8,6 +8,7 @@ Right result: Ann's laptop sends the puppet nothing until an admin has kept her 
 Cause: tideline-core dossier/bars.rs:88-96 takes any removal of the subject for a repetition, and :58-59 then drops his appointees' bars too. They are
 removed only by the act's own plan (tideline-api permissions/appointees.rs:19), on a laptop that already bars them.
 Fails with: after Cy's removal of Mal, Ann's laptop serves the puppet whom it had
+Known issue: Bars
 """
 from office import *
 from moves import carry, offline_office

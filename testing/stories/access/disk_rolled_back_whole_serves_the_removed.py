@@ -5,6 +5,7 @@ Promises: 13, 16, 29.
 Right result: Mal gets nothing new.
 Cause: a restored home is known only by its files' times of change, which a snapshot keeps (store records.rs).
 Fails with: Ann's disk was rolled back whole, and Mal reads
+Known issue: Restored homes
 """
 from office import *
 from disks import *

@@ -5,6 +5,7 @@ Promise: 15 (after "final", nothing that the removed person signs counts).
 Right result: a removal that was called final stands. One that can still lapse is called something else.
 Cause: "final" means only that its subject cannot undo it (docs/RULE.md).
 Fails with: Mal's removal was called final, and what he wrote afterwards counts
+Known issue: Final removals
 """
 from office import *
 from acts import board, carry, meet

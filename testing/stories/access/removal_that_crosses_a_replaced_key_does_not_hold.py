@@ -5,6 +5,7 @@ Promises: 13, 15 (after "final", the removed person stays out), 83.
 Right result: the new key gets nothing new until an admin who knows of the removal keeps it, as when a removal misses a move.
 Cause: tideline permissions/plan.rs:441-470 signs a replacement as an ordinary grant, which nothing ties to the old key's role.
 Fails with: Mal, whose removal was final, reads Ann's new text by his new key
+Known issue: Replaced keys
 """
 from office import *
 from texts import meet, team

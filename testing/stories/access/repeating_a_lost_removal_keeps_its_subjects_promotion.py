@@ -5,6 +5,7 @@ Promises: 15 (after "final", nothing that he signs counts), 77, 89.
 Right result: Ed is the reader that Ann made him.
 Cause: promotions are taken back only when the removal that is repeated missed a move (tideline-api permissions/appointees.rs).
 Fails with: with Mal's lost removal repeated, reader Ed is an admin
+Known issue: Bars
 """
 from office import *
 from acts import role

@@ -5,6 +5,7 @@ Promises: 13, 29 (restoring an old copy is safe), 91.
 Right result: Mal gets nothing new.
 Cause: a hub that has lost nothing ends the listening, though it may never have been told (journal/gate.md).
 Fails with: the hub never had Mal's removal, and he collects
+Known issue: Restored homes
 """
 from office import *
 from hubs import *

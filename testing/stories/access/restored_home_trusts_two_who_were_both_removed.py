@@ -5,6 +5,7 @@ Promises: 13, 29 (restoring an old copy is safe), 91.
 Right result: Mal gets nothing new.
 Cause: any two members of the backup end the listening, if neither let the other in (journal/gate.md).
 Fails with: two removed people called a restored home, and one of them reads
+Known issue: Restored homes
 """
 from office import *
 from disks import *

@@ -8,6 +8,7 @@
 // Cause: web/src/text/rescue.ts:13 looks only among the documents of the dossier on screen.
 // CONTROL=1: the other window is on the same dossier.
 // Fails with: s after the open window reconnected, the document reads
+// Known issue: Unsaved typing
 import { desk, sleep, verdict, FAULT } from "../lib/desk.mjs";
 const WITHIN_S = 20;
 verdict(await desk(async ({ peer, page, context }) => {

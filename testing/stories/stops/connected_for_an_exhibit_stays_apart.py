@@ -5,6 +5,7 @@ each has partners enough in their own office, and nothing else joins the offices
 Fix: count a connection that is busy with an exhibit as lasting.
 
 Fails with: Ann and Ben were connected throughout, and her edit had not reached him
+Known issue: Networks
 Plays alone: it measures time.
 """
 import select, socket, threading

@@ -9,6 +9,7 @@ Cause: net limits.rs:251-252 end a connection or a path only on silence, and pin
 Nothing watches whether sent data is acknowledged, and hubs/punching.rs:60 prefers any direct path.
 Needs: root, unshare, nsenter, ip, nft
 Fails with: s, while both are at the relay and list
+Known issue: Networks
 """
 from wires import *
 from office import *

@@ -8,6 +8,7 @@ Right result: every command frees its exhibit, waiting for its turn if need be.
 Cause: tideline-node exhibits/serving.rs:31-33 refuses a peer's seventeenth stream about exhibits. The asker does not ration its
 requests for proofs, and takes that refusal to mean that the colleague lacks the file.
 Fails with: commands failed with
+Known issue: Exhibits
 """
 import signal
 

@@ -8,6 +8,7 @@ Cause: net pinned.rs:75 sends with no source address, so replies leave from the 
 Nor does the relay help: node mail/client.rs:111 dials by the relay alone only after a refusal, never after silence.
 Needs: root, unshare, nsenter, ip, nft
 Fails with: of 3 syncs failed though the hub is well, and Ben reads
+Known issue: Networks
 """
 from wires import *
 from office import *

@@ -5,6 +5,7 @@ Promises: 71 and 25. The right result: "a running peer fetches every exhibit by 
 Cause: node exhibits/keeping.rs:71-76 asks and uses only connected members (exhibits/search.rs:95), and `Effort::Nearby` leaves out even
 the attacher (exhibits/fetching.rs:87-96). A peer chooses four partners, and replaces one every 90 s (node limits.rs, `partners` and `SHUFFLE`).
 Fails with: exhibits are missing, though every holder is online
+Known issue: Exhibits
 """
 from office import *
 

@@ -10,6 +10,7 @@ Cause: net endpoint.rs:294 makes one handshake by all routes, so whoever answers
 alone, or drops an address at which another key has answered. iroh also remembers that address for later dials.
 Needs: root, unshare, nsenter, ip, nft
 Fails with: both are at the relay, they have
+Known issue: Networks
 """
 from wires import *
 from office import *

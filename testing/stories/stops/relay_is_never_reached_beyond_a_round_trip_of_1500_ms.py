@@ -9,6 +9,7 @@ Cause: net hubs/connect.rs:70 leaves the TCP dial to iroh-relay, which gives eac
 HUB_CONNECT_TIMEOUT (limits.rs:152) says.
 Needs: root, unshare, nsenter, ip, nft
 Fails with: after a minute on a line that loses nothing, Ben has not reached the
+Known issue: Networks
 """
 from wires import *
 from office import *

@@ -5,6 +5,7 @@ Promises: 67, 29.
 Right result: her text comes back, and Ben's edit stays.
 Cause: tideline-api content/documents/basis.rs needs every operation that the folder was exported beside.
 Fails with: last night's export does not bring Ann's work back
+Known issue: Imports
 """
 from office import *
 from texts import change, team

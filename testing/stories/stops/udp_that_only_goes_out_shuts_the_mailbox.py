@@ -8,6 +8,7 @@ Cause: net endpoint.rs:294 sends one handshake by every route at once. The hub a
 which is UDP. node mail/client.rs:111 dials by the relay alone only after a refusal, never after silence.
 Needs: root, unshare, nsenter, ip, nft
 Fails with: of 3 syncs failed though the relay works, and Ann reads
+Known issue: Networks
 """
 from wires import *
 from office import *

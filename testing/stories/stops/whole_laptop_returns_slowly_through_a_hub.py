@@ -5,6 +5,7 @@ Fix: not known. The 9.4 MB that cross the hotel's line would fill it for about n
 Needs: root, eight quiet cores, several minutes
 
 Fails with: to catch up
+Known issue: Load
 Played by: `make known-bug-laptop`, since it needs a quiet machine for minutes.
 """
 from office import *

@@ -5,6 +5,7 @@
 // Right result: the picture is on the paper.
 // Cause: web/src/export/print.tsx:22 has only the pictures that were drawn. Only the File menu loads the rest (screens/FileMenu.tsx:62).
 // Fails with: the paper lacks a picture that is on this laptop. Notice
+// Known issue: Paper
 import { desk, para, run, sleep, verdict, FAULT } from "../lib/desk.mjs";
 import { drawing, notices, open, picture, print, withPicture, wordsOn } from "../lib/papers.mjs";
 verdict(await desk(async (d) => {

@@ -9,6 +9,7 @@ Cause: the clause and its sub-clauses read as one sentence, which is matched to 
 :263 then have its part up to the semicolon look for another. It finds the first contract's, though that was pasted long ago (`was_pasted` is asked only
 of what is left over, at :121), and :83-90 accepts that across documents.
 Fails with: a card in the second contract offers
+Known issue: Moved clauses
 """
 from office import *
 from texts import *

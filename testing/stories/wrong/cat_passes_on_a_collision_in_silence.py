@@ -4,6 +4,7 @@ Promises: 34 (marked everywhere), 59; 70 does not list it.
 Right result: the text is printed exactly, with a note on standard error.
 Cause: cli commands/text.rs `cat` never calls `warn_of_collisions`.
 Fails with: with no warning
+Known issue: Programs and commands
 """
 from office import *
 from texts import *

@@ -2,6 +2,7 @@
 
 Right result: both changes stand, unmarked.
 Fails with: the row is marked, and offers
+Known issue: Marks
 """
 from office import *
 from clients import apart, make

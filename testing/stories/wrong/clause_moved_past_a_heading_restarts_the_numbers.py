@@ -5,6 +5,7 @@ Right result: 1 to 7.
 Cause: "continue the numbering" is a part of the style of the first item under a heading. web/src/editor/reordering.ts:37 and :85-89 hand it over only
 between two items that swap, so the item that comes to stand first says nothing, and starts at 1 (web/src/format/numbering.ts:42).
 Fails with: the paragraphs are numbered
+Known issue: Editing keys
 """
 from office import *
 from drafting import *

@@ -7,6 +7,7 @@ Right result: it is never saved on a figure other than the one that her box quot
 Cause: web/src/editor/editor.ts:327-328 maps the range onto a colleague's replacement, and :167 keeps the old quotation.
 Needs: chromium
 Fails with: and 'I approve this figure.' is saved on
+Known issue: Comments
 """
 from office import *
 from texts import *

@@ -8,6 +8,7 @@ Cause: both type a copy (web/src/editor/history.ts:123, tideline editor/versions
 dossier/merge/collision/trail.rs:114-139 follows a copy only by a note of a move, which is signed only for most of a sentence.
 Needs: chromium
 Fails with: the text reads as it did, and the comment on '14,500' quotes
+Known issue: Undo
 """
 from office import *
 from texts import *

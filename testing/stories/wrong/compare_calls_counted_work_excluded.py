@@ -9,6 +9,7 @@ Cause: web/src/screens/Hunks.tsx:83-90 takes whatever the later version lacks fo
 tideline editor/comparison.rs:44-46 gives no way to tell "not in that version" from "excluded".
 Needs: chromium
 Fails with: nothing is excluded, and Compare reads
+Known issue: Compare and What changed
 """
 from office import *
 from texts import *

@@ -5,6 +5,7 @@ Right result: each sentence is credited to the person who struck it out.
 Cause: tideline-core dossier/formatting/reformatting.rs:83-87 joins neighbouring stretches of one value, and tideline editor/formats.rs:130
 credits the whole to whoever formatted its first character.
 Fails with: Cat struck out the landlord's duty, and
+Known issue: Compare and What changed
 """
 from office import *
 from texts import *

@@ -8,6 +8,7 @@ Right result: both comparisons say that "not" is struck through.
 Cause: tideline-core dossier/formatting/reformatting.rs:44 and :73 ignore the formatting of replaced stretches, and tideline
 editor/comparison.rs:35-47 gives a run none.
 Fails with: and not that it is struck through
+Known issue: Compare and What changed
 """
 from office import *
 from texts import *

@@ -5,6 +5,7 @@ Promises: 17, 38.
 Right result: the report stays, as a short one does.
 Cause: a removal does not link its author's unsent work if that is over 16 KiB (journal/bugs/removal_lost_with_its_authors_disk.md).
 Fails with: Ann's contest excluded the report that Ben wrote before he removed her
+Known issue: Restoring excluded work
 """
 from office import *
 from acts import board, role

@@ -8,6 +8,7 @@ Cause: web/src/editor/tables.ts:130-139 guards only a cursor that is at the very
 editor/cell-bounds.ts:61 lets through any deletion that began with no selection.
 Needs: chromium
 Fails with: Control+Shift+Backspace
+Known issue: Editing keys
 """
 from office import *
 from texts import *

@@ -4,6 +4,7 @@
 // Right result: all 200 lines are on the paper.
 // Cause: only web/src/screens/Desk.tsx:53 offers the printer a whole copy. History prints the editor, which draws only what is on screen.
 // Fails with: of 200 lines. Notice
+// Known issue: Paper
 import { desk, sleep, verdict, FAULT } from "../lib/desk.mjs";
 import { notices, print, wordsOn } from "../lib/papers.mjs";
 verdict(await desk(async (d) => {

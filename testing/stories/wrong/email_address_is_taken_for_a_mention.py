@@ -2,6 +2,7 @@
 
 Right result: she is not.
 Fails with: Cat is told that she is mentioned
+Known issue: Comments
 """
 from office import *
 from clients import apart, ask, comment

@@ -7,6 +7,7 @@ Right result: nothing waits under Excluded work, and the word stands once.
 Cause: tideline editor/versions.rs:119-128 types the word again and does not retire the original, as content/excluded.rs:209-214 does.
 Only whole sentences are noted as restored (tideline-core dossier/revival.rs).
 Fails with: Ben wrote one 'not', and the text reads
+Known issue: Restoring excluded work
 """
 from office import *
 from texts import *

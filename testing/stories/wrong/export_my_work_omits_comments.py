@@ -5,6 +5,7 @@ Right result: the file has his comment.
 Cause: web/src/screens/Notices.tsx:168-188 takes comments only from the excluded work, and tideline editor/own_work.rs reads only text.
 Needs: chromium
 Fails with: his comment is not in the file, which reads
+Known issue: Restoring excluded work
 """
 from office import *
 from texts import *

@@ -8,6 +8,7 @@ Cause: web/src/screens/Notices.tsx:169-181 pages through the passages alone and 
 and :351-354 count every format among the thousand others.
 Needs: chromium
 Fails with: his excluded comment is not in the file, which ends
+Known issue: Restoring excluded work
 """
 from office import *
 from texts import *

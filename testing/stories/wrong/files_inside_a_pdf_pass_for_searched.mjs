@@ -5,6 +5,7 @@
 // Right result: each word is found, or its file is named as not searched in whole.
 // Cause: web/src/exhibits/reading.ts:60-73 and pdf.ts:47-54 read pages, and never ask for attachments or an XFA form.
 // Fails with: which is not named as unread
+// Known issue: Search
 import { desk, verdict, FAULT } from "../lib/desk.mjs";
 import { attach, line, pdf, search, stream } from "../lib/papers.mjs";
 const portfolio = (word) => pdf(line("This is a collection of letters."), {

@@ -5,6 +5,7 @@ Right result: it is found.
 Cause: web/src/editor/plain-query.ts:28-36 lowers the query as a whole, which gives a final ς, while the text is lowered letter by letter, which gives σ.
 Needs: chromium
 Fails with: is in the document, and Find says
+Known issue: Search
 """
 from office import *
 from texts import *

@@ -7,6 +7,7 @@ Right result: two results.
 Cause: web/src/editor/plain-query.ts:12-17 does not pass over the sign of a footnote, as tideline editor/search.rs:100-102 does.
 Needs: chromium
 Fails with: Tenant shall' is there twice, and Find says
+Known issue: Search
 """
 from office import *
 from texts import *

@@ -5,6 +5,7 @@ Right result: the note comes too, or the page says that it was left out.
 Cause: web/src/editor/transfers.ts:76-83 puts only the selected paragraphs on the clipboard, where a reference is a mere label
 (web/src/export/html.tsx:106). web/src/editor/insertion.ts:20 never asks whether this document has a note with that label.
 Fails with: Payment is due within 30 days
+Known issue: Editing keys
 """
 import re
 

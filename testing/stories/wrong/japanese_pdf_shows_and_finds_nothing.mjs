@@ -5,6 +5,7 @@
 // Right result: the words are drawn and found, as poppler reads them. Drawing needs a Japanese font on the computer.
 // Cause: web/src/exhibits/pdf.ts:26 gives pdf.js no cMapUrl, and its cmaps are not in the build.
 // Fails with: the page is blank where it says
+// Known issue: Search
 import { desk, verdict, FAULT } from "../lib/desk.mjs";
 import { attach, inkOf, line, pdf, search } from "../lib/papers.mjs";
 const word = FAULT ? "賃貸借契約書" : "Leasehold";

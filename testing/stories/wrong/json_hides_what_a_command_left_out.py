@@ -7,6 +7,7 @@ Right result: a program is told as a person is, in the answer or on standard err
 Cause: cli console.rs:90-94 drops every `warn` under --json, and commands/collisions.rs:45-50, commands/folders/import.rs:167-193 and
 commands/text.rs:50-58 have no other way to say it.
 Fails with: import left out .drafts/appeal.md and said only {
+Known issue: Programs and commands
 """
 from office import *
 from texts import *

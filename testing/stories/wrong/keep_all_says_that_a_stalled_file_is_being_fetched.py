@@ -2,6 +2,7 @@
 
 Right result: it says that nothing is arriving.
 Fails with: nobody who has the file is connected
+Known issue: Notices
 """
 from wires import *
 from office import *

@@ -5,6 +5,7 @@ Promises: 63, 4.
 Right result: both laptops name the same author.
 Cause: a version's `author` is that of the edit which arrived here last.
 Fails with: the two laptops credit the same version to different people
+Known issue: Compare and What changed
 """
 from office import *
 from texts import change, hear, meet, team

@@ -6,6 +6,7 @@ Right: a doubt outlives the peer. `status` says "left" only if Ben can collect t
 Cause: node mail/schedule.rs:113-114 notes a break only in memory, and :152-157 leaves without saving it, so dossier/mailboxes.rs:68 falls back on the saved
 time of the last visit. A closed dossier's failed peek (mail/visiting.rs:167-169) is not saved either.
 Fails with: her peer saw the hub go down, yet `status` says that all is left
+Known issue: Reports about hubs
 """
 from office import *
 from hubs import *

@@ -2,6 +2,7 @@
 
 Right result: the word is marked, as it is when his arrives a moment later.
 Fails with: one link has replaced the other, unmarked
+Known issue: Marks
 """
 from office import *
 from clients import Live, apart, emphasize, formats, id_of, reading

@@ -12,9 +12,8 @@ from wires import *
 from office import *
 import ctypes
 from concurrent.futures import ThreadPoolExecutor
-from typing import Any, Callable, Iterator
+from typing import Any, Iterator
 from clauses import NOW
-from sizes import timed
 from texts import api
 
 HISTORY, EACH_SIDE, EXCLUDED, PROMISE_S = 2_000_000, 10_000, 500, 10
@@ -74,19 +73,18 @@ def shared(view: Any) -> Any:
     return list(map(shared, view)) if isinstance(view, list) else view
 
 
-def survey(peer: Desk) -> tuple[dict[str, Any], float]:
-    """Every view by its path, and the seconds that the slowest took."""
+def survey(peer: Desk) -> dict[str, Any]:
+    """Every view by its path. They are asked for all at once."""
     paths = "documents versions members people trustees permissions hubs filing collisions comments exhibits excluded search?words=tenant".split()
     for document in peer.api("documents"):
         paths.append(f"history/{document['id']}/{NOW}")
         for version in peer.api("versions") if document["name"] == "lease" else []:
             paths += [f"history/{document['id']}/{version['id']}{comparison}" for comparison in ("", f"/{NOW}")]
-    times, answers = zip(*(timed(peer.api, path) for path in paths))
-    views = dict(zip(paths, answers))
+    views = dict(zip(paths, ThreadPoolExecutor(len(paths)).map(peer.api, paths)))
     for document in views["documents"]:
         # The present is credited to whoever wrote what arrived last.
         views[f"history/{document['id']}/{NOW}"].pop("author", None)
-    return shared(views), max(times)
+    return shared(views)
 
 
 def keep_typing(peer: Desk, is_over: threading.Event) -> None:
@@ -112,14 +110,14 @@ def come_back(ann: Desk, ben: Desk, how: str) -> Iterator[str]:
         yield f"Ben returned {how}, and the two did not catch up"
         return
     held_s = time.monotonic() - began
-    (his, slowest_s), (hers, _) = survey(ben), survey(ann)
-    shown_s = held_s + slowest_s
-    print(f"Ben returned {how}: all was held after {held_s:.1f} s, and the slowest of {len(his)} views took {slowest_s:.1f} s more")
+    his, digest = survey(ben), ben.api("tips")["digest"]
+    shown_s, hers = time.monotonic() - began, survey(ann)
+    print(f"Ben returned {how}: all was held after {held_s:.1f} s, and {len(his)} views were shown after {shown_s:.1f} s")
     if shown_s > PROMISE_S:
         yield f"Ben's return {how} took {shown_s:.1f} s"
     if differing := [path for path in hers if his.get(path) != hers[path]]:
         yield f"after Ben's return {how}, these views differ: {', '.join(path[:16] for path in differing)}"
-    if ben.api("tips")["digest"] != ann.api("tips")["digest"]:
+    if digest != ann.api("tips")["digest"]:
         yield f"after Ben's return {how}, the digests differ"
 
 

@@ -6,6 +6,7 @@ Promises: 52 and 54 (mentions).
 Right result: only the person who is named is told so.
 Cause: tideline editor/unread.rs:274-280 compares only the letters before the first stop, apostrophe or space; web/src/screens/Mentions.tsx:13 too.
 Fails with: is told 'mentioned you' of
+Known issue: Comments
 """
 from office import *
 from texts import *

@@ -6,6 +6,7 @@ Right result: `move`, `requests` or `status` tells Ann of Cat, or Cat is told th
 Cause: tideline moving/making.rs leaves open invitations with the old dossier, whose name passes to the new (service.rs `find_by_name`);
 permissions/invitations.rs looks only at the dossier that is named.
 Fails with: Cat waits for approval, and Ann is told that nobody is waiting
+Known issue: Moved dossiers
 """
 from office import *
 from hubs import *

@@ -5,6 +5,7 @@ Right result: the whole clause moves.
 Cause: web/src/editor/reordering.ts:56-65 give a paragraph that is set in no depth, so it ends the clause.
 Needs: chromium
 Fails with: the tenant's exception is now the landlord's
+Known issue: Editing keys
 """
 from office import *
 from texts import *

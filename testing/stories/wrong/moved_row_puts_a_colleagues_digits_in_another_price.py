@@ -8,6 +8,7 @@ Cause: web/src/editor/reordering.ts:27-36 moves a line by deleting it and insert
 the line before. tideline-core dossier/merge/collision/moved_lines/stale.rs:67-73 then drops that line's own mark in favour of `left_behind`, which
 neither web/src/parts/Unsettled.tsx:19 nor `collisions` and `export` show.
 Fails with: which the warning does not list
+Known issue: Moved clauses
 """
 import re
 

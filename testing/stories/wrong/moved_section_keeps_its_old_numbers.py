@@ -5,6 +5,7 @@ Right result: 1 to 7, or a fresh start at the section that used to be first.
 Cause: web/src/export/html.tsx:91 and :98 put the shown number on the clipboard in place of "continue the numbering", and
 web/src/import/builder.ts:247 makes that a fixed start. web/src/editor/insertion.ts:202 frees it only if the paste begins with an item, not a heading.
 Fails with: the paragraphs are numbered
+Known issue: Editing keys
 """
 from office import *
 from drafting import *

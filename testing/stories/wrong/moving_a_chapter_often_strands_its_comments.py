@@ -9,6 +9,7 @@ Right result: every comment quotes the words that it was made on.
 Cause: tideline-core dossier/merge/collision/trail.rs:65-74. One budget of steps, in proportion to the text that shows, serves all of a person's
 comments (dossier/content.rs:167-172), and every move on the way is charged for its whole cut (trail.rs:203, :223). Once it has run out, none is followed.
 Fails with: of 20 in another document, no longer quote their words
+Known issue: Moved clauses
 """
 from office import *
 from texts import *

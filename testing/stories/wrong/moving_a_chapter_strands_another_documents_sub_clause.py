@@ -9,6 +9,7 @@ Right result: after one choice, the sub-clause follows the clause on liability.
 Cause: tideline-core dossier/merge/collision/moved_lines/mod.rs:87-94. All of an author's notes of moved lines share one budget
 (trail.rs:65), and are read newest first, even those that nobody disputes. When it is spent, the older notes are passed over.
 Fails with: The Buyer shall pay in 30 days
+Known issue: Moved clauses
 """
 from office import *
 from texts import *

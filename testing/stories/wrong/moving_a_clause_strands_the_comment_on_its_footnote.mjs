@@ -4,6 +4,7 @@
 // Right result: the comment still quotes its words.
 // Cause: web/src/editor/footnotes.ts `orderingOf` deletes and retypes the note in the same edit as the clause. The peer must guess that this is a move, and does so only for a longer note; the threshold was not traced.
 // Fails with: The deposit is held in trust
+// Known issue: Moved clauses
 import { desk, sleep, verdict, FAULT } from "../lib/desk.mjs";
 import { open } from "../lib/papers.mjs";
 verdict(await desk(async (it) => {

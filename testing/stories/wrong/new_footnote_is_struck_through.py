@@ -6,6 +6,7 @@ Cause: web/src/editor/footnotes.ts:31-39 clears no emphasis from the note's new 
 that is typed there, those of the character before.
 Needs: chromium
 Fails with: her footnote is saved as
+Known issue: Struck words
 """
 from office import *
 from texts import *

@@ -5,6 +5,7 @@ Cause: hub mailbox/losses.rs:38-43 marks a loss only for audiences that include 
 the caller knew before this visit. So mailbox mailbox.rs:160 opens no gap, and by the time that he knows her, his cursor is past the loss.
 Needs: a gigabyte of disk
 Fails with: does not say that he may lack work
+Known issue: Reports about hubs
 """
 from office import *
 from hubs import *

@@ -5,6 +5,7 @@ Promise: 105 (`/openapi.json` describes the API).
 Right result: each answer has a content type that is listed for it.
 Cause: those two types are written by hand in the description, and nothing compares them with the answers.
 Fails with: /metrics answers with
+Known issue: Programs and commands
 """
 import urllib.request
 from office import *

@@ -5,6 +5,7 @@
 // Cause: web/src/export/html.tsx:91 turns each item and not its list, so styles/formatting.css:193 leaves room on the left, and the
 // number hangs beyond the right edge of the page's box, where it is cut off.
 // Fails with: clauses 12 and 13 print exactly as clauses 47 and 48 do: the paper
+// Known issue: Paper
 import { readFileSync } from "node:fs";
 import { desk, verdict, FAULT } from "../lib/desk.mjs";
 import { boxOf, open, pixelsOf, print } from "../lib/papers.mjs";

@@ -4,6 +4,7 @@
 // Right result: the whole number is on the paper, so 1204 and 2204 differ there by a digit's worth of ink.
 // Cause: web/src/styles/formatting.css:193 leaves a list 2.1em for its numbers, and what hangs beyond the page's box is cut off.
 // Fails with: paragraphs 1204 and 2204 both print as 204: the sheets differ in
+// Known issue: Paper
 import { readFileSync } from "node:fs";
 import { desk, verdict, FAULT } from "../lib/desk.mjs";
 import { open, pixelsOf, print, wordsOn } from "../lib/papers.mjs";

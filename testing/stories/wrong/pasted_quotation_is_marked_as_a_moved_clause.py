@@ -8,6 +8,7 @@ Right result: the letter has no mark, and says 30 days.
 Cause: tideline-core dossier/merge/collision/moves.rs:120 lets a paste claim a cut that has been pasted already (`was_pasted` is asked only of what is
 left over, at :121), and :83-90 accepts any later text in any document as its copy.
 Fails with: Ann's letter is marked, and offers
+Known issue: Moved clauses
 """
 from office import *
 from texts import *

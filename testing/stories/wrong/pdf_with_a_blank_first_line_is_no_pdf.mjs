@@ -5,6 +5,7 @@
 // Right result: it is drawn and its words are found, as by poppler and by pdf.js itself.
 // Cause: web/src/exhibits/files.ts:13 and :20 want the signature at the first byte.
 // Fails with: shown, and a word in it has
+// Known issue: Search
 import { desk, verdict, FAULT } from "../lib/desk.mjs";
 import { attach, inkOf, search } from "../lib/papers.mjs";
 verdict(await desk(async (d) => {

@@ -9,6 +9,7 @@ Right result: Dee's next visit tells her that she is removed.
 Cause: tideline-mailbox posting.rs:159-162. Word to the removed, of a few hundred bytes, is rationed as a repair, and so stops at half the poster's
 quota, with no shortfall noted. Each newcomer is left a whole copy of their own, and those may use seven eighths of it (:163-170).
 Fails with: after four visits Dee is told that she is an editor, and reads
+Known issue: Removals at a hub
 """
 from office import *
 from hubs import *

@@ -5,6 +5,7 @@ Promise: 22 and 91. "Left at a hub" needs a visit that is newer than the last fa
 Right: a restored home says "left" only on the word of a visit made since it was restored.
 Cause: mailbox mailbox.rs:84-93 keeps `visited_at_s` although the replica must listen, and reach.rs:125 goes on believing the backup's coverage.
 Fails with: the restored home says that all is left at the hub, and Ben collects
+Known issue: Reports about hubs
 """
 from office import *
 from hubs import *

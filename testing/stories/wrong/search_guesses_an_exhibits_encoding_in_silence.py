@@ -7,6 +7,7 @@ Right result: the word is found, or the exhibit is named as one that may have be
 Cause: web/src/exhibits/reading.ts:37-40 drops `is_guess`.
 Needs: chromium
 Fails with: is in umowa.txt, and the page reads
+Known issue: Search
 """
 from office import *
 from texts import *

@@ -6,6 +6,7 @@
 // Cause: web/src/exhibits/pdf.ts:50 joins the pieces in the order of painting, whatever their direction, and pdf.js ignores
 // ActualText. reading.ts:67 does not count characters that could not be told.
 // Fails with: is not found in
+// Known issue: Search
 import { desk, verdict, FAULT } from "../lib/desk.mjs";
 import { attach, search, wordsOn } from "../lib/papers.mjs";
 const CASES = FAULT

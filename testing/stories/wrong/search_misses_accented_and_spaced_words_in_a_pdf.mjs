@@ -5,6 +5,7 @@
 // Right result: each word is found.
 // Cause: web/src/exhibits/pdf.ts:50 keeps the spaces that pdf.js guesses, and search.ts:58 (NFKC) makes another of each free accent.
 // Fails with: confidential
+// Known issue: Search
 import { desk, verdict, FAULT } from "../lib/desk.mjs";
 import { attach, pdf, search, wordsOn } from "../lib/papers.mjs";
 const name = FAULT ? "(Herr M) -111 (\\250) 444 (uller)" : "(Herr M\\374ller)";

@@ -4,6 +4,7 @@ Promise: 55 (the guide: "whatever their case, accents, ligatures and kinds of sp
 Right result: each word is found by its plain spelling.
 Cause: tideline editor/search.rs:152-179 and web/src/words.ts:75-80 ignore only the accents U+0300 to U+036F, and have short lists of the rest.
 Fails with: an Arabic lengthening stroke
+Known issue: Search
 """
 from office import *
 from texts import *

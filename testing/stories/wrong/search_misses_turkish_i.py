@@ -5,6 +5,7 @@ Right result: each is found, in all four.
 Cause: tideline editor/search.rs:151-166 and web/src/words.ts:75-91 lower I to i, and leave the dotless ı as it is.
 Needs: chromium
 Fails with: is not found in
+Known issue: Search
 """
 from office import *
 from texts import *

@@ -6,6 +6,7 @@
 // Right result: each is found.
 // Cause: web/src/exhibits/parser.ts:37 (a page must begin with its tag), :71-76 (w:rt is read in line), and pdf.ts:52 (fieldValue).
 // Fails with: paid nine crowns
+// Known issue: Search
 import { desk, docx, para, run, verdict, FAULT } from "../lib/desk.mjs";
 import { attach, line, pdf, search } from "../lib/papers.mjs";
 const guided = (letter, sound) => (FAULT ? `<w:r><w:ruby><w:rubyPr/><w:rt>${run(sound)}</w:rt><w:rubyBase>${run(letter)}</w:rubyBase></w:ruby></w:r>` : run(letter));

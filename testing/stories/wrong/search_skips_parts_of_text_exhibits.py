@@ -8,6 +8,7 @@ Cause: web/src/exhibits/reading.ts:75-81 takes both for an e-mail. parser.ts:14-
 and :79 reads one message, whose closing boundary ends the file.
 Needs: chromium
 Fails with: and the page reads
+Known issue: Search
 """
 from office import *
 from texts import *

@@ -2,6 +2,7 @@
 
 Right result: the table, settled.
 Fails with: an empty row is left
+Known issue: Moved clauses
 """
 from office import *
 from clients import apart, make, reading

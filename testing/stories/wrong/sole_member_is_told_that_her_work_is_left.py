@@ -7,6 +7,7 @@ Promise: 22, 21, 29. Right result: her work is at the hub, or `sync` does not sa
 Cause: mailbox posting.rs `add_work` posts only beyond colleagues' coverage. tideline deposits.rs `shortfall_at_hubs` takes an empty `unreached`
 for success, though `left` is None.
 Fails with: `sync` said that her work was left at the hub, which has none of it
+Known issue: Reports about hubs
 """
 from office import *
 from hubs import *

@@ -5,6 +5,7 @@
 // Right result: the file is named as not searched in whole, or the word is found.
 // Cause: web/src/exhibits/reading.ts:67 takes any character on a page for all of its text.
 // Fails with: 0 results, and the stamped scan is not named as unread
+// Known issue: Search
 import { desk, verdict, FAULT } from "../lib/desk.mjs";
 import { attach, line, pdf, picture, search, stream } from "../lib/papers.mjs";
 verdict(await desk(async (d) => {

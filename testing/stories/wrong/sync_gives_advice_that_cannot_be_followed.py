@@ -2,6 +2,7 @@
 
 Right result: words that she can act on.
 Fails with: Sync tells the only admin
+Known issue: Notices
 """
 import re
 

@@ -2,6 +2,7 @@
 
 Right result: it says that the file is not there.
 Fails with: the file is on her laptop alone, and Sync says
+Known issue: Reports about hubs
 """
 from office import *
 from browser import Page

@@ -5,6 +5,7 @@ Right result: 1 to 7, as before.
 Cause: web/src/editor/commands.ts:140 builds the item's new style without its `start`, which is what continues the numbering past a heading.
 So do :130 and :184.
 Fails with: the paragraphs are numbered
+Known issue: Editing keys
 """
 from office import *
 from drafting import *

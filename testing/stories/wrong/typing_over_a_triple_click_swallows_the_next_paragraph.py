@@ -5,6 +5,7 @@ Right result: only the paragraph that was clicked changes.
 Cause: web/src/editor/pointing.ts:79 leaves a triple click outside a table to CodeMirror, which selects the line feed too. That holds the next
 paragraph's style, and typing replaces it. web/src/editor/cell-bounds.ts:42-45 takes this for whole lines, so it does not guard the row.
 Fails with: Payment is due in 30 days
+Known issue: Editing keys
 """
 from office import *
 from clients import *

@@ -7,6 +7,7 @@ Right result: the document that was listed all along keeps its name.
 Cause: tideline editor/filing.rs:75-77 does not see whether the name is free, as exhibits/changes.rs:64-66 does, and tideline-core
 dossier/content.rs:69-70 gives a name to the lowest id.
 Fails with: of 16 names, `cat` now gives the old draft
+Known issue: Programs and commands
 """
 from office import *
 from texts import *

@@ -7,6 +7,7 @@ Right result: the document is as it was.
 Cause: web/src/editor/history.ts:138-140 keeps no style for the line in which the edit began. The undo is then treated as typing, and
 web/src/editor/state.ts:114-117 makes plain whatever lines go in at the start of a heading.
 Fails with: after the undo the lease reads
+Known issue: Undo
 """
 from office import *
 from clients import *

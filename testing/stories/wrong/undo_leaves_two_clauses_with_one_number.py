@@ -5,6 +5,7 @@ Right result: 17, 18, 19.
 Cause: the peer hands the list's start to the next item (tideline-core dossier/merge/lines/styles.rs:151), and takes back only a start of 1 (:162-174).
 web/src/editor/history.ts:118 takes the start that was handed on for a colleague's restyling, and so keeps it.
 Fails with: after the undo the clauses are numbered
+Known issue: Undo
 """
 from office import *
 from clients import *

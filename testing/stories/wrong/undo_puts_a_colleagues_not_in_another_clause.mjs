@@ -8,6 +8,7 @@
 // colleague's words lie between its pieces, and so are left in another context.
 // CONTROL=1: Ben writes in another clause.
 // Fails with: unmarked. Notices
+// Known issue: Undo
 import { verdict, FAULT } from "../lib/desk.mjs";
 import { pair } from "../lib/pair.mjs";
 verdict(await pair(async ({ ann, ben, text, marks }) => {

@@ -8,6 +8,7 @@
 // and the one beneath is carried out by the same key press.
 // CONTROL=1: Ben moves nothing.
 // Fails with: one Undo took back the deposit, and not the last edit
+// Known issue: Undo
 import { verdict, FAULT } from "../lib/desk.mjs";
 import { pair } from "../lib/pair.mjs";
 verdict(await pair(async ({ ann, ben, text }) => {

@@ -7,6 +7,7 @@
 // Cause: web/src/editor/history.ts:110-113 refuses the paste alone. Nothing ties the cut beneath to it.
 // CONTROL=1: Ben changes another clause.
 // Fails with: The deposit is 400 pounds
+// Known issue: Undo
 import { verdict, FAULT } from "../lib/desk.mjs";
 import { pair } from "../lib/pair.mjs";
 verdict(await pair(async ({ ann, ben, text, marks }) => {

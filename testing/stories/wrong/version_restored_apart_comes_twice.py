@@ -2,6 +2,7 @@
 
 Right result: the version, once.
 Fails with: both restored one version, and read
+Known issue: Undo
 """
 from office import *
 from clients import apart, id_of, name_version, restore

@@ -2,6 +2,7 @@
 
 Right result: they can be told apart.
 Fails with: History offers two versions as
+Known issue: Compare and What changed
 """
 from office import *
 from browser import Page

@@ -2,6 +2,7 @@
 
 Right result: it does not say that of a document which she has opened.
 Fails with: she has read it, and What changed says
+Known issue: Compare and What changed
 """
 from office import *
 from browser import Page

@@ -6,6 +6,7 @@ Cause: tideline editor/unread.rs:165 takes a document for unknown if it was not 
 web/src/screens/Unread.tsx:91 shows no comparison for a new one.
 Needs: chromium
 Fails with: Ann changed Ben's 400 to 900, and What changed reads
+Known issue: Compare and What changed
 """
 from office import *
 from texts import *

@@ -4,6 +4,7 @@ Promise: 54 (every change, with its author). The API's own description of `other
 Right result: he is told that Ann named it.
 Cause: tideline editor/unread_events.rs:62 looks for `Setting::Version`, but a naming is now `Setting::ProvenVersion` (tideline-core dossier/naming.rs:26).
 Fails with: Ann named a version, and What changed has nothing
+Known issue: Compare and What changed
 """
 from office import *
 from texts import *

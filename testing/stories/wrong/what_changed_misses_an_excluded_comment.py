@@ -5,6 +5,7 @@ Right result: the document is listed, with Cat among those whose work in it no l
 Cause: tideline editor/unread.rs:177-181 finds a remark's document only among the threads that count now, and :217-226 finds none for a
 comment or a reply.
 Fails with: Cat's comment has gone, and What changed does not say that any work
+Known issue: Compare and What changed
 """
 from office import *
 from texts import *

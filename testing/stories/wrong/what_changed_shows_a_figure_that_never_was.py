@@ -7,6 +7,7 @@ Right result: each figure that is shown is one that the document had: 400, 500 o
 Cause: tideline editor/bookmarks.rs:47-60 adds the reader's own edits to his bookmark without the colleagues' edits that they build on, and
 editor/unread.rs:119-120 compares with that text, which has his 600 and also the 400 that Ann had deleted.
 Fails with: the fee went from 400 to 500 to 600, and What changed shows
+Known issue: Compare and What changed
 """
 import re
 

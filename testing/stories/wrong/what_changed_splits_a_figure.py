@@ -2,6 +2,7 @@
 
 Right result: each figure is shown whole, as it was and as it is.
 Fails with: What changed shows parts of figures
+Known issue: Compare and What changed
 """
 from office import *
 from clients import apart, id_of, mark_read, runs, what_changed

@@ -6,6 +6,7 @@
 // Cause: web/src/export/docx-pictures.ts:21-28 pairs the stored bytes with the turned width and height, and :41 writes no turn.
 // Needs: libreoffice, poppler
 // Fails with: the photograph is upright on paper, and on its side in the Word file
+// Known issue: Word
 import { desk, verdict, FAULT } from "../lib/desk.mjs";
 import { boxOf, exportForWord, isBlue, isRed, layOut, picture, pixelsOf, print } from "../lib/papers.mjs";
 /** Exif, with the one entry "turn a quarter to the right". */

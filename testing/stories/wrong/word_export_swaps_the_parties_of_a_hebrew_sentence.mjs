@@ -6,6 +6,7 @@
 // Cause: web/src/export/docx.ts:194 and :182 write no w:bidi for a paragraph and no w:rtl for a run.
 // Needs: libreoffice, poppler
 // Fails with: of Beta on paper, and to the
+// Known issue: Word
 import { desk, verdict, FAULT } from "../lib/desk.mjs";
 import { exportForWord, layOut, print, wordsOn } from "../lib/papers.mjs";
 const sideOf = (path) => {

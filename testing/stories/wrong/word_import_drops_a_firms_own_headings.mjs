@@ -4,6 +4,7 @@
 // Right result: both are headings, as in Word's outline.
 // Cause: web/src/import/docx-styles.ts:76-82 goes by the name of the paragraph's own style alone.
 // Fails with: of 2 headings came in as headings. Notice
+// Known issue: Word
 import { desk, docx, para, run, verdict, FAULT } from "../lib/desk.mjs";
 const style = (id, name, more) => `<w:style w:type="paragraph" w:styleId="${id}"><w:name w:val="${name}"/>${more}</w:style>`;
 const top = '<w:pPr><w:outlineLvl w:val="0"/></w:pPr><w:rPr><w:sz w:val="32"/></w:rPr>';

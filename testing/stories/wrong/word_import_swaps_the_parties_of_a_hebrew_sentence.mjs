@@ -7,6 +7,7 @@
 // Cause: web/src/import/docx-body.ts:249 never reads w:bidi, and the editor goes by the first letter.
 // Needs: libreoffice, poppler
 // Fails with: of Beta in the file, and to the
+// Known issue: Word
 import { writeFileSync } from "node:fs";
 import { desk, docx, para, run, verdict, FAULT } from "../lib/desk.mjs";
 import { layOut, open, print, wordsOn } from "../lib/papers.mjs";
