@@ -16,4 +16,4 @@ That is one run of the development build, on four cores of a busy machine. On b3
 
 - The first draft missed the lost records on b38d5bc3, since both sides kept redrafting its only old contract. It now has one that nobody touches.
 - Its clock first ran until every view had been read, one after another. That was 12.7 s for 44 views, and grew by 0.7 s with each named version, so it measured the survey.
-  The clock now counts the catch-up and the slowest single view, which is the longest that anyone waits for what they open.
+  Counting only the slowest view was too lax, as [a second check](changed-tests.md) found. One clock now runs until all views, asked at once, have answered: 3.7 s directly and 7.7 s through a hub, unoptimized on four cores.
