@@ -349,8 +349,6 @@ An engineer who wrote none of these changes read the whole difference from b38d5
 | The fixtures of format 5 | Their digests are no longer compared, since a digest covers more | **Looser** until the new digests are pinned. Nothing else holds a stored home to one. |
 | `formatting_is_in_the_digest_…` | Bold and then plain had to give the first digest. It must now give no spans, and another digest than the bold one. | **Looser** until then too. Any edit now changes a digest, so this would pass with formats left out of it. So would the tests of names and exhibits. |
 | The new story `main_job_at_full_size` | It adds its slowest view to the time of catching up | **Looser than its promise** until one clock runs from the start to the last answer. Two requests go untimed, earlier views warm later ones, and some may be read after the tenth second. |
-
-The digests have since been pinned, and the main job has that one clock.
 | The story of a killed import | Unchanged, but its kill now comes before anything is saved | It no longer reaches its bug. `a_file_that_has_changed_since_a_killed_import_of_it_is_refused` has taken that over. |
 | The Makefile and CI | Timed tests and attacks have parts of their own | Yes. Each name that one target skips another runs, on the same suites. The same four large stories and the year of imports are left out. No failure is put down to luck any more, and a missing namespace or mount fails. |
 | The stories | They have moved, and those that are fixed must hold | Stricter. Beside their originals, they lose an unused import and an unused name, and one gains a check. An open one that holds now fails, even if it plays alone. |
@@ -370,3 +368,5 @@ The digests have since been pinned, and the main job has that one clock.
 | The cost fuzzer's victim | It relies on its deputy before it serves | Yes. It would otherwise send nothing to measure. The budgets are the same. |
 | `a_file_from_a_later_export_brings_back_nothing_…` | The import must first refuse and change nothing, and then merge with `--keep-later` | Yes, for a changed behaviour. The final text is the same. |
 | `no_act_but_a_restoration_adopts_an_excluded_exhibit` | The exhibit must be offered as it was last left, and not under its first name | Yes, for a changed behaviour. It compares the name and the deletion, and the exhibit must still be unlisted. |
+
+The three looser ones were then mended: the digests are pinned, and the main job has one clock.
