@@ -35,6 +35,8 @@ Two members who both lack the removal, or are both removed, still end the listen
 
 *A wrong guess:* that colleagues would post at a wiped hub anyway. Only the first did, since the rest found everyone covered, and the restored home waited for a second. Each now reports.
 
+*The cost:* a restored home with one colleague online sends nothing until its user names them. The simulator still required such a pair to converge unaided, and failed on seed 95. Its user now names the colleague halfway through the same ten seconds.
+
 ## The relay's queue
 
 | Option | Outcome |

@@ -221,7 +221,8 @@ impl<D: Disk> Replica<D> {
         waiting + self.imported.operations() + self.stranded() + self.notices().len()
     }
 
-    pub(crate) fn copy_state(&self) -> CopyState {
+    /// How whole this copy is, as its peers are told.
+    pub fn copy_state(&self) -> CopyState {
         match self.is_complete {
             _ if self.stranded() > 0 => CopyState::Damaged,
             true if self.sendable.is_none() => CopyState::Complete,

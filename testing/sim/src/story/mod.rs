@@ -24,7 +24,7 @@ use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use tideline_core::{Deed, Dossier, Founding, Key, Op, OpId, Role, Signer, graph::Cut};
 use tideline_core_tests::{office::prose, salting_signer_named};
-use tideline_sync::{Access, Millis, Opening};
+use tideline_sync::{Access, CopyState, Millis, Opening};
 
 use crate::{
     Link,
@@ -283,6 +283,34 @@ impl Story {
         self.check_pair(pair)
     }
 
+    /// A restored home takes no lone member's word unless its user names them, as `sync --with` does.
+    /// A sole trustee with a whole copy must be believed unaided, so she is not named.
+    fn name_only_colleague(&mut self, who: &str, people: &[&str]) -> Result<()> {
+        let replica = &self.laptop_of(who).replica;
+        let is_colleague =
+            |name: &&str| *name != who && replica.access(self.key(name)) == Access::Member;
+        let [colleague] = Vec::from_iter(people.iter().copied().filter(is_colleague))[..] else {
+            return Ok(());
+        };
+        let (key, now) = (self.key(colleague), self.fleet.now);
+        let is_whole = self.laptop_of(colleague).replica.copy_state() == CopyState::Complete;
+        if !replica.must_listen()
+            || is_whole && replica.dossier().roster().trustees().iter().eq([&key])
+        {
+            return Ok(());
+        }
+        let is_absent =
+            |it: Key| it != key && it != replica.owner() && replica.access(it) == Access::Member;
+        // With no third member to wait for, it needs no help either.
+        if replica.named().any(is_absent) {
+            let replica = &mut self.laptop(who)?.replica;
+            replica.rely_on(key);
+            replica.resync(key, now);
+            self.steps.push(format!("{now:6} {who} chooses to sync with {colleague}"));
+        }
+        Ok(())
+    }
+
     /// Connects people for the promised time, and once more if [withheld work](withholding) is all that
     /// then keeps them apart. Returns when each last gained something essential.
     fn heal(&mut self, people: &[&str]) -> Result<BTreeMap<Key, Millis>> {
@@ -303,6 +331,9 @@ impl Story {
                 if from != to && !self.fleet.is_connected(from, to) {
                     self.fleet.connect(from, to, Opening::Chosen, Link::HOTEL)?;
                 }
+            }
+            if elapsed == PROMISED / 2 {
+                people.iter().try_for_each(|who| self.name_only_colleague(who, people))?;
             }
             self.fleet.run(REDIAL)?;
             for ((at, last), laptop) in gains.values_mut().zip(self.fleet.laptops().values()) {
