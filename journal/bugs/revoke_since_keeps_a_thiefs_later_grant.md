@@ -8,6 +8,6 @@
 
 **Fix.** Of the author's permission operations, only those stay that the edit or an earlier one links, or that show themselves to come from another copy of the key. Edits still go by arrival.
 
-**Cost.** A grant from a second copy of the key, on which nothing was typed, looks like the thief's and goes too. The preview names it.
+**Cost.** Beside a heavy backlog, a grant from a second copy of the key, on which nothing was typed, looks like the thief's and goes too. The preview names it.
 
 **Test.** The story `access/revoke_since_keeps_a_thiefs_later_grant`.

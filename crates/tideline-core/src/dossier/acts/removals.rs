@@ -101,11 +101,9 @@ impl View<'_> {
     fn version_before(&self, since: Op) -> Cut {
         let graph = self.graph();
         let (earlier, author) = (graph.before(since), graph.author(since));
-        let ledger = graph.ledger();
-        let links_less = |it| ledger.may_be_discreet(it) || ledger.may_have_restored_a_trustee(it);
         match graph.entry_of(since) {
             None => return self.without_overtaking_deeds(since, earlier),
-            Some(entry) if links_less(entry) => return earlier,
+            Some(entry) if self.may_link_less(entry) => return earlier,
             Some(_) => {}
         }
         let mut past = graph.past(since);
@@ -138,8 +136,26 @@ impl View<'_> {
             }
         }
         kept.merge(&graph.cut_of(elsewhere));
+        kept.merge(&self.fully_linked_deeds_before(edit, &kept));
         earlier.intersect_on(graph.branches_of(author, Log::Permissions), &kept);
         earlier
+    }
+
+    /// The permission operations by an edit's author that arrived before it, and had no cause to leave
+    /// out any edit of theirs. Whichever copy of the key signed them had not seen this one.
+    /// Those in `known` are not examined.
+    fn fully_linked_deeds_before(&self, edit: Op, known: &Cut) -> Cut {
+        let (graph, author) = (self.graph(), self.graph().author(edit));
+        let work = self.work_of(author);
+        let entries = self.ledger().authored_by(author).iter();
+        let deeds = entries.filter(|&&it| !self.may_link_less(it)).map(|&it| graph.op_of(it));
+        let links_all = |op| !graph.is_heavy_backlog(author, &graph.past(op), &work);
+        graph.cut_of(deeds.filter(|&op| op < edit && !known.contains(graph, op) && links_all(op)))
+    }
+
+    /// Whether a permission operation is of a kind that may not link all that its author had seen.
+    fn may_link_less(&self, entry: Entry) -> bool {
+        self.ledger().may_be_discreet(entry) || self.ledger().may_have_restored_a_trustee(entry)
     }
 
     fn kept_by_removal(&self, who: Key, since: Option<Op>) -> Cut {
