@@ -90,6 +90,11 @@ impl<'a> Timeline<'a> {
         self.order.manifest.may_hold(self.dossier.graph(), name)
     }
 
+    /// The manifest of the work that is set aside.
+    pub fn manifest(&self) -> &Manifest {
+        &self.order.manifest
+    }
+
     pub fn view(&self, version: Cut) -> View<'a> {
         let is_present = version.covers(&self.dossier.graph().whole());
         if is_present { self.dossier.now() } else { self.dossier.at(version) }

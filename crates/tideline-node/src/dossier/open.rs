@@ -643,7 +643,7 @@ impl OpenDossier {
     /// Loads the work that is set aside, and begins the sync afresh with a member who has lost it.
     fn offer_set_aside(&mut self, peer: Key) {
         let now = self.peer.now();
-        match self.set_aside.bring_back(&mut self.replica, now) {
+        match self.set_aside.bring_back_to_serve(&mut self.replica, now) {
             Ok(()) => self.replica.resync(peer, now),
             Err(error) => {
                 tracing::warn!(%error, "work that a colleague has lost could not be read")

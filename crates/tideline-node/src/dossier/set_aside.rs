@@ -110,8 +110,9 @@ impl Files {
                 log.remove(end..=Position::MAX)?;
             }
             let start = log.next_position()?;
-            for pack in packs {
-                log.append(&[pack])?;
+            // All or none, so that a copy which does not fit gives its room back.
+            if !packs.is_empty() {
+                log.append(&Vec::from_iter(packs.iter().map(Vec::as_slice)))?;
             }
             // These packs replace all the earlier ones. Any that were damaged are kept for good.
             log.accept_damage()?;
@@ -195,6 +196,22 @@ impl SetAsideWork {
             }
         }
         Ok(())
+    }
+
+    /// Brings it back for a partner's sake. Packs that are sound are not written again.
+    pub fn bring_back_to_serve(
+        &mut self,
+        replica: &mut Replica<LogDisk>,
+        now: Millis,
+    ) -> Result<(), Error> {
+        if self.files.exist()
+            && self.files.match_manifest(self.files.read_manifest().as_ref())
+            && let (packs, 0) = self.files.read_packs()?
+        {
+            replica.bring_back_to_serve(&packs, now);
+            return Ok(());
+        }
+        self.bring_back(replica, now)
     }
 
     /// Brings back work that may count again. If the disk will not read it, it is reported as missing

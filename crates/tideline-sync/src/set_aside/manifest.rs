@@ -3,8 +3,10 @@
 
 use std::collections::BTreeSet;
 
+use std::collections::BTreeMap;
+
 use tideline_core::{
-    Dossier, Key, Log, Malformed, OpId, View,
+    Dossier, Key, Log, Malformed, Op, OpId, View,
     codec::{Put, Reader},
     graph::{Graph, Name},
     rule::{Ledger, Roster},
@@ -94,6 +96,27 @@ impl Manifest {
     /// How many operations those have.
     pub fn absent_operations(&self, graph: &Graph) -> usize {
         self.absent(graph).map(|part| part.operations as usize).sum()
+    }
+
+    /// How many operations are set aside, whether or not they are loaded too.
+    pub fn all_operations(&self) -> usize {
+        self.parts.iter().map(|part| part.operations as usize).sum()
+    }
+
+    /// The last operation of `graph` that is not among this work.
+    pub fn last_kept(&self, graph: &Graph) -> Option<Op> {
+        let last = Op(graph.end().0.checked_sub(1)?);
+        let tips = self.parts.iter().filter_map(|it| Some((graph.locate(&it.tip)?, it.operations)));
+        let tips = BTreeMap::from_iter(tips);
+        if !tips.contains_key(&last) {
+            return Some(last);
+        }
+        let ends = graph.branches().filter_map(|(id, branch)| {
+            let end = branch.seqs.end.checked_sub(*tips.get(&branch.tip()).unwrap_or(&0))?;
+            let seq = (branch.seqs.start..end).next_back()?;
+            graph.pieces_on(id, seq..end).next().map(|piece| piece.last())
+        });
+        ends.max()
     }
 
     /// Whether an operation is not in `graph`, and may be among this work.

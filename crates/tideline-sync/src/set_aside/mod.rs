@@ -98,6 +98,21 @@ impl<D: Disk> Replica<D> {
         self.release_held(now);
     }
 
+    /// As [`Replica::bring_back`], for a partner's sake. If the packs hold just what the manifest says,
+    /// and it records their places, they are stored as they should be and need no rewrite.
+    pub fn bring_back_to_serve(&mut self, packs: &[Vec<u8>], now: Millis) {
+        let (graph, absent) = (self.dossier.graph(), self.operations_set_aside());
+        let is_placed = self.manifest().arrivals().absent_among_first(graph, u32::MAX) == absent;
+        let (whole, was_due) = (graph.end().0 as usize + absent, self.set_aside.is_rewrite_due);
+        self.bring_back(packs, now);
+        let (graph, aside) = (self.dossier.graph(), &mut self.set_aside);
+        if is_placed && !was_due && graph.end().0 as usize == whole {
+            let tips = aside.manifest.parts.iter().filter_map(|part| graph.locate(&part.tip));
+            aside.unstored = graph.cut_of(tips);
+            aside.is_rewrite_due = false;
+        }
+    }
+
     /// Takes a partner's word of the tips that its disk has lost. Nobody else can send what all have
     /// set aside, so a member who may have lost some of that is worth the cost of loading it.
     pub fn handle_lost_tips(&mut self, peer: Key, lost: &[Name]) {

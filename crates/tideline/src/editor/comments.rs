@@ -121,7 +121,10 @@ impl Commentary {
                 let then = timeline.view(match last {
                     None => timeline.first(operations)?,
                     Some(last) => {
-                        let end = Moment { operations, last }.locate(view.graph(), 0);
+                        let shown = Moment { operations, last };
+                        let end = shown.locate(view.graph(), 0).or_else(|| {
+                            shown.locate_without(timeline.dossier, timeline.manifest())
+                        });
                         let moved =
                             || Kind::Conflict.because("the dossier has just changed", "try again");
                         view.graph().before(end.ok_or_else(moved)?)

@@ -18,7 +18,8 @@
 //!    crossed with such news on a live connection are saved at the edge of the cut, and marked.
 
 use serde::{Deserialize, Serialize};
-use tideline_core::{Change, Char, Op, View, graph::Graph};
+use tideline_core::{Change, Char, Dossier, Op, View, graph::Graph};
+use tideline_node::Manifest;
 use utoipa::ToSchema;
 
 use super::{formats::Formats, marks::Marks};
@@ -125,9 +126,21 @@ impl From<&Step> for Change {
 }
 
 impl Moment {
-    pub fn now(graph: &Graph) -> Self {
+    /// The present. Set-aside work at the graph's end is not named as the last, since a restart unloads it.
+    pub fn now(dossier: &Dossier, aside: &Manifest) -> Self {
+        let graph = dossier.graph();
         let operations = graph.end().0;
-        Self { operations, last: graph.id(Op(operations - 1)).to_string() }
+        let last = Op(operations - 1);
+        let kept =
+            aside.last_kept(graph).filter(|&op| op != last && aside.is_excluded_in(&dossier.now()));
+        Self { operations, last: graph.id(kept.unwrap_or(last)).to_string() }
+    }
+
+    /// Where it ends, wherever the set-aside work now is, provided that none of that counted in it.
+    pub fn locate_without(&self, dossier: &Dossier, aside: &Manifest) -> Option<Op> {
+        let graph = dossier.graph();
+        let end = self.locate(graph, aside.all_operations())?;
+        aside.is_excluded_in(&dossier.at(graph.before(end))).then_some(end)
     }
 
     /// Where it ends in `graph`, if it is a version of that. Up to `set_aside` operations may have been
@@ -161,7 +174,7 @@ pub(super) fn steps_between(old: &View, new: &View, root: Char) -> Vec<Step> {
 
 #[cfg(test)]
 mod tests {
-    use tideline_core::{Dossier, Founding, Signer};
+    use tideline_core::{Founding, Signer};
 
     use super::*;
 
@@ -169,7 +182,7 @@ mod tests {
     fn a_version_is_found_again_after_earlier_operations_are_set_aside() {
         let ann = Signer::from_seed([1; 32]);
         let dossier = Dossier::create(Founding::sole(ann.key(), [7; 32]), &ann, 0).unwrap();
-        let before = Moment { operations: 1001, ..Moment::now(dossier.graph()) };
+        let before = Moment { operations: 1001, ..Moment::now(&dossier, &Manifest::default()) };
         assert_eq!(before.locate(dossier.graph(), 1000), Some(Op(1)));
         assert_eq!(before.locate(dossier.graph(), 999), None);
     }

@@ -104,6 +104,8 @@ pub(super) struct Session {
     has_new_text: bool,
     /// How many operations were set aside when it began, which earlier versions may have counted.
     set_aside: usize,
+    /// The manifest of that work, and of any that was loaded too.
+    manifest: tideline_node::Manifest,
     sent_marks: Option<Marks>,
 }
 
@@ -133,6 +135,7 @@ impl Session {
             has_new_text: false,
             sent_marks: None,
             set_aside: desk.open.report().set_aside,
+            manifest: desk.open.manifest().clone(),
         })
     }
 
@@ -215,7 +218,7 @@ impl Session {
         self.sent.add(&steps, dossier.graph().end().0);
         self.has_new_text = true;
         Some(Reply::Steps {
-            version: Moment::now(dossier.graph()),
+            version: Moment::now(dossier, &self.manifest),
             steps,
             changes_verdicts,
             is_own,
@@ -243,7 +246,10 @@ impl Session {
         let (graph, root) = (dossier.graph(), self.document.root);
         self.interruptions.from = Some(graph.end());
         self.departure = None;
-        let (saved, then) = match from.as_ref().and_then(|it| it.locate(graph, self.set_aside)) {
+        let locate = |it: &Moment| {
+            it.locate(graph, self.set_aside).or_else(|| it.locate_without(dossier, &self.manifest))
+        };
+        let (saved, then) = match from.as_ref().and_then(locate) {
             Some(since) if since < graph.end() => {
                 let queues = QueueHistory::load(&self.records);
                 let may_be_ours = |op| queues.may_be_from(&self.queue, graph, op);
@@ -444,7 +450,7 @@ impl Session {
         self.news = News::after(dossier);
         self.sent = Sent::at(dossier.graph().end().0);
         self.has_new_text = true;
-        Moment::now(dossier.graph())
+        Moment::now(dossier, &self.manifest)
     }
 
     fn read_events(&mut self) {
