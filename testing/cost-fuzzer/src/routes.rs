@@ -113,7 +113,7 @@ fn bodies(history: &History) -> Vec<(&'static str, Value)> {
         ("unfinished", json!({"who": attacker})),
         ("unchoose", json!({"choice": ""})),
         ("folder", edited_folder(history)),
-        ("unread", json!({"version": latest_name(history)})),
+        ("unread", json!({"version": present_position(history)})),
         ("invite", json!({"role": "reader", "name": "Di"})),
         ("dismiss", json!({})),
         ("restore", json!({"by": attacker})),
@@ -232,15 +232,15 @@ fn argument(name: &str, history: &History) -> Result<String> {
         "from" => (operations / 2).to_string(),
         // The present would need no version to be worked out.
         "to" | "version" | "operations" => (operations - 1).to_string(),
-        "until" => latest_name(history),
+        "until" => present_position(history),
         "words" | "challenge" => "nowhere".into(),
         _ => bail!("the parameter {name} needs a value in routes.rs"),
     })
 }
 
-/// The name of the last operation, by which the API knows the present version.
-fn latest_name(history: &History) -> String {
-    name_of(history, history.dossier.graph().end().0 - 1)
+/// The position by which the API knows the present version.
+fn present_position(History { dossier, .. }: &History) -> String {
+    format!("{}-{}", dossier.graph().end().0, dossier.now().essentials_digest())
 }
 
 fn name_of(history: &History, index: u32) -> String {

@@ -12,6 +12,14 @@ impl View<'_> {
     /// Marks, the places of comments and who wrote what take too long to work out for every status.
     /// They follow from the edits that count, so it covers those instead.
     pub fn digest(&self) -> Digest {
+        let (graph, mut state) = (self.graph(), self.digested_content());
+        let counted = self.counted_edits().tips(graph);
+        state.put(&Digest::of_set(counted.into_iter().map(|tip| graph.id(tip))).0);
+        Digest(blake3::derive_key("tideline 1: the state of a dossier", &state))
+    }
+
+    /// All that [`View::digest`] covers, but for which edits count.
+    pub fn digested_content(&self) -> Vec<u8> {
         let graph = self.graph();
         let mut state = graph.ledger().dossier().0.to_vec();
         let put_name = |name: Option<&str>, out: &mut Vec<u8>| {
@@ -81,9 +89,7 @@ impl View<'_> {
         for layer in line_records {
             state.put_list(&Vec::from_iter(layer.formats()), |&op, out| out.put(&graph.id(op).0));
         }
-        let counted = self.counted_edits().tips(graph);
-        state.put(&Digest::of_set(counted.into_iter().map(|tip| graph.id(tip))).0);
-        Digest(blake3::derive_key("tideline 1: the state of a dossier", &state))
+        state
     }
 }
 

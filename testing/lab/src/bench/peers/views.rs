@@ -9,7 +9,6 @@ use anyhow::{Context, Result, ensure};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use serde_json::Value;
-use tideline_api::spell;
 use tideline_core::{Key, Op, OpId, graph::Cut};
 use tideline_harness::{
     DOCUMENT, Refused,
@@ -59,8 +58,6 @@ struct Subjects {
     /// How many operations there were before the round's news.
     earlier: u32,
     now: u32,
-    /// The name of the last operation.
-    last: String,
     /// An edit in the middle of the history.
     operation: OpId,
     colleague: Key,
@@ -133,7 +130,6 @@ fn bring_news(
         document: graph.id(graph.origin(world.root()).0),
         earlier,
         now: graph.end().0,
-        last: spell(&graph.name(Op(graph.end().0 - 1))),
         operation: graph.id(Op(earlier / 2)),
         colleague: newsroom.authors[1],
         guest: world::key(world::secret(seed, "guest")),
@@ -203,8 +199,7 @@ impl Subjects {
             "{name}" => DOCUMENT.into(),
             "{document}" => self.document.to_string(),
             "{version}" | "{from}" => self.earlier.to_string(),
-            "{to}" => self.now.to_string(),
-            "{until}" => self.last.clone(),
+            "{to}" | "{until}" => self.now.to_string(),
             "{op}" => self.operation.to_string(),
             "{who}" => self.colleague.to_string(),
             "search" => "search?words=the".into(),

@@ -95,18 +95,20 @@ impl Run<'_> {
         first_held: &Cut,
         members: &[(String, Holdings)],
     ) -> Result<()> {
-        let Some((first, Holdings { digest, .. })) = members.first() else { return Ok(()) };
-        let others = members.iter().filter(|(_, other)| other.digest != *digest);
-        let others = Vec::from_iter(others.map(|(name, _)| name.clone()));
-        ensure!(others.is_empty(), "the state of {first} is not that of {}", some_of(&others));
-
         let case = self.stage.case(&check.dossier);
         let (graph, view) = (case.world.graph(), case.world.seen(held));
-        ensure!(
-            *digest == Some(view.digest().to_string()),
-            "the peers' state is not what the rule makes of all that they have held"
-        );
-        // An operation can count and leave the digest as it was, as a withholder's later ones do.
+        let decided = Some(view.digest().to_string());
+        // A withholder goes on sending during a check, and even an edit that shows nothing changes the
+        // digest. Whoever lacks only such edits has the same content, and the digest of what they hold.
+        for (name, holdings) in members.iter().filter(|(_, it)| it.digest != decided) {
+            let own = case.world.seen(&case.locate(&holdings.tips).0);
+            ensure!(
+                holdings.digest == Some(own.digest().to_string())
+                    && own.digested_content() == view.digested_content(),
+                "the state that the rule makes of all their work is not that of {name}"
+            );
+        }
+        // An operation can count and leave the content as it was, as a withholder's later ones do.
         let owed = Vec::from_iter(first_held.tips(graph).into_iter().filter(|&op| view.counts(op)));
         for (name, holdings) in members {
             let (has, _) = case.locate(&holdings.tips);
