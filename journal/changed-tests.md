@@ -370,3 +370,13 @@ An engineer who wrote none of these changes read the whole difference from b38d5
 | `no_act_but_a_restoration_adopts_an_excluded_exhibit` | The exhibit must be offered as it was last left, and not under its first name | Yes, for a changed behaviour. It compares the name and the deletion, and the exhibit must still be unlisted. |
 
 The three looser ones were then mended: the digests are pinned, and the main job has one clock.
+
+These came later, and another reader who wrote none of them judged them.
+
+| Test | Change | As strict? |
+|---|---|---|
+| The simulator's restored homes | It required a restored home to believe a lone member, which is the bug. Its user now names that member after 5 s. | Yes: the same seeds, ten seconds and assertions. The new session could hide a stuck one, for that pair. The wait is a known issue. |
+| The lab's `require_identical` | Digests cannot be equal while a withholder drips edits that count. A peer may differ if it has the same content, and the right digest for what it holds. | As strict as at `b38d5bc3`, but **looser than it could be**: only a withholder's edits should be allowed to be missing. |
+| `unread`, in the cost fuzzer and in `bench views` | They give the present in its new form | Yes, though the benchmark's bare count leaves the check of a position untimed |
+| `a_file_from_a_later_export_brings_back_nothing…` | It expects a refusal first, and then the same text | Yes |
+| `no_act_but_a_restoration_adopts…` | It had pinned a bug | Stricter |
