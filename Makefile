@@ -34,12 +34,15 @@ QUICK_SUITES = $(filter-out $(ALONE_SUITES),$(call suites,crates/* testing/core-
 LONG_SUITES = $(filter-out $(ALONE_SUITES) $(QUICK_SUITES),$(call suites,testing/* alternatives/*))
 TEST = cargo test --workspace --locked --no-fail-fast
 QUICK = $(TEST) --lib $(addprefix --test ,$(QUICK_SUITES))
+ONLY_LONG = -- $(LONG_TESTS) $(addprefix --skip ,$(TIMED_TESTS) $(ATTACK_TESTS))
+# These start no peer and read no clock, so a busy machine does not change their results.
+COMPUTED_SUITES = check sync corpus guarantee
 
 # The editor's tests drive the program that Cargo builds for the others. `make -j2 test` runs the two
 # side by side.
 test: test-rust test-web
 
-.PHONY: test-programs test-rust test-web test-ci test-long long-programs test-long-rust test-long-web
+.PHONY: test-programs test-rust test-web test-ci
 test-programs: editor
 	$(QUICK) --no-run
 
@@ -53,15 +56,25 @@ test-web: test-programs
 test-ci: web/node_modules
 	python3 -B .ci/test_parts.py
 
-test-long: test-long-rust test-long-web
+.PHONY: test-long long-programs test-long-computed test-long-mailbox test-long-rust test-long-web
+test-long: test-long-computed test-long-mailbox test-long-rust test-long-web
 
 long-programs: editor
 	$(TEST) --no-run
 
+test-long-computed: long-programs
+	failed=0; \
+	$(TEST) $(addprefix --test ,$(filter $(COMPUTED_SUITES),$(QUICK_SUITES))) $(ONLY_LONG) || failed=1; \
+	$(TEST) $(addprefix --test ,$(filter $(COMPUTED_SUITES),$(LONG_SUITES))) || failed=1; \
+	exit $$failed
+
+test-long-mailbox: long-programs
+	$(TEST) --test mailbox $(ONLY_LONG)
+
 test-long-rust: long-programs
 	failed=0; \
-	$(QUICK) -- $(LONG_TESTS) $(addprefix --skip ,$(TIMED_TESTS) $(ATTACK_TESTS)) || failed=1; \
-	$(TEST) --bins $(addprefix --test ,$(LONG_SUITES)) || failed=1; \
+	$(TEST) --lib $(addprefix --test ,$(filter-out $(COMPUTED_SUITES) mailbox,$(QUICK_SUITES))) $(ONLY_LONG) || failed=1; \
+	$(TEST) --bins $(addprefix --test ,$(filter-out $(COMPUTED_SUITES),$(LONG_SUITES))) || failed=1; \
 	$(TEST) --doc || failed=1; \
 	target/debug/examples/removal || failed=1; \
 	exit $$failed

@@ -11,7 +11,9 @@ from failures import Failure, failures, last_words, unfinished
 
 # Whoever runs the checks may be shown only the last twenty lines.
 REPORT_LINES = 19
+# Each error is shown to at least the first length. A few share the second between them.
 ERROR_CHARACTERS = 240
+SHARED_CHARACTERS = 1800
 
 
 @dataclass(frozen=True)
@@ -63,7 +65,8 @@ class Run:
         lines = [f"\n==== {time.monotonic() - self.began:.0f} s in all ====", *self.times]
         if not self.failed:
             return [*lines, "Every part passed."]
-        named = [f"{name}: {error[:ERROR_CHARACTERS]}" for found in self.failed.values() for name, error in found]
+        room = max(ERROR_CHARACTERS, SHARED_CHARACTERS // sum(map(len, self.failed.values())))
+        named = [f"{name}: {error[:room]}" for found in self.failed.values() for name, error in found]
         to_a_line = -(-len(named) // REPORT_LINES)
         lines += ["  |  ".join(named[at : at + to_a_line]) for at in range(0, len(named), to_a_line)]
         return [*lines, f"Failures: {len(named)}. These parts failed: {' '.join(self.failed)}"]

@@ -25,11 +25,18 @@ def check(run: Run) -> None:
             Part("simulator", f"{KEEP_MEMORY} nice -n 10 make sim-fixed alone-programs {TOGETHER}", 1500),
         ],
         [Part("packages", "nice -n 3 make test-dist", 2100)],
-        [Part("programs", "nice -n 6 make long-programs", 1800), Part("damage", "make test-damage", 900)],
+        [
+            Part("programs", "nice -n 6 make long-programs", 1800),
+            Part("computed", "nice -n 6 make -k test-long-computed test-damage", 1500),
+        ],
     )
 
     # Tests that wait for real peers share no processor with a build or a simulator.
-    run.stage([Part("test", f"make test {TOGETHER}", 900), Part("long", f"make test-long {TOGETHER}", 1200)])
+    run.stage([Part("test", f"make test {TOGETHER}", 900)])
+    run.stage(
+        [Part("long", "make test-long-rust", 900)],
+        [Part("browser", "make test-long-web", 900), Part("mailbox", "make test-long-mailbox", 600)],
+    )
 
     # Those that measure time or memory have their processors to themselves.
     run.stage(
