@@ -12,6 +12,7 @@ use serde_json::Value;
 use tideline_disk_faults::copy_home;
 use tideline_harness::{HubProcess, Laptop, Sandbox};
 
+const FORMAT_4: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/format-4");
 const FORMAT_5: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/format-5");
 const FORMAT_6: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/format-6");
 
@@ -68,8 +69,20 @@ fn a_closed_a_killed_and_a_sealed_home_show_what_they_did() -> Result<()> {
 }
 
 #[test]
+fn a_home_in_format_4_shows_what_it_did() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = with_stored_home(&sandbox, FORMAT_4, "closed")?;
+    ann.up_with(|it| it.arg("--manual"))?;
+    assert_shows_as(&sandbox, &ann, FORMAT_4, "closed")?;
+    assert!(ann.home().join("format-7").exists() && !ann.home().join("format-4").exists());
+    ann.run("bundle write d latest")?;
+    assert!(fs::read(sandbox.path().join("latest"))?.starts_with(b"tideline bundle 7\n"));
+    Ok(())
+}
+
+#[test]
 fn a_bundle_shows_what_its_home_did() -> Result<()> {
-    for stored in [FORMAT_5, FORMAT_6] {
+    for stored in [FORMAT_4, FORMAT_5, FORMAT_6] {
         let sandbox = Sandbox::new()?;
         let mut judge = Laptop::new(&sandbox, "Judge")?;
         judge.run(&format!("verify --file {stored}/bundle"))?;

@@ -8,7 +8,7 @@ use std::{
     time::SystemTime,
 };
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use tideline_disk_faults::{Disk, copy_home};
 use tideline_harness::{HubProcess, Laptop, Sandbox};
 
@@ -170,22 +170,4 @@ fn a_bundle_of_version_3_is_still_read() -> Result<()> {
     ben.run("bundle read earlier")?;
     assert_eq!(ben.run("cat d notes")?, "The tide");
     Ok(())
-}
-
-#[test]
-fn a_home_and_a_bundle_of_version_4_are_read_but_no_longer_written() -> Result<()> {
-    let sandbox = Sandbox::new()?;
-    let (ann, ben) = (crate::founder(&sandbox)?, Laptop::new(&sandbox, "Ben")?);
-    fs::write(sandbox.path().join("deed"), "The deed")?;
-    ann.run("attach d deed")?;
-    fs::rename(ann.home().join("format-7"), ann.home().join("format-4"))?;
-    ann.run("bundle write d latest")?;
-    assert!(ann.home().join("format-7").exists() && !ann.home().join("format-4").exists());
-
-    let latest = fs::read(sandbox.path().join("latest"))?;
-    let rest = latest.strip_prefix(b"tideline bundle 7\n").context("another version")?;
-    fs::write(sandbox.path().join("earlier"), [b"tideline bundle 4\n", rest].concat())?;
-    ben.run("bundle read earlier")?;
-    assert_eq!(ben.run("cat d notes")?, "The tide");
-    ben.run("fetch d deed copy").map(drop)
 }
