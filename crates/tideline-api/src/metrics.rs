@@ -60,7 +60,7 @@ pub(crate) async fn measure(
 }
 
 /// Figures for Prometheus.
-#[utoipa::path(get, path = "/metrics", responses((status = OK, body = String)))]
+#[utoipa::path(get, path = "/metrics", responses((status = OK, body = String, content_type = CONTENT_TYPE)))]
 pub(crate) async fn metrics(
     State(service): State<Service>,
     Extension(metrics): Extension<Metrics>,

@@ -80,17 +80,21 @@ impl Console {
     }
 
     fn write_error(self, whole: &impl Serialize, label: &str, cause: &str, hint: &str) {
-        let json = harmless_json(whole).ok().filter(|_| self.json);
-        let plain = || format!("{label}: {}\n hint: {}", harmless(&cause), harmless(&hint));
-        // With standard error gone there is nowhere left to complain.
-        _ = spool::write(Stream::Error, (json.unwrap_or_else(plain) + "\n").as_bytes());
+        self.write_aside(
+            whole,
+            format!("{label}: {}\n hint: {}", harmless(&cause), harmless(&hint)),
+        );
     }
 
-    /// Tells a person something beside the result.
-    pub fn warn(self, warning: &str) {
-        if !self.json {
-            _ = spool::write(Stream::Error, format!("note: {}\n", harmless(&warning)).as_bytes());
-        }
+    fn write_aside(self, whole: &impl Serialize, plain: String) {
+        let json = harmless_json(whole).ok().filter(|_| self.json);
+        // With standard error gone there is nowhere left to complain.
+        _ = spool::write(Stream::Error, (json.unwrap_or(plain) + "\n").as_bytes());
+    }
+
+    /// Tells people and programs alike something beside the result.
+    pub fn warn(self, note: &str) {
+        self.write_aside(&json!({ "note": note }), format!("note: {}", harmless(&note)));
     }
 
     /// Whether there is someone to ask.

@@ -37,6 +37,7 @@ pub mod sealing;
 mod service;
 mod sharing;
 pub mod status;
+mod taken_names;
 mod terms;
 mod timeline;
 

@@ -3,8 +3,6 @@
 Promises: 105 (/openapi.json, Edit.from), 3.
 Right result: the words go beside that character, or the request fails, as it does if the character is in another document.
 Cause: tideline content/documents/mod.rs `Edit::plan` makes a missing document before it looks at `from`.
-Fails with: the edit was acknowledged, and the documents are {
-Known issue: Programs and commands
 """
 from office import *
 from texts import *

@@ -3,8 +3,6 @@
 Promises: 34 (marked everywhere), 59; 70 does not list it.
 Right result: the text is printed exactly, with a note on standard error.
 Cause: cli commands/text.rs `cat` never calls `warn_of_collisions`.
-Fails with: with no warning
-Known issue: Programs and commands
 """
 from office import *
 from texts import *
@@ -20,6 +18,13 @@ def story():
     done = ann.show("cat", "d", "story")
     if marks(ann) and not done.stderr:
         yield f"cat gives {done.stdout!r} with no warning"
+    # A large dossier that has just been loaded is surveyed in another way.
+    ann.put("bulk", prose(0.2))
+    ann.stop()
+    if FAULT and "500" not in ann.show("cat", "d", "story").stderr:
+        yield "cat gives it with no warning in a large dossier"
+    if note := ann.run("cat", "d", "bulk").stderr:
+        yield f"cat of another document says {note!r}"
 
 
 tell(story)

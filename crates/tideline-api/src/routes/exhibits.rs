@@ -51,8 +51,10 @@ async fn attach(
 async fn write_bundled_exhibits(
     State(service): State<Service>,
     Path(dossier): Path<String>,
-) -> Result<Body, Failure> {
-    Ok(Body::from_stream(exhibits::write_bundled_exhibits(&service, &dossier).await?))
+) -> Result<Response, Failure> {
+    let parts = exhibits::write_bundled_exhibits(&service, &dossier).await?;
+    let headers = [(header::CONTENT_TYPE, "application/octet-stream")];
+    Ok((headers, Body::from_stream(parts)).into_response())
 }
 
 /// Takes in the exhibits of a bundle whose history has been read. Only files that the history names

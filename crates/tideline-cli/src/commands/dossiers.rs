@@ -22,7 +22,9 @@ impl Context {
         };
         // The key is alone on standard output, for scripts to take.
         self.console.report(&identity, |identity| vec![identity.key.clone()])?;
-        self.console.warn(&format!("your fingerprint is: {}", identity.fingerprint));
+        if !self.console.json {
+            self.console.warn(&format!("your fingerprint is: {}", identity.fingerprint));
+        }
         Ok(())
     }
 

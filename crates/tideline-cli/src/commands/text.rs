@@ -6,7 +6,7 @@ use tideline_api::{
     steers_direction,
 };
 
-use super::{Context, Outcome};
+use super::{Context, Outcome, collisions::summary};
 use crate::{
     arguments::{Edit, Passages},
     client::{segment, within},
@@ -43,6 +43,9 @@ impl Context {
         let path = within(dossier, &format!("texts/{}", segment(document)));
         let read: DocumentText = self.client.get(&path).await?;
         self.warn_of_misreadings(document, &read);
+        let path = within(dossier, &format!("collisions?document={}", read.document.id));
+        let marked = summary(&self.client.get(&path).await?, "will be printed reading");
+        marked.iter().for_each(|line| self.console.warn(line));
         self.console.write_text(read.text.as_bytes())
     }
 

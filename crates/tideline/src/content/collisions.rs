@@ -118,7 +118,10 @@ pub async fn collisions(
 ) -> Result<Viewed<Collisions>, Problem> {
     let surveys = service.surveys.clone();
     let list = move |dossier: &Dossier| {
-        let places = within(surveys.places(dossier), scope.document.as_deref());
+        let places = match &scope.document {
+            Some(id) => surveys.places_in(dossier, id),
+            None => surveys.places(dossier),
+        };
         let mut collisions = Collisions::at(dossier, &places);
         Layout::all(dossier, scope.document.as_deref()).for_each(|it| collisions.add(it.marks()));
         let disputes = FormatDispute::all(dossier, scope.document.as_deref());

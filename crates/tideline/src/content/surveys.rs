@@ -39,6 +39,16 @@ impl Surveys {
         survey.try_update(dossier).then(|| self.keep(dossier, survey))
     }
 
+    /// Those of the document with this id. No other document of a large dossier is read for them.
+    pub fn places_in(&self, dossier: &Dossier, id: &str) -> Vec<Place> {
+        let mut listed = dossier.now().documents().into_iter();
+        let Some(document) = listed.find(|it| it.id.to_string() == id) else { return Vec::new() };
+        let alone = || places(dossier, &Survey::of_document(dossier, document.op));
+        let mut places = self.places_at_hand(dossier).unwrap_or_else(alone);
+        places.retain(|it| it.document.id == document.id);
+        places
+    }
+
     fn last(&self, dossier: &Dossier) -> Survey {
         self.lock().get(&dossier.id()).cloned().unwrap_or_default()
     }

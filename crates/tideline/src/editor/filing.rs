@@ -7,6 +7,7 @@ use utoipa::ToSchema;
 use super::{find_document, formats::Formats};
 use crate::{
     Document, Kind, Problem, Service, Signed, Viewed, lookup, service::Desk, sharing::Limit,
+    taken_names::TakenNames,
 };
 
 /// A change to the list of documents, which are given by id.
@@ -73,12 +74,29 @@ impl Filing {
                 Setting::DocumentDeleted(find_document(&view, &document)?.op, true)
             }
             Self::Recover { document } => {
-                Setting::DocumentDeleted(find_document(&view, &document)?.op, false)
+                let op = find_document(&view, &document)?.op;
+                return recover(desk, op);
             }
         };
         let edit = view.set(setting);
         desk.sign(|author| author.edit(&edit))
     }
+}
+
+/// It is given another name if a listed document has taken its own.
+fn recover(desk: &mut Desk, document: Op) -> Result<Op, Problem> {
+    let view = desk.dossier().now();
+    let name = view.document_name(desk.dossier().graph().chars_of(document).start);
+    let renaming = (!view.lists(document) && view.document(name).is_some()).then(|| {
+        view.set(Setting::DocumentName(document, TakenNames::of_documents(&view).take(name)))
+    });
+    let recovery = view.set(Setting::DocumentDeleted(document, false));
+    desk.sign(|author| {
+        if let Some(renaming) = &renaming {
+            author.edit(renaming)?;
+        }
+        author.edit(&recovery)
+    })
 }
 
 fn make(desk: &mut Desk, name: &str, text: &str, formats: &Spans) -> Result<Op, Problem> {

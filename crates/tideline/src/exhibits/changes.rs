@@ -7,9 +7,8 @@ use utoipa::ToSchema;
 use super::{
     attaching::sign_edits,
     lookup::{Meant, find, require_free},
-    names::TakenNames,
 };
-use crate::{Kind, Problem, Service, Signed};
+use crate::{Kind, Problem, Service, Signed, taken_names::TakenNames};
 
 /// A change to one exhibit, or to all.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -64,7 +63,7 @@ pub async fn change_exhibit(
         let name = match name {
             Some(name) => require_free(dossier, &name).map(|()| name)?,
             None if meant == Meant::Deleted && old.is_deleted => {
-                TakenNames::of(&view).take(&old.name)
+                TakenNames::of_exhibits(&view).take(&old.name)
             }
             // The number of a namesake is not signed, since that would beat a colleague's renaming.
             None => view.exhibit(old.id).map_or(old.name, |it| it.name),

@@ -5,11 +5,11 @@ use serde::{Deserialize, Serialize};
 use tideline_core::{Attachment, Dossier, Edit, Exhibit, Key, Op};
 use utoipa::ToSchema;
 
-use super::names::TakenNames;
 use crate::{
     Person,
     content::dismissed::Dismissed,
     history::why::{self, Ground},
+    taken_names::TakenNames,
 };
 
 /// A file that no edit which counts has attached.
@@ -62,7 +62,7 @@ pub(crate) fn plan_restoration(
     exhibits: Vec<(Attachment, String)>,
 ) -> Vec<Edit> {
     let view = dossier.now();
-    let mut taken = TakenNames::of(&view);
+    let mut taken = TakenNames::of_exhibits(&view);
     let restore = |(attachment, mut name): (Attachment, String)| {
         if taken.contains(&name) {
             name.insert_str(0, "Restored ");

@@ -11,7 +11,6 @@ pub(crate) mod damage;
 pub(crate) mod excluded;
 pub(crate) mod listing;
 mod lookup;
-mod names;
 pub(crate) mod spare_keys;
 
 pub use self::{

@@ -252,6 +252,10 @@ impl Edit {
     fn plan(self, dossier: &Dossier, root: Option<Char>) -> Result<Option<Revision>, Problem> {
         let Self { document, at, from, delete, insert } = self;
         let Some(root) = root else {
+            if from.is_some() {
+                let cause = format!("there is no document called {document:?}");
+                return Err(Kind::NotFound.because(cause, "it may have been renamed or deleted"));
+            }
             if (at, delete) != (0, 0) {
                 return Err(ActError::OutOfRange { at, delete, length: 0 }.into());
             }

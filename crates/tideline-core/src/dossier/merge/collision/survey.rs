@@ -53,11 +53,22 @@ impl Survey {
         *self = Self::default();
         let reader = &mut Reader::unlimited();
         for &document in dossier.catalogue.documents.iter() {
-            if let Some(excerpt) = Excerpt::whole(dossier, dossier.graph.chars_of(document).start) {
-                self.examine(dossier, &excerpt, 0..excerpt.sentences.len(), reader);
-            }
+            self.examine_document(dossier, document, reader);
         }
         self.note_version(dossier);
+    }
+
+    /// Surveys only the document that this operation made.
+    pub fn of_document(dossier: &Dossier, document: Op) -> Self {
+        let mut survey = Self::default();
+        survey.examine_document(dossier, document, &mut Reader::unlimited());
+        survey
+    }
+
+    fn examine_document(&mut self, dossier: &Dossier, document: Op, reader: &mut Reader) {
+        if let Some(excerpt) = Excerpt::whole(dossier, dossier.graph.chars_of(document).start) {
+            self.examine(dossier, &excerpt, 0..excerpt.sentences.len(), reader);
+        }
     }
 
     /// Moves on to a later version, unless that would mean surveying everything afresh.

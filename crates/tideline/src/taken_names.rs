@@ -1,19 +1,24 @@
-//! Names for exhibits that come back to the list. Namesakes there are numbered in the order of their
-//! ids, so one that came back under a name that is taken might take it from the other file.
+//! Names for documents and exhibits that come back to their list. Namesakes there are numbered in the
+//! order of their ids, so one that came back under a name that is taken might take it from the other.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tideline_core::{View, limits::NAME_BYTES};
 
 /// The names that are on the list, or have been given out since.
-pub(super) struct TakenNames {
+pub(crate) struct TakenNames {
     names: BTreeSet<String>,
     /// The last number that was tried for each name.
     last_numbers: BTreeMap<String, usize>,
 }
 
 impl TakenNames {
-    pub fn of(view: &View) -> Self {
+    pub fn of_documents(view: &View) -> Self {
+        let names = view.documents().into_iter().map(|it| it.name).collect();
+        Self { names, last_numbers: BTreeMap::new() }
+    }
+
+    pub fn of_exhibits(view: &View) -> Self {
         let listed = view.exhibits().into_iter().filter(|it| !it.is_deleted);
         Self { names: listed.map(|it| it.name).collect(), last_numbers: BTreeMap::new() }
     }
