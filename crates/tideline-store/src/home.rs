@@ -19,7 +19,7 @@ use crate::{
     error::{At, Error},
     files, format, key,
     keyring::Keyring,
-    ownership, records,
+    ownership, records, replaced,
 };
 
 pub(crate) const DOSSIERS: &str = "dossiers";
@@ -143,6 +143,20 @@ impl Home {
             self.records().put(RECOVERED_RECORD, &[], Durability::Durable)?;
         }
         Ok(replaced)
+    }
+
+    /// The homes of the keys that it has replaced, and that are sealed and unsealed with it.
+    pub fn replaced_homes(&self) -> Result<Vec<Self>, Error> {
+        let (seed, mut homes) = (self.seed()?, Vec::new());
+        for path in replaced::folders(&self.path)? {
+            if let Some(theirs) = replaced::escrowed(&path, &seed) {
+                let home = Self { keyring: Keyring::new(path.clone()), path };
+                home.keyring.remember(theirs);
+                homes.extend(home.replaced_homes()?);
+                homes.push(home);
+            }
+        }
+        Ok(homes)
     }
 
     /// Whether its key had another home before it was [recovered](Home::recover) into this one.

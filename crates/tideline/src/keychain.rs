@@ -3,7 +3,8 @@
 //! The keychain holds a random passphrase, and the home is sealed under that like any other. Two public
 //! records name the keychain's entry. They are in place before the home is sealed, and are removed only
 //! after it has another passphrase, so no crash locks its owner out. The entry itself is never changed
-//! or removed, since every copy of the home shares it. Every call here may block.
+//! or removed, since every copy of the home shares it. The keys that a home has replaced are sealed with
+//! it, so their homes have the same records. Every call here may block.
 
 use keyring::Entry;
 use tideline_store::{Durability, Error, Home};
@@ -35,6 +36,11 @@ pub fn unlock(home: &Home) -> Result<bool, Problem> {
         }
         // Mending a record can wait for a day when there is room.
         _ = record(home, &name);
+        // Unlocking seals any key that lay in the clear beside the home's own.
+        let replaced = home.replaced_homes().unwrap_or_default();
+        for unnamed in replaced.iter().filter(|it| names(it).is_ok_and(|names| names.is_empty())) {
+            _ = record(unnamed, &name);
+        }
         return Ok(true);
     }
     Ok(false)
@@ -44,12 +50,16 @@ pub fn unlock(home: &Home) -> Result<bool, Problem> {
 pub(crate) fn seal(home: &Home) -> Result<(), Problem> {
     let Kept { name, passphrase } = entries(names(home)?)?.pop().map_or_else(make_entry, Ok)?;
     record(home, &name)?;
-    Ok(home.seal(&passphrase)?)
+    home.seal(&passphrase)?;
+    Ok(home.replaced_homes()?.iter().try_for_each(|it| record(it, &name))?)
 }
 
 /// Stops using the keychain, once the home no longer needs its passphrase.
 pub fn forget(home: &Home) -> Result<(), Problem> {
-    Ok(ENTRY_RECORDS.iter().try_for_each(|record| home.public_records().remove(record))?)
+    for home in home.replaced_homes()?.iter().chain([home]) {
+        ENTRY_RECORDS.iter().try_for_each(|record| home.public_records().remove(record))?;
+    }
+    Ok(())
 }
 
 /// Whether a call here failed because no keychain is running, and not because one refused.

@@ -5,8 +5,6 @@ Promise: 101; FORMAT, "sealed with the same passphrase".
 Cause: store keyring.rs `keep_replaced` seals it under the keychain's random passphrase, but tideline keychain.rs `seal` names
 the entry only in the outer home's records.
 Right result: the keychain opens it too.
-Fails with: the keychain does not open
-Known issue: Keys
 """
 from office import *
 from upkeep import *

@@ -80,11 +80,42 @@ fn run_on(bus: &str, laptop: &Laptop, line: &str) -> Result<Result<String, Strin
     })
 }
 
-#[test]
-fn a_home_that_is_sealed_under_the_keychain_opens_for_that_login_alone() -> Result<()> {
-    if Command::new("gnome-keyring-daemon").arg("--version").output().is_err() {
+/// Whether a test must be skipped for want of the daemon. In CI that is a failure.
+fn lacks_daemon() -> Result<bool> {
+    let is_absent = Command::new("gnome-keyring-daemon").arg("--version").output().is_err();
+    if is_absent {
         ensure!(std::env::var_os("CI").is_none(), "gnome-keyring-daemon is not installed");
         eprintln!("skipped: gnome-keyring-daemon is not installed");
+    }
+    Ok(is_absent)
+}
+
+#[test]
+fn a_replaced_key_opens_in_the_same_way_as_the_home_around_it() -> Result<()> {
+    if lacks_daemon()? {
+        return Ok(());
+    }
+    let sandbox = Sandbox::new()?;
+    let (dee, login) = (Laptop::new(&sandbox, "Dee")?, Login::start(&sandbox, "her login")?);
+    let aside = Home::open(dee.home())?.recover([7; 32], None)?.context("no key was replaced")?;
+    let opens = |options: &[&str]| {
+        let mut id = Command::new(dee.command("id")?.get_program());
+        id.arg("--home").arg(&aside).args(options).arg("id").current_dir(sandbox.path());
+        let shown = id.env("DBUS_SESSION_BUS_ADDRESS", &login.bus).output()?.stdout;
+        anyhow::Ok(String::from_utf8(shown)?.contains(&dee.key))
+    };
+    assert!(run_on(&login.bus, &dee, "seal --keychain")?.is_ok());
+    assert!(Home::open(&aside)?.is_sealed()? && opens(&[])?);
+
+    fs::write(sandbox.path().join("new"), "pier gull rope lantern")?;
+    assert!(run_on(&login.bus, &dee, "seal --new-passphrase-file new")?.is_ok());
+    assert!(!opens(&[])? && opens(&["--passphrase-file", "new"])?);
+    Ok(())
+}
+
+#[test]
+fn a_home_that_is_sealed_under_the_keychain_opens_for_that_login_alone() -> Result<()> {
+    if lacks_daemon()? {
         return Ok(());
     }
     let sandbox = Sandbox::new()?;
