@@ -95,6 +95,7 @@ pub use dossier::{
     Update, View, Voter, Wording,
 };
 pub use dossier::{Change, Formatting, Replaced, Rewrite, Span, Spans, Styling, style_between};
+pub use dossier::{CrossedReplacement, OwnBars};
 pub use dossier::{
     Naming, RepeatedDocument, RepeatedText, Revision, Revival, RowEdit, UnfinishedChange,
 };

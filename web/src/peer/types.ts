@@ -1983,7 +1983,7 @@ export interface components {
          * @description What an alert is about.
          * @enum {string}
          */
-        Concern: "removed" | "removal_expected" | "suspended" | "served_on_notice" | "waived" | "excluded_under_waiver" | "lost_charter" | "contestable" | "dispute" | "lapsed" | "lapsed_demotion" | "crossed_demotions" | "no_admin" | "can_still_revoke" | "vote_short" | "proposal" | "overtaken" | "dropped" | "heavy_writer" | "work_waiting" | "work_left_behind" | "damaged_exhibit" | "doubtful_move" | "untrusted_mover" | "barred" | "damaged_origin" | "missed_removal" | "work_cut_short" | "withdrawn_work";
+        Concern: "removed" | "removal_expected" | "suspended" | "served_on_notice" | "waived" | "excluded_under_waiver" | "lost_charter" | "contestable" | "dispute" | "lapsed" | "lapsed_demotion" | "crossed_demotions" | "no_admin" | "can_still_revoke" | "vote_short" | "proposal" | "overtaken" | "dropped" | "heavy_writer" | "work_waiting" | "work_left_behind" | "damaged_exhibit" | "doubtful_move" | "untrusted_mover" | "barred" | "barred_key" | "damaged_origin" | "missed_removal" | "work_cut_short" | "withdrawn_work";
         /** @description A yes to a preview. */
         Consent: {
             /** @description What was previewed. */

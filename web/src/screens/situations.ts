@@ -62,6 +62,17 @@ export function situationOf(dossier: Dossier, alert: Alert): Situation {
       "Vote",
       "adds your vote",
     );
+  if (concern === "barred_key")
+    return {
+      now: withoutKeys(alert.message),
+      next: `An admin must remove ${who}, and can then let them in again if they should stay.`,
+      offers: offer(
+        dossier,
+        dossier.isAdmin.value && !voice.isYou(person) ? { revoke: { who: person.key } } : null,
+        "Remove",
+        `shows what removing ${who} would change`,
+      ),
+    };
   if (concern === "suspended" || concern === "served_on_notice") return halfArrived(dossier, alert);
   const [label, does] =
     concern === "lapsed_demotion"

@@ -553,3 +553,38 @@ fn a_bar_outlasts_its_author_but_he_raises_none_afterwards() -> Result<()> {
     assert!(members[&mal.key].is_null() && members[&dee.key] == "editor", "{members}");
     Ok(())
 }
+
+/// Cy removes Mal from the new dossier, and has not heard that Ben removed him from the old.
+#[test]
+fn a_removal_by_an_admin_who_has_not_heard_of_a_bar_frees_no_puppet() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let [ben, cy, mal] = ["Ben", "Cy", "Mal"].map(|it| colleague(&sandbox, &ann, it, "admin"));
+    let (ben, cy, mal) = (ben?, cy?, mal?);
+    ben.receive("d", &ann)?;
+    let (old, new) = (id_of(&ann)?, ann.field("move d --yes", "dossier")?);
+    mal.receive(&new, &ann)?;
+    ben.run("revoke d Mal --yes")?;
+    let (puppet, guest) = (Laptop::new(&sandbox, "Puppet")?, Laptop::new(&sandbox, "Guest")?);
+    for who in [&puppet, &guest] {
+        mal.run(&format!("grant {new} {} --role reader --name {} --yes", who.key, who.name))?;
+    }
+    [&ann, &cy, &puppet, &guest].iter().try_for_each(|it| it.receive(&new, &mal))?;
+    ann.receive(&old, &ben)?;
+    cy.run(&format!("revoke {new} Mal --yes"))?;
+    // As far as Cy knows nobody was ever barred, so he is only told who is left.
+    cy.receive(&old, &ann)?;
+    assert_eq!(concerns(&cy, &new)?, ["missed_removal"]);
+    assert!(cy.run(&format!("status {new}"))?.contains("Puppet"));
+
+    ann.receive(&new, &cy)?;
+    ann.up()?;
+    assert_eq!(concerns(&ann, &new)?, ["barred"]);
+    assert!(!gets_news(&puppet, &ann, &new)? && !gets_news(&guest, &ann, &new)?);
+    cy.receive(&new, &ann)?;
+    cy.run(&format!("revoke {new} Mal --yes --keep Guest"))?;
+    ann.receive(&new, &cy)?;
+    assert!(!gets_news(&puppet, &ann, &new)? && gets_news(&guest, &ann, &new)?);
+    assert!(concerns(&ann, &new)?.is_empty());
+    Ok(())
+}

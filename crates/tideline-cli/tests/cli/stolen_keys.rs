@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use tideline_harness::{Laptop, Sandbox};
 
-use crate::{colleague, founder, refusal};
+use crate::{colleague, founder, moving_steps::gets_news, refusal};
 
 /// The id of the act of Gus whose line in `moments` holds these words.
 fn moment(laptop: &Laptop, words: &str) -> Result<String> {
@@ -89,5 +89,64 @@ fn a_new_key_gets_the_role_and_name_from_before_the_theft() -> Result<()> {
     let members = ann.run("members d")?;
     let line = members.lines().find(|it| it.contains(&new.key[..8])).context(members.clone())?;
     assert!(line.contains("Gus") && line.contains("admin"), "{members}");
+    Ok(())
+}
+
+/// Ben gives the admin Mal a new key, twice over, while Ann runs a `crossing` command. The last key lets
+/// in a guest. Gives Ann, who has heard of it all and is online, that key and the guest.
+fn after_replacing_across<'a>(sandbox: &'a Sandbox, crossing: &str) -> Result<[Laptop<'a>; 3]> {
+    let mut ann = founder(sandbox)?;
+    let ben = colleague(sandbox, &ann, "Ben", "admin")?;
+    let mal = colleague(sandbox, &ann, "Mal", "admin")?;
+    let (spare, new) = (Laptop::new(sandbox, "Spare")?, Laptop::new(sandbox, "New")?);
+    ben.receive("d", &ann)?;
+    for (old, next) in [(&mal, &spare), (&spare, &new)] {
+        ben.run(&format!("replace-key d {} {} --yes", old.key, next.key))?;
+    }
+    new.receive("d", &ben)?;
+    let guest = colleague(sandbox, &new, "Guest", "editor")?;
+    ann.run(&crossing.replace("SPARE", &spare.key))?;
+    ann.receive("d", &new)?;
+    ann.up()?;
+    Ok([ann, new, guest])
+}
+
+fn has_barred_key(laptop: &Laptop) -> Result<bool> {
+    Ok(laptop.json("status d")?["alerts"].to_string().contains("barred_key"))
+}
+
+#[test]
+fn a_removal_that_crosses_a_replacement_bars_the_new_key_until_it_is_removed_too() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [ann, new, guest] = after_replacing_across(&sandbox, "revoke d Mal --yes")?;
+    assert!(has_barred_key(&ann)?);
+    assert!(!gets_news(&new, &ann, "d")? && !gets_news(&guest, &ann, "d")?);
+    ann.run(&format!("revoke d {} --keep Guest --yes", new.key))?;
+    assert!(!has_barred_key(&ann)? && gets_news(&guest, &ann, "d")?);
+    _ = new.sync("d", &ann);
+    assert_eq!(new.run("cat d notes")?, "The tide");
+    Ok(())
+}
+
+#[test]
+fn or_until_an_admin_who_knows_of_it_gives_that_key_a_role() -> Result<()> {
+    for (crossing, role) in
+        [("revoke d Mal --yes", "admin"), ("grant d Mal --role reader --yes", "reader")]
+    {
+        let sandbox = Sandbox::new()?;
+        let [ann, new, guest] = after_replacing_across(&sandbox, crossing)?;
+        assert!(has_barred_key(&ann)?);
+        ann.run(&format!("grant d {} --role {role} --yes", new.key))?;
+        assert!(!has_barred_key(&ann)?);
+        assert!(gets_news(&new, &ann, "d")? && gets_news(&guest, &ann, "d")?);
+    }
+    Ok(())
+}
+
+#[test]
+fn two_admins_who_replace_the_same_key_at_once_bar_nobody() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [ann, new, _] = after_replacing_across(&sandbox, "replace-key d Mal SPARE --yes")?;
+    assert!(!has_barred_key(&ann)? && gets_news(&new, &ann, "d")?);
     Ok(())
 }

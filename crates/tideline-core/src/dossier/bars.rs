@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{View, catalogue::Subject, missed_removals::MissedRemoval, moving::Origin};
-use crate::{Edit, Key, Op, OpId, Permissions, Role, Setting, graph::Effect};
+use crate::{Edit, Key, Op, OpId, Permissions, Role, Setting, graph::Effect, rule::Entry};
 
 /// Stands, in a move's waiver of a revocation, for all whom that could remove. No seat can be held by this key.
 pub(super) const EVERYONE: Key = Key([0; 32]);
@@ -18,6 +18,9 @@ pub(super) struct Unheeded {
     repeaters: BTreeSet<Key>,
     /// Those who cannot waive one.
     pub waivers: BTreeSet<Key>,
+    /// Whether any member's place or role hangs on a bar. Then nor does the word of an admin who had
+    /// not heard of that bar, since nobody asked them about that member.
+    includes_the_unaware: bool,
 }
 
 impl View<'_> {
@@ -89,15 +92,63 @@ impl View<'_> {
         if is_escape || !was_admin(missed.author) {
             return false;
         }
-        let records = self.settings().all_of(Subject::Transcribed);
-        records.filter_map(|op| self.record_in(op)).any(|(op, record)| {
-            let follows = |&it| graph.is_found_in_past(graph.op_of(it), op, usize::MAX);
-            record.permission.author == missed.author
-                && graph.author(op) != missed.author
+        self.records_of(missed).any(|op| {
+            graph.author(op) != missed.author
                 && was_admin(graph.author(op))
-                && record.id() == missed.revocation
-                && !departures.clone().any(follows)
+                && !departures.clone().any(|&it| self.is_recorded_after(op, it))
         })
+    }
+
+    /// The edits that record a removal which missed the move.
+    fn records_of(&self, missed: &MissedRemoval) -> impl Iterator<Item = Op> {
+        let records = self.settings().all_of(Subject::Transcribed);
+        records.filter(|&op| {
+            self.record_in(op).is_some_and(|(_, record)| {
+                record.permission.author == missed.author && record.id() == missed.revocation
+            })
+        })
+    }
+
+    fn is_recorded_after(&self, record: Op, revocation: Entry) -> bool {
+        let applied = self.permissions().op_of(revocation);
+        applied.is_some_and(|it| self.graph().is_found_in_past(it, record, usize::MAX))
+    }
+
+    /// The revocations that stand here against the subject of a missed removal, but for the unheeded.
+    fn repetitions(&self, missed: &MissedRemoval, unheeded: &Unheeded) -> Vec<Entry> {
+        let Permissions { ledger, roster, .. } = self.permissions();
+        let is_heeded =
+            |&it: &Entry| roster.stands(it) && !unheeded.repeaters.contains(&ledger.get(it).author);
+        ledger.revocations_of(missed.who).iter().copied().filter(is_heeded).collect()
+    }
+
+    /// Whether none of the `repetitions` is by someone who knew of the missed removal. A laptop records
+    /// that as soon as it bars the subject.
+    fn are_unaware(&self, missed: &MissedRemoval, repetitions: &[Entry]) -> bool {
+        let is_aware = |&repetition: &Entry| {
+            let author = self.permissions().ledger.get(repetition).author;
+            let mut own = self.records_of(missed).filter(|&op| self.graph().author(op) == author);
+            author == missed.author || own.any(|op| !self.is_recorded_after(op, repetition))
+        };
+        !repetitions.iter().any(is_aware)
+    }
+
+    /// The members whom only the subject of a missed removal has let in, if he was removed here too by
+    /// someone who had not heard of it, and no admin has waived it since.
+    pub(super) fn left_in_unawares(
+        &self,
+        origin: &Origin,
+        missed: &MissedRemoval,
+        unheeded: &Unheeded,
+    ) -> BTreeSet<Key> {
+        let is_member = |&who: &Key| self.permissions().roster.role(who).is_some();
+        if is_member(&missed.who)
+            || self.is_waived(missed, unheeded)
+            || !self.are_unaware(missed, &self.repetitions(missed, unheeded))
+        {
+            return BTreeSet::new();
+        }
+        self.with_appointees(origin, [missed.who].into()).into_iter().filter(is_member).collect()
     }
 
     /// The `barred`, and whoever only they have made an admin. Nor does a waiver come into force because
@@ -109,16 +160,31 @@ impl View<'_> {
         ousted: &BTreeSet<Key>,
     ) -> Unheeded {
         let admins = |suspects| self.unvouched(&origin.carried, suspects).admins;
-        Unheeded { repeaters: admins(barred), waivers: admins(&(barred | ousted)) }
+        let includes_the_unaware =
+            barred.iter().any(|&who| self.permissions().roster.role(who).is_some())
+                || !self.promoted_by(&origin.carried, barred).is_empty();
+        Unheeded {
+            repeaters: admins(barred),
+            waivers: admins(&(barred | ousted)),
+            includes_the_unaware,
+        }
     }
 
     /// Whether a removal that missed the move has been neither repeated nor waived here.
     pub(super) fn is_unsettled(&self, missed: &MissedRemoval, unheeded: &Unheeded) -> bool {
         let Permissions { ledger, roster, .. } = self.permissions();
-        let standing = ledger.revocations_of(missed.who).iter().filter(|&&it| roster.stands(it));
-        let removers = BTreeSet::from_iter(standing.map(|&it| ledger.get(it).author));
+        let is_revoked = ledger.revocations_of(missed.who).iter().any(|&it| roster.stands(it));
+        let repetitions = self.repetitions(missed, unheeded);
+        // Someone who was out before anybody barred him has merely been removed from both dossiers.
+        let crosses_a_bar = || {
+            let is_earlier = |op| !repetitions.iter().any(|&it| self.is_recorded_after(op, it));
+            unheeded.includes_the_unaware
+                && missed.role_left.is_none()
+                && self.are_unaware(missed, &repetitions)
+                && self.records_of(missed).any(is_earlier)
+        };
         let is_repeated = roster.role(missed.who) <= missed.role_left
-            && (removers.is_empty() || !removers.is_subset(&unheeded.repeaters));
+            && (!is_revoked || !repetitions.is_empty() && !crosses_a_bar());
         !is_repeated && !self.is_waived(missed, unheeded)
     }
 

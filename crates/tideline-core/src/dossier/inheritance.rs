@@ -186,6 +186,12 @@ impl Inheritance {
         new.is_unsettled(missed, &self.unheeded)
     }
 
+    /// The members who owe their place to the subject of a missed removal, and about whom no admin was
+    /// asked, since whoever removed him here had not heard of it.
+    pub fn left_in_unawares(&self, new: &View, missed: &MissedRemoval) -> BTreeSet<Key> {
+        new.left_in_unawares(&self.origin, missed, &self.unheeded)
+    }
+
     /// Whether a waiver by the user would be heeded, if they are an admin, as of the last review.
     pub fn may_waive(&self) -> bool {
         !self.unheeded.waivers.contains(&self.me)

@@ -1,11 +1,11 @@
-//! Who owes their place in a moved dossier only to people who are under suspicion.
+//! Who owes their place in a dossier only to people who are under suspicion.
 //!
 //! Trust goes with the role, not with the person. An editor whom a suspect has promoted may still read,
 //! but what they sign as an admin is worth no more than what the suspect signs.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{View, moving::Origin};
+use super::View;
 use crate::{
     Action, Key, Permissions, Role,
     rule::{Entry, Seat},
@@ -40,12 +40,16 @@ impl View<'_> {
 
     /// The members who are not `barred`, but whom only the barred have promoted, each with the role that
     /// they would otherwise have.
-    pub fn promoted_by(&self, origin: &Origin, barred: &BTreeSet<Key>) -> BTreeMap<Key, Role> {
+    pub fn promoted_by(
+        &self,
+        trusted: &BTreeMap<Key, Role>,
+        barred: &BTreeSet<Key>,
+    ) -> BTreeMap<Key, Role> {
         if barred.is_empty() {
             return BTreeMap::new();
         }
         let Permissions { ledger, roster, .. } = self.permissions();
-        let vouched = self.vouched_roles(&origin.carried, barred);
+        let vouched = self.vouched_roles(trusted, barred);
         let is_sound = |seat: &&Seat| {
             let is_by_admin = vouched.get(&ledger.get(seat.grant).author) == Some(&Role::Admin);
             roster.is_open(ledger, seat) && (is_by_admin || seat.grant == Entry::CREATE)
@@ -91,10 +95,11 @@ impl View<'_> {
             && ledger.seats_of(who).iter().any(was_higher)
     }
 
-    /// Whether such a grant, if `by` signed it now in a moved dossier, would be taken for the second
-    /// half of a demotion.
+    /// Whether such a grant, if `by` signed it now, would be taken for the second half of a demotion
+    /// where that matters.
     pub(super) fn would_not_vouch(&self, by: Key, who: Key, role: Role) -> bool {
         let last = self.permissions().ledger.authored_by(by).last();
-        last.is_some_and(|&it| self.demotes(it, who, role)) && self.moved_from().is_some()
+        last.is_some_and(|&it| self.demotes(it, who, role))
+            && (self.moved_from().is_some() || self.own_bars().everyone.contains(&who))
     }
 }

@@ -97,6 +97,8 @@ pub struct OpenDossier {
     pub(crate) set_aside: SetAsideWork,
     pub(super) mailboxes: Mailboxes,
     pub(super) inheritance: Option<Inheritance>,
+    /// Whom the dossier itself barred at the last review.
+    pub(super) own_bars: tideline_core::OwnBars,
     pub(super) heeded: Heeded,
     pub(super) ledger_facts: RefCell<Option<LedgerFacts>>,
     /// Whether it was damaged when its summary was last made.
@@ -200,6 +202,7 @@ impl OpenDossier {
             set_aside,
             mailboxes: Mailboxes::default(),
             inheritance: None,
+            own_bars: Default::default(),
             heeded: Heeded::default(),
             ledger_facts: RefCell::default(),
             may_owe_endorsement: true,

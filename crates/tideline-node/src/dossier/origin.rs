@@ -10,7 +10,7 @@ use std::{
     sync::{Arc, Mutex, PoisonError, Weak, mpsc},
 };
 
-use tideline_core::{Author, Dossier, Inheritance, Key, LostRemovals, OpId, Role};
+use tideline_core::{Author, Dossier, Inheritance, Key, LostRemovals, OpId, OwnBars, Role};
 
 use super::footing::Footings;
 use crate::{OpenDossier, Peer, peer::Slot, unix_seconds};
@@ -24,8 +24,10 @@ pub struct Barred {
     pub lost: BTreeSet<Key>,
     /// Those whose removal is, or may be hidden, in a dossier from which this one was moved.
     pub missed: BTreeSet<Key>,
-    /// Other members whom only the barred have promoted since a move, each with their earlier role.
+    /// Other members whom only the barred have promoted, each with their earlier role.
     pub promoted: BTreeMap<Key, Role>,
+    /// The part of all this that the dossier itself shows. Its subjects are among the `missed`.
+    pub own: OwnBars,
 }
 
 /// A copy of the dossier from which one was moved, with what it knows of its own origin.
@@ -83,31 +85,34 @@ impl OpenDossier {
         self.inheritance.as_ref()
     }
 
-    /// Whether a member is barred, because of a removal that missed the move or that the disk has lost.
+    /// Whether a member is barred, because of a removal that missed a move or a change of key, or that a disk has lost.
     pub fn bars(&self, who: Key) -> bool {
         self.inheritance.as_ref().is_some_and(|it| it.barred.contains(&who))
             || self.replica.barred().contains(&who)
+            || self.own_bars.everyone.contains(&who)
     }
 
     /// The members who are barred, and why.
     pub fn barred(&self) -> Barred {
         let (view, mut everyone) =
             (self.dossier().now(), BTreeSet::from_iter(self.replica.barred()));
-        let (mut missed, mut promoted) = (BTreeSet::new(), BTreeMap::new());
+        let own = view.own_bars();
+        let (mut missed, mut promoted) = (own.subjects.clone(), own.promoted.clone());
+        everyone.extend(&own.everyone);
         if let Some(inheritance) = &self.inheritance {
             let binding = inheritance.missed.iter().filter(|it| view.is_binding(it));
             missed
                 .extend(binding.filter(|it| inheritance.is_unsettled(&view, it)).map(|it| it.who));
             missed.extend(view.barred_by_fork().get(&inheritance.origin.mover));
             everyone.extend(&inheritance.barred);
-            promoted = view.promoted_by(&inheritance.origin, &inheritance.barred);
+            promoted.extend(view.promoted_by(&inheritance.origin.carried, &inheritance.barred));
             for loss in inheritance.losses.values() {
                 let barred = inheritance.barred_by(&view, loss);
                 missed.extend(barred.intersection(&loss.subjects));
                 everyone.extend(barred);
             }
         }
-        Barred { everyone, lost: self.replica.lost_removals(), missed, promoted }
+        Barred { everyone, lost: self.replica.lost_removals(), missed, promoted, own }
     }
 
     /// Forgets what it has inherited, because it has just been tied to its origin.
@@ -128,14 +133,17 @@ impl OpenDossier {
         if self.inheritance.as_ref().is_none_or(|it| it.origin.named != named) {
             self.begin_inheritance();
         }
-        let Some(inheritance) = &mut self.inheritance else { return };
-        let view = self.replica.dossier().now();
-        inheritance.review(&view);
-        let refused = inheritance.refused(&view);
-        if self.must_consult(&refused) {
-            return self.require_origin();
+        let (view, mut refused) = (self.replica.dossier().now(), BTreeSet::new());
+        self.own_bars = view.own_bars();
+        if let Some(inheritance) = &mut self.inheritance {
+            inheritance.review(&view);
+            refused = inheritance.refused(&view);
+            if self.must_consult(&refused) {
+                return self.require_origin();
+            }
+            self.record_footings(&refused);
         }
-        self.record_footings(&refused);
+        refused.extend(self.own_bars.everyone.iter().filter(|&&who| who != self.peer.key()));
         let is_change = self.replica.bar(refused, self.peer.now());
         // A copy that lacks anything might fork, so it signs only when its user does.
         let is_sound = self.replica.flaw().is_none() && self.replica.sendable().is_none();

@@ -107,8 +107,9 @@ fn content(view: &View, op: Op) -> LogContent {
             trustees: hex(&founding.trustees),
             quorum: founding.quorum,
         },
-        &Action::Grant { who, role, ref waives } => {
-            LogContent::Grant { who: who.to_string(), role: role.into(), waives: ids(waives) }
+        &Action::Grant { who, role, .. } => {
+            let waives = view.ledger().revocations_waived_by(entry).map(|id| id.to_string());
+            LogContent::Grant { who: who.to_string(), role: role.into(), waives: waives.collect() }
         }
         Action::Revoke { who, keep, .. } => {
             let kept = keep.iter().copied().chain(kept_edits.iter().map(|&op| view.graph().id(op)));

@@ -232,8 +232,10 @@ fn of_missed_removals(new: &Dossier, old: &Dossier, inheritance: &Inheritance) -
     let is_member = |who: &Key| view.permissions().roster.role(*who).is_some();
     let is_appointee = |who: &Key| is_member(who) && binding.iter().all(|it| it.who != *who);
     let appointees = Vec::from_iter(barred.iter().copied().filter(is_appointee));
-    // Someone who has left by the hand of a barred admin matters only for whom they let in.
-    binding.retain(|it| is_member(&it.who) || !appointees.is_empty());
+    let promoted = view.promoted_by(&inheritance.origin.carried, barred);
+    // Someone who has left, by the hand of a barred admin or of one who had not heard of the bar,
+    // matters only for whom they let in or promoted.
+    binding.retain(|it| is_member(&it.who) || !appointees.is_empty() || !promoted.is_empty());
     let bar = |missed: &MissedRemoval| {
         let (who, author) = (Person::of(&view, missed.who), Person::of(&view, missed.author));
         let others = match inheritance.is_withholding {
@@ -255,9 +257,17 @@ fn of_missed_removals(new: &Dossier, old: &Dossier, inheritance: &Inheritance) -
             hint +=
                 &format!(" To repeat it also removes {names}, whom only the barred have let in.");
         }
+        if !promoted.is_empty() {
+            let names = people(&view, promoted.keys().copied());
+            hint +=
+                &format!(" To repeat it also demotes {names}, whom only the barred have promoted.");
+        }
         alert(Concern::Barred, who, message, hint)
     };
     let mut alerts = Vec::from_iter(binding.into_iter().map(bar));
+    let mut repeated = Vec::from_iter(missed.iter().filter(|it| !barred.contains(&it.who)));
+    repeated.dedup_by_key(|it| it.who);
+    alerts.extend(repeated.into_iter().filter_map(|it| of_those_left_in(new, inheritance, it)));
     if let Some(first) = others.first() {
         let subjects = people(&view, others.iter().map(|it| it.who));
         let authors = people(&old_view, others.iter().map(|it| it.author));
@@ -272,6 +282,29 @@ fn of_missed_removals(new: &Dossier, old: &Dossier, inheritance: &Inheritance) -
         alerts.push(alert(Concern::MissedRemoval, Person::of(&view, first.who), message, hint));
     }
     alerts
+}
+
+/// Names the appointees of someone who was removed here before anyone had barred him.
+fn of_those_left_in(
+    new: &Dossier,
+    inheritance: &Inheritance,
+    missed: &MissedRemoval,
+) -> Option<Alert> {
+    let view = Some(new.now()).filter(|it| it.is_binding(missed))?;
+    let appointees = &inheritance.left_in_unawares(&view, missed) - &inheritance.barred;
+    appointees.first()?;
+    let (who, author) = (Person::of(&view, missed.who), Person::of(&view, missed.author));
+    let message = format!(
+        "{author} removed {who} from the old dossier, and whoever removed them here had not heard \
+         of that. Only they have let in {}, whom that did not remove.",
+        people(&view, appointees.into_iter())
+    );
+    let hint = format!(
+        "An admin should remove any who do not belong here. If all do, `tideline move {:.12} \
+         --dismiss` ends this alert.",
+        new.id()
+    );
+    Some(alert(Concern::MissedRemoval, who, message, hint))
 }
 
 /// Ends a sentence that begins "They moved the work, but".

@@ -118,7 +118,7 @@ impl Company {
             let hint = "another admin must waive it, or its author must stay behind";
             return Err(Kind::Forbidden.because("a removal of you missed the last move", hint));
         }
-        let lowered = view.promoted_by(origin, &barred);
+        let lowered = view.promoted_by(&origin.carried, &barred);
         request.without.extend(barred.into_iter().filter(|&it| comes(it)).map(|it| it.to_string()));
         Ok(Self { inheritance, ..Self::with_lowered(view, me, &request, &lowered)? })
     }

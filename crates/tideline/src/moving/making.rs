@@ -74,7 +74,8 @@ impl Service {
             (now, surveys) = (self.whole_copy(dossier).await?, Surveys::default());
         }
         // A bar outlasts an accepted loss, and would not bind the new dossier.
-        request.without.extend(barred.iter().map(ToString::to_string));
+        let own = now.now().own_bars().everyone;
+        request.without.extend(barred.iter().chain(&own).map(ToString::to_string));
         let me = self.peer.key();
         let plan = move || {
             let mut copy = now.clone();

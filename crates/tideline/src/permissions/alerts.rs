@@ -92,6 +92,8 @@ pub enum Concern {
     UntrustedMover,
     /// A member is sent nothing new, because their removal from the old dossier missed the move.
     Barred,
+    /// A member is sent nothing new, because an admin has tried to remove them and missed this key.
+    BarredKey,
     /// Something is withheld, because this laptop's copy of the old dossier may have lost a removal.
     DamagedOrigin,
     /// A removal or demotion missed the move, and has no effect here.

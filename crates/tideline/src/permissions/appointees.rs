@@ -43,6 +43,12 @@ impl Plan<'_> {
                 _ => view.plan_removal(me, who, None),
             })?;
         }
+        // These bars outlast the removal of their subject, so to keep someone takes a grant.
+        for who in self.freed.clone().into_iter().filter(|who| kept.contains(who)) {
+            if let Some(role) = self.after.roster().role(who).filter(|_| barred.own.doubts(who)) {
+                self.add(|view, me| view.plan_grant(me, who, role))?;
+            }
+        }
         Ok(())
     }
 

@@ -21,6 +21,7 @@ pub(crate) mod names;
 pub(crate) mod next_step;
 pub(crate) mod outcome;
 pub(crate) mod outline;
+pub(crate) mod own_bars;
 pub(crate) mod people;
 pub(crate) mod plan;
 pub(crate) mod quotas;

@@ -462,7 +462,9 @@ impl<'a> Plan<'a> {
         self.names = names_after_replacing(&trusted, old, new);
         let has_taken_over =
             roster.role(new).is_some() && roster.role(new) >= role && self.names.is_empty();
-        if !is_trustee && roster.role(old).is_none() && has_taken_over {
+        // To replace it again, knowing of the removal that the first time crossed, keeps the new key.
+        let is_barred = view.own_bars().subjects.contains(&new);
+        if !is_trustee && roster.role(old).is_none() && has_taken_over && !is_barred {
             return match since.filter(|&since| view.removal_since(old, since).is_none()) {
                 Some(since) => self.revoke(old, Some(since)).map(drop),
                 None => self.confirm(old),
@@ -475,7 +477,7 @@ impl<'a> Plan<'a> {
             let cause = format!("{} has a higher role already", Person::of(&view, new));
             return Err(Kind::Conflict.because(cause, "check the new key"));
         }
-        let grant = self.add(|view, me| view.plan_grant(me, new, role))?;
+        let grant = self.add(|view, me| view.plan_successor(me, old, new, role))?;
         let revocation = self.revoke(old, since)?;
         if is_trustee {
             let (trustees, quorum) = with_replacement(&view, old, new);

@@ -103,11 +103,18 @@ impl Risks {
 }
 
 /// An admin can exclude whatever their grant does not follow, and while someone is barred no grant follows
-/// recent work. Where there is no admin, nobody could lift the bar first.
+/// recent work. Where there is no admin, nobody could lift the bar first. To keep an admin whose seat is in
+/// doubt gives them no more reach than that seat did.
 fn check_appointments(plan: &Plan) -> Result<(), Problem> {
     let ledger = plan.after.graph().ledger();
-    let is_appointment =
-        |entry| matches!(ledger.get(entry).action, Action::Grant { role: Role::Admin, .. });
+    let is_kept = |who| {
+        plan.before.roster().role(who) == Some(Role::Admin)
+            && plan.before.now().own_bars().doubts(who)
+    };
+    let is_appointment = |entry| match ledger.get(entry).action {
+        Action::Grant { who, role: Role::Admin, .. } => !is_kept(who),
+        _ => false,
+    };
     let leaves_work_out = plan.before.has_horizon() && !plan.before.permissions().has_no_admin();
     match leaves_work_out && plan.entries().any(is_appointment) {
         false => Ok(()),

@@ -9,7 +9,8 @@ use crate::{Alert, Concern, Person, content::dismissed::Dismissed, count};
 /// The warning to an admin who is about to sign a waiver.
 pub(super) fn caution(plan: &Plan) -> Option<String> {
     let ledger = plan.after.graph().ledger();
-    let waiver = plan.entries().find(|&entry| !ledger.get(entry).waived().is_empty())?;
+    let waiver =
+        plan.entries().find(|&entry| ledger.revocations_waived_by(entry).next().is_some())?;
     let who = Person::of(&plan.before.now(), ledger.get(waiver).who()?).plain();
     Some(format!(
         "Only word has come of an earlier removal of {who}, so wait for the rest of it if you can. \

@@ -1,0 +1,61 @@
+//! Who is sent nothing new on the evidence of a dossier itself, though the rule has not removed them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::View;
+use crate::{Key, Permissions, Role};
+
+/// The bars that every holder of a dossier finds alike.
+#[derive(Clone, Debug, Default)]
+pub struct OwnBars {
+    /// The keys whose owners an admin has tried to remove.
+    pub subjects: BTreeSet<Key>,
+    /// Those, and whoever only they have let in. Some may have ceased to be members.
+    pub everyone: BTreeSet<Key>,
+    /// Other members whom only they have promoted, each with their earlier role.
+    pub promoted: BTreeMap<Key, Role>,
+}
+
+impl OwnBars {
+    /// Whether `who` is barred or promoted. A fresh grant by any other admin ends either.
+    pub fn doubts(&self, who: Key) -> bool {
+        self.everyone.contains(&who) || self.promoted.contains_key(&who)
+    }
+}
+
+impl View<'_> {
+    /// The bars on [keys that were replaced across a removal](View::crossed_replacements).
+    pub fn own_bars(&self) -> OwnBars {
+        let subjects = BTreeSet::from_iter(self.crossed_replacements().iter().map(|it| it.new));
+        if subjects.is_empty() {
+            return OwnBars::default();
+        }
+        let trusted = self.unquestioned_roles();
+        let mut everyone = self.unvouched(&trusted, &subjects).readers;
+        // Someone whose grants have all fallen is out for another reason.
+        let Permissions { ledger, roster, .. } = self.permissions();
+        everyone.retain(|&who| ledger.seats_of(who).iter().any(|it| roster.stands(it.grant)));
+        OwnBars { promoted: self.promoted_by(&trusted, &everyone), everyone, subjects }
+    }
+
+    /// The `suspects`, and everyone whom nobody else has made an admin.
+    pub(super) fn unvouched_admins(&self, suspects: &BTreeSet<Key>) -> BTreeSet<Key> {
+        match suspects.is_empty() {
+            true => BTreeSet::new(),
+            false => self.unvouched(&self.unquestioned_roles(), suspects).admins,
+        }
+    }
+
+    /// The roles that rest on no admin's word: the founders', and those that the trustees have carried.
+    fn unquestioned_roles(&self) -> BTreeMap<Key, Role> {
+        let (permissions, mut roles) = (self.permissions(), BTreeMap::new());
+        let seats = permissions.ledger.named().flat_map(|who| permissions.ledger.seats_of(who));
+        for seat in seats.filter(|it| permissions.roster.is_carried(it.grant)) {
+            let highest = roles.entry(seat.holder).or_insert(seat.role);
+            *highest = seat.role.max(*highest);
+        }
+        let founders = permissions.ledger.founding().into_iter().flat_map(|it| &it.admins);
+        roles.extend(founders.map(|&who| (who, Role::Admin)));
+        roles
+    }
+}

@@ -1,0 +1,46 @@
+//! What people are told of the bars that a dossier itself shows.
+
+use tideline_core::{CrossedReplacement, Key, OpId, OwnBars};
+
+use super::alerts::{Alert, Alerts, Concern, LISTED};
+use crate::{Person, list};
+
+impl Alerts<'_> {
+    /// An alert for each key that is barred, for as long as it or anyone who depends on it is a member.
+    pub(crate) fn of_own_bars(&self, dossier: OpId) -> Vec<Alert> {
+        let (view, roster) = (self.view, self.view.permissions().roster);
+        let OwnBars { subjects, everyone, promoted } = view.own_bars();
+        let appointees = everyone.difference(&subjects).filter(|&&who| roster.role(who).is_some());
+        let dependants = appointees.chain(promoted.keys()).map(|&who| Person::of(view, who));
+        let dependants = Vec::from_iter(dependants);
+        let matters = |&who: &Key| roster.role(who).is_some() || !dependants.is_empty();
+        let describe = |who: Key| {
+            let message = format!(
+                "{} Nothing new is sent to {}, or to anyone whom only they have let in.",
+                self.cause_of_bar(who)?,
+                Person::of(view, who)
+            );
+            let mut hint = format!(
+                "If they should be out, an admin must run `tideline revoke {dossier:.12} {who}`."
+            );
+            if !dependants.is_empty() {
+                hint += &format!(" That also asks about {}.", list(&dependants, "and"));
+            }
+            if let Some(role) = roster.role(who) {
+                hint += &format!(
+                    " If they should stay, `tideline grant {dossier:.12} {who} --role {role}` keeps them."
+                );
+            }
+            Some(self.alert(Concern::BarredKey, who, |_| message, hint))
+        };
+        subjects.iter().copied().filter(matters).take(LISTED).filter_map(describe).collect()
+    }
+
+    fn cause_of_bar(&self, who: Key) -> Option<String> {
+        let crossed = self.view.crossed_replacements().into_iter().find(|it| it.new == who);
+        crossed.map(|CrossedReplacement { old, remover, .. }| {
+            let [old, remover] = [old, remover].map(|it| Person::of(self.view, it));
+            format!("{remover} removed or demoted {old} while that key was being replaced.")
+        })
+    }
+}
