@@ -21,7 +21,9 @@ test("a returning laptop is shown each change, by whom and in context, until it 
   await office.sync(ben, ann);
   const page = await office.open(ben);
   await visit(page, "What changed");
-  await expect(card(page, DOCUMENT)).toContainText("It is new to you.");
+  await expect(card(page, DOCUMENT)).toContainText(
+    "You have never marked it as read, so all of it is unread.",
+  );
   await press(page, "Mark as read");
   await expect(page.getByText("Nothing has changed since you last looked.")).toBeVisible();
 
@@ -44,8 +46,8 @@ test("a returning laptop is shown each change, by whom and in context, until it 
   await expect(dots(page)).toHaveCount(2);
   await press(page, "Show it");
   const story = card(page, DOCUMENT);
-  await expect(story.locator("ins")).toHaveText(["2.4m"]);
-  await expect(story.locator("del")).toHaveText(["4.2m", " The mayor knew."]);
+  await expect(story.locator("ins")).toHaveText(["$2.4m"]);
+  await expect(story.locator("del")).toHaveText(["$4.2m", " The mayor knew."]);
   await expect(story).toContainText("Some work by Dee no longer counts.");
   await expect(story).toContainText(`Ann mentioned you: ${text}`);
 
@@ -54,7 +56,9 @@ test("a returning laptop is shown each change, by whom and in context, until it 
   await office.sync(ben, ann);
   await story.getByRole("button", { name: "Mark as read" }).click();
   await expect(story.locator("ins")).toHaveText(["Urgent: "]);
-  await expect(card(page, "Timeline")).toContainText("It is new to you.");
+  await expect(card(page, "Timeline")).toContainText(
+    "You have never marked it as read, so all of it is unread.",
+  );
   await press(page, "Mark all as read");
   await expect(dots(page)).toHaveCount(0);
 });

@@ -238,7 +238,7 @@ pub enum Request {
     Edit(Edit),
     /// Print a document
     Cat { dossier: String, document: String },
-    /// Bring in a folder of Markdown files, each named by its path without `.md`
+    /// Bring in a folder of `.md` files as plain text, each named by its path without `.md`
     Import(Import),
     /// Accept a large change of which only a part will ever arrive, and end the warning for everyone
     AcceptPart {
@@ -246,7 +246,7 @@ pub enum Request {
         /// The change's author
         who: String,
     },
-    /// Write every document to a folder, as Markdown
+    /// Write every document to a folder, as plain text in `.md` files
     Export {
         dossier: String,
         folder: PathBuf,

@@ -79,7 +79,7 @@ mod operation;
 pub mod pack;
 mod packed;
 mod paged;
-mod ranges;
+pub mod ranges;
 #[doc(hidden)]
 pub mod reads;
 pub mod rule;

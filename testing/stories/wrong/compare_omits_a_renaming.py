@@ -4,8 +4,6 @@ With CONTROL=1 she types those words into the document instead.
 Promise: 63.
 Right result: the comparison has the new name.
 Cause: a comparison holds only the text and its formats.
-Fails with: the comparison does not mention the new name
-Known issue: Compare and What changed
 """
 from office import *
 from clients import ask, id_of, name_version

@@ -1,8 +1,6 @@
 """Ann and Ben each name a version "Final" while apart. History offers the two under the same words.
 
 Right result: they can be told apart.
-Fails with: History offers two versions as
-Known issue: Compare and What changed
 """
 from office import *
 from browser import Page

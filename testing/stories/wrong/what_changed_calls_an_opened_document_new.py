@@ -1,8 +1,6 @@
 """Cat joins, reads a document without marking it, and leaves. Ben makes 400 into 900. What changed says only "It is new to you".
 
 Right result: it does not say that of a document which she has opened.
-Fails with: she has read it, and What changed says
-Known issue: Compare and What changed
 """
 from office import *
 from browser import Page

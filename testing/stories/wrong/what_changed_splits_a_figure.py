@@ -1,8 +1,6 @@
 """Ann changes "1 250 000", "-5,000" and "$300". What changed shows only a part of each as changed, so her credit stands inside the figure.
 
 Right result: each figure is shown whole, as it was and as it is.
-Fails with: What changed shows parts of figures
-Known issue: Compare and What changed
 """
 from office import *
 from clients import apart, id_of, mark_read, runs, what_changed

@@ -1974,10 +1974,11 @@ export interface components {
             hunks: components["schemas"]["Run"][][];
             /** @description Whether there are more changes than those. */
             is_cut_short: boolean;
-            /** @description The changes of formatting to text that both have. */
+            /** @description The changes of formatting, with new text that is formatted unlike what it follows or replaces. */
             reformatted: components["schemas"]["Reformatted"][];
             /** @description How many are in those that only the first has. */
             removed: number;
+            renamed?: components["schemas"]["Renaming"] | null;
         };
         /**
          * @description What an alert is about.
@@ -3257,7 +3258,7 @@ export interface components {
             /** @description Twenty-four words. Whoever has them can act as this person, and read this home. */
             phrase: string;
         };
-        /** @description Words that two versions both have, and format differently. */
+        /** @description Words that the second of two versions formats differently. */
         Reformatted: {
             attribute: components["schemas"]["Attribute"];
             /** @description The key of whoever gave it that value, unless that is what an exclusion has uncovered. */
@@ -3295,6 +3296,10 @@ export interface components {
          * @enum {string}
          */
         Removal: "final" | "contestable" | "announced";
+        Renaming: {
+            from: string;
+            to: string;
+        };
         /** @description Votes for the charter that would repair the line of charters, writing it if nobody has. */
         Repair: {
             /** @description The grants and revocations that a charter is to let go, by id. A plain yes drops none. */
@@ -3441,6 +3446,10 @@ export interface components {
              */
             deleted_by: string[];
             fate: components["schemas"]["Fate"];
+            /** @description Whether both versions hold the edit that wrote or deleted it, and one of them excludes that. */
+            follows_exclusion: boolean;
+            /** @description Where each struck part of it starts and ends, in its own version or else in the second. */
+            struck?: number[][];
             text: string;
         };
         /** @description Seals a home, or changes its passphrase. */
@@ -3735,6 +3744,8 @@ export interface components {
             is_deleted: boolean;
             /** @description Whether this person has never marked it as read while it was listed, and has not worked on it. */
             is_new: boolean;
+            /** @description Whether it had been deleted, and has been brought back. */
+            is_recovered: boolean;
             name: string;
             /** @description The new or reworded comments and replies, with those that mention this person first. */
             remarks: components["schemas"]["UnreadRemark"][];
@@ -4034,6 +4045,7 @@ export type Refreshed = components['schemas']['Refreshed'];
 export type Remark = components['schemas']['Remark'];
 export type Remnant = components['schemas']['Remnant'];
 export type Removal = components['schemas']['Removal'];
+export type Renaming = components['schemas']['Renaming'];
 export type Repair = components['schemas']['Repair'];
 export type ReplaceKey = components['schemas']['ReplaceKey'];
 export type Reply = components['schemas']['Reply'];

@@ -257,6 +257,12 @@ function Changes({ dossier, answer: { value: shown, failure, isStale } }: Showin
     <>
       <section class="page changes" tabindex={0} aria-label="Changes" aria-busy={isStale}>
         <Failure message={failure} />
+        {value?.renamed && (
+          <p class="note">
+            Its name changes from “<bdi>{value.renamed.from}</bdi>” to “
+            <bdi>{value.renamed.to}</bdi>”.
+          </p>
+        )}
         {value && <Hunks dossier={dossier} comparison={value} isBackward={isBackward} />}
         {value?.hunks.length === 0 && !value.reformatted.length && (
           <p class="soft">This document reads the same in both.</p>

@@ -1,5 +1,6 @@
 // The differences between two versions of a document, each with some text around it.
 
+import type { ComponentChild } from "preact";
 import { itemLabel } from "../format/numbering";
 import { exhibitAt, parseStyle, type Style } from "../format/styles";
 import type { Comparison, Reformatted, Run } from "../peer/types";
@@ -69,9 +70,18 @@ function describeStyle(style: Style): string {
   return `${STYLES.number} at level ${depth + 1}${start ? ", which continues the numbering above" : ""}`;
 }
 
+function withStriking({ text, struck = [] }: Run): ComponentChild[] {
+  const [chars, starts] = [[...text], [0, ...struck.flat()]];
+  return starts.map((start, nth) => {
+    const part = chars.slice(start, starts[nth + 1]).join("");
+    return nth % 2 ? <s title="Struck through">{part}</s> : part;
+  });
+}
+
 /** Some text, with who is behind its being in only one of the two versions. */
 function Change({ dossier, run, isBackward }: Within & { run: Run; isBackward: boolean }) {
-  const { fate, author, coauthors, deleted_by, text } = run;
+  const { fate, author, coauthors, deleted_by, follows_exclusion } = run;
+  const text = withStriking(run);
   if (fate === "same") return <>{text}</>;
   const Tag = fate === "added" ? "ins" : "del";
   // The other form of a word that was only lengthened or shortened has the credit.
@@ -83,11 +93,15 @@ function Change({ dossier, run, isBackward }: Within & { run: Run; isBackward: b
   const isInLater = (fate === "added") !== isBackward;
   const cause = isInLater
     ? deleters
-      ? `back, as the deletion by ${deleters} is excluded`
+      ? follows_exclusion
+        ? `back, as the deletion by ${deleters} is excluded`
+        : `deleted by ${deleters} in only one of the two`
       : `written by ${writer}`
     : deleters
       ? `deleted by ${deleters}`
-      : `by ${writer}, excluded`;
+      : follows_exclusion
+        ? `by ${writer}, excluded`
+        : `written by ${writer} in only one of the two`;
   return (
     <>
       <Tag title={`${writer} wrote this`}>{text}</Tag>

@@ -151,7 +151,8 @@ function Heading({ dossier, document }: Within & { document: UnreadDocument }) {
   const { id, name, is_new, is_deleted, deleted_by, former_name, authors, excluded } = document;
   const unsettled = dossier.collisions.value.filter((place) => place.document === id).length;
   const facts = [
-    is_new && "It is new to you.",
+    is_new && "You have never marked it as read, so all of it is unread.",
+    document.is_recovered && "It had been deleted, and is back.",
     is_deleted &&
       (deleted_by.length
         ? `${listOf(deleted_by.map(nameOf))} deleted it.`

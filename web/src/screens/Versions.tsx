@@ -44,6 +44,8 @@ export function VersionChoice({ dossier, label, value, latest, choose }: Choosin
           {named.map(({ id, name, author, claimed_at_s }) => (
             <option value={id} title={`${nameOf(author)}, ${claimedTime(claimed_at_s)}`}>
               {name}
+              {named.some((other) => other.name === name && other.id !== id) &&
+                ` (${nameOf(author)}, ${id.slice(0, 6)})`}
             </option>
           ))}
         </select>

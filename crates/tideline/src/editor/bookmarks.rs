@@ -50,23 +50,27 @@ impl Bookmark {
         self.0.iter().filter_map(|name| lookup::name(name).ok())
     }
 
-    /// What `reader` has no need to be shown of `version`: what they have read, and their own edits
-    /// with the grants by which those count.
+    /// What `reader` has no need to be shown of `version`: what they have read, and their own edits.
     pub fn known_to(&self, reader: Key, graph: &Graph, version: &Cut) -> Cut {
-        let (ledger, mut known) = (graph.ledger(), self.read(graph));
-        let own = graph.branches_of(reader, Log::Edits).iter();
-        let own = Vec::from_iter(own.filter_map(|&branch| version.last(graph, branch)));
-        let grants = ledger.seats_of(reader).iter().map(|seat| seat.grant);
-        let grant = grants.rev().find(|&it| own.iter().any(|&edit| graph.op_of(it) < edit));
-        let past = ledger.entries().filter(|&it| {
-            grant.is_some_and(|grant| it == grant || it < grant && ledger.in_past(it, grant))
-        });
-        past.map(|it| graph.op_of(it))
-            .chain(own.iter().copied())
-            .for_each(|op| known.insert(graph, op));
-        known.intersect(version);
-        known
+        with_own_edits(self.read(graph), reader, graph, version)
     }
+}
+
+/// As much of `version` as is `known`, or is an edit of `reader`'s or a grant by which those count.
+pub(super) fn with_own_edits(mut known: Cut, reader: Key, graph: &Graph, version: &Cut) -> Cut {
+    let ledger = graph.ledger();
+    let own = graph.branches_of(reader, Log::Edits).iter();
+    let own = Vec::from_iter(own.filter_map(|&branch| version.last(graph, branch)));
+    let grants = ledger.seats_of(reader).iter().map(|seat| seat.grant);
+    let grant = grants.rev().find(|&it| own.iter().any(|&edit| graph.op_of(it) < edit));
+    let past = ledger.entries().filter(|&it| {
+        grant.is_some_and(|grant| it == grant || it < grant && ledger.in_past(it, grant))
+    });
+    past.map(|it| graph.op_of(it))
+        .chain(own.iter().copied())
+        .for_each(|op| known.insert(graph, op));
+    known.intersect(version);
+    known
 }
 
 impl Bookmarks {

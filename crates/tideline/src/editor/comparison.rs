@@ -3,7 +3,10 @@
 use std::{collections::BTreeSet, ops::Range};
 
 use serde::Serialize;
-use tideline_core::{Char, Deleters, Dossier, Key, Replaced, View};
+use tideline_core::{
+    Attribute, Char, Deleters, Dossier, Key, Replaced, View,
+    ranges::{covers, union},
+};
 use utoipa::ToSchema;
 
 use super::{
@@ -26,15 +29,27 @@ pub struct Comparison {
     removed: usize,
     /// The changes, in groups that are near one another, with some text around each.
     hunks: Vec<Vec<Run>>,
-    /// The changes of formatting to text that both have.
+    /// What each version calls the document, if that differs.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    renamed: Option<Renaming>,
+    /// The changes of formatting, with new text that is formatted unlike what it follows or replaces.
     reformatted: Vec<Reformatted>,
     /// Whether there are more changes than those.
     is_cut_short: bool,
 }
 
 #[derive(Serialize, ToSchema)]
+pub struct Renaming {
+    from: String,
+    to: String,
+}
+
+#[derive(Serialize, ToSchema)]
 pub struct Run {
     text: String,
+    /// Where each struck part of it starts and ends, in its own version or else in the second.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    struck: Vec<[usize; 2]>,
     fate: Fate,
     /// The key of whoever wrote it. There is none if it is the same in both, or is only the rest of a
     /// word that the other version lengthens or shortens.
@@ -44,6 +59,8 @@ pub struct Run {
     /// The keys of those whose deletion hides it in the version that lacks it. There are none if it
     /// is not yet written there, or is excluded.
     deleted_by: Vec<String>,
+    /// Whether both versions hold the edit that wrote or deleted it, and one of them excludes that.
+    follows_exclusion: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, ToSchema)]
@@ -62,61 +79,80 @@ struct Side<'a> {
     chars: Vec<Char>,
     /// Who has deleted what in the other version.
     deleters: Deleters,
+    /// The positions that are struck through, in order.
+    struck: Vec<Range<usize>>,
+    /// The characters of the edits that both versions hold and only one counts, in order.
+    excluded: Vec<Range<Char>>,
     /// That of the words which only this version has.
     fate: Fate,
 }
 
 pub(super) fn compare(dossier: &Dossier, old: &View, new: &View, root: Char) -> Comparison {
-    let (before, after) =
-        (Side::of(old, new, root, Fate::Removed), Side::of(new, old, root, Fate::Added));
-    let changes = redline::changes(&before.text, &after.text, &old.differences(new, root));
-    let (mut comparison, mut end, mut runs) = (Comparison::default(), None, 0);
-    for change in &changes {
-        let mut room = LISTED_CHARS.saturating_sub(comparison.added + comparison.removed);
-        comparison.removed += change.old.len();
-        comparison.added += change.new.len();
-        comparison.is_cut_short |= room == 0 || runs >= LISTED_RUNS;
-        if comparison.is_cut_short {
-            continue;
-        }
-        comparison.bridge(&after.text, end, change.new.start);
-        for (side, Range { start, end }) in [(&before, &change.old), (&after, &change.new)] {
-            let length = room.min(end - start);
-            let found = side.runs(*start..start + length);
-            let fitting = LISTED_RUNS.saturating_sub(runs).max(1);
-            comparison.is_cut_short |= length < end - start || found.len() > fitting;
-            (room, runs) = (room - length, runs + found.len());
-            found.into_iter().take(fitting).for_each(|run| comparison.push(run));
-        }
-        end = Some(change.new.end);
-    }
-    if let Some(end) = end.filter(|_| !comparison.is_cut_short) {
-        comparison.push(Run::same(&after.text, end..end + CONTEXT_CHARS));
-    }
-    let replaced = |Change { old, new }: &Change| Replaced {
-        at: old.start as u32,
-        deleted: old.len() as u32,
-        inserted: new.len() as u32,
-    };
-    let replaced = Vec::from_iter(changes.iter().map(replaced));
-    comparison.reformatted =
-        reformatted(dossier, [old, new], root, &replaced, (&after.text, &after.chars));
-    comparison.is_cut_short |= comparison.reformatted.len() > LISTED_REFORMATTINGS;
+    let [from, to] = [old, new].map(|view| view.document_name(root).to_owned());
+    let renamed = (from != to).then_some(Renaming { from, to });
+    let mut comparison = Comparison { renamed, ..Comparison::default() };
+    comparison.add(dossier, old, new, root);
     comparison
 }
 
 impl Comparison {
+    /// Lists the changes of text and formatting between two versions, after those that it has already.
+    pub(super) fn add(&mut self, dossier: &Dossier, old: &View, new: &View, root: Char) {
+        let (before, after) =
+            (Side::of(old, new, root, Fate::Removed), Side::of(new, old, root, Fate::Added));
+        let changes = redline::changes(&before.text, &after.text, &old.differences(new, root));
+        let mut runs = self.hunks.iter().flatten().filter(|it| it.fate != Fate::Same).count();
+        let mut end = None;
+        for change in &changes {
+            let mut room = LISTED_CHARS.saturating_sub(self.added + self.removed);
+            self.removed += change.old.len();
+            self.added += change.new.len();
+            self.is_cut_short |= room == 0 || runs >= LISTED_RUNS;
+            if self.is_cut_short {
+                continue;
+            }
+            self.bridge(&after, end, change.new.start);
+            for (side, Range { start, end }) in [(&before, &change.old), (&after, &change.new)] {
+                let length = room.min(end - start);
+                let found = side.runs(*start..start + length);
+                let fitting = LISTED_RUNS.saturating_sub(runs).max(1);
+                self.is_cut_short |= length < end - start || found.len() > fitting;
+                (room, runs) = (room - length, runs + found.len());
+                found.into_iter().take(fitting).for_each(|run| self.push(run));
+            }
+            end = Some(change.new.end);
+        }
+        if let Some(end) = end.filter(|_| !self.is_cut_short) {
+            self.push(after.same(end..end + CONTEXT_CHARS));
+        }
+        let replaced = |Change { old, new }: &Change| Replaced {
+            at: old.start as u32,
+            deleted: old.len() as u32,
+            inserted: new.len() as u32,
+        };
+        let replaced = Vec::from_iter(changes.iter().map(replaced));
+        self.reformatted.extend(reformatted(
+            dossier,
+            [old, new],
+            root,
+            &replaced,
+            (&after.text, &after.chars),
+        ));
+        self.reformatted.truncate(LISTED_REFORMATTINGS + 1);
+        self.is_cut_short |= self.reformatted.len() > LISTED_REFORMATTINGS;
+    }
+
     /// Adds the unchanged text up to `at`, starting a new hunk if there is much of it.
-    fn bridge(&mut self, text: &[char], last_end: Option<usize>, at: usize) {
+    fn bridge(&mut self, side: &Side, last_end: Option<usize>, at: usize) {
         if let Some(end) = last_end {
             if at - end <= 2 * CONTEXT_CHARS {
-                self.push(Run::same(text, end..at));
+                self.push(side.same(end..at));
                 return;
             }
-            self.push(Run::same(text, end..end + CONTEXT_CHARS));
+            self.push(side.same(end..end + CONTEXT_CHARS));
         }
         self.hunks.push(Vec::new());
-        self.push(Run::same(text, at.saturating_sub(CONTEXT_CHARS)..at));
+        self.push(side.same(at.saturating_sub(CONTEXT_CHARS)..at));
     }
 
     fn push(&mut self, run: Run) {
@@ -129,7 +165,41 @@ impl Comparison {
 impl<'a> Side<'a> {
     fn of(view: &View, other: &'a View<'a>, root: Char, fate: Fate) -> Self {
         let chars = view.shown_chars(root).flatten().collect();
-        Self { other, text: chars_of(view, root), chars, deleters: other.deleters(), fate }
+        let spans = view.spans(root);
+        let struck = spans.iter().filter(|it| it.0 == Attribute::STRIKE && !it.2.is_empty());
+        let struck = struck
+            .map(|(_, slots, _)| slots.start.saturating_sub(1) as usize..slots.end as usize - 1)
+            .collect();
+        let differing = view.edits_that_differ(other).into_iter();
+        let excluded = differing.filter(|it| view.holds(it.first()) && other.holds(it.first()));
+        let excluded = union(excluded.flat_map(|it| it.chars()));
+        Self {
+            other,
+            text: chars_of(view, root),
+            chars,
+            deleters: other.deleters(),
+            struck,
+            excluded,
+            fate,
+        }
+    }
+
+    /// Some of its text, credited to nobody.
+    fn same(&self, positions: Range<usize>) -> Run {
+        let Range { start, end } = positions;
+        let later = &self.struck[self.struck.partition_point(|it| it.end <= start)..];
+        let struck = later.iter().take_while(|it| it.start < end);
+        Run {
+            text: slice(&self.text, positions),
+            struck: struck
+                .map(|it| [it.start.max(start) - start, it.end.min(end) - start])
+                .collect(),
+            fate: Fate::Same,
+            author: None,
+            coauthors: Vec::new(),
+            deleted_by: Vec::new(),
+            follows_exclusion: false,
+        }
     }
 
     /// Some of its words, cut wherever different people are behind them.
@@ -148,6 +218,11 @@ impl<'a> Side<'a> {
                 _ => runs.push(word),
             }
         }
+        let mut start = positions.start;
+        for run in &mut runs {
+            let end = start + run.text.chars().count();
+            (run.struck, start) = (self.same(start..end).struck, end);
+        }
         runs
     }
 
@@ -159,27 +234,18 @@ impl<'a> Side<'a> {
         let mut authors =
             spelt(chars.clone().map(|&it| graph.author(graph.origin(it).0)).collect());
         Run {
-            text: slice(&self.text, positions),
             fate: self.fate,
+            follows_exclusion: chars.clone().any(|&it| covers(&self.excluded, it)),
             author: authors.next(),
             coauthors: authors.collect(),
             deleted_by: spelt(chars.flat_map(|&it| self.deleters.of(it)).collect()).collect(),
+            ..self.same(positions)
         }
     }
 }
 
 impl Run {
-    fn same(text: &[char], positions: Range<usize>) -> Self {
-        Self {
-            text: slice(text, positions),
-            fate: Fate::Same,
-            author: None,
-            coauthors: Vec::new(),
-            deleted_by: Vec::new(),
-        }
-    }
-
     fn credit(&self) -> impl PartialEq {
-        (&self.author, &self.coauthors, &self.deleted_by)
+        (&self.author, &self.coauthors, &self.deleted_by, self.follows_exclusion)
     }
 }

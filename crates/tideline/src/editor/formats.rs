@@ -86,7 +86,7 @@ impl From<Formats> for core::Spans {
     }
 }
 
-/// Words that two versions both have, and format differently.
+/// Words that the second of two versions formats differently.
 #[derive(Serialize, ToSchema)]
 pub struct Reformatted {
     /// The words, or their two ends if they are many. For a paragraph's style they are the paragraph.
@@ -111,7 +111,7 @@ pub(super) fn reformatted(
     let author_of = &|attribute, slot: usize| {
         let char = slot.checked_sub(1).map_or_else(|| new.first_head(root), |at| chars[at]);
         let format = in_force(attribute, char).filter(|&format| !old.counts(format))?;
-        Some(dossier.graph().author(format).to_string())
+        Some(dossier.graph().author(format))
     };
     let describe = |(attribute, slots, value): (core::Attribute, Range<u32>, &str)| {
         let Range { start, end } = slots.start as usize..slots.end as usize;
@@ -120,9 +120,13 @@ pub(super) fn reformatted(
             let line = |at: usize| Some((at, quote(text[at..].split(|&it| it == '\n').next()?)));
             Vec::from_iter(starts.filter_map(line).take(LISTED_REFORMATTINGS + 1))
         } else {
-            let words = &text[start.saturating_sub(1)..end - 1];
-            let has_letters = words.iter().any(|it| !it.is_whitespace());
-            Vec::from_iter(has_letters.then(|| (start.max(1), quote(words))))
+            let authors =
+                Vec::from_iter((start.max(1)..end).map(|it| (it, author_of(attribute, it))));
+            let by_one = |slots: &[(usize, _)]| {
+                let words = &text[slots[0].0 - 1..][..slots.len()];
+                words.iter().any(|it| !it.is_whitespace()).then(|| (slots[0].0, quote(words)))
+            };
+            authors.chunk_by(|one, next| one.1 == next.1).filter_map(by_one).collect()
         };
         let value = value.to_owned();
         let describe = move |(slot, text)| {
@@ -130,7 +134,7 @@ pub(super) fn reformatted(
                 text,
                 attribute: Attribute::named(attribute)?,
                 value: value.clone(),
-                author: author_of(attribute, slot),
+                author: author_of(attribute, slot).map(|it| it.to_string()),
             })
         };
         quotations.into_iter().filter_map(describe)

@@ -30,6 +30,7 @@ pub(crate) mod session;
 pub(crate) mod stints;
 mod unread;
 mod unread_events;
+mod unread_stages;
 mod versions;
 mod watching;
 

@@ -44,7 +44,9 @@ pub(super) fn changes(old: &[char], new: &[char], differences: &[Difference]) ->
             budget.checked_sub(passage.old.len() + passage.new.len()).filter(|_| could_cancel);
         budget = left.unwrap_or(budget);
         // Spelling alone cannot tell which of two like words was edited, so it has to be shorter to win.
-        let respelt = left.map(|_| passage.respelt()).filter(|it| size(it) < size(&edited));
+        let respelt = left
+            .map(|_| passage.in_whole_words(&passage.respelt()))
+            .filter(|it| size(it) < size(&edited));
         changes.extend(respelt.unwrap_or(edited));
     }
     changes
@@ -52,12 +54,34 @@ pub(super) fn changes(old: &[char], new: &[char], differences: &[Difference]) ->
 
 /// The position after each word, figure or other sign of a text.
 pub(super) fn word_ends(text: &[char]) -> Vec<usize> {
-    let (text, mut end) = (String::from_iter(text), 0);
+    let (spelt, mut end) = (String::from_iter(text), 0);
     let end_of = |word: &str| {
         end += word.chars().count();
         end
     };
-    diff::words(&text).into_iter().map(end_of).collect()
+    let ends = diff::words(&spelt).into_iter().map(end_of);
+    ends.filter(|&end| !continues_figure(&text[..end], &text[end..])).collect()
+}
+
+/// Whether a figure runs on from one text into the next, with its sign, currency or spaced thousands.
+fn continues_figure(before: &[char], after: &[char]) -> bool {
+    let is_sign = |char: &char| matches!(char, '+' | '-' | '−' | '%' | '$' | '¢'..='¥' | '₠'..='⃀');
+    let is_space = |char: &char| matches!(char, ' ' | '\u{a0}' | '\u{2009}' | '\u{202f}');
+    let is_thousands =
+        |text: &[char]| text.iter().take(4).take_while(|it| it.is_numeric()).count() == 3;
+    match (before, after) {
+        ([.., last], [next, ..])
+            if is_sign(last) && next.is_numeric() || last.is_numeric() && is_sign(next) =>
+        {
+            true
+        }
+        ([.., last], [next, digit, ..]) if is_sign(last) && is_sign(next) => digit.is_numeric(),
+        ([.., digit], [space, rest @ ..]) if is_space(space) => {
+            digit.is_numeric() && is_thousands(rest)
+        }
+        ([.., digit, space], rest) => is_space(space) && digit.is_numeric() && is_thousands(rest),
+        _ => false,
+    }
 }
 
 /// The differences, with those that touch joined.
@@ -155,6 +179,8 @@ mod tests {
     fn a_changed_digit_is_shown_as_the_whole_figure() {
         assert_eq!(redline("Pay 147,500 now", "     -+"), [["14,500", "17,500"]]);
         assert_eq!(redline("The piers sold", "        +"), [["pier", "piers"]]);
+        assert_eq!(redline("Pay 1 2750 000 now", "      -+"), [["1 250 000", "1 750 000"]]);
+        assert_eq!(redline("Pay -$£300 now", "     -+"), [["-$300", "-£300"]]);
     }
 
     #[test]

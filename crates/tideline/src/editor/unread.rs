@@ -14,9 +14,10 @@ use utoipa::ToSchema;
 
 use super::{
     bookmarks::{Bookmark, Bookmarks},
-    comparison::{Comparison, compare},
+    comparison::Comparison,
     history::find_in_any,
     unread_events::{self, Events},
+    unread_stages::stages,
 };
 use crate::{Person, Problem, Service, Viewed, timeline::Timeline};
 
@@ -43,6 +44,8 @@ pub struct UnreadDocument {
     is_new: bool,
     /// Whether it is no longer listed.
     is_deleted: bool,
+    /// Whether it had been deleted, and has been brought back.
+    is_recovered: bool,
     /// Those who have deleted it.
     deleted_by: Vec<Person>,
     /// What it was called, if that has changed.
@@ -116,7 +119,12 @@ pub async fn unread_changes(
         let bookmarks = Bookmarks::load(&records, timeline)?;
         let known = dossier.at(bookmarks.of(&document).known_to(me, dossier.graph(), &until));
         let root = find_in_any(&[&dossier.now(), &known], &document)?.root;
-        Ok(compare(dossier, &known, &timeline.view(until), root))
+        let read = bookmarks.of(&document).read(dossier.graph());
+        let mut comparison = Comparison::default();
+        for [from, to] in stages(dossier, me, root, read, &until) {
+            comparison.add(dossier, &dossier.at(from), &timeline.view(to), root);
+        }
+        Ok(comparison)
     };
     service.view_past(dossier, read).await
 }
@@ -159,7 +167,9 @@ fn survey(
         for (root, activity) in activities(dossier, me, &then, now) {
             // Someone who has written in a document knows it, though they never marked it as read.
             let made = graph.origin(root).0;
-            let was_known = then.lists(made) || !then.holds(made) && worked_on.contains(&root);
+            let was_known = then.lists(made)
+                || is_recovered([&then, now], made)
+                || !then.holds(made) && worked_on.contains(&root);
             let document = describe(dossier, me, [&then, now], root, was_known, activity);
             unread.extend(document.filter(|it| bookmarks.index_of(&it.id) == index));
         }
@@ -168,13 +178,18 @@ fn survey(
     unread
 }
 
+/// Whether the document that `made` made was deleted `then`, and is listed `now`.
+fn is_recovered([then, now]: [&View; 2], made: Op) -> bool {
+    now.lists(made) && !then.lists(made) && then.counts(made)
+}
+
 /// By the root of each document. This reads only the edits that differ, and no text.
 fn activities(dossier: &Dossier, me: Key, then: &View, now: &View) -> BTreeMap<Char, Activity> {
     let graph = dossier.graph();
-    let remarks = now
-        .threads()
-        .into_iter()
-        .flat_map(|thread| thread.remarks.into_iter().map(move |remark| (remark.op, thread.first)));
+    let remarks =
+        then.threads().into_iter().chain(now.threads()).flat_map(|thread| {
+            thread.remarks.into_iter().map(move |remark| (remark.op, thread.first))
+        });
     let threads = BTreeMap::from_iter(remarks);
     let mut activities = BTreeMap::<Char, Activity>::new();
     for piece in then.edits_that_differ(now) {
@@ -195,7 +210,9 @@ fn activities(dossier: &Dossier, me: Key, then: &View, now: &View) -> BTreeMap<C
             {
                 activity.deleters.extend(counts.then_some(author));
             }
-            activity.remarks.extend(thread.map(|first| (remark, first)));
+            activity
+                .remarks
+                .extend(thread.filter(|_| now.counts(remark)).map(|first| (remark, first)));
         }
     }
     activities
@@ -258,6 +275,7 @@ fn describe(
         name: name.into(),
         is_new: !was_known,
         is_deleted: !is_listed,
+        is_recovered: is_recovered([then, now], made),
         deleted_by: people(if is_listed { BTreeSet::new() } else { activity.deleters }),
         former_name: (was_listed && former_name != name).then(|| former_name.into()),
         authors: people(activity.authors),

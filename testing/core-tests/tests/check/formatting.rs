@@ -198,8 +198,8 @@ fn an_earlier_formatting_is_brought_back_with_its_text() -> Result<()> {
         one_span(Attribute::BOLD, 9..13, "1")
     );
     assert_eq!(
-        now.reformatted(&then, root, &replaced(0, 9)),
-        one_span(Attribute::BOLD, 18..22, "")
+        Vec::from_iter(now.reformatted(&then, root, &replaced(0, 9)).iter()),
+        [(Attribute::BOLD, 18..22, ""), (Attribute::LINK, 9..13, "https://example.org")]
     );
 
     let (splice, replaced) =

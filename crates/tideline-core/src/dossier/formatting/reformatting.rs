@@ -9,7 +9,8 @@ use crate::{Attribute, Change, Char, Dossier, View};
 #[derive(Clone, Copy)]
 enum NewText {
     Format,
-    Ignore,
+    /// It is a change if it has a value which the text that it follows or replaces has not.
+    Compare,
 }
 
 impl Dossier {
@@ -35,13 +36,14 @@ impl Spans {
 
 impl View<'_> {
     /// The values in `other`, some of them empty, of the characters that the two versions format
-    /// differently, apart from the stretches that `other` has `replaced`. The slots are those of `other`.
+    /// differently. In the stretches that `other` has `replaced`, only a value that is new at that place
+    /// is given. The slots are those of `other`.
     pub fn reformatted(&self, other: &View, root: Char, replaced: &[Replaced]) -> Spans {
         if !self.has_formats(root) && !other.has_formats(root) {
             return Spans::default();
         }
         let length = self.shown_chars(root).map(|it| it.len() as u32).sum();
-        differing(&self.spans(root), length, replaced, &other.spans(root), NewText::Ignore)
+        differing(&self.spans(root), length, replaced, &other.spans(root), NewText::Compare)
     }
 }
 
@@ -63,14 +65,21 @@ fn differing(
         let (old, new) =
             (by_slot(present, attribute, old_slots), by_slot(wanted, attribute, new_slots));
         // The value that each new slot has already, if that is known.
-        let (mut had, mut done) = (Vec::new(), 0);
+        let (mut had, mut done, mut usual) = (Vec::new(), 0, "");
         for &Replaced { at, deleted, inserted } in replaced {
             had.extend(old[done..=at as usize].iter().copied().map(Some));
             // Beside a value, what new text will inherit is not known until it is placed.
             let is_blank = old[at as usize..].iter().take(2).all(|value| value.is_empty());
+            usual = if attribute == Attribute::PARAGRAPH {
+                let above = old[done..=(at + deleted) as usize].iter();
+                above.copied().rfind(|style| !style.is_empty()).unwrap_or(usual)
+            } else {
+                old[(at + deleted.min(1)) as usize]
+            };
             had.extend(new[had.len()..][..inserted as usize].iter().map(|&value| match new_text {
                 NewText::Format => is_blank.then_some(""),
-                NewText::Ignore => Some(value),
+                NewText::Compare if value.is_empty() || attribute == Attribute::NOTE => Some(value),
+                NewText::Compare => Some(usual),
             }));
             done = (at + deleted) as usize + 1;
         }
