@@ -256,6 +256,8 @@ pub const INVITATION_ROUND: Duration = Duration::from_secs(60);
 
 /// How many exhibits are fetched at once. Two streams' windows leave room in a connection's for edits.
 pub const EXHIBIT_DOWNLOADS: usize = 2;
+/// How many exhibits are freed at once. Their proofs must fit in [`EXHIBIT_STREAMS_PER_PEER`].
+pub const EXHIBIT_FREEINGS: usize = 4;
 /// How many streams about exhibits may be open with one peer before its next is refused.
 pub const EXHIBIT_STREAMS_PER_PEER: usize = 16;
 /// A holder or a receiver is given up once an exhibit has stood still for this long.
@@ -266,6 +268,8 @@ pub const SLOW_SEGMENT: Duration = Duration::from_secs(6);
 pub const EXHIBIT_LAST_WORD: Duration = Duration::from_secs(300);
 /// How often a holder who is waiting to send looks whether the receiver is still a member.
 pub const EXHIBIT_ACCESS_REVIEW: Duration = Duration::from_millis(50);
+/// How long after all members have been asked in vain for an exhibit that is to be kept they are asked again.
+pub const EXHIBIT_CANVASS_PAUSE: Duration = Duration::from_secs(300);
 /// How often the exhibits that are to be kept are sought.
 pub const EXHIBIT_ROUND: Duration = Duration::from_secs(10);
 /// The most blobs that a peer is asked about at once.

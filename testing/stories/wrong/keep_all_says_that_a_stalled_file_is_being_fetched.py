@@ -1,8 +1,6 @@
 """Ann ticks Keep all, and the only holder of a file is killed while she fetches it. Cat, who lacks it, connects. Exhibits says "The rest are being fetched".
 
 Right result: it says that nothing is arriving.
-Fails with: nobody who has the file is connected
-Known issue: Notices
 """
 from wires import *
 from office import *

@@ -126,9 +126,10 @@ function KeepAll({
   const absent = exhibits.filter(({ here }) => !here);
   const total = exhibits.reduce((sum, { bytes }) => sum + bytes, 0);
   const fetched = absent.reduce((sum, it) => sum + (it.fetched_bytes ?? 0), total - missing);
+  const connected = new Set(dossier.status.value?.peers.map(({ person }) => person.key));
   const isArriving =
-    absent.some((it) => it.fetched_bytes || it.holders.length) &&
-    !!dossier.status.value?.peers.length;
+    connected.size > 0 &&
+    absent.some((it) => it.fetched_bytes || it.holders.some(({ key }) => connected.has(key)));
   const progress = !absent.length
     ? `All ${isPartial ? "of those listed are" : "are"} here.`
     : `${exhibits.length - absent.length} of ${count(exhibits.length, "file")} here. ${isArriving ? "The rest are being fetched." : "Nothing is arriving, since nobody who has the rest is connected."}`;

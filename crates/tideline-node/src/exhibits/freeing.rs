@@ -22,6 +22,7 @@ impl Peer {
         dossier: OpId,
         attachment: &Attachment,
     ) -> Result<bool, Error> {
+        let _place = self.0.transfers.freeings.acquire().await;
         let _unoffered = self.0.transfers.join_fetch(dossier, blob_id(attachment));
         if self.condition(dossier, attachment).await? == Condition::Absent {
             return Ok(true);

@@ -1,10 +1,11 @@
 //! Fetching every exhibit of the dossiers that the user wants whole for use offline.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use tideline_core::{Exhibit, OpId};
+use rand::seq::SliceRandom;
+use tideline_core::{Digest, Exhibit, Key, OpId};
 use tideline_store::Durability;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::{blob::on_disk, fetching::Effort};
 use crate::{Error, Peer, limits};
@@ -15,7 +16,38 @@ const RECORD: &str = "keeps-exhibits";
 /// a dossier that is closed.
 struct Listing {
     operations: u32,
-    exhibits: Vec<Exhibit>,
+    /// Each with whoever attached it.
+    exhibits: Vec<(Exhibit, Key)>,
+}
+
+/// A tour of the members who are not connected, in search of exhibits that the connected lack.
+#[derive(Default)]
+struct Canvass {
+    sought: BTreeSet<Digest>,
+    /// The last are asked first.
+    unasked: Vec<Key>,
+    last_asked: Option<Instant>,
+}
+
+impl Canvass {
+    /// Whom to dial in this round. Those who attached what is `missing` come first, and by themselves.
+    fn next_batch(&mut self, missing: &[&(Exhibit, Key)], unconnected: Vec<Key>) -> Vec<Key> {
+        let sought = BTreeSet::from_iter(missing.iter().map(|(exhibit, _)| exhibit.id));
+        let attachers = BTreeSet::from_iter(missing.iter().map(|(_, attacher)| attacher));
+        let has_rested =
+            self.last_asked.is_none_or(|it| it.elapsed() > limits::EXHIBIT_CANVASS_PAUSE);
+        if has_rested || !sought.is_subset(&self.sought) {
+            (self.sought, self.unasked) = (sought, unconnected);
+            self.unasked.shuffle(&mut rand::rng());
+            self.unasked.sort_by_key(|key| attachers.contains(key));
+        }
+        if !self.unasked.is_empty() {
+            self.last_asked = Some(Instant::now());
+        }
+        let first_attacher = self.unasked.iter().position(|key| attachers.contains(key));
+        let rest = self.unasked.len().saturating_sub(limits::HOLDER_BATCH);
+        self.unasked.split_off(rest.max(first_attacher.unwrap_or(0)))
+    }
 }
 
 impl Peer {
@@ -39,10 +71,11 @@ impl Peer {
 
 /// Runs until the peer shuts down. It fetches one exhibit at a time, which leaves room for the user's.
 pub(crate) async fn keep_exhibits(peer: Peer) {
-    let mut listings = BTreeMap::new();
+    let (mut listings, mut canvasses) = (BTreeMap::new(), BTreeMap::new());
     while !peer.state().is_shutting_down {
         for dossier in peer.dossiers().into_iter().filter(|&id| peer.keeps_exhibits(id)) {
-            if let Err(error) = fetch_missing(&peer, dossier, &mut listings).await {
+            let canvass = canvasses.entry(dossier).or_default();
+            if let Err(error) = fetch_missing(&peer, dossier, &mut listings, canvass).await {
                 tracing::debug!(%dossier, %error, "its exhibits could not be kept");
             }
         }
@@ -54,23 +87,61 @@ async fn fetch_missing(
     peer: &Peer,
     dossier: OpId,
     listings: &mut BTreeMap<OpId, Listing>,
+    canvass: &mut Canvass,
 ) -> Result<(), Error> {
     let operations = peer.state().summary(dossier).map_or(0, |summary| summary.operations);
     if listings.get(&dossier).is_none_or(|listing| listing.operations != operations) {
         let copy = peer.with(dossier, |open| open.dossier().clone()).await?;
-        let mut exhibits = on_disk(move || Ok(copy.now().exhibits())).await?;
-        exhibits.retain(|exhibit| !exhibit.is_deleted);
-        exhibits.sort_by_key(|exhibit| exhibit.attachment.size_bytes);
+        let list = move || {
+            let listed = copy.now().exhibits().into_iter().filter(|it| !it.is_deleted);
+            let with_attacher = |exhibit: Exhibit| {
+                let attacher = copy.graph().author(exhibit.attached);
+                (exhibit, attacher)
+            };
+            Ok(Vec::from_iter(listed.map(with_attacher)))
+        };
+        let mut exhibits = on_disk(list).await?;
+        exhibits.sort_by_key(|(exhibit, _)| exhibit.attachment.size_bytes);
         listings.insert(dossier, Listing { operations, exhibits });
     }
-    let exhibits = &listings[&dossier].exhibits;
-    let attachments = Vec::from_iter(exhibits.iter().map(|exhibit| exhibit.attachment));
-    if peer.availability(dossier, attachments.clone()).await?.iter().all(|it| it.is_here()) {
+    let mut missing = lacking(peer, dossier, listings[&dossier].exhibits.iter().collect()).await?;
+    if !missing.is_empty() {
+        fetch_at_hand(peer, dossier, &missing, &[]).await?;
+        missing = lacking(peer, dossier, missing).await?;
+    }
+    if missing.is_empty() || !peer.is_roaming() {
         return Ok(());
     }
-    peer.survey_holders(dossier, &attachments).await;
+    match &canvass.next_batch(&missing, peer.colleagues_at_hand(dossier, &[]).1)[..] {
+        [] => Ok(()),
+        batch => fetch_at_hand(peer, dossier, &missing, batch).await,
+    }
+}
+
+/// Those of some exhibits that are not here.
+async fn lacking<'a>(
+    peer: &Peer,
+    dossier: OpId,
+    exhibits: Vec<&'a (Exhibit, Key)>,
+) -> Result<Vec<&'a (Exhibit, Key)>, Error> {
+    let found =
+        peer.availability(dossier, exhibits.iter().map(|it| it.0.attachment).collect()).await?;
+    Ok(exhibits.into_iter().zip(found).filter(|it| !it.1.is_here()).map(|it| it.0).collect())
+}
+
+/// Fetches whatever is held by a member who is connected, or by one of some `others`, who are dialled.
+async fn fetch_at_hand(
+    peer: &Peer,
+    dossier: OpId,
+    missing: &[&(Exhibit, Key)],
+    others: &[Key],
+) -> Result<(), Error> {
+    let attachments = Vec::from_iter(missing.iter().map(|(exhibit, _)| exhibit.attachment));
+    let _kept_open = Vec::from_iter(others.iter().map(|&key| peer.count_stream(key)));
+    peer.survey_holders_with(dossier, &attachments, others).await;
     let connected = peer.connected();
-    for (exhibit, found) in exhibits.iter().zip(peer.availability(dossier, attachments).await?) {
+    for ((exhibit, _), found) in missing.iter().zip(peer.availability(dossier, attachments).await?)
+    {
         let is_at_hand = found.holders.iter().any(|holder| connected.contains(holder));
         if !found.is_here() && is_at_hand && peer.keeps_exhibits(dossier) {
             match peer.fetch_with(Effort::Nearby, dossier, exhibit).await {

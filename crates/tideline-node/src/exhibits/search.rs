@@ -92,9 +92,19 @@ impl Peer {
     /// Asks the members who are connected which of some attachments they hold, and remembers the
     /// answers for [`Peer::availability`]. Returns those who said just now that they hold them all.
     pub async fn survey_holders(&self, dossier: OpId, attachments: &[Attachment]) -> Vec<Key> {
+        self.survey_holders_with(dossier, attachments, &[]).await
+    }
+
+    /// The same, with some `others` who are dialled for it.
+    pub(super) async fn survey_holders_with(
+        &self,
+        dossier: OpId,
+        attachments: &[Attachment],
+        others: &[Key],
+    ) -> Vec<Key> {
         let blobs: Arc<[BlobId]> = attachments.iter().map(blob_id).collect();
         let mut questions = JoinSet::new();
-        for key in self.colleagues_at_hand(dossier, &[]).0 {
+        for key in self.colleagues_at_hand(dossier, others).0 {
             let (peer, blobs) = (self.clone(), blobs.clone());
             questions.spawn(timeout(limits::HOLDER_SURVEY, async move {
                 let mut holds_all = true;
@@ -109,7 +119,7 @@ impl Peer {
     }
 
     /// The other members: those who are connected or among `likely`, and then the rest.
-    fn colleagues_at_hand(&self, dossier: OpId, likely: &[Key]) -> (Vec<Key>, Vec<Key>) {
+    pub(super) fn colleagues_at_hand(&self, dossier: OpId, likely: &[Key]) -> (Vec<Key>, Vec<Key>) {
         let (connected, summary) = (self.connected(), self.state().summary(dossier));
         let members = summary.iter().flat_map(|summary| &summary.members);
         let others = members.copied().filter(|&key| key != self.key());

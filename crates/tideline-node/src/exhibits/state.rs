@@ -15,6 +15,7 @@ use crate::{Peer, limits};
 pub(crate) struct Transfers {
     fetches: Mutex<BTreeMap<(OpId, BlobId), Weak<Fetch>>>,
     pub(super) downloads: Semaphore,
+    pub(super) freeings: Semaphore,
     /// Held from reading a record of holders until writing it.
     revising_holders: Mutex<()>,
     /// Held while a blob that has no record is given one, and while a blob and its record are deleted.
@@ -36,6 +37,7 @@ impl Transfers {
         Self {
             fetches: Mutex::default(),
             downloads: Semaphore::new(limits::EXHIBIT_DOWNLOADS),
+            freeings: Semaphore::new(limits::EXHIBIT_FREEINGS),
             revising_holders: Mutex::default(),
             revising_custody: Mutex::default(),
             keeping_changed: Notify::new(),
