@@ -1,10 +1,10 @@
 """One bit of an archived bundle goes bad, in the length of its first exhibit's segment. `bundle read` reports damage, but brings back
-none of the four exhibits, though three are intact in the file. A wrong bit in that segment's content costs only its own exhibit.
+none of the three exhibits that follow, though they are intact. A wrong bit in that segment's content costs only its own exhibit.
 
 Promises: 27, 71. CLI.md: "Damage costs only the bad segment".
 Right result: the three intact exhibits come back.
 Cause: tideline `restore` of bundled exhibits stops at the first segment that it cannot frame, though the history gives every file's hash and size.
-Fails with: intact exhibits came back
+Fails with: of 4 exhibits came back
 Known issue: Backups
 """
 from office import *
@@ -29,7 +29,7 @@ def story():
     archivist.show("bundle", "read", file)
     back = archivist.show("exhibits", "d").stdout.count("held only by you")
     if back < 3:
-        yield f"{back} of 3 intact exhibits came back"
+        yield f"only {back} of 4 exhibits came back"
 
 
 tell(story)
