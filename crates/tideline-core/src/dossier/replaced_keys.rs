@@ -52,7 +52,7 @@ impl View<'_> {
     pub fn crossed_replacements(&self) -> Vec<CrossedReplacement> {
         let Permissions { ledger, roster, .. } = self.permissions();
         let mut crossed = Vec::<CrossedReplacement>::new();
-        for grant in ledger.entries() {
+        for &grant in ledger.waiving_grants() {
             let Some((old, new)) = ledger.key_replaced_by(grant).zip(ledger.get(grant).who())
             else {
                 continue;

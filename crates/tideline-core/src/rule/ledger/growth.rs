@@ -143,6 +143,9 @@ impl Ledger {
         if let Some(motion) = record.links.motion {
             self.endorsements.entry(motion).or_default().push(entry);
         }
+        if !record.permission.waived().is_empty() {
+            self.waiving_grants.push(entry);
+        }
         self.people.entry(record.permission.author).or_default().authored.push(entry);
         self.by_id.insert(record.id, entry);
         self.records.push(record);
@@ -162,6 +165,9 @@ impl Ledger {
             }
             if let Action::Revoke { who, .. } = record.permission.action {
                 pop_last(&mut self.revocations, who);
+            }
+            if !record.permission.waived().is_empty() {
+                self.waiving_grants.pop();
             }
             for seat in record.seats(Entry(self.len() as u32)) {
                 let person = self.people.entry(seat.holder).or_default();

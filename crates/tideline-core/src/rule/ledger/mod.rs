@@ -62,6 +62,7 @@ pub struct Ledger {
     revocations: BTreeMap<Key, Vec<Entry>>,
     /// By motion.
     endorsements: BTreeMap<Entry, Vec<Entry>>,
+    waiving_grants: Vec<Entry>,
 }
 
 impl Ledger {
@@ -75,6 +76,7 @@ impl Ledger {
             people: BTreeMap::new(),
             revocations: BTreeMap::new(),
             endorsements: BTreeMap::new(),
+            waiving_grants: Vec::new(),
         }
     }
 
@@ -131,6 +133,11 @@ impl Ledger {
     /// Every motion that anyone has endorsed.
     pub fn endorsed(&self) -> impl Iterator<Item = Entry> {
         self.endorsements.keys().copied()
+    }
+
+    /// Every grant that waives anything, ancestors first.
+    pub fn waiving_grants(&self) -> &[Entry] {
+        &self.waiving_grants
     }
 
     /// Whether `entry` is a grant.
