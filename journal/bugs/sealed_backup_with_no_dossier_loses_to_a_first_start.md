@@ -1,11 +1,11 @@
-# A sealed backup with no dossier loses to a first start
+# A sealed backup with no dossier lost to a first start
 
-**How it showed.** A home was sealed and copied before it had any dossier. Unpacked on a laptop where Tideline had started once, its key was ignored, even with its passphrase, and `join` was refused.
+**How it showed.** An independent test of the operator's tools, in `stops/sealed_backup_with_no_dossier_loses_to_a_first_start`. Ben could not join, since the first start's key stayed in use.
 
-**Who found it.** An independent test of the operator's tools.
+**Cause.** With no log to try the keys on, any key in the clear won.
 
-**Cause.** With no log to try keys on, any key in the clear wins over a sealed one.
+**Fix.** No start makes a key beside another, so the one whose files came later is the restored one. Simply to prefer the sealed key would break the reverse case.
 
-**Fix.** None yet.
+**Cost.** It goes by the files' times of change. If those mislead, the other key is kept all the same.
 
-**Test.** The story `stops/sealed_backup_with_no_dossier_loses_to_a_first_start`.
+**Test.** `sealing::a_sealed_backup_with_no_dossier_wins_over_a_first_start`.

@@ -95,7 +95,12 @@ impl Home {
 
     /// Opens a sealed home for this value and its clones. It takes most of a second.
     pub fn unlock(&self, passphrase: &str) -> Result<(), Error> {
-        self.keyring.unlock(passphrase)
+        self.keyring.unlock(passphrase)?;
+        if self.is_sealed()? && !matches!(self.records().get(KEY_CHECK_RECORD), Ok(Some(_))) {
+            // Mending it can wait for a day when there is room.
+            _ = self.records().put(KEY_CHECK_RECORD, &[], Durability::Durable);
+        }
+        Ok(())
     }
 
     /// Puts the key, and with it everything else, under a new passphrase. Logs may stay open.

@@ -9,6 +9,7 @@
 
 use std::{
     fs::{self, File},
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
 
@@ -75,7 +76,14 @@ pub(crate) fn is_sealed(home: &Path) -> Result<bool, Error> {
 fn own_seed(home: &Path, copies: [Option<Seed>; 2]) -> Option<Seed> {
     let seeds = || copies.into_iter().flatten();
     if !ownership::has_logs(home) {
-        return seeds().next();
+        // No start makes a key beside another, so whichever came here later is the restored one.
+        let arrival =
+            |name| home.join(name).metadata().ok().map(|it| (it.ctime(), it.ctime_nsec()));
+        let is_outdone = |seed: &Seed| {
+            SEALED_COPIES.map(arrival).iter().max() > COPIES.map(arrival).iter().max()
+                && has_other_sealed(home, seed)
+        };
+        return seeds().next().filter(|seed| !is_outdone(seed));
     }
     seeds().find(|seed| ownership::opens_a_log(home, seed)).or_else(|| {
         let unrivalled = || seeds().filter(|seed| !has_other_sealed(home, seed));

@@ -39,10 +39,12 @@ pub(crate) fn opens_a_log(home: &Path, seed: &Seed) -> bool {
     trials_of_logs(home, seed).any(|opens| opens)
 }
 
-/// Whether the home has the record that sealing writes, and `seed` does not open it.
+/// Whether the home has the record that sealing writes, and `seed` does not open it. It is short,
+/// so `seed` is also tried on all that it could have been before one byte went wrong.
 pub(crate) fn was_sealed_by_another(home: &Path, seed: &Seed) -> bool {
     let check = home.join(RECORDS).join(KEY_CHECK_RECORD).with_extension("record");
-    records::is_under(&check, &Cipher::of_home(seed)) == Some(false)
+    let cipher = Cipher::of_home(seed);
+    records::is_under(&check, &cipher) == Some(false) && !records::is_spoilt_mark(&check, &cipher)
 }
 
 /// Whether `seed` opens any record of the home.

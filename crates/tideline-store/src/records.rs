@@ -8,7 +8,7 @@ use std::{
 };
 
 use crate::{
-    cipher::Cipher,
+    cipher::{Cipher, Trailer},
     error::{At, Error},
     files::{self, Durability},
     keyring::Keyring,
@@ -121,4 +121,18 @@ pub(crate) fn is_under(path: &Path, cipher: &Cipher) -> Option<bool> {
     let is_private = name.ends_with(".record") && !name.starts_with(PUBLIC_PREFIX);
     let bytes = is_private.then(|| fs::read(path))?.ok().filter(|it| !it.is_empty())?;
     Some(cipher.for_purpose(name.as_bytes()).decrypt(bytes).is_some())
+}
+
+/// Whether the file at `path` is one byte away from an empty record that was encrypted with `cipher`.
+pub(crate) fn is_spoilt_mark(path: &Path, cipher: &Cipher) -> bool {
+    let cipher = cipher.for_purpose(path.file_name().unwrap_or_default().as_encoded_bytes());
+    let Some(bytes) = fs::read(path).ok().filter(|it| it.len() == size_of::<Trailer>()) else {
+        return false;
+    };
+    let opens_with = |place: usize, byte: u8| {
+        let mut mended = bytes.clone();
+        mended[place] = byte;
+        cipher.decrypt(mended).is_some()
+    };
+    (0..bytes.len()).any(|place| (0..=u8::MAX).any(|byte| opens_with(place, byte)))
 }

@@ -23,6 +23,7 @@ pub mod dossiers;
 pub mod editor;
 pub mod exhibits;
 mod fingerprint;
+mod guessing;
 pub mod history;
 pub mod hubs;
 pub mod keychain;

@@ -6,10 +6,12 @@ use tideline_store::{Home, Seed};
 use unicode_normalization::UnicodeNormalization;
 use utoipa::ToSchema;
 
-use crate::{Kind, Problem, Service, keychain};
+use crate::{Kind, Problem, Service, guessing::chosen_characters, keychain};
 
 /// Anything shorter could be guessed by someone who has seized the disk.
 const SHORTEST_PASSPHRASE: usize = 12;
+/// So could a longer one that is padded out with a pattern.
+const FEWEST_CHOSEN: usize = 9;
 
 /// Seals a home, or changes its passphrase.
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -73,6 +75,10 @@ pub fn check_passphrase(passphrase: &str) -> Result<(), Problem> {
             format!(
                 "the passphrase has under {SHORTEST_PASSPHRASE} characters, so it could be guessed"
             )
+        }
+        _ if chosen_characters(&String::from_iter(passphrase.trim().nfkc())) < FEWEST_CHOSEN => {
+            "the passphrase is mostly repeats or well-known runs of keys, so it could be guessed"
+                .into()
         }
         _ => return Ok(()),
     };

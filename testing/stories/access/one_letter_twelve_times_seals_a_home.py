@@ -3,8 +3,6 @@
 Promises: 36, 100.
 Right result: such a passphrase is refused.
 Cause: only its length is checked (journal/bugs/one_letter_passphrase.md).
-Fails with: the sealed home opens with one letter typed twelve times
-Known issue: Keys
 """
 from office import *
 from disks import offline_founder

@@ -5,8 +5,6 @@ Whoever takes the stopped laptop, and knows only the old passphrase, reads every
 Promises: 88 (one wrong byte is repaired), 93, 99. OPERATING.md: a replaced key "is sealed and unsealed with the home around it".
 Right result: nothing in the home opens with the old passphrase.
 Cause: store ownership.rs `was_sealed_by_another` takes a damaged `key-check` for another key's, so keyring.rs `make_way` moves the home's own key aside.
-Fails with: the old passphrase still opens
-Known issue: Keys
 """
 from office import *
 from disks import offline_founder

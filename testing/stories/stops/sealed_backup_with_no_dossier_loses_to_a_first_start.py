@@ -4,8 +4,6 @@ Tideline once on a new one, and unpacks the copy there. The key of that first st
 Promises: 29. CHANGELOG.md: "a restored key wins over one that a first start made".
 Right result: with its passphrase, the restored home has Ben's key, as it does if the copy is unsealed or has a dossier.
 Cause: store key.rs `own_seed` takes any key in the clear when there is no log, without asking `has_other_sealed`.
-Fails with: the restored home has the first start's key
-Known issue: Keys
 """
 from office import *
 from disks import back_up

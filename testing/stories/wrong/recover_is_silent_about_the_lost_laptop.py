@@ -4,8 +4,6 @@
 Promise: 83.
 Right result: `recover` says that the lost laptop's key still counts, and names `replace-key`.
 Cause: `recover` reports only what it did to this home.
-Fails with: the lost laptop writes on as Ben, and `recover` did not tell him to replace its key
-Known issue: Replaced keys
 """
 from office import *
 from disks import admit, carry, offline_founder

@@ -41,6 +41,9 @@ impl Context {
                 "",
                 "With it, `tideline recover` opens this home if you forget the passphrase, and",
                 "brings your key back on a new laptop. So can anyone else: keep it apart from this one.",
+                "",
+                "Earlier backups of this home hold the same key, as it was protected then, and that opens",
+                "later work too. Destroy them, or if one has got out, have an admin replace your key.",
             ];
             before.map(String::from).into_iter().chain(rows).chain(after.map(String::from)).collect()
         })
@@ -77,6 +80,12 @@ pub fn recover(
     }
     if home.dossiers()?.is_empty() {
         lines.push("For each dossier, `tideline join` a ticket from any colleague.".into());
+        lines.push(
+            "Whoever has your old laptop may still act as you. Unless you know that nobody can, \
+             make a new key in another home, and have an admin of each dossier run `tideline \
+             replace-key`."
+                .into(),
+        );
     }
     if passphrase.is_none() {
         lines.push("This home has no passphrase now. `tideline seal` gives it one.".into());

@@ -125,7 +125,9 @@ fn the_phrase_opens_its_own_home_and_replaces_nobody_elses_key() -> Result<()> {
 fn a_passphrase_that_could_be_guessed_is_never_set() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let ann = founder(&sandbox)?;
-    for short in [&"e\u{301}".repeat(6), "eleven long"] {
+    let patterns =
+        ["aaaaaaaaaaaa", "tide tide tide", "210987654321", "Password1234!", "qwertyuiopas"];
+    for short in patterns.into_iter().chain([&*"e\u{301}".repeat(6), "eleven long"]) {
         fs::write(sandbox.path().join("short"), short)?;
         assert!(refusal(&ann, "seal --new-passphrase-file short")?.contains("could be guessed"));
     }
@@ -183,5 +185,39 @@ fn the_phrase_replaces_a_key_that_has_no_dossiers_and_keeps_it() -> Result<()> {
     new.run("new d")?;
     assert_eq!(new.field("id", "key")?, ann.key);
     assert_eq!(Home::open(new.home().join("replaced-key-1"))?.seed()?, unused);
+    Ok(())
+}
+
+#[test]
+fn a_spoilt_check_of_the_key_does_not_make_it_pass_for_anothers() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let (open, check) = (|| Home::open(ann.home()), ann.home().join("records/key-check.record"));
+    let seed = open()?.seed()?;
+    open()?.seal("pier gull rope lantern")?;
+    // Any unlocking mends it, and one wrong byte needs no mending.
+    fs::write(&check, [7; 32])?;
+    open()?.unlock("pier gull rope lantern")?;
+    let mut bytes = fs::read(&check)?;
+    bytes[5] ^= 1;
+    fs::write(&check, bytes)?;
+    assert_eq!(open()?.recover(seed, None)?, None);
+    Ok(())
+}
+
+#[test]
+fn a_sealed_backup_with_no_dossier_wins_over_a_first_start() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (new, old) = (sandbox.path().join("new"), Home::open(sandbox.path().join("old"))?);
+    let first = Home::open(&new)?.seed()?;
+    old.seal("pier gull rope lantern")?;
+    for file in ["key.sealed", "key.sealed.copy", "records/key-check.record"] {
+        fs::copy(old.path().join(file), new.join(file))?;
+    }
+    let restored = Home::open(&new)?;
+    assert!(restored.needs_passphrase()?);
+    restored.unlock("pier gull rope lantern")?;
+    assert_eq!(restored.seed()?, old.seed()?);
+    assert_eq!(restored.replaced_homes()?[0].seed()?, first);
     Ok(())
 }
