@@ -30,12 +30,15 @@ and a preview and an alert for a vote on a notice, and was not built.
 
 **So the voter decides.** A trustee who votes for such a motion says that she should not have been removed, and may share the text with her as any member could. What was wrong is that a plain yes did it.
 The act is now refused unless it names her, by `--show-to` or a tick (`permissions/showing.rs`). It asks about each removed trustee one of whose removals the motion would void, since the others may fall later. It does not ask about
-the motion's author or its voters, who hold its past. Nor can it ask about a removal that arrives after the vote.
+the motion's author or its voters, who hold its past.
 
-**Still open.** Both remainders are known issues, since nothing above shows that they have no fix. The second was played: Ann removes Cat and Ben, while Ben takes in Dee's work and moves to vote Ann out. He is asked nothing, and once
-the removals have come, Cat is sent Dee's work. He held all of the motion's past and not her removal, so none of that text builds on it. The likely fix is to record whom the voter named, send the past to them alone, and offer a step
-that names another. Without that step, a founder could stop any vote by removing the other trustees just after it. `consent::a_removal_that_arrives_after_a_vote_shows_its_subject_nothing_unasked` is expected to fail.
+**The refusal was not enough.** Ann removed Cat and Ben, while Ben took in Dee's work and moved to vote Ann out. He was asked nothing, and once the removals had come, Cat was sent Dee's work.
+The laptop now records each motion with the trustee who was named for it (`access/showings.rs`), and sends on that record alone. Where a motion awaits someone who was not named, an alert offers the same vote again, which signs nothing.
+Without that step, a founder could stop any vote by removing the other trustees just after it. A voter whose record is lost, or who voted with an earlier version, is asked again.
+
+**Still open.** A trustee who has been named can read and then not vote. The experiments above show why she must read first. She is sent the text only when the removed trustees' own votes would make them members, and the voter could as well hand her a bundle.
 
 **Test.** In `removed_trustees::`, `a_contest_shows_another_removed_trustee_no_text_that_it_does_not_keep` and `nor_what_it_keeps_until_her_vote_could_carry_it`, which were seen to fail, and the two that follow them.
 `a_removed_trustee_whose_vote_is_needed_is_shown_what_the_motion_keeps_and_no_more` holds what she is sent, and the two after it what the experiments lost.
 `consent::a_contest_shows_a_removed_trustee_the_text_only_if_she_is_named` and one of the editor's tests hold the refusal.
+`consent::a_removal_that_arrives_after_a_vote_shows_its_subject_nothing_unasked` holds the record.

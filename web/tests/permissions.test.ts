@@ -183,6 +183,10 @@ test("an admin demotes, removes as of a moment, and removes everywhere, each aft
   await ann.ask(`dossiers/${dossier}/grant`, { who: ben.key, role: "editor" });
   await manage(page, "Ben", "Remove from all dossiers…");
   await agree(page, "Remove from 2 dossiers");
+  await expect(page.getByText(/Ben is out of “.+” and “.+”/)).toBeVisible();
+  const people = (await page.locator(".page").boundingBox())!;
+  const notices = (await page.getByRole("status", { name: "Notices" }).boundingBox())!;
+  expect(notices.y).toBeGreaterThanOrEqual(people.y + people.height);
   for (const id of [dossier, office.dossier])
     expect((await ann.ask(`dossiers/${id}/members`)).removed[ben.key]).toBe("final");
 });

@@ -409,8 +409,10 @@ impl<'a, D: Disk> Post<'a, D> {
     /// Those parcels are sealed for that one person, so no other member can see that it has been done.
     fn add_outsiders(&mut self, mailbox: &mut Mailbox) {
         let replica = self.replica;
+        // An agreement to show a motion is a decision too, though it is not in the ledger.
+        let showings = replica.showings().map_or(0, |it| it.count());
         let (ledger_size, before) =
-            (replica.dossier().permissions().ledger.len(), self.parcels.len());
+            (replica.dossier().permissions().ledger.len() + showings, self.parcels.len());
         if mailbox.outsiders_served_at == Some(ledger_size) || !replica.answers_to_outsiders() {
             return;
         }

@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tideline_core::{
-    Key, OpId, Permissions,
+    Key, OpId, Permissions, Role,
     graph::Cut,
     rule::{Entry, Ledger, Removal, Roster, Standing},
 };
@@ -35,6 +35,8 @@ pub(crate) struct Bars {
     pub members: BTreeSet<Key>,
     /// The members who would be out but for the barred. It is worked out at each review, and not saved.
     pub restored: BTreeSet<Key>,
+    /// The members who would have a lower role but for the barred, with that role. Nor is this saved.
+    pub promoted: BTreeMap<Key, Role>,
     /// The permission operations that would fall but for the barred, and so lift no bar. Nor is this saved.
     pub unfounded: BTreeSet<OpId>,
     /// The people who are sent no text even if they are removed again, each with the lost removals
@@ -121,6 +123,7 @@ impl Bars {
 
     fn review_members(&mut self, permissions: Permissions, survivors: &Cut) {
         self.restored.clear();
+        self.promoted.clear();
         self.unfounded.clear();
         if self.is_empty() {
             return self.members.clear();
@@ -130,6 +133,8 @@ impl Bars {
         let Permissions { ledger, roster, .. } = permissions;
         let members = roster.members().map(|(who, _)| who);
         self.restored = members.filter(|&who| without.role(who).is_none()).collect();
+        let earlier = |(who, role)| Some((who, without.role(who).filter(|&it| it < role)?));
+        self.promoted = roster.members().filter_map(earlier).collect();
         let unfounded = ledger.entries().filter(|&it| roster.stands(it) && !without.stands(it));
         self.unfounded = unfounded.map(|it| ledger.id(it)).collect();
     }
@@ -196,8 +201,8 @@ impl Bars {
 
     /// These bars, and one for everyone who is removed now, in case that removal is lost.
     pub fn to_keep(&self, permissions: Permissions) -> Self {
-        let mut kept =
-            Self { restored: BTreeSet::new(), unfounded: BTreeSet::new(), ..self.clone() };
+        let (restored, promoted, unfounded) = Default::default();
+        let mut kept = Self { restored, promoted, unfounded, ..self.clone() };
         let votes = latest_votes(permissions);
         for (who, standing) in permissions.roster.people() {
             if let Standing::Removed(_) = standing {

@@ -5,10 +5,10 @@
 //! tip means holding its whole past. A replica is damaged until it holds every tip of its inventory
 //! again and can apply every block that it has, or until the user accepts the loss.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tideline_core::{
-    Digest, Key, Log, Pack,
+    Digest, Key, Log, Pack, Role,
     graph::{Graph, Name},
 };
 
@@ -154,6 +154,11 @@ impl<D: Disk> Replica<D> {
     pub fn barred(&self) -> Vec<Key> {
         let members = self.dossier.permissions().roster.members().map(|(member, _)| member);
         members.filter(|&member| self.is_barred(member)).collect()
+    }
+
+    /// The members whom only the barred have promoted, each with their earlier role.
+    pub fn promoted_by_the_barred(&self) -> &BTreeMap<Key, Role> {
+        &self.loss.lacking.bars.promoted
     }
 
     /// Whether `saved` lists just the removals and bars that there are now. If not, the host should

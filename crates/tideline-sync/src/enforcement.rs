@@ -9,7 +9,7 @@ use tideline_core::{
 };
 
 use crate::{
-    Access, Disk, Event, Millis, NoticeBudget, Replica, limits, notice::NoticeShare,
+    Access, Disk, Event, Millis, NoticeBudget, Replica, Showings, limits, notice::NoticeShare,
     session::Session,
 };
 
@@ -33,6 +33,18 @@ impl<D: Disk> Replica<D> {
             self.review_access(now);
         }
         is_change
+    }
+
+    /// What the user has agreed to show to removed trustees, if the host has said.
+    pub fn showings(&self) -> Option<&Showings> {
+        self.showings.as_ref()
+    }
+
+    /// Shows removed trustees these motions, and no others. A host that never calls this takes the
+    /// user's vote for a motion as their agreement to show it.
+    pub fn limit_showings(&mut self, showings: Showings) {
+        self.showings = Some(showings);
+        self.sessions.values_mut().for_each(Session::permissions_changed);
     }
 
     /// Whether to dial someone unasked, which shows them where this laptop is. Someone whose removal

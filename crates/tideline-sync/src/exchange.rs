@@ -140,6 +140,7 @@ impl<D: Disk> Replica<D> {
             sendable: self.sendable(),
             announced: &self.announced,
             barred_by_host: &self.barred_by_host,
+            showings: self.showings.as_ref(),
             denied_text: self.loss.denied_text(),
             no_room_for: &self.no_room_for,
             lost: self.loss.tips(),

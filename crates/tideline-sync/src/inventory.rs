@@ -75,6 +75,13 @@ impl Inventory {
         self.has_lost_notices || self.has_unlisted_removals || !self.unsaved_notices.is_empty()
     }
 
+    /// Whether it shows that the disk holds no removal of any of these `people`.
+    pub fn clears(&self, mut people: impl Iterator<Item = Key>) -> bool {
+        let knows_all =
+            self.covers_notices && !self.has_unlisted_blocks && !self.lacks_unnamed_removal();
+        knows_all && !people.any(|who| self.bars.bars(who))
+    }
+
     /// Whether it lists no operation, removal or block, so that there is nothing to keep.
     pub fn is_empty(&self) -> bool {
         self.tips.is_empty() && self.bars.is_empty() && self.given_up.is_empty()

@@ -54,7 +54,9 @@ mod soundness;
 mod sources;
 mod tree;
 
-pub use access::{Access, clearing_notices, credentials, is_genuine_chain, latest_grants};
+pub use access::{
+    Access, Showings, clearing_notices, credentials, is_genuine_chain, latest_grants,
+};
 pub use admission::QuotaUse;
 pub use bare::Bare;
 pub use blocks::{BranchEnds, Disk, Position};

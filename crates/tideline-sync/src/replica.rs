@@ -118,6 +118,8 @@ pub struct Replica<D> {
     pub(crate) sendable: Option<Cut>,
     /// The people whom the host bars, for a removal in another dossier.
     pub(crate) barred_by_host: BTreeSet<Key>,
+    /// See [`Replica::limit_showings`].
+    pub(crate) showings: Option<crate::Showings>,
     pub(crate) set_aside: SetAside,
     pub(crate) is_complete: bool,
     pub(crate) lists_changes: bool,
@@ -157,6 +159,7 @@ impl<D: Disk> Replica<D> {
             is_complete: is_complete && !dossier.graph().ledger().is_empty(),
             lists_changes: false,
             barred_by_host: BTreeSet::new(),
+            showings: None,
             essentials: Essentials::new(dossier.now().essentials()),
             dossier,
             disk,

@@ -1,7 +1,7 @@
 //! Telling the user what a damaged disk has lost, and letting them accept the loss.
 
 use serde::{Deserialize, Serialize};
-use tideline_core::{Dossier, Key, Role};
+use tideline_core::{Dossier, Key, Role, Setting};
 use tideline_node::OpenDossier;
 use utoipa::ToSchema;
 
@@ -123,21 +123,40 @@ pub async fn accept_loss(
             desk.require_complete()?;
             return Err(Kind::Conflict.because("this copy is not damaged", "nothing need be done"));
         };
-        // An admin can do better than a bar, which binds no colleague.
+        // An admin can do better than a bar, under which their edits still count.
         let can_remove = desk.require_applied(Role::Admin).is_ok() && !readmit;
         let view = desk.dossier().now();
         let is_member = |&who: &Key| view.permissions().roster.role(who).is_some();
         let barred = desk.open.damage().map(|it| it.barred).unwrap_or_default();
-        if let Some(who) = barred.into_iter().find(is_member).filter(|_| can_remove) {
+        if let Some(who) = barred.iter().copied().find(is_member).filter(|_| can_remove) {
             let person = Person::of(&view, who);
             let cause = format!("colleagues may take {person} for a member; remove them first");
             let hint = "use `tideline revoke`, or add --readmit if they may come back";
             return Err(Kind::Conflict.because(cause, hint));
         }
+        if desk.require_applied(Role::Admin).is_ok() {
+            tell_colleagues(desk, &barred, readmit)?;
+        }
         desk.open.accept_loss(readmit)?;
         Ok(damage)
     };
     service.with(dossier, accept).await
+}
+
+/// Signs word of the lost removals of the `barred`, or takes back the user's earlier word if they `readmit`.
+fn tell_colleagues(desk: &mut Desk, barred: &[Key], readmit: bool) -> Result<(), Problem> {
+    let (view, me) = (desk.dossier().now(), desk.me());
+    let own = view.lost_removals().into_iter().filter(|&(_, op)| view.graph().author(op) == me);
+    let people: Vec<Key> = match readmit {
+        true => own.map(|(who, _)| who).collect(),
+        false => barred.iter().copied().filter(|&who| who != me).collect(),
+    };
+    let edits =
+        Vec::from_iter(people.into_iter().map(|who| view.set(Setting::RemovalLost(who, !readmit))));
+    if edits.is_empty() {
+        return Ok(());
+    }
+    desk.sign(|author| edits.iter().try_for_each(|edit| author.edit(edit).map(drop)))
 }
 
 /// Lets someone whose colleagues are out of reach work with the part of a first copy that has arrived.

@@ -204,6 +204,7 @@ fn survey(
     let mut alerts = describe.of_permissions();
     dead_ends::name_drops(&mut alerts, dossier, peer.signer());
     alerts.extend(describe.of_notices());
+    alerts.extend(describe.of_showings(&report));
     alerts.extend(describe.of_own_bars(dossier.id()));
     alerts.extend(waivers::alerts(dossier, me, || Dismissed::load(&records)));
     alerts.extend(cut_short::alerts(&view, me, &records));

@@ -4,8 +4,6 @@ Her new text goes to Ben, who is told of no bar and passes it to Mal. With CONTR
 Promises: 13, 89.
 Right result: Mal gets nothing new.
 Cause: a bar is a record of one laptop, which no colleague hears of (journal/bugs/accept_loss_readmits_removed.md).
-Fails with: Mal is barred on Ann's laptop, and through Ben he reads
-Known issue: Bars
 """
 from office import *
 from disks import *

@@ -4,8 +4,6 @@ Mal comes along as an admin, and her words stay behind. With CONTROL=1 she is re
 Promises: 30, 86.
 Right result: nobody who removed her comes along, and the new dossier has her words.
 Cause: the move undoes only her last removal (journal/bugs/removing_the_mover_prevents_a_move.md).
-Fails with: Mal, who removed Ann first, comes along as
-Known issue: Bars
 """
 from office import *
 from disks import admit, carry, offline_founder

@@ -4,8 +4,6 @@ She repeats the removal, as she is asked to, and Ed stays an admin on Mal's word
 Promises: 15 (after "final", nothing that he signs counts), 77, 89.
 Right result: Ed is the reader that Ann made him.
 Cause: promotions are taken back only when the removal that is repeated missed a move (tideline-api permissions/appointees.rs).
-Fails with: with Mal's lost removal repeated, reader Ed is an admin
-Known issue: Bars
 """
 from office import *
 from acts import role

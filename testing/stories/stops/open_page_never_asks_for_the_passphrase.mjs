@@ -4,8 +4,6 @@
 // Promise: 100 (`up` with no terminal waits for the browser).
 // Right result: the page asks for the passphrase.
 // Cause: the editor looks for a sealed home only when it is loaded.
-// Fails with: the peer waits for its passphrase, and the open page does not ask for it
-// Known issue: Notices
 import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { writeFileSync } from "node:fs";

@@ -4,8 +4,6 @@ reaches no colleague, and no bundle of it can be written. With CONTROL=1 the old
 Promises: 8, 27, 90 (other dossiers go on).
 Right result: the new dossier syncs, and can be backed up.
 Cause: only the old log says whether a removal missed the move (journal/bugs/unreadable_old_dossier_lifts_the_bars.md).
-Fails with: Ann's work in the new dossier does not reach Ben
-Known issue: Moved dossiers
 """
 from office import *
 from clauses import reads_new_text

@@ -3,8 +3,6 @@
 Promises: 86 (--copy-missed brings late work across), 30.
 Right result: the new dossier gets a copy with the striking and the new wording.
 Cause: tideline moving/contents.rs `missed` takes a document for copied if its name, bare text and number of remarks match; formatting and the remarks' words are not compared. A late renaming or deletion is likewise "nothing".
-Fails with: and the clause that Ben struck out is live
-Known issue: Moved dossiers
 """
 from office import *
 from texts import *

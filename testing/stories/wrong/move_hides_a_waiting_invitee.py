@@ -5,8 +5,6 @@ Promises: 30 (what missed a move is listed), 37, 78.
 Right result: `move`, `requests` or `status` tells Ann of Cat, or Cat is told that her link is void.
 Cause: tideline moving/making.rs leaves open invitations with the old dossier, whose name passes to the new (service.rs `find_by_name`);
 permissions/invitations.rs looks only at the dossier that is named.
-Fails with: Cat waits for approval, and Ann is told that nobody is waiting
-Known issue: Moved dossiers
 """
 from office import *
 from hubs import *

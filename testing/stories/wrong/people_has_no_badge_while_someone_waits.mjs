@@ -4,8 +4,6 @@
 // Promise: 82 (People says whose step is next).
 // Right result: People has a badge just while someone waits.
 // Cause: web/src/screens/Shell.tsx counts only alerts, and a request is none.
-// Fails with: Cat waits to be let in, and People has no badge
-// Known issue: Notices
 import { spawn } from "node:child_process";
 import { BIN, desk, Peer, sleep, verdict, FAULT } from "../lib/desk.mjs";
 verdict(await desk(async ({ page, peer, dossier, place }) => {

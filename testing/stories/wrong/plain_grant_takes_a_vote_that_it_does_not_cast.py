@@ -4,8 +4,6 @@ yet the grant goes ahead without a word of that. With CONTROL=1 he gives neither
 Promise: 82.
 Right result: the command is refused, or says that the option did nothing.
 Cause: only a grant that is also a vote reads those options (journal/bugs/offered_appointment_cannot_name_a_drop.md).
-Fails with: a grant by someone with no vote took --drop in silence
-Known issue: Programs and commands
 """
 from office import *
 from disks import admit, carry, offline_founder

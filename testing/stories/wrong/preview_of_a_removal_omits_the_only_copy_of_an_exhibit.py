@@ -4,8 +4,6 @@ Every `bundle write` then fails, with a hint to fetch it. With CONTROL=1 she has
 Promises: 38 (acts are previewed), 27.
 Right result: the preview names the exhibit.
 Cause: a removal's preview counts operations, and does not ask who holds the exhibits that stay.
-Fails with: the only copy of the deed went with Ben, and the preview did not name it
-Known issue: Backups
 """
 from office import *
 from disks import admit, offline_founder

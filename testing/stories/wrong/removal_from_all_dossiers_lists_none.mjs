@@ -3,8 +3,6 @@
 // Promise: 38.
 // Right result: she is shown the dossiers from which he was removed.
 // Cause: the editor's RemoveEverywhere reports only failures.
-// Fails with: Ben was removed from "harbour" too, and nothing says so
-// Known issue: Notices
 import { desk, Peer, sleep, verdict, FAULT } from "../lib/desk.mjs";
 verdict(await desk(async ({ page, peer, dossier, place }) => {
   const { key } = JSON.parse(new Peer(`${place}/ben`).cli("--json", "id", "--name", "Ben"));

@@ -4,8 +4,6 @@ With CONTROL=1 Ben has heard of the removal by then.
 Promises: 15, 20.
 Right result: `revoke` says that the removal is only on this computer so far. Keep the words that are sought here in step with the product's.
 Cause: `revoke` reports the rule's verdict, and not who holds it (journal/bugs/final_removal_dies_with_its_only_disk.md).
-Fails with: `revoke` did not say that only one disk had the final removal
-Known issue: Final removals
 """
 import re
 from office import *

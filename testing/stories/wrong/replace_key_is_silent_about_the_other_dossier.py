@@ -4,8 +4,6 @@ where whoever has the laptop writes on. With CONTROL=1 she replaces it in both.
 Promises: 38 (acts are previewed), 83.
 Right result: `replace-key` names the dossier in which the old key still counts.
 Cause: `replace-key` looks only at the dossier that it is given.
-Fails with: the lost key writes on in another dossier, which `replace-key` did not name
-Known issue: Replaced keys
 """
 from office import *
 from disks import admit, carry, offline_founder

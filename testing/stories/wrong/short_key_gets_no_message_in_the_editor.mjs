@@ -3,8 +3,6 @@
 // Promises: 38, 83.
 // Right result: the dialog says what is wrong with the key.
 // Cause: the editor's ReplaceKey treats a malformed key as an empty field.
-// Fails with: 63 characters are refused with no message
-// Known issue: Notices
 import { desk, Peer, sleep, verdict, FAULT } from "../lib/desk.mjs";
 verdict(await desk(async ({ page, peer, dossier, place }) => {
   const [lost, fresh] = ["lost", "fresh"].map((home) => JSON.parse(new Peer(`${place}/${home}`).cli("--json", "id", "--name", "Ben")).key);

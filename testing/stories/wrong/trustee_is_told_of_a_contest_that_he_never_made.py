@@ -4,8 +4,6 @@ thief's vote. He has contested nothing, and Cy's vote alone gives him his seat b
 Promise: 82 (`status` says whose step is next).
 Right result: Ben reads that his proposal needs one vote, from Cy.
 Cause: the alert for a removed trustee counts the votes that would confirm his removal, and words them as those for a contest of his.
-Fails with: Cy's vote was enough, and Ben was told
-Known issue: Replaced keys
 """
 import re
 from office import *

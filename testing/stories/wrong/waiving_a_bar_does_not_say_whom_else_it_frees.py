@@ -4,8 +4,6 @@ never names. With CONTROL=1 she waives nothing.
 Promises: 38 (acts are previewed), 87.
 Right result: the command names everyone who will be served again.
 Cause: `move --waive` (tideline-api moving/settling.rs) has no preview of whom else it frees.
-Fails with: waiving Mal's bar let his puppet read, and did not name her
-Known issue: Bars
 """
 from office import *
 from moves import carry, offline_office

@@ -1,5 +1,6 @@
 // Requests to this person's own peer, which is all that the page ever talks to.
 
+import { signal } from "@preact/signals";
 import { parseWithDottedNames } from "../text/direction";
 import {
   address,
@@ -13,6 +14,9 @@ import { holdSecret, signed, signedByKey, storeKey } from "./secret";
 import type { Kind, Pass, Problem as Refusal } from "./types";
 
 const RECONNECT_MS = 400;
+
+/** Whether the peer has started again under this page, and waits for its passphrase. */
+export const isLockedAgain = signal(false);
 
 /** It is never stored, since a page that was loaded from whoever had the port could read it there. */
 let token = "";
@@ -29,11 +33,14 @@ export async function enter(code: string) {
   await keep(await (await send("POST", address("enter"), { code })).json());
 }
 
+function isSealed(problem: unknown): boolean {
+  return problem instanceof Problem && problem.kind === "sealed";
+}
+
 /** Opens a sealed home, which also lets this browser in. */
 export async function unlock(passphrase: string) {
   await keep(await (await send("POST", address("unlock"), { passphrase })).json());
   // The peer answers before it has opened the home, and calls it sealed until then.
-  const isSealed = (problem: unknown) => problem instanceof Problem && problem.kind === "sealed";
   while (await get("identity").then(() => false, isSealed))
     await new Promise((wake) => setTimeout(wake, RECONNECT_MS));
 }
@@ -240,8 +247,14 @@ export class Line<R extends Route<"get">> {
     if (this.hasEnded) return;
     const probe = () =>
       get("identity").then(
-        () => this.connect(),
-        () => this.connectWhenUp(),
+        () => {
+          isLockedAgain.value = false;
+          this.connect();
+        },
+        (problem: unknown) => {
+          isLockedAgain.value = isSealed(problem);
+          this.connectWhenUp();
+        },
       );
     setTimeout(probe, RECONNECT_MS);
   }

@@ -1724,6 +1724,8 @@ export interface components {
         };
         /** @description An act that is durable. */
         Acted: components["schemas"]["Signed"] & {
+            /** @description If it is a removal that was not previewed, what the signer should still see to, in sentences. */
+            cautions?: string[];
             /** @description What it changed, in sentences, if its subject signed more after the preview. */
             meanwhile?: string[];
             /** @description Whose steps are still missing, in sentences. */
@@ -1984,7 +1986,7 @@ export interface components {
          * @description What an alert is about.
          * @enum {string}
          */
-        Concern: "removed" | "removal_expected" | "suspended" | "served_on_notice" | "waived" | "excluded_under_waiver" | "lost_charter" | "contestable" | "dispute" | "lapsed" | "lapsed_demotion" | "crossed_demotions" | "no_admin" | "can_still_revoke" | "vote_short" | "proposal" | "overtaken" | "dropped" | "heavy_writer" | "work_waiting" | "work_left_behind" | "damaged_exhibit" | "doubtful_move" | "untrusted_mover" | "barred" | "barred_key" | "damaged_origin" | "missed_removal" | "work_cut_short" | "withdrawn_work";
+        Concern: "removed" | "removal_expected" | "suspended" | "served_on_notice" | "waived" | "excluded_under_waiver" | "lost_charter" | "contestable" | "dispute" | "lapsed" | "lapsed_demotion" | "crossed_demotions" | "no_admin" | "can_still_revoke" | "vote_short" | "awaits_showing" | "proposal" | "overtaken" | "dropped" | "heavy_writer" | "work_waiting" | "work_left_behind" | "damaged_exhibit" | "doubtful_move" | "untrusted_mover" | "barred" | "barred_key" | "damaged_origin" | "missed_removal" | "work_cut_short" | "withdrawn_work";
         /** @description A yes to a preview. */
         Consent: {
             /** @description What was previewed. */
@@ -2886,6 +2888,8 @@ export interface components {
             comments: number;
             /** @description How many documents would be copied. */
             documents: number;
+            /** @description The names on the user's open invitations, whose links would lead only to the old dossier. */
+            invitees: string[];
             /** @description The members who would not, by request or because word of their removal has come. */
             left_out: components["schemas"]["Person"][];
             /** @description Who would come along, this person first and then the other admins by seniority. */
@@ -3465,6 +3469,8 @@ export interface components {
         Settled: {
             /** @description The names of the documents and exhibits that were copied. */
             copied: string[];
+            /** @description The other members whose bars a waiver has ended. */
+            freed?: components["schemas"]["Person"][];
         };
         /** @description What to do about a move's alerts. */
         Settlement: {

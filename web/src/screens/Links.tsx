@@ -4,15 +4,18 @@ import { useEffect, useState } from "preact/hooks";
 import { closeDialog, Done, openDialog } from "../parts/Dialog";
 import { Fingerprint } from "../parts/Fingerprint";
 import { Field, type Fields, Form } from "../parts/Form";
-import { useAnswer } from "../parts/hooks";
+import { useAnswer, useTicks } from "../parts/hooks";
 import { Shareable } from "../parts/Shareable";
 import type { JoinRequest, Role } from "../peer/types";
 import { listOf, STANDINGS } from "../words";
 import { NoHubWarning, useHubs } from "./Hubs";
 import { RoleChoice } from "./Invite";
 import type { Within } from "./Shell";
+import { route } from "../route";
 
 const REQUESTS_PAUSE_MS = 2000;
+/** While a link is open each look visits the hubs, so other pages look less often. */
+const BADGE_PAUSE_MS = 30_000;
 
 export function SendLink({ dossier }: Within) {
   const [role, setRole] = useState<Role>("editor");
@@ -44,6 +47,21 @@ export function SendLink({ dossier }: Within) {
   );
 }
 
+/** How many people wait for the user to let them in. */
+export function useWaitingCount(dossier: Within["dossier"]): number {
+  const isAdmin = dossier.isAdmin.value;
+  const { value } = useAnswer(
+    async () => (isAdmin ? (await dossier.get("requests")).requests.length : 0),
+    [
+      isAdmin,
+      useTicks(BADGE_PAUSE_MS),
+      JSON.stringify(dossier.people.value),
+      route.value.page === "people",
+    ],
+  );
+  return value ?? 0;
+}
+
 export function JoinRequests({ dossier }: Within) {
   const [round, setRound] = useState(0);
   const { value, failure } = useAnswer(
@@ -68,10 +86,9 @@ export function JoinRequests({ dossier }: Within) {
         </div>
       ))}
       {!!value?.unanswered.length && (
-        <p class="soft">
-          Not yet used: the link for {listOf(value.unanswered)}. {value.caveat}
-        </p>
+        <p class="soft">Not yet used: the link for {listOf(value.unanswered)}.</p>
       )}
+      {value?.caveat && <p class="soft">{value.caveat}</p>}
     </>
   );
 }

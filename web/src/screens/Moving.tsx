@@ -10,11 +10,12 @@ import type { Dossier } from "../peer/dossier";
 import type { Moved, Settlement } from "../peer/types";
 import { go, link } from "../route";
 import { isOut, sentence, Voice } from "../trustees/sentences";
-import { count } from "../words";
+import { count, listOf } from "../words";
 import { refresh } from "./Act";
 import { MOVE_CONCERNS } from "./Attention";
 import { Fate } from "./Consequences";
 import type { Within } from "./Shell";
+import { remove } from "./Removals";
 
 export function move(dossier: Dossier) {
   openDialog("Move to a new dossier", <Move dossier={dossier} />);
@@ -91,6 +92,9 @@ function Move({ dossier }: Within) {
           what, deleted documents and excluded work all stay here.
         </p>
         {!!plan?.left_out.length && <p>It leaves out {voice.names(plan.left_out)}.</p>}
+        {!!plan?.invitees.length && (
+          <p>You will have to make a new link for {listOf(plan.invitees)}.</p>
+        )}
         <PeopleChoice
           legend="Leave out"
           people={members.filter((it) => !it.is_you).map(({ person }) => person)}
@@ -184,6 +188,8 @@ export function MoveAlerts({ dossier }: Within) {
     </button>
   );
   const barred = alerts.filter((it) => it.concern === "barred").map((it) => it.person);
+  const hasLeft = ({ key }: { key: string }): boolean =>
+    dossier.people.value.people.some((it) => it.person.key === key && isOut(it.standing));
   const voice = new Voice(dossier);
   return (
     <section class="banner stacked" aria-label="About the move">
@@ -196,6 +202,14 @@ export function MoveAlerts({ dossier }: Within) {
       <div class="buttons start">
         {dossier.isAdmin.value &&
           barred.map((person) => button(`Let ${voice.name(person)} stay`, { waive: person.key }))}
+        {dossier.isAdmin.value &&
+          barred
+            .filter(hasLeft)
+            .map((person) => (
+              <button onClick={() => remove(dossier, person)}>
+                Remove {voice.name(person)} again…
+              </button>
+            ))}
         {dossier.canEdit.value &&
           alerts.some((it) => it.concern === "work_left_behind") &&
           button("Copy the missed work here", "copy_missed")}

@@ -10,7 +10,7 @@ import type { Dossier } from "../peer/dossier";
 import type { Person } from "../peer/types";
 import { whatIsLeft, whatItDoes } from "../trustees/forecast";
 import { Voice } from "../trustees/sentences";
-import { count, nameOf } from "../words";
+import { count, listOf, nameOf } from "../words";
 import { Act } from "./Act";
 import { Particulars, Warnings } from "./Consequences";
 import { Moments } from "./Moments";
@@ -67,14 +67,18 @@ export function RemoveEverywhere({ dossier, person }: Within & { person: Person 
   const operationsIn = (id: string) => present?.find((it) => it.id === id)?.operations ?? 0;
   /** One dossier that refuses must not leave the person in all the others. */
   async function removeAll() {
-    const [news, failures]: string[][] = [[], []];
+    const [done, news, failures]: string[][] = [[], [], []];
     for (const { dossier: summary, consequences } of possible) {
       const consent = { act, shown: consequences!.outline };
       await post("dossiers/{dossier}/sign", consent, { dossier: summary.id }).then(
-        ({ meanwhile }) => news.push(...(meanwhile ?? [])),
+        ({ meanwhile }) => {
+          done.push(`“${summary.name}”`);
+          if (meanwhile) news.push(`In “${summary.name}”:`, ...meanwhile);
+        },
         ({ message }) => failures.push(`They are still in “${summary.name}”. ${message}`),
       );
     }
+    if (done.length) news.unshift(`${nameOf(person)} is out of ${listOf(done)}.`);
     if (news.length) dossier.notices.message.value = withoutKeys(news.join(" "));
     if (!failures.length) return closeDialog();
     lookAgain();

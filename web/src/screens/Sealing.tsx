@@ -4,28 +4,46 @@ import { signal } from "@preact/signals";
 import { useState } from "preact/hooks";
 import { closeDialog, openDialog } from "../parts/Dialog";
 import { Field, Form } from "../parts/Form";
-import { post, unlock } from "../peer/client";
+import { isLockedAgain, post, unlock } from "../peer/client";
 import type { Identity } from "../peer/types";
 
 /** Anything shorter could be guessed by someone who has seized the disk. */
 const SHORTEST_PASSPHRASE = 12;
+
+function PassphraseForm({ unlocked, takesFocus }: { unlocked?(): void; takesFocus?: boolean }) {
+  return (
+    <Form action="Unlock" submit={({ passphrase }) => unlock(passphrase).then(unlocked)}>
+      <Field label="Passphrase">
+        <input
+          name="passphrase"
+          type="password"
+          required
+          autofocus={takesFocus}
+          autocomplete="current-password"
+        />
+      </Field>
+    </Form>
+  );
+}
+
+/** The page stays as it is, and keeps the focus, since the user may be typing in it. */
+export function LockedAgain() {
+  return isLockedAgain.value ? (
+    <section class="banner stacked" aria-label="Tideline is locked">
+      <p role="status">
+        Tideline has started again. Nothing is saved or syncs until you unlock it.
+      </p>
+      <PassphraseForm />
+    </section>
+  ) : null;
+}
 
 export function Unlock({ unlocked }: { unlocked(): void }) {
   return (
     <main class="front">
       <h1>Tideline is locked</h1>
       <p class="lead">Nothing can be read, and nothing syncs, until you give your passphrase.</p>
-      <Form action="Unlock" submit={({ passphrase }) => unlock(passphrase).then(unlocked)}>
-        <Field label="Passphrase">
-          <input
-            name="passphrase"
-            type="password"
-            required
-            autofocus
-            autocomplete="current-password"
-          />
-        </Field>
-      </Form>
+      <PassphraseForm unlocked={unlocked} takesFocus />
       <details>
         <summary>I have forgotten it</summary>
         <p>

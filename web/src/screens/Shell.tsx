@@ -23,6 +23,8 @@ import { listenForSwitcher, openSwitcher } from "./Switcher";
 import { Sync } from "./Sync";
 import { UnfinishedChanges } from "./Unfinished";
 import { amountOf, Unread } from "./Unread";
+import { useWaitingCount } from "./Links";
+import { LockedAgain } from "./Sealing";
 
 /** So many are taken in at a glance. */
 const FEW_DOCUMENTS = 10;
@@ -62,6 +64,7 @@ export function Shell({ id, me }: { id: string; me: string }) {
       </nav>
       <main>
         <Failure message={dossier.failure.value} />
+        <LockedAgain />
         {dossier.isRemoved.value && <Removed dossier={dossier} />}
         {dossier.isRemovalExpected.value && <RemovalExpected dossier={dossier} />}
         <UnfinishedChanges dossier={dossier} />
@@ -124,9 +127,10 @@ function Documents({ dossier }: Within) {
 
 function Pages({ dossier }: Within) {
   const status = dossier.status.value;
-  const alerts =
-    status?.alerts.filter((it) => !hasBanner(it) && (dossier.isAdmin.value || it.remedy)).length ??
-    0;
+  const alerts = status?.alerts.filter(
+    (it) => !hasBanner(it) && (dossier.isAdmin.value || it.remedy),
+  );
+  const toReview = (alerts?.length ?? 0) + useWaitingCount(dossier);
   const peers = status?.peers.filter(({ state }) => state !== "removed") ?? [];
   const isStuck = status?.disk_full || peers.some((peer) => peer.stuck);
   const connection = !dossier.isReachable.value
@@ -142,7 +146,7 @@ function Pages({ dossier }: Within) {
     ["changes", "What changed", unread > 0 && `${unread}`],
     ["exhibits", "Exhibits", false],
     ["search", "Search", false],
-    ["people", "People", alerts > 0 && `${alerts} to review`, true],
+    ["people", "People", toReview > 0 && `${toReview} to review`, true],
     ["excluded", "Excluded work", excluded > 0 && count(excluded, "passage")],
     ["sync", "Sync", connection, isStuck || !dossier.isReachable.value],
   ];

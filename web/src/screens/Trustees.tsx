@@ -111,6 +111,13 @@ export function ReplaceKey({ dossier, person }: Within & { person: Person }) {
           spellcheck={false}
         />
       </Field>
+      <Failure
+        message={
+          key && !isKey(key)
+            ? "That is not a key, which has 64 digits and letters from a to f."
+            : ""
+        }
+      />
       <Moments
         dossier={dossier}
         person={person}

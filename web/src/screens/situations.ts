@@ -62,6 +62,13 @@ export function situationOf(dossier: Dossier, alert: Alert): Situation {
       "Vote",
       "adds your vote",
     );
+  if (concern === "awaits_showing")
+    return tell(
+      `your vote needs that of ${who} too, who is locked out`,
+      `you decide whether ${who} may read the text that it concerns`,
+      "Show the text",
+      `lets ${who} read it and vote`,
+    );
   if (concern === "barred_key")
     return {
       now: withoutKeys(alert.message),

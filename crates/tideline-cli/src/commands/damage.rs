@@ -1,6 +1,6 @@
 //! What every command says of a damaged or half received dossier, and `tideline accept-loss`.
 
-use tideline_api::{AcceptLoss, Damage, Problem, Status};
+use tideline_api::{AcceptLoss, Damage, Problem, Role, Status};
 
 use super::{Context, Outcome};
 use crate::{
@@ -60,6 +60,9 @@ impl Context {
         if let Some(Damage { message, barred, .. }) = status.damage {
             let fate = match readmit {
                 true => "may be a member again",
+                false if status.role == Some(Role::Admin) => {
+                    "stays barred, here and by each colleague who syncs with you, until they are removed again"
+                }
                 false => {
                     "stays barred here, but colleagues who never had the removal will serve them"
                 }

@@ -95,8 +95,14 @@ impl Context {
 
     async fn settle_move(&self, dossier: &str, settlement: Settlement) -> Outcome {
         let settled = self.client.post(&within(dossier, "settle-move"), &settlement).await?;
-        self.console.report(&settled, |Settled { copied }| match settlement {
-            Settlement::Waive(_) => vec!["That removal bars them no more.".into()],
+        self.console.report(&settled, |Settled { copied, freed }| match settlement {
+            Settlement::Waive(_) if freed.is_empty() => {
+                vec!["That removal bars them no more.".into()]
+            }
+            Settlement::Waive(_) => vec![format!(
+                "That removal bars them no more. That also ends the bar on {}.",
+                list(freed, "and")
+            )],
             Settlement::TrustMover => vec!["Your files and later removals there follow it.".into()],
             Settlement::Dismiss => vec!["Those alerts are dismissed, until they change.".into()],
             Settlement::CopyMissed if copied.is_empty() => vec!["Nothing is left to copy.".into()],
@@ -179,6 +185,9 @@ fn describe(preview: &MovePreview) -> Vec<String> {
     lines.extend(
         (!left_out.is_empty()).then(|| format!("It leaves out {}.", list(left_out, "and"))),
     );
+    lines.extend((!preview.invitees.is_empty()).then(|| {
+        format!("You will have to make a new link for {}.", list(&preview.invitees, "and"))
+    }));
     lines.extend((preview.collisions > 0).then(|| {
         let collisions = count(preview.collisions, "collision");
         format!("{collisions} will stay marked there, but the wordings to choose from stay here.")

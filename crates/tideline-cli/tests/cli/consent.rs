@@ -381,21 +381,69 @@ fn the_outline_of_one_act_signs_nothing_when_it_comes_with_another() -> Result<(
 
 /// Ann removes Cat and Ben while Ben, who has heard of neither removal, moves to vote her out.
 #[test]
-#[should_panic(expected = "Cat has read on")] // Known bug.
-fn a_removal_that_arrives_after_a_vote_shows_its_subject_nothing_unasked() {
-    let story = || -> Result<String> {
-        let sandbox = Sandbox::new()?;
-        let [ann, mut ben, cat, dee] = board(&sandbox)?;
-        ["Cat", "Ben"]
-            .iter()
-            .try_for_each(|it| ann.run(&format!("revoke d {it} --yes")).map(drop))?;
-        dee.run("edit d notes --at 0 --insert SECRET")?;
-        ben.receive("d", &dee)?;
-        ben.run(&format!("vote-out d {} --yes", ann.key))?;
-        ben.receive("d", &ann)?;
-        ben.up()?;
-        _ = cat.sync("d", &ben);
-        text(&cat)
-    };
-    assert!(!story().expect("the story is played").contains("SECRET"), "Cat has read on");
+fn a_removal_that_arrives_after_a_vote_shows_its_subject_nothing_unasked() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [ann, mut ben, cat, dee] = board(&sandbox)?;
+    ["Cat", "Ben"].iter().try_for_each(|it| ann.run(&format!("revoke d {it} --yes")).map(drop))?;
+    dee.run("edit d notes --at 0 --insert SECRET")?;
+    ben.receive("d", &dee)?;
+    ben.run(&format!("vote-out d {} --yes", ann.key))?;
+    ben.receive("d", &ann)?;
+    ben.up()?;
+    _ = cat.sync("d", &ben);
+    assert!(!text(&cat)?.contains("SECRET"), "Cat has read on");
+
+    // Ann cannot stop the vote that way: Ben is asked, and his answer outlasts a restart.
+    let status = ben.json("status d")?;
+    let mut alerts = status["alerts"].as_array().into_iter().flatten();
+    let question = alerts.find(|it| it["concern"] == "awaits_showing").expect("Ben is asked");
+    let motion = question["remedy"]["vote"]["op"].as_str().unwrap_or_default();
+    assert!(crate::refusal(&ben, &format!("vote d {motion} --yes"))?.contains("--show-to"));
+    ben.down()?;
+    ben.run(&format!("vote d {motion} --yes --show-to Cat"))?;
+    ben.up()?;
+    assert!(!ben.run("status d")?.contains("needs the vote of Cat"));
+    _ = cat.sync("d", &ben);
+    assert!(text(&cat)?.contains("SECRET"));
+    cat.run(&format!("vote-out d {} --yes", ann.key))?;
+    _ = cat.sync("d", &ben);
+    assert_eq!([standing(&ben, &ben)?, standing(&ben, &cat)?], ["admin", "admin"]);
+    Ok(())
+}
+
+#[test]
+fn a_grant_that_casts_no_vote_refuses_to_name_a_motion() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = crate::founder(&sandbox)?;
+    let ben = crate::colleague(&sandbox, &ann, "Ben", "editor")?;
+    let removal = ann.field("revoke d Ben", "op")?;
+    for option in ["--drop", "--uphold"] {
+        let grant = format!("grant d {} --role editor --yes {option} {removal}", ben.key);
+        assert!(crate::refusal(&ann, &grant)?.contains("casts no vote"));
+    }
+    Ok(())
+}
+
+#[test]
+fn the_preview_of_a_removal_says_what_could_still_be_lost() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = crate::founder(&sandbox)?;
+    let mut cat = crate::colleague(&sandbox, &ann, "Cat", "editor")?;
+    let ben = crate::colleague(&sandbox, &ann, "Ben", "admin")?;
+    for name in ["deed", "lease"] {
+        std::fs::write(sandbox.path().join(name), name)?;
+        cat.run(&format!("attach d {name}"))?;
+    }
+    cat.receive("d", &ann)?;
+    cat.up()?;
+    ben.sync("d", &cat)?;
+    ben.run("fetch d lease copy")?;
+    cat.down()?;
+    let said = ben.run("revoke d Cat --yes")?;
+    for words in ["the file of “deed”.", "only on this computer", "it lapses if a more senior"]
+    {
+        assert!(said.contains(words), "{said}");
+    }
+    assert!(!ann.run("revoke d Cat --yes")?.contains("lapses"));
+    Ok(())
 }

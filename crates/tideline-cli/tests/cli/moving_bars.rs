@@ -588,3 +588,36 @@ fn a_removal_by_an_admin_who_has_not_heard_of_a_bar_frees_no_puppet() -> Result<
     assert!(concerns(&ann, &new)?.is_empty());
     Ok(())
 }
+
+#[test]
+fn a_waiver_names_everyone_else_whom_it_frees() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (new, [ann, dee, pup]) = after_a_waiver_by_mals_appointee(&sandbox, None)?;
+    let freed = ann.json(&format!("move {new} --waive Mal"))?["freed"].to_string();
+    assert!(freed.contains(&pup.key) && freed.contains(&dee.key), "{freed}");
+    Ok(())
+}
+
+#[test]
+fn a_barred_admin_who_is_not_the_mover_stays_barred_when_he_removes_his_remover() -> Result<()> {
+    for has_puppet in [false, true] {
+        let sandbox = Sandbox::new()?;
+        let mut ann = founder(&sandbox)?;
+        let ben = colleague(&sandbox, &ann, "Ben", "admin")?;
+        let mal = colleague(&sandbox, &ann, "Mal", "admin")?;
+        ben.receive("d", &ann)?;
+        let (old, new) = (id_of(&ann)?, ann.field("move d --yes", "dossier")?);
+        [&old, &new].iter().try_for_each(|it| mal.receive(it, &ann))?;
+        ben.run("revoke d Mal --yes")?;
+        let puppet = has_puppet.then(|| colleague(&sandbox, &mal, "Pup", "admin")).transpose()?;
+        let avenger = puppet.as_ref().unwrap_or(&mal);
+        avenger.run(&format!("revoke {new} Ben --yes"))?;
+        ann.receive(&new, avenger)?;
+        ann.receive(&old, &ben)?;
+        ann.up()?;
+        assert!(!gets_news(&mal, &ann, &new)?);
+        ann.run(&format!("move {new} --waive Mal"))?;
+        assert!(gets_news(&mal, &ann, &new)?);
+    }
+    Ok(())
+}

@@ -192,3 +192,46 @@ fn put_back(with_footings: bool) -> Result<()> {
     assert!(!gets(&mal, &ben, &new, "tide")?);
     Ok(())
 }
+
+#[test]
+fn an_unreadable_old_dossier_that_removed_nobody_who_came_along_stops_nothing() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let ben = colleague(&sandbox, &ann, "Ben", "editor")?;
+    colleague(&sandbox, &ann, "Mal", "editor")?;
+    ann.run("revoke d Mal --yes")?;
+    let (log, new) = (log_of(&ann, &id_of(&ann)?)?, ann.field("move d", "dossier")?);
+    fs::remove_file(&log).and_then(|()| fs::create_dir(&log))?;
+    ann.up()?;
+    assert!(gets(&ben, &ann, &new, "tide")?);
+    Ok(())
+}
+
+#[test]
+fn a_link_from_before_a_move_is_named_until_it_is_replaced() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    ann.run("invite d --role editor --name Cat")?;
+    assert!(ann.run("move d --yes")?.contains("a new link for Cat"));
+    assert!(ann.run("requests d")?.contains("The link for Cat was made before the move"));
+    ann.run("invite d --role editor --name Cat")?;
+    assert!(!ann.run("requests d")?.contains("before the move"));
+    Ok(())
+}
+
+#[test]
+fn late_work_is_copied_again_whenever_its_formatting_changes_and_only_then() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let ben = colleague(&sandbox, &ann, "Ben", "editor")?;
+    let (old, new) = (id_of(&ann)?, ann.field("move d", "dossier")?);
+    ben.run("export d late")?;
+    for text in ["The tide turns", "The tide ~~turns~~"] {
+        fs::write(sandbox.path().join("late/notes.md"), text)?;
+        ben.run("import d late")?;
+        ann.receive(&old, &ben)?;
+        assert!(ann.run(&format!("move {new} --copy-missed"))?.contains("Copied"), "{text}");
+        assert!(ann.run(&format!("move {new} --copy-missed"))?.contains("Nothing is left"));
+    }
+    Ok(())
+}

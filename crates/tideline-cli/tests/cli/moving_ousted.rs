@@ -113,11 +113,33 @@ fn nor_by_undoing_her_grant_or_by_seating_her_again_to_remove_her_twice() -> Res
         }
         ann.receive("d", &mal)?;
         let new = ann.field("move d --only Ben --despite-removal", "dossier")?;
-        // What was done before her last removal is copied as it stands.
-        let text = if is_grant_undone { "The tide turns" } else { "The tide" };
-        assert_eq!(ann.run(&format!("cat {new} notes"))?, text);
+        assert_eq!(ann.run(&format!("cat {new} notes"))?, "The tide turns");
         ann.up()?;
         assert!(gets_news(&ben, &ann, &new)? && !gets_news(&mal, &ann, &new)?);
     }
+    Ok(())
+}
+
+#[test]
+fn an_earlier_removal_is_not_undone_at_a_colleagues_cost_but_its_author_stays_behind() -> Result<()>
+{
+    let sandbox = Sandbox::new()?;
+    let mal = founder(&sandbox)?;
+    let ben = colleague(&sandbox, &mal, "Ben", "editor")?;
+    let max = colleague(&sandbox, &mal, "Max", "admin")?;
+    let ann = colleague(&sandbox, &mal, "Anna", "admin")?;
+    ann.run("edit d notes --at 8 --insert ' turns'")?;
+    purge(&sandbox, &mal, &ann)?;
+    max.receive("d", &mal)?;
+    max.run(&format!("grant d {} --role admin --yes", ann.key))?;
+    ben.receive("d", &max)?;
+    ben.run("edit d notes --at 0 --insert 'Later. '")?;
+    max.receive("d", &ben)?;
+    max.run("revoke d Anna --yes")?;
+    ann.receive("d", &max)?;
+    let new = ann.field("move d --despite-removal", "dossier")?;
+    assert_eq!(ann.run(&format!("cat {new} notes"))?, "Later. The tide");
+    let members = json!({ &ann.key: "admin", &ben.key: "editor" });
+    assert_eq!(ann.json(&format!("members {new}"))?["members"], members);
     Ok(())
 }

@@ -304,3 +304,50 @@ fn half_a_copy_whose_peer_is_killed_at_once_stays_a_part_though_its_record_is_lo
     assert!(bob.run("status d")?.contains("sends nothing until it has heard"));
     Ok(())
 }
+
+#[test]
+fn repeating_a_lost_removal_takes_back_only_its_subjects_later_promotions() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let [dee, ed] = ["Dee", "Ed"].map(|it| colleague(&sandbox, &ann, it, "reader"));
+    let (dee, ed, mal) = (dee?, ed?, colleague(&sandbox, &ann, "Mal", "admin")?);
+    mal.run(&format!("grant d {} --role editor --yes", dee.key))?;
+    ann.receive("d", &mal)?;
+    ann.run("revoke d Mal --yes")?;
+    ruin(&ann, 0)?;
+    mal.run(&format!("grant d {} --role admin --yes", ed.key))?;
+    ann.receive("d", &mal)?;
+    assert!(ann.run("revoke d Mal --yes")?.contains("This also demotes Ed"));
+    assert_eq!([standing(&ann, &dee)?, standing(&ann, &ed)?], ["editor", "reader"]);
+    Ok(())
+}
+
+#[test]
+fn colleagues_keep_the_bar_of_an_admin_who_has_accepted_the_loss_of_a_removal() -> Result<()> {
+    for is_readmitted in [false, true] {
+        let sandbox = Sandbox::new()?;
+        let ann = founder(&sandbox)?;
+        let mut ben = colleague(&sandbox, &ann, "Ben", "admin")?;
+        let eve = colleague(&sandbox, &ann, "Eve", "editor")?;
+        ben.receive("d", &eve)?;
+        ann.run("revoke d Eve --yes")?;
+        ruin(&ann, 1)?;
+        ruin(&ann, 0)?;
+        ann.run("accept-loss d --yes")?;
+        ben.receive("d", &ann)?;
+        ben.up()?;
+        assert!(!reads_news_at(&eve, &ben)?);
+        assert!(ben.run("status d")?.contains("has lost a removal of Eve"));
+        if is_readmitted {
+            ann.run("accept-loss d --readmit --yes")?;
+            ben.receive("d", &ann)?;
+        } else {
+            ben.run("revoke d Eve --yes")?;
+            _ = eve.sync("d", &ben);
+            assert_eq!(eve.run("cat d notes")?, "The tide");
+            ben.run(&format!("grant d {} --role editor --yes", eve.key))?;
+        }
+        assert!(reads_news_at(&eve, &ben)?);
+    }
+    Ok(())
+}

@@ -150,3 +150,33 @@ fn two_admins_who_replace_the_same_key_at_once_bar_nobody() -> Result<()> {
     assert!(!has_barred_key(&ann)? && gets_news(&new, &ann, "d")?);
     Ok(())
 }
+
+#[test]
+fn replacing_a_key_names_the_other_dossiers_in_which_it_still_counts() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let (gus, new) = (colleague(&sandbox, &ann, "Gus", "editor")?, Laptop::new(&sandbox, "New")?);
+    for name in ["harbour", "quay"] {
+        ann.run(&format!("new {name}"))?;
+        ann.run(&format!("grant {name} {} --role editor --yes", gus.key))?;
+    }
+    let replace = |rest| ann.run(&format!("replace-key {rest} {} {}", gus.key, new.key));
+    let said = replace("--yes d")?;
+    assert!(said.contains("“harbour”") && said.contains("“quay”"), "{said}");
+    assert!(replace("--json harbour")?.contains("still counts in “quay”"));
+    assert!(!replace("--yes quay")?.contains("still counts in"));
+    Ok(())
+}
+
+#[test]
+fn a_trustee_whom_a_thief_has_struck_back_at_is_told_whose_vote_his_proposal_needs() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [thief, ben, _] = crate::trustees::trustees(&sandbox, ["Ann", "Ben", "Cy"])?;
+    ben.run(&format!("replace-key d {} {} --yes", thief.key, Laptop::new(&sandbox, "New")?.key))?;
+    thief.receive("d", &ben)?;
+    thief.run("contest d --yes")?;
+    ben.receive("d", &thief)?;
+    let status = ben.run("status d")?;
+    assert!(status.contains("would undo it. It has your vote, and needs 1 more"), "{status}");
+    Ok(())
+}

@@ -79,7 +79,9 @@ impl View<'_> {
     }
 
     /// Whether a bar stays though its author is an admin no more. It does if another admin had recorded
-    /// it by then, so he can raise none afterwards. But its subject can still escape by removing him.
+    /// it by then, so he can raise none afterwards, or if he has only been struck back at and could undo
+    /// that. But the mover can still escape by removing him, since nobody may be left to waive her bar.
+    /// So can any admin once she is gone.
     fn outlasts_its_author(&self, missed: &MissedRemoval) -> bool {
         let (graph, ledger, roster) = (self.graph(), self.ledger(), self.roster());
         let was_admin = |who| {
@@ -88,15 +90,29 @@ impl View<'_> {
         };
         let departures =
             ledger.revocations_of(missed.author).iter().filter(|&&it| roster.stands(it));
-        let is_escape = departures.clone().any(|&it| ledger.get(it).author == missed.who);
-        if is_escape || !was_admin(missed.author) {
+        let removers = BTreeSet::from_iter(departures.clone().map(|&it| ledger.get(it).author));
+        let can_revoke = |who| ledger.seats_of(who).iter().any(|it| roster.can_revoke(ledger, it));
+        let has_arbiter = self.founder().is_some_and(|it| it != missed.who && can_revoke(it));
+        if !has_arbiter && removers.contains(&missed.who) || !was_admin(missed.author) {
             return false;
+        }
+        if has_arbiter && can_revoke(missed.author) && self.is_only_struck_back_at(missed) {
+            return true;
         }
         self.records_of(missed).any(|op| {
             graph.author(op) != missed.author
                 && was_admin(graph.author(op))
                 && !departures.clone().any(|&it| self.is_recorded_after(op, it))
         })
+    }
+
+    /// Whether nobody has removed the author of a missed removal but its subject and his appointees.
+    /// Word of that is enough, as it is to end the author's role.
+    fn is_only_struck_back_at(&self, missed: &MissedRemoval) -> bool {
+        let Permissions { ledger, roster, .. } = self.permissions();
+        let standing = ledger.revocations_of(missed.author).iter().filter(|&&it| roster.stands(it));
+        let removers = BTreeSet::from_iter(standing.map(|&it| ledger.get(it).author));
+        !removers.is_empty() && removers.is_subset(&self.unvouched_admins(&[missed.who].into()))
     }
 
     /// The edits that record a removal which missed the move.

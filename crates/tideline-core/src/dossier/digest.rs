@@ -99,6 +99,7 @@ fn adds_to_state(setting: &Setting) -> bool {
     match setting {
         Setting::Hub(_, is_set) | Setting::Version(_, is_set) => *is_set,
         Setting::HubOnLink(..) | Setting::ProvenVersion(_) => true,
+        Setting::RemovalLost(_, is_lost) => *is_lost,
         Setting::MovedTo(dossier) => dossier.is_some(),
         Setting::MovedFrom(_) | Setting::Waived(..) | Setting::Transcribed(_) => true,
         Setting::Unfinished(_, document) => document.is_some(),

@@ -23,6 +23,7 @@ mod formatting;
 mod hubs;
 mod inheritance;
 mod lapsed;
+mod lost_removals;
 mod merge;
 mod missed_removals;
 mod moving;

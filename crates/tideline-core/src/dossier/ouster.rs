@@ -6,13 +6,15 @@
 use std::collections::BTreeSet;
 
 use super::Dossier;
-use crate::{Key, Log, Op, OpId, Pack, Permissions, Refusal, Role, graph::Cut};
+use crate::{Key, Log, Op, OpId, Pack, Permissions, Refusal, Role, graph::Cut, rule::Entry};
 
-/// The revocations that have closed the last seat which someone held as an admin.
+/// The revocations that have ended someone's time as an admin.
 #[derive(Clone, Debug)]
 pub struct Ouster {
     /// Who signed them.
     pub authors: BTreeSet<Key>,
+    /// Those who closed an earlier seat of hers as an admin, and did not give it back.
+    pub earlier_authors: BTreeSet<Key>,
     subject: Key,
     revocations: Vec<OpId>,
 }
@@ -22,13 +24,44 @@ impl Dossier {
     pub fn ouster_of(&self, who: Key) -> Option<Ouster> {
         let Permissions { ledger, roster, .. } = self.permissions();
         let seats = ledger.seats_of(who).iter().filter(|it| it.role == Role::Admin);
-        let last = seats.max_by_key(|it| (roster.stands(it.grant), it.rank))?;
-        let closers = roster.behind_closure(ledger, last);
-        let authors = BTreeSet::from_iter(closers.iter().map(|&it| ledger.get(it).author));
-        let revocations = closers.into_iter().map(|it| ledger.id(it)).collect();
-        let is_ousted =
-            roster.role(who) < Some(Role::Admin) && !authors.is_empty() && !authors.contains(&who);
-        is_ousted.then_some(Ouster { authors, subject: who, revocations })
+        let author = |&it: &Entry| ledger.get(it).author;
+        let mut seats = Vec::from_iter(seats);
+        seats.sort_by_key(|it| (roster.stands(it.grant), it.rank));
+        let mut closers = BTreeSet::from_iter(roster.behind_closure(ledger, seats.last()?));
+        let is_by_others = !closers.is_empty() && closers.iter().all(|it| author(it) != who);
+        if roster.role(who) == Some(Role::Admin) || !is_by_others {
+            return None;
+        }
+        let mut earlier_authors = BTreeSet::new();
+        for pair in seats.windows(2).rev() {
+            let (mut earlier, regrant) = (roster.behind_closure(ledger, pair[0]), pair[1].grant);
+            earlier.retain(|it| ledger.in_past(*it, regrant) && author(it) != who);
+            let removers = closers.iter().chain(&earlier).map(author).collect();
+            if earlier.iter().any(|&it| self.is_worth_undoing(who, it, &removers)) {
+                closers.extend(earlier);
+            } else {
+                earlier_authors
+                    .extend(earlier.iter().map(author).filter(|&it| it != author(&regrant)));
+            }
+        }
+        Some(Ouster {
+            authors: closers.iter().map(author).collect(),
+            earlier_authors,
+            subject: who,
+            revocations: closers.into_iter().map(|it| ledger.id(it)).collect(),
+        })
+    }
+
+    /// Whether to go back to before an earlier `revocation` of `who`, who was then seated again. That must
+    /// have some work of hers to bring back, and leave behind nobody's but that of her `removers`.
+    fn is_worth_undoing(&self, who: Key, revocation: Entry, removers: &BTreeSet<Key>) -> bool {
+        let (graph, view) = (self.graph(), self.now());
+        let Some(revocation) = self.permissions().op_of(revocation) else { return false };
+        let tips_of =
+            |author| graph.branches_of(author, Log::Edits).iter().map(|&it| graph.branch(it).tip());
+        let others = graph.ledger().named().filter(|it| !removers.contains(it));
+        tips_of(who).any(|tip| !view.counts(tip))
+            && !graph.history(others.flat_map(tips_of)).contains(graph, revocation)
     }
 
     /// A copy without the `ouster` and all that follows it, so that what it excluded counts again. But

@@ -24,9 +24,11 @@ impl OwnBars {
 }
 
 impl View<'_> {
-    /// The bars on [keys that were replaced across a removal](View::crossed_replacements).
+    /// The bars on [keys that were replaced across a removal](View::crossed_replacements), and on
+    /// [those whose removal was lost](View::unrepeated_lost_removals).
     pub fn own_bars(&self) -> OwnBars {
-        let subjects = BTreeSet::from_iter(self.crossed_replacements().iter().map(|it| it.new));
+        let mut subjects = BTreeSet::from_iter(self.unrepeated_lost_removals().into_keys());
+        subjects.extend(self.crossed_replacements().iter().map(|it| it.new));
         if subjects.is_empty() {
             return OwnBars::default();
         }

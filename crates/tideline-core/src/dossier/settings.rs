@@ -5,7 +5,7 @@ use imbl::OrdSet;
 
 use super::catalogue::{Catalogue, EARLIEST, LATEST, Subject, Succession};
 use crate::{
-    Digest, Edit, ExhibitFact, Op,
+    Digest, Edit, ExhibitFact, Key, Op,
     graph::{Effect, Graph},
 };
 
@@ -58,6 +58,12 @@ impl Settings {
     pub fn of_hubs(&self) -> impl Iterator<Item = Op> {
         self.down_from(Subject::Hub([u8::MAX; 32]))
             .map_while(|(subject, op)| matches!(subject, Subject::Hub(_)).then_some(op))
+    }
+
+    /// The setting in force for each person whose removal has ever been called lost.
+    pub fn of_lost_removals(&self) -> impl Iterator<Item = Op> {
+        self.down_from(Subject::RemovalLost(Key([u8::MAX; 32])))
+            .map_while(|(subject, op)| matches!(subject, Subject::RemovalLost(_)).then_some(op))
     }
 
     /// Every setting that gives a version a name or takes one away.

@@ -100,6 +100,8 @@ impl View<'_> {
     pub(super) fn would_not_vouch(&self, by: Key, who: Key, role: Role) -> bool {
         let last = self.permissions().ledger.authored_by(by).last();
         last.is_some_and(|&it| self.demotes(it, who, role))
-            && (self.moved_from().is_some() || self.own_bars().everyone.contains(&who))
+            && (self.moved_from().is_some()
+                || self.own_bars().everyone.contains(&who)
+                || self.lost_removals().contains_key(&who))
     }
 }

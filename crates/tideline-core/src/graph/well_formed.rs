@@ -193,6 +193,7 @@ impl Graph {
     fn check_setting(&self, setting: &Setting) -> Result<(), Malformed> {
         match *setting {
             Setting::Title(_) | Setting::Hub(..) | Setting::MovedTo(_) => Ok(()),
+            Setting::RemovalLost(..) => Ok(()),
             Setting::MovedFrom(_) | Setting::Waived(..) | Setting::HubOnLink(..) => Ok(()),
             Setting::Transcribed(ref record) => require(
                 record.size_bytes() <= limits::TRANSCRIPTION_BYTES,

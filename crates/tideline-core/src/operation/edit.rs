@@ -100,6 +100,9 @@ pub enum Setting {
     /// That this revocation, in the dossier from which this one was moved, is not to bar this person
     /// here. Only an admin can say so.
     Waived(Key, OpId),
+    /// Whether the author's disk has lost a removal of this person, who is to be sent nothing new until
+    /// that is repeated. Only an admin can say so.
+    RemovalLost(Key, bool),
     /// A permission operation of an earlier dossier, for the members who do not hold that.
     Transcribed(Box<Transcription>),
     /// How an attached file is listed.
@@ -397,6 +400,7 @@ impl Setting {
                 | Self::HubOnLink(..)
                 | Self::MovedTo(_)
                 | Self::Waived(..)
+                | Self::RemovalLost(..)
         )
     }
 
@@ -469,6 +473,11 @@ impl Setting {
                 out.put(&who.0);
                 out.put(&revocation.0);
             }
+            Self::RemovalLost(who, is_lost) => {
+                out.put_byte(20);
+                out.put(&who.0);
+                out.put_byte((*is_lost).into());
+            }
             Self::Transcribed(record) => {
                 out.put_byte(14);
                 record.encode(out);
@@ -504,6 +513,7 @@ impl Setting {
             14 => Self::Transcribed(Box::new(Transcription::decode(from)?)),
             15 => Self::HubOnLink(Key::decode(from)?, name(from)?, from.flag()?),
             16 => Self::ProvenVersion(name(from)?),
+            20 => Self::RemovalLost(Key::decode(from)?, from.flag()?),
             _ => return Err(Malformed::Unknown("setting").into()),
         })
     }

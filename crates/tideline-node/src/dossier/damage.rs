@@ -281,6 +281,12 @@ fn write_inventory(records: &Records, name: &str, bytes: &[u8]) -> Result<(), Er
     })
 }
 
+/// The latest inventory of a dossier that is not open, unless that one is lost.
+pub(super) fn latest_inventory(records: &Records) -> Option<Inventory> {
+    let newest = read_inventories(records).into_iter().flatten().max_by_key(|&(_, serial)| serial);
+    newest.filter(|&(_, serial)| serial >= records.anchored_serial()).map(|(it, _)| it)
+}
+
 /// Each copy that can be read.
 fn read_inventories(records: &Records) -> [Option<(Inventory, u32)>; 2] {
     INVENTORIES.map(|name| decode_inventory(&records.get(name).ok()??))

@@ -20,6 +20,7 @@ pub(crate) mod origin;
 mod room;
 pub(crate) mod sending;
 pub(crate) mod set_aside;
+mod showings;
 pub(crate) mod summary;
 mod tie;
 pub(crate) mod worker;

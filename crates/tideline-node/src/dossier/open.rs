@@ -66,6 +66,8 @@ pub struct Report {
     pub damage: Option<Damage>,
     /// Who looks like a member, and is sent nothing new because the disk lost a removal.
     pub barred: Vec<Key>,
+    /// What the user has agreed to show to removed trustees.
+    pub showings: tideline_sync::Showings,
     /// Whether the copy is restored, and sends nothing until it has heard a member or a hub.
     pub must_listen: bool,
     /// The trustees for whom the user's votes wait, because the copy is restored.
@@ -145,6 +147,7 @@ impl OpenDossier {
         let mut replica =
             Replica::new(peer.signer().clone(), loader, LogDisk::new(log), is_complete, peer.now());
         replica.share_notice_budget(peer.0.notice_budget.clone());
+        replica.limit_showings(super::showings::read(&records));
         if damage_records.may_have_lost_removals() {
             replica.note_lost_removals(peer.now());
         }
@@ -411,6 +414,7 @@ impl OpenDossier {
             set_aside: replica.operations_set_aside(),
             damage: replica.damage(),
             barred: replica.barred(),
+            showings: self.showings(),
             must_listen: replica.must_listen(),
             unheard_trustees: replica.unheard_trustees(),
             disk_full: replica.disk().is_full,

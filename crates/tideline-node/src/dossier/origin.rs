@@ -12,7 +12,7 @@ use std::{
 
 use tideline_core::{Author, Dossier, Inheritance, Key, LostRemovals, OpId, OwnBars, Role};
 
-use super::footing::Footings;
+use super::{damage::latest_inventory, footing::Footings};
 use crate::{OpenDossier, Peer, peer::Slot, unix_seconds};
 
 /// The people who are sent nothing new, though no removal of them is applied.
@@ -96,9 +96,10 @@ impl OpenDossier {
     pub fn barred(&self) -> Barred {
         let (view, mut everyone) =
             (self.dossier().now(), BTreeSet::from_iter(self.replica.barred()));
-        let own = view.own_bars();
+        let own = self.own_bars.clone();
         let (mut missed, mut promoted) = (own.subjects.clone(), own.promoted.clone());
         everyone.extend(&own.everyone);
+        promoted.extend(self.replica.promoted_by_the_barred());
         if let Some(inheritance) = &self.inheritance {
             let binding = inheritance.missed.iter().filter(|it| view.is_binding(it));
             missed
@@ -178,7 +179,13 @@ impl OpenDossier {
         match self.peer.consult_origin(self.replica.dossier().id(), inheritance.ancestors()) {
             Some(Ok(old)) => _ = self.inherit(&old),
             Some(Err(dossier)) => {
-                let loss = LostRemovals { dossier, is_awaited: true, subjects: BTreeSet::new() };
+                // The inventory lists the removals in that log, but not those that it records of a still older one.
+                let inventory = latest_inventory(&self.peer.home().dossier_records(&dossier.0));
+                let carried = inheritance.origin.carried.keys().copied();
+                let is_clear = inheritance.ancestors() == [dossier]
+                    && inventory.is_some_and(|it| it.clears(carried));
+                let loss =
+                    LostRemovals { dossier, is_awaited: !is_clear, subjects: BTreeSet::new() };
                 inheritance.losses.insert(dossier, loss);
             }
             None => {}

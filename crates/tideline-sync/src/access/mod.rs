@@ -10,6 +10,7 @@ mod fallen;
 mod line_needed;
 mod readable;
 mod repeated;
+mod showings;
 
 pub(crate) use awaited_votes::motions_awaiting;
 pub use clearing::clearing_notices;
@@ -17,6 +18,7 @@ pub(crate) use credentials::{chain_leads_to, introducer, is_invited};
 pub use credentials::{credentials, is_genuine_chain, latest_grants};
 pub(crate) use deciding::{could_clear_someone, deciding};
 pub(crate) use readable::ReadablePast;
+pub use showings::Showings;
 
 /// How a peer is treated.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

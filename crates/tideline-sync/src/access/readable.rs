@@ -5,11 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use tideline_core::{
     Key, Permissions,
     graph::{Cut, Graph},
-    rule::{Entry, Ledger, Roster, Seat},
+    rule::{Entry, Ledger, Seat},
 };
 
-use super::{fallen::fallen_revocations, repeated::only_repeat_a_removal};
-use crate::limits;
+use super::{
+    fallen::fallen_revocations, repeated::only_repeat_a_removal,
+    showings::motions_that_would_restore,
+};
+use crate::session::Local;
 
 /// For each of someone's seats, the past that all the revocations behind its closing share. Because
 /// it is what they *share*, a later revocation widens nothing, whoever signs it. The past of a notice
@@ -57,10 +60,11 @@ impl ReadablePast {
         self.sent.iter().any(|shared| !shared.is_empty() && shared.iter().all(is_beside))
     }
 
-    /// Works out what `reader` may read on the laptop of `me`. They hold the seats of `who`, or are
+    /// Works out what `reader` may read on this laptop. They hold the seats of `who`, or are
     /// the guest of `who`, in which case no grant to them stands and they are sent nothing. With no
     /// reader nothing is sent either.
-    pub fn update(&mut self, permissions: Permissions, me: Key, who: Key, reader: Option<Key>) {
+    pub fn update(&mut self, local: Local, who: Key, reader: Option<Key>) {
+        let Local { permissions, me, showings, .. } = local;
         let Permissions { graph, roster, applied_roster, .. } = permissions;
         let ledger = graph.ledger();
         let mut known = std::mem::take(self).parts;
@@ -94,9 +98,14 @@ impl ReadablePast {
                 }
             }
         }
-        for motion in reader.iter().flat_map(|&it| motions_that_would_restore(permissions, me, it))
-        {
-            self.send(permissions, vec![motion], &mut known);
+        let Some(reader) = reader else { return };
+        for motion in motions_that_would_restore(permissions, me, reader) {
+            if showings.is_none_or(|it| it.allows(ledger.id(motion), reader)) {
+                self.send(permissions, vec![motion], &mut known);
+            } else {
+                // She may hold it from someone else, and her vote then refers to it.
+                self.add(permissions, vec![motion], &mut known);
+            }
         }
     }
 
@@ -140,33 +149,6 @@ fn applied_behind_closure(permissions: Permissions, seat: &Seat) -> Option<Vec<E
         revocations.extend(roster.behind_closure(ledger, seat));
     }
     revocations.into_iter().map(|entry| permissions.op_of(entry).map(|_| entry)).collect()
-}
-
-/// The latest revocations for which `me` has voted, and that would make the trustee `who` a member
-/// again if they were carried. A trustee cannot vote for a motion without its past. So by casting
-/// such a vote, which says that the trustee should not have been removed, `me` shows it to them, but
-/// only once it lacks no votes but those of the trustees whom it would restore.
-fn motions_that_would_restore(permissions: Permissions, me: Key, who: Key) -> Vec<Entry> {
-    let Permissions { ledger, roster, .. } = permissions;
-    // Someone who is barred may look like a member, whom any motion at all would leave one.
-    if !roster.trustees().contains(&who) || roster.role(who).is_some() {
-        return Vec::new();
-    }
-    let endorsed = ledger.authored_by(me).iter().rev().filter_map(|&entry| ledger.motion(entry));
-    let is_open = |&motion: &Entry| {
-        ledger.is_revocation(motion)
-            && permissions.op_of(motion).is_some()
-            && !roster.is_carried(motion)
-            && roster.voters(motion).any(|voter| voter == me)
-    };
-    let awaits_them = |&motion: &Entry| {
-        let outcome = Roster::decide_with_quorum_for(ledger, &[motion]);
-        let is_restored = |&it: &Key| roster.role(it).is_none() && outcome.role(it).is_some();
-        let restored = roster.trustees().iter().copied().filter(is_restored);
-        let votes = BTreeSet::from_iter(restored.chain(roster.voters(motion)));
-        is_restored(&who) && votes.len() >= roster.quorum() as usize
-    };
-    endorsed.filter(is_open).take(limits::MOTIONS_SHOWN).filter(awaits_them).collect()
 }
 
 impl SharedPast {

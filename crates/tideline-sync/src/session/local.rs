@@ -32,6 +32,8 @@ pub(crate) struct Local<'a> {
     pub sendable: Option<&'a Cut>,
     /// The people whom the host bars, for a removal in another dossier.
     pub barred_by_host: &'a BTreeSet<Key>,
+    /// What removed trustees may be shown, if the host asks the user about that.
+    pub showings: Option<&'a crate::Showings>,
     /// The people whose removal only stands in for one that the disk has lost.
     pub denied_text: &'a Removals,
     /// The sponsors whose allowance is used up here.

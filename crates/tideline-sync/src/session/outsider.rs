@@ -125,7 +125,7 @@ impl Outsider {
             let reader = Some(self.peer).filter(|it| {
                 !local.barred_by_host.contains(it) && !local.denied_text.contains_key(it)
             });
-            self.readable.update(permissions, local.me, subject, reader);
+            self.readable.update(local, subject, reader);
             let mut entries = match knows_us {
                 true => Vec::new(),
                 false => standing_of_both(local, self.peer, self.introducer),

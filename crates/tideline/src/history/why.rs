@@ -186,6 +186,8 @@ fn setting_summary(view: &View, setting: &Setting) -> String {
             "waived what the move left out of its records".into()
         }
         Setting::Waived(who, _) => format!("waived a removal of {who:.8} in the old dossier"),
+        Setting::RemovalLost(who, true) => format!("barred {who:.8}, whose removal was lost"),
+        Setting::RemovalLost(who, false) => format!("lifted the bar on {who:.8}"),
         Setting::MovedTo(None) => "called off the move to another dossier".into(),
         Setting::DocumentName(_, name) => format!("renamed a document {}", excerpt(name.chars())),
         Setting::DocumentDeleted(op, true) => format!("deleted the document {}", document(*op)),

@@ -242,7 +242,7 @@ fn of_missed_removals(new: &Dossier, old: &Dossier, inheritance: &Inheritance) -
             true => "else, since this laptop cannot show your colleagues that removal",
             false => "whom only they have let in",
         };
-        let message = format!(
+        let mut message = format!(
             "{author} removed {who} from the old dossier, and that missed the move. Nothing new is \
              sent to them, or to anyone {others}."
         );
@@ -254,6 +254,7 @@ fn of_missed_removals(new: &Dossier, old: &Dossier, inheritance: &Inheritance) -
         );
         if !appointees.is_empty() {
             let names = people(&view, appointees.iter().copied());
+            message += &format!(" To let the barred stay lets {names} read too.");
             hint +=
                 &format!(" To repeat it also removes {names}, whom only the barred have let in.");
         }

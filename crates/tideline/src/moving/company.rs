@@ -87,7 +87,8 @@ impl Company {
     }
 
     /// Who must stay behind when the dossier is moved as it was `then`, before the mover's `ouster`:
-    /// its authors, who could bar her, and anyone who has been removed by `now` and is not asked for.
+    /// its authors, who could bar her, and unless they are asked for, her earlier removers and anyone
+    /// who has been removed by `now`.
     pub fn left_by(
         ouster: &Ouster,
         then: &View,
@@ -96,7 +97,10 @@ impl Company {
     ) -> Result<Vec<Key>, Problem> {
         let asked = request.only.iter().map(|it| lookup::person(then, it));
         let asked = asked.collect::<Result<Vec<_>, _>>()?;
-        let is_gone = |key| now.permissions().roster.role(key).is_none() && !asked.contains(&key);
+        let is_gone = |key| {
+            let is_out = now.permissions().roster.role(key).is_none();
+            (is_out || ouster.earlier_authors.contains(&key)) && !asked.contains(&key)
+        };
         let members = then.roster().members().map(|(key, _)| key);
         Ok(members.filter(|&key| ouster.authors.contains(&key) || is_gone(key)).collect())
     }

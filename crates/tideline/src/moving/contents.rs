@@ -111,29 +111,32 @@ impl Contents {
         self.settings.retain(|setting| {
             matches!(setting, Setting::Exhibit { attachment, .. } if !listed.contains(&attachment.id()))
         });
-        let remarks = |view: &View| {
-            let mut all = BTreeMap::<Op, Vec<String>>::new();
-            for Thread { document, remarks, .. } in view.threads() {
-                all.entry(document).or_default().extend(remarks.iter().map(|it| it.text.into()));
-            }
-            all
-        };
-        let (said_then, said_now) = (remarks(then), remarks(now));
-        let mut here = BTreeSet::new();
-        let said_here = remarks(new);
+        let (said_then, said_now, mut said_here) =
+            (discussions(then), discussions(now), discussions(new));
+        let mut here = BTreeMap::<_, Vec<Spans>>::new();
         for it in new.documents() {
-            let said = said_here.get(&it.op).map_or(0, Vec::len);
-            here.insert((new.document_name(it.root), new.text(it.root), said));
+            let said = said_here.remove(&it.op).unwrap_or_default();
+            let copies =
+                here.entry((new.document_name(it.root).to_owned(), new.text(it.root), said));
+            copies.or_default().push(new.spans(it.root));
         }
         self.documents.retain(|op, document| {
             let root = now.graph().chars_of(*op).start;
+            let reading = |view: &View| {
+                (view.document_name(root).to_owned(), view.text(root), view.spans(root))
+            };
             let was_copied = then.lists(*op)
-                && (then.text(root), then.spans(root)) == (now.text(root), now.spans(root))
+                && reading(then) == reading(now)
                 && said_then.get(op) == said_now.get(op);
             let room = document.name.floor_char_boundary(limits::NAME_BYTES - MISSED.len());
             document.name.replace_range(room.., MISSED);
-            let said = document.comments.iter().map(|it| it.remarks.len()).sum();
-            !was_copied && !here.contains(&(document.name.as_str(), document.text.clone(), said))
+            let mut said = Vec::from_iter(
+                document.comments.iter().map(|it| (it.remarks.clone(), it.is_resolved)),
+            );
+            said.retain(|(remarks, _)| !remarks.is_empty());
+            said.sort();
+            let copies = here.get(&(document.name.clone(), document.text.clone(), said));
+            !was_copied && !copies.is_some_and(|it| it.contains(&document.spans))
         });
         self
     }
@@ -203,6 +206,20 @@ impl Comment {
         }
         Ok(())
     }
+}
+
+/// The remarks of each comment on a document and whether it is resolved, in an order that any copy shares.
+type Discussion = Vec<(Vec<String>, bool)>;
+
+/// The discussion of each document that has comments.
+fn discussions(view: &View) -> BTreeMap<Op, Discussion> {
+    let mut all = BTreeMap::<Op, Discussion>::new();
+    for Thread { document, remarks, resolved, .. } in view.threads() {
+        let remarks = remarks.iter().map(|it| it.text.into()).collect();
+        all.entry(document).or_default().push((remarks, resolved));
+    }
+    all.values_mut().for_each(|discussion| discussion.sort());
+    all
 }
 
 /// A name as it is shown, unless the number of a namesake has made it too long to be signed.

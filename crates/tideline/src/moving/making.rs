@@ -79,7 +79,7 @@ impl Service {
         let me = self.peer.key();
         let plan = move || {
             let mut copy = now.clone();
-            if let Some(ouster) = ouster {
+            if let Some(ouster) = ouster.and_then(|_| now.ouster_of(me)) {
                 copy = now.before(&ouster)?;
                 let left = Company::left_by(&ouster, &copy.now(), &now.now(), &request)?;
                 request.without.extend(left.iter().map(ToString::to_string));

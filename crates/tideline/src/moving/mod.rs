@@ -64,6 +64,8 @@ pub struct MovePreview {
     pub members: Vec<Person>,
     /// The members who would not, by request or because word of their removal has come.
     pub left_out: Vec<Person>,
+    /// The names on the user's open invitations, whose links would lead only to the old dossier.
+    pub invitees: Vec<String>,
     /// The new dossier's trustees.
     pub trustees: Vec<Person>,
     /// How many of them carry a motion.
@@ -101,7 +103,7 @@ pub async fn preview_move(
     request: Move,
 ) -> Result<MovePreview, Problem> {
     let Plan { copy: old, company, surveys, .. } = service.plan_move(dossier, request).await?;
-    let queue = service.queues.of(old.id());
+    let (queue, invitees) = (service.queues.of(old.id()), service.invitees(old.id()).await?);
     let describe = move || {
         let view = old.now();
         let people = |keys: &[Key]| Vec::from_iter(keys.iter().map(|&it| Person::of(&view, it)));
@@ -113,6 +115,7 @@ pub async fn preview_move(
             unfinished: Unfinished::all(&view),
             members: people(&Vec::from_iter(company.members.iter().map(|it| it.key))),
             left_out: people(&company.left_out),
+            invitees,
             trustees: people(&company.trustees),
             quorum: company.quorum,
             weakness: weakness(company.trustees.len(), company.quorum as usize).map(String::from),

@@ -78,6 +78,7 @@ pub(super) fn is_work(piece: &Piece) -> bool {
         Setting::MovedTo(_)
             | Setting::Transcribed(_)
             | Setting::Waived(..)
+            | Setting::RemovalLost(..)
             | Setting::HubOnLink(..)
     )
 }

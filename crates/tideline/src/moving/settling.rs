@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use tideline_core::{Dossier, Inheritance, Role, Setting};
+use tideline_core::{Dossier, Inheritance, Key, Role, Setting};
 use utoipa::ToSchema;
 
 use super::{contents::Contents, pointer::copied};
-use crate::{Kind, Problem, Service, lookup, service::Desk};
+use crate::{Kind, Person, Problem, Service, lookup, service::Desk};
 
 /// What to do about a move's alerts.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -30,6 +30,9 @@ pub enum Settlement {
 pub struct Settled {
     /// The names of the documents and exhibits that were copied.
     pub copied: Vec<String>,
+    /// The other members whose bars a waiver has ended.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub freed: Vec<Person>,
 }
 
 /// Settles something that a move missed.
@@ -39,7 +42,9 @@ pub async fn settle_move(
     settlement: Settlement,
 ) -> Result<Settled, Problem> {
     match settlement {
-        Settlement::Waive(who) => service.with(dossier, move |desk| waive(desk, &who)).await?,
+        Settlement::Waive(who) => {
+            return service.with(dossier, move |desk| waive(desk, &who)).await;
+        }
         Settlement::CopyMissed => return service.copy_missed(dossier).await,
         Settlement::TrustMover => service.trust_mover(dossier).await?,
         Settlement::Dismiss => {
@@ -51,7 +56,7 @@ pub async fn settle_move(
     Ok(Settled::default())
 }
 
-fn waive(desk: &mut Desk, typed: &str) -> Result<(), Problem> {
+fn waive(desk: &mut Desk, typed: &str) -> Result<Settled, Problem> {
     desk.require(Role::Admin)?;
     let (inheritance, view) = (inheritance(desk)?, desk.dossier().now());
     // A colleague may keep a bar by the records that someone who holds the old dossier knows is lifted.
@@ -74,7 +79,11 @@ fn waive(desk: &mut Desk, typed: &str) -> Result<(), Problem> {
         let cause = "no removal of them is waiting to be repeated or waived";
         return Err(Kind::NotFound.because(cause, "`tideline status` lists those that are"));
     }
-    desk.sign(|author| edits.iter().try_for_each(|edit| author.edit(edit).map(drop)))
+    desk.sign(|author| edits.iter().try_for_each(|edit| author.edit(edit).map(drop)))?;
+    let view = desk.dossier().now();
+    let is_freed = |&it: &Key| it != who && view.roster().role(it).is_some() && !desk.open.bars(it);
+    let freed = inheritance.barred.into_iter().filter(is_freed).map(|it| Person::of(&view, it));
+    Ok(Settled { freed: freed.collect(), ..Settled::default() })
 }
 
 fn inheritance(desk: &mut Desk) -> Result<Inheritance, Problem> {
@@ -124,7 +133,7 @@ impl Service {
             if !copied.is_empty() {
                 desk.sign(|author| contents.write(author))?;
             }
-            Ok(Settled { copied })
+            Ok(Settled { copied, ..Settled::default() })
         };
         let settled = self.plan_and_sign(&new.to_string(), plan, sign).await?;
         self.share_exhibits(from, new).await.map(|()| settled)

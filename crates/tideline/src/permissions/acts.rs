@@ -54,6 +54,9 @@ pub struct Acted {
     /// What it changed, in sentences, if its subject signed more after the preview.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub meanwhile: Vec<String>,
+    /// If it is a removal that was not previewed, what the signer should still see to, in sentences.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub cautions: Vec<String>,
 }
 
 /// A grant that is durable.
@@ -208,12 +211,19 @@ impl Service {
             // Work that is set aside comes back if the revocation behind it falls.
             let whole =
                 whole_copy.filter(|_| !plan.only_grants()).map(|make| make()).transpose()?;
-            match &whole.flatten() {
+            let departure = plan.departure();
+            let consequences = match &whole.flatten() {
                 Some(whole) => Consequences::in_full(&plan.with_all_work(whole)?, &outline),
                 None => Consequences::in_full(&plan, &outline),
-            }
+            };
+            consequences.map(|it| (it, departure))
         };
-        self.aside(foresee).await?
+        let (mut consequences, departure) = self.aside(foresee).await??;
+        if let Some(departure) = departure {
+            consequences.cautions.extend(departure.cautions(self).await);
+            consequences.notes.extend(departure.only_here());
+        }
+        Ok(consequences)
     }
 
     /// Signs what was shown, or if nothing was, plans afresh. That is one job, so that nothing can
@@ -234,8 +244,15 @@ impl Service {
                 None => checked_unshown(basis.plan(&intention, &risks, peer.signer())?)?,
             };
             risks.check(&plan, &desk.open.report())?;
-            showing::require_named(&plan, &Risks::named(&risks.show_to, &basis.copy.now())?)?;
-            desk.sign(|author| plan.sign(author))?;
+            let shown_to = Risks::named(&risks.show_to, &basis.copy.now())?;
+            showing::require_named(&plan, &shown_to)?;
+            if plan.repeated_vote.is_some() {
+                showing::record(desk, &plan, &shown_to)?;
+            } else {
+                desk.sign(|author| plan.sign(author))?;
+                // The act is signed. Without this record nothing is shown, and an alert asks again.
+                _ = showing::record(desk, &plan, &shown_to);
+            }
             let view = desk.dossier().now();
             let acted = Acted {
                 signed: desk.signed(plan.principal()),
@@ -243,12 +260,17 @@ impl Service {
                 others: plan.others_affected(),
                 missing_steps: plan.missing_steps(),
                 meanwhile: Vec::new(),
+                cautions: Vec::new(),
             };
-            Ok((acted, outline.map(|outline| (outline, basis.copy))))
+            let departure = plan.departure();
+            Ok((acted, departure, outline.map(|outline| (outline, basis.copy))))
         };
-        let (mut acted, shown) = self.with(dossier, carry_out).await?;
+        let (mut acted, departure, shown) = self.with(dossier, carry_out).await?;
         if let Some((outline, before)) = shown {
             acted.meanwhile = self.meanwhile(outline, before).await;
+        } else if let Some(departure) = departure {
+            acted.cautions = departure.cautions(self).await;
+            acted.cautions.extend(departure.only_here());
         }
         Ok(acted)
     }

@@ -72,6 +72,8 @@ pub enum Concern {
     CanStillRevoke,
     /// The votes of removed trustees could carry a motion.
     VoteShort,
+    /// A removed trustee cannot join this person's vote until they agree to show her its past.
+    AwaitsShowing,
     /// A charter that someone wrote awaits this person's vote.
     Proposal,
     /// This person proposed a change of trustees, and another was adopted instead.

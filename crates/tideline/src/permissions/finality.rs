@@ -38,14 +38,18 @@ pub(crate) fn has_contested(view: &View, who: Key) -> bool {
         || view.would_repeat_contest(who)
 }
 
-/// Whose votes the contest that `me` has signed still needs, in sentences.
+/// Whose votes are still needed for what `me` has signed against their remover, in sentences.
 pub(crate) fn what_a_contest_awaits(view: &View, me: Key) -> String {
-    let ballot = backed_revocations(view, me)
-        .find(|&motion| !view.roster().is_carried(motion))
-        .zip(view.roster().charter())
-        .map(|(motion, charter)| progress(view, me, &view.ballot(charter, Some(motion))));
-    let awaited = "Your contest awaits the other trustees' votes.";
-    ballot.map_or(awaited.into(), |ballot| format!("{awaited} {ballot}"))
+    let (roster, contest) = (view.roster(), "Your contest awaits the other trustees' votes.");
+    let pending = backed_revocations(view, me).find(|&motion| !roster.is_carried(motion));
+    let Some((revocation, in_force)) = pending.zip(roster.charter()) else { return contest.into() };
+    // One that is backed only by a charter gets its votes there.
+    let is_direct = roster.voters(revocation).any(|voter| voter == me);
+    let (awaited, motion) = match view.latest_vote(me, in_force).filter(|_| !is_direct) {
+        Some(charter) => ("The change of trustees that you voted for would undo it.", charter),
+        None => (contest, revocation),
+    };
+    format!("{awaited} {}", progress(view, me, &view.ballot(in_force, Some(motion))))
 }
 
 /// The latest revocations that `who` has both signed and voted for, newest first.

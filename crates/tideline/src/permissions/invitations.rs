@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tideline_core::{self as core, Key, OpId, Setting, rule::Standing};
+use tideline_core::{self as core, Dossier, Key, OpId, Setting, rule::Standing};
 use tideline_node::{Checked, HUBS, Hub, Invitation};
 use utoipa::ToSchema;
 
@@ -12,7 +12,7 @@ use super::{
     intention::{Grant, Intention},
     risks::Risks,
 };
-use crate::{Kind, Problem, Role, Service, fingerprint::fingerprint, lookup, service::Desk};
+use crate::{Kind, Problem, Role, Service, fingerprint::fingerprint, list, lookup, service::Desk};
 
 const USUAL_LIFETIME_S: u32 = 7 * 24 * 60 * 60;
 
@@ -122,10 +122,11 @@ pub async fn requests(service: &Service, dossier: &str) -> Result<JoinRequests, 
         true => vec!["No hub could be reached, and more may wait there.".into()],
         false => unheard.iter().map(silence).collect(),
     };
+    let outdated = service.outdated_links(&copy, &invitations).await?;
     Ok(JoinRequests {
         requests: waiting.map(|(it, key)| JoinRequest::of(it, key, standing(key))).collect(),
         unanswered: unanswered.map(|invitation| invitation.name.clone()).collect(),
-        caveat: hidden.chain(unreached).reduce(|all, one| format!("{all} {one}")),
+        caveat: hidden.chain(unreached).chain(outdated).reduce(|all, one| format!("{all} {one}")),
     })
 }
 
@@ -255,6 +256,35 @@ fn waiting(
 }
 
 impl Service {
+    /// The names on the links to a dossier that have yet to let anyone in.
+    pub(crate) async fn invitees(&self, dossier: OpId) -> Result<Vec<String>, Problem> {
+        let open =
+            self.peer.invitations(dossier).await?.into_iter().filter(|it| it.approved.is_none());
+        Ok(open.map(|it| it.name).collect())
+    }
+
+    /// Names those who were invited to the dossier from which one was moved, and have no place or
+    /// `fresh` invitation in it.
+    async fn outdated_links(
+        &self,
+        new: &Dossier,
+        fresh: &[Invitation],
+    ) -> Result<Option<String>, Problem> {
+        let Some(old) = new.now().moved_from() else { return Ok(None) };
+        let mut names = self.invitees(old).await?;
+        let view = new.now();
+        let members = view.roster().members().filter_map(|(who, _)| view.person_name(who));
+        let provided_for = Vec::from_iter(members.chain(fresh.iter().map(|it| it.name.as_str())));
+        names.retain(|name| !provided_for.contains(&name.as_str()));
+        Ok((!names.is_empty()).then(|| {
+            format!(
+                "The link for {} was made before the move, and leads only to the old dossier, where \
+                 they may be waiting. Make a new link to this one.",
+                list(&names, "and")
+            )
+        }))
+    }
+
     /// The user's grant to a member for whom an invitation was used, if there is one.
     async fn earlier_approval(&self, dossier: &str, who: Key) -> Result<Option<Acted>, Problem> {
         let invitations = self.peer.invitations(self.find(dossier).await?).await?;
@@ -273,6 +303,7 @@ impl Service {
                 others: Vec::new(),
                 missing_steps,
                 meanwhile,
+                cautions: Vec::new(),
             }))
         })
         .await

@@ -29,6 +29,7 @@ pub(crate) mod remedies;
 pub(crate) mod replacement;
 pub(crate) mod risks;
 pub(crate) mod showing;
+pub(crate) mod surroundings;
 pub(crate) mod unsettled;
 pub(crate) mod waivers;
 pub(crate) mod writing_anyway;

@@ -78,7 +78,11 @@ impl Outline {
                 "nothing was signed; ask again to see anew",
             )
         };
-        let plan = self.repeat(dossier, signer).map_err(|_| stale())?;
+        let mut plan = self.repeat(dossier, signer).map_err(|_| stale())?;
+        plan.note_repeated_vote(intention);
+        if plan.entries().chain(plan.repeated_vote).next().is_none() {
+            return Err(stale());
+        }
         if effect(&plan, &self.subjects) == self.effect { Ok(plan) } else { Err(stale()) }
     }
 

@@ -26,7 +26,9 @@ impl Alerts<'_> {
             if !dependants.is_empty() {
                 hint += &format!(" That also asks about {}.", list(&dependants, "and"));
             }
-            if let Some(role) = roster.role(who) {
+            if view.unrepeated_lost_removals().contains_key(&who) {
+                hint += " If they should stay, do the same and then let them in again.";
+            } else if let Some(role) = roster.role(who) {
                 hint += &format!(
                     " If they should stay, `tideline grant {dossier:.12} {who} --role {role}` keeps them."
                 );
@@ -37,6 +39,11 @@ impl Alerts<'_> {
     }
 
     fn cause_of_bar(&self, who: Key) -> Option<String> {
+        if let Some(&word) = self.view.unrepeated_lost_removals().get(&who) {
+            let [admin, who] =
+                [self.view.graph().author(word), who].map(|it| Person::of(self.view, it));
+            return Some(format!("The disk of {admin} has lost a removal of {who}."));
+        }
         let crossed = self.view.crossed_replacements().into_iter().find(|it| it.new == who);
         crossed.map(|CrossedReplacement { old, remover, .. }| {
             let [old, remover] = [old, remover].map(|it| Person::of(self.view, it));

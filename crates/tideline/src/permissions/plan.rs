@@ -43,6 +43,8 @@ pub(crate) struct Plan<'a> {
     pub freed: Vec<Key>,
     /// Whether it replaces a key or reaches back to a moment, so that each act of that key is in question.
     pub suspects_theft: bool,
+    /// A motion that has its vote already. It then signs nothing, and only [shows](super::showing) that.
+    pub repeated_vote: Option<Entry>,
     drops: Vec<Op>,
     upholds: Vec<Op>,
     /// What each connected peer is known to hold.
@@ -72,7 +74,9 @@ impl<'a> Plan<'a> {
         };
         let view = dossier.now();
         let since = intention.since().map(|op| lookup::operation(view.graph(), op)).transpose()?;
+        plan.note_repeated_vote(intention);
         match intention {
+            _ if plan.repeated_vote.is_some() => {}
             Intention::Grant(request) => plan.grant(request)?,
             Intention::Revoke(Revoke { who, .. }) => {
                 plan.revoke(lookup::person(&view, who)?, since)?;
@@ -142,6 +146,7 @@ impl<'a> Plan<'a> {
             rewrites: false,
             freed: Vec::new(),
             suspects_theft: false,
+            repeated_vote: None,
             drops: Vec::new(),
             upholds: Vec::new(),
             holdings: &[],
@@ -157,6 +162,11 @@ impl<'a> Plan<'a> {
     /// Whose plan it is.
     pub fn me(&self) -> Key {
         self.signer.key()
+    }
+
+    /// The peers with which the dossier was being synced.
+    pub fn connected(&self) -> impl Iterator<Item = Key> {
+        self.holdings.iter().map(|&(who, _)| who)
     }
 
     /// Signs it, on the dossier for which it was made or on a copy of that.
@@ -209,7 +219,10 @@ impl<'a> Plan<'a> {
         let (graph, ledger) = (self.after.graph(), self.after.graph().ledger());
         let charter = self.entries().rfind(|&entry| ledger.is_charter(entry));
         let grant = || self.entries().find(|&entry| ledger.is_grant(entry));
-        charter.or_else(grant).map_or(self.before.graph().end(), |entry| graph.op_of(entry))
+        charter
+            .or_else(grant)
+            .or(self.repeated_vote)
+            .map_or(self.before.graph().end(), |entry| graph.op_of(entry))
     }
 
     /// The first few whom its operations are about, or the motions that they endorse or newly uphold.
@@ -276,7 +289,9 @@ impl<'a> Plan<'a> {
     }
 
     pub(super) fn motions(&self) -> impl Iterator<Item = Entry> {
-        self.entries().filter_map(|entry| self.after.graph().ledger().motion(entry))
+        self.entries()
+            .filter_map(|entry| self.after.graph().ledger().motion(entry))
+            .chain(self.repeated_vote)
     }
 
     /// Plans an act on the result of those so far, and returns its first operation.
@@ -336,6 +351,9 @@ impl<'a> Plan<'a> {
         if view.may_appoint_for_quorum(self.me()) {
             let grant = self.principal();
             self.add_vote(|voter| voter.vote(grant))?;
+        } else if !(self.drops.is_empty() && self.upholds.is_empty()) {
+            let cause = "nothing was signed, since this grant casts no vote that could drop or uphold a motion";
+            return Err(Kind::Invalid.because(cause, "leave out --drop and --uphold"));
         }
         self.names.extend(name.clone().map(|name| (who, name)));
         // A further seat of the same role can outlive the first, so it is a promotion too.

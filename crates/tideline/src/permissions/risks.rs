@@ -74,19 +74,26 @@ impl Risks {
         let ledger = plan.after.graph().ledger();
         let is_unknown = damage.has_unlisted_blocks;
         let lacks_permissions = is_unknown || damage.has_permissions || damage.lacks_removal;
+        // Removing a barred person again is the remedy, whatever else is missing. So is taking back
+        // his promotions in the same act.
+        let is_repetition = plan.removed.is_some_and(|who| damage.barred.contains(&who));
+        let is_demoted = |who| {
+            let [before, after] = [plan.before, &plan.after].map(|it| it.roster().role(who));
+            is_repetition && after.is_some() && after < before
+        };
+        let gives_more = |it| ledger.is_grant(it) && !ledger.get(it).who().is_some_and(is_demoted);
         let risk_of = |entry: Entry| {
             let who = ledger.get(entry).who().filter(|_| ledger.is_revocation(entry))?;
             let person = Person::of(&plan.before.now(), who);
             if is_unknown || damage.authors.contains(&who) {
                 Some(format!("exclude, for everyone, any work of {person} that this disk has lost"))
             } else {
-                // Removing a barred person again is the remedy, whatever else is missing.
-                (lacks_permissions && !damage.barred.contains(&who))
+                (lacks_permissions && !damage.barred.contains(&who) && !is_demoted(who))
                     .then(|| format!("leave {person} a role whose grant this disk has lost"))
             }
         };
         let Damage { message, hint, .. } = Damage::describe(plan.before, damage);
-        if votes || lacks_permissions && plan.entries().any(|it| ledger.is_grant(it)) {
+        if votes || lacks_permissions && plan.entries().any(gives_more) {
             let cause =
                 format!("nothing was signed, since it depends on what is missing. {message}");
             return Err(Kind::Conflict.because(cause, hint));

@@ -2,16 +2,61 @@
 //!
 //! A trustee cannot vote for a revocation without all that it keeps or follows. So whoever has voted
 //! for one that would restore her sends her that, though it may have been written since her removal.
-//! A plain yes never agrees to this: the voter must name her.
+//! A plain yes never agrees to this: the voter must name her, and she is sent it only on the record of
+//! that. If her removal arrives after the vote, an alert offers the same vote again, which signs nothing.
 
 use std::collections::BTreeSet;
 
 use tideline_core::{Key, Permissions, rule::Roster};
+use tideline_node::Report;
 
-use super::plan::Plan;
-use crate::{Kind, Person, Problem, list};
+use super::{
+    alerts::{Alert, Alerts, Concern, LISTED},
+    intention::{Intention, Vote},
+    plan::Plan,
+};
+use crate::{Kind, Person, Problem, list, lookup, service::Desk};
+
+impl Alerts<'_> {
+    /// An alert for each removed trustee who cannot join the reader's vote until the reader names her.
+    pub(crate) fn of_showings(&self, Report { showings, .. }: &Report) -> Vec<Alert> {
+        let permissions = self.view.permissions();
+        let message = |it: &Person| {
+            format!("A motion that you voted for needs the vote of {it}, who has been removed.")
+        };
+        let hint =
+            "They cannot vote unless you agree to show them the text that it keeps or follows.";
+        let alert = |&who: &Key| {
+            let op = showings.awaited_by(permissions, self.me, who).first()?.to_string();
+            let vote = Vote { op, repair: false, drop: Vec::new(), uphold: Vec::new() };
+            let remedy = Some(Intention::Vote(vote));
+            Some(Alert { remedy, ..self.alert(Concern::AwaitsShowing, who, message, hint) })
+        };
+        permissions.roster.trustees().iter().filter_map(alert).take(LISTED).collect()
+    }
+}
+
+/// Records that the votes of a plan, which has been signed, may be shown to those `named`.
+pub(super) fn record(desk: &mut Desk, plan: &Plan, named: &[Key]) -> Result<(), Problem> {
+    let mut showings = desk.open.showings();
+    for motion in plan.motions().map(|it| plan.after.graph().ledger().id(it)) {
+        named.iter().for_each(|&who| showings.agree(motion, who));
+    }
+    Ok(desk.open.set_showings(showings)?)
+}
 
 impl Plan<'_> {
+    /// Notes if the `intention` is a vote that has been cast, for a motion that someone could be shown.
+    pub(super) fn note_repeated_vote(&mut self, intention: &Intention) {
+        let Intention::Vote(Vote { op, repair: false, .. }) = intention else { return };
+        let (graph, roster) = (self.before.graph(), self.before.roster());
+        let motion = lookup::operation(graph, op).ok().and_then(|op| graph.entry_of(op));
+        self.repeated_vote = motion.filter(|&it| roster.voters(it).any(|voter| voter == self.me()));
+        if self.shown_to().is_empty() {
+            self.repeated_vote = None;
+        }
+    }
+
     /// The removed trustees whom a revocation that it votes for would restore, by itself or once another
     /// removal of them has fallen too. Whoever has signed or endorsed it holds its past already.
     pub(super) fn shown_to(&self) -> BTreeSet<Key> {

@@ -1,0 +1,48 @@
+//! Removals that an admin's disk has lost together with their subject's grant.
+//!
+//! She cannot repeat one without excluding all of that person's work, so she signs word of the loss
+//! instead. Whoever holds that [bars](super::own_bars) the person until an admin removes them again.
+
+use std::collections::BTreeMap;
+
+use super::View;
+use crate::{Edit, Key, Op, Setting, graph::Effect, rule::Entry};
+
+impl View<'_> {
+    /// Each person whose removal an admin says that she has lost, with the edit that says so.
+    pub fn lost_removals(&self) -> BTreeMap<Key, Op> {
+        let subject = |op| match self.graph().piece(op).effect() {
+            Effect::Edit(&Edit::Set { setting: Setting::RemovalLost(who, true), .. }) => {
+                Some((who, op))
+            }
+            _ => None,
+        };
+        self.settings().of_lost_removals().filter_map(subject).collect()
+    }
+
+    /// Those of them who have a seat that she lacked, and whom nobody has removed again.
+    pub fn unrepeated_lost_removals(&self) -> BTreeMap<Key, Op> {
+        let (graph, ledger, roster) = (self.graph(), self.ledger(), self.roster());
+        let mut lost = self.lost_removals();
+        let unheeded = self.unvouched_admins(&lost.keys().copied().collect());
+        lost.retain(|&who, &mut word| {
+            let is_news = |&it: &Entry| {
+                roster.stands(it) && !graph.is_found_in_past(graph.op_of(it), word, usize::MAX)
+            };
+            let repeats = |it: &Entry| {
+                let had =
+                    ledger.seats_of(who).iter().filter(|seat| ledger.in_past(seat.grant, *it));
+                let had = had.map(|seat| seat.role).max();
+                // Only a second grant tells a readmission from a demotion.
+                let later =
+                    ledger.seats_of(who).iter().filter(|seat| ledger.in_past(*it, seat.grant));
+                let is_demotion =
+                    later.count() == 1 && self.demotes_to(*it).is_some_and(|role| Some(role) < had);
+                !is_demotion && !unheeded.contains(&ledger.get(*it).author) && is_news(it)
+            };
+            !ledger.revocations_of(who).iter().any(repeats)
+                && ledger.seats_of(who).iter().any(|seat| is_news(&seat.grant))
+        });
+        lost
+    }
+}

@@ -1,0 +1,98 @@
+//! What bears on a removal from outside its dossier's graph: other dossiers, files, and who is connected.
+
+use tideline_core::{Dossier, Exhibit, Key};
+
+use super::plan::Plan;
+use crate::{Person, Service, count, list};
+
+/// How many dossiers or exhibits are named in one sentence.
+const NAMED: usize = 10;
+
+/// A removal that is planned, apart from its plan.
+pub(super) struct Departure {
+    who: Key,
+    person: Person,
+    /// The dossier as the removal would leave it.
+    after: Dossier,
+    replaces_key: bool,
+    is_colleague_connected: bool,
+}
+
+impl Plan<'_> {
+    /// The member whom it removes, if there is one.
+    pub(super) fn departure(&self) -> Option<Departure> {
+        let who = self.removed.filter(|&who| self.opposes(who))?;
+        let ledger = self.after.graph().ledger();
+        Some(Departure {
+            who,
+            person: Person::of(&self.before.now(), who),
+            after: self.after.clone(),
+            replaces_key: self.entries().any(|it| ledger.key_replaced_by(it).is_some()),
+            is_colleague_connected: self
+                .connected()
+                .any(|it| self.after.roster().role(it).is_some()),
+        })
+    }
+}
+
+impl Departure {
+    /// The warning that nobody else would have the removal yet, if that is so.
+    pub fn only_here(&self) -> Option<String> {
+        let note = "Until a colleague or a hub has received this removal it is only on this \
+                    computer, and would be lost with its disk. Sync soon.";
+        (!self.is_colleague_connected).then(|| note.into())
+    }
+
+    /// What else the signer should see to, in sentences.
+    pub async fn cautions(&self, service: &Service) -> Vec<String> {
+        [self.other_dossiers(service).await, self.last_copies(service).await]
+            .into_iter()
+            .flatten()
+            .collect()
+    }
+
+    async fn other_dossiers(&self, service: &Service) -> Option<String> {
+        self.replaces_key.then_some(())?;
+        let (mut others, _) = service.peer.listing().await;
+        others.retain(|it| it.id != self.after.id() && it.is_member(self.who));
+        let names = others
+            .into_iter()
+            .map(|it| format!("“{}” ({:.8})", it.title.unwrap_or_default(), it.id));
+        Some(format!(
+            "The old key still counts in {}. An admin must replace it there too.",
+            some_of(names.collect(), "other dossier")?
+        ))
+    }
+
+    /// The exhibits that would stay listed, though no remaining member is known to have their files.
+    async fn last_copies(&self, service: &Service) -> Option<String> {
+        let exhibits = self.after.now().exhibits();
+        let attachments = exhibits.iter().map(|it| it.attachment).collect();
+        let whereabouts = service.peer.availability(self.after.id(), attachments).await.ok()?;
+        let is_theirs_alone = |exhibit: &Exhibit, holders: &[Key]| {
+            let holders =
+                || holders.iter().copied().chain([self.after.graph().author(exhibit.attached)]);
+            holders().any(|it| it == self.who)
+                && holders().all(|it| self.after.roster().role(it).is_none())
+        };
+        let lost = exhibits.iter().zip(whereabouts).filter(|(exhibit, found)| {
+            !exhibit.is_deleted && !found.is_here() && is_theirs_alone(exhibit, &found.holders)
+        });
+        let names = lost.map(|(exhibit, _)| format!("“{}”", exhibit.name));
+        Some(format!(
+            "Nobody but {} is known to have the file of {}. Fetch that first if you can, since no \
+             file comes from someone who is removed.",
+            self.person,
+            some_of(names.collect(), "other exhibit")?
+        ))
+    }
+}
+
+/// The first few `names` and a count of the rest, unless there are none.
+fn some_of(mut names: Vec<String>, noun: &str) -> Option<String> {
+    if names.len() > NAMED {
+        let rest = count(names.split_off(NAMED).len(), noun);
+        names.push(rest);
+    }
+    (!names.is_empty()).then(|| list(&names, "and"))
+}
