@@ -1,0 +1,9 @@
+# An import ignores a change that is made again
+
+**Found by** an independent test of the clients. It is open.
+
+**How it shows.** Ann imports a word that Ben then deletes. She deletes it in her file too, and imports. When she writes it again, the import succeeds and saves nothing.
+
+**Cause.** An import that signs nothing leaves the folder's version as it was, so the folder's own earlier import passes for a later text.
+
+**Test.** The story `lost/import_ignores_a_change_that_is_made_again`.
