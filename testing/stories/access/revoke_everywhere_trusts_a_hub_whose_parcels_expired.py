@@ -1,7 +1,7 @@
 """`revoke --everywhere` passes a dossier over in silence, though its own visit has just found that the copy may lack work.
 
 Ben lets Mal in while Ann is away for a month, so that the parcel expires. She returns and removes Mal everywhere. The command exits 0 and never names that
-dossier, of which `status` now says that it may lack work. Mal reads what she then writes there. With CONTROL=1 she is away for 29 days.
+dossier, though her visit has opened a gap there. Mal reads what she then writes there. With CONTROL=1 she is away for 29 days.
 
 Promises: 80 (`--everywhere` reaches every dossier that you administer), 117 (a laptop that missed parcels says so).
 Right result: the command fails and names the dossier, as it does when no hub answers.
