@@ -19,6 +19,10 @@ impl Bits {
         self.word(index / 64) >> (index % 64) & 1 == 1
     }
 
+    pub fn count(&self) -> usize {
+        (0..self.0.len() as u32).map(|it| self.word(it).count_ones() as usize).sum()
+    }
+
     /// Adds `index`, and says whether it is new.
     pub fn insert(&mut self, index: u32) -> bool {
         let is_new = !self.contains(index);

@@ -196,7 +196,9 @@ impl<D: Disk> Collector<'_, D> {
             self.mailbox.spared.is_wanted = true;
             self.replica.seek_ancestor_aside(poster);
         } else if matches!(outcome, Err(Rejection::MissingAncestor | Rejection::Declined))
-            && self.replica.expect_more_of_set_aside(poster, &lacking)
+            && (self.replica.expect_more_of_set_aside(poster, &lacking)
+                // It may go on from a pack that was put off, and is read again after that.
+                || !is_needed && self.mailbox.spared.awaits_loading.is_some())
         {
             self.mailbox.spared.awaits_loading.get_or_insert(serial);
             return Ok(());

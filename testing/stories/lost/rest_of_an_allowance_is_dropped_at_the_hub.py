@@ -8,8 +8,6 @@ Promises: 22, 19 and 1.
 Right result: Ann can restore the annex.
 Cause (by reading): tideline-mailbox collecting.rs `take_pack`. The first parcel is put off while the set-aside work is loaded. The next then lacks
 its ancestor, but `expect_more_of_set_aside` is false once that work is loaded, so its poster is doubted, and `shuns` skips both on the way back.
-Fails with: letters of the annex that Dee left at the hub
-Known issue: Restoring excluded work
 """
 from office import *
 from hubs import Hub, office, sync_says_left, visit

@@ -4,8 +4,6 @@ which Ben never saw, and puts in his. Her striking is gone, with no mark. At b38
 Promises: 1, 19, 47.
 Right result: her struck word stays struck.
 Cause: tideline-core dossier/restored_copies.rs takes the deletion that ends Ben's restoration for a correction, and carries it over to Ann's copy (47298114).
-Fails with: her striking is gone
-Known issue: Restoring excluded work
 """
 from office import *
 from texts import *

@@ -3,8 +3,6 @@
 Promises: 19, 47.
 Right result: the word is struck out, as Ben had it.
 Cause: tideline-core dossier/formatting `reformattings` lists only formats of text that shows, and does not follow a format to a restored copy.
-Fails with: the struck word is live
-Known issue: Restoring excluded work
 """
 from office import *
 from restoring import restore_a_struck_clause

@@ -5,8 +5,6 @@ Promises: 67, 41.
 Cause: content/documents/provenance.rs compares the whole text with each of 16 exports and 16 imports, and each comparison now
 pairs all passages several times over (content/diff), with no trimming of the common start and end.
 Right result: a one-word import takes about as long however many exports there have been.
-Fails with: times as long
-Known issue: Imports
 Plays alone: it measures time.
 """
 from office import *

@@ -6,8 +6,6 @@ Promises: 69, 29.
 Cause: content/documents/folder.rs calls a copy doubtful while it `must_listen`, which never ends without a colleague or hub; cli
 folders/export.rs `holds_last_export` is false for any folder with no record of the dossier.
 Right result: `--force` overwrites, as CLI.md refuses only an "export that has work which it lacks".
-Fails with: export --force is refused
-Known issue: Backups
 """
 from office import *
 

@@ -3,8 +3,6 @@
 Promises: 47 (typed characters never become formatting), 109, 110.
 Right result: 500 is live, as what it replaced was.
 Cause: tideline content/documents/mod.rs `Edit::plan` gives `plan_rewrite` no spans, so new text takes the striking of the character before it, and not that of the text which it replaces.
-Fails with: she changed the live 400 to 500, and the clause reads
-Known issue: Struck words
 """
 from office import *
 from texts import *

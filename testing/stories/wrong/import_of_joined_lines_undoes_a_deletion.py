@@ -6,8 +6,6 @@ Promises: 67, 61.
 Cause (likely): content/diff pairs only the third line, so that it stays and the joined ones are typed again. Their new
 sentence is then too unlike Ben's to be marked as moved.
 Right result: his deletion stays, or the sentence is marked.
-Fails with: Ben's deletion is undone
-Known issue: Imports
 """
 from office import *
 from texts import *

@@ -3,8 +3,6 @@
 Promises: 19, 34.
 Right result: the clause stands once, or is marked.
 Cause: tideline-core dossier/passage.rs `plan_restoration` knows a copy only if it is spelt exactly as its original.
-Fails with: the clause stands twice
-Known issue: Restoring excluded work
 """
 from office import *
 from texts import *

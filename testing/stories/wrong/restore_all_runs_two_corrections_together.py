@@ -3,8 +3,6 @@
 Promises: 34, 19.
 Right result: one of their sums, or a mark.
 Cause: tideline-core dossier/passage.rs `plan_restoration` withdraws the old sum and copies both rivals as one person's edits, which cannot collide.
-Fails with: nobody wrote this, and it has no mark
-Known issue: Restoring excluded work
 """
 from office import *
 from texts import *

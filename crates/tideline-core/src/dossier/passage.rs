@@ -5,17 +5,11 @@ use std::{
     ops::Range,
 };
 
-use super::{
-    Author, Dossier, Reformatting, Spans, View,
-    formatting::CopyFormatting,
-    merge::collision::{RestorationNotes, RestoredPart},
-    merge::lines::ExcludedRecords,
-};
+use super::{Dossier, Reformatting, View};
 use crate::{
-    Anchor, Attribute, Char, Edit, Format, Key, Log, Op, Refusal,
+    Anchor, Char, Edit, Key, Log, Op,
     bits::{masks, stretches},
     graph::{Effect, Graph, Piece},
-    limits,
     ranges::{covers, union, word_of},
 };
 
@@ -48,22 +42,45 @@ pub struct Passage {
     pub reformatting: Option<Reformatting>,
     /// The inserted characters again, cut wherever other shown text comes between them: for each
     /// part, the character before it and its indexes in `inserted`.
-    parts: Vec<(Char, Range<usize>)>,
+    pub(super) parts: Vec<(Char, Range<usize>)>,
+    pub(super) kinship: Kinship,
+}
+
+/// What a passage has to do with earlier restorations.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Kinship {
+    Own,
+    /// It has its author's restoration of the text that it withdraws.
+    Copy,
+    /// It is a change to a [spare copy](super::spare_copies), whose sentence may have been changed in the other
+    /// copy too. If it deletes nothing, its first and last character are the one that it follows.
+    Carried {
+        is_overtaken: bool,
+    },
 }
 
 /// Characters that some edits insert or delete, with no other shown text between them.
-struct Place {
+pub(super) struct Place {
     /// In reading order. Never empty.
-    chars: Vec<Range<Char>>,
+    pub chars: Vec<Range<Char>>,
 }
 
 /// What one author's excluded edits do to the text.
-struct Work {
-    author: Key,
-    typed: Vec<Range<Char>>,
-    deleted: Vec<Range<Char>>,
+pub(super) struct Work {
+    pub author: Key,
+    pub typed: Vec<Range<Char>>,
+    pub deleted: Vec<Range<Char>>,
     /// From [`deleters`].
     deleters: BTreeMap<Char, Op>,
+    /// The originals of what they restored.
+    restored: Vec<Range<Char>>,
+}
+
+impl Work {
+    pub fn deleter_of(&self, char: Char) -> Option<Op> {
+        let nearest = self.deleters.range(..=char).next_back();
+        nearest.filter(|_| covers(&self.deleted, char)).map(|it| *it.1)
+    }
 }
 
 impl<'a> View<'a> {
@@ -112,11 +129,19 @@ impl Dossier {
         }
         let typed = union(pieces.iter().filter(|it| inserts(it)).flat_map(Piece::chars));
         let mut deletions = deletions(&pieces);
-        deletions.extend(self.deletions_of_restored_copies(&deletions, &typed));
+        let restorations = self.restorations_among(&pieces);
+        // The deletion that ends a restoration is no change to the text.
+        let changes = deletions.iter().filter(|it| !restorations.contains_key(&it.1));
+        let changes = Vec::from_iter(changes.cloned());
+        deletions.extend(self.deletions_of_restored_copies(&changes, &typed));
         let deleted = union(deletions.iter().map(|it| it.0.clone()));
         let places =
             self.places(union(pieces.iter().flat_map(Piece::chars).chain(deleted.clone())));
-        let work = Work { author, typed, deleted, deleters: deleters(&self.graph, deletions) };
+        let restored = union(restorations.values().flatten().map(|it| it.0..it.0 + 1));
+        let deleters = deleters(&self.graph, deletions);
+        let mut work = Work { author, typed, deleted, deleters, restored };
+        let (carried, spare) = self.changes_to_spare_copies(&work, &restorations);
+        work.deleted = union(work.deleted.into_iter().chain(spare));
         let continues = self.continuations(&pieces, &places);
         let numbered = Vec::from_iter(places.iter().enumerate());
         let groups = numbered.chunk_by(|_, &(next, _)| covers(&continues, next as u32));
@@ -137,9 +162,10 @@ impl Dossier {
                 withdrawn,
                 reformatting,
                 parts,
+                kinship: Kinship::Own,
             }
         });
-        passages.chain(reformatted).collect()
+        passages.chain(carried).chain(reformatted).collect()
     }
 
     /// The passages that these edits began, or wrote or deleted part of.
@@ -169,7 +195,7 @@ impl Dossier {
     /// The passage that neighbouring places make, unless nothing there would change.
     fn passage<'a>(
         &self,
-        &Work { author, ref typed, deleted: ref erased, ref deleters }: &Work,
+        &Work { author, ref typed, deleted: ref erased, ref deleters, ref restored }: &Work,
         places: impl Iterator<Item = &'a Place>,
     ) -> Option<Passage> {
         let (mut inserted, mut deleted, mut withdrawn) = (Vec::new(), Vec::new(), Vec::new());
@@ -200,7 +226,9 @@ impl Dossier {
             None => *deleters.range(..=first).next_back()?.1,
         };
         let root = self.root_of(first);
+        let is_copy = withdrawn.iter().any(|&it| covers(restored, it));
         Some(Passage {
+            kinship: if is_copy { Kinship::Copy } else { Kinship::Own },
             author,
             op,
             root,
@@ -214,128 +242,28 @@ impl Dossier {
         })
     }
 
-    /// What restores passages, each deletion together with its insertion. Text is inserted afresh and
-    /// the original deleted, so that it is not offered for restoring again, nor shown twice if its
-    /// author's removal is ever overturned.
-    ///
-    /// If someone else has changed that sentence meanwhile, the result is a [collision](Dossier::collisions).
-    ///
-    /// ```
-    /// # use tideline_core::{Anchor, Founding, Dossier, Signer};
-    /// # let ann = Signer::from_seed([1; 32]);
-    /// # let mut dossier = Dossier::create(Founding::sole(ann.key(), [7; 32]), &ann, 0)?;
-    /// # let mut author = dossier.author(&ann, 0);
-    /// # let notes = author.new_document("notes")?;
-    /// # author.seal()?.commit();
-    /// # let dee = Signer::from_seed([2; 32]);
-    /// # let mut author = dossier.author(&ann, 0);
-    /// # author.deed(&tideline_core::Deed::Grant(dee.key(), tideline_core::Role::Editor))?;
-    /// # author.deed(&tideline_core::Deed::Revoke(dee.key(), Vec::new()))?;
-    /// # author.seal()?.commit();
-    /// // Dee has been removed, so what she signs is excluded.
-    /// let mut author = dossier.author(&dee, 0);
-    /// author.insert(Anchor::after(notes), "The pier is sold")?;
-    /// author.seal()?.commit();
-    /// assert_eq!(dossier.now().text(notes), "");
-    ///
-    /// let passages = dossier.excluded_passages(dee.key());
-    /// let restoration = dossier.plan_restoration(&passages);
-    /// let mut author = dossier.author(&ann, 0);
-    /// author.restore(&restoration)?;
-    /// author.seal()?.commit();
-    /// assert_eq!(dossier.now().text(notes), "The pier is sold");
-    /// # Ok::<(), Box<dyn std::error::Error>>(())
-    /// ```
-    pub fn plan_restoration(&self, passages: &[Passage]) -> Restoration {
-        self.plan_restoration_with_formats_of(passages, &[])
-    }
-
-    /// The same, where the restored text also gets the excluded formats that some `others` gave it.
-    pub fn plan_restoration_with_formats_of(
-        &self,
-        passages: &[Passage],
-        others: &[Key],
-    ) -> Restoration {
-        let (mut passages, mut replacements) = (passages.to_vec(), BTreeSet::new());
-        // Two people who each restored one text have replaced it alike, and that is restored once.
-        for it in passages.iter_mut().filter(|it| !it.withdrawn.is_empty()) {
-            let is_copy = self.spell(&it.inserted) == self.spell(&it.withdrawn);
-            if is_copy && !replacements.insert(it.withdrawn.clone()) {
-                it.withdrawn = it.inserted.clone();
-            }
-        }
-        let withdrawn = passages.iter().flat_map(|it| &it.withdrawn);
-        let withdrawn = union(withdrawn.map(|&char| char..char + 1));
-        let passages = &Vec::from_iter(passages.iter().map(|it| self.as_copied(it, &withdrawn)));
-        let authors = BTreeSet::from_iter(passages.iter().map(|it| it.author));
-        let mut formatting =
-            CopyFormatting::restoring(self, authors.iter().chain(others).copied().collect());
-        let records = ExcludedRecords::of(self, authors);
-        let plan =
-            |&Passage {
-                 author, root, ref inserted, ref deleted, ref withdrawn, ref parts, ..
-             }: &Passage| {
-                let insertions = parts.iter().map(|&(left, ref indexes)| {
-                    let chars = &inserted[indexes.clone()];
-                    let mut spans = formatting.of(left, chars);
-                    // A first line's own head cannot be copied, so its style goes to the one that the copy will have.
-                    let head = self.text.previous(chars[0]);
-                    let takes_first_head = records.is_lead(head) && self.position_of(head) == 0;
-                    if takes_first_head {
-                        spans.set(Attribute::PARAGRAPH, 0..1, formatting.style_of(head));
-                    }
-                    RestoredText {
-                        left: if takes_first_head { root } else { left },
-                        anchor: self.anchor_between(left, Some(chars[0])),
-                        text: self.spell(chars),
-                        parts: self.restored_parts(chars),
-                        spans,
-                    }
-                });
-                let heads = parts.iter().map(|it| self.text.previous(inserted[it.1.start]));
-                let leads = Vec::from_iter(heads.filter(|&it| records.is_lead(it)));
-                RestoredPassage {
-                    root,
-                    deleted: self.deletable(deleted.iter().chain(&leads).chain(inserted).copied()),
-                    withdrawn: self.deletable(withdrawn.iter().copied()),
-                    records: records.of_deleting(author, deleted),
-                    insertions: insertions.collect(),
-                }
-            };
-        let notes = self.notes_for_restoring(passages);
-        let reformattings = passages.iter().filter_map(|it| it.reformatting.clone()).collect();
-        Restoration { notes, reformattings, passages: passages.iter().map(plan).collect() }
-    }
-
-    /// A passage without some `withdrawn` characters, and cut wherever someone else's excluded text stands in it.
-    /// Each part is copied to just before its original, so that text has its place whenever it is restored.
-    fn as_copied(&self, passage: &Passage, withdrawn: &[Range<Char>]) -> Passage {
-        let is_others = |char: Char| {
-            self.restorable(char / 64) >> (char % 64) & 1 == 1
-                && self.graph.author(self.graph.origin(char).0) != passage.author
-        };
-        let adjoin = |&one: &Char, &next: &Char| {
-            self.text.previous(next) == one
-                || !self.text.following(one).flatten().take_while(|&it| it != next).any(is_others)
-        };
-        let (mut inserted, mut parts) = (Vec::new(), Vec::new());
-        for (left, indexes) in &passage.parts {
-            let chars = passage.inserted[indexes.clone()].iter().copied();
-            let kept = Vec::from_iter(chars.filter(|&it| !covers(withdrawn, it)));
-            for (index, part) in kept.chunk_by(adjoin).enumerate() {
-                let is_at_start = index == 0 && adjoin(left, &part[0]);
-                let left = if is_at_start { *left } else { self.text.previous(part[0]) };
-                parts.push((left, inserted.len()..inserted.len() + part.len()));
-                inserted.extend(part);
-            }
-        }
-        Passage { inserted, parts, ..passage.clone() }
-    }
-
     /// Which characters of a word are hidden only because their insertion is excluded.
     pub(super) fn restorable(&self, word: u32) -> u64 {
         let visibility = &self.text.visibility;
         visibility.word_with(word, u64::MAX) & !visibility.inserted_word(word)
+    }
+
+    /// The same for one character.
+    pub(super) fn is_restorable(&self, char: Char) -> bool {
+        self.restorable(char / 64) >> (char % 64) & 1 == 1
+    }
+
+    /// The positions in the present text that a passage would replace or format.
+    pub fn positions_of(&self, passage: &Passage) -> Range<u32> {
+        let end = self.position_after(passage.last);
+        match passage.kinship {
+            Kinship::Carried { .. } if passage.deleted.is_empty() => end..end,
+            _ => self.position_of(passage.first).min(end)..end,
+        }
+    }
+
+    pub(super) fn position_after(&self, char: Char) -> u32 {
+        self.position_of(char) + u32::from(self.text.shown().contains(char))
     }
 
     /// What the author of a passage deleted, in reading order, whether it shows or is excluded too.
@@ -348,7 +276,7 @@ impl Dossier {
     }
 
     /// Groups characters into places, in reading order.
-    fn places(&self, mentioned: Vec<Range<Char>>) -> Vec<Place> {
+    pub(super) fn places(&self, mentioned: Vec<Range<Char>>) -> Vec<Place> {
         let stretches = self.text.sort(mentioned);
         let groups = stretches.chunk_by(|one, next| self.text.touches(one.end - 1, next.start));
         groups.map(|chars| Place { chars: chars.into() }).collect()
@@ -416,65 +344,6 @@ impl Dossier {
             return earlier + 1 == later;
         }
         earlier + 1 == its.end && later == theirs.start && self.graph.prev(next) == Some(one)
-    }
-}
-
-/// A plan from [`Dossier::plan_restoration`].
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Restoration {
-    notes: RestorationNotes,
-    reformattings: Vec<Reformatting>,
-    passages: Vec<RestoredPassage>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-struct RestoredPassage {
-    root: Char,
-    deleted: Vec<Range<Char>>,
-    withdrawn: Vec<Range<Char>>,
-    /// What becomes of the lines whose heads are deleted.
-    records: Vec<Format>,
-    insertions: Vec<RestoredText>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-struct RestoredText {
-    /// The character before the original.
-    left: Char,
-    anchor: Anchor,
-    text: String,
-    parts: Vec<RestoredPart>,
-    spans: Spans,
-}
-
-impl Author<'_> {
-    /// Signs excluded passages as one's own work.
-    pub fn restore(&mut self, restoration: &Restoration) -> Result<(), Refusal> {
-        self.announce_restoring(&restoration.notes)?;
-        restoration.reformattings.iter().try_for_each(|it| self.reformat(it))?;
-        for RestoredPassage { root, deleted, withdrawn, records, insertions } in
-            &restoration.passages
-        {
-            // The deletion comes last, so that whoever reads the text as of it sees the copy.
-            let (mut copies, mut cut) = (Vec::new(), None);
-            for RestoredText { left, anchor, text, parts, spans } in insertions {
-                copies.push((parts, self.graph().char_count()));
-                self.insert(*anchor, text)?;
-                self.format_copy(*left, text.chars().count() as u32, spans)?;
-            }
-            for ranges in deleted.chunks(limits::DELETE_RANGES) {
-                cut = Some(self.edit(&Edit::Delete { ranges: ranges.into() })?);
-            }
-            self.sign_formats(*root, records.clone())?;
-            for (parts, start) in copies {
-                cut.map_or(Ok(()), |cut| self.note_restored(parts, start, cut))?;
-            }
-            // These have no copies, so they are kept out of the cut that ties originals to theirs.
-            for ranges in withdrawn.chunks(limits::DELETE_RANGES) {
-                self.edit(&Edit::Delete { ranges: ranges.into() })?;
-            }
-        }
-        Ok(())
     }
 }
 

@@ -14,6 +14,8 @@ pub struct Revival {
     /// How many characters the restoration inserts in all.
     inserted: u32,
     passages: Vec<Passage>,
+    /// The excluded text that the version had. It is deleted, so that it is no longer offered for restoring.
+    retired: Vec<Range<Char>>,
 }
 
 /// Some deleted text that is typed again in one place.
@@ -30,7 +32,8 @@ impl Dossier {
     pub fn plan_revival(&self, then: &View, rewrite: &Rewrite) -> Revival {
         let (chars, now) = (Vec::from_iter(then.shown_chars(rewrite.root()).flatten()), self.now());
         let inserted = rewrite.inserted().map(|it| it.chars().count() as u32).sum();
-        let mut revival = Revival { inserted, passages: Vec::new() };
+        let retired = self.deletable(chars.iter().copied().filter(|&it| self.is_restorable(it)));
+        let mut revival = Revival { inserted, passages: Vec::new(), retired };
         // A sentence may be typed again with the space after it, though it was deleted with the one before.
         let is_kept = |char| now.shows(char) && !self.spell(&[char]).trim().is_empty();
         for (position, offsets) in &rewrite.insertions {
@@ -53,7 +56,7 @@ impl Dossier {
 impl Author<'_> {
     /// Signs those notes. The rewrite must be the last text that this author signed.
     pub fn note_revival(&mut self, revival: &Revival) -> Result<(), Refusal> {
-        if revival.passages.is_empty() {
+        if revival.passages.is_empty() && revival.retired.is_empty() {
             return Ok(());
         }
         let start = self.graph().char_count() - revival.inserted;
@@ -67,6 +70,9 @@ impl Author<'_> {
                 cut = Some(self.edit(&Edit::Delete { ranges: ranges.into() })?);
             }
             cut.map_or(Ok(()), |cut| self.note_restored(parts, start + offset, cut))?;
+        }
+        for ranges in revival.retired.chunks(limits::DELETE_RANGES) {
+            self.edit(&Edit::Delete { ranges: ranges.into() })?;
         }
         Ok(())
     }

@@ -252,11 +252,6 @@ impl Text {
         self.order.shown()
     }
 
-    /// How many characters all the documents show.
-    pub fn shown_count(&self) -> u32 {
-        self.order.total()
-    }
-
     pub fn root_of(&self, char: Char) -> Char {
         let is_root = self.order.depth(char).right == 0;
         if is_root {

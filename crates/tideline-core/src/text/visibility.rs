@@ -55,6 +55,11 @@ impl Visibility {
         self.inserted.contains(char)
     }
 
+    /// How many characters have insertions that count.
+    pub fn inserted_count(&self) -> usize {
+        self.inserted.count()
+    }
+
     /// Those of up to 64 characters whose insertions count.
     pub fn inserted_among(&self, chars: Range<Char>) -> impl Iterator<Item = Range<Char>> + use<> {
         stretches(self.inserted.window(chars.start, chars.len() as u32), chars.start)

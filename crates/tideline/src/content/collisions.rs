@@ -1,7 +1,9 @@
 //! Sentences that read as nobody who changed them ever saw them: listing them, and choosing.
 
 use serde::{Deserialize, Serialize};
-use tideline_core::{self as core, Choice, Dossier, Reversal, Revision, Ruling};
+use tideline_core::{
+    self as core, Author, Choice, Dossier, Op, Refusal, Reversal, Revision, Ruling,
+};
 use utoipa::{IntoParams, ToSchema};
 
 use super::{
@@ -9,7 +11,7 @@ use super::{
     misplaced::{Layout, Mending, Misplacement},
     repeats::{Pruning, Repeat},
     rival_formats::FormatDispute,
-    surveys::Place,
+    surveys::{Place, Surveys},
 };
 use crate::{Kind, Person, Problem, Service, Signed, Viewed, lookup, service::Desk};
 
@@ -102,7 +104,7 @@ pub struct Unchoose {
     pub choice: String,
 }
 
-enum Settling {
+pub(super) enum Settling {
     Choice(Box<Choice>),
     /// An edit of the text or its formatting.
     Mending(Mending),
@@ -117,56 +119,16 @@ pub async fn collisions(
     scope: Scope,
 ) -> Result<Viewed<Collisions>, Problem> {
     let surveys = service.surveys.clone();
-    let list = move |dossier: &Dossier| {
-        let places = match &scope.document {
-            Some(id) => surveys.places_in(dossier, id),
-            None => surveys.places(dossier),
-        };
-        let mut collisions = Collisions::at(dossier, &places);
-        Layout::all(dossier, scope.document.as_deref()).for_each(|it| collisions.add(it.marks()));
-        let disputes = FormatDispute::all(dossier, scope.document.as_deref());
-        collisions.add(disputes.iter().map(FormatDispute::describe));
-        let repeats = Repeat::all(dossier, scope.document.as_deref(), &places);
-        collisions.add(repeats.iter().map(Repeat::describe));
-        Ok(collisions)
-    };
+    let list = move |dossier: &Dossier| Ok(scope.list(dossier, &surveys));
     service.view(dossier, list).await
 }
 
 /// Settles a collision for everyone.
 pub async fn choose(service: &Service, dossier: &str, request: Choose) -> Result<Signed, Problem> {
     let surveys = service.surveys.clone();
-    let plan = move |dossier: &Dossier| {
-        let mut layouts = Layout::all(dossier, request.document.as_deref());
-        let is_named = request.collision.len() >= PLACE_DIGITS;
-        let disputes = FormatDispute::all(dossier, request.document.as_deref());
-        if let Some(format) = FormatDispute::plan(&disputes, &request).filter(|_| is_named) {
-            return format.map(|rewrite| Settling::Mending(Mending { sentence: None, rewrite }));
-        }
-        if let Some(mending) = is_named.then(|| layouts.find_map(|it| it.plan(&request))).flatten()
-        {
-            return mending.map(Settling::Mending);
-        }
-        let places = surveys.places(dossier);
-        let repeats = Repeat::all(dossier, request.document.as_deref(), &places);
-        match Repeat::plan(&repeats, &request).filter(|_| is_named) {
-            Some(pruning) => pruning.map(Settling::Pruning),
-            None => request.plan(dossier, places).map(Box::new).map(Settling::Choice),
-        }
-    };
+    let plan = move |dossier: &Dossier| request.settling(dossier, &surveys);
     let sign = |desk: &mut Desk, settling: Settling| {
-        let first = desk.dossier().graph().end();
-        let op = desk.sign(|author| match settling {
-            Settling::Choice(choice) => author.choose(&choice),
-            Settling::Mending(Mending { sentence, rewrite }) => {
-                sentence.iter().try_for_each(|it| author.choose(it).map(drop))?;
-                author.revise(&[Revision::Rewrite(rewrite)]).map(|()| first)
-            }
-            Settling::Pruning(Pruning { rewrite, filing }) => {
-                author.revise(&[Revision::Rewrite(rewrite)])?;
-                filing.iter().try_for_each(|it| author.edit(it).map(drop)).map(|()| first)
-            }
-        })?;
+        let op = desk.sign(|author| settling.sign(author))?;
         Ok(desk.signed(op))
     };
     service.plan_and_sign(dossier, plan, sign).await
@@ -193,7 +155,60 @@ pub async fn unchoose(
     service.plan_and_sign(dossier, plan, sign).await
 }
 
+impl Scope {
+    pub(super) fn list(&self, dossier: &Dossier, surveys: &Surveys) -> Collisions {
+        let document = self.document.as_deref();
+        let places = match document {
+            Some(id) => surveys.places_in(dossier, id),
+            None => surveys.places(dossier),
+        };
+        let mut collisions = Collisions::at(dossier, &places);
+        Layout::all(dossier, document).for_each(|it| collisions.add(it.marks()));
+        collisions.add(FormatDispute::all(dossier, document).iter().map(FormatDispute::describe));
+        collisions.add(Repeat::all(dossier, document, &places).iter().map(Repeat::describe));
+        collisions
+    }
+}
+
+impl Settling {
+    pub(super) fn sign(self, author: &mut Author) -> Result<Op, Refusal> {
+        let first = author.graph().end();
+        match self {
+            Self::Choice(choice) => author.choose(&choice),
+            Self::Mending(Mending { sentence, rewrite }) => {
+                sentence.iter().try_for_each(|it| author.choose(it).map(drop))?;
+                author.revise(&[Revision::Rewrite(rewrite)]).map(|()| first)
+            }
+            Self::Pruning(Pruning { rewrite, filing }) => {
+                author.revise(&[Revision::Rewrite(rewrite)])?;
+                filing.iter().try_for_each(|it| author.edit(it).map(drop)).map(|()| first)
+            }
+        }
+    }
+}
+
 impl Choose {
+    pub(super) fn settling(
+        &self,
+        dossier: &Dossier,
+        surveys: &Surveys,
+    ) -> Result<Settling, Problem> {
+        let (document, is_named) = (self.document.as_deref(), self.collision.len() >= PLACE_DIGITS);
+        let disputes = FormatDispute::all(dossier, document);
+        if let Some(format) = FormatDispute::plan(&disputes, self).filter(|_| is_named) {
+            return format.map(|rewrite| Settling::Mending(Mending { sentence: None, rewrite }));
+        }
+        let mut layouts = Layout::all(dossier, document);
+        if let Some(mending) = is_named.then(|| layouts.find_map(|it| it.plan(self))).flatten() {
+            return mending.map(Settling::Mending);
+        }
+        let places = surveys.places(dossier);
+        match Repeat::plan(&Repeat::all(dossier, document, &places), self).filter(|_| is_named) {
+            Some(pruning) => pruning.map(Settling::Pruning),
+            None => self.plan(dossier, places).map(Box::new).map(Settling::Choice),
+        }
+    }
+
     fn plan(&self, dossier: &Dossier, places: Vec<Place>) -> Result<Choice, Problem> {
         let mut places = within(places, self.document.as_deref());
         let start = self.collision.get(..PLACE_DIGITS).unwrap_or(&self.collision);

@@ -1,10 +1,10 @@
 //! Excluded work: reading it in its context, and restoring or dismissing it.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::Range};
 
 use serde::{Deserialize, Serialize};
 use tideline_core::{
-    self as core, Attribute, Dossier, Edit, Exhibit, Key, Op, View, graph::Effect,
+    self as core, Attribute, Dossier, Edit, Exhibit, Key, Op, Restoration, View, graph::Effect,
 };
 use tideline_store::Records;
 use utoipa::{IntoParams, ToSchema};
@@ -195,6 +195,7 @@ pub async fn restore(
     let dossier = &new_dossier.clone().unwrap_or_else(|| dossier.into());
     let stranded = Stranded::read(service, dossier).await?;
     let (me, records) = (service.peer.key(), service.records(dossier).await?);
+    let rest = filter.clone();
     let plan = move |dossier: &Dossier| {
         let stranded = match rescued {
             None if filter.ops.is_empty() => stranded.passages(dossier, filter.by.as_deref())?,
@@ -224,7 +225,7 @@ pub async fn restore(
         let restoration = dossier.plan_restoration_with_formats_of(&passages, &others);
         Ok((restoration, listings, recovery, restored))
     };
-    let sign = |desk: &mut Desk, plan: (_, Vec<_>, Recovery, Restored)| {
+    let sign = |desk: &mut Desk, plan: (Restoration, Vec<_>, Recovery, Restored)| {
         let (restoration, listings, recovery, restored) = plan;
         let copies = desk.sign(|author| {
             author.restore(&restoration)?;
@@ -232,9 +233,29 @@ pub async fn restore(
             recovery.write(author)
         })?;
         recovery::note_copies(&desk.open.records(), copies);
-        Ok(restored)
+        Ok((restored, restoration.postponed()))
     };
     service.with(dossier, |desk| Ok(desk.open.bring_back()?)).await?;
+    let (restored, mut postponed) = service.plan_and_sign(dossier, plan, sign).await?;
+    while postponed > 0 {
+        postponed = restore_postponed(service, dossier, rest.clone()).await?;
+    }
+    Ok(restored)
+}
+
+/// Restores what an earlier step has [postponed](Restoration::postponed), and says how much this one does.
+async fn restore_postponed(
+    service: &Service,
+    dossier: &str,
+    filter: PassageFilter,
+) -> Result<usize, Problem> {
+    let plan = move |dossier: &Dossier| {
+        let passages = filter.select(dossier).ok().map(|it| it.0).filter(|it| !it.is_empty());
+        Ok(passages.map(|it| dossier.plan_restoration(&it)))
+    };
+    let sign = |desk: &mut Desk, plan: Option<Restoration>| {
+        plan.map_or(Ok(0), |it| desk.sign(|author| author.restore(&it).map(|()| it.postponed())))
+    };
     service.plan_and_sign(dossier, plan, sign).await
 }
 
@@ -379,8 +400,7 @@ fn in_context(
     passage: &core::Passage,
     is_dismissed: bool,
 ) -> Passage {
-    let at = dossier.position_of(passage.first);
-    let end = dossier.position_of(passage.last) + u32::from(view.shows(passage.last));
+    let Range { start: at, end } = dossier.positions_of(passage);
     let (before, after) = surroundings(dossier, passage.root, &(at..end));
     Passage {
         op: dossier.graph().id(passage.op).to_string(),

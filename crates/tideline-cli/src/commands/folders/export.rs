@@ -100,10 +100,12 @@ impl Context {
         Ok(record)
     }
 
-    /// Whether this copy has all the work that was last exported to `folder`, or imported from it.
+    /// Whether this copy has all the work that was last exported to `folder`, or imported from it since. That is so
+    /// of a folder to which the dossier was never exported.
     async fn holds_last_export(&self, dossier: &str, folder: &Path) -> Result<bool, Problem> {
-        let export = FolderRecord::read(folder).ok().and_then(|mut it| it.exports.remove(dossier));
-        let Some(version) = export.and_then(|it| it.version) else { return Ok(false) };
+        let Ok(mut record) = FolderRecord::read(folder) else { return Ok(false) };
+        let Some(export) = record.exports.remove(dossier) else { return Ok(true) };
+        let Some(version) = export.version else { return Ok(false) };
         let request = json!({ "names": version.last_names(), "timeout_ms": 0 });
         let answer: Value = self.client.post(&within(dossier, "await"), &request).await?;
         Ok(answer["held"] == true)

@@ -5,9 +5,10 @@ use std::{
     ops::Range,
 };
 
-use super::{Formatting, Span, Spans};
+use super::{Formatting, Layer, Span, Spans};
 use crate::{
     Attribute, Author, Char, Dossier, Key, Op, Refusal,
+    dossier::restored_copies::StandIn,
     graph::{Effect, Piece},
 };
 
@@ -63,8 +64,66 @@ impl Dossier {
                     around(slots, &gaps).into_iter().map(move |slots| (attribute, slots, value))
                 });
             found.extend(all.filter_map(describe));
+            found.extend(self.reformattings_of_copies(root, &candidates, edits));
         }
         found
+    }
+
+    /// The same for one author's formats of excluded text that has been restored without them.
+    fn reformattings_of_copies(
+        &self,
+        root: Char,
+        candidates: &Candidates,
+        edits: &[Piece],
+    ) -> Vec<(Op, Reformatting)> {
+        let (graph, view, author) = (&self.graph, self.now(), self.graph.author(edits[0].first()));
+        let mut stand_ins = self.stand_ins(self.text.following(root));
+        stand_ins.retain(|it| view.shows(it.counted));
+        if stand_ins.is_empty() {
+            return Vec::new();
+        }
+        stand_ins.sort_by_cached_key(|it| self.text.address(it.counted));
+        let own_copies =
+            BTreeMap::from_iter(self.restorations_among(edits).into_values().flatten());
+        // A format that another excluded one replaced is not offered, or restoring all would never end.
+        let mut formats = self.formats.clone();
+        for &op in self.catalogue.formats.iter().filter(|&&it| !view.counts(it)) {
+            formats.revise(self, op, true);
+        }
+        let (present, mut found) = (view.formats_in_force(root), Vec::new());
+        let attributes = BTreeSet::from_iter(candidates.keys().map(|it| it.0));
+        for attribute in attributes.into_iter().filter(|it| !it.is_line_record()) {
+            let wanted = Layer::of(self, root, formats.of(root), attribute);
+            let missed = |it: &StandIn| {
+                let op = wanted.format_at(*own_copies.get(&it.original).unwrap_or(&it.original))?;
+                let last = present(attribute, it.counted);
+                let is_missed = graph.author(op) == author
+                    && !view.counts(op)
+                    && self.value_of(op) != last.map_or("", |it| self.value_of(it))
+                    && last.is_none_or(|last| !self.is_since_restoring(last, it.counted));
+                is_missed.then_some(op)
+            };
+            let missed = Vec::from_iter(stand_ins.iter().map(|it| (it.counted, missed(it))));
+            for run in
+                missed.chunk_by(|one, next| one.1 == next.1 && self.text.previous(next.0) == one.0)
+            {
+                let ((first, Some(op)), (last, _)) = (run[0], run[run.len() - 1]) else { continue };
+                let chars = (first, last, self.text.following(last).next().map(|it| it.start));
+                found
+                    .push((op, Reformatting { attribute, value: self.value_of(op).into(), chars }));
+            }
+        }
+        found
+    }
+
+    /// Whether a format came after the restoration that made a copy, and so was set by someone who had that before them.
+    fn is_since_restoring(&self, format: Op, copy: Char) -> bool {
+        let (graph, copying) = (&self.graph, self.graph.origin(copy).0);
+        let earlier = std::iter::successors(Some(format), |&it| graph.prev(it));
+        let mut same_act = earlier.take_while(|&it| {
+            it >= copying && (self.format_of(it).is_some() || !graph.chars_of(it).is_empty())
+        });
+        format > copying && !same_act.any(|it| it == copying)
     }
 
     /// Where the text of some excluded edits is, by root. It has formats of its own, so a format of the

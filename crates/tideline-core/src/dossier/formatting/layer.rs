@@ -21,13 +21,17 @@ pub(in crate::dossier) struct Layer<'a> {
 
 impl<'a> Layer<'a> {
     pub fn new(view: &View<'a>, root: Char, attribute: Attribute) -> Self {
-        Self {
-            dossier: view.dossier,
-            root,
-            attribute,
-            formats: view.formats().of(root),
-            segments: OnceCell::new(),
-        }
+        Self::of(view.dossier, root, view.formats().of(root), attribute)
+    }
+
+    /// The layer that some formats would make, whether they count or not.
+    pub(super) fn of(
+        dossier: &'a Dossier,
+        root: Char,
+        formats: Ranked,
+        attribute: Attribute,
+    ) -> Self {
+        Self { dossier, root, attribute, formats, segments: OnceCell::new() }
     }
 
     /// Whether the attribute has never been set or removed.

@@ -16,6 +16,7 @@ mod moved_styles;
 mod orphans;
 mod records;
 mod reformatting;
+mod replacing;
 mod restoration;
 mod revived;
 mod rivals;

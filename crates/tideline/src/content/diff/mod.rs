@@ -23,6 +23,8 @@ use crate::steers_direction;
 /// Comparing words takes more than linear time where little is in common, so a longer run of
 /// changed lines is compared in about this many bytes at a time.
 const COMPARED_BYTES: usize = 256 << 10;
+/// Changes with so much unchanged text between them are in different [places](changes_place_by_place).
+const PARTING_BYTES: usize = 512;
 
 /// A stretch of the old text and the stretch of the new that takes its place, both in bytes.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -97,6 +99,32 @@ fn hunks_within(old: &str, new: &str, part: &Hunk) -> Vec<Hunk> {
 
 /// The same by position, as they are signed.
 pub(crate) fn changes_between(old: &str, new: &str) -> Vec<Change> {
+    by_position(old, new, hunks(old, new))
+}
+
+/// The same for measuring how texts differ, at a cost that follows the difference. Places that have a long
+/// unchanged stretch between them are compared separately.
+pub(crate) fn changes_place_by_place(old: &str, new: &str) -> Vec<Change> {
+    let mut places = compare(old, new, &Hunk::whole(old, new), sentences);
+    places.dedup_by(|next, one| {
+        let is_near = next.old.start - one.old.end < PARTING_BYTES;
+        if is_near {
+            (one.old.end, one.new.end) = (next.old.end, next.new.end);
+        }
+        is_near
+    });
+    let hunks_at = |place: Hunk| {
+        let within = hunks(&old[place.old.clone()], &new[place.new.clone()]);
+        let shifted = |it: Range<usize>, by: usize| it.start + by..it.end + by;
+        within.into_iter().map(move |it| Hunk {
+            old: shifted(it.old, place.old.start),
+            new: shifted(it.new, place.new.start),
+        })
+    };
+    by_position(old, new, places.into_iter().flat_map(hunks_at).collect())
+}
+
+fn by_position(old: &str, new: &str, hunks: Vec<Hunk>) -> Vec<Change> {
     let length = |text: &str| text.chars().count() as u32;
     let (mut byte, mut at) = (0, 0);
     let change = |hunk: Hunk| {
@@ -104,7 +132,7 @@ pub(crate) fn changes_between(old: &str, new: &str) -> Vec<Change> {
         byte = hunk.old.start;
         Change { at, delete: length(&old[hunk.old]), insert: new[hunk.new].into() }
     };
-    hunks(old, new).into_iter().map(change).collect()
+    hunks.into_iter().map(change).collect()
 }
 
 /// How many characters some changes delete and insert.

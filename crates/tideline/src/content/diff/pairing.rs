@@ -133,13 +133,35 @@ impl<'a> Pairing<'a> {
         2 * shared >= old.len().max(new.len()) && old.len().min(new.len()) > 1
     }
 
-    /// Divides some pairs into those that stayed and those that moved, such that few sentences move.
+    /// The passages outside `pairs` that have been joined to others or split from them, each with the whole.
+    fn joined_besides(&self, pairs: &[Pair]) -> Vec<Pair> {
+        let paired =
+            [0, 1].map(|side| HashSet::<usize>::from_iter(pairs.iter().map(|it| it[side])));
+        let mut wholes = HashMap::<(usize, usize), HashSet<&&str>>::new();
+        let is_part = |pair: &Pair| {
+            let words = self.words(*pair);
+            let (part, whole) = if words[0].len() < words[1].len() { (0, 1) } else { (1, 0) };
+            let all =
+                wholes.entry((whole, pair[whole])).or_insert_with(|| words[whole].iter().collect());
+            !paired[part].contains(&pair[part])
+                && words[part].len() > 1
+                && 4 * words[part].iter().filter(|it| all.contains(it)).count()
+                    >= 3 * words[part].len()
+        };
+        self.votes.keys().copied().filter(is_part).collect()
+    }
+
+    /// Divides some pairs into those that stayed and those that moved, such that few sentences move. A joined
+    /// passage counts double, since a colleague's change cannot be carried after it as it can after a whole one.
     fn split_by_order(&self, mut pairs: Vec<Pair>) -> (Vec<Pair>, Vec<Pair>) {
+        pairs.sort_unstable_by_key(|it| it[1]);
         let weighted =
             |&it: &Pair| iter::repeat_n(it, tokens::count_sentences(self.sides[0].texts[it[0]]));
+        let mut all = self.joined_besides(&pairs).repeat(2);
+        all.extend(pairs.iter().flat_map(weighted));
         let [old, new] = [0, 1].map(|side| {
-            pairs.sort_unstable_by_key(|it| it[side]);
-            Vec::from_iter(pairs.iter().flat_map(weighted))
+            all.sort_unstable_by_key(|it| [it[side], it[1 - side]]);
+            all.clone()
         });
         let diff = diff_of(old.iter(), new.iter());
         let stayed = (0..).zip(old).filter(|it| !diff.is_removed(it.0)).map(|it| it.1);

@@ -17,7 +17,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tideline_core::{
-    ActError, Attribute, Change, Char, Dossier, Op, Revision, Role, Spans, Styling, View,
+    ActError, Attribute, Change, Char, Dossier, Op, Revision, Role, Styling, View,
     appearance::{composed, lookalikes},
 };
 use utoipa::ToSchema;
@@ -262,8 +262,10 @@ impl Edit {
             return new_document(document, insert).map(Some);
         };
         let at = from.map_or(Ok(at), |from| from.position(dossier, root, at))?;
+        let slots = at.saturating_add(1)..at.saturating_add(1 + insert.chars().count() as u32);
+        let formats = dossier.formats_of_replacement(root, at..at.saturating_add(delete), slots);
         let changes = [Change { at, delete, insert }];
-        let rewrite = dossier.plan_rewrite(root, &changes, &Spans::default(), Styling::ByLine)?;
+        let rewrite = dossier.plan_rewrite(root, &changes, &formats, Styling::ByLine)?;
         Ok((!rewrite.is_empty()).then_some(Revision::Rewrite(rewrite)))
     }
 }

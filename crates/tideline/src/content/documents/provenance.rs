@@ -25,7 +25,7 @@ use super::{
 };
 use crate::{
     Problem,
-    content::diff::{changes_between, size},
+    content::diff::{changes_place_by_place, size},
 };
 
 /// How many runs of a document's latest edits a file is compared with, however many a colleague has made.
@@ -379,7 +379,7 @@ impl<'a> Tracer<'a> {
 impl Comparison {
     fn of(old: String, text: &str) -> Self {
         let new = as_meant(&old, text.into());
-        Self { changes: changes_between(&old, &new), old, new }
+        Self { changes: changes_place_by_place(&old, &new), old, new }
     }
 
     /// The file's distance from another text, if it has every change that leads there.
@@ -388,7 +388,7 @@ impl Comparison {
             return None;
         }
         let (there, onward) =
-            (changes_between(&self.old, other), changes_between(other, &self.new));
+            (changes_place_by_place(&self.old, other), changes_place_by_place(other, &self.new));
         // A file that moves or replaces a passage lacks whatever was deleted within it, wherever it began.
         let mut growth = 0;
         let hides_deletion = there.iter().any(|edit| {
@@ -401,7 +401,7 @@ impl Comparison {
     }
 
     fn likeness_to(&self, earlier: &str) -> Option<Likeness> {
-        let since = changes_between(earlier, &self.old);
+        let since = changes_place_by_place(earlier, &self.old);
         let mut growth = 0;
         let (kept, changed): (Vec<_>, Vec<_>) = since.iter().partition(|edit| {
             let (at, length) =
@@ -417,7 +417,7 @@ impl Comparison {
         if changed.len() <= kept.len() {
             return None;
         }
-        let own = changes_between(earlier, &self.new);
+        let own = changes_place_by_place(earlier, &self.new);
         let undone = Vec::from_iter(changed.iter().filter(|it| !reaches_into(&own, extent(it))));
         let is_corrected = |edit: &Change| {
             let near = &own[own.partition_point(|it| extent(it).end < edit.at)..];

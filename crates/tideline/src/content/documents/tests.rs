@@ -1,6 +1,6 @@
 //! What an import leaves in a document, in text and in formatting.
 
-use tideline_core::{Founding, Signer, Span};
+use tideline_core::{Founding, Signer, Span, Spans};
 
 use super::{whole_texts::Import, *};
 

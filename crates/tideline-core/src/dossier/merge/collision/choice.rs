@@ -123,11 +123,16 @@ impl Dossier {
                 let takes_lines = typed.is_empty()
                     && self.text_at(root, at..at + change[0].delete).contains('\n');
                 let plan = || self.plan_rewrite(root, &change, &Spans::default(), Styling::ByLine);
+                let slots = 1..1 + typed.len() as u32;
+                let spans = match copied {
+                    Some(chars) => formatting.of(left, chars),
+                    None => self.formats_of_replacement(root, at..positions.start + offset, slots),
+                };
                 replacements.push(Replacement {
                     lines: takes_lines.then(plan).transpose()?,
                     splice,
                     text: String::from_iter(&letters[typed]),
-                    formatting: copied.map(|chars| (left, formatting.of(left, chars))),
+                    formatting: Some((left, spans)).filter(|it| !it.1.spans.is_empty()),
                 });
             }
             (done, first_typed) = (offset + 1, index + 1);

@@ -117,8 +117,11 @@ impl Author<'_> {
         let older = written.filter_map(|it| past_cuts.most_like(self.dossier(), it));
         cuts.extend(older.filter(|it| known.insert(it.chars[0])));
 
-        let (mut moves, mut unpasted, pastes) = pasted_moves(graph, &cuts, &pastes, first);
-        unpasted.retain(|it| !past_cuts.was_pasted(self.dossier(), it));
+        // Text can be pasted many times, and has moved only to the first of those places.
+        let was_pasted = |cut: &Clipping| past_cuts.was_pasted(self.dossier(), cut);
+        let (mut moves, mut unpasted, pastes) =
+            pasted_moves(graph, &cuts, &pastes, first, was_pasted);
+        unpasted.retain(|it| !was_pasted(it));
         moves.extend(self.rewrites(&recent, &unpasted, &typed, pastes, first));
         moves.retain(|it| self.is_plausible(it));
         // The source of a move may be only the start or the end of a cut.
@@ -229,6 +232,7 @@ fn pasted_moves<'a>(
     cuts: &'a [Clipping],
     pastes: &'a [Clipping],
     first: Op,
+    was_pasted: impl Fn(&Clipping) -> bool,
 ) -> (Vec<Move>, Vec<&'a Clipping>, Vec<&'a Clipping>) {
     let shelved = if pastes.is_empty() { &[] } else { cuts };
     let mut shelves = [false, true].map(|is_backward| Shelf::of(shelved, is_backward));
@@ -252,7 +256,7 @@ fn pasted_moves<'a>(
         }
         shelves.iter_mut().for_each(|it| it.remove(cut));
         moved.insert(index);
-        moves.extend((cut.op.max(paste.op) >= first).then(|| Move {
+        moves.extend((cut.op.max(paste.op) >= first && !was_pasted(cut)).then(|| Move {
             first: source[0],
             last: source[source.len() - 1],
             cut: cut.op,

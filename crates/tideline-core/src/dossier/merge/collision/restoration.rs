@@ -9,6 +9,7 @@ use std::{
 };
 
 use super::{
+    change::Cells,
     excerpt::Excerpt,
     inquiry::Inquiry,
     reader::Reader,
@@ -16,7 +17,8 @@ use super::{
     stretch::{Contribution, Sight},
 };
 use crate::{
-    Author, Char, Dossier, Edit, Key, Move, Op, Passage, Refusal, graph::BranchId, limits,
+    Author, Char, Dossier, Edit, Key, Move, Op, Passage, Refusal, dossier::passage::Kinship,
+    graph::BranchId, limits,
 };
 
 /// What to sign before restoring some passages. It is planned beforehand, so that no save waits
@@ -75,32 +77,40 @@ impl Dossier {
     /// The notes for restoring some passages together. Each sentence is read once.
     pub(in crate::dossier) fn notes_for_restoring(&self, passages: &[Passage]) -> RestorationNotes {
         let passages = Vec::from_iter(passages.iter().filter(|it| it.reformatting.is_none()));
-        let flipped = passages.iter().flat_map(|it| it.inserted.iter().chain(&it.deleted));
+        let in_place = passages.iter().filter(|it| !matches!(it.kinship, Kinship::Carried { .. }));
+        let flipped = in_place.flat_map(|it| it.inserted.iter().chain(&it.deleted));
         let flipped = BTreeSet::from_iter(flipped.copied());
         let authors = BTreeSet::from_iter(passages.iter().map(|it| it.author));
-        let mut places = Vec::from_iter(passages.iter().map(|it| {
-            let end = self.position_of(it.last) + u32::from(self.text.shown().contains(it.last));
-            (it.root, self.position_of(it.first)..end)
-        }));
-        places.sort_unstable_by_key(|(root, positions)| (*root, positions.start));
+        let mut places =
+            Vec::from_iter(passages.iter().map(|it| (it.root, self.positions_of(it), it.kinship)));
+        places.sort_unstable_by_key(|(root, positions, _)| (*root, positions.start));
 
         let (mut notes, reader) = (RestorationNotes::default(), &mut Reader::unlimited());
         let (mut last, mut done) = (None::<Excerpt>, BTreeSet::new());
+        let mut judged = BTreeSet::new();
         let neighbours = limits::NEIGHBOURING_SENTENCES;
-        for (root, positions) in places {
+        for (root, positions, kinship) in places {
             last = last
                 .filter(|it| it.root == root && it.covers(self, &positions, neighbours))
                 .or_else(|| Excerpt::around(self, root, &positions, neighbours, reader));
             let Some(excerpt) = &last else { continue };
             for sentence in excerpt.at(&positions) {
-                if done.insert((root, excerpt.positions(sentence).start))
+                let is_overtaken = kinship == Kinship::Carried { is_overtaken: true };
+                if done.insert((root, excerpt.positions(sentence).start, is_overtaken))
                     && let Some(stretch) = excerpt.wide(self, sentence..sentence + 1, reader)
                 {
                     let changed = stretch
                         .contributions(&stretch.surroundings_of(excerpt, sentence..sentence + 1));
                     notes.contributions.extend(stretch.branches.iter().copied().zip(changed));
-                    if !excerpt.text(sentence).is_empty() {
-                        let inquiry = Inquiry::new(&stretch, excerpt, sentence);
+                    let inquiry = Inquiry::new(&stretch, excerpt, sentence);
+                    notes.marks.extend(inquiry.marks_between_restored(
+                        &flipped,
+                        &authors,
+                        &mut judged,
+                    ));
+                    if is_overtaken && !inquiry.text.is_empty() {
+                        notes.marks.push(self.firm_mark(inquiry.first(), inquiry.sides()));
+                    } else if !inquiry.text.is_empty() {
                         notes.marks.extend(inquiry.mark_for_restoring(&flipped, &authors));
                     }
                 }
@@ -158,15 +168,9 @@ impl Inquiry<'_> {
         let (stretch, cells) = (self.stretch, &self.with_gaps);
         let is_flipped = |cell: usize| flipped.contains(&stretch.chars[cell]);
         let landmark = cells.clone().find(|&cell| is_flipped(cell));
-        let mut lasts = BTreeMap::new();
-        for change in stretch.changes_in(cells).filter(|it| !it.counts && landmark.is_some()) {
-            let author = stretch.dossier.graph.branch(stretch.branches[change.slot]).author;
-            if authors.contains(&author) {
-                let last = lasts.entry(author).or_insert(change.op);
-                *last = change.op.max(*last);
-            }
-        }
-        let restored = lasts.into_values().take(limits::SIDES / 2).map(|op| stretch.sight(op));
+        let lasts =
+            landmark.map(|_| self.last_excluded_changes(cells, authors)).unwrap_or_default();
+        let restored = lasts.into_iter().map(|op| stretch.sight(op));
         let restored = Vec::from_iter(restored);
         let is_as_written = |sight: &Sight| {
             let mut counted = stretch.changes_in(cells).filter(|it| it.counts);
@@ -209,6 +213,60 @@ impl Inquiry<'_> {
             .or(kept)
             .or(landmark.filter(|_| is_merge));
         Some(stretch.dossier.firm_mark(stretch.chars[at.unwrap_or(self.cells.start)], sides))
+    }
+
+    /// A mark for each wholly restored sentence beside this one that none of the restored `authors` had so, as
+    /// when two of them corrected one figure. Those that begin with a character in `judged` are passed over.
+    fn marks_between_restored(
+        &self,
+        flipped: &BTreeSet<Char>,
+        authors: &BTreeSet<Key>,
+        judged: &mut BTreeSet<Char>,
+    ) -> Vec<Edit> {
+        if authors.len() < 2 {
+            return Vec::new();
+        }
+        let (stretch, dossier) = (self.stretch, self.stretch.dossier);
+        let is_flipped = |cell: usize| flipped.contains(&stretch.chars[cell]);
+        let writer =
+            |cell: usize| dossier.graph.author(dossier.graph.origin(stretch.chars[cell]).0);
+        let all = self.last_excluded_changes(&self.with_gaps, authors).into_iter();
+        let readings = Vec::from_iter(all.map(|it| stretch.sight(it).reading().cells));
+        let mark = |cells: Vec<usize>| {
+            let has_it = |read: &[usize]| {
+                read.binary_search(&cells[0]).is_ok_and(|it| read[it..].starts_with(&cells))
+            };
+            if !cells.iter().all(|&it| is_flipped(it))
+                || !judged.insert(stretch.chars[cells[0]])
+                || readings.iter().any(|it| has_it(it))
+            {
+                return None;
+            }
+            let sides = self.last_excluded_changes(&(cells[0]..cells.last()? + 1), authors);
+            if sides.len() < 2 || sides.iter().any(|&it| has_it(&stretch.sight(it).reading().cells))
+            {
+                return None;
+            }
+            // Each part is copied to just before its original, so the end of any but the last is within the copy.
+            let mut pairs = cells.windows(2);
+            let seam = pairs.clone().find(|it| writer(it[0]) != writer(it[1]));
+            let seam = seam.or_else(|| pairs.find(|it| it[0] + 1 != it[1]))?;
+            Some(dossier.firm_mark(stretch.chars[seam[0]], sides))
+        };
+        self.sentences_with(is_flipped).into_iter().filter_map(mark).collect()
+    }
+
+    /// The last excluded change to some cells by each of these authors.
+    fn last_excluded_changes(&self, cells: &Cells, authors: &BTreeSet<Key>) -> Vec<Op> {
+        let (stretch, mut lasts) = (self.stretch, BTreeMap::new());
+        for row in stretch.rows_in(cells).filter(|it| !it.counts) {
+            let author = stretch.dossier.graph.branch(stretch.branches[row.slot]).author;
+            if authors.contains(&author) {
+                let last = lasts.entry(author).or_insert(row.last().1);
+                *last = row.last().1.max(*last);
+            }
+        }
+        lasts.into_values().take(limits::SIDES / 2).collect()
     }
 
     /// The cells of the sentences here that will hold restored text, once some cells are shown or hidden.

@@ -3,7 +3,12 @@
 //! Such a note's source is what its cut deleted between its two ends, so the nth character of that is
 //! the nth of the copy. Anyone can sign any note, so the letters are compared before one is believed.
 
-use std::{collections::BTreeMap, ops::Range, rc::Rc};
+use std::{
+    cell::OnceCell,
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    rc::Rc,
+};
 
 use imbl::OrdSet;
 
@@ -11,8 +16,8 @@ use crate::{
     Char, Dossier, Edit, Move, Op, graph::Effect, limits, ranges::union, storable::store_fields,
 };
 
-/// The steps that one trail may take: so many, and so many more for each character that the dossier
-/// shows. A step is the work of reading one character.
+/// The steps that one trail may take: so many, and so many more for each character whose insertion
+/// counts, so that every move pays for itself. A step is the work of reading one character.
 const STEPS: usize = 200_000;
 const STEPS_PER_CHAR: usize = 8;
 /// The steps that it takes to look up a note.
@@ -52,7 +57,9 @@ impl Copies {
 /// in the order of their ids, so it finds the same on every replica.
 pub(in crate::dossier) struct Trail<'a> {
     dossier: &'a Dossier,
-    steps_left: Option<usize>,
+    steps_taken: usize,
+    /// How many it may take beyond [`STEPS`].
+    further_steps: OnceCell<usize>,
     deletions_of: Box<dyn FnMut(Char) -> Option<Vec<Op>> + 'a>,
     /// The copies of each character that a cut deleted.
     cuts: BTreeMap<Op, Rc<BTreeMap<Char, Vec<Char>>>>,
@@ -62,15 +69,17 @@ pub(in crate::dossier) struct Trail<'a> {
 
 impl<'a> Trail<'a> {
     pub fn new(dossier: &'a Dossier) -> Self {
-        let steps_left = Some(STEPS + STEPS_PER_CHAR * dossier.text.shown_count() as usize);
+        let (steps_taken, further_steps, cuts, deleted) = Default::default();
         let deletions_of = Box::new(dossier.counted_deletions_of());
-        Self { dossier, steps_left, deletions_of, cuts: BTreeMap::new(), deleted: BTreeMap::new() }
+        Self { dossier, steps_taken, further_steps, deletions_of, cuts, deleted }
     }
 
     /// Pays for some work. Once that has failed, it always does.
     pub(super) fn spend(&mut self, steps: usize) -> Option<()> {
-        self.steps_left = self.steps_left?.checked_sub(steps);
-        self.steps_left.map(drop)
+        self.steps_taken += steps;
+        let further = || STEPS_PER_CHAR * self.dossier.text.visibility.inserted_count();
+        let beyond = self.steps_taken.saturating_sub(STEPS);
+        (beyond == 0 || beyond <= *self.further_steps.get_or_init(further)).then_some(())
     }
 
     /// The counted deletions of a character, in order of their ids; unless they are too many to compare.
@@ -126,8 +135,9 @@ impl<'a> Trail<'a> {
             let counted = chars.take_while(is_within).take(EXCLUDED_CHARS);
             let counted = counted.filter(|&it| dossier.counts_char(it));
             let words = counted.take(END_CHARS).filter(is_word);
-            let ends = Vec::from_iter(words.filter_map(|it| self.follow(it)));
-            ends.iter().find(|&&it| text.shown().contains(it)).or(ends.first()).copied()
+            let mut ends = words.filter_map(|it| self.follow(it)).peekable();
+            let nearest = ends.peek().copied();
+            ends.find(|&it| text.shown().contains(it)).or(nearest)
         };
         let found = end_of(&mut { forward }).zip(end_of(&mut { backward }));
         let is_whole = |&(from, to): &(Char, Char)| {
@@ -147,13 +157,14 @@ impl<'a> Trail<'a> {
     /// A character, its copies, and theirs in turn, as far as the first that shows.
     pub(super) fn copies_of(&mut self, char: Char) -> Option<Vec<Char>> {
         let (mut found, mut next) = (vec![char], 0);
-        while let Some(&char) = found.get(next).filter(|_| next <= 2 * limits::MOVES_FOLLOWED) {
+        let mut known = BTreeSet::new();
+        while let Some(&char) = found.get(next) {
             next += 1;
             if self.dossier.text.shown().contains(char) {
                 break;
             }
             for cut in self.deletions_of(char)? {
-                found.extend(self.copies_by(cut, char)?);
+                found.extend(self.copies_by(cut, char)?.into_iter().filter(|&it| known.insert(it)));
             }
         }
         found.truncate(next);

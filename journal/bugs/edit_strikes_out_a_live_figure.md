@@ -1,0 +1,13 @@
+# An edit struck out a live figure
+
+**Who found it.** An independent test of struck words.
+
+**How it showed.** `edit` or `choose --text` replaced a live figure that followed a struck one, and the new figure was struck too.
+
+**Cause.** New text took the formats of the character before it.
+
+**Fix.** It takes those of what it replaces, and is struck only in place of struck words or among them (`formatting/replacing.rs`).
+
+**Cost.** None known.
+
+**Test.** The story `wrong/edit_strikes_out_a_live_figure`.
