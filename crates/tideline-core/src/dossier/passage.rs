@@ -5,7 +5,10 @@ use std::{
     ops::Range,
 };
 
-use super::{Dossier, Reformatting, View};
+use super::{
+    Dossier, Reformatting, View,
+    merge::collision::{ExcludedMoves, MissedChange},
+};
 use crate::{
     Anchor, Char, Edit, Key, Log, Op,
     bits::{masks, stretches},
@@ -46,12 +49,17 @@ pub struct Passage {
     pub(super) kinship: Kinship,
 }
 
-/// What a passage has to do with earlier restorations.
+/// What a passage has to do with moves and earlier restorations.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Kinship {
     Own,
     /// It has its author's restoration of the text that it withdraws.
     Copy,
+    /// It is one end of its author's move of counted text.
+    Move,
+    /// It is a change to a sentence that a colleague has moved, and is only offered at the copy, which begins at
+    /// its first character. What it deletes is listed as withdrawn.
+    Missed,
     /// It is a change to a [spare copy](super::spare_copies), whose sentence may have been changed in the other
     /// copy too. If it deletes nothing, its first and last character are the one that it follows.
     Carried {
@@ -141,12 +149,33 @@ impl Dossier {
         let deleters = deleters(&self.graph, deletions);
         let mut work = Work { author, typed, deleted, deleters, restored };
         let (carried, spare) = self.changes_to_spare_copies(&work, &restorations);
-        work.deleted = union(work.deleted.into_iter().chain(spare));
+        let moves = ExcludedMoves::among(self, &pieces);
+        let changed = union(work.typed.iter().chain(&work.deleted).cloned());
+        let missed = self.missed_changes(author, &changed, &moves);
+        let left_behind =
+            missed.iter().flat_map(|it| &it.source).filter(|&&it| covers(&work.typed, it));
+        let left_behind = Vec::from_iter(left_behind.map(|&it| it..it + 1));
+        let missed = Vec::from_iter(missed.iter().filter_map(|it| self.missed_passage(&work, it)));
+        work.deleted = union(work.deleted.into_iter().chain(spare).chain(left_behind));
         let continues = self.continuations(&pieces, &places);
         let numbered = Vec::from_iter(places.iter().enumerate());
         let groups = numbered.chunk_by(|_, &(next, _)| covers(&continues, next as u32));
         let passages =
             groups.filter_map(|group| self.passage(&work, group.iter().map(|&(_, place)| place)));
+        let sources = pieces.iter().filter_map(|it| self.move_of(it.first())).map(|it| it.first);
+        let sources = BTreeSet::from_iter(sources);
+        let passages = passages.map(|it| {
+            let is_move = it.inserted.iter().any(|&it| moves.origin_of(it).is_some())
+                || it.deleted.iter().any(|it| sources.contains(it));
+            Passage {
+                kinship: if is_move && it.kinship == Kinship::Own {
+                    Kinship::Move
+                } else {
+                    it.kinship
+                },
+                ..it
+            }
+        });
         let reformatted = self.reformattings(&pieces).into_iter().map(|(op, change)| {
             let (first, last, _) = change.chars;
             let (inserted, deleted, withdrawn, parts) = Default::default();
@@ -165,7 +194,7 @@ impl Dossier {
                 kinship: Kinship::Own,
             }
         });
-        passages.chain(carried).chain(reformatted).collect()
+        passages.chain(carried).chain(missed).chain(reformatted).collect()
     }
 
     /// The passages that these edits began, or wrote or deleted part of.
@@ -190,6 +219,27 @@ impl Dossier {
     pub fn excluded_chars(&self, author: Key) -> usize {
         let pieces = self.now().excluded_edits(author);
         union(pieces.iter().flat_map(Piece::chars)).iter().map(|chars| chars.len()).sum()
+    }
+
+    fn missed_passage(&self, work: &Work, change: &MissedChange) -> Option<Passage> {
+        let (first, source) = (change.copy?, change.source.iter().copied());
+        let (mut inserted, mut withdrawn): (Vec<_>, Vec<_>) =
+            source.partition(|&it| covers(&work.typed, it));
+        inserted.retain(|&it| self.is_restorable(it) && !covers(&work.deleted, it));
+        withdrawn.retain(|&it| covers(&work.deleted, it));
+        Some(Passage {
+            author: work.author,
+            op: change.op,
+            root: self.root_of(first),
+            first,
+            last: first,
+            inserted,
+            deleted: Vec::new(),
+            withdrawn,
+            reformatting: None,
+            parts: Vec::new(),
+            kinship: Kinship::Missed,
+        })
     }
 
     /// The passage that neighbouring places make, unless nothing there would change.
@@ -258,6 +308,7 @@ impl Dossier {
         let end = self.position_after(passage.last);
         match passage.kinship {
             Kinship::Carried { .. } if passage.deleted.is_empty() => end..end,
+            Kinship::Missed => self.position_of(passage.first)..self.position_of(passage.first),
             _ => self.position_of(passage.first).min(end)..end,
         }
     }

@@ -1,11 +1,14 @@
 //! Signing excluded [passages](super::passage) again, as one's own work.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use super::{
     Author, Dossier, Passage, Reformatting, Spans,
     formatting::CopyFormatting,
-    merge::collision::{RestorationNotes, RestoredPart},
+    merge::collision::{ExcludedMoves, MovedPart, RestorationNotes, RestoredPart},
     merge::lines::ExcludedRecords,
     passage::Kinship,
 };
@@ -64,6 +67,8 @@ impl Dossier {
         let authors = BTreeSet::from_iter(passages.iter().map(|it| it.author));
         let mut formatting =
             CopyFormatting::restoring(self, authors.iter().chain(others).copied().collect());
+        let moves_of = |&it: &Key| (it, ExcludedMoves::among(self, &self.now().excluded_edits(it)));
+        let moves = BTreeMap::from_iter(authors.iter().map(moves_of));
         let records = ExcludedRecords::of(self, authors);
         let plan = |&Passage {
                         author,
@@ -93,6 +98,7 @@ impl Dossier {
                     anchor: self.anchor_between(left, right),
                     text: self.spell(chars),
                     parts: self.restored_parts(chars),
+                    moved: moves[&author].moved_parts(chars),
                     spans,
                 }
             });
@@ -119,7 +125,7 @@ impl Dossier {
     /// A passage without some `withdrawn` characters, and cut where they or others' excluded text stand.
     /// Each part is copied to just before its original, so that text has its place whenever it is restored.
     fn as_copied(&self, passage: &Passage, withdrawn: &[Range<Char>]) -> Passage {
-        if matches!(passage.kinship, Kinship::Carried { .. }) {
+        if matches!(passage.kinship, Kinship::Carried { .. } | Kinship::Missed) {
             return passage.clone();
         }
         let is_others = |char: Char| {
@@ -156,24 +162,31 @@ pub struct Restoration {
 }
 
 impl Restoration {
-    /// How many of the passages it leaves out, because they are further copies of a text that it restores.
-    /// Once it is signed, their authors' passages are the changes that they made to that text, if any.
+    /// How many of the passages it leaves out, because they copy or move text that the others may change.
+    /// Once it is signed, their authors' passages are what is left to restore.
     pub fn postponed(&self) -> usize {
         self.postponed
     }
 }
 
-/// The passages that can be restored together, and the rest: one copy of each text, and one author's changes to spare copies.
+/// The passages that can be restored together, and the rest. The first have one copy of each text, one author's
+/// changes to spare copies, and moves only once nobody else has anything but moves.
 fn in_first_step(passages: &[Passage]) -> (Vec<&Passage>, Vec<&Passage>) {
-    let (mut copied, mut carrier) = (BTreeSet::<Char>::new(), None);
+    let (mut copied, mut carrier, mut mover) = (BTreeSet::<Char>::new(), None, None);
+    let writers = passages.iter().filter(|it| it.kinship != Kinship::Move);
+    let writers = BTreeSet::from_iter(writers.map(|it| it.author));
     passages.iter().partition(|it| match it.kinship {
-        Kinship::Own => true,
+        Kinship::Own | Kinship::Missed => true,
         Kinship::Copy if it.withdrawn.iter().any(|it| copied.contains(it)) => false,
         Kinship::Copy => {
             copied.extend(&it.withdrawn);
             true
         }
         Kinship::Carried { .. } => *carrier.get_or_insert(it.author) == it.author,
+        Kinship::Move => {
+            writers.iter().all(|&writer| writer == it.author)
+                && *mover.get_or_insert(it.author) == it.author
+        }
     })
 }
 
@@ -194,29 +207,45 @@ struct RestoredText {
     anchor: Anchor,
     text: String,
     parts: Vec<RestoredPart>,
+    moved: Vec<MovedPart>,
     spans: Spans,
 }
 
 impl Author<'_> {
     /// Signs excluded passages as one's own work.
     pub fn restore(&mut self, restoration: &Restoration) -> Result<(), Refusal> {
+        // A mark that was signed before a move would go along with it, and leave the old place unmarked.
+        let mut texts = restoration.passages.iter().flat_map(|it| &it.insertions);
+        if texts.any(|it| it.moved.iter().any(MovedPart::is_stale)) {
+            self.restore_passages(restoration)?;
+            self.mark_restored(&restoration.notes)
+        } else {
+            self.mark_restored(&restoration.notes)?;
+            self.restore_passages(restoration)
+        }
+    }
+
+    fn restore_passages(&mut self, restoration: &Restoration) -> Result<(), Refusal> {
         self.announce_restoring(&restoration.notes)?;
+        let (mut moves, mut cuts) = (Vec::new(), BTreeMap::new());
         restoration.reformattings.iter().try_for_each(|it| self.reformat(it))?;
         for RestoredPassage { root, deleted, withdrawn, records, insertions } in
             &restoration.passages
         {
             // The deletion comes last, so that whoever reads the text as of it sees the copy.
             let (mut copies, mut cut) = (Vec::new(), None);
-            for RestoredText { left, anchor, text, parts, spans } in insertions {
-                copies.push((parts, self.graph().char_count()));
+            for RestoredText { left, anchor, text, parts, moved, spans } in insertions {
+                copies.push((parts, moved, self.graph().char_count()));
                 self.insert(*anchor, text)?;
                 self.format_copy(*left, text.chars().count() as u32, spans)?;
             }
             for ranges in deleted.chunks(limits::DELETE_RANGES) {
-                cut = Some(self.edit(&Edit::Delete { ranges: ranges.into() })?);
+                let op = *cut.insert(self.edit(&Edit::Delete { ranges: ranges.into() })?);
+                cuts.extend(ranges.iter().map(|it| (it.start, (it.end, op))));
             }
             self.sign_formats(*root, records.clone())?;
-            for (parts, start) in copies {
+            for (parts, moved, start) in copies {
+                moves.extend(cut.map(|cut| (moved, (start, cut))));
                 cut.map_or(Ok(()), |cut| self.note_restored(parts, start, cut))?;
             }
             // These have no copies, so they are kept out of the cut that ties originals to theirs.
@@ -224,6 +253,8 @@ impl Author<'_> {
                 self.edit(&Edit::Delete { ranges: ranges.into() })?;
             }
         }
-        Ok(())
+        moves
+            .into_iter()
+            .try_for_each(|(copies, text)| self.note_restored_moves(copies, text, &cuts))
     }
 }

@@ -222,8 +222,8 @@ impl Choose {
         let described = found.map(|(index, it)| (describe(dossier, &places[index], &it), it));
         let mut matches = described.filter(|it| it.0.id.starts_with(&self.collision));
         let (shown, collision) = match (matches.next(), matches.next()) {
-            (Some(found), None) => found,
-            (Some(_), Some(_)) => return Err(several()),
+            (Some(found), Some(other)) if found.0.id != other.0.id => return Err(several()),
+            (Some(found), _) => found,
             (None, _) => {
                 let cause = "that collision has been settled, or its text has changed";
                 return Err(Kind::NotFound.because(cause, hint));

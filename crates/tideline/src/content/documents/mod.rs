@@ -183,25 +183,40 @@ pub async fn text(
 
 /// Signs an edit, and answers once it is durable.
 pub async fn edit(service: &Service, dossier: &str, request: Edit) -> Result<Signed, Problem> {
+    let quick = request.clone();
     let carry_out = move |desk: &mut Desk| {
         desk.require(Role::Editor)?;
-        let root = desk.dossier().now().document(&request.document).map(|it| it.root);
-        let Some(plan) = request.plan(desk.dossier(), root)? else {
-            let hint = "give some text to insert, or a number of characters to delete";
-            return Err(Kind::Invalid.because("the edit would change nothing", hint));
-        };
-        // A revocation *since* the operation that is returned must take the whole edit, but need
-        // not take the making of the document.
-        let fills_new_document = matches!(&plan, Revision::Make { text, .. } if !text.is_empty());
-        let first = Op(desk.dossier().graph().end().0 + u32::from(fills_new_document));
-        desk.sign(|author| {
-            author.revise(&[plan]).and_then(|()| author.restyle_moved_lines(first))
-        })?;
-        let graph = desk.dossier().graph();
-        let op = graph.pieces(first..graph.end()).find(|it| !it.is_note()).map(|it| it.first());
-        Ok(desk.signed(op.unwrap_or(first)))
+        let root = quick.root(desk.dossier());
+        // A colleague can strike out any number of words, and no save must wait while those are read.
+        if !quick.insert.is_empty() && root.is_some_and(|it| desk.dossier().has_striking(it)) {
+            return Ok(None);
+        }
+        let plan = quick.plan(desk.dossier(), root)?;
+        sign_edit(desk, plan).map(Some)
     };
-    service.with(dossier, carry_out).await
+    if let Some(signed) = service.with(dossier, carry_out).await? {
+        return Ok(signed);
+    }
+    let plan = move |dossier: &Dossier| {
+        let root = request.root(dossier);
+        request.plan(dossier, root)
+    };
+    service.plan_and_sign(dossier, plan, sign_edit).await
+}
+
+fn sign_edit(desk: &mut Desk, plan: Option<Revision>) -> Result<Signed, Problem> {
+    let Some(plan) = plan else {
+        let hint = "give some text to insert, or a number of characters to delete";
+        return Err(Kind::Invalid.because("the edit would change nothing", hint));
+    };
+    // A revocation *since* the operation that is returned must take the whole edit, but need
+    // not take the making of the document.
+    let fills_new_document = matches!(&plan, Revision::Make { text, .. } if !text.is_empty());
+    let first = Op(desk.dossier().graph().end().0 + u32::from(fills_new_document));
+    desk.sign(|author| author.revise(&[plan]).and_then(|()| author.restyle_moved_lines(first)))?;
+    let graph = desk.dossier().graph();
+    let op = graph.pieces(first..graph.end()).find(|it| !it.is_note()).map(|it| it.first());
+    Ok(desk.signed(op.unwrap_or(first)))
 }
 
 /// The documents that one import changes or makes, each with the name under which it was given.
@@ -248,6 +263,10 @@ impl Character {
 }
 
 impl Edit {
+    fn root(&self, dossier: &Dossier) -> Option<Char> {
+        dossier.now().document(&self.document).map(|it| it.root)
+    }
+
     /// Checks everything before anything is signed. There is no plan if nothing would change.
     fn plan(self, dossier: &Dossier, root: Option<Char>) -> Result<Option<Revision>, Problem> {
         let Self { document, at, from, delete, insert } = self;

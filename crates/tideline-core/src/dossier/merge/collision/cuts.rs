@@ -3,8 +3,9 @@
 use std::ops::Range;
 
 use super::{
+    list::sentences_and_items,
     moves::{Clipping, clipped_chars, clippings, is_insertion, is_stop},
-    sentence::{is_space, sentences},
+    sentence::is_space,
 };
 use crate::{
     Char, Dossier, Op,
@@ -91,7 +92,7 @@ impl Dossier {
                     letters: letters[sentence].into(),
                 })
             };
-            found.extend(sentences(&letters).into_iter().filter_map(clipping));
+            found.extend(sentences_and_items(&letters).into_iter().filter_map(clipping));
         }
         found
     }

@@ -194,6 +194,7 @@ impl<'a> Inquiry<'a> {
             for (source, moved) in near {
                 marks.retain(|&(cell, op)| {
                     !(source.contains(&cell)
+                        && !self.stretch.is_shown(cell)
                         && dossier.had_seen(moved.cut, op)
                         && has_taken(moved, op))
                 });

@@ -4,10 +4,12 @@
 //! comes to a stop in the end. So whoever changes such lines records them all, as for any sentence, but
 //! while they look like nothing but a list, it is enough that each was seen by someone.
 
+use std::ops::Range;
+
 use super::{
     change::Cells,
     inquiry::Inquiry,
-    sentence::{is_leading_word, is_open_ended, is_space},
+    sentence::{is_leading_word, is_open_ended, is_space, sentences},
     stretch::Contribution,
 };
 use crate::limits;
@@ -17,6 +19,9 @@ const VERBS: [&str; 14] = [
     "shall", "will", "must", "may", "should", "can", "is", "are", "was", "were", "be", "has",
     "have", "had",
 ];
+
+/// So many lines that each begin with a capital, and never come to a stop, are a list even if they have verbs.
+const STATEMENTS: usize = 3;
 
 impl Inquiry<'_> {
     /// Whether it is a list, each of whose items someone changed knowing of exactly what counts there.
@@ -46,15 +51,18 @@ pub(super) fn items_in(text: &[char]) -> usize {
     let count = lines().count();
     let is_list = (2..=limits::LIST_ITEMS).contains(&count)
         && lines().all(is_item)
+        && (count >= STATEMENTS || !lines().any(has_verb))
         && !lines().take(count - 1).any(ends_in_name);
     if is_list { count } else { 0 }
 }
 
-/// Whether a line begins with a capital, has no verb, and ends in nothing that closes or continues prose.
-fn is_item(line: &[char]) -> bool {
-    let is_verb = |word: &[char]| VERBS.iter().any(|it| word.iter().copied().eq(it.chars()));
+fn has_verb(line: &[char]) -> bool {
+    words(line).any(|word| VERBS.iter().any(|it| word.iter().copied().eq(it.chars())))
+}
+
+/// Whether a line begins with a capital, and ends in nothing that closes or continues prose.
+pub(super) fn is_item(line: &[char]) -> bool {
     words(line).next().is_some_and(|first| first[0].is_ascii_uppercase())
-        && !words(line).any(is_verb)
         && words(line).next_back().is_some_and(|last| {
             is_open_ended(last) && !matches!(last, [.., ',' | '.']) && !is_leading_word(last)
         })
@@ -68,4 +76,20 @@ fn ends_in_name(line: &[char]) -> bool {
 
 fn words(line: &[char]) -> impl DoubleEndedIterator<Item = &[char]> {
     line.split(|&it| is_space(it)).filter(|word| !word.is_empty())
+}
+
+/// The sentences of a text that was cut or pasted, where each line of what may be a part of a list is one.
+pub(super) fn sentences_and_items(text: &[char]) -> Vec<Range<usize>> {
+    let items = |sentence: Range<usize>| {
+        let (lines, mut next) = (text[sentence.clone()].split(|&it| it == '\n'), sentence.start);
+        if !lines.clone().all(is_item) {
+            return vec![sentence];
+        }
+        let range = |line: &[char]| {
+            next += line.len() + 1;
+            next - line.len() - 1..next - 1
+        };
+        lines.map(range).collect()
+    };
+    sentences(text).into_iter().flat_map(items).collect()
 }

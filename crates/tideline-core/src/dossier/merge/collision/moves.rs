@@ -13,6 +13,7 @@ use std::{
 
 use super::{
     cuts::{is_cut, is_rubbing, room_for},
+    list::sentences_and_items,
     past_cuts::PastCuts,
     replacement::parts,
     rewrites::Concordance,
@@ -244,7 +245,9 @@ fn pasted_moves<'a>(
         let is_most = 2 * shared > cut.chars.len().max(paste.chars.len());
         // Of a mere part of a sentence, only what was kept has moved. A diff often leaves a first "The" behind.
         let begins = |it: &&Clipping| !is_backward || it.letters[0].is_uppercase();
-        let are_whole = [cut, paste].iter().all(|it| it.is_finished() && begins(it));
+        let are_whole = [cut, paste]
+            .iter()
+            .all(|it| (it.is_finished() || it.letters.contains(&'\t')) && begins(it));
         let [source, copy] = [cut, paste].map(|it| {
             let length = if are_whole { it.chars.len() } else { shared }.min(limits::COPY_CHARS);
             if is_backward { &it.chars[it.chars.len() - length..] } else { &it.chars[..length] }
@@ -311,7 +314,7 @@ pub(super) fn clippings<'a>(
             chars: chars[it.clone()].into(),
             letters: letters[it].into(),
         };
-        clippings.extend(sentences(&letters).into_iter().map(clipping));
+        clippings.extend(sentences_and_items(&letters).into_iter().map(clipping));
     }
     clippings
 }

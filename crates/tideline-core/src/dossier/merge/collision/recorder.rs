@@ -143,7 +143,7 @@ impl Recorder {
         reader: &mut Reader,
         marks: &mut Vec<Edit>,
     ) -> Option<Vec<(BranchId, Contribution)>> {
-        let mut contributions = Vec::new();
+        let (mut contributions, mut has_everyone) = (Vec::new(), false);
         let mut excerpt = Excerpt::around(dossier, root, positions, 0, reader)?;
         let mut sentences = excerpt.at(positions);
         // A word anywhere in a line with no stop can make it run on into the next.
@@ -162,6 +162,16 @@ impl Recorder {
             });
             let is_overtaken = self.is_overtaken(dossier, &changed);
             contributions.extend(changed);
+            // Whoever deletes a moved sentence must say whether they knew of another copy, wherever that is.
+            let mut moves = stretch.notes.iter().filter_map(|it| dossier.move_of(it.1));
+            if moves.any(|it| {
+                dossier.text.shown().contains(it.copy.start)
+                    && dossier.root_of(it.copy.start) == root
+                    && positions.contains(&dossier.position_of(it.copy.start))
+            }) && !std::mem::replace(&mut has_everyone, true)
+            {
+                contributions.extend(everyone(dossier));
+            }
             if excerpt.text(sentence).is_empty() {
                 continue;
             }

@@ -71,6 +71,7 @@ impl Inquiry<'_> {
         });
         // The latest moves are all read before any that led to them, which may go round in a circle.
         let mut moves = VecDeque::from_iter(here.map(|it| (it, it.copy.clone(), BTreeSet::new())));
+        let mut open = BTreeSet::<Op>::new();
         for _ in 0..limits::MOVES_FOLLOWED {
             let Some((moved, copy, mut offered)) = moves.pop_front() else { break };
             let Some(source) = self.read_elsewhere([moved.first, moved.last], reader) else {
@@ -82,11 +83,18 @@ impl Inquiry<'_> {
                 self.look_further();
             }
             offered.extend(dossier.offered_at(moved.copy.start));
+            let marks =
+                dossier.counted_notes_at(moved.copy.start).filter(|&it| !dossier.is_settled(it));
+            open.extend(marks.filter_map(|it| dossier.sides_of(it)).flatten());
             let carried = Vec::from_iter(source.marks_before(moved.cut));
             origins.open_marks.extend(carried.iter().filter(|&&it| !dossier.is_settled(it)));
             let marked = carried.iter().filter_map(|&it| dossier.sides_of(it)).flatten();
             let unseen = source.changers_unseen_by(moved.cut);
             let mut edits = Vec::from_iter(unseen.iter().chain(marked).copied());
+            // A restorer's mark names a change that no cut was made unaware of.
+            let all = 0..source.chars.len();
+            let named = source.rows_in(&all).flat_map(|it| offered.range(it.op..=it.last().1));
+            edits.extend(named.filter(|&&it| it != moved.cut && open.contains(&it)));
             edits.sort_by_cached_key(|edit| (offered.contains(edit), dossier.graph.id(*edit)));
             edits.dedup();
             for edit in edits.into_iter().take(limits::RIVALS - origins.rivals.len()) {
@@ -94,11 +102,10 @@ impl Inquiry<'_> {
                 let is_unheard = unseen.contains(&edit)
                     && !offered.contains(&edit)
                     && !dossier.spell(&chars).chars().eq(dossier.graph.chars(moved.copy.clone()))
-                    && !source.has_withdrawn_move(edit);
+                    && !source.has_withdrawn_move(edit, moved.cut);
                 let (copy, source) = (copy.clone(), moved.first);
                 origins.rivals.push(Rival { edit, is_unheard, copy, source, chars });
             }
-            let all = 0..source.chars.len();
             let is_cut = |it: &Change| it.manner == Manner::AtOnce && it.op == moved.cut;
             let earlier = source.arrivals(source.rows_in(&all).filter(is_cut));
             moves.extend(earlier.into_iter().map(|it| (it, copy.clone(), offered.clone())));
@@ -153,6 +160,14 @@ impl Inquiry<'_> {
             replaced.end =
                 chars.iter().rposition(is_later).map_or(0, |it| it + 1).max(replaced.end);
         }
+        // One of several lines goes with its newline.
+        let [before, after] =
+            [replaced.start.checked_sub(1), Some(replaced.end)].map(|it| self.text.get(it?));
+        match (before, after) {
+            (Some('\n'), None | Some('\n')) if rival.chars.is_empty() => replaced.start -= 1,
+            (None, Some('\n')) if rival.chars.is_empty() => replaced.end += 1,
+            _ => {}
+        }
         chars.splice(replaced, rival.chars.iter().copied());
         let text = self.stretch.dossier.spell(&chars);
         let offsets = common_ends(&String::from_iter(self.text), &text);
@@ -182,11 +197,15 @@ impl Inquiry<'_> {
         })
     }
 
-    /// Whether the sentence holds some of what was typed in a source after it was cut.
+    /// Whether the sentence holds some of what was typed in a source after it was cut. A list in which
+    /// nothing else is amiss has none of an item that the rival deleted.
     pub fn holds_remains_of(&self, rival: &Rival) -> bool {
         let is_remains = |cell| !rival.copy.contains(&self.stretch.chars[cell]);
         self.stretch.chars[self.with_gaps.clone()].contains(&rival.source)
             && self.shown_cells().any(is_remains)
+            && !(rival.chars.is_empty()
+                && self.text.contains(&'\n')
+                && (self.is_plain() || self.reads_as_someone_left_it()))
     }
 
     /// The offsets in the sentence from the first of these characters that it shows to the last.
@@ -209,7 +228,7 @@ impl<'a> Stretch<'a> {
     }
 
     /// The characters of a reading, from its first sentence to its last.
-    fn trimmed(&self, Reading { cells, sentences, .. }: &Reading) -> Vec<Char> {
+    pub fn trimmed(&self, Reading { cells, sentences, .. }: &Reading) -> Vec<Char> {
         let ends = sentences.first().zip(sentences.last());
         let cells = ends.map_or(&[][..], |(first, last)| &cells[first.start..last.end]);
         cells.iter().map(|&cell| self.chars[cell]).collect()
@@ -259,17 +278,28 @@ impl<'a> Stretch<'a> {
         self.sides(&summarize(concurrent, self.branches.len()))
     }
 
-    /// Whether this edit was the cut of a move from here, whose copy has been deleted since. Of two
-    /// people who move one sentence, each is the other's rival only while both copies show.
-    fn has_withdrawn_move(&self, edit: Op) -> bool {
-        let mut moves = self.notes.iter().filter_map(|&(_, op)| self.dossier.move_of(op));
-        moves.any(|it| it.cut == edit && self.dossier.start_of_copy(&it.copy).is_none())
+    /// Whether this edit was the cut of a move from here, whose copy has been deleted in favour of that of a `rival`
+    /// cut. Of two people who move one sentence, each is the other's rival only while both copies show. But one who
+    /// deletes their own copy, unaware of the other, has simply deleted the sentence.
+    fn has_withdrawn_move(&self, edit: Op, rival: Op) -> bool {
+        let (dossier, graph) = (self.dossier, &self.dossier.graph);
+        let is_unaware =
+            |&it: &Op| graph.author(it) == graph.author(edit) && !dossier.had_seen(it, rival);
+        let mut moves = self.notes.iter().filter_map(|&(_, op)| dossier.move_of(op));
+        moves.any(|it| {
+            it.cut == edit
+                && dossier.start_of_copy(&it.copy).is_none()
+                && (dossier.destination(it).is_some()
+                    || !dossier.counts_char(it.first)
+                    || !dossier.counted_deletions_of()(it.copy.start)
+                        .is_some_and(|it| it.iter().all(is_unaware)))
+        })
     }
 }
 
 impl Dossier {
     /// The move that an operation notes, unless that leads [nowhere](super::untraced).
-    pub(super) fn move_of(&self, op: Op) -> Option<&Move> {
+    pub(in crate::dossier) fn move_of(&self, op: Op) -> Option<&Move> {
         match self.graph.piece(op).effect() {
             Effect::Edit(Edit::Moved(moved)) if !moved.is_untraced() => Some(moved),
             _ => None,
@@ -299,10 +329,13 @@ impl Dossier {
     }
 
     /// The sides of the marks that count at the first character of a copy.
-    fn offered_at(&self, start: Char) -> impl Iterator<Item = Op> {
-        let notes = self.collision_index.marks.at(start..start + 1).map(|(_, op)| op);
-        let counted = notes.filter(|&op| self.verdicts.counts(&self.graph, op));
-        counted.filter_map(|op| self.sides_of(op)).flatten().copied()
+    pub(super) fn offered_at(&self, start: Char) -> impl Iterator<Item = Op> {
+        self.counted_notes_at(start).filter_map(|op| self.sides_of(op)).flatten().copied()
+    }
+
+    fn counted_notes_at(&self, char: Char) -> impl Iterator<Item = Op> {
+        let notes = self.collision_index.marks.at(char..char + 1).map(|(_, op)| op);
+        notes.filter(|&op| self.verdicts.counts(&self.graph, op))
     }
 
     /// The first shown character of a move's copy, or of where that has been moved on to.

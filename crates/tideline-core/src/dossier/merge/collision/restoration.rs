@@ -9,9 +9,10 @@ use std::{
 };
 
 use super::{
-    change::Cells,
+    change::{Cells, Change},
     excerpt::Excerpt,
     inquiry::Inquiry,
+    list::items_in,
     reader::Reader,
     sentence::sentences,
     stretch::{Contribution, Sight},
@@ -77,7 +78,9 @@ impl Dossier {
     /// The notes for restoring some passages together. Each sentence is read once.
     pub(in crate::dossier) fn notes_for_restoring(&self, passages: &[Passage]) -> RestorationNotes {
         let passages = Vec::from_iter(passages.iter().filter(|it| it.reformatting.is_none()));
-        let in_place = passages.iter().filter(|it| !matches!(it.kinship, Kinship::Carried { .. }));
+        let in_place = passages
+            .iter()
+            .filter(|it| !matches!(it.kinship, Kinship::Carried { .. } | Kinship::Missed));
         let flipped = in_place.flat_map(|it| it.inserted.iter().chain(&it.deleted));
         let flipped = BTreeSet::from_iter(flipped.copied());
         let authors = BTreeSet::from_iter(passages.iter().map(|it| it.author));
@@ -87,6 +90,8 @@ impl Dossier {
 
         let (mut notes, reader) = (RestorationNotes::default(), &mut Reader::unlimited());
         let (mut last, mut done) = (None::<Excerpt>, BTreeSet::new());
+        let missed = passages.iter().filter(|it| it.kinship == Kinship::Missed);
+        notes.marks.extend(missed.map(|it| Edit::Mark { at: it.first, sides: vec![it.op] }));
         let mut judged = BTreeSet::new();
         let neighbours = limits::NEIGHBOURING_SENTENCES;
         for (root, positions, kinship) in places {
@@ -127,7 +132,14 @@ impl Author<'_> {
     ) -> Result<(), Refusal> {
         let (recorder, dossier) = self.recorder_and_dossier();
         let records = recorder.records(dossier, notes.contributions.clone());
-        notes.marks.iter().chain(&records).try_for_each(|edit| self.edit(edit).map(drop))
+        records.iter().try_for_each(|edit| self.edit(edit).map(drop))
+    }
+
+    pub(in crate::dossier) fn mark_restored(
+        &mut self,
+        notes: &RestorationNotes,
+    ) -> Result<(), Refusal> {
+        notes.marks.iter().try_for_each(|edit| self.edit(edit).map(drop))
     }
 
     /// Notes the parts of a restored text as moved from their originals, which `cut` has deleted. If a
@@ -195,7 +207,10 @@ impl Inquiry<'_> {
                 is_own || it.counts && restored.iter().all(|sight| sight.sees(it.slot, it.seq))
             });
         let is_merge = !crossed.is_empty()
-            || !restored.is_empty() && !is_apart && !restored.iter().any(is_as_written);
+            || !restored.is_empty()
+                && !is_apart
+                && !self.changes_only_lines(is_flipped, &restored)
+                && !restored.iter().any(is_as_written);
         let hides_collision = || {
             self.unmoved_marks().is_empty() && !self.is_plain() && !self.reads_as_someone_left_it()
         };
@@ -208,11 +223,55 @@ impl Inquiry<'_> {
         // A mark in the hidden text beside a sentence would pass to whatever is next written there.
         let kept =
             touched.into_iter().flatten().find(|&it| self.cells.contains(&it) && !is_flipped(it));
-        let at = landmark
-            .filter(|it| self.cells.contains(it))
+        let (flipped, staying): (Vec<_>, Vec<_>) =
+            self.cells.clone().partition(|&it| is_flipped(it));
+        // Nor must it be in text that is being cut, which may be moved and would take it along.
+        let is_cut = flipped.first() == Some(&self.cells.start);
+        let at = (staying.into_iter().find(|&it| is_cut && stretch.is_shown(it)))
+            .or(flipped.first().copied())
             .or(kept)
             .or(landmark.filter(|_| is_merge));
         Some(stretch.dossier.firm_mark(stretch.chars[at.unwrap_or(self.cells.start)], sides))
+    }
+
+    /// Whether flipping some cells leaves each line here as it is, or as one of the `restored` had it. A
+    /// line that takes the place of one which a colleague has dropped too is no mere addition.
+    fn changes_only_lines(&self, is_flipped: impl Fn(usize) -> bool, restored: &[Sight]) -> bool {
+        let (stretch, all) = (self.stretch, 0..self.stretch.chars.len());
+        let lines = |cells: Vec<usize>| {
+            let lines = cells.split(|&it| stretch.letter(it) == '\n');
+            let here = lines.filter(|it| it.iter().any(|it| self.with_gaps.contains(it)));
+            BTreeSet::from_iter(here.map(<[_]>::to_vec))
+        };
+        let present = lines(all.clone().filter(|&it| stretch.is_shown(it)).collect());
+        let result = lines(all.filter(|&it| stretch.is_shown(it) != is_flipped(it)).collect());
+        let written = BTreeSet::from_iter(restored.iter().flat_map(|it| lines(it.reading().cells)));
+        let is_restored = |it: &Change| {
+            !it.counts && restored.iter().any(|sight| sight.sees(it.slot, it.last().0))
+        };
+        let is_known = |line: &Vec<usize>| {
+            let cells = line[0]..line[line.len() - 1] + 1;
+            let changes = || stretch.rows_in(&cells).filter(|it| it.counts || is_restored(it));
+            restored.iter().any(|sight| changes().all(|it| sight.sees(it.slot, it.last().0)))
+        };
+        let is_dropped_twice = |cell: usize| {
+            stretch.letter(cell).is_uppercase()
+                && stretch.rows_in(&(cell..cell + 1)).any(|it| it.deletes && is_restored(&it))
+        };
+        let is_replaced = |gap: Cells| {
+            let unseen = stretch.rows_in(&gap).filter(|it| {
+                it.counts
+                    && it.deletes
+                    && restored.iter().any(|sight| !sight.sees(it.slot, it.last().0))
+            });
+            gap.clone().any(|it| is_flipped(it) && !stretch.is_shown(it))
+                && unseen.flat_map(|it| it.cells).any(is_dropped_twice)
+        };
+        (items_in(self.text) > 0 || !self.text.contains(&'\n'))
+            && result.difference(&present).all(|it| written.contains(it))
+            && present.difference(&result).all(is_known)
+            && !is_replaced(self.with_gaps.start..self.cells.start)
+            && !is_replaced(self.cells.end..self.with_gaps.end)
     }
 
     /// A mark for each wholly restored sentence beside this one that none of the restored `authors` had so, as

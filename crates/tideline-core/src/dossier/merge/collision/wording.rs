@@ -133,9 +133,8 @@ impl Inquiry<'_> {
     /// has written into the middle of that one, so that choosing it does not delete them. A single one
     /// is taken for part of their rewording.
     fn with_new_sentences(&self, cells: &[usize], shown: &[usize]) -> Vec<usize> {
-        let is_new = |cell: &usize| {
-            is_space(self.stretch.letter(*cell)) || cells.binary_search(cell).is_err()
-        };
+        let own = BTreeSet::from_iter(cells);
+        let is_new = |cell: &usize| is_space(self.stretch.letter(*cell)) || !own.contains(cell);
         let present = sentences(self.text);
         let with_space = present.windows(2).map(|pair| &shown[pair[0].end..pair[1].end]);
         let new = Vec::from_iter(with_space.filter(|it| it.iter().all(is_new)));
@@ -144,7 +143,7 @@ impl Inquiry<'_> {
         for sentence in sentences(&letters) {
             let [from, to] = [cells[sentence.start], cells[sentence.end - 1]]
                 .map(|cell| new.partition_point(|it| it[it.len() - 1] < cell));
-            if to - from > 1 {
+            if to > from + 1 {
                 all.extend(&cells[done..sentence.end]);
                 all.extend(new[from..to].concat());
                 done = sentence.end;
@@ -175,6 +174,7 @@ impl Inquiry<'_> {
             reading.cells.iter().filter(|&&cell| theirs.contains(&cell) && !has_left[cell]),
         );
         cells.sort_unstable();
+        let mut cells = self.with_other_lines_as_they_are(cells, side, all, losses);
 
         // Space at either end stays where a choice would replace it, since it may part a row's cells.
         let is_letter = |cell: &&usize| !is_space(stretch.letter(**cell));
@@ -191,6 +191,15 @@ impl Inquiry<'_> {
     /// The cells from the first to the last that a side changed unseen by another, or has lost;
     /// or else the sentence's own.
     fn disputed_by(&self, side: &Sight, all: &[Sight], losses: &[Loss]) -> Cells {
+        let cells =
+            self.changed_by(side, all, losses).into_iter().reduce(|it, next| hull(&it, &next));
+        cells.map_or(self.cells.clone(), |cells| {
+            cells.start.max(self.with_gaps.start)..cells.end.min(self.with_gaps.end)
+        })
+    }
+
+    /// The cells that a side changed unseen by another, or has lost.
+    pub fn changed_by(&self, side: &Sight, all: &[Sight], losses: &[Loss]) -> Vec<Cells> {
         let (graph, branches) = (&self.stretch.dossier.graph, &self.stretch.branches);
         let author = graph.author(side.edit);
         let disputed = self.stretch.changes_in(&self.with_gaps).filter(|it| {
@@ -201,11 +210,7 @@ impl Inquiry<'_> {
                 && all.iter().any(|other| !other.sees(it.slot, it.seq))
         });
         let lost = losses.iter().filter(|it| it.edit == side.edit).map(|it| it.cells.clone());
-        let cells =
-            disputed.map(|change| change.cells).chain(lost).reduce(|it, next| hull(&it, &next));
-        cells.map_or(self.cells.clone(), |cells| {
-            cells.start.max(self.with_gaps.start)..cells.end.min(self.with_gaps.end)
-        })
+        disputed.map(|change| change.cells).chain(lost).collect()
     }
 
     /// The disputed cells, widened to the sentences of a reading that they are in or beside, and to

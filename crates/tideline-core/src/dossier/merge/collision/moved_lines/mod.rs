@@ -115,7 +115,7 @@ impl Dossier {
     }
 
     /// The note of the last lines that were moved by the paste of a character.
-    fn note_of_lines_at(&self, char: Char) -> Option<Op> {
+    pub(super) fn note_of_lines_at(&self, char: Char) -> Option<Op> {
         let paste = self.graph.origin(char).1;
         let notes =
             self.collision_index.copies.of_lines.range((paste.start, Op(0))..(paste.end, Op(0)));

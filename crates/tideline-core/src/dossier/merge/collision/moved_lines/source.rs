@@ -39,10 +39,11 @@ impl Inquest<'_, '_> {
         if let Some(last) = leading
             .take_while(|it| it.typing.is_some())
             .enumerate()
-            .filter(|it| it.1.is_newline && it.1.is_kept())
+            .filter(|it| it.1.is_newline && !it.1.deletions.iter().any(|&it| self.is_apart(it)))
             .last()
         {
             letters.drain(..=last.0);
+            letters[0].deletions.clear();
         }
         let mut lines = self.cut_into_lines(letters)?;
         // A first line is dropped with the head of the second, so only its record tells of that.

@@ -65,6 +65,11 @@ impl Inquest<'_, '_> {
             let theirs = if may_be_theirs { self.colleagues_typing(&walk, char)? } else { None };
             if let Some(typing) = theirs {
                 deletions.retain(|&it| !self.hearings.include(it));
+                // The head of a new line is hidden if that has become the first, which does not join it to these.
+                if is_newline && !is_within && !deletions.is_empty() && self.lead_of(char).is_some()
+                {
+                    return Some(walk.letters);
+                }
                 if is_newline && deletions.is_empty() && !is_within {
                     let least = *shallowest.get_or_insert_with(|| self.shallowest(&walk.letters));
                     if least.is_none_or(|least| self.depth(char) <= least) {
