@@ -6,8 +6,8 @@
 
 **Cause.** New text took the formats of the character before it.
 
-**Fix.** It takes those of what it replaces, and is struck only in place of struck words or among them (`formatting/replacing.rs`).
+**Fix.** It is struck only in place of struck words or among them (`formatting/replacing.rs`).
 
-**Cost.** None known.
+**Cost.** In a document with struck words, such an edit is planned on a copy, so that no save waits for it.
 
 **Test.** The story `wrong/edit_strikes_out_a_live_figure`.

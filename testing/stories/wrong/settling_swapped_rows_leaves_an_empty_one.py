@@ -1,8 +1,6 @@
 """Apart, Ann swaps two rows and changes a quantity, and Ben changes both prices. Taking his wording on each card leaves an empty row.
 
 Right result: the table, settled.
-Fails with: an empty row is left
-Known issue: Moved clauses
 """
 from office import *
 from clients import apart, make, reading

@@ -248,7 +248,7 @@ fn an_exported_file_that_is_edited_beside_a_mark_of_direction_does_not_delete_it
     Ok(())
 }
 
-/// Dee sorts a list whose lines `end` so, while Ann corrects a `figure`. Ann then chooses her own wording.
+/// Dee sorts a list whose lines `end` so, while Ann corrects a `figure`. If her line has moved, she chooses her wording.
 fn sort_during_a_correction(end: &str, figure: &str) -> Result<()> {
     let mut lines = [
         "King is owed 490 pounds for oil\n",
@@ -269,10 +269,12 @@ fn sort_during_a_correction(end: &str, figure: &str) -> Result<()> {
     import(&sandbox, &dee, &lines.concat())?;
     ann.receive("d", &dee)?;
     let mark = &ann.json("collisions d")?["listed"][0];
-    let mut wordings = mark["wordings"].as_array().context("no mark")?.iter();
-    let hers =
-        wordings.position(|it| it["text"].to_string().contains("999")).context("not offered")?;
-    ann.run(&format!("choose d {} {}", mark["id"].as_str().context("no id")?, hers + 1))?;
+    if let Some(wordings) = mark["wordings"].as_array() {
+        let hers = wordings.iter().position(|it| it["text"].to_string().contains("999"));
+        let (id, hers) = (mark["id"].as_str().context("no id")?, hers.context("not offered")?);
+        ann.run(&format!("choose d {id} {}", hers + 1))?;
+    }
+    assert_eq!(ann.json("collisions d")?["total"], 0);
     let text = ann.run("cat d transcript")?;
     assert_eq!(text, lines.concat().replace(figure, "999"), "the choice changed other lines");
     Ok(())
@@ -284,7 +286,6 @@ fn a_correction_is_carried_into_a_list_that_an_import_sorted() -> Result<()> {
 }
 
 #[test]
-#[should_panic(expected = "the choice changed other lines")] // Known bug.
-fn a_correction_is_carried_into_a_sorted_list_of_long_lines_without_stops() {
-    sort_during_a_correction("\n", "802").unwrap();
+fn a_correction_is_carried_into_a_sorted_list_of_long_lines_without_stops() -> Result<()> {
+    ["802", "490", "321", "843"].into_iter().try_for_each(|it| sort_during_a_correction("\n", it))
 }

@@ -150,7 +150,7 @@ impl Dossier {
         let mut work = Work { author, typed, deleted, deleters, restored };
         let (carried, spare) = self.changes_to_spare_copies(&work, &restorations);
         let moves = ExcludedMoves::among(self, &pieces);
-        let changed = union(work.typed.iter().chain(&work.deleted).cloned());
+        let changed = self.text.sort(union(work.typed.iter().chain(&work.deleted).cloned()));
         let missed = self.missed_changes(author, &changed, &moves);
         let left_behind =
             missed.iter().flat_map(|it| &it.source).filter(|&&it| covers(&work.typed, it));

@@ -291,3 +291,5 @@ impl Edit {
 
 #[cfg(test)]
 mod tests;
+#[cfg(test)]
+mod work_at_random;

@@ -4,7 +4,7 @@
 //! comes to a stop in the end. So whoever changes such lines records them all, as for any sentence, but
 //! while they look like nothing but a list, it is enough that each was seen by someone.
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
 use super::{
     change::Cells,
@@ -36,12 +36,22 @@ impl Inquiry<'_> {
             return false;
         }
         let stretch = self.stretch;
-        let breaks = cells.filter(|&cell| stretch.letter(cell) == '\n');
+        let cells = Vec::from_iter(cells);
+        let breaks = cells.iter().copied().filter(|&cell| stretch.letter(cell) == '\n');
         let breaks = Vec::from_iter(breaks);
         let starts = [self.surroundings.start].into_iter().chain(breaks.iter().copied());
         let ends = breaks.iter().map(|cell| cell + 1).chain([self.surroundings.end]);
-        let mut items = starts.zip(ends).map(|(start, end)| contributions(&(start..end)));
-        items.all(|it| stretch.was_seen_whole(&it))
+        let is_newline = |cell: &usize| stretch.letter(*cell) == '\n';
+        let mut readings = BTreeMap::new();
+        starts.zip(ends).zip(cells.split(is_newline)).all(|((start, end), line)| {
+            let changes = contributions(&(start..end));
+            // Lines may have come and gone beside one that is just as somebody left it.
+            stretch.was_seen_whole(&changes)
+                || stretch.last_sights(&changes).any(|sight| {
+                    let read = readings.entry(sight.edit).or_insert_with(|| sight.reading().cells);
+                    read.split(is_newline).any(|it| it == line)
+                })
+        })
     }
 }
 

@@ -118,7 +118,9 @@ impl Inquiry<'_> {
             if own_head.is_some() && !is_other {
                 wording.append(&mut others);
             }
-            if is_other {
+            if own_head.is_none() && !others.is_empty() && old.is_empty() && new.is_empty() {
+                others.extend(head.filter(|&it| stretch.is_shown(it)));
+            } else if is_other {
                 others.extend(head.filter(|_| !new.is_empty()).into_iter().chain(stands));
             } else if has_arrived && !cells.contains(&unseen[0]) {
                 wording.extend(head.into_iter().chain(unseen));

@@ -1,0 +1,100 @@
+//! One person's replica, which is changed by the same plans as the program signs.
+
+use tideline_core::{
+    Author, Char, Dossier, Founding, Op, Pack, Refusal, Revision, Role, Signer, graph::Cut,
+};
+
+use super::super::{Edit, merge::Merge};
+use crate::content::{Choose, Collision, Scope, surveys::Surveys};
+
+#[derive(Clone)]
+pub struct Laptop {
+    dossier: Dossier,
+    signer: Signer,
+}
+
+impl Laptop {
+    /// An admin and two editors, who hold one document with this text.
+    pub fn team(salt: [u8; 32], text: String) -> [Self; 3] {
+        let signers = [1, 2, 3].map(|seed| Signer::from_seed([seed; 32]));
+        let (signer, key) = (signers[0].clone(), signers[0].key());
+        let dossier = Dossier::create(Founding::sole(key, salt), &signer, 0).unwrap();
+        let mut admin = Self { dossier, signer };
+        for editor in &signers[1..] {
+            let grant = admin.dossier.now().plan_grant(key, editor.key(), Role::Editor).unwrap();
+            admin.sign(|author| author.act(&grant));
+        }
+        admin.sign(|author| author.revise(&[Revision::Make { name: "lease".into(), text }]));
+        signers.map(|signer| Self { dossier: admin.dossier.clone(), signer })
+    }
+
+    fn sign<T>(&mut self, write: impl FnOnce(&mut Author) -> Result<T, Refusal>) -> T {
+        let mut author = self.dossier.author(&self.signer, 0);
+        let result = write(&mut author).unwrap();
+        author.seal().unwrap().commit();
+        result
+    }
+
+    fn root(&self) -> Char {
+        self.dossier.now().documents()[0].root
+    }
+
+    pub fn text(&self) -> String {
+        self.dossier.now().text(self.root())
+    }
+
+    pub fn edit(&mut self, at: usize, delete: usize, insert: &str) {
+        let (at, delete, insert) = (at as u32, delete as u32, insert.into());
+        let edit = Edit { document: "lease".into(), at, from: None, delete, insert };
+        let plan = edit.plan(&self.dossier, Some(self.root())).unwrap().unwrap();
+        self.sign(|author| author.revise(&[plan]));
+    }
+
+    /// Imports a file that began as the present text.
+    pub fn import(&mut self, text: String) {
+        let basis = Vec::from_iter(self.dossier.now().shown_chars(self.root()).flatten());
+        let merge = Merge::plan(&self.dossier, self.root(), &basis, text, |_| false).unwrap();
+        if let Some(rewrite) = merge.rewrite {
+            self.sign(|author| author.revise(&[Revision::Rewrite(rewrite)]));
+        }
+    }
+
+    pub fn hear(&mut self, other: &Self) {
+        let graph = other.dossier.graph();
+        for pack in graph.packs(&mut Cut::default(), &graph.whole()).unwrap() {
+            self.dossier.stage(&Pack::decode(&pack).unwrap().verify().unwrap()).unwrap().commit();
+        }
+    }
+
+    pub fn remove(&mut self, other: &Self) {
+        let removal = self.dossier.now().plan_removal(self.signer.key(), other.signer.key(), None);
+        self.sign(|author| author.act(&removal.unwrap()));
+    }
+
+    pub fn restore(&mut self, people: &[Self]) {
+        let passages = people.iter().flat_map(|it| self.dossier.excluded_passages(it.signer.key()));
+        let passages = Vec::from_iter(passages);
+        if !passages.is_empty() {
+            let plan = self.dossier.plan_restoration(&passages);
+            self.sign(|author| author.restore(&plan));
+            if plan.postponed() > 0 {
+                self.restore(people);
+            }
+        }
+    }
+
+    pub fn cards(&self) -> Vec<Collision> {
+        Scope { document: None }.list(&self.dossier, &Surveys::default()).listed
+    }
+
+    pub fn choose(&mut self, card: &Collision, wording: Option<usize>) -> Op {
+        let choice = Choose { collision: card.id.clone(), document: None, wording, text: None };
+        let settling = choice.settling(&self.dossier, &Surveys::default()).unwrap();
+        self.sign(|author| settling.sign(author))
+    }
+
+    pub fn unchoose(&mut self, choice: Op) -> bool {
+        let reversal = self.dossier.plan_reversal(self.signer.key(), choice);
+        reversal.map(|it| self.sign(|author| author.reverse(&it))).is_some()
+    }
+}
