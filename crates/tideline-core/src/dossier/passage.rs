@@ -150,8 +150,8 @@ impl Dossier {
         let mut work = Work { author, typed, deleted, deleters, restored };
         let (carried, spare) = self.changes_to_spare_copies(&work, &restorations);
         let moves = ExcludedMoves::among(self, &pieces);
-        let changed = self.text.sort(union(work.typed.iter().chain(&work.deleted).cloned()));
-        let missed = self.missed_changes(author, &changed, &moves);
+        let changed = union(work.typed.iter().chain(&work.deleted).cloned());
+        let missed = self.missed_changes(author, (&pieces, &changed), &moves);
         let left_behind =
             missed.iter().flat_map(|it| &it.source).filter(|&&it| covers(&work.typed, it));
         let left_behind = Vec::from_iter(left_behind.map(|&it| it..it + 1));

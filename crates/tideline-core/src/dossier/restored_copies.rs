@@ -54,7 +54,8 @@ impl Dossier {
     pub(super) fn stand_ins(&self, chars: impl Iterator<Item = Range<Char>>) -> Vec<StandIn> {
         let retired = chars.flat_map(masks).flat_map(|(word, mask)| {
             let excluded = mask & !self.text.visibility.inserted_word(word);
-            stretches(excluded & !self.restorable(word), word * 64).flatten()
+            let retired = if excluded == 0 { 0 } else { excluded & !self.restorable(word) };
+            stretches(retired, word * 64).flatten()
         });
         // The characters whose copies are sought, each with the original and the first copy that led to it.
         let mut sought = BTreeMap::from_iter(retired.map(|it| (it, (it, None))));

@@ -4,13 +4,23 @@
 //! has seen both, so nothing in their edits would show the [collision](super::relocation). They therefore sign a
 //! mark at the copy that names the change, and its wording is offered there.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    cell::LazyCell,
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use super::{
     reader::Reader,
     stretch::{Stretch, summarize},
 };
-use crate::{Author, Char, Dossier, Edit, Key, Move, Op, Refusal, graph::Piece, limits};
+use crate::{
+    Author, Char, Dossier, Edit, Key, Move, Op, Refusal,
+    bits::{masks, stretches},
+    graph::{Effect, Piece},
+    limits,
+    ranges::union,
+};
 
 /// A source that takes more steps to read might be beyond the budget of the sentence that must offer it.
 const SOURCE_STEPS: usize = limits::SENTENCE_STEPS / 8;
@@ -91,7 +101,7 @@ impl Dossier {
     pub(in crate::dossier) fn missed_changes(
         &self,
         author: Key,
-        changed: &[Range<Char>],
+        (edits, changed): (&[Piece], &[Range<Char>]),
         own_moves: &ExcludedMoves,
     ) -> Vec<MissedChange> {
         let own = own_moves
@@ -117,16 +127,31 @@ impl Dossier {
             let change = MissedChange { op, source: source.chars, copy: is_due.then_some(copy) };
             (!self.had_seen(op, moved.cut)).then_some(change)
         };
-        let moves = BTreeMap::from_iter(changed.iter().flat_map(|chars| {
-            let earlier =
-                std::iter::successors(Some(chars.start), |&it| Some(self.text.previous(it)));
-            let root = self.root_of(chars.start);
-            let hidden = earlier.take_while(|&it| it != root && !self.text.shown().contains(it));
-            let begins_source = |&it: &Char| self.moves_out_of(it..it + 1).next().is_some();
-            let around = hidden.take(SOURCE_STEPS / 2).find(begins_source).map(|it| it..it + 1);
-            around.into_iter().chain([chars.clone()]).flat_map(|it| self.moves_out_of(it))
-        }));
-        moves.into_values().filter(|it| self.counts_char(it.first)).filter_map(missed).collect()
+        let moves = self.moves_across(edits, changed).into_iter();
+        moves.filter(|it| self.counts_char(it.first)).filter_map(missed).collect()
+    }
+
+    /// The counted moves whose sources hold any of the characters that some edits have `changed`.
+    fn moves_across(&self, edits: &[Piece], changed: &[Range<Char>]) -> Vec<&Move> {
+        let anchors = edits.iter().filter_map(|it| match it.effect() {
+            Effect::Typed { anchor, .. } | Effect::Pasted { anchor, .. } => Some(anchor.char),
+            _ => None,
+        });
+        let near = union(anchors.map(|it| it..it + 1).chain(changed.iter().cloned()));
+        let cut = near.into_iter().flat_map(masks).flat_map(|(word, mask)| {
+            let counted = mask & self.text.visibility.inserted_word(word);
+            stretches(counted & !self.text.shown().word(word), word * 64)
+        });
+        let cuts = BTreeSet::from_iter(union(cut).into_iter().flat_map(self.deleters_of()));
+        let notes = cuts.into_iter().flat_map(|it| self.notes_of_cut(it));
+        let (address, changed) =
+            (|it| self.text.address(it), LazyCell::new(|| self.text.sort(changed.to_vec())));
+        let holds_any = |moved: &&Move| {
+            let next = changed.partition_point(|it| address(it.end - 1) < address(moved.first));
+            changed.get(next).is_some_and(|it| address(it.start) <= address(moved.last))
+        };
+        let moves = notes.filter_map(|it| Some((it, self.move_of(it).filter(holds_any)?)));
+        BTreeMap::from_iter(moves.map(|it| (self.graph.id(it.0), it.1))).into_values().collect()
     }
 }
 

@@ -185,9 +185,7 @@ impl<'a> Trail<'a> {
 
     fn read_cut(&mut self, cut: Op) -> Option<BTreeMap<Char, Vec<Char>>> {
         let (dossier, graph) = (self.dossier, &self.dossier.graph);
-        let notes = dossier.collision_index.copies.by_cut.range((cut, Op(0))..=(cut, Op(u32::MAX)));
-        let notes = notes.map(|it| it.1).filter(|&it| dossier.verdicts.counts(graph, it));
-        let mut notes = Vec::from_iter(notes.filter(|&it| graph.author(it) == graph.author(cut)));
+        let mut notes = Vec::from_iter(dossier.notes_of_cut(cut));
         let mut copies = BTreeMap::<Char, Vec<Char>>::new();
         if notes.is_empty() {
             return Some(copies);
@@ -238,6 +236,14 @@ impl<'a> Trail<'a> {
 }
 
 impl Dossier {
+    /// The counted notes of moves that the author of a cut has signed for it.
+    pub(super) fn notes_of_cut(&self, cut: Op) -> impl Iterator<Item = Op> {
+        let graph = &self.graph;
+        let notes = self.collision_index.copies.by_cut.range((cut, Op(0))..=(cut, Op(u32::MAX)));
+        let counted = notes.map(|it| it.1).filter(|&it| self.verdicts.counts(graph, it));
+        counted.filter(move |&it| graph.author(it) == graph.author(cut))
+    }
+
     /// The letter of a character, shown or not. A document's root stands for the newline before its first line.
     pub(super) fn letter(&self, char: Char) -> char {
         let letter = self.graph.is_text(char).then(|| self.graph.chars(char..char + 1).next());
