@@ -1,9 +1,13 @@
-# A card says that a colleague deleted a moved clause
+# A card said that a colleague had deleted a moved clause
 
-**Found by** an independent test of the clients. It is open.
+**Who found it.** An independent test of moved clauses.
 
-**How it shows.** Ann moves two clauses whose figures Ben changes. He types in one before both are settled. A further card then says that he had deleted it.
+**How it showed.** After both his figures were taken, a further card offered a blank wording as his.
 
-**Cause.** Probably that the other clause's stray digits begin its sentence, so his typing signs a mark with a side that never saw the copy.
+**Cause.** A mark named an edit of his that had not seen the clause's copy.
+
+**Fix.** That of [neighbouring lines](choice_drops_neighbouring_lines.md): a line which a side has not changed is offered as it stands.
+
+**Cost.** None known.
 
 **Test.** The story `wrong/card_says_that_a_colleague_deleted_a_moved_clause`.

@@ -1,9 +1,13 @@
-# Twin cards of a moved clause refuse every choice
+# Twin cards of a moved clause refused every choice
 
-**Found by** an independent test of the clients. It is open.
+**Who found it.** An independent test of moved clauses.
 
-**How it shows.** Ben adds a word to a clause that Ann moves. She deletes the neighbour at whose end it was left. The clause then has two identical cards, and every choice is refused.
+**How it showed.** Once the neighbour that held a stray word was deleted, a moved clause had two cards with one id, and every choice was refused.
 
-**Cause.** The sentence's mark and the moved line's are both listed. They have one place, text and wording, and so one id, which is refused as ambiguous.
+**Cause.** The line and its sentence were each marked, with the same place, text and wordings, and an id that fits two was refused.
+
+**Fix.** Cards with the same whole id offer the same, so the first is settled.
+
+**Cost.** None known.
 
 **Test.** The story `stops/twin_cards_of_a_moved_clause_refuse_every_choice`.

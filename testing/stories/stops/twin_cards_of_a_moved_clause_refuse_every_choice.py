@@ -7,8 +7,6 @@ Right result: there is one card, and a choice settles it.
 Cause: tideline-core dossier/merge/collision/moved_lines/stale.rs `is_covered` no longer hides the sentence's own mark behind that of the moved line. tideline
 content/collisions.rs `describe` makes an id of the place, text and wordings, which the two share, and `Choose::plan` refuses an id that fits two.
 CONTROL=1: she deletes the last clause but one instead.
-Fails with: several collisions begin that way
-Known issue: Moved clauses
 """
 from office import *
 from texts import *

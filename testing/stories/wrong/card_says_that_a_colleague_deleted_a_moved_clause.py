@@ -7,8 +7,6 @@ Right result: no card says that anyone deleted the clause.
 Cause (likely): the other clause's stray digits follow a stop, and so begin this clause's sentence. His typing signs a mark there (tideline-core
 dossier/merge/collision/recorder.rs `marks_due`) which names his earlier edit as a side. That edit had not seen the copy, so its wording is empty.
 CONTROL=1: he adds the word after the two choices.
-Fails with: says that Ben had deleted
-Known issue: Moved clauses
 """
 from office import *
 from texts import *
