@@ -1,11 +1,11 @@
-# A move from a restored home serves the removed
+# A move from a restored home served the removed
 
-**How it showed.** A restored home that had heard nobody moved its dossier. Someone whose removal it had forgotten joined the new one by a ticket, and got the text that the old one withheld.
+**How it showed.** An independent test of the operator's tools, in `access/move_from_a_restored_home_serves_the_removed`. The new dossier served someone whose removal the backup lacked.
 
-**Who found it.** An independent test of the operator's tools.
+**Cause.** A move did not ask whether the old dossier must still listen, and the new one never has to.
 
-**Cause.** `move` does not ask whether the old dossier must still listen, and the new dossier does not inherit that.
+**Fix.** Such a move is refused, unless `--only` names each who is to come along.
 
-**Fix.** None yet.
+**Cost.** She must sync first, or name them.
 
-**Test.** The story `access/move_from_a_restored_home_serves_the_removed`.
+**Test.** The story.

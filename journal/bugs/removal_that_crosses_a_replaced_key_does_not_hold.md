@@ -16,3 +16,6 @@ A grant by an admin who has seen the removal ends the bar, and so does the trust
 **Cost.** That owner waits for an admin to keep the new key. Its edits count meanwhile. A replacement by an earlier version names no key, and bars nobody.
 
 **Test.** `stolen_keys::a_removal_that_crosses_a_replacement_bars_the_new_key_until_it_is_removed_too`, and the two that follow it.
+
+**The same mistake elsewhere.** A replacement also passed for the repetition of a removal that had missed a move, or been lost. Unless its signer knew of that removal, the bar now follows to the new key:
+`moving_bars::a_missed_removal_follows_its_subject_to_a_new_key_unless_the_replacer_knew_of_it`.

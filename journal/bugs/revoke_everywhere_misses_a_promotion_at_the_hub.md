@@ -1,8 +1,11 @@
-# `revoke --everywhere` misses a dossier where the user's promotion waits at the hub
+# `revoke --everywhere` missed a promotion at the hub
 
-**How it showed.** Ben's promotion and Mal's grant both waited at a sound hub. Ben removed Mal everywhere. The command succeeded without naming that dossier, and Mal read on.
-An independent test of the core found it.
+**How it showed.** An independent test of the core, in `access/revoke_everywhere_misses_a_promotion_at_the_hub`. Ben's promotion and Mal's grant both waited at a hub, and that dossier was passed over.
 
-**Cause.** `catch_up` in `permissions/dismissal.rs` asks the hubs only where the stale copy already shows the user as an admin.
+**Cause.** The hubs were asked only where the copy already showed the user as an admin.
 
-**Not fixed.** The story is `access/revoke_everywhere_misses_a_promotion_at_the_hub`.
+**Fix.** They are asked wherever the user is a member. Their silence is still an error only for an admin.
+
+**Cost.** A dead hub of any dossier delays the command by up to 8 s.
+
+**Test.** The story.

@@ -1,8 +1,11 @@
-# `revoke --everywhere` trusts a hub whose parcels have expired
+# `revoke --everywhere` trusted a hub whose parcels had expired
 
-**How it showed.** Mal's grant expired at the hub while Ann was away. She removed him everywhere. The command succeeded without naming that dossier, though its own visit had opened a gap, and Mal read on.
-An independent test of the core found it.
+**How it showed.** An independent test of the core, in `access/revoke_everywhere_trusts_a_hub_whose_parcels_expired`. Mal's grant had expired at the hub, and that dossier was passed over.
 
-**Cause.** `catch_up` in `permissions/dismissal.rs` takes any finished visit for an answer, and `knows_its_members` does not look for a gap.
+**Cause.** Any finished visit was taken for an answer.
 
-**Not fixed.** The story is `access/revoke_everywhere_trusts_a_hub_whose_parcels_expired`.
+**Fix.** If work that was left at a hub is missing, the command signs the rest and fails, naming that dossier.
+
+**Cost.** It fails until a colleague has answered for the gap.
+
+**Test.** The story.

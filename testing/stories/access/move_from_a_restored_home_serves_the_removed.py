@@ -4,8 +4,6 @@
 Promises: 91, 13. OPERATING.md: a restored home "sends no text or exhibit until it has heard from two members, or a hub".
 Right result: the move is refused, as a damaged copy's is, or the new dossier waits as long as the old one.
 Cause: `move` does not ask whether the old dossier must listen, and the new one is an original that never has to.
-Fails with: the removed Cy reads
-Known issue: Restored homes
 """
 from office import *
 from acts import board

@@ -6,8 +6,6 @@ names that dossier. Mal reads what Ben then writes there. With CONTROL=1 Ben has
 Promises: 80 (`--everywhere` reaches every dossier that you administer); CHANGELOG (it asks a dossier's hubs before passing it over).
 Right result: Mal is out of that dossier too, or the command fails.
 Cause: tideline permissions/dismissal.rs `catch_up` asks the hubs only where the stale copy already shows the user as an admin.
-Fails with: after Ben removed him everywhere, Mal reads
-Known issue: Removals at a hub
 """
 from office import *
 from hubs import *

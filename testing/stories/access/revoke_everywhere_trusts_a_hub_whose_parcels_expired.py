@@ -6,8 +6,6 @@ dossier, though her visit has opened a gap there. Mal reads what she then writes
 Promises: 80 (`--everywhere` reaches every dossier that you administer), 117 (a laptop that missed parcels says so).
 Right result: the command fails and names the dossier, as it does when no hub answers.
 Cause: tideline permissions/dismissal.rs `catch_up` takes any finished visit for an answer, and `knows_its_members` does not look for a gap.
-Fails with: after Ann removed him everywhere, Mal reads
-Known issue: Removals at a hub
 """
 from office import *
 from hubs import *

@@ -621,3 +621,24 @@ fn a_barred_admin_who_is_not_the_mover_stays_barred_when_he_removes_his_remover(
     }
     Ok(())
 }
+
+#[test]
+fn a_missed_removal_follows_its_subject_to_a_new_key_unless_the_replacer_knew_of_it() -> Result<()>
+{
+    for has_heard in [false, true] {
+        let sandbox = Sandbox::new()?;
+        let mut ann = founder(&sandbox)?;
+        colleague(&sandbox, &ann, "Mal", "editor")?;
+        let (ben, spare) =
+            (colleague(&sandbox, &ann, "Ben", "admin")?, Laptop::new(&sandbox, "Spare")?);
+        let (old, new) = (id_of(&ann)?, ann.field("move d --yes", "dossier")?);
+        ben.run("revoke d Mal --yes")?;
+        has_heard.then(|| ann.receive(&old, &ben)).transpose()?;
+        ann.run(&format!("replace-key {new} Mal {} --yes", spare.key))?;
+        ann.receive(&old, &ben)?;
+        ann.up()?;
+        assert_eq!(gets_news(&spare, &ann, &new)?, has_heard);
+        assert_eq!(concerns(&ann, &new)?.is_empty(), has_heard);
+    }
+    Ok(())
+}

@@ -235,3 +235,19 @@ fn late_work_is_copied_again_whenever_its_formatting_changes_and_only_then() -> 
     }
     Ok(())
 }
+
+#[test]
+#[should_panic(expected = "Ben gets nothing")] // Known bug.
+fn nor_does_an_unreadable_one_that_was_itself_made_by_a_move() {
+    let story = || -> Result<bool> {
+        let sandbox = Sandbox::new()?;
+        let mut ann = founder(&sandbox)?;
+        let ben = colleague(&sandbox, &ann, "Ben", "editor")?;
+        let log = log_of(&ann, &ann.field("move d", "dossier")?)?;
+        let third = ann.field("move d", "dossier")?;
+        fs::remove_file(&log).and_then(|()| fs::create_dir(&log))?;
+        ann.up()?;
+        gets(&ben, &ann, &third, "tide")
+    };
+    assert!(story().expect("the story is played"), "Ben gets nothing");
+}

@@ -191,13 +191,15 @@ impl View<'_> {
         let Permissions { ledger, roster, .. } = self.permissions();
         let is_revoked = ledger.revocations_of(missed.who).iter().any(|&it| roster.stands(it));
         let repetitions = self.repetitions(missed, unheeded);
-        // Someone who was out before anybody barred him has merely been removed from both dossiers.
+        // Someone who was out before anybody barred him has merely been removed from both dossiers,
+        // unless he is still here by a new key.
         let crosses_a_bar = || {
             let is_earlier = |op| !repetitions.iter().any(|&it| self.is_recorded_after(op, it));
             unheeded.includes_the_unaware
                 && missed.role_left.is_none()
                 && self.are_unaware(missed, &repetitions)
-                && self.records_of(missed).any(is_earlier)
+                && (repetitions.iter().any(|&it| ledger.only_replaces_a_key(it))
+                    || self.records_of(missed).any(is_earlier))
         };
         let is_repeated = roster.role(missed.who) <= missed.role_left
             && (!is_revoked || !repetitions.is_empty() && !crosses_a_bar());
@@ -232,12 +234,13 @@ impl View<'_> {
         }
     }
 
-    /// Some people, and everyone whom only they have let in since the move.
+    /// Some people, their new keys, and everyone whom only they have let in since the move.
     pub(super) fn with_appointees(
         &self,
         origin: &Origin,
         suspects: BTreeSet<Key>,
     ) -> BTreeSet<Key> {
+        let suspects = self.permissions().ledger.with_successors(suspects);
         self.unvouched(&origin.carried, &suspects).readers
     }
 }

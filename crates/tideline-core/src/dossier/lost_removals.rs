@@ -20,7 +20,7 @@ impl View<'_> {
         self.settings().of_lost_removals().filter_map(subject).collect()
     }
 
-    /// Those of them who have a seat that she lacked, and whom nobody has removed again.
+    /// Those of them who have a seat that she lacked, and whom nobody has removed again or knowingly let in.
     pub fn unrepeated_lost_removals(&self) -> BTreeMap<Key, Op> {
         let (graph, ledger, roster) = (self.graph(), self.ledger(), self.roster());
         let mut lost = self.lost_removals();
@@ -38,10 +38,18 @@ impl View<'_> {
                     ledger.seats_of(who).iter().filter(|seat| ledger.in_past(*it, seat.grant));
                 let is_demotion =
                     later.count() == 1 && self.demotes_to(*it).is_some_and(|role| Some(role) < had);
-                !is_demotion && !unheeded.contains(&ledger.get(*it).author) && is_news(it)
+                let author = ledger.get(*it).author;
+                let leaves_a_key = ledger.only_replaces_a_key(*it) && author != graph.author(word);
+                !is_demotion && !leaves_a_key && !unheeded.contains(&author) && is_news(it)
             };
+            let readmits = |grant: Entry| {
+                !unheeded.contains(&ledger.get(grant).author)
+                    && graph.is_found_in_past(word, graph.op_of(grant), usize::MAX)
+            };
+            let grants = || ledger.seats_of(who).iter().map(|seat| seat.grant).filter(is_news);
             !ledger.revocations_of(who).iter().any(repeats)
-                && ledger.seats_of(who).iter().any(|seat| is_news(&seat.grant))
+                && grants().next().is_some()
+                && !grants().any(readmits)
         });
         lost
     }

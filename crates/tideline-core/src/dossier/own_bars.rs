@@ -28,12 +28,13 @@ impl View<'_> {
     /// [those whose removal was lost](View::unrepeated_lost_removals).
     pub fn own_bars(&self) -> OwnBars {
         let mut subjects = BTreeSet::from_iter(self.unrepeated_lost_removals().into_keys());
+        let successors = self.permissions().ledger.with_successors(subjects.clone());
         subjects.extend(self.crossed_replacements().iter().map(|it| it.new));
         if subjects.is_empty() {
             return OwnBars::default();
         }
         let trusted = self.unquestioned_roles();
-        let mut everyone = self.unvouched(&trusted, &subjects).readers;
+        let mut everyone = self.unvouched(&trusted, &(&subjects | &successors)).readers;
         // Someone whose grants have all fallen is out for another reason.
         let Permissions { ledger, roster, .. } = self.permissions();
         everyone.retain(|&who| ledger.seats_of(who).iter().any(|it| roster.stands(it.grant)));

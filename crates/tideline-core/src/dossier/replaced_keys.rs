@@ -30,6 +30,26 @@ impl Ledger {
         self.get(grant).waived().iter().map(|id| Key(id.0)).find(|&key| self.names(key))
     }
 
+    /// Whether a revocation is the second half of a replacement.
+    pub(super) fn only_replaces_a_key(&self, revocation: Entry) -> bool {
+        let replaced = self.prev_chain(revocation).nth(1).and_then(|it| self.key_replaced_by(it));
+        replaced.is_some() && replaced == self.get(revocation).who()
+    }
+
+    /// Some `keys`, and each that has been let in only to take the place of one of them.
+    pub(super) fn with_successors(&self, mut keys: BTreeSet<Key>) -> BTreeSet<Key> {
+        if keys.is_empty() {
+            return keys;
+        }
+        for &grant in self.waiving_grants() {
+            let succeeds =
+                |seat: &Seat| self.key_replaced_by(seat.grant).is_some_and(|it| keys.contains(&it));
+            let new = self.get(grant).who().filter(|it| !keys.contains(it));
+            keys.extend(new.filter(|&it| self.seats_of(it).iter().all(succeeds)));
+        }
+        keys
+    }
+
     /// The ids of the revocations that a grant waives.
     pub fn revocations_waived_by(&self, grant: Entry) -> impl Iterator<Item = OpId> {
         self.get(grant).waived().iter().copied().filter(|id| !self.names(Key(id.0)))
@@ -97,12 +117,10 @@ impl View<'_> {
             removals.extend(seats.flat_map(|seat| roster.behind_closure(ledger, seat)));
         }
         removals.retain(|&it| {
-            let replaced =
-                ledger.prev_chain(it).nth(1).and_then(|prev| ledger.key_replaced_by(prev));
             roster.stands(it)
                 && permissions.op_of(it).is_some()
                 && ledger.get(it).author != old
-                && replaced != Some(old)
+                && !(ledger.get(it).who() == Some(old) && ledger.only_replaces_a_key(it))
                 && !standing().any(|seat| seat.role >= role && ledger.in_past(it, seat.grant))
         });
         removals

@@ -32,7 +32,7 @@ impl Company {
     /// The members of a dossier, but for those whom the request leaves out or a notice removes.
     /// Someone whom a notice demotes comes with the lower role.
     pub fn of(view: &View, me: Key, request: &Move) -> Result<Self, Problem> {
-        Self::with_lowered(view, me, request, &BTreeMap::new())
+        Self::with_lowered(view, me, request, &view.own_bars().promoted)
     }
 
     /// The same, where some come with no more than a `lowered` role.
@@ -122,7 +122,8 @@ impl Company {
             let hint = "another admin must waive it, or its author must stay behind";
             return Err(Kind::Forbidden.because("a removal of you missed the last move", hint));
         }
-        let lowered = view.promoted_by(&origin.carried, &barred);
+        let mut lowered = view.own_bars().promoted;
+        lowered.extend(view.promoted_by(&origin.carried, &barred));
         request.without.extend(barred.into_iter().filter(|&it| comes(it)).map(|it| it.to_string()));
         Ok(Self { inheritance, ..Self::with_lowered(view, me, &request, &lowered)? })
     }

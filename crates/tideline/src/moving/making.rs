@@ -48,8 +48,16 @@ impl Service {
         dossier: &str,
         mut request: Move,
     ) -> Result<Plan, Problem> {
+        let names_everyone = !request.only.is_empty();
         let observe = move |desk: &mut Desk| {
             desk.require_sound()?;
+            // The new dossier would be an original, and wait for nobody.
+            if desk.open.report().must_listen && !names_everyone {
+                let cause = "this copy may be an old one that has forgotten a removal";
+                let hint = "sync with colleagues first, or do this with the tideline command in a \
+                            terminal, and name with --only each who is to come along";
+                return Err(Kind::Conflict.because(cause, hint));
+            }
             let ouster = desk.dossier().ouster_of(desk.me());
             if ouster.is_none() {
                 desk.require(Role::Admin)?;
@@ -79,7 +87,7 @@ impl Service {
         let me = self.peer.key();
         let plan = move || {
             let mut copy = now.clone();
-            if let Some(ouster) = ouster.and_then(|_| now.ouster_of(me)) {
+            if let Some(ouster) = ouster.map(|it| now.ouster_of(me).unwrap_or(it)) {
                 copy = now.before(&ouster)?;
                 let left = Company::left_by(&ouster, &copy.now(), &now.now(), &request)?;
                 request.without.extend(left.iter().map(ToString::to_string));

@@ -8,6 +8,7 @@ use tideline_core::{
     Key, Permissions, Role,
     rule::{Removal, Standing},
 };
+use tideline_node::Uncollected;
 use tokio::{sync::Notify, time::timeout};
 use utoipa::ToSchema;
 
@@ -96,7 +97,8 @@ fn has_foothold(desk: &Desk, who: Key) -> bool {
 }
 
 /// Asks the members at hand for their news, since work that has not arrived by the preview is not kept.
-/// Where `who` seems to have no place a grant may be waiting at a hub, so this fails if none answers.
+/// Where `who` seems to have no place a grant may be waiting at a hub, as may the user's own promotion.
+/// So this fails for an admin if none answers, or if work that was left there has not come.
 /// The dossiers take turns at a hub, so each that has `visited` renews the patience of the others.
 async fn catch_up(
     service: &Service,
@@ -107,7 +109,7 @@ async fn catch_up(
     let id = service.find(dossier).await?;
     service.peer.refresh(id).await;
     let would_be_passed_over =
-        move |desk: &mut Desk| Ok(desk.require(Role::Admin).is_ok() && !has_foothold(desk, who));
+        move |desk: &mut Desk| Ok(desk.require(Role::Reader).is_ok() && !has_foothold(desk, who));
     if !service.with(dossier, would_be_passed_over).await? || !service.reach_for_hubs(id).await? {
         return Ok(());
     }
@@ -118,14 +120,29 @@ async fn catch_up(
         outcome = visit => matches!(outcome, Ok(Ok(()))),
         () = stall => false,
     };
-    if !is_heard {
-        return Err(Kind::Conflict.because(
-            "they are no member in your copy, but no hub has said whether a colleague has let them in",
-            "do this again when you are online",
-        ));
+    if is_heard {
+        visited.notify_waiters();
     }
-    visited.notify_waiters();
-    Ok(())
+    service.with(dossier, move |desk| require_all_news(desk, is_heard)).await
+}
+
+/// Fails if the user is an admin, and may lack a grant that was left at a hub.
+fn require_all_news(desk: &mut Desk, is_hub_heard: bool) -> Result<(), Problem> {
+    // Another hub may be down, and have been left unread.
+    let mut lacks = desk.open.deposits().into_iter().filter_map(|it| it.uncollected);
+    let (cause, hint) = match is_hub_heard {
+        _ if desk.require(Role::Admin).is_err() => return Ok(()),
+        false => (
+            "no hub has said whether a colleague has let them in",
+            "do this again when you are online",
+        ),
+        true if lacks.all(|it| it == Uncollected::Unread) => return Ok(()),
+        true => (
+            "it may lack work that was left at a hub",
+            "sync with your colleagues, and do this again",
+        ),
+    };
+    Err(Kind::Conflict.because(format!("they are no member in your copy, but {cause}"), hint))
 }
 
 /// Fails if a grant may be among what the copy lacks.
