@@ -1,8 +1,6 @@
 #!/usr/bin/env node
 // LibreOffice cannot open what Export with comments writes, if a comment is on words in a footnote. It can once `footnotes.xml.rels` names the comments.
 // Right result: the file opens.
-// Fails with: LibreOffice cannot open the file
-// Known issue: Word
 import { existsSync } from "node:fs";
 import { desk, verdict, FAULT } from "../lib/desk.mjs";
 import { layOut } from "../lib/papers.mjs";

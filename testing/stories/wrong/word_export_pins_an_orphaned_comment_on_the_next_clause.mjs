@@ -3,8 +3,6 @@
 // Promise: 59, 52.
 // Right result: the comment in the file says that its text is gone, or it is left out and the notice says so.
 // Cause: web/src/export/docx-comments.ts `withComments` gives a thread with no quote an empty range at its old place.
-// Fails with: in the Word file Ann says
-// Known issue: Word
 import { desk, sleep, verdict, FAULT } from "../lib/desk.mjs";
 import { open, notices, unzipSync, strFromU8 } from "../lib/papers.mjs";
 verdict(await desk(async (it) => {

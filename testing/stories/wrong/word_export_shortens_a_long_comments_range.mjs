@@ -1,8 +1,6 @@
 #!/usr/bin/env node
 // Export with comments puts a comment that is on 2,500 characters on only the first of them.
 // Right result: it is on all of them.
-// Fails with: in the Word file the comment is on
-// Known issue: Word
 import { desk, verdict, FAULT } from "../lib/desk.mjs";
 import { sheet } from "../lib/sheets.mjs";
 verdict(await desk(async (it) => {

@@ -3,8 +3,6 @@
 // Promise: 57 (keeps formatting, or says what it dropped).
 // Right result: it is a quotation or is set in, or the notice says where an indent was lost.
 // Cause: web/src/import/docx-body.ts `indentOf` keeps a margin only under a list's item, and docx.ts `THROUGHOUT` does not list `w:ind`.
-// Fails with: I reported it that day
-// Known issue: Word
 import { desk, docx, para, run, spansOf, verdict, FAULT } from "../lib/desk.mjs";
 const styles = '<w:style w:type="paragraph" w:styleId="Quote"><w:name w:val="Quote"/></w:style>';
 const setIn = (FAULT ? "" : '<w:pStyle w:val="Quote"/>') + '<w:ind w:left="1440" w:right="1440"/>';

@@ -3,8 +3,6 @@
 // Promise: 57 (says what it dropped, and where).
 // Right result: the notice says where a cell's lines were run together.
 // Cause: web/src/import/builder.ts `write` reports a lost line's end only between two bare digits, so a currency sign, minus or bracket hides it.
-// Fails with: the row reads
-// Known issue: Word
 import { desk, docx, para, run, verdict, FAULT } from "../lib/desk.mjs";
 const cell = (...lines) => `<w:tc>${lines.map((line) => para(line && run(line))).join("")}</w:tc>`, row = (...cells) => `<w:tr>${cells.join("")}</w:tr>`;
 const sign = FAULT ? "£" : "";

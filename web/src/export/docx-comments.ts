@@ -4,7 +4,9 @@ import type { Text } from "@codemirror/state";
 import type { Thread } from "../peer/types";
 import { toUnits } from "../text/units";
 import { nameOf } from "../words";
-import type { Paragraph, Run } from "./paragraphs";
+import { isStrayNote, type Paragraph, type Run } from "./paragraphs";
+
+const ORPHANED = "[The text that this comment was on has been deleted.]";
 
 /** A reply is a comment of its own, on the same words. */
 export interface WordComment {
@@ -20,13 +22,27 @@ export function withComments(text: Text, paragraphs: Paragraph[], threads: Threa
     const paragraph = marked[number - 1];
     paragraph.runs = withRun(paragraph.runs, at - from, { text: "", emphases: [], comment });
   };
-  for (const { at, quote, remarks } of threads) {
-    const from = toUnits(text, at);
-    const isQuoted = text.sliceString(from, from + quote.length) === quote;
+  const firstShown = text.line(
+    Math.max(
+      0,
+      marked.findIndex((it) => !isStrayNote(it)),
+    ) + 1,
+  ).from;
+  for (const { at, quote, unquoted, remarks } of threads) {
+    const start = toUnits(text, at);
+    // A footnote to which nothing refers is not exported, and would take its comments with it.
+    const isLeftOut = isStrayNote(marked[text.lineAt(start).number - 1]);
+    const from = isLeftOut ? firstShown : start;
+    const isQuoted = !!quote && !isLeftOut && text.sliceString(from, from + quote.length) === quote;
+    const to = isQuoted ? toUnits(text, at + [...quote].length + (unquoted ?? 0)) : from;
+    const caveat = isQuoted
+      ? []
+      : [quote ? `[This comment is on other words: “${quote}”]` : ORPHANED];
     for (const { author, text } of remarks) {
-      const number = comments.push({ author: nameOf(author), text }) - 1;
+      const number =
+        comments.push({ author: nameOf(author), text: [...caveat, text].join("\n") }) - 1;
       mark(from, { number, isEnd: false });
-      mark(from + (isQuoted ? quote.length : 0), { number, isEnd: true });
+      mark(to, { number, isEnd: true });
     }
   }
   return { paragraphs: marked, comments };

@@ -7,6 +7,10 @@ const DRAWING = "http://schemas.openxmlformats.org/drawingml/2006";
 const EMUS_PER_PIXEL = 9525;
 const [WIDEST_PIXELS, TALLEST_PIXELS] = [600, 800];
 
+/** An entry of Exif, in either order of bytes, by which a picture is to be turned or mirrored. */
+const EXIF_TURN = /\x01\x12\0\x03\0\0\0\x01\0[\x02-\x08]|\x12\x01\x03\0\x01\0\0\0[\x02-\x08]\0/;
+const JPEG_QUALITY = 0.95;
+
 export const PICTURE_TYPES = ["png", "jpeg", "gif"];
 
 export interface WordPicture {
@@ -17,12 +21,14 @@ export interface WordPicture {
   height: number;
 }
 
-/** The picture as it is if Word can read that, and otherwise as a PNG. */
+/** The picture as it is if Word would show that as a browser does, and otherwise drawn afresh. */
 export async function forWord({ content, width, height }: Picture): Promise<WordPicture> {
-  if (!PICTURE_TYPES.includes(content.type.slice("image/".length))) {
+  const isTurned = EXIF_TURN.test(new TextDecoder("latin1").decode(await content.arrayBuffer()));
+  if (isTurned || !PICTURE_TYPES.includes(content.type.slice("image/".length))) {
     const canvas = new OffscreenCanvas(width, height);
     canvas.getContext("2d")!.drawImage(await createImageBitmap(content), 0, 0);
-    content = await canvas.convertToBlob();
+    const type = content.type === "image/jpeg" ? content.type : "image/png";
+    content = await canvas.convertToBlob({ type, quality: JPEG_QUALITY });
   }
   const bytes = new Uint8Array(await content.arrayBuffer());
   return { bytes, type: content.type.slice("image/".length), width, height };

@@ -3,8 +3,9 @@
 import { strToU8, zipSync } from "fflate";
 import type { Emphasis } from "../format/formatting";
 import { isSpelt } from "../format/numbering";
-import { exhibitAt, type Item } from "../format/styles";
+import { exhibitAt, indentOf, type Item } from "../format/styles";
 import type { WordComment } from "./docx-comments";
+import { directed, type DirectedRun } from "./docx-direction";
 import { drawing, PICTURE_TYPES, type WordPicture } from "./docx-pictures";
 import { INDENT_TWIPS, numberingPart, stylesPart, TABLE_TWIPS } from "./docx-styles";
 import { blocksOf, cellsOf, type Paragraph, type Run, visible, withoutNotes } from "./paragraphs";
@@ -35,6 +36,7 @@ export function toDocx(
   const writer = new Writer(new Set(notes.keys()), pictures);
   const main = blocksOf(body).map((block) => writer.block(block));
   const footnotes = [...notes].map(([number, texts]) => writer.footnote(number, texts));
+  const remarks = comments.map((it, number) => writer.comment(it, number));
   const links = [...writer.links].map(([address, id]) => relation(id, "hyperlink", address));
   const media = [...pictures].map(([id, { bytes, type }]) => ({
     id,
@@ -57,13 +59,16 @@ export function toDocx(
       ...links,
       ...media.map(({ id, name }) => relation(`picture${id}`, "image", name)),
     ]),
-    "word/_rels/footnotes.xml.rels": relations(links),
+    // LibreOffice looks for a footnote's comments among the relations of the footnotes.
+    "word/_rels/footnotes.xml.rels": relations(
+      comments.length ? [...links, relation("comments", "comments", "comments.xml")] : links,
+    ),
     "word/document.xml": part("document", `<w:body>${main.join("")}</w:body>`),
     "word/styles.xml": part("styles", stylesPart()),
     "word/numbering.xml": part("numbering", numberingPart(writer.lists)),
     "word/footnotes.xml": part("footnotes", SEPARATORS + footnotes.join("")),
     ...(comments.length && {
-      "word/comments.xml": part("comments", comments.map(comment).join("")),
+      "word/comments.xml": part("comments", remarks.join("")),
     }),
   };
   const declaration = '<?xml version="1.0" encoding="UTF-8" standalone="yes"?>';
@@ -103,29 +108,42 @@ class Writer {
     if (style.kind === "row") return this.table(paragraphs.map(cellsOf));
     const picture = style.kind === "picture" && this.pictures.get(style.exhibit);
     if (picture) {
-      const caption = runs.length ? paragraph(named("Caption"), this.runs(runs)) : "";
+      const caption = runs.length ? this.paragraph(runs, named("Caption")) : "";
       return (
         paragraph(named("Caption"), drawing(picture, `picture${style.exhibit}`, ++this.drawings)) +
         caption
       );
     }
-    return paragraphs.map((it) => paragraph(this.properties(it), this.runs(it.runs))).join("");
+    return paragraphs
+      .map((it) => this.paragraph(it.runs, this.properties(it), indentOf(it.style)))
+      .join("");
   }
 
   footnote(number: number, texts: Paragraph[]): string {
     const opening = `<w:r>${NOTE_NUMBER}<w:footnoteRef/></w:r><w:r>${text(" ")}</w:r>`;
-    const contents = texts.length ? texts.map(({ runs }) => this.runs(runs)) : [""];
-    const paragraphs = contents.map((it, index) =>
-      paragraph(named("FootnoteText"), (index ? "" : opening) + it),
+    const paragraphs = (texts.length ? texts : [{ runs: [] }]).map(({ runs }, index) =>
+      this.paragraph(runs, named("FootnoteText"), 0, index ? "" : opening),
     );
     return `<w:footnote w:id="${number}">${paragraphs.join("")}</w:footnote>`;
+  }
+
+  comment({ author, text: words }: WordComment, number: number): string {
+    const lines = words.split(/\r?\n/).map((text) => this.paragraph([{ text, emphases: [] }]));
+    return `<w:comment w:id="${number}" w:author="${escape(visible(author))}">${lines.join("")}</w:comment>`;
+  }
+
+  private paragraph(content: Run[], properties = "", indent = 0, opening = ""): string {
+    const { runs, isLeftward } = directed(content);
+    const margin = indent ? `<w:ind w:left="${INDENT_TWIPS * indent}"/>` : "";
+    return paragraph(
+      properties + (isLeftward ? "<w:bidi/>" : "") + margin,
+      opening + runs.map((run) => this.run(run)).join(""),
+    );
   }
 
   private properties({ style, number }: Paragraph): string {
     if (style.kind === "heading") return named(`Heading${style.level}`);
     if (style.kind === "quote") return named("Quote");
-    if (style.kind === "plain" && style.indent)
-      return `<w:ind w:left="${INDENT_TWIPS * style.indent}"/>`;
     if (!("depth" in style)) return "";
     return `<w:numPr><w:ilvl w:val="${style.depth}"/><w:numId w:val="${this.listOf(style, number)}"/></w:numPr>`;
   }
@@ -149,7 +167,7 @@ class Writer {
     const width = rows.reduce((most, { length }) => Math.max(most, length), 0);
     const twips = Math.floor(TABLE_TWIPS / width);
     const cell = (runs: Run[] = []) =>
-      `<w:tc><w:tcPr><w:tcW w:w="${twips}" w:type="dxa"/></w:tcPr>${paragraph("", this.runs(runs))}</w:tc>`;
+      `<w:tc><w:tcPr><w:tcW w:w="${twips}" w:type="dxa"/></w:tcPr>${this.paragraph(runs)}</w:tc>`;
     const row = (cells: Run[][]) =>
       `<w:tr>${Array.from({ length: width }, (_, index) => cell(cells[index])).join("")}</w:tr>`;
     return (
@@ -158,11 +176,14 @@ class Writer {
     );
   }
 
-  private runs(runs: Run[]): string {
-    return runs.map((run) => this.run(run)).join("");
-  }
-
-  private run({ text: characters, emphases, link, note, comment }: Run): string {
+  private run({
+    text: characters,
+    emphases,
+    link,
+    note,
+    comment,
+    isLeftward,
+  }: DirectedRun): string {
     if (comment) {
       const id = `w:id="${comment.number}"`;
       return comment.isEnd
@@ -176,6 +197,7 @@ class Writer {
     const properties = RUN_PROPERTIES.map(([emphasis, xml]) =>
       emphases.includes(emphasis) ? xml : "",
     );
+    if (isLeftward) properties.push("<w:rtl/>");
     // An exhibit has no address outside its dossier.
     if (link && exhibitAt(link)) link = undefined;
     const style = link ? '<w:rStyle w:val="Hyperlink"/>' : "";
@@ -184,11 +206,6 @@ class Writer {
     if (!this.links.has(link)) this.links.set(link, `link${this.links.size}`);
     return `<w:hyperlink r:id="${this.links.get(link)}">${run}</w:hyperlink>`;
   }
-}
-
-function comment({ author, text: words }: WordComment, number: number): string {
-  const lines = words.split(/\r?\n/).map((line) => paragraph("", `<w:r>${text(line)}</w:r>`));
-  return `<w:comment w:id="${number}" w:author="${escape(visible(author))}">${lines.join("")}</w:comment>`;
 }
 
 function paragraph(properties: string, content: string): string {

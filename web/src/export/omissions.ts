@@ -4,6 +4,8 @@ import { exhibitAt } from "../format/styles";
 import { type Loss, PLACE_CHARS } from "../import/losses";
 import { isStrayNote, type Paragraph, type Run } from "./paragraphs";
 
+const WORDS_HIGHEST_NUMBER = 32_767;
+
 export type Medium = "word" | "markdown" | "plain" | "paper";
 
 export function omissionsOf(paragraphs: Paragraph[], medium: Medium): Loss[] {
@@ -43,6 +45,8 @@ function lostOfParagraph(paragraph: Paragraph, medium: Medium): string | undefin
   if (style.kind === "picture" && /plain|markdown/.test(medium)) return "a picture";
   if (style.kind !== "number") return;
   if (medium === "plain") return "the number of an item";
+  if (medium === "word" && paragraph.number! > WORDS_HIGHEST_NUMBER)
+    return "the number of an item, which is higher than Word can count";
   if (medium === "markdown" && style.depth % 3) return "the (a) and (i) of inner lists";
 }
 

@@ -5,10 +5,13 @@ import type { RichText, Span } from "../format/formatting";
 import { bulletAt, Counter, numberLabelled } from "../format/numbering";
 import { DEEPEST, indented, MOST_CELLS, PLAIN, spellStyle, type Style } from "../format/styles";
 import type { Attribute } from "../peer/types";
+import { LEFTWARD, RIGHTWARD, runsLeftward } from "../text/direction";
 import { type Loss, PLACE_CHARS } from "./losses";
 
 const FIXED_LABELS =
   "the counting of labels that a list here cannot show, which are fixed text from the first";
+
+const LEVEL_LINES = "the lines of a cell, which stood beside those of another";
 
 export type Values = Partial<Record<Attribute, string>>;
 
@@ -50,11 +53,17 @@ export class Builder {
   private isInRow = false;
   /** Whether a line of the cell has ended since the last text. */
   private hasLineEnded = false;
+  /** Whether the cell began with an empty line. */
+  private isLowered = false;
   /** Whether something that is not text has come since the last text. */
   private isParted = false;
   /** Whether something may have set the last text off from the next. */
   private mayBeParted = false;
   private changes = 0;
+  /** The columns of the row whose cells have text beyond their first line. */
+  private readonly tallCells = new Set<number>();
+  /** The lines and cells whose direction has not been checked, each with the words before it. */
+  private unchecked: { after: string; text: string }[] = [];
 
   /** Grows whenever text is added or a paragraph is begun. */
   get progress(): number {
@@ -82,6 +91,24 @@ export class Builder {
     else this.due = style;
   }
 
+  /**
+   * Takes in which way the text since the last call ran. A line here goes by its first letter, and is
+   * reported if its parts then change places.
+   */
+  checkDirection(isLeftward: boolean) {
+    for (const { after, text } of this.unchecked.splice(0)) {
+      const hasParts = /\p{L}/u.test(text)
+        ? LEFTWARD.test(text) && RIGHTWARD.test(text)
+        : /\d[^\d\s]*\s\D*\d/.test(text);
+      const way = isLeftward ? "right-to-left" : "left-to-right";
+      if (hasParts && runsLeftward(text) !== isLeftward)
+        this.omit(
+          `the ${way} direction of a paragraph, whose parts stand in the opposite order here`,
+          after,
+        );
+    }
+  }
+
   /** Keeps a digit before this place from running into one after it. */
   partFigures() {
     this.isParted = true;
@@ -92,9 +119,15 @@ export class Builder {
     this.mayBeParted = true;
   }
 
+  /** Keeps a line that may be empty. At the top of a cell, that sets the cell's words beside a later line. */
+  keepLine() {
+    this.beginParagraph();
+    this.isLowered ||= this.isInRow && this.isAtStart;
+  }
+
   /** Ends the line, even if it is empty. */
   breakLine() {
-    this.beginParagraph();
+    this.keepLine();
     const { style } = this.paragraphs.at(-1)!;
     if ("depth" in style) this.breakParagraph(indented(style.depth + 1));
     else this.breakParagraph(style.kind === "picture" ? PLAIN : style);
@@ -140,6 +173,7 @@ export class Builder {
   beginRow() {
     this.addEmpty({ kind: "row" });
     this.isInRow = true;
+    this.tallCells.clear();
   }
 
   /** Goes to a cell of the row, leaving any before it empty. */
@@ -148,7 +182,7 @@ export class Builder {
     if (column >= MOST_CELLS && row.column < MOST_CELLS) this.omit("the grid of a very wide table");
     if (column > row.column) this.append("\t".repeat(column - row.column), {});
     [row.column, this.space] = [Math.max(column, row.column), undefined];
-    [this.isAtStart, this.hasLineEnded] = [true, false];
+    [this.isAtStart, this.hasLineEnded, this.isLowered] = [true, false, false];
   }
 
   endRow() {
@@ -179,8 +213,11 @@ export class Builder {
     if (!text) return;
     if (this.isInRow && text.includes("\t")) return this.writeTabbed(text, values);
     this.beginParagraph();
-    if (this.hasLineEnded && !this.isAtStart && /\d$/.test(this.place) && /^\s*\d/.test(text))
-      this.omit("a line's end between two figures");
+    if (this.hasLineEnded && (!this.isAtStart || this.isLowered) && text.trim())
+      this.joinLines(text);
+    if (this.isAtStart || !this.unchecked.length)
+      this.unchecked.push({ after: this.place, text: "" });
+    this.unchecked.at(-1)!.text += text;
     const followsDigit = !this.space && /\d$/.test(this.latestText);
     if (followsDigit && this.isParted && /^\d/.test(text))
       [this.space, this.hasPartedFigures] = [{}, true];
@@ -199,6 +236,14 @@ export class Builder {
     fillRows(this.paragraphs);
     relaxNumbers(this.paragraphs);
     return { ...assemble(this.paragraphs), losses: this.losses };
+  }
+
+  /** Reports that some text has lost its own line of a cell, if a reader could be misled by that. */
+  private joinLines(text: string) {
+    this.tallCells.add(this.paragraphs.at(-1)!.column);
+    if (!this.isAtStart && /\d\P{L}*$/u.test(this.place) && /^\P{L}*\d/u.test(text))
+      this.omit("a line's end between two figures");
+    else if (this.tallCells.size > 1) this.omit(LEVEL_LINES);
   }
 
   /** A tab would end the cell, so it becomes a space, as the end of a line does. */

@@ -34,7 +34,7 @@ const SILENT = named(
 );
 const TRACKED = named("ins del moveTo moveFrom");
 /** These add nothing to what is inside them. */
-const WRAPPERS = named("body sdtContent customXml smartTag ins moveTo dir ruby rubyBase");
+const WRAPPERS = named("body sdtContent customXml smartTag ins moveTo dir bdo ruby rubyBase");
 const CHARACTERS = new Map([
   ["w:tab", "\t"],
   ["w:ptab", "\t"],
@@ -91,7 +91,7 @@ export class BodyReader {
   private readonly numbering: Element;
   private readonly labellers = new Map<Context["story"], Labeller>();
   private readonly covers = new Map<Part, Covers>();
-  private readonly nesting = new Nesting();
+  private readonly nesting: Nesting;
   /** The label of each note that is referred to, by its kind and id. */
   private readonly notes = new Map<string, string>();
   /** What joins the next paragraph: a dropped capital, or one whose end a tracked change has deleted. */
@@ -106,6 +106,7 @@ export class BodyReader {
   constructor(private readonly main: Part) {
     this.bindings = new Bindings(main);
     this.styles = new Styles(main.related("styles").root);
+    this.nesting = new Nesting(this.styles.marginOf(NOTHING));
     this.numbering = main.related("numbering").root;
   }
 
@@ -153,6 +154,8 @@ export class BodyReader {
   private read(element: Element, context: Context): void {
     const [{ name, attributes }, { builder, fields }] = [element, this];
     if (TRACKED.has(name)) builder.omit(ACCEPTED);
+    if (name === "w:dir" || name === "w:bdo")
+      builder.omit("the direction that was set for some words");
     if (SILENT.has(name)) return;
     if (WRAPPERS.has(name)) return this.readInside(element, context);
     if (CHARACTERS.has(name)) return this.write(CHARACTERS.get(name)!, context);
@@ -211,6 +214,10 @@ export class BodyReader {
         this.endJoining(context);
         if (builder.isConfined) builder.omit("the grid of a table inside a table or a footnote");
         else builder.beginTable();
+        if (element.child("w:tblPr")?.flag("w:bidiVisual"))
+          builder.omit(
+            "the right-to-left direction of a table, whose first column is on the left here",
+          );
         if (this.styles.mayStrikePartOf(element))
           builder.omit("the striking or hiding of part of a table by its style");
         return this.readInside(element, {
@@ -260,7 +267,8 @@ export class BodyReader {
     const marker = isSectionBreak
       ? undefined
       : this.labellerOf(outer.story).next(paragraph, markLook, builder);
-    const kind = outer.style.kind === "note" ? outer.style : this.styles.kindOf(paragraph);
+    const kind =
+      outer.style.kind === "note" ? outer.style : this.styles.kindOf(paragraph, !!marker?.label);
     const isInFlow = outer.story === "body" && !outer.table && isShown && (looks.length || marker);
     const indent = isInFlow ? this.indentOf(paragraph, marker) : 0;
     // What is under a numbered heading is no part of an item.
@@ -274,7 +282,8 @@ export class BodyReader {
     }
     const openedAt = builder.progress;
     for (const element of content) this.read(element, context);
-    if (isShown && openedAt === builder.progress) builder.beginParagraph();
+    builder.checkDirection(this.styles.isLeftward(paragraph));
+    if (isShown && openedAt === builder.progress) builder.keepLine();
     for (const box of this.boxes.splice(0)) this.readBlocks(box, { ...outer, story: "box" });
   }
 

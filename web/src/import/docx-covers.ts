@@ -1,6 +1,7 @@
 // Which pictures of a Word file may be partly out of sight: under something else, or cut off by what holds them.
 // Nothing here lays out pages, so a picture counts as covered unless the file shows that it is not.
 
+import { isClear, TWIPS_PER_POINT } from "./docx-clearance";
 import {
   type Box,
   boxOf,
@@ -22,7 +23,8 @@ const [PAGE_CHARS, LINE_CHARS] = [12_000, 100];
 const [PAGE_POINTS, LINE_POINTS] = [600, 432];
 /** Among more neighbours than this, a picture is not compared with each. */
 const MOST_NEIGHBOURS = 500;
-const TWIPS_PER_POINT = 20;
+/** No text has letters that are narrower than this on average, as a share of their size. */
+const LETTER_EMS = 0.33;
 /** So little of a picture may be cut off without hiding anything. */
 const SLACK_POINTS = 3;
 
@@ -31,6 +33,7 @@ type Progress = number;
 
 interface Drawing extends Placement {
   element: Element;
+  paragraph: Element;
   at: Progress;
   /** The width and the height, in points, beyond which it is cut off if it is in line. */
   room: number[];
@@ -42,6 +45,9 @@ export class Covers {
   private readonly drawings = new Map<Element, Drawing>();
   /** Where each paragraph begins. */
   private readonly paragraphs = new Map<unknown, Progress>();
+  /** For each paragraph outside tables and boxes, the least height in points of those before it. */
+  private readonly tops = new Map<Element, number>();
+  private depth = 0;
   /** Where the text has a colour behind it, which hides whatever is further behind. */
   private readonly shadings: Progress[] = [];
   /** Where there are paragraphs or tables that float. */
@@ -50,6 +56,7 @@ export class Covers {
   private readonly hasColumns: boolean;
   /** The width in points of the text of the narrowest section. */
   private readonly width: number;
+  private readonly widest: number;
   private progress: Progress = 0;
 
   /** Reads the body, or the notes. */
@@ -62,6 +69,7 @@ export class Covers {
       (it) => Number(it.child("w:cols")?.attributes["w:num"]) > 1,
     );
     this.width = this.sections.map(widthOf).sort((one, other) => one - other)[0] ?? LINE_POINTS;
+    this.widest = this.sections.reduce((most, it) => Math.max(most, widthOf(it)), 0);
     this.read(root, NOTHING, [Infinity, Infinity], false);
   }
 
@@ -83,6 +91,10 @@ export class Covers {
     if (name === "w:p") {
       paragraph = element;
       this.paragraphs.set(element, this.progress);
+      if (!isAside) {
+        this.tops.set(element, this.depth);
+        this.depth += this.leastHeightOf(element);
+      }
     }
     // The cells of a row lie side by side, and a box lies beside the text.
     if (!isAside) this.progress += advanceOf(element);
@@ -95,7 +107,14 @@ export class Covers {
     let within = [room[0], Math.min(room[1], this.exactHeightOf(element))];
     if (isDrawing) {
       const placement = placementOf(element, paragraph);
-      this.drawings.set(element, { ...placement, element, at: this.progress, room, isAside });
+      this.drawings.set(element, {
+        ...placement,
+        element,
+        paragraph,
+        at: this.progress,
+        room,
+        isAside,
+      });
       within = placement.box.map((it) => it.size);
     }
     for (const child of element.children)
@@ -149,8 +168,60 @@ export class Covers {
         mayCover(other, drawing) &&
         !this.endsBefore(other, drawing) &&
         !this.endsBefore(drawing, other) &&
+        !this.missesInLine(other, drawing) &&
         !holds(other),
     );
+  }
+
+  /** The least height in points that a paragraph takes. */
+  private leastHeightOf(paragraph: Element): number {
+    const holders = [paragraph.child("w:pPr") ?? NOTHING, ...paragraph.all("w:r")];
+    const looks = holders.map((it) => this.styles.look(it.child("w:rPr"), { paragraph }));
+    const isFramed = this.styles.settingsOf(paragraph, "w:framePr").length > 0;
+    const mayVanish = holders[0].find("w:del", "w:moveFrom", "w:sectPr").length > 0;
+    if (isFramed || mayVanish || looks.some((it) => it.isHidden)) return 0;
+    const size = looks.reduce((least, it) => Math.min(least, it.points), Infinity);
+    const chars = holders
+      .flatMap((it) => it.all("w:t"))
+      .reduce((sum, it) => sum + it.text.trim().length, 0);
+    const lines = Math.max(
+      1,
+      Math.ceil((chars * size * LETTER_EMS) / Math.max(this.widest, LINE_POINTS)),
+    );
+    const spacing = this.styles
+      .settingsOf(paragraph, "w:spacing")
+      .find((it) => it.attributes["w:line"]);
+    // Single spacing is written as 240.
+    const share = Math.min(1, Number(spacing?.attributes["w:line"] ?? 240) / 240);
+    const tallest = holders
+      .flatMap((it) => it.all("w:drawing").filter((it) => it.child("wp:inline")))
+      .reduce((most, it) => Math.max(most, placementOf(it, paragraph).box[1].size), 0);
+    return (
+      Math.min(lines * this.exactHeightOf(paragraph), share * Math.max(lines * size, tallest)) || 0
+    );
+  }
+
+  /** Whether a floating drawing is surely clear of one that is in line. */
+  private missesInLine(floating: Drawing, picture: Drawing): boolean {
+    const { paragraph, element, layer, box } = picture;
+    const setting = (name: string) => this.styles.settingsOf(paragraph, name);
+    const isAdrift = [floating, picture].some(
+      (it) => it.isTurned || it.isAside || this.styles.settingsOf(it.paragraph, "w:framePr").length,
+    );
+    if (layer !== "in line" || this.hasColumns || isAdrift) return false;
+    const isBefore = this.paragraphs.get(paragraph)! < this.paragraphs.get(floating.paragraph)!;
+    const drop = isBefore ? -1 : this.tops.get(paragraph)! - this.tops.get(floating.paragraph)!;
+    const first = paragraph
+      .find("w:r", "m:oMath")
+      .flatMap((it) => it.children)
+      .find((it) => it.name !== "w:rPr" && !it.child("wp:anchor"));
+    const isAtMargin =
+      first === element &&
+      /^(left|start|both)$/.test(setting("w:jc")[0]?.attributes["w:val"] ?? "left") &&
+      !this.styles.isLeftward(paragraph) &&
+      !setting("w:numPr").length &&
+      setting("w:ind").every((it) => Object.values(it.attributes).every((it) => it === "0"));
+    return isClear(floating.box, { drop, end: isAtMargin ? box[0].size : NaN }, this.sections);
   }
 
   /** Whether one floating drawing ends above another, given the text between them, or to the left of it. */

@@ -13,6 +13,7 @@ const LONGEST_CHAIN = 64;
 /** Text that is moved this many half-points from the line reads as raised or lowered. */
 const SHIFT_HALF_POINTS = 4;
 const MARKINGS = ["w:highlight", "w:bdr", "w:em", "w:outline", "w:emboss", "w:imprint"];
+const DEEPEST_HEADING = 6;
 const QUOTES = ["quote", "intense quote", "quotations", "block text"];
 
 export interface Look {
@@ -29,6 +30,8 @@ export interface Look {
   /** How far it is moved up from the line, in half-points. */
   shift: number;
   font?: string;
+  /** The size of its letters. */
+  points: number;
 }
 
 /** What a run is in. */
@@ -49,10 +52,12 @@ export class Styles {
   private readonly usual?: string;
   /** The properties of a run that no style speaks of. */
   private readonly defaults: Element[];
+  private readonly paragraphDefaults: Element[];
 
   constructor(root: Element) {
     const all = root.all("w:style");
     this.defaults = root.find("w:rPrDefault").flatMap((it) => it.all("w:rPr"));
+    this.paragraphDefaults = root.find("w:pPrDefault");
     this.byId = new Map(all.map((it) => [it.attributes["w:styleId"] ?? "", it]));
     this.usual = all.find(
       ({ attributes: it }) => it["w:type"] === "paragraph" && /1|true/.test(it["w:default"] ?? ""),
@@ -73,12 +78,37 @@ export class Styles {
     return this.chain(paragraph.value("w:pPr", "w:pStyle") ?? this.usual);
   }
 
-  kindOf(paragraph: Element): Style {
+  kindOf(paragraph: Element, isItem: boolean): Style {
     const id = paragraph.value("w:pPr", "w:pStyle");
-    const name = (this.byId.get(id)?.value("w:name") ?? id ?? "").toLowerCase();
-    const level = ["title", "subtitle"].indexOf(name) + 1 || /^heading ?([1-6])$/.exec(name)?.[1];
-    if (level) return { kind: "heading", level: Number(level) };
-    return QUOTES.includes(name) ? { kind: "quote" } : PLAIN;
+    const chain = this.chain(id);
+    const names = (chain.length ? chain : [NOTHING]).map((it) =>
+      (it.value("w:name") ?? it.attributes["w:styleId"] ?? id ?? "").toLowerCase(),
+    );
+    // A firm's own style is a heading by its level in the outline, or by the style that it is based on.
+    const outline = (it?: Element) => Number(it?.value("w:pPr", "w:outlineLvl")) + 1;
+    const levels = names.map(
+      (name, nth) =>
+        ["title", "subtitle"].indexOf(name) + 1 ||
+        Number(/^heading ?([1-9])$/.exec(name)?.[1]) ||
+        outline(chain[nth]),
+    );
+    // Numbered clauses are often in the outline too, and must go on counting.
+    const isNamed = /^((sub)?title|heading ?\d)$/.test(names[0]);
+    const level = isNamed ? levels[0] : isItem ? 0 : outline(paragraph) || levels.find((it) => it);
+    if (level && level <= DEEPEST_HEADING) return { kind: "heading", level };
+    return names.some((it) => QUOTES.includes(it)) ? { kind: "quote" } : PLAIN;
+  }
+
+  /** Whether a paragraph runs from right to left. */
+  isLeftward(paragraph: Element): boolean {
+    const layers = [paragraph, ...this.ofParagraph(paragraph), ...this.paragraphDefaults];
+    return layers.flatMap((it) => it.child("w:pPr")?.flag("w:bidi") ?? [])[0] ?? false;
+  }
+
+  /** The properties with some name that bear on a paragraph, the weightiest first. */
+  settingsOf(paragraph: Element, name: string): Element[] {
+    const layers = [paragraph, ...this.ofParagraph(paragraph), ...this.paragraphDefaults];
+    return layers.flatMap((it) => it.child("w:pPr")?.child(name) ?? []);
   }
 
   /** How far a paragraph is set in, in twentieths of a point. The level of its list may say. */
@@ -148,8 +178,10 @@ export class Styles {
       table?.child("w:tblPr"),
     ];
     const fill = shaded.map((it) => it?.child("w:shd")?.attributes["w:fill"]).find(isColour);
+    const points = parseFloat(size ?? "20") / (size?.endsWith("pt") ? 1 : 2);
     return {
-      isIllegible: isIllegible(ink, marker, fill, size),
+      points,
+      isIllegible: isIllegible(points, ink, marker, fill),
       values: Object.fromEntries(
         Object.entries(emphases).map(([name, is]) => [name, is ? ON : ""]),
       ),
@@ -172,9 +204,8 @@ function isColour(written = ""): boolean {
 }
 
 /** A run is judged as a paste is. Ink of no colour stands out from any fill, but not from a black marker. */
-function isIllegible(ink?: string, marker?: string, fill = "ffffff", halfPoints = "22"): boolean {
+function isIllegible(points: number, ink?: string, marker?: string, fill = "ffffff"): boolean {
   const paper = marker === "black" ? "000000" : isColour(ink) ? fill : "ffffff";
-  const points = parseFloat(halfPoints) / (halfPoints.endsWith("pt") ? 1 : 2);
   const css = `color:#${isColour(ink) ? ink : "000000"};background:#${paper};font-size:${points}pt`;
   return !isLegible(lookOf(css.toLowerCase()));
 }

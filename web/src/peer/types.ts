@@ -3678,6 +3678,11 @@ export interface components {
             quote: string;
             remarks: components["schemas"]["Remark"][];
             resolved: boolean;
+            /**
+             * Format: int32
+             * @description How many more characters that text has after the quote, if it has any.
+             */
+            unquoted?: number | null;
         };
         /** @description All that a peer holds of a dossier at one instant. */
         Tips: {

@@ -3,6 +3,17 @@
 
 export const DIRECTION_MARKS = /[\u061c\u200e\u200f\u202a-\u202e\u2066-\u2069]/g;
 
+/** The blocks that Unicode keeps for scripts that are written from right to left. */
+const LEFTWARD_BLOCKS = String.raw`[\u0590-\u08ff\ufb1d-\ufdff\ufe70-\ufeff\u{10800}-\u{10fff}\u{1e800}-\u{1efff}]`;
+/** A letter that is written from right to left, and one that is written from left to right. */
+export const LEFTWARD = new RegExp(`[\\p{L}&&${LEFTWARD_BLOCKS}]`, "v");
+export const RIGHTWARD = new RegExp(`[\\p{L}--${LEFTWARD_BLOCKS}]`, "v");
+
+/** Whether a paragraph is shown from right to left, which goes by its first letter. */
+export function runsLeftward(text: string): boolean {
+  return LEFTWARD.test(/\p{L}/u.exec(text)?.[0] ?? "");
+}
+
 const NAME_KEY = /^(title|(\w+_)?name)$/;
 
 /** Takes marks out of any box for prose as they are typed or pasted, since a box would obey them. */

@@ -25,6 +25,9 @@ pub struct Thread {
     at: u32,
     /// The start of what is left of the text commented on.
     quote: String,
+    /// How many more characters that text has after the quote, if it has any.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    unquoted: Option<u32>,
     resolved: bool,
     remarks: Vec<Remark>,
 }
@@ -163,7 +166,8 @@ fn describe(dossier: &Dossier, times: &ClaimedTimes, thread: &core::Thread) -> T
     let (view, graph) = (dossier.now(), dossier.graph());
     let root = dossier.root_of(thread.first);
     let at = dossier.position_of(thread.first);
-    let positions = at..position_after(dossier, thread.last).min(at + QUOTE_CHARS);
+    let end = position_after(dossier, thread.last);
+    let positions = at..end.min(at + QUOTE_CHARS);
     let remark = |remark: &core::Remark| Remark {
         id: graph.id(remark.op).to_string(),
         author: Person::of(&view, remark.author),
@@ -175,6 +179,7 @@ fn describe(dossier: &Dossier, times: &ClaimedTimes, thread: &core::Thread) -> T
         id: graph.id(thread.op).to_string(),
         document: graph.id(thread.document).to_string(),
         at,
+        unquoted: Some(end - positions.end).filter(|&more| more > 0),
         quote: dossier.text_at(root, positions),
         resolved: thread.resolved,
         remarks: thread.remarks.iter().map(remark).collect(),
