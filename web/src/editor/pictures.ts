@@ -1,14 +1,37 @@
 // Pictures. One is the style of a paragraph, whose text is its caption.
 
 import { Facet, type StateCommand } from "@codemirror/state";
-import { type EditorView, WidgetType } from "@codemirror/view";
+import { type EditorView, ViewPlugin, WidgetType } from "@codemirror/view";
 import type { Pictures } from "../exhibits/pictures";
+import { styledLines } from "../format/numbering";
+import { coalesce } from "../peer/client";
 import { command, currentLine, formatting } from "./commands";
-import { styleOf, styleSpan } from "./state";
+import { formattingOf, styleOf, styleSpan } from "./state";
 
 const RETRY_MS = 10_000;
+const LOADING_PAUSE_MS = 1000;
 
 export const pictureSource = Facet.define<Pictures, Pictures>({ combine: ([source]) => source });
+
+/** Has the pictures that are out of sight ready for the printer. */
+export const loadingPictures = ViewPlugin.define((view) => {
+  const load = coalesce(async () => {
+    const { state } = view;
+    const wanted = styledLines(state.doc, formattingOf(state)).flatMap(([, style]) =>
+      style.kind === "picture" ? style.exhibit : [],
+    );
+    await state
+      .facet(pictureSource)
+      .loadHeld(wanted)
+      .catch(() => undefined);
+  }, LOADING_PAUSE_MS);
+  load();
+  return {
+    update({ state, startState }) {
+      if (formattingOf(state) !== formattingOf(startState)) load();
+    },
+  };
+});
 
 /** Puts a picture after the current paragraph, or in its place if it is empty and plain. */
 export function insertPicture(exhibit: string): StateCommand {

@@ -10,7 +10,7 @@ import { drawing } from "./drawing";
 import { finding } from "./finding";
 import { followingReferences } from "./footnotes";
 import { lineEndings } from "./line-endings";
-import { pictureSource } from "./pictures";
+import { loadingPictures, pictureSource } from "./pictures";
 import { pointingInTables } from "./pointing";
 import { copying } from "./transfers";
 import { keepingPictures } from "./keeping-pictures";
@@ -26,6 +26,7 @@ export function reading(label: string, dossier: Dossier, pictures: Pictures): Ex
     lineEndings,
     finding,
     pictureSource.of(pictures),
+    loadingPictures,
     wholeRows,
     drawing,
     followingReferences,

@@ -11,6 +11,8 @@ export interface Picture {
   content: Blob;
   /** Where an image element finds it. */
   address: string;
+  /** While this is kept, the browser can print the picture without loading it again. */
+  image: HTMLImageElement;
   width: number;
   height: number;
 }
@@ -20,6 +22,7 @@ export class Pictures {
   /** Those that are ready, by the id of their exhibit. */
   readonly loaded = new Map<string, Picture>();
   private readonly loading = new Map<string, Promise<Picture>>();
+  private isClosed = false;
 
   /** An earlier version gives the pictures that it had. Otherwise they are the listed exhibits. */
   constructor(
@@ -36,7 +39,16 @@ export class Pictures {
     return this.loading.get(exhibit)!;
   }
 
+  /** Loads those of some pictures that are on this laptop, since a browser's own Print waits for none. */
+  async loadHeld(wanted: string[]) {
+    const missing = new Set(wanted.filter((it) => !this.loading.has(it)));
+    if (!missing.size) return;
+    for (const { id, here } of (await this.dossier.get("exhibits")).exhibits)
+      if (here && missing.has(id) && !this.isClosed) await this.load(id).catch(() => undefined);
+  }
+
   close() {
+    this.isClosed = true;
     for (const { address } of this.loaded.values()) URL.revokeObjectURL(address);
   }
 
@@ -57,7 +69,13 @@ export class Pictures {
     const address = content.type.startsWith("image/") ? URL.createObjectURL(content) : "";
     const image = Object.assign(new Image(), { src: address });
     await image.decode().catch(() => Promise.reject(new Error("This picture is damaged.")));
-    const picture = { content, address, width: image.naturalWidth, height: image.naturalHeight };
+    const picture = {
+      content,
+      address,
+      image,
+      width: image.naturalWidth,
+      height: image.naturalHeight,
+    };
     this.loaded.set(exhibit, picture);
     return picture;
   }

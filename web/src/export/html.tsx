@@ -1,6 +1,7 @@
 // Paragraphs as elements, for the printer and for the clipboard.
 
 import { type ComponentChild, h, render } from "preact";
+import { itemLabel } from "../format/numbering";
 import { type Item, spellStyle, TAGS } from "../format/styles";
 import { withoutMarks } from "../text/direction";
 import { exactly } from "../text/unseen";
@@ -8,6 +9,8 @@ import { blocksOf, cellsOf, type Paragraph, type Run } from "./paragraphs";
 
 /** As far as the style sheet sets in each level of a list. */
 const INDENT_EMS = 2.1;
+/** A label with more characters than this, and two for each level, has no room to hang beside its item. */
+const HANGING_CHARS = 5;
 const LIST_LOOKS = [{}, { type: "a", class: "letters" }, { type: "i", class: "roman" }] as const;
 
 /** `draw` gives what stands above a caption. */
@@ -85,10 +88,12 @@ function lists(items: Paragraph[], depth: number): ComponentChild[] {
       groups.at(-1)!.entries.push({ item, below: [] });
     }
   }
+  const isLong = ({ number }: Paragraph) =>
+    number !== undefined && itemLabel(depth, number).length > HANGING_CHARS + 2 * depth;
   return groups.map(({ kind, entries }) => {
     if (!kind) return <ul>{lists(entries[0].below, depth + 1)}</ul>;
     const children = entries.map(({ item, below }) => (
-      <li dir="auto" value={item!.number}>
+      <li dir="auto" value={item!.number} data-long-label={isLong(item!) || undefined}>
         {item!.runs.map(styled)}
         {lists(below, depth + 1)}
       </li>

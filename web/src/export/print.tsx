@@ -9,14 +9,14 @@ import { isStrayNote, type Paragraph, visible } from "./paragraphs";
 
 /** Until the returned function is called, printing the page prints this text, under any warning. */
 export function offerToPrint(
-  read: () => { paragraphs: Paragraph[]; collisions: Collisions; pictures: Pictures },
+  read: () => { paragraphs: Paragraph[]; collisions?: Collisions; pictures: Pictures },
 ): () => void {
   const paper = document.getElementById("printed")!;
   const lay = () => {
     const { paragraphs: all, collisions, pictures } = read();
     const paragraphs = all.filter((it) => !isStrayNote(it));
     const predicate = "below came out as nobody wrote, and nobody has yet chosen a wording";
-    const warning = <Unsettled {...collisions} predicate={predicate} />;
+    const warning = collisions && <Unsettled {...collisions} predicate={predicate} />;
     for (const run of paragraphs.flatMap(({ runs }) => runs)) run.text = visible(run.text);
     const draw = (exhibit: string) => {
       const { address } = pictures.loaded.get(exhibit) ?? {};

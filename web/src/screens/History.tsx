@@ -3,9 +3,12 @@
 import { EditorState } from "@codemirror/state";
 import { EditorView } from "@codemirror/view";
 import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
+import { pictureSource } from "../editor/pictures";
 import { reading } from "../editor/reader";
-import { showFormatting } from "../editor/state";
+import { formattingOf, showFormatting } from "../editor/state";
 import { Pictures } from "../exhibits/pictures";
+import { paragraphsOf } from "../export/paragraphs";
+import { offerToPrint } from "../export/print";
 import { toFormatting } from "../format/wire";
 import { openDialog } from "../parts/Dialog";
 import { Failure } from "../parts/Form";
@@ -212,6 +215,12 @@ function Past({ dossier, answer, name, open }: ShowingPast) {
     const effects = showFormatting.of(toFormatting(text, value.formats));
     view.current!.dispatch({ changes: difference(state.doc, text), effects });
   }, [value]);
+  function printable() {
+    const { state } = view.current!;
+    const paragraphs = paragraphsOf(state.doc, formattingOf(state));
+    return { paragraphs, pictures: state.facet(pictureSource) };
+  }
+  useLayoutEffect(() => offerToPrint(printable), []);
   return (
     <>
       <Failure message={failure} />
