@@ -2,6 +2,7 @@
 
 import { signal } from "@preact/signals";
 import type { NameWarning, Person, Standing } from "./peer/types";
+import { foldLetters } from "./text/folding";
 
 const NUMBERS = new Intl.NumberFormat("en");
 
@@ -72,22 +73,9 @@ export function tint(key: string): string {
 /** Puts "Exhibit 2" before "Exhibit 10", alike in every browser's language. */
 export const naturally = new Intl.Collator("en", { numeric: true }).compare;
 
-const PLAIN_LETTERS: Record<string, string | undefined> = {
-  ...Object.fromEntries([..."øłđς‘’“”"].map((letter, at) => [letter, `oldσ''""`[at]])),
-  ...{ ß: "ss", æ: "ae", œ: "oe" },
-};
-/** Accents, and the characters that take no room. */
-const IGNORED = /[\u0300-\u036f\u00ad\u061c\u200b-\u200f\u202a-\u202e\u2060\u2066-\u2069\ufeff]/g;
-
 /** A text in lower case, with no accents or ligatures, and one kind of space and of hyphen. The peer searches alike. */
 export function fold(text: string): string {
-  return text
-    .normalize("NFKD")
-    .toLowerCase()
-    .replace(IGNORED, "")
-    .replace(/[\u2010-\u2015\u2212]/g, "-")
-    .replace(/\s+/g, " ")
-    .replace(/[^\x00-\x7f]/g, (letter) => PLAIN_LETTERS[letter] ?? letter);
+  return foldLetters(text).replace(/\s+/g, " ");
 }
 
 /** Whether a text has some words in it, whatever their case and accents. */

@@ -71,6 +71,7 @@ pub(crate) fn pages(stamper: Stamper) -> Router {
             Some("css") => "text/css; charset=utf-8",
             Some("svg") => "image/svg+xml",
             Some("wasm") => "application/wasm",
+            Some("bcmap") => "application/octet-stream",
             _ => return router,
         };
         let policy = [(header::CONTENT_SECURITY_POLICY, WORKER_POLICY)];

@@ -1,8 +1,6 @@
 #!/usr/bin/env node
 // Search says that a .doc is not a Word document, that a spreadsheet is an archive, and that a long text is "too large", with no limit given.
 // Right result: true reasons, and the limit.
-// Fails with: Search says:
-// Known issue: Search
 import { desk, verdict, FAULT } from "../lib/desk.mjs";
 import { attach, search, strToU8, zipSync } from "../lib/papers.mjs";
 const COMPOUND_FILE = Buffer.concat([Buffer.from("d0cf11e0a1b11ae1", "hex"), Buffer.alloc(1016), Buffer.from("WordDocument", "utf16le")]);

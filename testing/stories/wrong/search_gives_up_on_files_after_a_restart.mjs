@@ -1,8 +1,6 @@
 #!/usr/bin/env node
 // The peer stops while the first search is reading the exhibits, and starts again. Until the page is reloaded, every search says that sound files "could not be read".
 // Right result: they are read again.
-// Fails with: could not be read
-// Known issue: Search
 import { desk, verdict, FAULT } from "../lib/desk.mjs";
 import { attach, search } from "../lib/papers.mjs";
 verdict(await desk(async (it) => {

@@ -5,6 +5,8 @@
 
 import { SearchCursor, SearchQuery } from "@codemirror/search";
 import { CharCategory, type EditorState } from "@codemirror/state";
+import { NOTE_SIGN } from "../format/styles";
+import { foldLetters } from "../text/folding";
 
 /** CodeMirror takes these for their plain forms, so replacing 2 by 3 would make 103 of 10². */
 const RAISED_OR_LOWERED = /[\p{No}\p{Lm}\u2070-\u209fªº]/gu;
@@ -24,21 +26,33 @@ export class PlainQuery extends SearchQuery {
   }
 
   *getCursor(state: EditorState, from = 0, to = state.doc.length): Generator<Match> {
-    const raised = (text: string) => text.match(RAISED_OR_LOWERED)?.join("");
-    const fold = (text: string) =>
+    const raised = (text: string) =>
+      (text.match(RAISED_OR_LOWERED) ?? []).filter((it) => it !== it.normalize("NFKD")).join("");
+    const spelt = (text: string) =>
       ALIKE.reduce(
         (text, [signs, plain]) => text.replace(signs, plain),
-        this.caseSensitive ? text : text.toLowerCase(),
+        this.caseSensitive ? text : text.toLowerCase().replaceAll("ς", "σ"),
       );
+    // Words are found as Search finds them. Whoever looks for one letter or sign means just that.
+    const isLoose =
+      !this.caseSensitive && /[\p{L}\p{N}].*[\p{L}\p{N}]/u.test(foldLetters(this.search));
+    const passed = this.search.includes(NOTE_SIGN) ? "" : NOTE_SIGN;
+    const fold = isLoose ? (text: string) => (text === passed ? "" : foldLetters(text)) : spelt;
     const fits = (from: number, to: number) =>
       raised(state.sliceDoc(from, to)) === raised(this.search) &&
       !(this.wholeWord && (isInWord(state, from) || isInWord(state, to)));
     const cursor = new SearchCursor(state.doc, this.search, from, to, fold, fits);
     while (!cursor.next().done) {
-      const match = cursor.value;
+      const match = { ...cursor.value };
+      const isFoldedAway = (char: string) => /\p{M}/u.test(char) && !fold(char);
+      while (isFoldedAway(state.sliceDoc(match.to, match.to + 1))) match.to++;
       // A letter is found without its accent, but is never replaced from under it.
       const isAccented = /^\p{M}/u.test(state.sliceDoc(match.to, match.to + 2));
-      yield { ...match, precise: match.precise && !isAccented };
+      // Nor is another spelling, which may be another word, or a footnote among the words.
+      const [found, wanted] = [state.sliceDoc(match.from, match.to), this.search].map((it) =>
+        spelt(it.normalize("NFKD")),
+      );
+      yield { ...match, precise: match.precise && !isAccented && found === wanted };
     }
   }
 

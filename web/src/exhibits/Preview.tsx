@@ -5,6 +5,7 @@ import { Failure } from "../parts/Form";
 import { useAnswer } from "../parts/hooks";
 import { shorten } from "../words";
 import type { Pdf } from "./pdf";
+import { read } from "./reading";
 
 const SHOWN_CHARS = 200_000;
 const UNREADABLE = "This file cannot be shown. It may be damaged, or protected by a password.";
@@ -20,7 +21,7 @@ export function Preview({ content, name, page }: { content: Blob; name: string; 
 function Words({ content }: { content: Blob }) {
   const [isOpen, setOpen] = useState(false);
   const { value, failure } = useAnswer(
-    async () => (isOpen ? (await import("./reading")).read(content) : undefined),
+    async () => (isOpen ? read(content) : undefined),
     [content, isOpen],
   );
   const words = value?.parts.filter(Boolean).join("\n\n") ?? "";

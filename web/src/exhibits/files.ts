@@ -10,14 +10,14 @@ export const LARGEST_BYTES = 16 * 2 ** 30;
 /** A larger file is fetched only when the user asks, and is saved and not shown. */
 export const PREVIEW_BYTES = 100 * 2 ** 20;
 
-const SIGNATURE_BYTES = 12;
+const SIGNATURE_BYTES = 1024;
 /** The only kinds that are shown, by how they begin. A drawing in SVG could hold a script. */
 const SIGNATURES = {
   "image/png": /^\x89PNG\r\n\x1a\n/,
   "image/jpeg": /^\xff\xd8\xff/,
   "image/gif": /^GIF8[79]a/,
   "image/webp": /^RIFF.{4}WEBP/s,
-  "application/pdf": /^%PDF-/,
+  "application/pdf": /^(\xef\xbb\xbf|[\s\0])*%PDF-/,
 };
 
 /** Fetches an exhibit if need be. The type of the result goes by its bytes, never by its name. */

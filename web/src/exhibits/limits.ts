@@ -9,7 +9,9 @@ export const MAIL_BYTES = 50 << 20;
 /** The page goes through these at each keystroke of a search. */
 const MOST_PARTS = 100_000;
 
-export const TOO_LARGE = "is too large";
+export const tooLarge = (mostBytes: number): string =>
+  `is too large: the limit for its kind is ${mostBytes >> 20} MB`;
+export const MISREAD = "is in an old encoding, so its accented letters may have been misread";
 export const DAMAGED = "is damaged or locked";
 
 /** The same, with only as many of its pages or paragraphs as the page can search. */

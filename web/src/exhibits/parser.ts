@@ -2,17 +2,24 @@
 // time to parse, so that is done here, where the page can end it.
 
 import { Parser } from "htmlparser2";
-import PostalMime from "postal-mime";
+import PostalMime, { decodeWords } from "postal-mime";
 import { Part } from "../import/docx-package";
 import { type Element, parseXml } from "../import/docx-xml";
-import { DAMAGED, TOO_LARGE, withinLimits } from "./limits";
+import { DAMAGED, MISREAD, withinLimits } from "./limits";
 
 const MOST_ATTACHMENTS = 100;
 /** What has words that are not read. */
 const EMBEDDED = ["a:blip", "v:imagedata", "w:object", "w:altChunk", "c:chart", "dgm:relIds"];
 /** The fields of an e-mail that are read apart, or are only for programs. */
 const USUAL_FIELD =
-  /^(from|to|b?cc|subject|references|in-reply-to|return-path|(received|content|mime|message|dkim|arc|authentication|x)(-[\w-]*)?)$/;
+  /^(from|to|b?cc|subject|references|in-reply-to|return-path|received|(received|content|mime|message|dkim|arc|authentication|x)-[\w-]*)$/;
+/** The place before each message of a mailbox but the first. */
+const NEXT_MESSAGE = /(?<=\n)(?=From \S+ .*\d\d:\d\d.*\r?\n[\w-]+:)/;
+/** A saved page may have comments or a declaration before its first tag. */
+const PREAMBLE = /\s*(<!--.*?-->|<\?xml.*?>)/gsy;
+const PAGE = /^\s*<(!doctype html|html|head|body|meta|title|div|p|table|h1)[\s>]/i;
+const BLOCK =
+  /^(p|div|li|tr|h[\dr]|title|blockquote|d[dt]|pre|section|article|aside|nav|main|header|footer|address|(fig)?caption|summary|center)$/;
 
 export type Job = { word: Blob } | { mail: Blob } | { text: string };
 
@@ -26,15 +33,15 @@ export interface Parsed {
 onmessage = async ({ data: job }: MessageEvent<Job>) => {
   const failed = (error: unknown): Parsed => ({
     parts: [],
-    gap: error instanceof RangeError ? TOO_LARGE : DAMAGED,
+    gap: error instanceof RangeError ? "is too large once it is unpacked" : DAMAGED,
   });
   postMessage(await parse(job).then(withinLimits).catch(failed));
 };
 
 async function parse(job: Job): Promise<Parsed> {
   if ("word" in job) return readWord(job.word);
-  if ("mail" in job) return readMail(job.mail);
-  const isPage = /^\s*<(!doctype html|html)\b/i.test(job.text);
+  if ("mail" in job) return readMailbox(job.mail);
+  const isPage = PAGE.test(job.text.replace(PREAMBLE, ""));
   return { parts: paragraphsOf(isPage ? wordsOfPage(job.text) : job.text) };
 }
 
@@ -46,7 +53,10 @@ function paragraphsOf(text: string): string[] {
 async function readWord(file: Blob): Promise<Parsed> {
   const main = Part.main(new Uint8Array(await file.arrayBuffer()));
   if (main.root.name !== "w:document")
-    return { parts: [], gap: "is an archive, and not a Word document" };
+    return {
+      parts: [],
+      gap: "is a spreadsheet, a presentation or another zipped file that is not read",
+    };
   const margins = main.root.find("w:headerReference", "w:footerReference");
   const targets = margins.flatMap(({ attributes }) => main.target(attributes["r:id"]) ?? []);
   const roots = [
@@ -57,6 +67,10 @@ async function readWord(file: Blob): Promise<Parsed> {
   const deletions = roots.flatMap((root) => root.find("w:del"));
   const parts = [
     ...roots.flatMap((root) => paragraphsOf(wordsOfElement(root))),
+    ...roots
+      .flatMap((root) => root.find("w:p"))
+      .map(guidesOf)
+      .filter(Boolean),
     ...deletions.map((it) =>
       it
         .find("w:delText")
@@ -68,35 +82,67 @@ async function readWord(file: Blob): Promise<Parsed> {
   return { parts, gap: hasOthers ? "has pictures, charts or other files in it" : undefined };
 }
 
+/** The guides to pronunciation that stand above a paragraph's letters. */
+function guidesOf(paragraph: Element): string {
+  return paragraph
+    .find("w:rt")
+    .flatMap(({ children }) => children.map(wordsOfElement))
+    .join("");
+}
+
 function wordsOfElement({ name, text, children }: Element): string {
   if (["w:t", "m:t", "a:t"].includes(name)) return text;
-  if (["w:tab", "w:br", "w:cr"].includes(name)) return " ";
+  if (name === "w:rt") return "";
+  if (["w:tab", "w:ptab", "w:br", "w:cr"].includes(name)) return " ";
   if (name === "w:noBreakHyphen") return "-";
   return children.map(wordsOfElement).join("") + (name === "w:p" ? "\n\n" : "");
 }
 
-async function readMail(file: Blob): Promise<Parsed> {
-  const mail = await PostalMime.parse(await file.arrayBuffer());
+async function readMailbox(file: Blob): Promise<Parsed> {
+  const bytes = await file.arrayBuffer();
+  // This has one character for each byte.
+  const source = new TextDecoder("latin1").decode(bytes);
+  const messages = [];
+  let at = 0;
+  for (const { length } of source.startsWith("From ") ? source.split(NEXT_MESSAGE) : [source])
+    messages.push(await readMail(bytes.slice(at, (at += length))));
+  const parts = messages.flatMap((it) => it.parts);
+  const attachments = messages.flatMap((it) => it.attachments);
+  const isCut = attachments.splice(MOST_ATTACHMENTS).length > 0;
+  if (isCut) return { parts, attachments, gap: `has more than ${MOST_ATTACHMENTS} attachments` };
+  return {
+    parts,
+    attachments,
+    gap: parts.some((it) => it.includes("\ufffd")) ? MISREAD : undefined,
+  };
+}
+
+async function readMail(bytes: ArrayBuffer): Promise<{ parts: string[]; attachments: File[] }> {
+  const mail = await PostalMime.parse(bytes);
   const people = [mail.from, mail.to, mail.cc, mail.bcc]
     .flat()
     .flatMap((it) => it?.group ?? it ?? []);
   const names = people.map(({ name, address }) => `${name} ${address ?? ""}`).join(", ");
-  // A memorandum may only look like an e-mail, and have its words where the other fields would be.
   const fields = mail.headers
     .filter(({ key }) => !USUAL_FIELD.test(key))
     .map(({ key, value }) => `${key} ${value}`);
-  const parts = [mail.subject ?? "", names, fields.join(" "), ...paragraphsOf(mail.text ?? "")];
+  // A memorandum may only look like an e-mail, and have its words in any field.
+  const head = mail.headers.some(({ key }) => /^(mime-version|message-id|content-type)$/.test(key))
+    ? [mail.subject ?? "", names, decodeWords(fields.join(" "))]
+    : new TextDecoder()
+        .decode(bytes)
+        .split(/\n\r?\n/, 1)
+        .map(decodeWords);
+  const parts = [...head, ...paragraphsOf(mail.text ?? "")];
   // The two forms of a message need not say the same.
   const plain = new Set(parts.map(squeezed));
   const others = paragraphsOf(wordsOfPage(mail.html ?? "")).filter(
     (it) => !plain.has(squeezed(it)),
   );
-  const attachments = mail.attachments
-    .slice(0, MOST_ATTACHMENTS)
-    .map(({ content, filename }) => new File([content as BlobPart], filename ?? ""));
-  const isCut = mail.attachments.length > MOST_ATTACHMENTS;
-  const gap = isCut ? `has more than ${MOST_ATTACHMENTS} attachments` : undefined;
-  return { parts: parts.concat(others), attachments, gap };
+  const attachments = mail.attachments.map(
+    ({ content, filename }) => new File([content as BlobPart], filename ?? ""),
+  );
+  return { parts: parts.concat(others), attachments };
 }
 
 function squeezed(text: string): string {
@@ -105,16 +151,17 @@ function squeezed(text: string): string {
 
 /** The page is only parsed: nothing in it is run or fetched. */
 function wordsOfPage(html: string): string {
-  let [words, isCode] = ["", false];
+  let [words, guides, isCode, isGuide] = ["", "", false, false];
   const mark = (name: string, isOpening: boolean) => {
     if (["script", "style"].includes(name)) isCode = isOpening;
-    if (/^(p|div|li|tr|h\d|title|blockquote)$/.test(name)) words += "\n\n";
-    else if (/^(br|td|th)$/.test(name)) words += " ";
+    if (["rt", "rp"].includes(name)) isGuide = isOpening;
+    if (BLOCK.test(name)) words += "\n\n";
+    else if (/^(br|td|th|option|button)$/.test(name)) words += " ";
   };
   new Parser({
     onopentag: (name) => mark(name, true),
     onclosetag: (name) => mark(name, false),
-    ontext: (text) => void (words += isCode ? "" : text),
+    ontext: (text) => void (isGuide ? (guides += text) : (words += isCode ? "" : text)),
   }).end(html);
-  return words;
+  return `${words}\n\n${guides}`;
 }

@@ -1,17 +1,44 @@
 // Drawing a PDF. It is parsed in a worker that has no network and no token, and only its pixels and
 // its words reach the page: no script, form or link of the file is ever live.
 
-import { getDocument, type PDFDocumentProxy, PDFWorker } from "pdfjs-dist/legacy/build/pdf.mjs";
+import {
+  getDocument,
+  OPS,
+  type PDFDocumentProxy,
+  PDFWorker,
+} from "pdfjs-dist/legacy/build/pdf.mjs";
 import workerUrl from "pdfjs-dist/legacy/build/pdf.worker.min.mjs?url";
 // Scanners write pictures in these two formats. Importing their decoders puts them in the build.
 import "pdfjs-dist/wasm/jbig2.wasm?url";
 import "pdfjs-dist/wasm/openjpeg.wasm?url";
+// The commonest maps of Chinese, Japanese and Korean characters. All of them would add a megabyte.
+import "pdfjs-dist/cmaps/Adobe-CNS1-UCS2.bcmap?url";
+import "pdfjs-dist/cmaps/Adobe-GB1-UCS2.bcmap?url";
+import "pdfjs-dist/cmaps/Adobe-Japan1-UCS2.bcmap?url";
+import "pdfjs-dist/cmaps/Adobe-Korea1-UCS2.bcmap?url";
+import "pdfjs-dist/cmaps/UniJIS-UCS2-H.bcmap?url";
+import "pdfjs-dist/cmaps/UniJIS-UCS2-V.bcmap?url";
+import "pdfjs-dist/cmaps/UniJIS-UCS2-HW-H.bcmap?url";
+import "pdfjs-dist/cmaps/90ms-RKSJ-H.bcmap?url";
+import "pdfjs-dist/cmaps/90ms-RKSJ-V.bcmap?url";
+import "pdfjs-dist/cmaps/90msp-RKSJ-H.bcmap?url";
+import "pdfjs-dist/cmaps/GBK-EUC-H.bcmap?url";
+import "pdfjs-dist/cmaps/ETen-B5-H.bcmap?url";
+import "pdfjs-dist/cmaps/KSCms-UHC-H.bcmap?url";
+import { wordsOf } from "./pdf-text";
 import { startWorker } from "./workers";
 
 /** No page is drawn with more pixels, whatever size it claims to be. */
 const MOST_PIXELS = 12_000_000;
+/** Pictures that fill this share of a page are more than a logo or a signature. */
+const SCANNED_SHARE = 0.1;
+/** A scanner writes the words that it has recognised in this mode, which paints nothing. */
+const INVISIBLE_TEXT = 3;
 
 export class Pdf {
+  /** Whether a font that has been read so far needs a map of characters that is not in the build. */
+  lacksMap = false;
+  private hasPinnedFile = false;
   private readonly document: Promise<PDFDocumentProxy>;
 
   static async open(file: Blob): Promise<Pdf> {
@@ -23,7 +50,24 @@ export class Pdf {
     private readonly thread: Worker,
   ) {
     const worker = PDFWorker.create({ port: this.thread });
-    const options = { worker, wasmUrl: "/", useWorkerFetch: false, verbosity: 0 };
+    const load = async ({ kind, filename }: { kind: string; filename: string }) => {
+      const response =
+        /^[\w-]+\.(bcmap|wasm)$/.test(filename) &&
+        (await fetch(`/${filename}`).catch(() => undefined));
+      if (response && response.ok) return new Uint8Array(await response.arrayBuffer());
+      this.lacksMap ||= kind === "cMapUrl";
+      throw new Error(`There is no ${filename}.`);
+    };
+    const BinaryDataFactory = class {
+      fetch = load;
+    };
+    const options = {
+      worker,
+      wasmUrl: "/",
+      BinaryDataFactory,
+      useWorkerFetch: false,
+      verbosity: 0,
+    };
     this.document = file.arrayBuffer().then((data) => getDocument({ data, ...options }).promise);
   }
 
@@ -47,10 +91,50 @@ export class Pdf {
   async text(number: number): Promise<string> {
     const page = await (await this.document).getPage(number);
     const [{ items }, notes] = [await page.getTextContent(), await page.getAnnotations()];
-    const words = items.map((item) => ("str" in item ? item.str + (item.hasEOL ? "\n" : "") : ""));
+    const words = wordsOf(items.filter((item) => "str" in item));
+    this.hasPinnedFile ||= notes.some((it) => it.file);
     // What was filled in on a form, or written on the page afterwards, is kept apart from its text.
-    const added = notes.flatMap((it) => [it.fieldValue, it.contentsObj?.str].flat());
-    return [words.join(""), ...added.filter((it) => it && typeof it === "string")].join("\n");
+    const added = notes.flatMap(({ fieldValue, options, contentsObj }) => {
+      const shown = (code: unknown) =>
+        options?.find((it: { exportValue: string }) => it.exportValue === code)?.displayValue ??
+        code;
+      return [...[fieldValue].flat().map(shown), contentsObj?.str];
+    });
+    return [words, ...added.filter((it) => it && typeof it === "string")].join("\n");
+  }
+
+  /** Whether it holds other files, as a portfolio does, or an XFA form. Ask once its pages have been read. */
+  async hasMoreThanPages(): Promise<boolean> {
+    const document = await this.document;
+    const { IsXFAPresent } = (await document.getMetadata()).info as { IsXFAPresent?: boolean };
+    return this.hasPinnedFile || !!IsXFAPresent || !!(await document.getAttachments());
+  }
+
+  /** Whether pictures fill much of a page, and no scanner has recognised their words. */
+  async mayBeScan(number: number): Promise<boolean> {
+    const page = await (await this.document).getPage(number);
+    const { fnArray, argsArray } = await page.getOperatorList();
+    // A picture fills a unit square, so its area is the determinant of the matrix in force.
+    const saved: number[] = [];
+    let [area, filled, isRecognised] = [1, 0, false];
+    const scale = (by?: number[]) => (area *= by ? Math.abs(by[0] * by[3] - by[1] * by[2]) : 1);
+    for (const [index, step] of fnArray.entries()) {
+      const given = argsArray[index];
+      if (step === OPS.save || step === OPS.paintFormXObjectBegin) saved.push(area);
+      if (step === OPS.restore || step === OPS.paintFormXObjectEnd) area = saved.pop() ?? area;
+      if (step === OPS.transform) scale(given);
+      if (step === OPS.paintFormXObjectBegin) scale(given[0]);
+      if (step === OPS.setTextRenderingMode) isRecognised ||= given[0] === INVISIBLE_TEXT;
+      if (
+        [OPS.paintImageXObject, OPS.paintImageMaskXObject, OPS.paintInlineImageXObject].includes(
+          step,
+        )
+      )
+        filled += area;
+    }
+    page.cleanup();
+    const [left, bottom, right, top] = page.view;
+    return !isRecognised && filled >= SCANNED_SHARE * (right - left) * (top - bottom);
   }
 
   /** Stops the worker, even if a hostile file has sent it round in circles. */

@@ -1,16 +1,31 @@
 // The words in a file: a PDF, a Word document, an e-mail with its attachments, a web page or plain
 // text. Its kind goes by its bytes, since anyone can rename an exhibit.
 
-import { post } from "../peer/client";
+import { post, Problem } from "../peer/client";
 import { typeOf } from "./files";
-import { DAMAGED, MAIL_BYTES, PATIENCE_MS, TEXT_BYTES, TOO_LARGE, withinLimits } from "./limits";
+import {
+  DAMAGED,
+  MAIL_BYTES,
+  MISREAD,
+  PATIENCE_MS,
+  TEXT_BYTES,
+  tooLarge,
+  withinLimits,
+} from "./limits";
 import type { Job, Parsed } from "./parser";
 import parserUrl from "./parser?worker&url";
+import type { Pdf } from "./pdf";
 import { startWorker } from "./workers";
 
 /** How many e-mails deep an attachment is still read. */
 const DEEPEST = 3;
 const HEAD_BYTES = 64 << 10;
+/** How the files of Office 97 to 2003 and of Outlook begin, and any that Office has locked. */
+const COMPOUND_FILE = [0xd0, 0xcf, 0x11, 0xe0].join();
+/** What a PDF gives for letters whose font does not say which they are. One alone may be a bullet. */
+const UNTOLD = /[\p{L}\p{M}][\0\ufffd\p{Co}]|[\0\ufffd]\p{L}|[\0-\x08\x0e-\x1f\ufffd\p{Co}]{2}/u;
+/** Arabic and the scripts of South Asia, whose joined letters and vowels a PDF keeps in the order of painting. */
+const REORDERED = /[\u0620-\u064a\u0900-\u0dff\u1000-\u109f\u1780-\u17ff]/;
 
 export interface Reading {
   /** The pages of a PDF, or the paragraphs of anything else. */
@@ -22,6 +37,7 @@ export interface Reading {
 
 const TOO_SLOW = `took more than ${PATIENCE_MS / 1000} seconds to read`;
 
+/** This fails only for a cause outside the file, such as a peer that has stopped. */
 export async function read(
   file: Blob,
   depth = 0,
@@ -32,19 +48,33 @@ export async function read(
   if (type === "application/pdf") return { ...(await readPdf(file, deadline)), isPdf: true };
   const head = await file.slice(0, HEAD_BYTES).text();
   if (head.startsWith("PK\x03\x04")) return parse({ word: file }, deadline);
+  if (new Uint8Array(await file.slice(0, 4).arrayBuffer()).join() === COMPOUND_FILE)
+    return {
+      parts: [],
+      gap: "is in a format of Office that is not read, such as .doc or .msg, or is locked",
+    };
   if (isMail(head) && depth < DEEPEST) return readMail(file, depth, deadline);
-  if (file.size > TEXT_BYTES) return { parts: [], gap: TOO_LARGE };
-  const decoded = await post("decode", file).catch(() => undefined);
-  if (!decoded) return { parts: [], gap: "is not a PDF, a Word document, an e-mail or plain text" };
-  const { parts, gap } = await parse({ text: decoded.text }, deadline);
+  if (file.size > TEXT_BYTES) return { parts: [], gap: tooLarge(TEXT_BYTES) };
+  const decoded = await post("decode", file).catch((problem) => {
+    if (!(problem instanceof Problem && problem.kind === "invalid")) throw problem;
+  });
+  if (!decoded)
+    return {
+      parts: [],
+      gap: "is not a PDF, a Word document, an e-mail or plain text in a known encoding",
+    };
+  const { parts, gap = decoded.is_guess ? MISREAD : undefined } = await parse(
+    { text: decoded.text },
+    deadline,
+  );
   return { parts, gap: isMail(head) ? "has an e-mail that is nested too deeply" : gap };
 }
 
-/** What some work has read, unless it fails or is late. */
-function inTime(work: Promise<Parsed>, deadline: number): Promise<Parsed> {
-  return new Promise((settle) => {
-    setTimeout(() => settle({ parts: [], gap: TOO_SLOW }), deadline - performance.now());
-    work.then(settle, () => settle({ parts: [], gap: DAMAGED }));
+/** What some work gives, or `late` if it is. */
+function inTime<T>(work: Promise<T>, deadline: number, late: () => T): Promise<T> {
+  return new Promise((settle, fail) => {
+    setTimeout(() => settle(late()), deadline - performance.now());
+    work.then(settle, fail);
   });
 }
 
@@ -54,22 +84,41 @@ async function parse(job: Job, deadline: number): Promise<Parsed> {
     [thread.onmessage, thread.onerror] = [({ data }) => resolve(data), reject];
   });
   thread.postMessage(job);
-  return inTime(answer, deadline).finally(() => thread.terminate());
+  return inTime(answer, deadline, () => ({ parts: [], gap: TOO_SLOW })).finally(() =>
+    thread.terminate(),
+  );
 }
 
 async function readPdf(file: Blob, deadline: number): Promise<Reading> {
   const pdf = await (await import("./pdf")).Pdf.open(file);
+  const parts: string[] = [];
   const readAll = async () => {
-    const parts = [];
     for (let number = 1; number <= (await pdf.pages()); number++)
       parts.push(await pdf.text(number));
-    // A page with no text may be a scan among pages that were typed.
-    const gap = parts.every((it) => it.trim())
-      ? undefined
-      : "has pages without text, as a scan does";
-    return withinLimits({ parts, gap });
+    return gapIn(pdf, file, parts);
   };
-  return inTime(readAll(), deadline).finally(() => pdf.close());
+  const gap = await inTime(
+    readAll().catch(() => DAMAGED),
+    deadline,
+    () => TOO_SLOW,
+  );
+  pdf.close();
+  return withinLimits({ parts, gap });
+}
+
+/** Why the words of a PDF's pages may not be all that it says. */
+async function gapIn(pdf: Pdf, file: Blob, pages: string[]): Promise<string | undefined> {
+  if (pdf.lacksMap || pages.some((it) => UNTOLD.test(it)))
+    return "has letters that cannot be told from its fonts";
+  // A page with no text may be a scan among pages that were typed.
+  if (pages.some((it) => !it.trim())) return "has pages without text, as a scan does";
+  if (await pdf.hasMoreThanPages()) return "has other files or an XFA form in it";
+  if (pages.some((it) => REORDERED.test(it)))
+    return "is in a script whose letters a PDF may keep out of order";
+  // Looking at pages is slow, and the heading of a picture is never compressed.
+  if (!/\/Subtype\s*\/Image/.test(await file.text())) return;
+  for (let number = 1; number <= pages.length; number++)
+    if (await pdf.mayBeScan(number)) return "has large pictures, which may be scans";
 }
 
 function isMail(head: string): boolean {
@@ -81,7 +130,7 @@ function isMail(head: string): boolean {
 }
 
 async function readMail(file: Blob, depth: number, deadline: number): Promise<Reading> {
-  if (file.size > MAIL_BYTES) return { parts: [], gap: TOO_LARGE };
+  if (file.size > MAIL_BYTES) return { parts: [], gap: tooLarge(MAIL_BYTES) };
   let { parts, gap, attachments = [] } = await parse({ mail: file }, deadline);
   for (const attachment of attachments) {
     if (performance.now() > deadline) return { parts, gap: TOO_SLOW };

@@ -8,12 +8,16 @@ import type { Exhibit } from "../peer/types";
 import { hasAll } from "../text/query";
 import { fold, fromWholeWord, toWholeWord } from "../words";
 import { contentOf, PREVIEW_BYTES, typeOfHeld } from "./files";
-import { TOO_LARGE } from "./limits";
-import type { Reading } from "./reading";
+import { tooLarge } from "./limits";
+import { read, type Reading } from "./reading";
 
 const CONTEXT_CHARS = 70;
 /** How often the list is read again, for files that have arrived since. */
 const REFRESH_MS = 1000;
+/** A figure, or a letter of a script that puts spaces between its words and breaks lines only there. */
+const PARTED = String.raw`[[\p{L}\p{N}]--[\p{scx=Han}\p{scx=Hira}\p{scx=Kana}\p{sc=Hang}\p{sc=Thai}\p{sc=Lao}\p{sc=Khmer}]]`;
+/** A longer phrase is looked for only as it is spaced. */
+const LOOSE_CHARS = 500;
 
 /** The words of a page or a paragraph, on one line. Folding seldom moves a letter far from its place. */
 type Line = { text: string; folded: string };
@@ -27,16 +31,24 @@ export type Gap = { exhibit: Exhibit; isPdf: boolean; reason: string };
 
 /** By the id of the exhibit, whose bytes never change. */
 const contents = new Map<string, Contents>();
+/** Those that could not be read for a cause that may pass. */
+const failed = new Set<string>();
 
 export function useExhibitSearch(dossier: Dossier, terms: string[]) {
   const isWanted = terms.length > 0;
   const ticks = useTicks(REFRESH_MS);
   const { value, failure } = useAnswer(() => dossier.get("exhibits"), [isWanted && ticks]);
   const exhibits = (isWanted && value?.exhibits) || [];
+  // Each search tries those again, and so does the return of the peer.
+  const attempt = useMemo(() => {
+    for (const id of failed) contents.delete(id);
+    failed.clear();
+    return {};
+  }, [JSON.stringify(terms), !failure]);
   const next = exhibits.find(({ id, here }) => here && !contents.has(id));
   const reading = useAnswer(async () => {
-    if (next) contents.set(next.id, await contentsOf(dossier, next));
-  }, [next?.id]);
+    if (next && !contents.has(next.id)) contents.set(next.id, await contentsOf(dossier, next));
+  }, [next?.id, attempt]);
   const listing = exhibits.map(({ id, name, deleted }) => `${id} ${deleted} ${name}`).join();
   const hits = useMemo(
     () => exhibits.flatMap((it) => hitsIn(it, terms)),
@@ -51,10 +63,13 @@ async function contentsOf(dossier: Dossier, { id, bytes }: Exhibit): Promise<Con
     const type = await typeOfHeld(dossier, id);
     if (type.startsWith("image/")) return { parts: [], gap: "is a picture" };
     if (bytes > PREVIEW_BYTES)
-      return { parts: [], isPdf: type === "application/pdf", gap: TOO_LARGE };
-    return (await import("./reading")).read(await contentOf(dossier, id));
+      return { parts: [], isPdf: type === "application/pdf", gap: tooLarge(PREVIEW_BYTES) };
+    return read(await contentOf(dossier, id));
   };
-  const { parts, ...rest } = await readAll().catch(() => ({ parts: [], gap: "could not be read" }));
+  const { parts, ...rest } = await readAll().catch(() => {
+    failed.add(id);
+    return { parts: [], gap: "could not be read" };
+  });
   const texts = parts.map((it) => it.normalize("NFKC").replace(/\s+/g, " ").trim());
   return { ...rest, lines: texts.map((text) => ({ text, folded: fold(text) })) };
 }
@@ -78,13 +93,30 @@ function placeOf(wanted: string, page: string, next = ""): number {
 }
 
 /**
+ * Finds words whatever spaces they have, since a PDF has none and its reader guesses them from the gaps.
+ * In scripts that part their words, only whole words are found so.
+ */
+function looseSpelling(wanted: string): RegExp {
+  const letters = Array.from(
+    wanted.replaceAll(" ", ""),
+    (it) => `\\u{${it.codePointAt(0)!.toString(16)}}`,
+  );
+  const edge = `(?!(?<=${PARTED})${PARTED})`;
+  return new RegExp(`(?=${letters[0]})${edge}${letters.join(" ?")}${edge}`, "v");
+}
+
+/**
  * Each page or paragraph that has all the terms. If none has, though the file as a whole does, then
  * each that has the rarest.
  */
 function hitsIn(exhibit: Exhibit, terms: string[]): Hit[] {
   const { lines = [], isPdf } = contents.get(exhibit.id) ?? {};
   const find = (wanted: string) => {
-    const places = lines.map(({ folded }, nth) => placeOf(wanted, folded, lines[nth + 1]?.folded));
+    const loose = isPdf && wanted.length <= LOOSE_CHARS && looseSpelling(wanted);
+    const places = lines.map(({ folded }, nth) => {
+      const at = placeOf(wanted, folded, lines[nth + 1]?.folded);
+      return at < 0 && loose ? folded.search(loose) : at;
+    });
     return { wanted, places, count: places.filter((at) => at >= 0).length };
   };
   const found = terms.map(find).sort((one, other) => one.count - other.count);

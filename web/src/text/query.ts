@@ -2,10 +2,13 @@
 
 import { fold } from "../words";
 
+/** Between two Hebrew letters, the mark makes an abbreviation. */
+const QUOTATION_MARK = /(?<![\u05d0-\u05ea])["„«»]|["„«»](?![\u05d0-\u05ea])/;
+
 /** Each word, and each phrase in quotation marks, folded. All of them must be found. */
 export function termsOf(words: string): string[] {
   return fold(words)
-    .split(/["„«»]/)
+    .split(QUOTATION_MARK)
     .flatMap((part, nth) => (nth % 2 ? part.trim() : part.split(" ")))
     .filter(Boolean);
 }

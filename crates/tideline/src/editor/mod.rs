@@ -11,6 +11,7 @@ mod comparison;
 mod crossing;
 mod evidence;
 mod filing;
+mod folding;
 mod formats;
 mod history;
 mod live;

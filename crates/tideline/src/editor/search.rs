@@ -4,10 +4,13 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use tideline_core::Dossier;
-use unicode_normalization::UnicodeNormalization;
 use utoipa::{IntoParams, ToSchema};
 
-use super::{chars_of, slice};
+use super::{
+    chars_of,
+    folding::{fold, is_optional_mark},
+    slice,
+};
 use crate::{Problem, Service, Viewed};
 
 const HITS: usize = 200;
@@ -88,8 +91,19 @@ pub async fn search(
 
 /// The [folded](fold) letters of each word, and of each phrase in quotation marks.
 fn terms_of(words: &str) -> Vec<Vec<char>> {
-    let letters = String::from_iter(folded(words.chars().enumerate()).1);
-    let parts = letters.split(QUOTATION_MARKS).enumerate();
+    let letters = folded(words.chars().enumerate()).1;
+    let is_hebrew = |at: usize| matches!(letters.get(at), Some('\u{5d0}'..='\u{5ea}'));
+    let (mut parts, mut part) = (Vec::new(), String::new());
+    for (at, &letter) in letters.iter().enumerate() {
+        // Between two Hebrew letters, the mark makes an abbreviation.
+        if QUOTATION_MARKS.contains(&letter) && !(at > 0 && is_hebrew(at - 1) && is_hebrew(at + 1))
+        {
+            parts.push(std::mem::take(&mut part));
+        } else {
+            part.push(letter);
+        }
+    }
+    let parts = parts.iter().chain([&part]).enumerate();
     let terms = parts.flat_map(|(nth, part)| part.split(move |char| char == ' ' && nth % 2 == 0));
     terms.map(|term| Vec::from_iter(term.trim().chars())).filter(|it| !it.is_empty()).collect()
 }
@@ -104,7 +118,8 @@ fn places_in(text: &[char], terms: &[Vec<char>]) -> [Vec<Range<usize>>; 2] {
         let starts = 0..if wanted.is_empty() { 0 } else { letters.len() };
         Vec::from_iter(starts.filter(|&start| letters[start..].starts_with(wanted)).map(|start| {
             let end = positions[start + wanted.len() - 1] + 1;
-            positions[start]..end + text[end..].iter().take_while(|&&it| is_accent(it)).count()
+            positions[start]
+                ..end + text[end..].iter().take_while(|&&it| is_optional_mark(it)).count()
         }))
     };
     let together = find(&terms.join(&' '));
@@ -143,41 +158,6 @@ fn folded(text: impl Iterator<Item = (usize, char)>) -> (Vec<usize>, Vec<char>) 
     (positions, letters)
 }
 
-/// Gives the plain letters that someone would type for a character, which are none if it takes no room.
-fn fold(char: char, mut give: impl FnMut(char)) {
-    if char.is_ascii_graphic() {
-        return give(char.to_ascii_lowercase());
-    }
-    for letter in char.nfkd().flat_map(char::to_lowercase) {
-        match letter {
-            'ø' => give('o'),
-            'ł' => give('l'),
-            'đ' => give('d'),
-            'ς' => give('σ'),
-            'ß' => "ss".chars().for_each(&mut give),
-            'æ' => "ae".chars().for_each(&mut give),
-            'œ' => "oe".chars().for_each(&mut give),
-            '‘' | '’' => give('\''),
-            '“' | '”' => give('"'),
-            '\u{2010}'..='\u{2015}' | '\u{2212}' => give('-'),
-            _ if is_accent(letter) || is_invisible(letter) => {}
-            _ if letter.is_whitespace() => give(' '),
-            _ => give(letter),
-        }
-    }
-}
-
-/// Whether a mark is one that Latin, Greek and Cyrillic letters take. Those of other scripts are vowels.
-fn is_accent(char: char) -> bool {
-    matches!(char, '\u{300}'..='\u{36f}')
-}
-
-/// Soft hyphens, spaces of no width, and marks of direction.
-fn is_invisible(char: char) -> bool {
-    matches!(char, '\u{ad}' | '\u{61c}' | '\u{2060}' | '\u{feff}')
-        || matches!(char, '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -193,6 +173,16 @@ mod tests {
         assert_eq!(find(", "), [(4, 5), (11, 12)]);
         assert_eq!(find("lodz. o'n"), [(21, 30)]);
         assert_eq!(find(""), []);
+    }
+
+    #[test]
+    fn the_peer_finds_the_spellings_that_the_editor_does() {
+        let cases = include_str!("../../../../web/tests/spellings.json");
+        let cases: Vec<(String, String, bool)> = serde_json::from_str(cases).unwrap();
+        for (written, typed, is_found) in cases {
+            let [together, _] = places_in(&Vec::from_iter(written.chars()), &terms_of(&typed));
+            assert_eq!(together.len(), usize::from(is_found), "{typed} in {written}");
+        }
     }
 
     #[test]
