@@ -3,7 +3,7 @@
 use std::fs;
 
 use anyhow::Result;
-use tideline_core::{Edit, Inheritance, Key, Setting};
+use tideline_core::{Attribute, Edit, Inheritance, Key, Setting, Span, Spans};
 use tideline_harness::{Laptop, Sandbox};
 
 use crate::{
@@ -12,6 +12,7 @@ use crate::{
         claiming_origin, flood, gets, gets_news, hand_over, id_of, log_of, record_of,
         remove_keeping_revocation, set, sign, signer_of,
     },
+    write_unchecked,
 };
 
 #[test]
@@ -225,12 +226,19 @@ fn late_work_is_copied_again_whenever_its_formatting_changes_and_only_then() -> 
     let ann = founder(&sandbox)?;
     let ben = colleague(&sandbox, &ann, "Ben", "editor")?;
     let (old, new) = (id_of(&ann)?, ann.field("move d", "dossier")?);
-    ben.run("export d late")?;
-    for text in ["The tide turns", "The tide ~~turns~~"] {
-        fs::write(sandbox.path().join("late/notes.md"), text)?;
-        ben.run("import d late")?;
+    ben.run("edit d notes --at 8 --insert ' turns'")?;
+    for struck in [10..15, 1..4] {
+        write_unchecked(&sandbox, &ben, |dossier, signer| {
+            let span = Span { attribute: Attribute::STRIKE, slots: struck.clone(), value: 0 };
+            let spans = Spans { values: vec!["1".into()], spans: vec![span] };
+            let root = dossier.now().documents()[0].root;
+            let mut author = dossier.author(signer, 0);
+            author.format(root, &[], &spans)?;
+            author.seal()?.commit();
+            Ok(())
+        })?;
         ann.receive(&old, &ben)?;
-        assert!(ann.run(&format!("move {new} --copy-missed"))?.contains("Copied"), "{text}");
+        assert!(ann.run(&format!("move {new} --copy-missed"))?.contains("Copied"), "{struck:?}");
         assert!(ann.run(&format!("move {new} --copy-missed"))?.contains("Nothing is left"));
     }
     Ok(())
