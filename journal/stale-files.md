@@ -20,7 +20,7 @@ Each changed file is compared with the texts that the home has exported and impo
 |---|---|
 | It has every change that leads to a later export or import, and changes nothing where that deleted words | It is merged from that. If that export's new words have since been deleted or excluded, it is refused as below. |
 | It reads as an earlier export does in more places than as its own, and is nearer to it | It is refused by name: `--keep-later` or `--undo-later` |
-| No such export is known, but it takes back the document's latest edits, and restores deleted words, does so in two places, or lacks the latest passage of a shared document | The same. The export may have been a colleague's. |
+| No such export is known, but it takes back the document's latest edits, and restores deleted words, does so in two places, or lacks anyone's latest passage of a shared document | The same. The export may have been a colleague's. |
 | It adds words that were added in that place and deleted | They stay deleted if this home imported them, and are written if its user typed them. If they are a colleague's, it is refused likewise. |
 
 A file that is merged from another version keeps that version in the folder's record, and is signed as planned on it, so later changes to it collide with Ben's as they should.

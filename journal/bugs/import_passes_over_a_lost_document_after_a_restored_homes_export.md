@@ -8,4 +8,8 @@
 
 **Fix.** None yet.
 
-**Test.** The story `wrong/import_passes_over_a_lost_document_after_a_restored_homes_export`.
+**Fix.** A copy that lacks the folder's version also refuses to export while the folder has the file of a document that it would not write.
+
+**Cost.** It needs a new folder, or a sync.
+
+**Test.** `a_sound_copy_spares_an_export_until_it_has_that_work`. The story `wrong/import_passes_over_a_lost_document_after_a_restored_homes_export`.

@@ -8,4 +8,8 @@
 
 **Fix.** None yet.
 
-**Test.** The story `lost/restored_home_ruins_the_last_export_once_it_has_synced`.
+**Fix.** Every export checks that its copy holds the folder's recorded version, but for excluded work that is set aside. Doubt about the copy matters only if that record is damaged or unfinished.
+
+**Cost.** A laptop that is behind a colleague's export must sync before it overwrites that, or use a new folder.
+
+**Test.** `a_sound_copy_spares_an_export_until_it_has_that_work`. The story `lost/restored_home_ruins_the_last_export_once_it_has_synced`.

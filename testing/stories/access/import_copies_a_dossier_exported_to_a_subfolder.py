@@ -4,8 +4,6 @@ Promises: 67 (only what you changed), 14; CHANGELOG: an import "brings in no oth
 Right result: the inner folder, whose record names another dossier, is left out; or its export, or the import, is refused.
 Cause: cli commands/folders/import.rs:44-48 looks for other dossiers only in the outer folder's record. sources.rs `files_in` walks into the inner one, and passes over its .tideline-version.
 CONTROL=1: both dossiers are exported to the same folder.
-Fails with: Ben reads the private dossier
-Known issue: Imports
 """
 from office import *
 from texts import *

@@ -7,8 +7,6 @@ Right result: the import is refused, or Ben's word stays.
 Cause: tideline content/documents/provenance.rs:204-212 puts no suspicion on any text that the user once went on to edit. It goes by the text, so after a change
 and its reversal that covers the last import too. The fallback looks only at the document's latest edits, which are her own.
 CONTROL=1: her second change is to 21 days, and not back to 14.
-Fails with: deleted Ben's "not"
-Known issue: Imports
 """
 from office import *
 from texts import *

@@ -7,8 +7,6 @@ Right result: the import is refused or quotes her edit, or the word stays.
 Cause: tideline content/documents/provenance.rs `undone_edits` reads the history backwards in order of arrival, and stops at the first insertion that the file has.
 That is Ben's, which came last, so her concurrent edit is never looked at.
 CONTROL=1: Ben makes no edit before he exports.
-Fails with: deleted Ann's "not"
-Known issue: Imports
 """
 from office import *
 from texts import *

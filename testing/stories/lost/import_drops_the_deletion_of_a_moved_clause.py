@@ -7,8 +7,6 @@ Right result: the clause is marked in its new place, and her deletion is on offe
 Cause: tideline content/documents/merge.rs `is_gone` knows a move only by finding the very same words, of TELLING_BYTES or more, in what was written since.
 Otherwise it takes Ben's cut for her deletion, made already, and nothing is signed.
 CONTROL=1: Ben's edits reach her just after the import, and not just before.
-Fails with: her deletion was not saved
-Known issue: Imports
 """
 from office import *
 from texts import *

@@ -7,8 +7,6 @@ Right result: the rent is 900, or the import is refused.
 Cause: tideline content/documents/merge.rs `made_already` takes the deleted 900 of her first import for this change, and so inserts nothing. `plan` still
 deletes the figure that it replaces.
 CONTROL=1: she makes it 950 instead.
-Fails with: the rent has no figure
-Known issue: Imports
 """
 from office import *
 from texts import *

@@ -7,8 +7,6 @@ Right result: the rent is 900, or the import is refused.
 Cause: her second import signs nothing, so the folder's version stays as it was. tideline content/documents/provenance.rs `trace` (`is_passed`) then takes the
 folder's own first import for a later text, from which the file has no changes.
 CONTROL=1: she writes "never" the second time.
-Fails with: the import succeeded, but
-Known issue: Imports
 """
 from office import *
 from texts import *

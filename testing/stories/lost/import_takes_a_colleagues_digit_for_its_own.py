@@ -5,8 +5,6 @@ Right result: the sentence is marked, with 8 and 18 on offer.
 Cause: tideline content/documents/merge.rs `made_already` finds that what was typed there since spells her new word, and takes Ben's 8 for her own change, although
 he kept the 1. It then deletes that as if she had seen his edit.
 CONTROL=1: she makes it 6.
-Fails with: Ben's 18 months is gone
-Known issue: Imports
 """
 from office import *
 from texts import *

@@ -5,8 +5,6 @@ Right result: it is refused, and quotes Ben's word.
 Cause: tideline content/documents/undone.rs `undone_by`. A move types Ben's word again in Ann's name. The check for such `retyped` words compares whole removed
 sentences with his insertion, so it misses a word within one.
 CONTROL=1: she does not move the clause.
-Fails with: deleted Ben's "not"
-Known issue: Imports
 """
 from office import *
 from texts import *

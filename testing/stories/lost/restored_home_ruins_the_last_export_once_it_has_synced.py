@@ -4,8 +4,6 @@ older home, which visits the hub. The next `export --force` then overwrites the 
 Promises: 29, 69. CLI.md: "Even with `--force`, a damaged, half received or restored copy overwrites no export that has work which it lacks."
 Right result: the export is refused, as it is before the visit. The folder's version names operations that this copy lacks.
 Cause: tideline content/documents/folder.rs `export_folder` doubts a restored copy only while it must listen, and cli export.rs compares versions only then.
-Fails with: overwrote the only copy
-Known issue: Backups
 """
 from office import *
 from disks import back_up, restore

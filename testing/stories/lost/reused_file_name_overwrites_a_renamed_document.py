@@ -7,8 +7,6 @@ Right result: the memo becomes a new document, or the import is refused or names
 Cause: cli commands/folders/import.rs `warn_of_part` sees that the file is gone, but `merge_changes` keeps its basis in the record. tideline
 content/documents/folder_plan.rs `fate_of` says nothing of a document that has been renamed.
 CONTROL=1: she exports to the folder again before she writes the memo.
-Fails with: the letter now reads
-Known issue: Imports
 """
 from office import *
 from texts import *

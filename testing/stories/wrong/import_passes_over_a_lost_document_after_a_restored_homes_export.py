@@ -6,8 +6,6 @@ Promises: 26, 29, 67.
 Right result: the import brings the document in, or fails as it does before that export. Or else the export is refused.
 Cause: cli folders/export.rs guards only the files of documents that this copy has. `write_folder` then replaces the folder's version, and
 keeps the other files' hashes with no basis, so that an import passes over them.
-Fails with: and the document is not there
-Known issue: Imports
 """
 from office import *
 from disks import back_up, offline_founder, restore

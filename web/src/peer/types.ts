@@ -1774,6 +1774,8 @@ export interface components {
              * @description How long to wait.
              */
             timeout_ms: number;
+            /** @description Whether to pass over those that may be among the excluded work which is set aside. */
+            unless_set_aside?: boolean;
         };
         /** @description What came of waiting for some operations. */
         Awaited: {
@@ -2453,6 +2455,8 @@ export interface components {
             name: string;
             /** @description What it holds now. */
             text: string;
+            /** @description Whether the folder has lacked a file of this name since that basis, so that this may be another. */
+            was_missing?: boolean;
         };
         /** @description Brings in the changes to some files of an exported folder, all or none. */
         FolderImport: {

@@ -352,3 +352,63 @@ fn a_file_that_has_changed_since_a_killed_import_of_it_is_refused() -> Result<()
     }
     Ok(())
 }
+
+#[test]
+fn a_change_of_mind_does_not_make_an_older_file_pass_for_a_new_one() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, ben, file) = exported(&sandbox)?;
+    ben.run("edit d lease --at 11 --delete 3 --insert 900")?;
+    ann.receive("d", &ben)?;
+    for day in ["Tuesday", "Monday"] {
+        fs::write(&file, LEASE.replace("Monday", day))?;
+        ann.run("import d out")?;
+    }
+    ann.run("export d out --force")?;
+    fs::write(&file, LEASE.replace("sold", "let"))?;
+    assert!(refusal(&ann, "import d out")?.contains("--keep-later"));
+    ann.run("import d out --keep-later lease.md")?;
+    assert_eq!(ann.run("cat d lease")?, LEASE.replace("sold", "let").replace("400", "900"));
+    Ok(())
+}
+
+#[test]
+fn a_colleagues_file_that_has_the_last_edit_to_arrive_may_lack_an_earlier_one() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, ben, file) = exported(&sandbox)?;
+    ann.run("edit d lease --at 36 --insert 'not '")?;
+    change(&ben, "400", "900")?;
+    let his = ben.run("cat d lease")?.replace("Monday", "Tuesday");
+    ann.receive("d", &ben)?;
+    ann.run("export d out --force")?;
+    fs::write(file, &his)?;
+    assert!(refusal(&ann, "import d out")?.contains("--keep-later"));
+    ann.run("import d out --keep-later lease.md")?;
+    assert_eq!(
+        (ann.run("cat d lease")?, marks(&ann)?),
+        (his.replace("sold", "not sold"), json!(0))
+    );
+    Ok(())
+}
+
+#[test]
+fn a_plain_file_undoes_no_colleagues_edit_in_a_line_that_its_user_has_moved() -> Result<()> {
+    for (old, new, said) in [("sold", "not sold", "wrote"), ("was ", "", "deleted")] {
+        let sandbox = Sandbox::new()?;
+        let (ann, ben, file) = exported(&sandbox)?;
+        fs::remove_file(file.with_file_name(".tideline-version"))?;
+        change(&ben, old, new)?;
+        ann.receive("d", &ben)?;
+        let line = "The pier was sold.\n".replace(old, new);
+        change(&ann, &line, "")?;
+        change(&ann, "", &line)?;
+        let moved = ann.run("cat d lease")?.replace("400", "900");
+        for stale in [LEASE, &moved.replace(&line, "The pier was sold.\n")] {
+            fs::write(&file, stale)?;
+            assert!(refusal(&ann, "import d out")?.contains(said));
+        }
+        fs::write(&file, &moved)?;
+        ann.run("import d out")?;
+        assert_eq!(ann.run("cat d lease")?, moved);
+    }
+    Ok(())
+}

@@ -49,6 +49,9 @@ pub struct Await {
     pub names: Names,
     /// How long to wait.
     pub timeout_ms: u64,
+    /// Whether to pass over those that may be among the excluded work which is set aside.
+    #[serde(default)]
+    pub unless_set_aside: bool,
 }
 
 /// What came of waiting for some operations.
@@ -193,12 +196,17 @@ fn take_in(open: &mut OpenDossier, pack: &[u8]) -> Result<(bool, u32), Problem> 
 pub async fn await_operations(
     service: &Service,
     dossier: &str,
-    Await { names, timeout_ms }: Await,
+    Await { names, timeout_ms, unless_set_aside }: Await,
 ) -> Result<Awaited, Problem> {
     let id = service.find_or_await(dossier).await?;
     let mut wanted = names.parse()?;
     let mut has_all = move |open: &mut OpenDossier| {
-        while wanted.pop_if(|name| open.dossier().graph().locate(name).is_some()).is_some() {}
+        let graph = open.dossier().graph();
+        let is_held = |name: &mut Name| {
+            graph.locate(name).is_some()
+                || unless_set_aside && open.manifest().may_hold(graph, name)
+        };
+        while wanted.pop_if(is_held).is_some() {}
         wanted.is_empty()
     };
     service.peer.expect(id);

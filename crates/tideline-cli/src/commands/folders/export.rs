@@ -13,7 +13,7 @@ use tideline_core::appearance::{composed, decomposed};
 use super::{
     files_for,
     record::{Export, FolderRecord, Hasher, KnownFile, key_of},
-    sources::keys_in,
+    sources::markdown_in,
 };
 use crate::{
     client::within,
@@ -27,7 +27,8 @@ impl Context {
         self.warn_of_collisions(dossier, "will be exported reading").await?;
         let Exported { owner, version, documents, is_doubtful } =
             self.client.get(&within(dossier, "folder")).await?;
-        let may_lose_text = is_doubtful && !self.holds_last_export(&owner.dossier, folder).await?;
+        let may_lose_text =
+            self.lacks_last_export(&owner.dossier, folder).await?.unwrap_or(is_doubtful);
         let hasher = Hasher::of(&owner)?;
         let paths = files_for(documents.iter().map(|it| &it.document));
         let (mut files, mut known) = (Vec::new(), BTreeMap::new());
@@ -38,27 +39,33 @@ impl Context {
             // Whatever program opens the file would obey marks of direction.
             let text = read.text.replace(steers_direction, "");
             if may_lose_text && holds_other_than(&file, &text)? {
-                let cause = format!(
-                    "{} may hold text that this copy lacks, so nothing was written",
-                    file.display()
-                );
-                let hint =
-                    "keep that folder and export to a new one, or bring this copy up to date first";
-                return Err(Kind::Conflict.because(cause, hint));
+                return Err(would_lose(&file));
             }
             if !force && holds_other_than(&file, &text)? {
                 let cause = format!("{} holds something else", file.display());
                 return Err(Kind::Conflict.because(cause, "choose another folder, or add --force"));
             }
-            let basis = Some(Basis::exported(&read.document.id));
-            known.insert(hasher.hash(key_of(&path)), KnownFile { hash: hasher.hash(&text), basis });
+            let basis = Basis::exported(&read.document.id);
+            known.insert(hasher.hash(key_of(&path)), KnownFile::new(hasher.hash(&text), basis));
             files.push((file, text, read));
+        }
+        let record = self.record_for_export(&owner.dossier, folder).await?;
+        if may_lose_text && let Some(last) = record.exports.get(&owner.dossier) {
+            // It would be recorded as a deleted document's file, which no import brings in.
+            let is_left = |path: &PathBuf| {
+                let key = hasher.hash(key_of(path));
+                !known.contains_key(&key)
+                    && last.files.get(&key).is_some_and(|it| it.basis.is_some())
+            };
+            if let Some(path) = markdown_in(folder)?.into_iter().find(is_left) {
+                return Err(would_lose(&folder.join(path)));
+            }
         }
         let texts = files.iter().map(|(file, text, _)| (file.as_path(), text.as_str()));
         write_folder(
             folder,
             texts,
-            self.record_for_export(&owner.dossier, folder).await?,
+            record,
             owner.dossier,
             Export { version: Some(version), files: known, sent: BTreeMap::new() },
         )?;
@@ -90,26 +97,38 @@ impl Context {
         let mut record = FolderRecord::read(folder).unwrap_or_else(|_| FolderRecord::empty(folder));
         for (other, export) in record.exports.iter_mut().filter(|it| it.0 != dossier) {
             if let Ok(owner) = self.client.get(&within(other, "folder-owner")).await
-                && let Ok(keys) = keys_in(folder)
+                && let Ok(paths) = markdown_in(folder)
             {
                 let hasher = Hasher::of(&owner)?;
-                let present = BTreeSet::from_iter(keys.iter().map(|it| hasher.hash(it)));
+                let present = BTreeSet::from_iter(paths.iter().map(|it| hasher.hash(key_of(it))));
                 export.files.retain(|key, _| present.contains(key));
             }
         }
         Ok(record)
     }
 
-    /// Whether this copy has all the work that was last exported to `folder`, or imported from it since. That is so
-    /// of a folder to which the dossier was never exported.
-    async fn holds_last_export(&self, dossier: &str, folder: &Path) -> Result<bool, Problem> {
-        let Ok(mut record) = FolderRecord::read(folder) else { return Ok(false) };
-        let Some(export) = record.exports.remove(dossier) else { return Ok(true) };
-        let Some(version) = export.version else { return Ok(false) };
-        let request = json!({ "names": version.last_names(), "timeout_ms": 0 });
+    /// Whether this copy lacks work that was last exported to `folder`, or imported from it since. That is unknown
+    /// if the folder's record is damaged or unfinished.
+    async fn lacks_last_export(
+        &self,
+        dossier: &str,
+        folder: &Path,
+    ) -> Result<Option<bool>, Problem> {
+        let Ok(mut record) = FolderRecord::read(folder) else { return Ok(None) };
+        let Some(export) = record.exports.remove(dossier) else { return Ok(Some(false)) };
+        let Some(version) = export.version else { return Ok(None) };
+        let request =
+            json!({ "names": version.last_names(), "timeout_ms": 0, "unless_set_aside": true });
         let answer: Value = self.client.post(&within(dossier, "await"), &request).await?;
-        Ok(answer["held"] == true)
+        Ok(Some(answer["held"] != true))
     }
+}
+
+fn would_lose(file: &Path) -> Problem {
+    let cause =
+        format!("{} may hold text that this copy lacks, so nothing was written", file.display());
+    let hint = "keep that folder and export to a new one, or bring this copy up to date first";
+    Kind::Conflict.because(cause, hint)
 }
 
 /// Writes the files of an export, and its record. Nothing is replaced until all is on the disk, so a

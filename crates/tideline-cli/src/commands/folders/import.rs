@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    iter,
+    iter, mem,
     path::Path,
 };
 
@@ -13,6 +13,7 @@ use tideline_api::{
 use tideline_core::appearance::composed;
 
 use super::{
+    other_exports::Importing,
     record::{Export, FolderRecord, Hasher, KnownFile, key_of},
     sources::Source,
 };
@@ -30,7 +31,14 @@ impl Context {
         let (mut record, place) = FolderRecord::governing(&request.folder, &dossiers)?;
         let mut sources = self.read_sources(&request.folder, &place)?;
         note_answers(&mut sources, &request)?;
-        let imported = match record.exports.get(id).cloned() {
+        let (export, hasher) = (record.exports.get(id).cloned(), Hasher::of(&owner)?);
+        let importing = Importing {
+            folder: &request.folder,
+            dossiers: &dossiers,
+            export: export.as_ref().map(|it| (it, &hasher)),
+        };
+        self.leave_out_other_exports(&importing, &mut sources).await?;
+        let imported = match export {
             None => {
                 if let Some(old) = dossiers.iter().find(|it| record.exports.contains_key(**it)) {
                     return Err(from_before_move(old, id));
@@ -43,12 +51,8 @@ impl Context {
                 self.replace_texts(id, &sources, request.replace).await?
             }
             Some(export) => {
-                let hasher = Hasher::of(&owner)?;
-                for other in record.exports.iter().filter(|it| !dossiers.contains(&it.0)) {
-                    self.leave_out_files_of(other, (&export, &hasher), &mut sources).await?;
-                }
-                self.warn_of_part(&export, &hasher, &sources, &place);
-                self.merge_changes(id, &mut record, export, &hasher, sources).await?
+                let missing = self.missing_files(&export, &hasher, &sources, &place);
+                self.merge_changes(id, &mut record, export, &hasher, sources, &missing).await?
             }
         };
         self.console.report(&imported, |Imported { changed, unchanged, caveat }| {
@@ -71,54 +75,33 @@ impl Context {
         self.client.with_progress("Importing", self.client.post(&path, &import)).await
     }
 
-    /// Keeps out the files of another dossier that was exported to the same folder, which would pass for new ones.
-    async fn leave_out_files_of(
+    /// Says so if the `sources`, from a folder at `place` within an export, are not all of that. Returns the
+    /// keys of the files that are surely gone.
+    fn missing_files(
         &self,
-        (other, theirs): (&String, &Export),
-        (ours, hasher): (&Export, &Hasher),
-        sources: &mut Vec<Source>,
-    ) -> Outcome {
-        let mixed = || {
-            let cause = format!(
-                "nothing was saved, since the dossier {other:.12} was exported to this folder too, and its files cannot be told apart"
-            );
-            Kind::Conflict.because(
-                cause,
-                "export to a new folder, and copy there the files that you have changed",
-            )
-        };
-        let owner = self.client.get(&within(other, "folder-owner")).await.map_err(|_| mixed())?;
-        let their_hasher = Hasher::of(&owner)?;
-        let is_theirs = |it: &Source| theirs.files.contains_key(&their_hasher.hash(&it.key));
-        let known = |it: &Source| ours.files.get(&hasher.hash(&it.key));
-        let is_changed =
-            |it: &Source| known(it).is_some_and(|file| file.hash != hasher.hash(&it.bytes));
-        if sources.iter().any(|it| is_theirs(it) && is_changed(it)) {
-            return Err(mixed());
-        }
-        for Source { path, .. } in sources.extract_if(.., |it| is_theirs(it) && known(it).is_none())
-        {
-            self.console.warn(&format!("left out {}: it is of another dossier", path.display()));
-        }
-        Ok(())
-    }
-
-    /// Says so if the `sources`, from a folder at `place` within an export, are not all of that.
-    fn warn_of_part(&self, export: &Export, hasher: &Hasher, sources: &[Source], place: &Path) {
-        let present = BTreeSet::from_iter(sources.iter().map(|it| hasher.hash(&it.key)));
-        let missing =
-            export.files.iter().filter(|(key, it)| it.basis.is_some() && !present.contains(*key));
+        export: &Export,
+        hasher: &Hasher,
+        sources: &[Source],
+        place: &Path,
+    ) -> BTreeSet<String> {
         if !place.as_os_str().is_empty() {
             self.console.warn(&format!(
                 "the folder is part of an export, so its documents' names begin with {}/",
                 place.display()
             ));
-        } else if let missing @ 1.. = missing.count() {
+            return BTreeSet::new();
+        }
+        let present = BTreeSet::from_iter(sources.iter().map(|it| hasher.hash(&it.key)));
+        let missing =
+            export.files.iter().filter(|(key, it)| it.basis.is_some() && !present.contains(*key));
+        let missing = BTreeSet::from_iter(missing.map(|it| it.0.clone()));
+        if !missing.is_empty() {
             self.console.warn(&format!(
                 "the folder lacks {} that it had: deleting or renaming a file does not delete or rename its document",
-                count(missing, "file")
+                count(missing.len(), "file")
             ));
         }
+        missing
     }
 
     /// Sends the files that have changed, and brings the folder's record up to date.
@@ -129,6 +112,7 @@ impl Context {
         mut export: Export,
         hasher: &Hasher,
         mut sources: Vec<Source>,
+        missing: &BTreeSet<String>,
     ) -> Result<Imported, Problem> {
         let (total, Some(version)) = (sources.len(), export.version.clone()) else {
             return Err(record.unusable("says that an export was interrupted"));
@@ -143,6 +127,7 @@ impl Context {
             )));
         }
         let is_changed = |(key, hash)| export.files.get(&key).is_none_or(|it| it.hash != hash);
+        let present = BTreeSet::from_iter(sources.iter().map(|it| hasher.hash(&it.key)));
         sources.retain(|it| is_changed(hashes(it)));
         let files =
             sources.iter().map(|it| self.as_change(it, export.files.get(&hasher.hash(&it.key))));
@@ -163,11 +148,14 @@ impl Context {
         export.version = Some(version);
         for ((key, hash), basis) in sources.iter().map(hashes).zip(bases) {
             export.sent.remove(&key);
-            export.files.insert(key, KnownFile { hash, basis: Some(basis) });
+            export.files.insert(key, KnownFile::new(hash, basis));
         }
-        if !sources.is_empty()
-            && let Err(problem) = record.save(dossier, &export)
-        {
+        let mut has_news = !sources.is_empty();
+        for (key, file) in &mut export.files {
+            let is_missing = missing.contains(key) || file.was_missing && !present.contains(key);
+            has_news |= mem::replace(&mut file.was_missing, is_missing) != is_missing;
+        }
+        if has_news && let Err(problem) = record.save(dossier, &export) {
             let warning = format!("the folder could not be told of this import: {}", problem.cause);
             self.console.alarm(&warning, "export afresh before you change its files again");
         }
@@ -212,7 +200,13 @@ impl Context {
             Ok(text) if basis.is_some() => text.into(),
             _ => self.text_of(source)?,
         };
-        Ok(FolderFile { name: source.name.clone(), text, basis, later_edits: source.later_edits })
+        Ok(FolderFile {
+            name: source.name.clone(),
+            text,
+            basis,
+            later_edits: source.later_edits,
+            was_missing: known.is_some_and(|it| it.was_missing),
+        })
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod export;
 mod import;
+mod other_exports;
 mod record;
 mod sources;
 

@@ -40,6 +40,15 @@ pub struct KnownFile {
     pub hash: String,
     /// There is none if an earlier export left the file, and its document has been renamed or deleted.
     pub basis: Option<Basis>,
+    /// Whether the last import found it gone, so that a file of its name may be another.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub was_missing: bool,
+}
+
+impl KnownFile {
+    pub fn new(hash: String, basis: Basis) -> Self {
+        Self { hash, basis: Some(basis), was_missing: false }
+    }
 }
 
 /// Hashes names and texts under a dossier's [secret](FolderOwner::secret).
@@ -58,6 +67,11 @@ impl Hasher {
 impl FolderRecord {
     pub fn empty(folder: &Path) -> Self {
         Self { path: folder.join(FILE_NAME), exports: BTreeMap::new() }
+    }
+
+    /// Whether anything has been exported to this very folder.
+    pub fn is_in(folder: &Path) -> bool {
+        folder.join(FILE_NAME).is_file()
     }
 
     /// That of a folder which was never exported to is empty.
@@ -79,7 +93,7 @@ impl FolderRecord {
     pub fn governing(folder: &Path, dossiers: &[&String]) -> Result<(Self, PathBuf), Problem> {
         let whole = folder.canonicalize().map_err(|error| file_problem(folder, &error))?;
         let own = Self::read(folder)?;
-        let above = whole.ancestors().skip(1).filter(|it| it.join(FILE_NAME).is_file());
+        let above = whole.ancestors().skip(1).filter(|it| Self::is_in(it));
         for root in above.filter(|_| own.exports.is_empty()) {
             let record = Self::read(root)?;
             if dossiers.iter().any(|&it| record.exports.contains_key(it)) {

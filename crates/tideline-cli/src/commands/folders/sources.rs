@@ -79,10 +79,10 @@ impl Context {
     }
 }
 
-/// The [keys](key_of) of the Markdown files that an import of a folder would find.
-pub(super) fn keys_in(folder: &Path) -> Result<Vec<String>, Problem> {
+/// The Markdown files that an import of a folder would find, by their paths within it.
+pub(super) fn markdown_in(folder: &Path) -> Result<Vec<PathBuf>, Problem> {
     let files = files_in(folder)?.0.into_iter().filter(|it| is_markdown(it));
-    Ok(files.map(|it| key_of(it.strip_prefix(folder).unwrap_or(&it))).collect())
+    Ok(files.map(|it| it.strip_prefix(folder).unwrap_or(&it).into()).collect())
 }
 
 /// A document's name can hold no control character. Each becomes its own picture, such as ␉ for a tab, since

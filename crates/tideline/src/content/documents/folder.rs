@@ -63,6 +63,9 @@ pub struct FolderFile {
     /// The user's answer, if an import was refused because the file may be older than edits that it undoes.
     #[serde(default)]
     pub later_edits: Option<LaterEdits>,
+    /// Whether the folder has lacked a file of this name since that basis, so that this may be another.
+    #[serde(default)]
+    pub was_missing: bool,
 }
 
 /// What an import did, and what the folder is to remember from now on.

@@ -4,6 +4,7 @@ use std::{collections::HashSet, mem, ops::Range};
 
 use tideline_core::{
     Author, Char, Document, Dossier, Key, Op, Refusal, Revision, View,
+    appearance::composed,
     graph::{Cut, Effect},
 };
 
@@ -224,7 +225,23 @@ impl Planner<'_> {
         }
     }
 
+    /// A name that has been free both in the folder and in the dossier no longer leads to its former document.
+    fn drop_basis_of_reused_name(&mut self, file: &mut FolderFile) -> Result<(), Problem> {
+        let Some(basis) = file.basis.as_ref().filter(|_| file.was_missing) else { return Ok(()) };
+        let (Start { part, document, .. }, now) = (self.start_at(basis)?, self.dossier.now());
+        if !now.lists(document.op) || is_renamed(&document, &file.name, &self.views[part]) {
+            file.basis = None;
+            self.plan.notes.push(format!(
+                "{} is taken for a new file, since the one that was for {:?} had been deleted",
+                file_name(&file.name),
+                document.name
+            ));
+        }
+        Ok(())
+    }
+
     fn add(&mut self, index: usize, mut file: FolderFile) -> Result<(), Problem> {
+        self.drop_basis_of_reused_name(&mut file)?;
         let traced = file.basis.take().map(|it| self.trace(&it, &mut file)).transpose()?;
         let (now, FolderFile { name, text, .. }) = (self.dossier.now(), &file);
         let namesake = now.document(name);
@@ -250,10 +267,15 @@ impl Planner<'_> {
         let Merge { rewrite, held, adopted, .. } = self.merge(&start, &file)?;
         let part = &mut self.plan.parts[start.part];
         part.taken_in.extend(insertions_of(self.dossier, &adopted));
-        part.files.push(PlannedFile { index, name: file.name, kept: Some((root, held)) });
+        part.files.push(PlannedFile { index, name: file.name.clone(), kept: Some((root, held)) });
         if let Some(rewrite) = rewrite {
             part.edits.push(Revision::Rewrite(rewrite));
-            self.plan.notes.extend(fate_of(&start.document, &self.views[start.part], &now));
+            self.plan.notes.extend(fate_of(
+                &start.document,
+                &file.name,
+                &self.views[start.part],
+                &now,
+            ));
             self.plan.changed.push(start.document.name);
         }
         Ok(())
@@ -291,8 +313,18 @@ impl Planner<'_> {
     }
 }
 
-/// What to say of changes to a document that has gone since it was exported.
-fn fate_of(Document { op, name, .. }: &Document, then: &View, now: &View) -> Option<String> {
+/// Whether a document has neither the name of its `file` nor the one that it was exported under.
+fn is_renamed(document: &Document, file: &str, then: &View) -> bool {
+    composed(&document.name) != composed(file)
+        && then.document_with_id(document.id).is_none_or(|it| it.name != document.name)
+}
+
+/// What to say of a `file`'s changes to a document that has gone or been renamed since it was exported.
+fn fate_of(document: &Document, file: &str, then: &View, now: &View) -> Option<String> {
+    let Document { op, name, .. } = document;
+    if now.lists(*op) && is_renamed(document, file, then) {
+        return Some(format!("{file:?} has been renamed {name:?}, and your changes are in that"));
+    }
     if !now.counts(*op) && then.counts(*op) {
         return Some(format!(
             "the making of {name:?} has been excluded since the export, so your changes are without the text \

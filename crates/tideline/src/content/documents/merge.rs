@@ -71,17 +71,24 @@ impl Merge {
         }
         // The text that is changed is the basis, with those of the file's changes that were made already.
         let (mut chars, mut changes, mut done) = (Vec::new(), Vec::new(), 0);
-        for Change { at, delete, insert } in with_heads(&old, diff::changes_between(&old, &new)) {
+        let all = with_heads(&old, diff::changes_between(&old, &new));
+        let made = alignment.find_made(&all);
+        for (Change { at, delete, insert }, made) in all.into_iter().zip(made) {
             let stretch = at as usize..(at + delete) as usize;
             chars.extend(&basis[done..stretch.start]);
             done = stretch.end;
-            match alignment.made_already(stretch.clone(), &insert) {
+            match made {
                 None => {
                     changes.push(Change { at: chars.len() as u32, delete, insert });
                     chars.extend(&basis[stretch]);
                 }
                 Some(inserted) => {
-                    let rest = Vec::from_iter(basis[stretch].iter().filter(|&&it| view.shows(it)));
+                    let spared = BTreeSet::from_iter(&inserted);
+                    let rest = Vec::from_iter(
+                        basis[stretch.clone()]
+                            .iter()
+                            .filter(|&it| view.shows(*it) && !spared.contains(it)),
+                    );
                     changes.push(Change {
                         at: chars.len() as u32,
                         delete: rest.len() as u32,
@@ -91,7 +98,8 @@ impl Merge {
                     if !inserted.iter().any(|&it| view.shows(it)) {
                         merge.deleted_since.extend(&inserted);
                     }
-                    merge.adopted.extend(inserted);
+                    let replaced = BTreeSet::from_iter(&basis[stretch]);
+                    merge.adopted.extend(inserted.iter().filter(|it| !replaced.contains(it)));
                 }
             }
         }
@@ -187,11 +195,53 @@ impl<'a> Alignment<'a> {
             .collect()
     }
 
-    /// If a stretch of the basis has been replaced by this text already, the characters that were inserted.
+    /// For each change that has been made already, the characters that spell its new text.
+    fn find_made(&self, changes: &[Change]) -> Vec<Option<Vec<Char>>> {
+        let stretch = |it: &Change| it.at as usize..(it.at + it.delete) as usize;
+        let mut made =
+            Vec::from_iter(changes.iter().map(|it| self.made_already(stretch(it), &it.insert)));
+        // Words that were moved have not been deleted, unless the file moves them to the same place.
+        let adopted = BTreeSet::from_iter(made.iter().flatten().flatten().copied());
+        let (now, mut copies_of) = (self.dossier.now(), self.dossier.moved_copies());
+        let mut lives_on = |&cell: &usize| {
+            let copies = copies_of(self.cells[cell].char);
+            copies.last().is_some_and(|&it| now.shows(it))
+                && !copies.iter().any(|it| adopted.contains(it))
+        };
+        for (change, made) in changes.iter().zip(&mut made).filter(|it| it.0.insert.is_empty()) {
+            made.take_if(|_| self.basis[stretch(change)].iter().any(&mut lives_on));
+        }
+        made
+    }
+
+    /// If a stretch of the basis has been replaced by this text already, the characters that spell it.
     fn made_already(&self, stretch: Range<usize>, text: &str) -> Option<Vec<Char>> {
         let start = stretch.start.checked_sub(1).map_or(0, |left| self.basis[left] + 1);
         let gap = &(start..self.basis.get(stretch.end).copied().unwrap_or(self.cells.len()));
         let deleted = &Vec::from_iter(self.basis[stretch].iter().map(|&it| self.cells[it]));
+        if deleted.iter().all(|it| !it.is_shown) {
+            return self.inserted_already(gap, deleted, text);
+        }
+        // Whoever wrote here kept some of what the file replaces. That may have been only to spare keystrokes.
+        let shown = self.cells[gap.clone()].iter().filter(|it| it.is_shown);
+        let shown = Vec::from_iter(shown.map(|it| it.char));
+        if self.dossier.spell(&shown) == text {
+            return Some(shown);
+        }
+        // Otherwise theirs is another change, and only a passage that is still there can be the file's.
+        let now = self.dossier.now();
+        let inserted = self.inserted_already(gap, deleted, text)?;
+        (text.len() >= TELLING_BYTES && inserted.iter().any(|&it| now.shows(it)))
+            .then_some(inserted)
+    }
+
+    /// The characters that were inserted in a gap and spell a text, where the file has `deleted` some cells for it.
+    fn inserted_already(
+        &self,
+        gap: &Range<usize>,
+        deleted: &[Cell],
+        text: &str,
+    ) -> Option<Vec<Char>> {
         let (graph, newcomers) = (self.dossier.graph(), self.newcomers(gap.clone()));
         if self.dossier.spell(&newcomers) == text {
             return (!text.is_empty() || self.is_gone(gap, deleted)).then_some(newcomers);

@@ -7,14 +7,14 @@
 
 use std::{
     cell::OnceCell,
-    collections::{HashMap, HashSet},
+    collections::{BTreeMap, HashMap, HashSet},
     ops::Range,
 };
 
 use serde::{Deserialize, Serialize};
 use tideline_core::{
     Change, Char, Dossier, Op, View,
-    graph::{Cut, Effect, Piece},
+    graph::{BranchId, Cut, Effect, Piece},
 };
 use utoipa::ToSchema;
 
@@ -30,6 +30,8 @@ use crate::{
 
 /// How many runs of a document's latest edits a file is compared with, however many a colleague has made.
 const EDITS_TRACED: usize = 2000;
+/// For how many people at most it is tried whether a file began without their latest edits alone.
+const LOGS_TRACED: usize = 8;
 /// Other words in the very place of so few are a correction, since an older file would have them there only by chance.
 const WORDS_CORRECTED: usize = 2;
 
@@ -90,6 +92,8 @@ struct Candidate {
     is_earlier: bool,
     /// Whether an export wrote it, rather than an import.
     is_exported: bool,
+    /// How many operations the version that was exported has. A later export has more.
+    operation_count: usize,
 }
 
 /// A file beside the text that its folder says it began as.
@@ -105,6 +109,15 @@ struct Comparison {
 enum Weighed {
     Letters,
     All,
+}
+
+/// The edits that a file takes back.
+#[derive(Default)]
+struct Undone {
+    /// Those that arrived after every insertion of which it has most, latest first.
+    latest: Vec<Op>,
+    /// The first on each branch of those that arrived earlier, but may have been unknown to the authors of what it has.
+    apart: BTreeMap<BranchId, Op>,
 }
 
 /// How a file is more like an earlier text than like its folder's.
@@ -163,13 +176,17 @@ impl<'a> Tracer<'a> {
         if file.changes.is_empty() {
             return None;
         }
-        // A text that lacks one of the folder's own imports is not on the way from it to anything.
+        // A text that lacks one of the folder's own imports is not on the way from it to anything. Nor is one
+        // that has no edit which the folder lacks, as when the folder has since only followed a deletion.
         let is_passed = |known: &Known| {
             let holds = |op| {
                 known.operations.contains(self.dossier.graph(), op)
                     || is_within(&known.taken_in, op)
             };
-            known.operations.covers(operations) && !taken_in.iter().all(|&[_, last]| holds(last))
+            let has_more = !operations.covers(&known.operations)
+                || known.taken_in.iter().any(|&[_, last]| !is_within(taken_in, last));
+            let is_onward = has_more && taken_in.iter().all(|&[_, last]| holds(last));
+            known.operations.covers(operations) && !is_onward
         };
         let known = self.known.iter().filter(|it| !is_passed(it));
         let known = known.filter_map(|it| self.candidate(it, basis, operations));
@@ -204,20 +221,33 @@ impl<'a> Tracer<'a> {
         let was_edited = |&index: &usize| {
             earlier[index + 1..].iter().any(|it| it.basis.is_of_same_export(&earlier[index].basis))
         };
-        // Going back to a text that the user herself changed in a file is an ordinary change of mind.
-        let edited: HashSet<&str> =
-            (0..earlier.len()).filter(was_edited).map(|it| earlier[it].text.as_str()).collect();
-        let alike = earlier.iter().rev().filter_map(|it| Some((file.likeness_to(&it.text)?, it)));
-        let alike = Vec::from_iter(alike);
-        if alike.iter().any(|(_, it)| !edited.contains(it.text.as_str())) {
-            return alike.iter().min_by_key(|it| it.0.distance).map(|it| it.1.basis.clone());
+        // Going back to a text that the user herself went on to change in a file is an ordinary change of mind.
+        let time = |index: usize| (earlier[index].operation_count, index);
+        let was_left = |index: usize| {
+            let is_same = |&it: &usize| earlier[it].text == earlier[index].text;
+            (0..earlier.len()).filter(was_edited).filter(is_same).any(|it| time(it) >= time(index))
+        };
+        let likeness = |index: usize| Some((file.likeness_to(&earlier[index].text)?, index));
+        let alike = Vec::from_iter((0..earlier.len()).rev().filter_map(likeness));
+        if alike.iter().any(|it| !was_left(it.1)) {
+            return alike
+                .iter()
+                .min_by_key(|it| it.0.distance)
+                .map(|it| earlier[it.1].basis.clone());
         }
         // The export may have been a colleague's, of which this home has no record.
         let graph = self.dossier.graph();
         let before = |op: Op| {
             let mut before = graph.before(op);
             before.intersect(operations);
-            let version = FolderVersion::of(&self.dossier.at(before));
+            before
+        };
+        let without = |mut version: Cut, op: Op| {
+            version.intersect_on(&[graph.position(op).0], &graph.before(op));
+            graph.history(version.tips(graph))
+        };
+        let compare = |version: Cut| {
+            let version = FolderVersion::of(&self.dossier.at(version));
             let past = self.read(basis.as_exported().in_version(version), operations).ok()?;
             Some((file.likeness_to(&past.text)?, past))
         };
@@ -227,15 +257,29 @@ impl<'a> Tracer<'a> {
         let lacks_passage = |(likeness, past): &(Likeness, Candidate)| {
             is_shared && !past.text.trim().is_empty() && !likeness.restores && !likeness.corrects
         };
-        let past = [Weighed::Letters, Weighed::All].into_iter().find_map(|weighed| {
-            let undone = self.undone_edits(file, operations, chars, weighed)?;
+        let is_suspect = |op: Op, version: &Cut| {
+            compare(version.clone()).is_some_and(|it| {
+                lacks_passage(&it) || !self.is_imported(op) && (it.0.restores || it.0.undone > 1)
+            })
+        };
+        let latest = [Weighed::Letters, Weighed::All].into_iter().find_map(|weighed| {
+            let undone = self.undone_edits(file, operations, chars, weighed)?.latest;
             let written = undone.iter().copied().rfind(|&it| !self.is_imported(it));
             let imported = undone.last().copied().filter(|&it| self.is_imported(it));
-            (written.and_then(before))
-                .filter(|it| it.0.restores || it.0.undone > 1 || lacks_passage(it))
-                .or_else(|| imported.and_then(before).filter(lacks_passage))
+            let mut firsts = written.into_iter().chain(imported);
+            firsts.find_map(|op| Some(before(op)).filter(|it| is_suspect(op, it)))
         });
-        past.map(|it| it.1.basis)
+        // The order of arrival is this laptop's. A colleague may have had later edits, and lacked earlier ones.
+        let mut apart = Vec::new();
+        if is_shared
+            && let Some(undone) = self.undone_edits(file, operations, chars, Weighed::Letters)
+        {
+            let firsts = undone.apart.into_values().take(LOGS_TRACED);
+            apart.extend(firsts.filter(|&it| is_suspect(it, &without(operations.clone(), it))));
+        }
+        let start = latest.or_else(|| apart.first().map(|_| operations.clone()))?;
+        let version = FolderVersion::of(&self.dossier.at(apart.into_iter().fold(start, without)));
+        Some(basis.as_exported().in_version(version))
     }
 
     /// Whether anyone else was ever let in, and so may have made an export.
@@ -250,19 +294,18 @@ impl<'a> Tracer<'a> {
             return Vec::new();
         }
         let file = Comparison::of(self.dossier.spell(chars), text);
-        let undone = |weighed| self.undone_edits(&file, operations, chars, weighed);
+        let undone = |weighed| Some(self.undone_edits(&file, operations, chars, weighed)?.latest);
         let mut both = [Weighed::Letters, Weighed::All].into_iter().filter_map(undone);
         both.find(|it| !it.is_empty()).unwrap_or_default()
     }
 
-    /// The edits that a file takes back, latest first, since the last insertion of which it has most.
     fn undone_edits(
         &self,
         file: &Comparison,
         operations: &Cut,
         chars: &[Char],
         weighed: Weighed,
-    ) -> Option<Vec<Op>> {
+    ) -> Option<Undone> {
         let graph = self.dossier.graph();
         let is_weighed = |letter: char| weighed == Weighed::All || letter.is_alphanumeric();
         // Of two like signs in a row, the comparison cannot tell which has gone.
@@ -287,39 +330,42 @@ impl<'a> Tracer<'a> {
         };
         let written = String::from_iter(file.changes.iter().map(|it| it.insert.as_str()));
         let edits = self.edits().get(&self.dossier.root_of(*chars.first()?))?;
-        let mut undone = Vec::new();
+        // The last insertion on each branch of which the file has most.
+        let (mut undone, mut kept) = (Undone::default(), Vec::<Op>::new());
         for piece in edits.iter().rev().filter(|it| operations.contains(graph, it.first())) {
+            let (op, branch, is_latest) = (piece.first(), piece.branch(), kept.is_empty());
+            if kept.iter().any(|&it| graph.reaches(it, op) || self.dossier.had_seen(it, op)) {
+                continue;
+            }
             // Typing that carries on where it stopped is one run, so an export may have come in its midst.
-            if let Effect::Typed { chars: run, .. } = piece.effect()
+            let first_undone = if let Effect::Typed { chars: run, .. } = piece.effect()
                 && let Some(last_kept) = run.clone().rfind(|&it| weight(it) > 0)
                 && (run.start..=last_kept).map(weight).sum::<i64>() > 0
             {
-                let rest = last_kept..run.end;
-                if rest.clone().any(|it| weight(it) < 0) {
-                    let first = rest.into_iter().find(|it| dropped.contains(it));
-                    undone.extend(first.map(|it| Op(piece.first().0 + (it - run.start))));
-                }
-                break;
-            }
-            let is_undone =
-                if matches!(piece.effect(), Effect::Typed { .. } | Effect::Pasted { .. }) {
-                    let balance: i64 = piece.chars().flatten().map(weight).sum();
-                    if balance > 0 {
-                        break;
-                    }
-                    // A pause in typing can leave the space before a passage in a run of its own.
-                    let leads_in = |&next: &Op| {
-                        graph.author(next) == graph.author(piece.first())
-                            && piece.chars().flatten().all(|it| dropped.contains(&it))
-                    };
-                    balance < 0 || undone.last().is_some_and(leads_in)
-                } else {
-                    let words = String::from_iter(piece.chars().flat_map(|it| graph.chars(it)));
-                    let words = words.trim_matches(|it| !is_weighed(it));
-                    !words.is_empty() && written.contains(words)
+                kept.push(op);
+                let rest =
+                    Some(last_kept..run.end).filter(|it| it.clone().any(|it| weight(it) < 0));
+                let first = rest.into_iter().flatten().find(|it| dropped.contains(it));
+                first.map(|it| Op(op.0 + (it - run.start)))
+            } else if matches!(piece.effect(), Effect::Typed { .. } | Effect::Pasted { .. }) {
+                let balance: i64 = piece.chars().flatten().map(weight).sum();
+                kept.extend((balance > 0).then_some(op));
+                // A pause in typing can leave the space before a passage in a run of its own.
+                let leads_in = |&next: &Op| {
+                    graph.author(next) == graph.author(op)
+                        && piece.chars().flatten().all(|it| dropped.contains(&it))
                 };
-            if is_undone {
-                undone.push(piece.first());
+                let next = if is_latest { undone.latest.last() } else { undone.apart.get(&branch) };
+                (balance < 0 || next.is_some_and(leads_in)).then_some(op)
+            } else {
+                let words = String::from_iter(piece.chars().flat_map(|it| graph.chars(it)));
+                let words = words.trim_matches(|it| !is_weighed(it));
+                (!words.is_empty() && written.contains(words)).then_some(op)
+            };
+            if is_latest {
+                undone.latest.extend(first_undone);
+            } else {
+                undone.apart.extend(first_undone.map(|it| (branch, it)));
             }
         }
         Some(undone)
@@ -358,6 +404,7 @@ impl<'a> Tracer<'a> {
             basis: basis.in_version(known.version.clone()),
             is_earlier: !known.operations.covers(folders),
             is_exported: known.files.is_none(),
+            operation_count: known.operations.count(then.graph()),
         })
     }
 
@@ -365,8 +412,9 @@ impl<'a> Tracer<'a> {
     fn read(&self, basis: Basis, folders: &Cut) -> Result<Candidate, Problem> {
         let operations = basis.own_version()?.operations(self.dossier.graph())?;
         let is_earlier = !operations.covers(folders);
+        let operation_count = operations.count(self.dossier.graph());
         let text = self.dossier.spell(&self.chars_of(&basis, operations)?);
-        Ok(Candidate { text, basis, is_earlier, is_exported: true })
+        Ok(Candidate { text, basis, is_earlier, is_exported: true, operation_count })
     }
 
     /// The characters of a basis whose version has these `operations`.

@@ -5,7 +5,7 @@
 //! and may be corrected, only if the text keeps most of it, with a word that the document has had nowhere else.
 
 use std::{
-    collections::{BTreeSet, HashMap, HashSet},
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
     iter,
     ops::Range,
 };
@@ -18,12 +18,17 @@ use crate::{Person, content::diff, excerpt};
 const SIGNS_PASSED: usize = 16;
 
 /// A stretch of deleted characters that have one writer and one deleter.
+#[derive(Clone)]
 struct Deletion {
     /// How many characters are shown before it.
     at: usize,
+    /// The same in the place to which the importer has moved the words around it.
+    at_copy: Option<usize>,
     words: String,
     writer: Key,
     deleter: Key,
+    /// Whether the importer moved them, and they show elsewhere.
+    is_moved: bool,
 }
 
 /// Reads a dossier's documents on behalf of someone who is importing.
@@ -42,12 +47,18 @@ impl<'a> Colleagues<'a> {
     /// Each edit that some changes to a document would undo, in words such as `Ben wrote “900”`.
     pub fn undone_by(&self, root: Char, changes: &[Change]) -> BTreeSet<String> {
         let (graph, now) = (self.dossier.graph(), self.dossier.now());
-        let (shown, deletions) =
-            (Vec::from_iter(now.shown_chars(root).flatten()), self.deletions(root));
+        let (shown, copies) =
+            (Vec::from_iter(now.shown_chars(root).flatten()), self.own_moves(root));
+        let deletions = self.deletions(root, &copies);
+        let mut originals = HashMap::<Char, Char>::new();
+        for (&char, &copy) in &copies {
+            originals.entry(copy).or_insert(char);
+        }
+        let insertion = |char: Char| graph.origin(*originals.get(&char).unwrap_or(&char)).0;
         let written = String::from_iter(changes.iter().flat_map(|it| [&it.insert, "\n"]));
         let written = HashSet::<&str>::from_iter(sentences(&written));
-        let seen = self.seen_insertions(&shown, &deletions, changes, &written);
-        // A move, or a choice between wordings, types a colleague's words again under another name.
+        let seen = self.seen_insertions(&shown, &deletions, changes, &written, insertion);
+        // A paste, or a choice between wordings, types a colleague's words again under another name.
         let by_others = deletions.iter().filter(|it| it.writer != self.me);
         let retyped = by_others.flat_map(|it| sentences(&it.words).map(|words| (words, it.writer)));
         let retyped = HashMap::<&str, Key>::from_iter(retyped);
@@ -64,15 +75,17 @@ impl<'a> Colleagues<'a> {
             let removed = &shown[extent(change)];
             reorders |= sentences(&self.dossier.spell(removed)).any(|it| written.contains(it));
             let writer = |char: &Char| {
-                Some(graph.origin(*char).0)
-                    .filter(|it| !seen.contains(it))
-                    .map(|it| graph.author(it))
+                Some(insertion(*char)).filter(|it| !seen.contains(it)).map(|it| graph.author(it))
             };
             for chars in removed.chunk_by(|one, next| writer(one) == writer(next)) {
                 let (Some(writer), words) = (writer(&chars[0]), self.dossier.spell(chars)) else {
                     continue;
                 };
-                let first_writer = sentences(&words).find_map(|it| retyped.get(it).copied());
+                let strokes = chars.chunk_by(|one, next| insertion(*one) == insertion(*next));
+                let mut parts =
+                    iter::once(words.clone()).chain(strokes.map(|it| self.dossier.spell(it)));
+                let first_writer =
+                    parts.find_map(|part| sentences(&part).find_map(|it| retyped.get(it).copied()));
                 add(first_writer.filter(|_| writer == self.me).unwrap_or(writer), "wrote", &words);
             }
             for deletion in self.brought_back(change, &shown, &deletions) {
@@ -98,6 +111,7 @@ impl<'a> Colleagues<'a> {
         deletions: &[Deletion],
         changes: &[Change],
         written: &HashSet<&str>,
+        insertion_of: impl Fn(Char) -> Op,
     ) -> HashSet<Op> {
         let mut is_kept = vec![true; shown.len()];
         for change in changes {
@@ -107,14 +121,15 @@ impl<'a> Colleagues<'a> {
                 .flat_map(|it| iter::repeat_n(written.contains(it.trim()), it.chars().count()));
             is_kept.splice(extent(change), Vec::from_iter(moved));
         }
-        let insertion = |at: usize| self.dossier.graph().origin(shown[at]).0;
+        let insertion = |at: usize| insertion_of(shown[at]);
         let mut balances = HashMap::<Op, i64>::new();
         for (at, &is_kept) in is_kept.iter().enumerate() {
             *balances.entry(insertion(at)).or_default() += if is_kept { 1 } else { -1 };
         }
 
         let (present, mut kept_words, mut at) = (self.dossier.spell(shown), HashSet::new(), 0);
-        let deleted = deletions.iter().flat_map(|it| diff::words(&it.words));
+        let deleted =
+            deletions.iter().filter(|it| !it.is_moved).flat_map(|it| diff::words(&it.words));
         let mut sole_holders = HashMap::<&str, Option<Op>>::from_iter(deleted.map(|it| (it, None)));
         for word in diff::words(&present) {
             let holder = insertion(at);
@@ -154,23 +169,56 @@ impl<'a> Colleagues<'a> {
         near.take_while(|it| it.at <= end).filter(is_written).collect()
     }
 
-    /// What has been deleted from a document, in reading order.
-    fn deletions(&self, root: Char) -> Vec<Deletion> {
+    /// The copy that shows of each character that the importer was the last to move within a document.
+    fn own_moves(&self, root: Char) -> BTreeMap<Char, Char> {
         let (graph, now) = (self.dossier.graph(), self.dossier.now());
-        let (mut deletions, mut at) = (Vec::<Deletion>::new(), 0);
+        let is_own = |&copy: &Char| {
+            now.shows(copy)
+                && self.dossier.root_of(copy) == root
+                && graph.author(graph.origin(copy).0) == self.me
+        };
+        let mut copies_of = self.dossier.moved_copies();
+        let hidden = now.all_chars(root).flatten().filter(|&it| it != root && !now.shows(it));
+        hidden.filter_map(|it| Some((it, copies_of(it).pop().filter(is_own)?))).collect()
+    }
+
+    /// What has been deleted from a document, in reading order. What was deleted within a passage that has
+    /// `copies` is listed among those too.
+    fn deletions(&self, root: Char, copies: &BTreeMap<Char, Char>) -> Vec<Deletion> {
+        let (graph, now) = (self.dossier.graph(), self.dossier.now());
+        let (mut deletions, mut at, mut last_copy) = (Vec::<Deletion>::new(), 0, None);
         for char in now.all_chars(root).flatten().filter(|&it| it != root) {
             if now.shows(char) {
-                at += 1;
+                (at, last_copy) = (at + 1, None);
             } else if let Some(deleter) = self.deleters.of(char).min_by_key(|&it| it != self.me) {
-                let writer = graph.author(graph.origin(char).0);
-                let going_on =
-                    deletions.pop_if(|it| (it.at, it.writer, it.deleter) == (at, writer, deleter));
-                let mut deletion =
-                    going_on.unwrap_or(Deletion { at, words: String::new(), writer, deleter });
-                deletion.words.extend(graph.chars(char..char + 1));
+                let (writer, letter) =
+                    (graph.author(graph.origin(char).0), self.dossier.spell(&[char]));
+                let copy = copies.get(&char).copied();
+                last_copy = copy.or(last_copy).filter(|_| letter != "\n");
+                let is_moved = copy.is_some();
+                let at_copy = last_copy
+                    .filter(|_| !is_moved)
+                    .map(|it| self.dossier.position_of(it) as usize + 1);
+                let going_on = deletions.pop_if(|it| {
+                    (it.at, it.at_copy, it.writer, it.deleter, it.is_moved)
+                        == (at, at_copy, writer, deleter, is_moved)
+                });
+                let mut deletion = going_on.unwrap_or(Deletion {
+                    at,
+                    at_copy,
+                    words: String::new(),
+                    writer,
+                    deleter,
+                    is_moved,
+                });
+                deletion.words += &letter;
                 deletions.push(deletion);
             }
         }
+        let among_copies =
+            deletions.iter().filter_map(|it| Some(Deletion { at: it.at_copy?, ..it.clone() }));
+        deletions.extend(Vec::from_iter(among_copies));
+        deletions.sort_by_key(|it| it.at);
         deletions
     }
 }

@@ -236,6 +236,16 @@ impl<'a> Trail<'a> {
 }
 
 impl Dossier {
+    /// Gives the copies that noted moves have made of a hidden character, and theirs in turn, as far as the
+    /// first that shows.
+    pub fn moved_copies(&self) -> impl FnMut(Char) -> Vec<Char> {
+        let mut trail = None;
+        move |char| {
+            let trail = trail.get_or_insert_with(|| Trail::new(self));
+            trail.copies_of(char).into_iter().flatten().skip(1).collect()
+        }
+    }
+
     /// The counted notes of moves that the author of a cut has signed for it.
     pub(super) fn notes_of_cut(&self, cut: Op) -> impl Iterator<Item = Op> {
         let graph = &self.graph;

@@ -1,0 +1,92 @@
+//! An import leaves out a change only if the document really has it already.
+
+use std::fs;
+
+use anyhow::Result;
+use tideline_harness::Sandbox;
+
+use crate::{
+    copy_folder, count,
+    folders::{LEASE, change, change_file, exported, marks},
+};
+
+#[test]
+fn a_change_that_was_withdrawn_after_a_colleague_undid_it_can_be_made_again() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, ben, file) = exported(&sandbox)?;
+    let denied = LEASE.replace("sold", "not sold");
+    fs::write(&file, &denied)?;
+    ann.run("import d out")?;
+    ben.receive("d", &ann)?;
+    change(&ben, "not ", "")?;
+    ann.receive("d", &ben)?;
+    for text in [LEASE, &denied] {
+        fs::write(&file, text)?;
+        ann.run("import d out")?;
+        assert_eq!(ann.run("cat d lease")?, text);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_colleagues_keystroke_is_the_files_change_only_if_the_figures_agree() -> Result<()> {
+    for (figure, marked) in [("8", 1), ("408", 0)] {
+        let sandbox = Sandbox::new()?;
+        let (ann, ben, file) = exported(&sandbox)?;
+        ben.run("edit d lease --at 13 --delete 1 --insert 8")?;
+        ann.receive("d", &ben)?;
+        let text = LEASE.replace("400", figure).replace("Monday", "Tuesday");
+        fs::write(&file, &text)?;
+        ann.run("import d out")?;
+        assert_eq!(marks(&ann)?, marked);
+        assert_eq!(ann.run("cat d lease")? == text, marked == 0);
+    }
+    Ok(())
+}
+
+#[test]
+fn going_back_to_a_figure_that_another_folder_imported_writes_it() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, ben, file) = exported(&sandbox)?;
+    ann.run("export d stick")?;
+    fs::write(&file, LEASE.replace("400", "900").replace("Monday", "Tuesday"))?;
+    ann.run("import d out")?;
+    ben.receive("d", &ann)?;
+    change(&ben, "900", "500")?;
+    ann.receive("d", &ben)?;
+    for text in ["500", "900"].map(|it| LEASE.replace("400", it)) {
+        fs::write(sandbox.path().join("stick/lease.md"), &text)?;
+        ann.run("import d stick")?;
+        assert_eq!(ann.run("cat d lease")?, text.replace("Monday", "Tuesday"));
+    }
+    Ok(())
+}
+
+#[test]
+fn deleting_a_line_that_a_colleague_has_moved_and_changed_is_marked() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, ben, file) = exported(&sandbox)?;
+    change(&ben, "The pier was sold.\n", "")?;
+    change(&ben, "", "The pier was sold.\n")?;
+    change(&ben, "sold", "let")?;
+    ann.receive("d", &ben)?;
+    change_file(&file, "The pier was sold.\n", "")?;
+    ann.run("import d out")?;
+    assert_eq!(marks(&ann)?, 1);
+    Ok(())
+}
+
+#[test]
+fn a_move_that_a_copy_of_the_folder_has_made_is_not_made_again() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, ben, file) = exported(&sandbox)?;
+    fs::write(file, "The pier was sold.\nThe fee is 400 pounds.\nWe file on Monday.\n")?;
+    copy_folder(&sandbox.path().join("out"), &sandbox.path().join("copy"))?;
+    ann.run("import d out")?;
+    ben.receive("d", &ann)?;
+    change(&ben, "Monday", "Tuesday")?;
+    let operations = count(&ben, "operations")?;
+    ben.run("import d copy")?;
+    assert_eq!(count(&ben, "operations")?, operations, "{}", ben.run("cat d lease")?);
+    Ok(())
+}

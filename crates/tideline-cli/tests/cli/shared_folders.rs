@@ -1,0 +1,76 @@
+//! A folder may hold several exports, another laptop's work, or a new file under an old name.
+
+use std::fs;
+
+use anyhow::Result;
+use serde_json::{Value, json};
+use tideline_harness::Sandbox;
+
+use crate::{
+    folders::{LEASE, change, change_file, exported, import_warnings},
+    refusal,
+};
+
+#[test]
+fn an_export_within_a_folder_is_left_out_with_its_new_files() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, _, file) = exported(&sandbox)?;
+    ann.run("new private")?;
+    ann.run("edit private source --at 0 --insert Clerk")?;
+    for line in ["private out/a/b", "d out/again", "private plain/b"] {
+        ann.run(&format!("export {line}"))?;
+    }
+    for path in ["out/a/b/more.md", "out/a/reply.md", "plain/plan.md"] {
+        fs::write(sandbox.path().join(path), "New")?;
+    }
+    change_file(&file, "400", "900")?;
+    assert_eq!(ann.json("import d out")?["changed"], json!(["a/reply", "lease"]));
+    assert!(import_warnings(&ann)?.contains("an export of its own"));
+    assert_eq!(ann.json("import d plain")?["changed"], json!(["plan"]));
+    assert_eq!(ann.json("import private out/a/b")?["changed"], json!(["more"]));
+
+    // The two exports now share a folder, and each is given only its own files.
+    ann.run("export private out/a")?;
+    change_file(&sandbox.path().join("out/a/reply.md"), "New", "Newer")?;
+    assert_eq!(ann.json("import private out/a")?["changed"], json!([]));
+    assert_eq!(ann.json("import d out")?["changed"], json!(["a/reply"]));
+    Ok(())
+}
+
+#[test]
+fn a_sound_copy_spares_an_export_until_it_has_that_work() -> Result<()> {
+    for name in ["lease", "interview"] {
+        let sandbox = Sandbox::new()?;
+        let (ann, ben, _) = exported(&sandbox)?;
+        ben.run(&format!("edit d {name} --at 0 --insert Unsent"))?;
+        ben.run("export d out --force")?;
+        assert!(refusal(&ann, "export d out --force")?.contains(&format!("{name}.md may hold")));
+        ann.receive("d", &ben)?;
+        change(&ann, "400", "900")?;
+        ann.run("export d out --force")?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_new_file_under_a_deleted_ones_name_spares_its_renamed_document() -> Result<()> {
+    for is_renamed in [true, false] {
+        let sandbox = Sandbox::new()?;
+        let (mut ann, _, file) = exported(&sandbox)?;
+        ann.up()?;
+        let api = ann.process()?.api();
+        if is_renamed {
+            let listed: Value = api.get("/dossiers/d/documents")?;
+            let rename = json!({ "rename": { "document": listed[0]["id"], "name": "deed" } });
+            api.post::<Value>("/dossiers/d/filing", &rename)?;
+        }
+        fs::remove_file(&file)?;
+        ann.run("import d out")?;
+        fs::write(&file, "A memo.")?;
+        assert_eq!(import_warnings(&ann)?.contains("\"deed\""), is_renamed);
+        assert_eq!(ann.run("cat d lease")?, "A memo.");
+        assert_eq!(ann.run("cat d deed").ok().as_deref(), is_renamed.then_some(LEASE));
+        assert!(ann.run("cat d 'lease (2)'").is_err());
+    }
+    Ok(())
+}
