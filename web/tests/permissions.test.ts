@@ -413,3 +413,20 @@ test("a preview does not obey marks of direction in the work that it quotes", as
   await expect(dialog(page)).toContainText(/will be excluded: .*009/);
   await expect(dialog(page)).not.toContainText("\u202e");
 });
+
+test("a key that was replaced across a removal is offered for removal too", async ({ office }) => {
+  const [ann, ben, mal] = await office.found("Text.", { Ben: "admin", Mal: "editor" });
+  await office.sync(ben, ann);
+  for (const laptop of [ben, mal]) await laptop.disconnect();
+  const { key } = await office.laptop("Spare");
+  await office.ask(ben, "replace-key", { who: mal.key, key });
+  await office.ask(ann, "revoke", { who: mal.key });
+  await office.sync(ben, ann);
+  const page = await office.open(ann);
+  await visit(page, "1 to review");
+  await expect(page.getByText("while that key was being replaced")).toBeVisible();
+  await press(page, "Remove…");
+  await agree(page, "Remove");
+  await expect(page.getByText("while that key was being replaced")).toBeHidden();
+  expect((await office.ask(ann, "members")).removed[key]).toBe("final");
+});

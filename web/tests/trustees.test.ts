@@ -315,3 +315,21 @@ test("a new dossier has three trustees unless its founder chooses otherwise", as
   await visit(page, "People");
   await expect(trustees(page)).toContainText("you, Ben and Cat, and any 2 can decide");
 });
+
+test("a voter is asked about a trustee whose removal arrives after his vote", async ({
+  office,
+}) => {
+  const [ann, ben, cat] = await threeTrustees(office);
+  for (const laptop of [ben, cat]) await laptop.disconnect();
+  for (const { key } of [cat, ben]) await office.ask(ann, "revoke", { who: key });
+  await office.ask(ben, "vote-out", { who: ann.key });
+  const bundle = `dossiers/${(await office.ask(ann, "status")).dossier}/bundle`;
+  await ben.request(bundle, await (await ann.request(bundle)).blob());
+  const page = await office.browse(ben);
+  await page.locator(".cards a").first().click();
+  await visit(page, "People");
+  await press(page, "Show the text…");
+  await dialog(page).getByRole("checkbox", { name: "Show the text to Cat" }).check();
+  await agree(page, "Show the text");
+  await expect(page.getByRole("button", { name: "Show the text…" })).toBeHidden();
+});
