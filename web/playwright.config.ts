@@ -3,7 +3,7 @@ import { defineConfig } from "@playwright/test";
 import { chromium } from "./tests/support/chromium";
 
 const tests = (names: string[]) => names.map((name) => `${name}.test.ts`);
-const browserless = tests(["*conversion", "outside-reader", "queue", "types"]);
+const browserless = tests(["*conversion", "keys", "outside-reader", "queue", "types"]);
 /** What `make test` runs. `make test-long` runs the rest. */
 const quick = [...browserless, ...tests(["documents", "entry", "formatting", "typing", "undo"])];
 

@@ -1,9 +1,13 @@
-# A colleague's keystroke wipes a wording that is being typed
+# A colleague's keystroke wiped a wording that was being typed
 
-**Found by** an independent test of the clients. It is open.
+**How it showed.** The box on a collision's card closed, and her words were gone.
 
-**How it shows.** Ann types her own wording in a card. When Ben changes the sentence, the box closes and her words are gone.
+**Who found it.** An independent test of the editor.
 
-**Cause.** The draft lives only in the card, which is keyed by an id that changes with the text.
+**Cause.** A card is replaced when its sentence changes, and only its box held the draft.
 
-**Test.** The story `lost/colleagues_keystroke_wipes_a_wording_being_typed`.
+**Fix.** A draft that goes unused and uncancelled is shown as unsaved typing.
+
+**Cost.** It must be copied into the new card, whose sentence reads differently.
+
+**Test.** The story of this name.

@@ -8,6 +8,6 @@
 
 **Fix.** A version names the last operation that is not set aside, and is found by that if none of the work counted in it.
 
-**Cost.** Each connection keeps the manifest as it was on opening, so it can still name work that is first set aside later.
+**Cost.** None. Work that is first set aside under an open editor needed [a fix of its own](work_set_aside_under_an_open_editor_strands_its_typing.md).
 
 **Test.** The story `lost/colleagues_sync_strands_unsaved_typing_at_a_restart`.

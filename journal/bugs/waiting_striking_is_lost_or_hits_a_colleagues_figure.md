@@ -1,9 +1,13 @@
-# A striking that waited is lost, or hits a colleague's figure
+# A striking that waited was lost, or hit a colleague's figure
 
-**Found by** an independent test of the clients. It is open.
+**How it showed.** While her peer was down, he moved one clause and changed a figure in another.
 
-**How it shows.** Ann strikes words out while her peer is down, and it has Ben's edits before her page reconnects. Where he moved the clause, her striking is lost. Where he replaced a figure, his new one is struck out. The page says "Saved", and nothing is marked.
+**Who found it.** An independent test of the editor.
 
-**Cause.** Only waiting changes of text are sent as made apart. Formats are mapped through the colleague's edits.
+**Cause.** Only waiting changes of text were saved on the version where they were made. Formats were moved through his edits.
 
-**Test.** The story `lost/waiting_striking_is_lost_or_hits_a_colleagues_figure`.
+**Fix.** Waiting formats count too, and a format is never moved onto words that replace its own.
+
+**Cost.** None.
+
+**Test.** The story of this name.

@@ -2,6 +2,7 @@
 
 import { spawn } from "node:child_process";
 import { once } from "node:events";
+import { readdirSync, rmSync } from "node:fs";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { chromium as launcher, expect, type Page } from "@playwright/test";
@@ -105,35 +106,141 @@ test("new, joined and retyped lines are saved once, though the page never heard 
   expect([await saved(office, ann), await shown(page)]).toEqual([before, typed]);
 });
 
-test("so is typing that was kept before the browser's disk filled up", async ({ office }) => {
-  const [ann] = await office.found("Pay 40");
-  const page = await office.open(ann);
+/** Has a "5" kept while the peer is away, then fills the browser's disk. The peer's answers are lost until `reload`. */
+async function keepAndFillDisk(office: Office, laptop: Laptop) {
+  const page = await office.open(laptop);
   const address = page.url();
-  let isDeaf = false;
+  const line = { isDeaf: false, isCut: false, isMute: false, edits: 0 };
   await page.routeWebSocket(/\/live\//, (socket) => {
+    if (line.isCut) return socket.close();
     const peer = socket.connectToServer();
-    peer.onMessage((it) => (isDeaf && !it.includes('"opened"')) || socket.send(it));
+    peer.onMessage((it) => (line.isDeaf && !it.includes('"opened"')) || socket.send(it));
+    socket.onMessage(
+      (it) => (it.includes('"edit"') && ++line.edits && line.isMute) || peer.send(it),
+    );
   });
   await page.reload();
   await expect(truth(page)).toHaveText(/^Saved/);
-  await ann.kill();
+  await laptop.kill();
   await expect(truth(page)).toContainText("not answering");
   await keys(page, "Control+End", "5");
   await expect(truth(page)).toContainText("1 edit not saved, but kept");
   await page.evaluate(() => {
-    IDBObjectStore.prototype.put = () => {
+    IDBObjectStore.prototype.put = IDBObjectStore.prototype.delete = () => {
       throw new DOMException("There is no room", "QuotaExceededError");
     };
   });
-  isDeaf = true;
+  line.isDeaf = true;
+  const reload = async (meanwhile?: () => Promise<unknown>) => {
+    await page.goto("about:blank");
+    await meanwhile?.();
+    line.isDeaf = line.isMute = false;
+    await page.goto(address);
+    await expect(truth(page)).toHaveText(/^Saved/);
+    await expect(page.locator(".stranded")).toHaveCount(0);
+    expect(await shown(page)).toBe(await office.text(laptop));
+  };
+  return { page, line, reload };
+}
+
+test("so is typing that was kept before the browser's disk filled up", async ({ office }) => {
+  const [ann] = await office.found("Pay 40");
+  const { page, reload } = await keepAndFillDisk(office, ann);
+  await keys(page, "6");
   await ann.up();
-  await expect.poll(() => office.text(ann)).toBe("Pay 405");
-  await page.goto("about:blank");
-  isDeaf = false;
-  await page.goto(address);
+  await expect.poll(() => office.text(ann)).toBe("Pay 4056");
+  await reload();
+  expect(await office.text(ann)).toBe("Pay 4056");
+});
+
+test("even if it was moved past its author's command while the disk was full", async ({
+  office,
+}) => {
+  const [ann] = await office.found("Pay 40");
+  const { line, reload } = await keepAndFillDisk(office, ann);
+  line.isCut = true;
+  await ann.up();
+  await office.insert(ann, 4, "$");
+  line.isCut = false;
+  await expect.poll(() => office.text(ann)).toBe("Pay $405");
+  await reload();
+  expect(await office.text(ann)).toBe("Pay $405");
+});
+
+test("typing that never left a full disk is not taken for a command's like edit", async ({
+  office,
+}) => {
+  const [ann] = await office.found("Pay 40");
+  const { line, reload } = await keepAndFillDisk(office, ann);
+  line.isMute = true;
+  await ann.up();
+  await expect.poll(() => line.edits).toBeGreaterThan(0);
+  await reload(() => office.insert(ann, 6, "5"));
+  expect(await office.text(ann)).toBe("Pay 4055");
+});
+
+test("typing is shown, and not taken for a like edit, if the record of windows is lost", async ({
+  office,
+}) => {
+  const [ann] = await office.found("Pay 40");
+  const page = await office.open(ann);
+  const address = page.url();
+  await page.routeWebSocket(/\/live\//, (socket) => {
+    const peer = socket.connectToServer();
+    socket.onMessage((it) => it.includes('"edit"') || peer.send(it));
+  });
+  await page.reload();
   await expect(truth(page)).toHaveText(/^Saved/);
+  await keys(page, "Control+End", "5");
+  await expect(truth(page)).toContainText("1 edit not saved, but kept");
+  await page.goto("about:blank");
+  await office.insert(ann, 6, "5");
+  for (const name of readdirSync(ann.home, { recursive: true, encoding: "utf8" }))
+    if (name.endsWith(".queues.record")) rmSync(join(ann.home, name));
+  await page.goto(address);
+  await expect(page.locator(".stranded ins")).toHaveText("5");
+  expect(await office.text(ann)).toBe("Pay 405");
+});
+
+for (const isHeard of [true, false])
+  test(`typing that a program keeps outrunning is saved once, ${isHeard ? "and" : "though not"} confirmed`, async ({
+    office,
+  }) => {
+    const [ann] = await office.found("Log:\nPay 40");
+    const page = await office.open(ann);
+    await page.routeWebSocket(/\/live\//, (socket) => {
+      const peer = socket.connectToServer();
+      socket.onMessage(async (it) => {
+        if (it.includes('"edit"')) await office.insert(ann, 4, ".");
+        peer.send(it);
+      });
+      peer.onMessage((it) =>
+        !isHeard && it.includes('"type":"saved"') ? socket.close() : socket.send(it),
+      );
+    });
+    await page.reload();
+    await expect(truth(page)).toHaveText(/^Saved/);
+    await keys(page, "Control+End", "5");
+    await expect.poll(() => office.text(ann)).toMatch(/Pay 405$/);
+    await expect(truth(page)).toHaveText(/^Saved/);
+    expect(await office.text(ann)).toMatch(/^Log:\.+\nPay 405$/);
+  });
+
+test("typing that an older release kept under the name localhost is shown", async ({ office }) => {
+  const [ann] = await office.found("Pay 40");
+  const [page, [{ id }]] = [await office.open(ann), await office.ask(ann, "documents")];
+  const [address, byName] = [page.url(), ann.origin.replace("127.0.0.1", "localhost")];
+  await page.route(`${byName}/older`, (route) => route.fulfill({ contentType: "text/html" }));
+  await page.goto(`${byName}/older`);
+  const kept = JSON.stringify({ edits: [[{ at: 6, delete: 0, insert: "5" }]] });
+  await page.evaluate(
+    ([name, text]) => localStorage.setItem(name, text),
+    [`unsaved/${id}/1`, kept],
+  );
+  await page.goto(address.replace(ann.origin, byName));
+  await expect(sheet(page)).toContainText("Pay 40");
   test.fail(); // Known bug.
-  expect(await office.text(ann), "the figure is saved twice").toBe("Pay 405");
+  expect(await page.locator(".stranded").count()).toBe(1);
 });
 
 test("a window asks before it closes on typing that is still on its way to the disk", async ({

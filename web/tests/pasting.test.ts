@@ -146,7 +146,7 @@ test("clauses that are dragged stay clauses, and a change of their numbers is to
   await dragTo(page, 4);
   await expect
     .poll(async () => (await saved(office, ann)).slice(-3))
-    .toEqual(["End", "number 0 #1: Law", "number 0 #2: Costs"]);
+    .toEqual(["End", "number 0 #4: Law", "number 0 #5: Costs"]);
   await notice(page, "The numbers of the items in it have changed.");
 });
 

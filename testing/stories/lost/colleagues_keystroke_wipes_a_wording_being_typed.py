@@ -6,8 +6,6 @@ Promise: 44 (typing that no longer fits is shown as unsaved until discarded), in
 Right result: her words are still in the box, or elsewhere on the page.
 Cause: web/src/screens/Collisions.tsx keys each card by the collision's id, which changes with its text, and keeps the draft only in that card's textarea.
 CONTROL=1: Ben changes another sentence.
-Fails with: the wording that Ann was typing is gone
-Known issue: Unsaved typing
 """
 from office import *
 from texts import *

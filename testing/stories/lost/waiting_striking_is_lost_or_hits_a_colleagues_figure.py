@@ -7,8 +7,6 @@ Right result: "not" is struck out and 900 is not, or each place is marked.
 Cause: web/src/text/queue.ts:92 `isUndercutBy` looks only at waiting changes of text, so waiting formats are never sent as made apart. `rebase` maps them through
 Ben's steps instead, to nothing where he cut the words, and onto his own where he replaced them.
 CONTROL=1: her peer goes down just after she strikes the words, and not just before.
-Fails with: her striking of 'not' is gone
-Known issue: Unsaved typing
 """
 from office import *
 from texts import *

@@ -3,8 +3,6 @@
 // Promise: 48, loosely: the guide does not say what Backspace does in a footnote.
 // Right result: the note stays apart from the last clause.
 // Cause: web/src/editor/commands.ts `removeStyle` and editor/tables.ts `keepCells` leave out notes, so the line feed that holds the note's style is deleted.
-// Fails with: and its footnote has no text
-// Known issue: Editing keys
 import { desk, sleep, verdict, FAULT } from "../lib/desk.mjs";
 import { open } from "../lib/papers.mjs";
 verdict(await desk(async (it) => {

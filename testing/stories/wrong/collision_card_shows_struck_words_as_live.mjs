@@ -3,8 +3,6 @@
 // Promise: 34, 60, 47.
 // Right result: the card shows the striking, or says that it is there.
 // Cause: tideline content/collisions.rs `describe` gives bare text, which web/src/screens/Collisions.tsx `Words` draws.
-// Fails with: the card says that Ben had
-// Known issue: Struck words
 import { desk, sleep, verdict, Peer, FAULT } from "../lib/desk.mjs";
 import { open } from "../lib/papers.mjs";
 verdict(await desk(async (it) => {

@@ -1,8 +1,6 @@
 """Ann writes "press@cat.com" in a comment, and Cat is told that she is mentioned.
 
 Right result: she is not.
-Fails with: Cat is told that she is mentioned
-Known issue: Comments
 """
 from office import *
 from clients import apart, ask, comment

@@ -3,8 +3,6 @@
 // Promise: 48 (GUIDE: Enter goes to the cell below, and adds a row at the end).
 // Right result: the figure is under Owed.
 // Cause: web/src/editor/tables.ts `enterCell` uses `rowBelow`, which always puts the cursor in the first cell, as Tab needs.
-// Fails with: Enter under Owed, then 650, gives the row
-// Known issue: Editing keys
 import { desk, sleep, verdict, FAULT } from "../lib/desk.mjs";
 import { open } from "../lib/papers.mjs";
 verdict(await desk(async (it) => {

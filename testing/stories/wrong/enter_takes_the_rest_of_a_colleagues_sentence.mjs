@@ -1,8 +1,6 @@
 #!/usr/bin/env node
 // Ann presses End and then Enter on the line where Ben is typing. What he typed between the two keys follows her new clause, unmarked.
 // Right result: his words stay in his line.
-// Fails with: the rest of Ben's sentence follows Ann's clause
-// Known issue: Editing keys
 import { verdict, FAULT } from "../lib/desk.mjs";
 import { pair } from "../lib/pair.mjs";
 verdict(await pair(async ({ ann, ben, text, marks }) => {

@@ -1,8 +1,6 @@
 """Ann's page sends a link just after Ben's link on the same word has reached her peer, and before she is shown it. Hers replaces his, unmarked.
 
 Right result: the word is marked, as it is when his arrives a moment later.
-Fails with: one link has replaced the other, unmarked
-Known issue: Marks
 """
 from office import *
 from clients import Live, apart, emphasize, formats, id_of, reading

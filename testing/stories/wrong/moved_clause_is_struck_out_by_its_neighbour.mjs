@@ -3,8 +3,6 @@
 // Promise: 50 (a paste keeps formatting), 47.
 // Right result: the clause stays live.
 // Cause: web/src/editor/transfers.ts `copy` writes no HTML for text with no formatting, so its paste counts as typing, and takes its neighbour's emphases (editor/state.ts `emphasisAt`).
-// Fails with: the clause was only moved, and now this is struck out
-// Known issue: Struck words
 import { desk, spansOf, sleep, verdict, FAULT } from "../lib/desk.mjs";
 import { open } from "../lib/papers.mjs";
 verdict(await desk(async (it) => {

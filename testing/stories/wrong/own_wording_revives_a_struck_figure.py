@@ -3,8 +3,6 @@
 Promises: 60 (a choice changes nothing else), 47.
 Right result: 300 stays struck, and 700 is live.
 Cause: tideline content/collisions.rs `Choose::plan` compares by whole words (`diff::changed_words`), and core collision/choice.rs retypes those with no formatting. It is `import_revives_struck_words` by another route, which never passes carried_formats.
-Fails with: the clause reads
-Known issue: Struck words
 """
 from office import *
 from texts import *

@@ -3,8 +3,6 @@
 // Promise: 50, 59, 48.
 // Right result: both paragraphs are in the footnote.
 // Cause: web/src/editor/insertion.ts `replacement` clears the paragraph style of all that is pasted, and `forNote` gives the note's back only to the first paragraph. A paste in a quotation loses its style likewise.
-// Fails with: No rent is due." is in the body of the Word file. Notice
-// Known issue: Editing keys
 import { desk, sleep, verdict, FAULT } from "../lib/desk.mjs";
 import { open, notices, exportForWord, unzipSync, strFromU8 } from "../lib/papers.mjs";
 verdict(await desk(async (it) => {

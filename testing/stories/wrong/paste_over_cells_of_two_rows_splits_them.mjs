@@ -3,8 +3,6 @@
 // Promise: 50 (a paste never splits a row).
 // Right result: the table is as it was; at the least, every row keeps three cells and 400 stays under Owed.
 // Cause: web/src/editor/insertion.ts `isInRow` is false once a range passes its line's end, and editor/cell-bounds.ts clears the cells first only for a paste with no tab.
-// Fails with: the table reads
-// Known issue: Editing keys
 import { desk, sleep, verdict, FAULT } from "../lib/desk.mjs";
 import { open } from "../lib/papers.mjs";
 verdict(await desk(async (it) => {

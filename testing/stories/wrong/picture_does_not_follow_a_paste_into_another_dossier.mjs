@@ -3,8 +3,6 @@
 // Promise: 50 (says what it left out).
 // Right result: the picture comes too, or the paste says that it was left out.
 // Cause: web/src/import/html.ts `styleOf` and `valuesOf` take any exhibit's id, and editor/transfers.ts `insertCarried` never asks whether this dossier has it.
-// Fails with: the paste has no picture. Notice
-// Known issue: Editing keys
 import { desk, sleep, verdict, FAULT } from "../lib/desk.mjs";
 import { attach, picture, open, notices } from "../lib/papers.mjs";
 verdict(await desk(async (it) => {

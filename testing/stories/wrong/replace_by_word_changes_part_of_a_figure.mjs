@@ -1,8 +1,6 @@
 #!/usr/bin/env node
 // Replace all of 1,000 with 2,000, by word, also makes 1,000,000 into 2,000,000.
 // Right result: other figures stay as they are.
-// Fails with: another figure has changed
-// Known issue: Editing keys
 import { desk, verdict, FAULT } from "../lib/desk.mjs";
 import { sheet } from "../lib/sheets.mjs";
 verdict(await desk(async (it) => {

@@ -3,8 +3,6 @@
 // Promise: 48, 47.
 // Right result: what `$1` keeps, keeps its striking and its footnote.
 // Cause: web/src/editor/finding.ts leaves expressions to CodeMirror, which retypes the whole match; editor/state.ts `spansToSet` gives all of it the emphases of its first letter.
-// Fails with: the footnote has lost its reference
-// Known issue: Struck words
 import { desk, spansOf, sleep, verdict, FAULT } from "../lib/desk.mjs";
 import { open } from "../lib/papers.mjs";
 verdict(await desk(async (it) => {

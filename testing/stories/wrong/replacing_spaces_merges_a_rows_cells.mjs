@@ -1,8 +1,6 @@
 #!/usr/bin/env node
 // Replace all of the expression `\s{2,}` with a space merges the cells on either side of an empty one, so a figure leaves its column.
 // Right result: the row keeps its cells.
-// Fails with: the row's cells are merged
-// Known issue: Editing keys
 import { desk, verdict, FAULT } from "../lib/desk.mjs";
 import { sheet } from "../lib/sheets.mjs";
 verdict(await desk(async (it) => {

@@ -1,23 +1,9 @@
-// Keeps the keys for lines, and typing over a selection, from reaching beyond the words of cells.
-//
-// A row is one line with tabs in it. Deleting one of those would put every later figure under another heading.
+// Keeps the keys for lines, and an input method, from reaching beyond the words of cells.
 
-import {
-  type ChangeSpec,
-  EditorSelection,
-  EditorState,
-  type Extension,
-  type Line,
-  type StateCommand,
-  Transaction,
-} from "@codemirror/state";
+import { EditorSelection, type Extension, type StateCommand } from "@codemirror/state";
 import { EditorView, keymap } from "@codemirror/view";
+import { deletable, type Stretch } from "./bounds";
 import { cellsOf } from "./tables";
-
-interface Stretch {
-  from: number;
-  to: number;
-}
 
 function toEdge(edge: keyof Stretch, isSelecting: boolean): StateCommand {
   return ({ state, dispatch }) => {
@@ -30,50 +16,13 @@ function toEdge(edge: keyof Stretch, isSelecting: boolean): StateCommand {
   };
 }
 
-/** What to delete of a range that cuts through a row: only words there, and all else that it covers. */
-export function withinCells(state: EditorState, { from, to }: Stretch): Stretch[] | undefined {
-  const { doc } = state;
-  const [first, last] = [doc.lineAt(from), doc.lineAt(to)];
-  const cellsIn = (line: Line) =>
-    (cellsOf(state, line) ?? [])
-      .map((cell) => ({ from: Math.max(from, cell.from), to: Math.min(to, cell.to) }))
-      .filter((cell) => cell.from <= cell.to);
-  if (first.number === last.number) return cellsIn(first).length > 1 ? cellsIn(first) : undefined;
-  const areWholeLines =
-    from === first.from ? to === last.from || to === last.to : from === first.to && to === last.to;
-  const [head, tail] = [cellsIn(first), cellsIn(last)];
-  if (areWholeLines || (!head.length && !tail.length)) return;
-  const between = Array.from({ length: last.number - first.number - 1 }, (_, index) =>
-    cellsIn(doc.line(first.number + 1 + index)),
-  );
-  if ([head, ...between, tail].every((cells) => cells.length))
-    return [head, ...between, tail].flat();
-  // The selection leaves the table. The rows at its ends stay rows, and what lies between them goes.
-  const rest = { from: head.length ? first.to : from, to: tail.length ? last.from - 1 : to };
-  if (!tail.length) rest.from += 1;
-  return [...head, rest, ...tail];
+/** What words that are put in place of the selection would replace. */
+function replaceable({ state }: EditorView): Stretch[] {
+  return state.readOnly ? [state.selection.main] : deletable(state, state.selection.main, " ");
 }
 
-const clearingCells = EditorState.transactionFilter.of((typed) => {
-  const userEvent = typed.annotation(Transaction.userEvent) ?? "";
-  const { startState: state, effects, scrollIntoView } = typed;
-  const { main } = state.selection;
-  if (main.empty || !/^(delete|input$|input\.type)/.test(userEvent)) return typed;
-  const cleared = withinCells(state, main);
-  if (!cleared || !typed.docChanged) return typed;
-  const changes: ChangeSpec[] = [...cleared];
-  let anchor = main.from;
-  typed.changes.iterChanges((_from, _to, _start, _end, insert) => {
-    changes.unshift({ from: main.from, insert });
-    anchor += insert.length;
-  });
-  return { changes, selection: { anchor }, effects, scrollIntoView, userEvent };
-});
-
-function clearSelectedCells(view: EditorView) {
-  const { state } = view;
-  if (!state.readOnly && withinCells(state, state.selection.main))
-    view.dispatch(state.replaceSelection(""), { userEvent: "delete" });
+function clear(view: EditorView, changes: Stretch[]) {
+  view.dispatch({ changes, selection: { anchor: changes[0].from }, userEvent: "delete" });
 }
 
 export const cellBounds: Extension = [
@@ -83,13 +32,16 @@ export const cellBounds: Extension = [
     { mac: "Cmd-ArrowLeft", run: toEdge("from", false), shift: toEdge("from", true) },
     { mac: "Cmd-ArrowRight", run: toEdge("to", false), shift: toEdge("to", true) },
   ]),
-  clearingCells,
   EditorView.domEventObservers({
     // An input method would otherwise begin by having the browser delete the selection in its own way.
-    compositionstart: (_event, view) => clearSelectedCells(view),
+    compositionstart(_event, view) {
+      const gone = replaceable(view);
+      if (gone[0].to < view.state.selection.main.to) clear(view, gone);
+    },
     // Cells that are pasted take the place of those that are selected. Mere words go in the first.
     paste({ clipboardData }, view) {
-      if (/^[^\t]+$/.test(clipboardData?.getData("text/plain") ?? "")) clearSelectedCells(view);
+      const [gone, text] = [replaceable(view), clipboardData?.getData("text/plain") ?? ""];
+      if (gone.length > 1 && /^[^\t]+$/.test(text)) clear(view, gone);
     },
   }),
 ];

@@ -9,7 +9,7 @@ import {
   indentOf,
   isInList,
   isItem,
-  nextStyle,
+  type Item,
   PLAIN,
   type Style,
 } from "../format/styles";
@@ -137,12 +137,18 @@ export function toggleStyle(kind: "bullet" | "number" | "quote"): StateCommand {
 export function indent(by: 1 | -1): StateCommand {
   const move = (style: Style): Style => {
     if (!isItem(style)) return indentOf(style) ? indented(indentOf(style) + by) : style;
-    const depth = Math.min(DEEPEST, style.depth + by);
-    return depth < 0 ? PLAIN : { kind: style.kind, depth };
+    return atDepth(style, Math.min(DEEPEST, style.depth + by));
   };
   return command((state) =>
     isInList(styleOf(state, currentLine(state))) ? restyle(state, move) : undefined,
   );
+}
+
+/** An item that carries on after a gap does so at any depth, or the lists around it would start again. */
+function atDepth(item: Item, depth: number): Style {
+  if (depth < 0) return PLAIN;
+  const keepsStart = depth === item.depth || (item.kind === "number" && item.start === "+");
+  return keepsStart ? { ...item, depth } : { kind: item.kind, depth };
 }
 
 /** Has the first selected item start at a number, or carry on from the list before. */
@@ -154,22 +160,6 @@ export function startNumbering(start: number | "+"): StateCommand {
   );
 }
 
-/** Splits a paragraph. On an empty item or quotation it ends that instead. */
-export const newParagraph = command((state) => {
-  const [{ from, to }, line] = [state.selection.main, currentLine(state)];
-  const style = styleOf(state, line);
-  const isEmpty = from === to && !line.length && style.kind !== "picture";
-  if (isEmpty && (style.kind !== "plain" || style.indent)) return stepOut(line, style);
-  const keepsText = to < state.doc.lineAt(to).to;
-  const isTitle = style.kind === "heading" || style.kind === "picture";
-  const isPushedDown = isTitle && from === line.from && keepsText;
-  const goesOn = isPushedDown || (style.kind === "heading" && keepsText);
-  const spans = [styleSpan(from + 1, goesOn ? style : nextStyle(style))];
-  if (isPushedDown) spans.push(styleSpan(from, PLAIN));
-  const split = { changes: { from, to, insert: "\n" }, selection: { anchor: from + 1 } };
-  return { ...split, ...formatting(spans), userEvent: "input" };
-});
-
 /** Backspace at the start of an item, a quotation or a caption removes its style before any text. */
 export const removeStyle = command((state) => {
   const [{ from, empty }, line] = [state.selection.main, currentLine(state)];
@@ -179,9 +169,9 @@ export const removeStyle = command((state) => {
   return isDue ? stepOut(line, style) : undefined;
 });
 
-function stepOut(line: Line, style: Style): TransactionSpec {
-  const isNested = isItem(style) && style.depth > 0;
+/** Moves an item out by one level, and makes any other paragraph plain. */
+export function stepOut(line: Line, style: Style): TransactionSpec {
   return formatting([
-    styleSpan(line.from, isNested ? { kind: style.kind, depth: style.depth - 1 } : PLAIN),
+    styleSpan(line.from, isItem(style) ? atDepth(style, style.depth - 1) : PLAIN),
   ]);
 }

@@ -3,7 +3,7 @@
 import type { EditorState, TransactionSpec } from "@codemirror/state";
 import { type RichText, shiftSpans } from "../format/formatting";
 import { styledLines } from "../format/numbering";
-import { withinCells } from "./cell-bounds";
+import { deletable } from "./bounds";
 import { insertion } from "./insertion";
 import { formattingOf, numbering, styleSpan } from "./state";
 
@@ -11,12 +11,13 @@ import { formattingOf, numbering, styleSpan } from "./state";
 export function dragging(state: EditorState, at: number, isCopy: boolean) {
   const { from, to } = state.selection.main;
   const removal: TransactionSpec = {
-    changes: isCopy ? [] : (withinCells(state, { from, to }) ?? { from, to }),
+    changes: isCopy ? [] : deletable(state, { from, to }, ""),
   };
-  const removed = state.update(removal);
+  const removed = state.update({ ...removal, filter: false });
   const place = removed.changes.mapPos(at);
   const { spec, cautions } = insertion(removed.state, place, place, selected(state));
-  const [anchor, head] = [spec.changes.from, spec.selection.anchor];
+  const head = spec.selection.anchor;
+  const anchor = head - (removed.state.changes(spec.changes).newLength - removed.newDoc.length);
   const arrival = { ...spec, selection: { anchor, head }, sequential: true };
   const transaction = state.update(removal, { ...arrival, userEvent: "move.drop" });
   const numbers = numbersIn(state);
@@ -28,8 +29,13 @@ export function dragging(state: EditorState, at: number, isCopy: boolean) {
 function selected(state: EditorState): RichText {
   const [{ from, to }, formatting] = [state.selection.main, formattingOf(state)];
   const spans = formatting.spans(from + 1, to + 1).filter((it) => it.attribute !== "paragraph");
-  for (const [line, style] of styledLines(state.doc, formatting))
-    if (isTaken(state, line)) spans.push(styleSpan(state.doc.line(line).from, style));
+  for (const [number, style] of styledLines(state.doc, formatting)) {
+    if (!isTaken(state, number)) continue;
+    // Part of an item counts on in its list, whose start stays with the rest.
+    const line = state.doc.line(number);
+    const isPart = style.kind === "number" && to < line.to;
+    spans.push(styleSpan(line.from, isPart ? { ...style, start: "+" } : style));
+  }
   return { text: state.sliceDoc(from, to), spans: shiftSpans(spans, -from) };
 }
 

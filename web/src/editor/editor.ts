@@ -9,7 +9,7 @@ import {
   type Extension,
   type StateCommand,
   type Text,
-  type Transaction,
+  Transaction,
 } from "@codemirror/state";
 import { Decoration, EditorView, keymap, placeholder, type ViewUpdate } from "@codemirror/view";
 import { effect, type Signal, signal } from "@preact/signals";
@@ -25,7 +25,6 @@ import { type Screen, Writer } from "../text/writer";
 import { composition, disturbsComposition } from "./composition";
 import { type AtCursor, formattingAtCursor } from "./cursor";
 import { type Heading, headingsOf } from "./headings";
-import { notesInOrder } from "./footnotes";
 import { History } from "./history";
 import {
   authorship,
@@ -37,6 +36,7 @@ import {
   unsaved,
 } from "./marks";
 import { reading } from "./reader";
+import { editingRules } from "./rules";
 import { shortcuts } from "./shortcuts";
 import { explain, formatted, formattingOf, showFormatting, unedited } from "./state";
 import { addPictures, transfers } from "./transfers";
@@ -169,6 +169,20 @@ export class Editor implements Screen {
   }
 
   async comment(text: string) {
+    const { from: start, to: end } = this.subjectRange;
+    const words = this.view!.state.sliceDoc(start, Math.max(start, end));
+    if (words !== this.subject.peek()) {
+      this.subject.value = words;
+      if (words)
+        throw new Problem(
+          "conflict",
+          "the words have changed since you selected them",
+          "read them above, and send your comment again if it still fits",
+        );
+      this.dossier.notices.message.value =
+        "Your comment is not saved, since the words that you selected are gone. Select others to go on with it.";
+      throw new Problem("conflict", "nothing is selected");
+    }
     const settled = this.writer.settledAt([this.subjectRange.from, this.subjectRange.to]);
     if (!settled)
       throw new Problem("conflict", "the text is not saved yet", "try again once it is");
@@ -265,8 +279,10 @@ export class Editor implements Screen {
   }
 
   private replay(...[direction, state, dispatch]: Parameters<History["replay"]>): boolean {
-    if (!this.history.replay(direction, state, dispatch))
-      this.dossier.notices.message.value = `Nothing was changed. A colleague has since written there, and to ${direction} this could change how their words read or put them in another column. Try again to ${direction} your other changes.`;
+    const { message } = this.dossier.notices;
+    const refusal = `Nothing was changed. A colleague has since written there, and to ${direction} this could change how their words read or put them in another column. Try again to ${direction} your other changes.`;
+    if (!this.history.replay(direction, state, dispatch)) message.value = refusal;
+    else if (message.peek() === refusal) message.value = "";
     return true;
   }
 
@@ -286,11 +302,12 @@ export class Editor implements Screen {
       EditorView.domEventHandlers({ beforeinput: (event, view) => this.intercept(event, view) }),
       EditorView.contentAttributes.of({ spellcheck: "true" }),
       transfers(this.dossier),
-      notesInOrder,
+      editingRules,
       EditorState.transactionFilter.of((typed) => {
         const changes = typed.docChanged && wholePoints(typed.startState.doc, typed.changes);
         const { selection, effects } = typed;
-        return changes ? { changes, selection, effects, scrollIntoView: true } : typed;
+        const userEvent = typed.annotation(Transaction.userEvent);
+        return changes ? { changes, selection, effects, userEvent, scrollIntoView: true } : typed;
       }),
       EditorState.transactionExtender.of((typed) =>
         typed.docChanged && !typed.annotation(fromPeer) && this.writer.obstacle.peek()

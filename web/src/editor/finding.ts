@@ -6,13 +6,14 @@ import {
   search,
   searchKeymap,
   searchPanelOpen,
+  SearchQuery,
   setSearchQuery,
 } from "@codemirror/search";
 import { EditorState, type Extension } from "@codemirror/state";
 import { type EditorView, keymap, ViewPlugin, type ViewUpdate } from "@codemirror/view";
 import { coalesce } from "../peer/client";
 import { count } from "../words";
-import { PlainQuery } from "./plain-query";
+import { isInFigure, PlainQuery } from "./plain-query";
 
 /** So much is searched in a few milliseconds, after which keystrokes get their turn. */
 const COUNTED_AT_ONCE_UNITS = 50_000;
@@ -88,6 +89,10 @@ export const finding: Extension = [
   // The panel makes each query afresh, as one of CodeMirror's own.
   EditorState.transactionExtender.of(({ effects }) => {
     const query = effects.find((effect) => effect.is(setSearchQuery))?.value;
-    return query && !query.regexp ? { effects: setSearchQuery.of(new PlainQuery(query)) } : null;
+    if (!query) return null;
+    const test = (_match: string, state: EditorState, from: number, to: number) =>
+      !query.wholeWord || ![from, to].some((at) => isInFigure(state, at));
+    const own = query.regexp ? new SearchQuery({ ...query, test }) : new PlainQuery(query);
+    return { effects: setSearchQuery.of(own) };
   }),
 ];

@@ -3,7 +3,7 @@
 
 import { EditorState, type Transaction, type TransactionSpec } from "@codemirror/state";
 import { EditorView } from "@codemirror/view";
-import { shiftSpans, type Span } from "../format/formatting";
+import { EMPHASES, shiftSpans, type Span } from "../format/formatting";
 import { styledLines } from "../format/numbering";
 import { NOTE_SIGN, newNoteLabel, spellStyle } from "../format/styles";
 import { command, currentLine, formatting } from "./commands";
@@ -36,6 +36,7 @@ export const insertFootnote = command((state) => {
     ...formatting([
       { attribute: "note", from: to + 1, to: to + 2, value: label },
       styleSpan(start, { kind: "note", label }),
+      ...EMPHASES.map((attribute) => ({ attribute, from: start, to: start + 1, value: "" })),
     ]),
   };
 });

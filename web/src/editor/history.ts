@@ -10,32 +10,28 @@ import {
   type ChangeSpec,
   type EditorSelection,
   type EditorState,
-  type Line,
   MapMode,
   type Text,
   type Transaction,
 } from "@codemirror/state";
 import { mapSpans, type Span } from "../format/formatting";
-import { formatted, formattingOf, styleOf, wantFormats } from "./state";
+import { formatted, formattingOf, wantFormats } from "./state";
+import {
+  haveColumnsChanged,
+  type Headings,
+  headingsAbove,
+  mayGarble,
+  type Place,
+  placesOf,
+  strandsWords,
+} from "./undo-hazards";
 
 const DEPTH = 500;
 /** Keystrokes that are closer together than this are undone together. */
 const BURST_MS = 500;
-/** How far the words beside an edit are taken to reach. */
-const WORD_LENGTH = 40;
-/** Matches where a NUL has been put inside a word or a figure. */
-const MID_WORD = /[\p{L}\p{N}][.,]?\0[.,]?[\p{L}\p{N}]/u;
 
 type Direction = "undo" | "redo";
 const replayed = Annotation.define<Direction>();
-
-type Place = [from: number, to: number];
-
-interface Headings {
-  words: string[];
-  /** Where each tab between them is. One is null once it has been deleted, with its column. */
-  tabs: (number | null)[];
-}
 
 /** What takes one edit back. */
 interface Entry {
@@ -55,6 +51,15 @@ interface Entry {
   headings?: Headings;
   /** Whether someone else has changed the text in one of those places. */
   isBuiltOn?: boolean;
+  /** What others have written in the text that it takes away, or right beside that. */
+  theirs: Place[];
+  /** The words that it was to take away, and their striking. */
+  takes: string;
+  striking: Span[];
+  /** Whether someone else has deleted any of those. */
+  isCutInto?: boolean;
+  /** Whether it is one half of a move whose other half has had to stay. */
+  isHalf?: boolean;
 }
 
 export class History {
@@ -82,6 +87,9 @@ export class History {
       top.spans = [...mapSpans(entry.spans, top.changes), ...top.spans];
       top.set = [...mapSpans(top.set, transaction.changes), ...entry.set];
       top.changes = entry.changes.compose(top.changes);
+      top.theirs = mapPlaces(top.theirs, transaction.changes);
+      top.takes = wordsTaken(top.changes, transaction.newDoc);
+      top.striking = [...mapSpans(top.striking, transaction.changes), ...entry.striking];
       top.places = placesOf(top.changes, transaction.newDoc);
       top.headings = headingsAbove(transaction.state, top.changes);
     } else if (stack.push(entry) > DEPTH) stack.shift();
@@ -90,7 +98,8 @@ export class History {
   /** Adds a step that changes nothing here, and whose undoing calls `takeBack`. */
   recordChoice({ doc, selection }: EditorState, takeBack: () => void) {
     const changes = ChangeSet.empty(doc.length);
-    this.stacks.undo.push({ changes, spans: [], set: [], places: [], selection, takeBack });
+    const nothing = { spans: [], set: [], places: [], theirs: [], takes: "", striking: [] };
+    this.stacks.undo.push({ ...nothing, changes, selection, takeBack });
   }
 
   /** Takes note of somebody else's change. */
@@ -107,13 +116,17 @@ export class History {
     stack.pop();
     const { changes, spans, selection, takeBack, owed } = entry;
     if (owed) mapTop(stack, owed);
-    if ((entry.isBuiltOn && mayGarble(state, entry)) || haveColumnsChanged(state, entry)) {
+    // If the words were moved, this puts them back where they came from.
+    const origin = [...stack, entry].findLast(
+      (it) => entry.takes && wordsGiven(it.changes) === entry.takes,
+    );
+    if (isUnsafe(state, entry, !!origin)) {
+      if (origin) origin.isHalf = true;
       // The edit stays, as if a colleague had made it, so that those before it can still be undone.
       mapTop(stack, changes.invertedDesc);
       return false;
     }
     if (takeBack) takeBack();
-    else if (changes.empty && !spans.length) return this.replay(direction, state, dispatch);
     else {
       const theirs = mapSpans(restyledSince(state, entry.set), changes);
       const [effects, annotations] = [
@@ -127,20 +140,64 @@ export class History {
   }
 }
 
+function isUnsafe(state: EditorState, entry: Entry, isMove: boolean): boolean {
+  const { changes, spans, takeBack, isCutInto } = entry;
+  const hasNothingLeft = changes.empty && !takeBack && (isCutInto || !spans.length);
+  const losesTheirChange = isMove && (isCutInto || restyledSince(state, entry.striking).length > 0);
+  return (
+    hasNothingLeft ||
+    losesTheirChange ||
+    entry.isHalf ||
+    (entry.isBuiltOn && mayGarble(state, changes, entry.places)) ||
+    strandsWords(state.doc, changes, entry.theirs) ||
+    haveColumnsChanged(state, changes, entry.headings)
+  );
+}
+
+/** What some changes delete, without the spaces and breaks, which a paste may add. */
+function wordsTaken(changes: ChangeSet, doc: Text): string {
+  return wordsGiven(changes.invert(doc));
+}
+
+/** The same for what they insert. */
+function wordsGiven(changes: ChangeSet): string {
+  let words = "";
+  changes.iterChanges((_from, _to, _start, _end, text) => (words += text.toString()));
+  return words.replace(/\s+/g, "");
+}
+
+function mapPlaces(places: Place[], changes: ChangeDesc): Place[] {
+  const mapped = places.map(([from, to]): Place => [
+    changes.mapPos(from, 1),
+    changes.mapPos(to, -1),
+  ]);
+  return mapped.filter(([from, to]) => from < to);
+}
+
 function inverseOf({ changes: typed, startState, state }: Transaction): Entry {
   const changes = withHeads(typed, startState.doc);
   const [before, inverse] = [formattingOf(startState), changes.invert(startState.doc)];
-  const { set } = state.field(formatted);
+  const [set, striking] = [[...state.field(formatted).set], [] as Span[]];
   const overwritten = mapSpans(set, inverse);
   const spans = overwritten.flatMap(({ attribute, from, to }) =>
     before.spans(from, to, [attribute]),
   );
-  changes.iterChangedRanges((from, to) => {
+  const after = formattingOf(state);
+  changes.iterChangedRanges((from, to, start, end) => {
     for (const span of before.spans(from + 1, to + 1)) spans.push(span);
+    for (const span of after.spans(start + 1, end + 1, ["strike"])) striking.push(span);
+  });
+  // Lines that come or go at the start of a line would otherwise restyle it, as they do when typed.
+  typed.iterChangedRanges((from, to, start, end) => {
+    const [old, now] = [startState.doc.lineAt(from), state.doc.lineAt(start)];
+    if (from > old.from || (to <= old.to && end <= now.to)) return;
+    for (const at of [from, to]) spans.push(...before.spans(at, at + 1, ["paragraph"]));
+    set.push(...after.spans(start, start + 1, ["paragraph"]));
   });
   const places = placesOf(inverse, state.doc);
   const headings = headingsAbove(state, inverse);
-  return { changes: inverse, spans, set, places, headings, selection: startState.selection };
+  const [takes, { selection }] = [wordsGiven(changes), startState];
+  return { changes: inverse, spans, set, places, headings, selection, theirs: [], takes, striking };
 }
 
 /**
@@ -159,42 +216,6 @@ function withHeads(changes: ChangeSet, doc: Text): ChangeSet {
   return ChangeSet.of(moved, doc.length);
 }
 
-/** The headings of the table to which some changes would add a row, if they would. */
-function headingsAbove(state: EditorState, changes: ChangeSet): Headings | undefined {
-  let first: Line | undefined;
-  const isRow = (number: number) => styleOf(state, state.doc.line(number)).kind === "row";
-  changes.iterChanges((from, _to, _start, _end, restored) => {
-    if (!/\n.*\t/.test(restored.toString())) return;
-    for (let { number } = state.doc.lineAt(from); number && isRow(number); number--)
-      first = state.doc.line(number);
-  });
-  if (!first) return;
-  const { from, text } = first;
-  return {
-    words: text.split("\t"),
-    tabs: Array.from(text.matchAll(/\t/g), (it) => from + it.index),
-  };
-}
-
-/** Whether a row that an entry brings back would have its figures under other headings. One may have been reworded. */
-function haveColumnsChanged(state: EditorState, { headings, changes }: Entry): boolean {
-  const now = headings && headingsAbove(state, changes)?.words;
-  if (!now) return false;
-  const { words, tabs } = headings;
-  const hasMoved = (it: string, index: number) => it && it !== now[index] && now.includes(it);
-  return now.length !== words.length || tabs.includes(null) || words.some(hasMoved);
-}
-
-function placesOf(changes: ChangeDesc, doc: Text): Place[] {
-  const places: Place[] = [];
-  changes.iterChangedRanges((from, to) => {
-    const before = doc.sliceString(Math.max(0, from - WORD_LENGTH), from);
-    const after = doc.sliceString(to, to + WORD_LENGTH);
-    places.push([from - /\S* *$/.exec(before)![0].length, to + /^ *\S*/.exec(after)![0].length]);
-  });
-  return places;
-}
-
 function mapTop(stack: Entry[], theirs: ChangeDesc) {
   const top = stack.at(-1);
   if (!top) return;
@@ -205,34 +226,22 @@ function mapTop(stack: Entry[], theirs: ChangeDesc) {
     top.headings.tabs = top.headings.tabs.map((at) =>
       at === null ? at : theirs.mapPos(at, 1, MapMode.TrackAfter),
     );
+  const taken: Place[] = [];
+  top.changes.iterChangedRanges((from, to) => from < to && taken.push([from, to]));
+  // Their words grow as they type on at either end.
+  top.theirs = top.theirs.map(([from, to]) => [theirs.mapPos(from, -1), theirs.mapPos(to, 1)]);
+  theirs.iterChangedRanges((from, to, start, end) => {
+    top.isCutInto ||= from < to && taken.some((it) => from < it[1] && it[0] < to);
+    const isKnown = top.theirs.some((it) => it[0] <= start && end <= it[1]);
+    if (start < end && !isKnown && taken.some((it) => from <= it[1] && it[0] <= to))
+      top.theirs.push([start, end]);
+  });
+  top.striking = mapSpans(top.striking, theirs);
   top.changes = top.changes.map(theirs);
   top.spans = mapSpans(top.spans, beneath);
   top.set = mapSpans(top.set, theirs);
   top.selection = top.selection.map(beneath);
   top.owed = top.owed?.composeDesc(beneath) ?? beneath;
-}
-
-/**
- * Whether an entry could make a colleague's words beside it read as nobody meant. It could if it
- * brings back less than whole lines, cuts a word, or takes away what parts two words or two cells.
- */
-function mayGarble(state: EditorState, { changes, places }: Entry): boolean {
-  // A line that a colleague has begun there may be the very one that would come back.
-  const hasNewLine = places.some(([from, to]) => state.sliceDoc(from, to).includes("\n"));
-  let garbles = false;
-  const result = changes.apply(state.doc);
-  const isMidWord = (at: number) =>
-    MID_WORD.test(`${state.sliceDoc(Math.max(0, at - 3), at)}\0${state.sliceDoc(at, at + 3)}`);
-  changes.iterChanges((from, to, start, end, restored) => {
-    const [gone, line] = [state.sliceDoc(from, to), state.doc.lineAt(from)];
-    // Whole lines garble nothing, but for rows, whose headings may have changed.
-    const areLines = from === line.to && /^\n[^\t]*$/.test(restored.toString());
-    if (!gone && !hasNewLine && areLines) return;
-    const joinsCells = gone.split("\n")[0].includes("\t") && styleOf(state, line).kind === "row";
-    const joinsWords = start > 0 && /^\S\S$/.test(result.sliceString(start - 1, start + 1));
-    garbles ||= start < end || joinsCells || joinsWords || [from, to].some(isMidWord);
-  });
-  return garbles;
 }
 
 /** The present formatting, wherever someone else has changed what an edit set. */

@@ -1,24 +1,124 @@
 // Where pasted or dropped text goes, so that the text around it keeps its columns and its numbers.
 
-import type { EditorState, Line, TransactionSpec } from "@codemirror/state";
+import type { ChangeSpec, EditorState, Line, TransactionSpec } from "@codemirror/state";
 import { ATTRIBUTES, type RichText, shiftSpans, type Span } from "../format/formatting";
 import { styledLines } from "../format/numbering";
-import { isItem, PLAIN, parseStyle, spellStyle, type Style } from "../format/styles";
+import { indentOf, isItem, PLAIN, parseStyle, spellStyle, type Style } from "../format/styles";
+import { breaksIn, deletable, type Stretch } from "./bounds";
 import { formattingOf, numbering, styleOf, styleSpan, wantFormats } from "./state";
 import { cellsOf } from "./tables";
 
 /** The styles of the paragraphs that never run into the words beside them. */
 const OWN_LINE = /^(number|row|note|picture)/;
+/** Those that cannot be made part of a footnote. */
+const BODY_ONLY = /^(number|row|picture)/;
 
 export interface Insertion {
-  spec: Replacement;
+  spec: Omit<Replacement, "changes"> & { changes: ChangeSpec };
   /** What the user should be told of how it went in. */
   cautions: string[];
 }
 
 /** Puts formatted text in place of a range, or beside the row that it would have split. */
 export function insertion(state: EditorState, from: number, to: number, rich: RichText): Insertion {
-  if (isInRow(state, from, to)) return intoRow(state, from, to, rich);
+  const gone = deletable(state, { from, to }, rich.text);
+  const isInLine = to <= state.doc.lineAt(from).to;
+  if (gone.length > 1 && !(isInLine && rich.text.includes("\t")))
+    return acrossBounds(state, gone, rich);
+  const end = isInLine ? to : gone[0].to;
+  const { spec, cautions } = (isInRow(state, from, end) ? intoRow : intoText)(
+    state,
+    from,
+    end,
+    rich,
+  );
+  return { spec, cautions: [...cautions, ...cautionsOnNotes(state, from, rich, spec)] };
+}
+
+/** Cells take the place of as many in the same shape. Anything else goes in where the emptied stretches begin. */
+function acrossBounds(state: EditorState, gone: Stretch[], rich: RichText): Insertion {
+  const [{ from }, { to }] = [gone[0], gone.at(-1)!];
+  const [first, last] = [state.doc.lineAt(from), state.doc.lineAt(to)];
+  // A copy of parts of rows is filled up with empty cells.
+  const [lead, trail] = [state.sliceDoc(first.from, from), state.sliceDoc(to, last.to)].map(
+    breaksIn,
+  );
+  const isFilled = rich.text.startsWith(lead) && rich.text.endsWith(trail);
+  const forms = [sliceOf(rich, 0, rich.text.replace(/\n$/, "").length)];
+  if (isFilled) forms.push(sliceOf(rich, lead.length, rich.text.length - trail.length));
+  const fitting = forms.find(({ text }) => breaksIn(text) === breaksIn(state.sliceDoc(from, to)));
+  if (fitting) {
+    const styles = Array.from(fitting.text.matchAll(/\n/g), ({ index }, nth) =>
+      styleSpan(index + 1, styleOf(state, state.doc.line(first.number + nth + 1))),
+    );
+    const spans = [...fitting.spans.filter((it) => it.attribute !== "paragraph"), ...styles];
+    const effects = [
+      wantFormats.of([...unformatted(from, fitting.text), ...shiftSpans(spans, from)]),
+    ];
+    const [changes, anchor] = [{ from, to, insert: fitting.text }, from + fitting.text.length];
+    return {
+      spec: { changes, selection: { anchor }, effects, scrollIntoView: true },
+      cautions: [],
+    };
+  }
+  const emptied = state.update({ changes: gone, filter: false });
+  const { spec, cautions } = insertion(emptied.state, from, from, rich);
+  const changes = emptied.changes.compose(emptied.state.changes(spec.changes));
+  return { spec: { ...spec, changes }, cautions };
+}
+
+function sliceOf({ text, spans }: RichText, from: number, to: number): RichText {
+  const cut = spans.map((it) => ({
+    ...it,
+    from: Math.max(it.from, from + 1),
+    to: Math.min(it.to, to + 1),
+  }));
+  return {
+    text: text.slice(from, to),
+    spans: shiftSpans(
+      cut.filter((it) => it.from < it.to),
+      -from,
+    ),
+  };
+}
+
+/** What clears a text that is put at a position of all formatting. */
+function unformatted(at: number, { length }: string): Span[] {
+  return ATTRIBUTES.map((attribute) => ({
+    attribute,
+    from: at + 1,
+    to: at + length + 1,
+    value: "",
+  }));
+}
+
+function cautionsOnNotes(
+  state: EditorState,
+  at: number,
+  { text, spans }: RichText,
+  spec: TransactionSpec,
+): string[] {
+  const cautions = [];
+  const isInNote =
+    styleOf(state, state.doc.lineAt(at)).kind === "note" && !goesAbove(state, at, at, text);
+  if (isInNote && spans.some((it) => it.attribute === "paragraph" && BODY_ONLY.test(it.value)))
+    cautions.push(
+      "A footnote cannot hold numbered items, rows or pictures, so those are part of the main text.",
+    );
+  const references = spans.filter((it) => it.attribute === "note" && it.value);
+  if (!references.length) return cautions;
+  const after = state.update(spec).state;
+  const styles = new Set(
+    styledLines(after.doc, formattingOf(after)).map(([, it]) => spellStyle(it)),
+  );
+  if (references.some(({ value }) => !styles.has(`note ${value}`)))
+    cautions.push(
+      "It refers to a footnote whose text was left out. Copy that along with it, or add the footnote again.",
+    );
+  return cautions;
+}
+
+function intoText(state: EditorState, from: number, to: number, rich: RichText): Insertion {
   const plain = replacement(state, from, to, rich);
   const told = losesItsNumber(state, from, to, rich, plain)
     ? ["It is numbered as part of the list that it joined."]
@@ -60,7 +160,10 @@ function losesItsNumber(
 
 /** Whether some characters would split the row that a range is in, if they went in as they are. */
 export function wouldSplitRow(state: EditorState, from: number, to: number, text: string): boolean {
-  return /[\t\n]/.test(text) && isInRow(state, from, to);
+  const cutsRow =
+    isInRow(state, from, to) ||
+    (to > state.doc.lineAt(from).to && deletable(state, { from, to }, text).length > 1);
+  return /[\t\n]/.test(text) && cutsRow;
 }
 
 /** Whether a range is within a row, and leaves some other cell of it standing. */
@@ -98,11 +201,17 @@ function intoRow(state: EditorState, from: number, to: number, rich: RichText): 
 }
 
 /** Puts text above or below a row. Each of its lines that has no style is a row too. */
-function beside(state: EditorState, row: Line, isAbove: boolean, { text, spans }: RichText) {
-  const starts = [0, ...Array.from(text.matchAll(/\n/g), ({ index }) => index + 1)];
-  const styled = [...starts.map((start) => styleSpan(start, { kind: "row" })), ...spans];
+function beside(state: EditorState, row: Line, isAbove: boolean, rich: RichText) {
+  const { text, spans } = continuing(rich, { kind: "row" });
+  const styled = [styleSpan(0, { kind: "row" }), ...spans];
   const at = isAbove ? row.from : row.to;
   return replacement(state, at, at, { text, spans: styled });
+}
+
+/** Gives a style to each line after the first that has none. */
+function continuing({ text, spans }: RichText, style: Style): RichText {
+  const styles = Array.from(text.matchAll(/\n/g), ({ index }) => styleSpan(index + 1, style));
+  return { text, spans: [...styles, ...spans.filter(({ value }) => value)] };
 }
 
 /** The number of each item that has words after a place, by its line. */
@@ -147,17 +256,15 @@ function replacement(state: EditorState, from: number, to: number, rich: RichTex
   // A picture stands before its caption, as words would.
   const isCaption = around.kind === "picture" && to === line.to;
   const isAtStart = from === line.from && !isCaption;
-  const { text, spans } = setApart(fitted, !isAtStart || isInNote, to < last.to);
+  const apart = setApart(fitted, !isAtStart || isInNote, to < last.to);
+  const isSetOff = around.kind === "quote" || indentOf(around) > 0;
+  const goesOn =
+    isInNote || (isSetOff && !isAbove && to <= line.to && !spellStyle(firstStyleOf(rich)));
+  const { text, spans } = goesOn ? continuing(apart, around) : apart;
   const end = from + text.length;
-  const cleared = ATTRIBUTES.map((attribute): Span => ({
-    attribute,
-    from: from + 1,
-    to: end + 1,
-    value: "",
-  }));
   // The first paragraph brings its style only to the start of a line.
   const own = shiftSpans(spans, from).filter((span) => span.from > from || isAtStart);
-  const wanted = [...cleared, ...(isAbove ? [styleSpan(from, PLAIN)] : []), ...own];
+  const wanted = [...unformatted(from, text), ...(isAbove ? [styleSpan(from, PLAIN)] : []), ...own];
   // Whatever followed on the line keeps its style.
   const lastStart = from + text.lastIndexOf("\n") + 1;
   const hasOwnStyle = own.some((span) => span.attribute === "paragraph" && span.from === from);
@@ -229,15 +336,15 @@ function forBody(
 }
 
 /**
- * A footnote would be cut off from its reference if it took the style of what is put in it. So the first
+ * A footnote would be cut off from its reference if it took the style of what is put in it. So each
  * paragraph becomes part of it, unless that is an item, a row or a picture, and so does any footnote that
  * comes without its own reference.
  */
 function forNote({ text, spans }: RichText, note: Style): RichText {
   const referred = spans.filter((it) => it.attribute === "note").map((it) => `note ${it.value}`);
-  const isAbsorbed = ({ attribute, from, value }: Span) =>
+  const isAbsorbed = ({ attribute, value }: Span) =>
     attribute === "paragraph" &&
-    (value.startsWith("note ") ? !referred.includes(value) : !from && !OWN_LINE.test(value));
+    (value.startsWith("note ") ? !referred.includes(value) : !BODY_ONLY.test(value));
   const absorbed = spans.filter((it) => it.from > 0 && isAbsorbed(it));
   const others = spans.filter((it) => !isAbsorbed(it));
   return { text, spans: [...others, ...absorbed.map(({ from }) => styleSpan(from, note))] };

@@ -89,7 +89,15 @@ export class PlainQuery extends SearchQuery {
   }
 }
 
+/** Whether a position is beside a separator within one figure, as in 1,000 or 4.2. */
+export function isInFigure(state: EditorState, at: number): boolean {
+  return /\p{Nd}[.,'’٫٬\u00a0\u2009\u202f]\p{Nd}/u.test(
+    state.sliceDoc(Math.max(0, at - 2), at + 2),
+  );
+}
+
 function isInWord(state: EditorState, at: number): boolean {
+  if (isInFigure(state, at)) return true;
   const before = [...state.sliceDoc(Math.max(0, at - 2), at)].at(-1);
   const [after] = state.sliceDoc(at, at + 2);
   return [before, after].every((it) => it && state.charCategorizer(at)(it) === CharCategory.Word);

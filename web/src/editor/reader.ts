@@ -13,7 +13,6 @@ import { lineEndings } from "./line-endings";
 import { loadingPictures, pictureSource } from "./pictures";
 import { pointingInTables } from "./pointing";
 import { copying } from "./transfers";
-import { keepingPictures } from "./keeping-pictures";
 import { wholeRows } from "./whole-rows";
 
 export function reading(label: string, dossier: Dossier, pictures: Pictures): Extension {
@@ -32,7 +31,6 @@ export function reading(label: string, dossier: Dossier, pictures: Pictures): Ex
     followingReferences,
     pointingInTables,
     cellBounds,
-    keepingPictures,
     copying(dossier),
   ];
 }

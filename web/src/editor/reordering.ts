@@ -2,7 +2,7 @@
 
 import type { EditorState } from "@codemirror/state";
 import { shiftSpans, type Span } from "../format/formatting";
-import { isItem, type Style } from "../format/styles";
+import { indentOf, isItem, PLAIN, type Style } from "../format/styles";
 import { command, formatting } from "./commands";
 import { formattingOf, styleOf, styleSpan } from "./state";
 
@@ -53,14 +53,18 @@ function styleAt(state: EditorState, line: number): Style {
   return styleOf(state, state.doc.line(line));
 }
 
+/** A clause's later paragraphs are deeper than the clause, and not as deep as its sub-clauses. */
 function depthAt(state: EditorState, line: number): number {
-  const style = line >= 1 && line <= state.doc.lines ? styleAt(state, line) : undefined;
-  return style && isItem(style) ? style.depth : -1;
+  const style = line >= 1 && line <= state.doc.lines ? styleAt(state, line) : PLAIN;
+  return isItem(style) ? style.depth : indentOf(style) - 0.5;
 }
 
+/** Some lines, with all that is under the items among them. */
 function withSubItems(state: EditorState, [first, last]: Lines): Lines {
-  const depth = depthAt(state, first);
-  while (depth >= 0 && depthAt(state, last + 1) > depth) last++;
+  let depth = Infinity;
+  for (let line = last; line >= first && depthAt(state, line) >= 0; line--)
+    if (isItem(styleAt(state, line))) depth = Math.min(depth, depthAt(state, line));
+  while (depthAt(state, last + 1) > depth) last++;
   return [first, last];
 }
 
@@ -72,11 +76,15 @@ function neighbour(state: EditorState, [first, last]: Lines, direction: -1 | 1):
   const [ownKind, kind] = [kindAt(near - direction), kindAt(near)];
   if (!kind || kind === "note" || ownKind === "note" || (ownKind === "row" && kind !== "row"))
     return;
-  const depth = Math.max(0, depthAt(state, first));
+  const kinds = Array.from({ length: last - first + 1 }, (_, index) => kindAt(first + index));
+  const rear = direction < 0 ? last : first;
+  const splitsTable = kindAt(rear) === "row" && kindAt(rear - direction) === "row";
+  if (kinds.some((it) => it !== "row") && (splitsTable || ownKind === "row")) return;
+  const depth = Math.ceil(depthAt(state, first));
   let far = near;
   if (kind === "row" && ownKind !== "row")
     while (kindAt(far + direction) === "row") far += direction;
-  else if (direction < 0) while (depthAt(state, far) > depth && far > 1) far--;
+  else if (direction < 0) while (depthAt(state, far) > depth && depthAt(state, far - 1) >= 0) far--;
   else if (depthAt(state, near) >= depth) [, far] = withSubItems(state, [near, near]);
   return direction < 0 ? [far, near] : [near, far];
 }

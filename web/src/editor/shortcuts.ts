@@ -5,15 +5,15 @@ import { PLAIN } from "../format/styles";
 import {
   clearFormatting,
   indent,
-  newParagraph,
   removeStyle,
   setStyle,
   toggleEmphasis,
   toggleStyle,
 } from "./commands";
+import { newParagraph } from "./enter";
 import { insertFootnote, leaveFootnote } from "./footnotes";
 import { movePast } from "./reordering";
-import { enterCell, keepCells, moveByCell } from "./tables";
+import { deleteEmptyRow, enterCell, moveByCell } from "./tables";
 
 const formats: KeyBinding[] = [
   { key: "Mod-b", run: toggleEmphasis("bold") },
@@ -41,9 +41,9 @@ export const shortcuts: KeyBinding[] = [
   { key: "Enter", run: newParagraph, shift: newParagraph },
   { key: "Tab", run: moveByCell(1), shift: moveByCell(-1) },
   { key: "Tab", run: indent(1), shift: indent(-1) },
-  ...["", "Shift-", "Mod-", "Alt-"].flatMap((held) => [
-    { key: `${held}Backspace`, run: keepCells(-1) },
-    { key: `${held}Delete`, run: keepCells(1) },
-  ]),
+  ...["", "Shift-", "Mod-", "Alt-"].map((held) => ({
+    key: `${held}Backspace`,
+    run: deleteEmptyRow,
+  })),
   { key: "Backspace", run: removeStyle },
 ];

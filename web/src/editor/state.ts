@@ -9,7 +9,7 @@ import {
 } from "@codemirror/state";
 import { EMPHASES, type Emphasis, Formatting, type Span } from "../format/formatting";
 import { type Numbering, numberingOf } from "../format/numbering";
-import { NOTE_SIGN, nextStyle, parseStyle, spellStyle, type Style } from "../format/styles";
+import { NOTE_SIGN, nextStyle, PLAIN, parseStyle, spellStyle, type Style } from "../format/styles";
 
 /** How the user wants some slots formatted, in the text after the transaction. */
 export const wantFormats = StateEffect.define<readonly Span[]>();
@@ -82,7 +82,8 @@ export function styleSpan(start: number, style: Style): Span {
 /** An emphasis of text that is typed in place of a range. */
 export function emphasisAt(state: EditorState, emphasis: Emphasis, from: number, to: number) {
   const line = state.doc.lineAt(from);
-  const followsNext = from < to || (from === line.from && line.length > 0);
+  const startsCell = /^\t[^\t\n]$/.test(state.sliceDoc(Math.max(0, from - 1), from + 1));
+  const followsNext = from < to || startsCell || (from === line.from && line.length > 0);
   const { next, formatting } = state.field(formatted);
   return next[emphasis] ?? formatting.at(emphasis, from + Number(followsNext));
 }
@@ -92,8 +93,16 @@ function spansToSet(transaction: Transaction, guessed: Formatting, wanted: Span[
   const typed: Span[] = [];
   const doubtful: Span[] = [];
   const { startState: state } = transaction;
+  const isCarried = ["input.paste", "input.drop"].some((it) => transaction.isUserEvent(it));
+  const isTyped = transaction.isUserEvent("input") && !isCarried;
   transaction.changes.iterChanges((from, to, start, end, inserted) => {
     const [line, last] = [state.doc.lineAt(from), state.doc.lineAt(to)];
+    // Words in the place of whole rows are no row.
+    const takesRow = from === line.from && to >= line.to && line.text.includes("\t");
+    const isWords =
+      (start < end || to > line.to) && !transaction.newDoc.lineAt(start).text.includes("\t");
+    const own = takesRow && isWords && styleOf(state, line).kind === "row" ? PLAIN : undefined;
+    if (own) typed.push(styleSpan(start, own));
     if (start === end) {
       // A paragraph keeps its style when all that was before it on the joined line has gone.
       const isLeft = to < last.to || (to === last.from && to < state.doc.length);
@@ -104,10 +113,12 @@ function spansToSet(transaction: Transaction, guessed: Formatting, wanted: Span[
     const slots = { from: start + 1, to: end + 1 };
     for (const attribute of EMPHASES)
       typed.push({ attribute, ...slots, value: emphasisAt(state, attribute, from, to) });
+    // Striking changes what words mean, so a paste or a new cell never takes it from a neighbour.
+    if (!isTyped) typed.push({ attribute: "strike", ...slots, value: "" });
     const [link, ...otherLinks] = formattingOf(state).spans(from + 1, to + 1, ["link"]);
     // Words that replace some of a link's, or all, are part of it.
     if (from < to && link.value && !otherLinks.length) typed.push({ ...link, ...slots });
-    const style = nextStyle(styleOf(state, line));
+    const style = nextStyle(own ?? styleOf(state, line));
     for (let number = 2; inserted.lines >= number && style.kind !== "plain"; number++)
       typed.push(styleSpan(start + inserted.line(number).from, style));
     // Lines that go in at the start of a heading or a caption push it down, and are not that themselves.
@@ -143,7 +154,7 @@ function spansToSet(transaction: Transaction, guessed: Formatting, wanted: Span[
 /** Differs from every value that is wanted. */
 const UNKNOWN = "\0";
 
-function changesLinesOrNotes({ changes, startState: { doc } }: Transaction): boolean {
+export function changesLinesOrNotes({ changes, startState: { doc } }: Transaction): boolean {
   let isChanged = false;
   changes.iterChanges((from, to, _start, _end, inserted) => {
     const touched = doc.sliceString(from, to) + inserted.toString();

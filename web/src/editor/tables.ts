@@ -32,7 +32,7 @@ export function cellsOf(state: EditorState, line: Line): Cell[] | undefined {
   return cells.length <= MOST_CELLS ? cells : undefined;
 }
 
-function rowAt(state: EditorState, number: number): Cell[] | undefined {
+export function rowAt(state: EditorState, number: number): Cell[] | undefined {
   return number >= 1 && number <= state.doc.lines
     ? cellsOf(state, state.doc.line(number))
     : undefined;
@@ -68,9 +68,10 @@ export const insertTable = command((state) => {
   };
 });
 
-function rowBelow({ line, cells }: Place): TransactionSpec {
+/** Adds an empty row, and goes to one of its cells. */
+function rowBelow({ line, cells }: Place, column = 0): TransactionSpec {
   const changes = { from: line.to, insert: `\n${emptyRow(cells.length)}` };
-  return { changes, selection: { anchor: line.to + 1 } };
+  return { changes, selection: { anchor: line.to + 1 + column } };
 }
 
 export const addRow = inTable((_state, place) => rowBelow(place));
@@ -119,22 +120,15 @@ export const enterCell = inTable((state, place) => {
   const { line, column } = place;
   const below = rowAt(state, line.number + 1);
   if (below) return { selection: { anchor: (below[column] ?? below.at(-1)).to } };
-  if (line.text.trim()) return rowBelow(place);
+  if (line.text.trim()) return rowBelow(place, column);
   return {
     changes: { from: line.from, to: line.to },
     ...formatting([styleSpan(line.from, PLAIN)]),
   };
 });
 
-/** Keeps Backspace and Delete from joining two cells, or a row to a paragraph with text in it. */
-export function keepCells(by: 1 | -1): StateCommand {
-  return (target) => {
-    const { state } = target;
-    const [{ from, empty }, line] = [state.selection.main, currentLine(state)];
-    if (!empty) return false;
-    const [cells, beside] = [cellsOf(state, line), rowAt(state, line.number + by)];
-    if (!cells) return !!beside && line.length > 0 && from === (by > 0 ? line.to : line.from);
-    if (by < 0 && from === line.from && !line.text.trim()) return deleteRow(target);
-    return cells.some((cell) => from === (by > 0 ? cell.to : cell.from));
-  };
-}
+/** Backspace at the start of an empty row removes it. */
+export const deleteEmptyRow: StateCommand = (target) => {
+  const [{ from, empty }, line] = [target.state.selection.main, currentLine(target.state)];
+  return empty && from === line.from && !line.text.trim() && deleteRow(target);
+};

@@ -10,7 +10,7 @@ import { toHtml } from "../export/html";
 import { describeMarksLeftOut } from "../export/marks";
 import { paragraphsOf } from "../export/paragraphs";
 import { type RichText, shiftSpans, type Span } from "../format/formatting";
-import { PLAIN } from "../format/styles";
+import { exhibitAt, PLAIN, parseStyle } from "../format/styles";
 import { readDocuments } from "../import/files";
 import { fromHtml } from "../import/html";
 import { describeLosses } from "../import/losses";
@@ -24,6 +24,8 @@ import { formattingOf, styleOf } from "./state";
 
 const UNKNOWN_NUMBERS =
   "Check its numbers: a browser does not say where in a list a copy began, so these count from the list’s start.";
+const FOREIGN_EXHIBITS =
+  "Its pictures and linked exhibits were left out, since they belong to another dossier. Add those files here, and put them in again.";
 
 /** The line that was last copied here with nothing selected, which is pasted above the cursor's line. */
 let copiedLine: string | undefined;
@@ -141,8 +143,24 @@ function insertCarried(
     ...(isOurs ? insert(view, from, to, isRich ? rich : plain, `input.${how}`) : []),
     ...(rich.text ? describeLosses(rich.losses) : []),
   ];
-  caution(dossier, how === "paste" ? "pasted" : "dropped", cautions);
+  const done = how === "paste" ? "pasted" : "dropped";
+  caution(dossier, done, cautions);
+  lacksExhibits(dossier, rich).then(
+    (lacks) => lacks && caution(dossier, done, [...cautions, FOREIGN_EXHIBITS]),
+    console.warn,
+  );
   return isOurs;
+}
+
+/** Whether some text shows or links to an exhibit that a dossier does not have. */
+async function lacksExhibits(dossier: Dossier, { spans }: RichText): Promise<boolean> {
+  const wanted = spans.flatMap(({ value }) => {
+    const style = parseStyle(value);
+    return style.kind === "picture" ? style.exhibit : (exhibitAt(value) ?? []);
+  });
+  if (!wanted.length) return false;
+  const held = new Set((await dossier.get("exhibits")).exhibits.map(({ id }) => id));
+  return wanted.some((id) => !held.has(id));
 }
 
 /** Returns what the user should be told of how the text went in. */

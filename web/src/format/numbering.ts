@@ -23,13 +23,16 @@ export interface Numbering {
 export class Counter {
   private counts: (number | undefined)[] = [];
   /** The least indent of the paragraphs, other than items, since the last numbered one. */
-  private gap = Infinity;
+  gap = Infinity;
+  /** The least depth of the items since the last numbered one, and of that. */
+  shallowest = 0;
 
   /** Takes in the next paragraph, and gives its number if it has one. */
   count(style: Style): number | undefined {
     if (!isItem(style)) return void (this.gap = Math.min(this.gap, indentOf(style)));
     const number = style.kind === "number" ? this.peek(style.depth, style.start) : undefined;
     this.counts.length = style.depth + 1;
+    this.shallowest = Math.min(style.depth, style.kind === "number" ? Infinity : this.shallowest);
     if (style.kind !== "number") return;
     if (style.start === undefined) this.counts = this.counts.slice(0, this.gap);
     [this.counts[style.depth], this.gap] = [number, Infinity];
@@ -40,6 +43,11 @@ export class Counter {
   peek(depth: number, start?: Start): number {
     if (typeof start === "number") return start;
     return start || depth < this.gap ? (this.counts[depth] ?? 0) + 1 : 1;
+  }
+
+  /** Whether an item that came next would count on from an earlier one. */
+  follows(depth: number, start?: "+"): boolean {
+    return (!!start || depth < this.gap) && this.counts[depth] !== undefined;
   }
 
   /** The least that the next item must say to have a number, so that it moves with those above it. */

@@ -48,6 +48,20 @@ type Others<M extends "get" | "post", R extends string> = Trailing<
   Omit<Parameters<M, Full<R>>, "dossier">
 >;
 
+/** Whether the user has all of a dossier, and a role that lets them write in it. */
+export function mayEdit(status: Status | null): boolean {
+  return !!status?.complete && (status.role === "admin" || status.role === "editor");
+}
+
+function isRemovalExpected(status: Status | null): boolean {
+  return !!status?.alerts.some(({ concern }) => concern === "removal_expected");
+}
+
+/** Whether what is written in a dossier is likely to be lost to the user's colleagues. */
+export function isWritingInVain(status: Status | null): boolean {
+  return isRemovalExpected(status) || !!status?.moved;
+}
+
 export class Dossier {
   readonly status = signal<Status | null>(null);
   readonly documents = signal<Document[] | null>(null);
@@ -75,25 +89,15 @@ export class Dossier {
       ? ["final", "contestable"].includes(this.standing.value)
       : !!this.status.value?.alerts.some(({ concern }) => concern === "removed"),
   );
-  readonly isRemovalExpected = computed(
-    () => !!this.status.value?.alerts.some(({ concern }) => concern === "removal_expected"),
-  );
-  /** Whether what is written here is likely to be lost to the user's colleagues. */
-  private readonly isWritingInVain = computed(
-    () => this.isRemovalExpected.value || !!this.status.value?.moved,
-  );
+  readonly isRemovalExpected = computed(() => isRemovalExpected(this.status.value));
+  private readonly isWritingInVain = computed(() => isWritingInVain(this.status.value));
   /**
    * Whether the user has read that warning and chosen to go on. They must be able to, since a
    * removal that will never stand can cause it too, and so can a move that nobody wants.
    */
   readonly writesAnyway = signal(false);
   readonly isWritingPaused = computed(() => this.isWritingInVain.value && !this.writesAnyway.value);
-  readonly canEdit = computed(
-    () =>
-      !!this.status.value?.complete &&
-      !this.isWritingPaused.value &&
-      (this.isAdmin.value || this.role.value === "editor"),
-  );
+  readonly canEdit = computed(() => mayEdit(this.status.value) && !this.isWritingPaused.value);
 
   /** Whether there may be more documents, comments or named versions than have been fetched. */
   readonly isCutShort = computed(() => {

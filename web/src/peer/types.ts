@@ -1921,6 +1921,8 @@ export interface components {
             /** @description What they typed there that still shows, if that is in the same document. */
             left_behind: components["schemas"]["Remnant"][];
             misplacement?: components["schemas"]["Misplacement"] | null;
+            /** @description The start and end of each stretch of `text` that is struck out, in code points. */
+            struck?: number[][];
             /** @description How it reads now. */
             text: string;
             /** @description What can be chosen in place of `text`. */
@@ -1937,6 +1939,11 @@ export interface components {
             /** @description The positions are in the text as it was after so many `operations`, as `status` counts them. */
             comment: {
                 document: string;
+                /**
+                 * Format: int32
+                 * @description The rest of that version.
+                 */
+                excluded?: number;
                 /** Format: int32 */
                 from: number;
                 /** @description With this, the two are instead a version that the editor's socket gave. */
@@ -2860,7 +2867,12 @@ export interface components {
         Misplacement: "ragged_row" | "shifted_row" | "stray_text" | "orphaned_text" | "rival_formats" | "repeated_text" | "repeated_document";
         /** @description The first so many operations to reach this peer. */
         Moment: {
-            /** @description The id of the last, which would differ if the home were put back from a backup. */
+            /**
+             * Format: int32
+             * @description How many excluded edits follow that.
+             */
+            excluded?: number;
+            /** @description The id of the last that is not an excluded edit, which would differ if the home were put back from a backup. */
             last: string;
             /** Format: int32 */
             operations: number;
@@ -3039,6 +3051,12 @@ export interface components {
             lacked_revocations: number;
             /** @description The first hundred of them, beginning with those that stand. */
             revocations: components["schemas"]["LackedRevocation"][];
+        };
+        /** @description Typing on the browser's disk, which has refused to note that it is being sent. */
+        OutdatedCopy: {
+            /** @description How many edits it holds, if each is in this message or was saved before it. */
+            edits?: number | null;
+            name: string;
         };
         /** @description The name that this person goes by in dossiers that they make. */
         OwnName: {
@@ -3373,6 +3391,8 @@ export interface components {
             type: "marks";
         });
         Request: {
+            /** @description Names the copy on the browser's disk that they were read from, if they were. */
+            copy?: string | null;
             /** @enum {string} */
             type: "open";
             /** @description The steps of each edit on top of `version` that may have been saved. */
@@ -3385,10 +3405,13 @@ export interface components {
             base: number;
             /** @description Each is made in the text that the one before leaves. */
             later?: components["schemas"]["Typed"][];
+            replaces?: components["schemas"]["OutdatedCopy"] | null;
         } & {
             /** @enum {string} */
             type: "edit";
         }) | (components["schemas"]["Typed"] & {
+            replaces?: components["schemas"]["OutdatedCopy"] | null;
+        } & {
             /** @enum {string} */
             type: "apart";
         }) | {
@@ -3889,6 +3912,8 @@ export interface components {
         Wording: {
             /** @description Who. There are several if they left it the same. */
             authors: components["schemas"]["Person"][];
+            /** @description The start and end of each stretch of `text` that is struck out, in code points. */
+            struck?: number[][];
             /** @description The text, which is blank if they deleted the sentence. */
             text: string;
         };
@@ -4034,6 +4059,7 @@ export type NewDossier = components['schemas']['NewDossier'];
 export type NextStep = components['schemas']['NextStep'];
 export type Notice = components['schemas']['Notice'];
 export type Omissions = components['schemas']['Omissions'];
+export type OutdatedCopy = components['schemas']['OutdatedCopy'];
 export type OwnName = components['schemas']['OwnName'];
 export type Partner = components['schemas']['Partner'];
 export type Pass = components['schemas']['Pass'];

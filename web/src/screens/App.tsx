@@ -4,6 +4,7 @@ import { Field, Form } from "../parts/Form";
 import { useAnswer } from "../parts/hooks";
 import { enter, enterByAddress, get, Problem } from "../peer/client";
 import { route } from "../route";
+import { rescueElsewhere } from "../text/rescue";
 import { Home, Welcome } from "./Home";
 import { Unlock } from "./Sealing";
 import { Shell } from "./Shell";
@@ -18,6 +19,8 @@ export function App() {
     () => void ((typeof me !== "object" || location.hash.includes("=")) && again()),
     [route.value],
   );
+  const isIn = typeof me === "object";
+  useEffect(() => (isIn ? rescueElsewhere(dossier) : undefined), [isIn, dossier]);
   if (failure) {
     return (
       <main class="front">

@@ -1,13 +1,13 @@
 // Sentences that read as nobody wrote them, and one step to choose how each should read.
 
 import { useEffect, useState } from "preact/hooks";
-import { Failure, Form } from "../parts/Form";
+import { Failure } from "../parts/Form";
 import { useAction, useAnswer } from "../parts/hooks";
 import type { Dossier } from "../peer/dossier";
 import type { Choose, Collision, Collisions as Listing, Person } from "../peer/types";
 import { contrast } from "../text/contrast";
-import { forBox } from "../text/unseen";
 import { count, listOf, nameOf } from "../words";
+import { OwnWording } from "./OwnWording";
 import type { Within } from "./Shell";
 
 /** Of a very long stretch of a wording, so much is shown at each end. */
@@ -82,9 +82,9 @@ function Card({ dossier, surface, collision }: Props & { collision: Collision })
         title="Show in the document"
         onClick={() => surface.reveal(at, 0)}
       >
-        <Words text={shown(text)} others={texts} />
+        <Words text={shown(text)} struck={collision.struck} others={texts} />
       </button>
-      {wordings.map(({ authors, text: wording }, index) => (
+      {wordings.map(({ authors, text: wording, struck }, index) => (
         <div
           class="wording"
           role="group"
@@ -100,7 +100,11 @@ function Card({ dossier, surface, collision }: Props & { collision: Collision })
             )}
           </small>
           <p class="words" dir="auto">
-            <Words text={shown(wording)} others={texts.length > 1 ? texts : [shown(text)]} />
+            <Words
+              text={shown(wording)}
+              struck={struck}
+              others={texts.length > 1 ? texts : [shown(text)]}
+            />
           </p>
           {canEdit && (
             <button disabled={isBusy} onClick={() => run(() => choose({ wording: index }))}>
@@ -111,19 +115,11 @@ function Card({ dossier, surface, collision }: Props & { collision: Collision })
       ))}
       <Failure message={failure} />
       {canEdit && isWriting && (
-        <Form
-          action="Use my wording"
-          submit={(fields) => choose({ text: fields.text })}
-          cancel={() => setIsWriting(false)}
-        >
-          <textarea
-            name="text"
-            aria-label="Your wording"
-            dir="auto"
-            rows={4}
-            defaultValue={forBox(text)}
-          />
-        </Form>
+        <OwnWording
+          collision={collision}
+          use={(text) => choose({ text })}
+          close={() => setIsWriting(false)}
+        />
       )}
       {canEdit && !isWriting && (
         <div class="buttons start">
@@ -177,11 +173,23 @@ function settle({ dossier, surface }: Props, request: Choose): Promise<unknown> 
   return choosing.finally(() => dossier.readReview());
 }
 
-function Words({ text, others }: { text: string; others: string[] }) {
+function Words({
+  text,
+  struck = [],
+  others,
+}: Pick<Collision, "text" | "struck"> & { others: string[] }) {
   if (!text.trim()) return <mark class="nothing">deleted</mark>;
-  return contrast(text, others).map((part) =>
-    part.differs ? <mark>{abridge(part.text)}</mark> : abridge(part.text),
-  );
+  let done = 0;
+  return contrast(text, others).map((part) => {
+    const letters = [...part.text];
+    const edges = [0, ...struck.flat().map((it) => Math.max(0, it - done))];
+    done += letters.length;
+    const pieces = edges.map((edge, nth) => {
+      const words = abridge(letters.slice(edge, edges[nth + 1]).join(""));
+      return words && nth % 2 ? <s>{words}</s> : words;
+    });
+    return part.differs ? <mark>{pieces}</mark> : pieces;
+  });
 }
 
 function abridge(text: string): string {

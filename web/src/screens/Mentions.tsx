@@ -1,4 +1,4 @@
-// An "@" before the first word of someone's name. The peer tells them of it under "What changed".
+// An "@" before someone's name, or its first words. The peer tells them of it under "What changed".
 
 import { Name } from "../parts/Name";
 import { isOut } from "../trustees/sentences";
@@ -14,7 +14,7 @@ const firstWord = (text: string) => WORD.exec(text)![0].toLowerCase();
 
 /** A remark, in which each mention of a member stands out. */
 export function WithMentions({ dossier, text }: Within & { text: string }) {
-  const parts = text.split(/(@[\p{L}\p{N}]+)/u, MARKED_PARTS);
+  const parts = text.split(/((?<![a-zA-Z0-9])@[\p{L}\p{N}]+)/u, MARKED_PARTS);
   const names = dossier.people.value.people.map(({ person }) => firstWord(person.name ?? ""));
   const isMention = (part: string) =>
     /^@./.test(part) && names.includes(part.slice(1).toLowerCase());

@@ -5,14 +5,16 @@
 // is signed, since a page that was loaded from whoever had the peer's port can write to the same storage.
 
 import { signed } from "../peer/secret";
-import type { Formats, Moment, Step } from "../peer/types";
+import type { Formats, Moment, OutdatedCopy, Step } from "../peer/types";
 import * as kept from "./kept";
 import { type Passage, wordsOf } from "./passages";
-import { strandedIn } from "./stranded";
+import { strand, type Stranded, strandedIn } from "./stranded";
 
 const PREFIX = "unsaved/";
 
 export interface Unconfirmed {
+  /** The id of the document's dossier. Without it, the edits wait until that is opened. */
+  dossier?: string;
   /** The peer's version that the edits are made on. Without it they can only be shown. */
   version?: Moment;
   edits: Step[][];
@@ -27,12 +29,17 @@ export interface Unconfirmed {
 }
 
 export class Outbox {
+  /** What the disk holds, which after a refused write is not the latest. */
+  copy?: OutdatedCopy;
+
   private constructor(
     private readonly document: string,
     /** Also the name by which the peer knows this queue of edits. */
     readonly name: string,
     private readonly unlock: () => void,
-  ) {}
+  ) {
+    this.copy = copyOf(read(name));
+  }
 
   /** Those that no window is using, each of which must be released. */
   static async *abandonedIn(document: string): AsyncGenerator<Outbox> {
@@ -69,6 +76,17 @@ export class Outbox {
     void kept.loading.then(() => kept.keptUnder(PREFIX).forEach(([name]) => awaitLock(name)));
     const stop = kept.onKeptElsewhere(awaitLock);
     return () => ((isWanted = false), stop());
+  }
+
+  /** Each document in which any window has unsaved edits, with its dossier. */
+  static places(): Map<string, string> {
+    const names = kept.keptUnder(PREFIX).map(([name]) => name);
+    return new Map(
+      names.flatMap((name) => {
+        const dossier = read(name)?.dossier;
+        return dossier ? [[name.split("/")[1], dossier]] : [];
+      }),
+    );
   }
 
   static countIn(document: string): number {
@@ -127,10 +145,20 @@ export class Outbox {
 
   /** Says whether it has reached the disk. */
   async write(unconfirmed: Unconfirmed): Promise<boolean> {
-    const text = unconfirmed.edits.length
-      ? JSON.stringify({ ...unconfirmed, signature: this.sign(unconfirmed) })
+    const entry = unconfirmed.edits.length
+      ? { ...unconfirmed, signature: this.sign(unconfirmed) }
       : undefined;
-    return (text === kept.keptAs(this.name) && this.isOnDisk) || kept.keep(this.name, text);
+    const text = entry && JSON.stringify(entry);
+    if (text === kept.keptAs(this.name) && this.isOnDisk) return true;
+    const isKept = await kept.keep(this.name, text);
+    if (isKept) this.copy = copyOf(entry);
+    return isKept;
+  }
+
+  /** Shows some of its typing as unsaved, after which no message holds all that is on the disk. */
+  strand(passages: Stranded[]) {
+    strand(this.document, passages);
+    if (passages.length) this.copy &&= { name: this.copy.name };
   }
 
   private sign(unconfirmed: Unconfirmed): string | undefined {
@@ -138,7 +166,13 @@ export class Outbox {
   }
 }
 
-function read(name: string): (Unconfirmed & { signature?: string }) | null {
+type Entry = Unconfirmed & { signature?: string };
+
+function copyOf(entry?: Entry | null): OutdatedCopy | undefined {
+  return entry?.signature ? { name: entry.signature, edits: entry.edits.length } : undefined;
+}
+
+function read(name: string): Entry | null {
   return JSON.parse(kept.keptAs(name) ?? "null");
 }
 

@@ -1,6 +1,6 @@
 // The peer's document, and the edits made on top of it that the peer has not confirmed.
 
-import { ChangeSet, Text } from "@codemirror/state";
+import { type ChangeDesc, ChangeSet, Text } from "@codemirror/state";
 import { Formatting, mapSpans, type Span } from "../format/formatting";
 import { toFormats, toSlot, toSpans } from "../format/wire";
 import type { Formats, Step, Typed } from "../peer/types";
@@ -88,12 +88,14 @@ export class Queue {
     return passagesOf(this.confirmed, this.changes, this.shownFormatting, spansOf(this.edits));
   }
 
-  /** Whether a change of the peer's deletes any text that the edits touch. */
+  /** Whether a change of the peer's deletes any text that the edits touch or format. */
   isUndercutBy(theirs: ChangeSet): boolean {
     const ours = this.changes;
+    const formatted = carriedSpans(spansOf(this.edits), ours.invertedDesc);
     let isUndercut = false;
     theirs.iterChangedRanges((from, to) => {
-      isUndercut ||= from < to && !!ours.touchesRange(from, to);
+      const isFormatted = (it: Span) => from + 1 < it.to && it.from <= to;
+      isUndercut ||= from < to && (!!ours.touchesRange(from, to) || formatted.some(isFormatted));
     });
     return isUndercut;
   }
@@ -198,7 +200,7 @@ export class Queue {
       const ours = edit.changes.map(theirs, !continues);
       theirs = theirs.map(edit.changes, continues);
       // An edit that only formats is never sent back, so it stays to be confirmed, even if empty.
-      if (edit.changes.empty || !ours.empty) this.add(ours, mapSpans(edit.spans, theirs), edit);
+      if (edit.changes.empty || !ours.empty) this.add(ours, carriedSpans(edit.spans, theirs), edit);
     }
     return theirs;
   }
@@ -223,6 +225,19 @@ export class Queue {
 /** What some successive edits format, in the text after the last. */
 function spansOf(edits: Edit[]): Span[] {
   return edits.reduce<Span[]>((all, it) => [...mapSpans(all, it.changes), ...it.spans], []);
+}
+
+/** What is left of some spans after a change. Text that replaces either end of one stays outside it. */
+function carriedSpans(spans: readonly Span[], changes: ChangeDesc): Span[] {
+  if (!spans.length) return [];
+  const [ends, starts] = [new Map<number, number>(), new Map<number, number>()];
+  changes.iterChangedRanges((_from, _to, start, end) => {
+    ends.set(start + 1, end + 1);
+    starts.set(end + 1, start + 1);
+  });
+  return mapSpans(spans, changes)
+    .map((it) => ({ ...it, from: ends.get(it.from) ?? it.from, to: starts.get(it.to) ?? it.to }))
+    .filter(({ from, to }) => from < to);
 }
 
 /** Whether the second edit only types on from the first, within one paragraph. */

@@ -1,19 +1,35 @@
 // Saves what was left unsaved in a document without waiting for someone to open it again.
 
 import { effect } from "@preact/signals";
-import type { Dossier } from "../peer/dossier";
+import { get } from "../peer/client";
+import { type Dossier, isWritingInVain, mayEdit } from "../peer/dossier";
 import { loading } from "./kept";
 import { Outbox } from "./outbox";
 import { Writer } from "./writer";
+
+const RETRY_MS = 3000;
 
 /** Tries whenever the peer comes back or a window is closed, until the returned function is called. */
 export function rescueUnsaved(dossier: Dossier): () => void {
   const rescueAll = () => {
     if (!dossier.isReachable.value || !dossier.canEdit.value) return;
-    for (const { id } of dossier.everyDocument.value) rescue(dossier, id).catch(reportError);
+    for (const { id } of dossier.everyDocument.value) rescue(dossier.id, id).catch(reportError);
   };
   const stops = [effect(rescueAll), Outbox.onAbandoned(rescueAll)];
   return () => stops.forEach((stop) => stop());
+}
+
+/** The same for every dossier but the one on screen. The peer tells nothing of those, so it is asked now and then. */
+export function rescueElsewhere(shown?: string): () => void {
+  const attempt = async (dossier: string, document: string) => {
+    const status = await get("dossiers/{dossier}/status", { dossier, digest: false, moves: true });
+    if (mayEdit(status) && !isWritingInVain(status)) await rescue(dossier, document);
+  };
+  const timer = setInterval(() => {
+    for (const [document, dossier] of Outbox.places())
+      if (dossier !== shown) attempt(dossier, document).catch(console.warn);
+  }, RETRY_MS);
+  return () => clearInterval(timer);
 }
 
 /**
@@ -24,7 +40,7 @@ export async function claimAfterRescue(dossier: Dossier, document: string): Prom
   await loading;
   // An editor can carry on with only one.
   if (Outbox.countIn(document) > 1) {
-    await rescue(dossier, document);
+    await rescue(dossier.id, document);
     await Outbox.afterUnseenSaving(document);
   }
   const outbox = await Outbox.claim(document);
@@ -32,9 +48,9 @@ export async function claimAfterRescue(dossier: Dossier, document: string): Prom
   return outbox;
 }
 
-async function rescue(dossier: Dossier, document: string) {
+async function rescue(dossier: string, document: string) {
   for await (const outbox of Outbox.abandonedIn(document)) {
     // With no screen, a writer ends by itself once it has saved what it can.
-    new Writer({ dossier: dossier.id, document }, outbox);
+    new Writer({ dossier, document }, outbox);
   }
 }

@@ -1,4 +1,4 @@
-// Keeps one document in step with the peer. The rules are in tideline-api's `editor/protocol.rs`.
+// Keeps one document in step with the peer. The rules are in tideline's `editor/protocol.rs`.
 
 import { ChangeSet, Text } from "@codemirror/state";
 import { signal } from "@preact/signals";
@@ -6,11 +6,10 @@ import type { Formatting, Span } from "../format/formatting";
 import { toFormatting } from "../format/wire";
 import { Line, Problem } from "../peer/client";
 import { unhandled } from "../peer/routes";
-import type { Formats, Marks, Moment, Reply, Step } from "../peer/types";
+import type { Formats, Marks, Moment, OutdatedCopy, Reply, Step } from "../peer/types";
 import type { Outbox, Unconfirmed } from "./outbox";
 import { isCutOut, isTouched, type Passage, wordsOf } from "./passages";
 import { Queue } from "./queue";
-import { strand } from "./stranded";
 import { compose, composeInOrder, textOf, toPoints } from "./units";
 
 /** So many steps are applied in a few milliseconds, after which keystrokes get their turn. */
@@ -145,7 +144,8 @@ export class Writer {
     // An edit that was never sent could be mistaken for one just like it from another window.
     const unconfirmed = kept?.edits.slice(0, kept.sent) ?? [];
     const version = kept ? kept.version : this.lastShown;
-    this.line.send({ type: "open", writer: this.outbox.name, version, unconfirmed });
+    const copy = this.queue ? undefined : this.outbox.copy?.name;
+    this.line.send({ type: "open", writer: this.outbox.name, version, unconfirmed, copy });
   }
 
   private lose() {
@@ -217,7 +217,7 @@ export class Writer {
     this.recall();
     if (typeof saved !== "number" || !theirs.eq(queue.confirmed)) {
       if (!isFirst) await this.awaitComposition(() => true);
-      strand(this.place.document, queue.passages);
+      this.outbox.strand(queue.passages);
       const changes = queue.retype([], theirs);
       this.screen?.change(changes, queue.shownFormatting);
     }
@@ -241,7 +241,7 @@ export class Writer {
     } else {
       // An earlier release kept the edits alone, without their sentences.
       const alone = (insert: string) => ({ was: "", changes: [{ from: 0, to: 0, insert }] });
-      strand(this.place.document, passages ?? wordsOf(edits).map(alone));
+      this.outbox.strand(passages ?? wordsOf(edits).map(alone));
     }
     this.countUnsaved(queue.strokes);
     this.screen?.open(queue.confirmed, queue.changes, queue.shownFormatting);
@@ -261,8 +261,8 @@ export class Writer {
     queue.join(0);
     const [typed] = queue.send();
     this.reopening = "apart";
-    await this.keep();
-    this.line.send({ type: "apart", ...typed });
+    const replaces = await this.keepBeforeSending();
+    this.line.send({ type: "apart", ...typed, replaces });
   }
 
   /** Strands the typing that some news overturns, and lets an input method finish a word that it would disturb. */
@@ -304,7 +304,7 @@ export class Writer {
     const { passages } = queue;
     const touched = passages.filter((passage) => isOverturned(passage, theirs));
     if (!touched.length) return;
-    strand(this.place.document, touched);
+    this.outbox.strand(touched);
     const others = passages.filter((it) => !touched.includes(it));
     const changes = queue.retype(others);
     this.screen?.change(changes, queue.shownFormatting);
@@ -354,11 +354,18 @@ export class Writer {
   private async send(queue: Queue, version: Moment) {
     const [[first, ...later], greetings] = [queue.send(), this.greetings];
     this.isInFlight = true;
-    // The peer knows a saved edit by what it does, so the disk must not have it in an earlier form.
-    if (!this.outbox.isEmpty) await this.keep();
+    const replaces = this.outbox.isEmpty ? undefined : await this.keepBeforeSending();
     if (greetings !== this.greetings) return;
-    this.line.send({ type: "edit", base: version.operations, ...first, later });
+    this.line.send({ type: "edit", base: version.operations, ...first, later, replaces });
     this.wait(PATIENCE_MS, () => this.isInFlight && this.stall("unreachable"));
+  }
+
+  /**
+   * The peer knows a saved edit by what it does, so the disk must not have it in an earlier form. If the
+   * disk refuses, this gives the copy that it is left with, of which the peer must be told.
+   */
+  private async keepBeforeSending(): Promise<OutdatedCopy | undefined> {
+    return (await this.keep()) ? undefined : this.outbox.copy;
   }
 
   private countUnsaved(edits: number) {
@@ -372,6 +379,7 @@ export class Writer {
   private unconfirmed(queue: Queue): Unconfirmed {
     const { version, savedSince } = this;
     return {
+      dossier: this.place.dossier,
       version,
       edits: queue.length ? [...savedSince, ...queue.steps] : [],
       formats: [...savedSince.map(() => null), ...queue.formats],

@@ -60,7 +60,9 @@ pub fn summary(Collisions { total, listed }: &Collisions, reads: &str) -> Vec<St
         "{} {reads} as nobody wrote; `tideline collisions` offers the wordings:",
         count(*total, "sentence")
     );
-    let place = |it: &Collision| format!("  In {:?}: {}", it.document_name, it.text);
+    let place = |it: &Collision| {
+        format!("  In {:?}: {}", it.document_name, with_striking(&it.text, &it.struck))
+    };
     let unquoted = total - listed.len().min(SUMMARIZED);
     (*total > 0)
         .then_some(heading)
@@ -90,7 +92,7 @@ fn with_wordings(collision: &Collision) -> Vec<String> {
         None => format!("{cause} has left"),
     };
     let mut lines = vec![format!("{id:.12}  In {document_name:?} at {at}, {trouble}:")];
-    lines.extend(quoted(text));
+    lines.extend(quoted(&with_striking(text, &collision.struck)));
     for (number, wording) in (1..).zip(wordings) {
         let authors = list(&wording.authors, "and");
         lines.push(match wording.text.trim().is_empty() {
@@ -98,10 +100,20 @@ fn with_wordings(collision: &Collision) -> Vec<String> {
             true => format!("  {number}. {authors} had deleted it."),
             false => format!("  {number}. As {authors} had it:"),
         });
-        lines.extend(quoted(&wording.text));
+        lines.extend(quoted(&with_striking(&wording.text, &wording.struck)));
     }
     lines.push(String::new());
     lines
+}
+
+/// A text in which some stretches, given in code points, are said to be struck out.
+fn with_striking(text: &str, struck: &[[u32; 2]]) -> String {
+    let (mut letters, mut result, mut done) = (text.chars(), String::new(), 0);
+    for (&edge, sign) in struck.as_flattened().iter().zip(["[struck out: ", "]"].iter().cycle()) {
+        result.extend(letters.by_ref().take((done..edge).len()));
+        (result, done) = (result + sign, edge);
+    }
+    result + letters.as_str()
 }
 
 fn quoted(text: &str) -> impl Iterator<Item = String> {

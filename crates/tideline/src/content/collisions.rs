@@ -11,6 +11,7 @@ use super::{
     misplaced::{Layout, Mending, Misplacement},
     repeats::{Pruning, Repeat},
     rival_formats::FormatDispute,
+    struck,
     surveys::{Place, Surveys},
 };
 use crate::{Kind, Person, Problem, Service, Signed, Viewed, lookup, service::Desk};
@@ -44,6 +45,9 @@ pub struct Collision {
     pub at: u32,
     /// How it reads now.
     pub text: String,
+    /// The start and end of each stretch of `text` that is struck out, in code points.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub struck: Vec<[u32; 2]>,
     /// Whether someone changed it after seeing an edit that no longer counts.
     pub follows_exclusion: bool,
     /// Whether someone moved it here while another changed it where it was.
@@ -72,6 +76,9 @@ pub struct Wording {
     pub authors: Vec<Person>,
     /// The text, which is blank if they deleted the sentence.
     pub text: String,
+    /// The start and end of each stretch of `text` that is struck out, in code points.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub struck: Vec<[u32; 2]>,
 }
 
 /// Which collisions to list.
@@ -232,7 +239,9 @@ impl Choose {
         let missing = || Kind::Invalid.because("that collision has no such wording", hint);
         let text = self.text.as_ref().unwrap_or(&shown.text);
         let hunks = diff::changed_words(&shown.text, text).into_iter();
-        let changes = Vec::from_iter(hunks.map(|it| (it.old, &text[it.new])));
+        let changes = Vec::from_iter(
+            hunks.map(|it| struck::narrowed(&shown.text, &shown.struck, (it.old, &text[it.new]))),
+        );
         let ruling = match (self.wording, &self.text) {
             (None, _) => Ruling::Changed(&changes),
             (Some(at), None) => Ruling::Wording(collision.wordings.get(at).ok_or_else(missing)?),
@@ -310,10 +319,12 @@ fn place_id(dossier: &Dossier, place: &Place) -> String {
 }
 
 fn describe(dossier: &Dossier, place: &Place, collision: &core::Collision) -> Collision {
-    let view = dossier.now();
+    let (view, mut is_struck) = (dossier.now(), dossier.striking());
+    let chars = collision.positions.clone().filter_map(|it| dossier.char_at(collision.root, it));
     let wordings = Vec::from_iter(collision.wordings.iter().map(|wording| Wording {
         authors: wording.authors.iter().map(|&key| Person::of(&view, key)).collect(),
         text: wording.text.clone(),
+        struck: struck::stretches(wording.chars.iter().copied(), &mut is_struck),
     }));
     let text = dossier.text_at(collision.root, collision.positions.clone());
     let first = place_id(dossier, place);
@@ -326,6 +337,7 @@ fn describe(dossier: &Dossier, place: &Place, collision: &core::Collision) -> Co
         document_name: place.document.name.clone(),
         at: collision.positions.start,
         text,
+        struck: struck::stretches(chars, is_struck),
         follows_exclusion: collision.follows_exclusion,
         follows_move: collision.follows_move,
         left_behind: remnants(dossier, collision),

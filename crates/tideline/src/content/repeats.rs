@@ -77,7 +77,11 @@ impl<'a> Repeat<'a> {
             true => String::new(),
             false => self.dossier.text_at(self.documents[0].root, first.end..self.surplus().start),
         };
-        let wording = |text: String| Wording { authors: Vec::new(), text: text + between.as_str() };
+        let wording = |text: String| Wording {
+            struck: Vec::new(),
+            authors: Vec::new(),
+            text: text + between.as_str(),
+        };
         Collision {
             id: self.id(),
             document: self.documents[1].id.to_string(),
@@ -87,6 +91,7 @@ impl<'a> Repeat<'a> {
             follows_exclusion: false,
             follows_move: false,
             left_behind: Vec::new(),
+            struck: Vec::new(),
             misplacement: Some(match self.is_document() {
                 true => Misplacement::RepeatedDocument,
                 false => Misplacement::RepeatedText,

@@ -78,6 +78,7 @@ impl<'a> FormatDispute<'a> {
     pub fn describe(&self) -> Collision {
         let (view, text) = (self.dossier.now(), self.text());
         let wording = |(value, authors): &(&str, Vec<_>)| Wording {
+            struck: Vec::new(),
             authors: authors.iter().map(|&key| Person::of(&view, key)).collect(),
             text: format!("{text} [{}]", in_words(self.rivals.attribute, value)),
         };
@@ -89,6 +90,7 @@ impl<'a> FormatDispute<'a> {
             follows_exclusion: false,
             follows_move: false,
             left_behind: Vec::new(),
+            struck: Vec::new(),
             misplacement: Some(Misplacement::RivalFormats),
             wordings: self.rivals.values.iter().map(wording).collect(),
             text,

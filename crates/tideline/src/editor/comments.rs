@@ -51,6 +51,9 @@ pub enum Commentary {
         /// With this, the two are instead a version that the editor's socket gave.
         #[serde(default)]
         last: Option<String>,
+        /// The rest of that version.
+        #[serde(default)]
+        excluded: u32,
         from: u32,
         to: u32,
         text: String,
@@ -119,12 +122,12 @@ impl Commentary {
     fn plan(self, timeline: &Timeline, me: Key) -> Result<Edit, Problem> {
         let view = timeline.dossier.now();
         Ok(match self {
-            Self::Comment { document, operations, last, from, to, text } => {
+            Self::Comment { document, operations, last, excluded, from, to, text } => {
                 let root = find_document(&view, &document)?.root;
                 let then = timeline.view(match last {
                     None => timeline.first(operations)?,
                     Some(last) => {
-                        let shown = Moment { operations, last };
+                        let shown = Moment { operations, last, excluded };
                         let end = shown.locate(view.graph(), 0).or_else(|| {
                             shown.locate_without(timeline.dossier, timeline.manifest())
                         });

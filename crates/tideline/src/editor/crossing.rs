@@ -17,8 +17,10 @@ const REMEMBERED_STEPS: usize = 4096;
 #[derive(Default)]
 pub(super) struct Sent {
     version: Option<u32>,
-    /// Each step with the version that its message followed.
-    steps: VecDeque<(u32, Shift)>,
+    /// Each step with the version that its message followed. A message with no steps has an empty entry.
+    steps: VecDeque<(u32, Option<Shift>)>,
+    /// Whether any are by the editor's own user, whose insertions it may put on either side of its own.
+    pub has_own_steps: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -31,7 +33,7 @@ struct Shift {
 impl Sent {
     /// Nothing that the editor sends from now on can be about an earlier version.
     pub fn at(version: u32) -> Self {
-        Self { version: Some(version), steps: VecDeque::new() }
+        Self { version: Some(version), ..Self::default() }
     }
 
     pub fn is_nothing(&self) -> bool {
@@ -45,8 +47,9 @@ impl Sent {
     pub fn add(&mut self, steps: &[Step], version: u32) {
         let Some(base) = self.version.replace(version) else { return };
         self.steps.extend(steps.iter().map(|&Step { at, delete, ref insert }| {
-            (base, Shift { at, delete, insert: insert.chars().count() as u32 })
+            (base, Some(Shift { at, delete, insert: insert.chars().count() as u32 }))
         }));
+        self.steps.extend(steps.is_empty().then_some((base, None)));
         while let Some(&(oldest, _)) =
             self.steps.front().filter(|_| self.steps.len() > REMEMBERED_STEPS)
         {
@@ -64,7 +67,7 @@ impl Sent {
         let Some(mut shifts) = self.since(base).map(Vec::from_iter) else { return Vec::new() };
         let carry = |(mut steps, mut formats): (Vec<Step>, Spans)| {
             for shift in &mut shifts {
-                *shift = shift.cross(&mut steps, &mut formats)?;
+                *shift = shift.cross(&mut steps, &mut formats, !self.has_own_steps)?;
             }
             Some((steps, formats))
         };
@@ -79,18 +82,19 @@ impl Sent {
     fn since(&self, base: u32) -> Option<impl Iterator<Item = Shift>> {
         let first = self.steps.partition_point(|&(earlier, _)| earlier < base);
         let known = self.steps.get(first).map(|&(version, _)| version).or(self.version);
-        (known == Some(base)).then(|| self.steps.range(first..).map(|&(_, shift)| shift))
+        (known == Some(base)).then(|| self.steps.range(first..).filter_map(|&(_, shift)| shift))
     }
 }
 
 impl Shift {
     /// Moves an edit past this, unless they touch, and returns this as it is after that edit.
-    fn cross(self, edit: &mut [Step], formats: &mut Spans) -> Option<Self> {
+    fn cross(self, edit: &mut [Step], formats: &mut Spans, may_tie: bool) -> Option<Self> {
         let mut after_ours = self;
         for ours in edit {
             // Of two insertions at one place, the editor puts its own first. But how lines are signed
             // depends on what follows them, and after a crash they are looked for as the editor had them.
-            let is_tie = ours.at == self.at
+            let is_tie = may_tie
+                && ours.at == self.at
                 && (ours.delete, self.delete) == (0, 0)
                 && !ours.insert.contains('\n');
             let is_before = ours.at.checked_add(ours.delete)? < self.at;

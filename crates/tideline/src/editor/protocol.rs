@@ -5,9 +5,11 @@
 //!    version. If the text has moved on, the peer [moves the edits with it](super::crossing), or else
 //!    asks for them again.
 //! 3. On connecting, the editor lists the edits that it may have sent and never saw confirmed, and
-//!    the peer [finds in the graph](super::resume) how many of them were saved.
+//!    the peer [finds in the graph](super::resume) how many of them were saved. If the browser's
+//!    disk could not note that they were sent, [the peer has](super::outdated_copies).
 //! 4. So that it can, an edit is moved only past other people's edits: never past a change of
-//!    permissions, nor past what the same person typed in another window.
+//!    permissions, nor past what the same person typed in another window. Only an editor that such
+//!    typing keeps outrunning is let past it. If that answer is lost, it shows the edit as unsaved.
 //! 5. Formatting travels with the edit that it belongs to, and both are saved or neither. The peer
 //!    [corrects](super::formats) the editor's formatting before it says anything more about the text.
 //! 6. Typing that is not saved yet is never moved past an exclusion in its own sentence, nor put on a
@@ -18,7 +20,7 @@
 //!    crossed with such news on a live connection are saved at the edge of the cut, and marked.
 
 use serde::{Deserialize, Serialize};
-use tideline_core::{Change, Char, Dossier, Op, View, graph::Graph};
+use tideline_core::{Change, Char, Dossier, Log, Op, View, graph::Graph};
 use tideline_node::Manifest;
 use utoipa::ToSchema;
 
@@ -37,8 +39,11 @@ pub struct Step {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Moment {
     pub operations: u32,
-    /// The id of the last, which would differ if the home were put back from a backup.
+    /// The id of the last that is not an excluded edit, which would differ if the home were put back from a backup.
     pub last: String,
+    /// How many excluded edits follow that.
+    #[serde(default)]
+    pub excluded: u32,
 }
 
 /// One keystroke or command.
@@ -53,6 +58,14 @@ pub struct Typed {
     pub typed_on: Option<u32>,
 }
 
+/// Typing on the browser's disk, which has refused to note that it is being sent.
+#[derive(Deserialize, ToSchema)]
+pub struct OutdatedCopy {
+    pub name: String,
+    /// How many edits it holds, if each is in this message or was saved before it.
+    pub edits: Option<usize>,
+}
+
 #[derive(Deserialize, ToSchema)]
 #[serde(tag = "type", rename_all = "lowercase")]
 pub enum Request {
@@ -64,6 +77,8 @@ pub enum Request {
         version: Option<Moment>,
         /// The steps of each edit on top of `version` that may have been saved.
         unconfirmed: Vec<Vec<Step>>,
+        /// Names the copy on the browser's disk that they were read from, if they were.
+        copy: Option<String>,
     },
     /// The edits that wait. Nothing that another window types can come between them.
     Edit {
@@ -73,10 +88,15 @@ pub enum Request {
         /// Each is made in the text that the one before leaves.
         #[serde(default)]
         later: Vec<Typed>,
+        replaces: Option<OutdatedCopy>,
     },
     /// An edit of the text in the last [`Reply::Opened`], before its steps. The answer is another
     /// such reply, which counts this edit too if it could be saved.
-    Apart(Typed),
+    Apart {
+        #[serde(flatten)]
+        typed: Typed,
+        replaces: Option<OutdatedCopy>,
+    },
     /// What is on screen, and what is selected.
     Look { base: u32, from: u32, to: u32, anchor: u32, head: u32 },
 }
@@ -126,14 +146,15 @@ impl From<&Step> for Change {
 }
 
 impl Moment {
-    /// The present. Set-aside work at the graph's end is not named as the last, since a restart unloads it.
-    pub fn now(dossier: &Dossier, aside: &Manifest) -> Self {
-        let graph = dossier.graph();
+    /// The present. Excluded edits at the graph's end are not named as the last, since a restart may set them aside.
+    pub fn now(dossier: &Dossier) -> Self {
+        let (graph, view) = (dossier.graph(), dossier.now());
         let operations = graph.end().0;
-        let last = Op(operations - 1);
-        let kept =
-            aside.last_kept(graph).filter(|&op| op != last && aside.is_excluded_in(&dossier.now()));
-        Self { operations, last: graph.id(kept.unwrap_or(last)).to_string() }
+        let mut last = Op(operations - 1);
+        while graph.branch(graph.position(last).0).log == Log::Edits && !view.counts(last) {
+            last.0 -= 1;
+        }
+        Self { operations, last: graph.id(last).to_string(), excluded: operations - 1 - last.0 }
     }
 
     /// Where it ends, wherever the set-aside work now is, provided that none of that counted in it.
@@ -147,8 +168,9 @@ impl Moment {
     /// taken out from before that place, and the rest have kept their order.
     pub fn locate(&self, graph: &Graph, set_aside: usize) -> Option<Op> {
         let last = self.last.parse().ok()?;
-        let first = self.operations.saturating_sub(set_aside as u32 + 1);
-        let mut ids = graph.ids_of(Op(first)..graph.end().min(Op(self.operations)));
+        let end = self.operations.saturating_sub(self.excluded);
+        let first = end.saturating_sub(set_aside as u32 + 1);
+        let mut ids = graph.ids_of(Op(first)..graph.end().min(Op(end)));
         ids.rposition(|id| id == last).map(|index| Op(first + index as u32 + 1))
     }
 }
@@ -182,7 +204,7 @@ mod tests {
     fn a_version_is_found_again_after_earlier_operations_are_set_aside() {
         let ann = Signer::from_seed([1; 32]);
         let dossier = Dossier::create(Founding::sole(ann.key(), [7; 32]), &ann, 0).unwrap();
-        let before = Moment { operations: 1001, ..Moment::now(&dossier, &Manifest::default()) };
+        let before = Moment { operations: 1001, ..Moment::now(&dossier) };
         assert_eq!(before.locate(dossier.graph(), 1000), Some(Op(1)));
         assert_eq!(before.locate(dossier.graph(), 999), None);
     }

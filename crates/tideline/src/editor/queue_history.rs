@@ -7,8 +7,10 @@ use serde::{Deserialize, Serialize};
 use tideline_core::{Key, Log, Op, graph::Graph};
 use tideline_store::{Durability, Records};
 
+use crate::Problem;
+
 const RECORD: &str = "queues";
-/// Older stretches are forgotten, and their edits are then known by their content alone.
+/// Older stretches are forgotten, and typing that reads like their edits is then shown to its author.
 const REMEMBERED: usize = 256;
 
 /// Where in the log each stretch begins, with the name of its queue, from the oldest.
@@ -22,15 +24,20 @@ impl QueueHistory {
         serde_json::from_slice(&bytes).unwrap_or_default()
     }
 
-    /// Records that `queue` signs from `seq` on. A disk that refuses this does not stop the edit.
-    pub fn begin_stretch(mut self, records: &Records, queue: &str, seq: u32) {
+    /// Records that `queue` signs from `seq` on. If the disk refuses this, it must not sign.
+    pub fn begin_stretch(
+        mut self,
+        records: &Records,
+        queue: &str,
+        seq: u32,
+    ) -> Result<(), Problem> {
         if self.queue_at(seq) == Some(queue) {
-            return;
+            return Ok(());
         }
         self.0.retain(|&(start, _)| start < seq);
         self.0.drain(..self.0.len().saturating_sub(REMEMBERED));
         self.0.push((seq, queue.into()));
-        self.store(records);
+        self.store(records)
     }
 
     /// Records that `queue` did not sign `seq`. A command begins no stretch, so it would seem to have.
@@ -38,14 +45,13 @@ impl QueueHistory {
         if self.queue_at(seq) == Some(queue) {
             let later = self.0.partition_point(|&(start, _)| start <= seq);
             self.0.insert(later, (seq, String::new()));
-            self.store(records);
+            _ = self.store(records);
         }
     }
 
-    fn store(self, records: &Records) {
-        if let Ok(bytes) = serde_json::to_vec(&self) {
-            _ = records.put(RECORD, &bytes, Durability::Durable);
-        }
+    fn store(self, records: &Records) -> Result<(), Problem> {
+        let bytes = serde_json::to_vec(&self).map_err(Problem::unexpected)?;
+        Ok(records.put(RECORD, &bytes, Durability::Durable)?)
     }
 
     /// Whether one of this person's operations is not known to be another queue's.

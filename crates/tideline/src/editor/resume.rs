@@ -10,8 +10,30 @@ use tideline_core::{
 use super::protocol::{Step, steps_between};
 
 /// Whether this person has changed the document, in any window, from `since` on.
-pub(super) fn has_typed(dossier: &Dossier, (me, root): (Key, Char), since: Op) -> bool {
-    own_ops(dossier, me, since).any(|op| Stroke::of(dossier, root, op).is_some())
+pub(super) fn has_typed(dossier: &Dossier, own: (Key, Char), since: Op) -> bool {
+    own_typing(dossier, own, since).next().is_some()
+}
+
+/// The operations by which they have.
+pub(super) fn own_typing(
+    dossier: &Dossier,
+    (me, root): (Key, Char),
+    since: Op,
+) -> impl Iterator<Item = Op> {
+    own_ops(dossier, me, since).filter(move |&op| Stroke::of(dossier, root, op).is_some())
+}
+
+/// Whether only the user can tell how many of an editor's edits were saved. `typing` says, of each
+/// of their changes since its version, whether it was recognized, and whether that editor is recorded
+/// as having signed it.
+pub(super) fn is_in_doubt(typing: impl Iterator<Item = (bool, bool)>, has_more: bool) -> bool {
+    let mut others = typing.skip_while(|&(_, is_recorded)| is_recorded);
+    // Another window's like keys would be recognized too, and an edit that was moved past theirs would not.
+    others.any(
+        |(is_recognized, is_recorded)| {
+            if is_recognized { !is_recorded } else { is_recorded && has_more }
+        },
+    )
 }
 
 /// How many of `unconfirmed` were saved after `since`, and the version that is those on top of it.

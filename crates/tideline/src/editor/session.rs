@@ -25,6 +25,7 @@ use super::{
     formats::Told,
     marks::{Marks, Scene},
     news::{News, verdicts_differ},
+    outdated_copies::{OutdatedCopies, Saved},
     overtaken_rows,
     overtaken_sentences::{Interruptions, Overtaken},
     presence::Company,
@@ -34,6 +35,9 @@ use super::{
     watching::Watching,
 };
 use crate::{Problem, service::Desk};
+
+/// An editor whose edits have been sent back so many times running is being outrun.
+const OUTRUN_AFTER: usize = 3;
 
 /// The latest connection of each queue of edits. Without this, an edit that was still waiting on an
 /// old connection could be saved after the new one had been told that it was not.
@@ -78,6 +82,8 @@ pub(super) struct Session {
     /// The name of the editor's queue of edits.
     queue: String,
     records: Records,
+    /// What is recorded of the kept typing that the editor is opening with, if its copy is outdated.
+    fate: Option<Option<usize>>,
     /// Where this person's log ended after the last save here. If it still does, no other has signed.
     saved_up_to: Option<u32>,
     /// Where the graph ended when this queue last took over that log from another.
@@ -90,6 +96,8 @@ pub(super) struct Session {
     events: Receiver<Event>,
     news: News,
     sent: Sent,
+    /// How many messages of edits have been sent back since one was saved.
+    sent_back: usize,
     /// The earlier text that the editor was given on opening, for as long as it may be edited.
     departure: Option<Departure>,
     /// There is none until the editor has been sent the text.
@@ -118,6 +126,7 @@ impl Session {
             turn: Turn::default(),
             queue: String::new(),
             records: desk.open.records(),
+            fate: None,
             saved_up_to: None,
             resumed_at: Op(0),
             interruptions: Interruptions::default(),
@@ -126,6 +135,7 @@ impl Session {
             events: desk.open.watch(),
             news: News::after(desk.dossier()),
             sent: Sent::default(),
+            sent_back: 0,
             departure: None,
             told: None,
             window: None,
@@ -154,24 +164,38 @@ impl Session {
             return Handled::Behind(desk.dossier().clone().into(), request);
         }
         match request {
-            Some(Request::Open { writer, version, unconfirmed }) => {
+            Some(Request::Open { writer, version, unconfirmed, copy }) => {
+                self.fate = copy.and_then(|it| OutdatedCopies::load(&self.records).fate_of(&it));
                 self.turn = self.writers.take_turn(writer.clone());
                 self.queue = writer;
                 Handled::Opening(desk.dossier().clone().into(), version, unconfirmed)
             }
-            Some(Request::Edit { base, first, later }) => {
+            Some(Request::Edit { base, first, later, replaces }) => {
                 let news = self.tell_news(desk.dossier());
-                let answer = self.edit(desk, base, [first].into_iter().chain(later));
+                let answer = OutdatedCopies::replace(&self.records.clone(), replaces, || {
+                    let sent = 1 + later.len();
+                    let answer = self.edit(desk, base, [first].into_iter().chain(later));
+                    let saved = match answer {
+                        Some(Reply::Saved { count, .. }) if count == sent => Saved::All,
+                        Some(Reply::Saved { .. }) => Saved::Part,
+                        _ => Saved::Nothing,
+                    };
+                    (answer, saved)
+                });
+                let answer = answer.unwrap_or_else(|problem| Some(Reply::Refused { problem }));
                 Handled::Done(news.into_iter().chain(answer).collect(), None)
             }
-            Some(Request::Apart(typed)) => {
+            Some(Request::Apart { typed, replaces }) => {
                 let news = Vec::from_iter(self.tell_news(desk.dossier()));
                 let Some(mut departure) = self.departure.take() else {
                     return Handled::Done(news, None);
                 };
                 if !departure.is_overtaken && self.turn.is_current() {
                     // If it is refused, the editor will send it as an ordinary edit, and hear why.
-                    _ = self.save_apart(desk, &mut departure, typed);
+                    _ = OutdatedCopies::replace(&self.records.clone(), replaces, || {
+                        let saving = self.save_apart(desk, &mut departure, typed);
+                        ((), saving.map_or(Saved::Nothing, |()| Saved::All))
+                    });
                 }
                 let Departure { version, saved, .. } = departure;
                 Handled::Opening(desk.dossier().clone().into(), Some(version), saved)
@@ -208,21 +232,23 @@ impl Session {
         let changes_verdicts = news.changes_verdicts(dossier);
         let is_own = resume::has_typed(dossier, own, news.since);
         self.departure.iter_mut().for_each(|it| it.is_overtaken |= changes_verdicts || is_own);
-        if changes_verdicts || news.may_change_permissions() || is_own {
+        if changes_verdicts
+            || news.may_change_permissions()
+            || (is_own && self.sent_back < OUTRUN_AFTER)
+        {
             let version = self.start_afresh(dossier);
             return Some(Reply::Steps { version, steps, changes_verdicts, is_own });
         }
-        if steps.is_empty() {
+        // New formats make a version too, so that an edit can say whether it was made in sight of them.
+        let is_reformatted = !self.sent.is_last(dossier.graph().end().0)
+            && self.told.as_mut().is_some_and(|told| told.may_be_wrong(dossier));
+        if steps.is_empty() && !is_reformatted {
             return None;
         }
         self.sent.add(&steps, dossier.graph().end().0);
+        self.sent.has_own_steps |= is_own;
         self.has_new_text = true;
-        Some(Reply::Steps {
-            version: Moment::now(dossier, &self.manifest),
-            steps,
-            changes_verdicts,
-            is_own,
-        })
+        Some(Reply::Steps { version: Moment::now(dossier), steps, changes_verdicts, is_own })
     }
 
     /// A copy of the dossier for [`Session::tell_formats`], if the editor's formatting may be wrong.
@@ -249,14 +275,21 @@ impl Session {
         let locate = |it: &Moment| {
             it.locate(graph, self.set_aside).or_else(|| it.locate_without(dossier, &self.manifest))
         };
-        let (saved, then) = match from.as_ref().and_then(locate) {
-            Some(since) if since < graph.end() => {
+        let (saved, then) = match (self.fate.take(), from.as_ref().and_then(locate)) {
+            // A home that was put back from a backup may have the record and lack the edits.
+            (Some(saved), since) => (since.and(saved), None),
+            (None, Some(since)) if since < graph.end() => {
                 let queues = QueueHistory::load(&self.records);
                 let may_be_ours = |op| queues.may_be_from(&self.queue, graph, op);
                 let (saved, version) =
                     resume::recognize(dossier, (self.me, root), since, &unconfirmed, may_be_ours);
                 let own = resume::own_ops(dossier, self.me, since);
                 let last_saved = own.take_while(|&op| version.contains(graph, op)).last();
+                let typing = resume::own_typing(dossier, (self.me, root), since);
+                let typing = typing.map(|op| {
+                    (version.contains(graph, op), queues.is_from(&self.queue, graph, op))
+                });
+                let is_in_doubt = resume::is_in_doubt(typing, saved < unconfirmed.len());
                 let unseen = last_saved.map_or(since, |it| Op(it.0 + 1));
                 self.interruptions.from = Some(unseen);
                 unconfirmed.truncate(saved);
@@ -266,9 +299,14 @@ impl Session {
                     text: version.clone(),
                     is_overtaken: resume::has_typed(dossier, (self.me, root), unseen),
                 });
-                (Some(saved), Some(dossier.at(version)))
+                if is_in_doubt {
+                    self.departure = None;
+                    (None, None)
+                } else {
+                    (Some(saved), Some(dossier.at(version)))
+                }
             }
-            present => (present.map(|_| 0), None),
+            (None, present) => (present.map(|_| 0), None),
         };
         self.known_since = self.interruptions.from.unwrap_or(Op(0));
         self.has_ended_stretch = false;
@@ -315,6 +353,7 @@ impl Session {
                 Err(_) => break,
             }
         }
+        self.sent_back = if matches!(answer, Reply::Stale) { self.sent_back + 1 } else { 0 };
         Some(answer)
     }
 
@@ -325,7 +364,7 @@ impl Session {
         typed: Typed,
     ) -> Result<(), Problem> {
         desk.require_applied(Role::Editor)?;
-        self.take_over_log(desk.dossier());
+        self.take_over_log(desk.dossier())?;
         departure.save(desk, self.document.root, typed)?;
         self.note_saved(desk.dossier());
         self.read_events();
@@ -333,14 +372,15 @@ impl Session {
     }
 
     /// Records that this queue signs what comes next in its author's log, unless it signed the last.
-    fn take_over_log(&mut self, dossier: &Dossier) {
+    fn take_over_log(&mut self, dossier: &Dossier) -> Result<(), Problem> {
         let graph = dossier.graph();
         let seq = next_seq(graph, self.me);
         if self.saved_up_to != Some(seq) {
-            QueueHistory::load(&self.records).begin_stretch(&self.records, &self.queue, seq);
+            QueueHistory::load(&self.records).begin_stretch(&self.records, &self.queue, seq)?;
             self.resumed_at = graph.end();
             self.interruptions.note(graph.end());
         }
+        Ok(())
     }
 
     fn note_saved(&mut self, dossier: &Dossier) {
@@ -367,7 +407,7 @@ impl Session {
         }
         let watched_since = self.watching.since();
         let seen = (!self.sent.is_last(typed_on)).then(|| graph.before(Op(typed_on)));
-        self.take_over_log(desk.dossier());
+        self.take_over_log(desk.dossier())?;
         let (first, missed) = (graph.end(), Op(typed_on)..self.resumed_at);
         let overtaken = self.overtaken(desk.dossier(), steps, missed);
         desk.sign(|author| {
@@ -450,7 +490,7 @@ impl Session {
         self.news = News::after(dossier);
         self.sent = Sent::at(dossier.graph().end().0);
         self.has_new_text = true;
-        Moment::now(dossier, &self.manifest)
+        Moment::now(dossier)
     }
 
     fn read_events(&mut self) {

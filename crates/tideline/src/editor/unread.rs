@@ -16,6 +16,7 @@ use super::{
     bookmarks::{Bookmark, Bookmarks},
     comparison::Comparison,
     history::find_in_any,
+    mentions::mentions,
     unread_events::{self, Events},
     unread_stages::stages,
 };
@@ -257,9 +258,15 @@ fn describe(
     }
     let (name, former_name) = (now.document_name(root), then.document_name(root));
     let people = |keys: BTreeSet<Key>| keys.into_iter().map(|key| Person::of(now, key)).collect();
+    let names = Vec::from_iter(dossier.roster().members().filter_map(|it| now.person_name(it.0)));
     let remark = |(op, first): (Op, Char)| {
         let text = now.remark(op)?.text;
-        Some((!now.person_name(me).is_some_and(|name| mentions(text, name)), op, text, first))
+        Some((
+            !now.person_name(me).is_some_and(|name| mentions(text, name, &names)),
+            op,
+            text,
+            first,
+        ))
     };
     let mut remarks = Vec::from_iter(activity.remarks.into_iter().filter_map(remark));
     remarks.sort_unstable_by_key(|&(is_for_others, op, ..)| (is_for_others, op));
@@ -283,13 +290,4 @@ fn describe(
         unlisted_remarks: remarks.len().saturating_sub(LISTED_REMARKS),
         remarks: remarks.into_iter().take(LISTED_REMARKS).map(listed).collect(),
     })
-}
-
-/// Whether a remark has an `@` before the first word of someone's name, in any case.
-fn mentions(text: &str, name: &str) -> bool {
-    let first_word = |text: &str| {
-        String::from_iter(text.chars().take_while(|char| char.is_alphanumeric())).to_lowercase()
-    };
-    let name = first_word(name);
-    !name.is_empty() && text.split('@').skip(1).any(|rest| first_word(rest) == name)
 }

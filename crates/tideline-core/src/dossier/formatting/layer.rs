@@ -133,3 +133,11 @@ pub(super) fn in_force(dossier: &Dossier, segments: &[Segment], char: Char) -> O
     let segment = segments.get(segments.partition_point(|it| is_reached(it.end)))?;
     is_reached(segment.start).then_some(segment.format)
 }
+
+impl Dossier {
+    /// A function that says whether a character, shown or not, is struck out.
+    pub fn striking(&self) -> impl FnMut(Char) -> bool {
+        let mut layers = Layers::new(self);
+        move |char| !layers.value_at(Attribute::STRIKE, char).is_empty()
+    }
+}

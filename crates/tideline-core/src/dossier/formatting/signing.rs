@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::Spans;
-use crate::{Attribute, Author, Change, Char, Edit, Format, Growth, Malformed, Refusal};
+use crate::{Attribute, Author, Change, Char, Edit, Format, Growth, Malformed, Op, Refusal};
 
 /// A stretch of a document that has been replaced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -126,7 +126,7 @@ impl Author<'_> {
         self.sign_formats(root, formats.collect::<Option<_>>().ok_or(BEYOND_THE_TEXT)?)
     }
 
-    /// Signs some formats, each of which is made to prevail over those before it, and over all that count.
+    /// Signs some formats, each of which is made to prevail over those before it, and over all that the author has seen.
     /// A record of the formats that the author has seen comes first, or those would be [rivals](super::rivals).
     pub(in crate::dossier) fn sign_formats(
         &mut self,
@@ -142,9 +142,13 @@ impl Author<'_> {
         let records = recorder.before_formatting(dossier, root, attributes);
         records.iter().try_for_each(|record| self.edit(record).map(drop))?;
         for format in formats {
-            let (key, foremost) =
-                ((root, format.attribute), || counted.ascending(format.attribute).next_back());
-            let replaces = self.formats.get(&key).copied().or_else(foremost);
+            let (key, attribute) = ((root, format.attribute), format.attribute);
+            let own = self.formats.get(&key).copied();
+            let (recorder, dossier) = self.recorder_and_dossier();
+            // Lines are styled for the text as it is now, and so must prevail whatever their author saw.
+            let is_of_lines = attribute == Attribute::PARAGRAPH || attribute.is_line_record();
+            let is_seen = |&it: &Op| is_of_lines || !recorder.lags_behind(dossier, it);
+            let replaces = own.or_else(|| counted.ascending(attribute).rfind(is_seen));
             let op = self.edit(&Edit::Format(Format { replaces, ..format }))?;
             self.formats.insert(key, op);
         }

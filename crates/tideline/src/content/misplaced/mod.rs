@@ -264,7 +264,11 @@ impl<'a> Layout<'a> {
                 text += &(self.spell(done..deleted.start) + &self.spell_insert(inserted));
                 done = deleted.end;
             }
-            Wording { authors: Vec::new(), text: text + &self.spell(done..positions.end) }
+            Wording {
+                struck: Vec::new(),
+                authors: Vec::new(),
+                text: text + &self.spell(done..positions.end),
+            }
         };
         Collision {
             id: self.id_of(finding),
@@ -275,6 +279,7 @@ impl<'a> Layout<'a> {
             follows_exclusion: false,
             follows_move: false,
             left_behind: Vec::new(),
+            struck: Vec::new(),
             misplacement: Some(match finding.fault {
                 Fault::Ragged { .. } => Misplacement::RaggedRow,
                 Fault::Shifted => Misplacement::ShiftedRow,

@@ -53,6 +53,7 @@ mod relocation;
 mod replacement;
 mod restoration;
 mod restored_moves;
+mod retyped;
 mod rewrites;
 mod runs;
 mod sentence;

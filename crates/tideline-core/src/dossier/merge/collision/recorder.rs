@@ -72,6 +72,13 @@ impl Recorder {
         self.version.intersect(version);
     }
 
+    /// Whether an edit is a colleague's that had yet to reach the author's page.
+    pub(in crate::dossier) fn lags_behind(&self, dossier: &Dossier, edit: Op) -> bool {
+        let graph = &dossier.graph;
+        let is_own = self.prev.is_some_and(|it| graph.author(it) == graph.author(edit));
+        !self.is_planned && !is_own && !self.version.contains(graph, edit)
+    }
+
     /// Says that the edits were planned on this version, and so are made without even what their own
     /// author has signed since.
     pub fn planned_on(&mut self, version: &Cut) {

@@ -100,7 +100,8 @@ impl<'a> Trail<'a> {
             dossier.root_of(first) == dossier.root_of(last)
                 && dossier.text.address(first) <= dossier.text.address(last)
         };
-        self.follow_range(first.zip(last).filter(is_in_order).map_or(ends, Into::into))
+        let ends = self.follow_range(first.zip(last).filter(is_in_order).map_or(ends, Into::into));
+        super::retyped::retyped_ends(self.dossier, self, ends).unwrap_or(ends)
     }
 
     /// The original of a character, if its move is excluded and an edit had seen the note of that. Every replica

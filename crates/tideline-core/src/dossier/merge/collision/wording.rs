@@ -23,7 +23,7 @@ pub struct Wording {
     /// For each of its letters, the offset at which the collision shows that very character.
     pub(super) offsets: Vec<Option<u32>>,
     /// For each of its letters, the character that it is read from.
-    pub(super) chars: Vec<Char>,
+    pub chars: Vec<Char>,
 }
 
 impl Inquiry<'_> {
