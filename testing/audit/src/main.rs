@@ -114,8 +114,12 @@ fn run(settings: storm::Settings, seed: u64, keep: &Path) -> Result<Report> {
 }
 
 fn check(seed: Option<u64>, records: &[PathBuf]) -> Result<Report> {
-    let report = checker::check(&record::load(records)?)?;
+    let entries = record::load(records)?;
+    let report = checker::check(&entries)?;
     let (broken, untested) = (report.broken(), report.untested());
+    if !broken.is_empty() {
+        eprintln!("{}", checker::diagnose(&entries, &report)?);
+    }
     println!("{}", json!({"seed": seed, "broken": broken, "untested": untested, "report": report}));
     Ok(report)
 }

@@ -72,8 +72,8 @@ fn check_calm(
     slowest.filter(|&took| took != Micros::MAX).map(|took| took / 1000)
 }
 
-/// The peer's own word is not enough. The record must show that it signed a removal of a member whom
-/// it bars, that its disk was corrupted after that, and that no honest peer holds the removal. Nor may
+/// The peer's own word is not enough. The record must show that an honest person signed a removal of a member
+/// whom it bars, that its disk was corrupted after that, and that no honest peer holds the removal. Nor may
 /// the removal stand by its notice, so every member's access roster must still have its subject.
 fn must_withhold(evidence: &Evidence, graph: &Graph, peer: &str) -> bool {
     let Some((_, reading)) = evidence.readings_of(peer).next_back() else { return false };
@@ -98,7 +98,7 @@ fn must_withhold(evidence: &Evidence, graph: &Graph, peer: &str) -> bool {
         }
         _ => false,
     };
-    let mut removals = evidence.entries.iter().filter(|it| it.peer == peer).filter(is_lost_removal);
+    let mut removals = evidence.entries.iter().filter(is_lost_removal);
     removals
         .any(|it| evidence.harms(peer).any(|(harm, fault)| fault.corrupts() && it.from < harm.to))
 }

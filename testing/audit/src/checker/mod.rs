@@ -9,6 +9,7 @@ mod collisions;
 mod content;
 mod convergence;
 mod damage;
+mod diagnosis;
 mod errands;
 mod evidence;
 mod exhibits;
@@ -26,6 +27,7 @@ mod told;
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
+pub use diagnosis::diagnose;
 use evidence::Evidence;
 use serde::Serialize;
 use serde_json::Value;

@@ -533,6 +533,17 @@ fn an_unanswered_removal_excuses_withholding_only_if_it_never_arrived() {
 }
 
 #[test]
+fn a_lost_removal_excuses_withholding_though_a_colleague_signed_it() {
+    let by_a_colleague = |stage: &mut Stage| {
+        let (ann, who) = (stage.create().by, bar(stage, Removed::AndLost, lost));
+        let other = stage.readings().find(|(it, _)| *it != ann && *it != who).unwrap().0.to_owned();
+        let is_it = |it: &&mut Entry| matches!(&it.event, Event::Signed(Request::Revoke(_), _));
+        stage.0.iter_mut().rfind(is_it).unwrap().peer = other;
+    };
+    assert_eq!(broken_before_the_repeat(by_a_colleague), []);
+}
+
+#[test]
 fn work_that_is_withheld_for_someone_who_is_out_anyway_is_caught() {
     let by_an_operation = |stage: &mut Stage| {
         let who = bar(stage, Removed::ForGood, lost);

@@ -41,7 +41,11 @@ fn record(name: &str, seed: u64, settings: Settings) -> Vec<Entry> {
 
 fn assert_kept(record: &[Entry], kinds_of_event: &[&str]) -> Report {
     let report = checker::check(record).unwrap();
-    assert_eq!(report.broken(), [], "{report:#?}");
+    assert!(
+        report.broken().is_empty(),
+        "{}\n{report:?}",
+        checker::diagnose(record, &report).unwrap()
+    );
     for &kind in kinds_of_event {
         assert!(report.events.contains_key(kind), "the run had no {kind}: {report:#?}");
     }
