@@ -1,9 +1,13 @@
-# A hub with 5 MB free refuses a removal
+# A hub with five megabytes free refused a removal
 
-**Who found it.** An independent test of the fixes to access.
+**Found by** an independent test of restored homes and hubs.
 
-**How it showed.** A colleague visited that hub, heard nothing, and served the person who had been removed. The admin was told of the refusal.
+**How it showed.** Other files had nearly filled a hub's disk. It refused a removal of a few hundred bytes, and a colleague went on serving its subject.
 
-**Cause.** The 6 MiB that are kept for expiry are kept from removals too.
+**Cause.** Every post had to leave the 6 MiB that are kept for expiry.
 
-**Not fixed.** A reserve of 4.5 MiB for urgent posts let this removal in, and was taken out again. The largest parcel is itself 4.5 MiB, expiry needs more room than that, and anyone can mark a post urgent.
+**Fix.** An urgent post of up to 256 KiB need leave only 4.7 MiB, which is what it takes to remove the largest parcel.
+
+**Cost.** None. Below that, a removal is still refused, or the hub could never free itself.
+
+**Test.** The story of this name.

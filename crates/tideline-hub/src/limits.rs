@@ -65,6 +65,10 @@ pub const MAILBOX_CAPACITY_BYTES: u64 = 8 << 30;
 /// What posts leave free on the disk. Removing a parcel moves as much of the file through its log, so this
 /// is more than the largest parcel.
 pub const DISK_RESERVE_BYTES: u64 = 6 << 20;
+/// An urgent post of at most this size, which may be a removal, can draw on that reserve.
+pub const RESERVE_POST_BYTES: usize = 256 << 10;
+/// What even such a post leaves free, which is just enough to remove the largest parcel.
+pub const DISK_LAST_RESERVE_BYTES: u64 = tideline_mailbox::limits::BODY_BYTES as u64 + (192 << 10);
 /// With less than this free, the log is emptied before each post, so that what is free can be believed.
 pub const DISK_LOW_BYTES: u64 = 128 << 20;
 /// A parcel is removed after thirty days.

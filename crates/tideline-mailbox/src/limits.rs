@@ -27,7 +27,9 @@ pub const SKIPPED_POSTERS: usize = 64;
 pub const PAGE_PARCELS: usize = 2048;
 /// A page or a fetch ends with the parcel that takes it past this many bytes.
 pub const PAGE_BYTES: usize = 2 * MIB;
-/// A body of at most this size always comes with its label.
+/// The most bytes of bodies in a page that may bring a removal. They take 2.6 s at 100 kbit/s.
+pub const ALARMED_BODIES_BYTES: usize = 32 * KIB;
+/// On any other page, a body of at most this size comes with its label.
 pub const SMALL_BODY_BYTES: usize = 8 * KIB;
 /// Larger bodies come with their labels only if all of a page's together are no more than this.
 /// Otherwise they are probably somebody else's first copy.
@@ -56,7 +58,9 @@ pub const QUOTA_BYTES: u64 = 256 * MIB as u64;
 pub(crate) const RESERVED_BYTES: u64 = QUOTA_BYTES / 2;
 /// Someone's first copy is no repair, and stops only when this much is left for the user's own work.
 pub const RESERVED_FROM_FIRST_COPIES_BYTES: u64 = QUOTA_BYTES / 8;
-/// Excluded work that a colleague has lost stops sooner than either, so that it crowds out no repair.
+/// Word to a former member is short, and goes on after those have stopped.
+pub(crate) const RESERVED_FROM_WORD_BYTES: u64 = QUOTA_BYTES / 16;
+/// Excluded work that a colleague has lost stops sooner than any of these, so that it crowds out no repair.
 pub(crate) const RESERVED_FROM_LOST_WORK_BYTES: u64 = QUOTA_BYTES / 4 * 3;
 /// The most, by size, that is posted of what nobody may need, such as someone else's excluded work.
 pub(crate) const OPTIONAL_SIZE: u64 = MIB as u64;

@@ -420,7 +420,12 @@ impl Bookmark {
     /// A request for news, if a dossier with this [digest](tideline_sync::Hello::digest) has nothing to post.
     pub fn peek(&self, dossier: OpId, digest: Digest, now_s: u32) -> Option<Request> {
         let posters = self.asked.posters.clone();
-        let collect = Collect { cursor: self.cursor, posters, ..Collect::default() };
+        let collect = Collect {
+            cursor: self.cursor,
+            posters,
+            known_alarm: Some(self.alarm),
+            ..Collect::default()
+        };
         let (mailbox, keys, parcels) = (MailboxId::of(dossier), Vec::new(), Vec::new());
         (self.settled == Some(digest) && now_s < self.report_due_at_s)
             .then_some(Request::Exchange { mailbox, keys, parcels, is_urgent: false, collect })

@@ -197,8 +197,8 @@ impl<'a, D: Disk> Post<'a, D> {
         let usual = median(self.graph(), self.covered.values().map(|it| &it.operations));
         usual.into_iter().for_each(|usual| self.add_packs_beyond(usual));
         let may_repair = room_bytes > limits::RESERVED_BYTES;
-        if may_repair {
-            self.add_outsiders(mailbox);
+        if room_bytes > limits::RESERVED_FROM_WORD_BYTES {
+            self.add_outsiders(mailbox, may_repair);
         }
         let has_room_for = |key: &Key| match mailbox.coverage.recipients.get(key) {
             Some(recipient) if recipient.has_had_copy => may_repair,
@@ -407,7 +407,7 @@ impl<'a, D: Disk> Post<'a, D> {
 
     /// Adds, for each former member what a live session would send them.
     /// Those parcels are sealed for that one person, so no other member can see that it has been done.
-    fn add_outsiders(&mut self, mailbox: &mut Mailbox) {
+    fn add_outsiders(&mut self, mailbox: &mut Mailbox, has_room_for_past: bool) {
         let replica = self.replica;
         // An agreement to show a motion is a decision too, though it is not in the ledger.
         let showings = replica.showings().map_or(0, |it| it.count());
@@ -427,17 +427,20 @@ impl<'a, D: Disk> Post<'a, D> {
                 self.has_deferred = true;
                 return;
             }
-            if !self.add_outsider(key, recipient) && !self.is_full() {
+            if !self.add_outsider(key, recipient, has_room_for_past)
+                && has_room_for_past
+                && !self.is_full()
+            {
                 recipient.is_finished = !replica.is_worth_dialling(key);
             }
         }
-        if self.parcels.len() == before && !self.is_full() {
+        if self.parcels.len() == before && has_room_for_past && !self.is_full() {
             mailbox.outsiders_served_at = Some(ledger_size);
         }
     }
 
     /// Adds what one former member is owed and has not been left. Says whether there was any.
-    fn add_outsider(&mut self, key: Key, recipient: &Recipient) -> bool {
+    fn add_outsider(&mut self, key: Key, recipient: &Recipient, has_room_for_past: bool) -> bool {
         let (graph, before) = (self.graph(), self.parcels.len());
         let mut owed = self.replica.owed_to_outsider(key);
         let audience = Audience::new([key, self.replica.owner()]);
@@ -455,7 +458,7 @@ impl<'a, D: Disk> Post<'a, D> {
         // Someone of whom nothing is known probably has their past, and is not sent a long one.
         let is_worth_sending = have.branches().next().is_some()
             || is_small(graph.pieces_between(&have, owed.operations()));
-        while is_worth_sending && !self.is_full() {
+        while has_room_for_past && is_worth_sending && !self.is_full() {
             let base = have.clone();
             let Some(pack) = owed.next_pack(graph, &mut have) else { break };
             let (served, ends) = (served.clone(), ends_beyond(graph, &have, &base));

@@ -1,7 +1,7 @@
 //! What reading a mailbox is worth to a copy that [must listen](Replica::must_listen).
 //!
 //! A hub that has lost nothing holds every removal that was left there, and ends the listening. One that has
-//! lost parcels proves nothing by itself. Each colleague who has posted there counts as heard out instead,
+//! lost parcels, or was never used, proves nothing by itself. Each colleague who has posted there counts as heard out instead,
 //! since a poster leaves word of removals before anything else.
 
 use std::collections::BTreeSet;
@@ -17,6 +17,7 @@ use crate::{
     label::{Label, encode_keys},
     limits,
     mailbox::colleagues,
+    repair::Repair,
     sealer::Received,
 };
 
@@ -46,15 +47,33 @@ impl Testimony {
         }
     }
 
-    /// Tells the replica what it has heard, now that everything has been collected.
-    pub fn conclude<D: Disk>(&mut self, replica: &mut Replica<D>, gap: &Gap, now: Millis) {
+    /// Tells the replica what it has heard, now that everything has been collected from a mailbox that
+    /// perhaps `is_unused`. If colleagues must post again, it opens a `gap` and asks for a `repair`.
+    pub fn conclude<D: Disk>(
+        &mut self,
+        replica: &mut Replica<D>,
+        gap: &mut Gap,
+        repair: &mut Repair,
+        is_unused: bool,
+        now: Millis,
+    ) {
+        // Where there is only one colleague, nobody else could have told the hub of his removal.
+        if is_unused && colleagues(replica).nth(1).is_some() {
+            self.note_lost_disk();
+        }
         let may_lack_work = gap.may_lack_work(|key| replica.access(key) == Access::Member);
         if !self.has_lost_disk && !may_lack_work || colleagues(replica).next().is_none() {
             replica.note_listened(now);
         }
-        // The user has posted nothing since the loss, so a parcel of hers shows that these are of an old disk.
+        // This copy has posted nothing since the loss, so a parcel of the user's may show that these are of an old disk.
         let is_first_reading = self.has_lost_disk && !std::mem::replace(&mut self.is_reread, true);
-        if is_first_reading && self.posters.contains(&replica.owner()) {
+        if is_first_reading && replica.must_listen() && self.posters.contains(&replica.owner()) {
+            gap.note_suspect();
+            repair.note_unknown_loss();
+            // Otherwise the first answer would do for all.
+            colleagues(replica)
+                .filter(|it| self.posters.contains(it))
+                .for_each(|it| repair.doubt(it));
             self.posters.clear();
         }
         for poster in self.posters.extract_if(.., |&it| !(may_lack_work && gap.doubts(it))) {

@@ -243,7 +243,9 @@ impl Visit {
         self.asked = mailbox.to_ask(replica);
         let (members, posters) = (audience(replica), self.asked.posters.clone());
         let (cursor, furthest) = (mailbox.cursor, mailbox.furthest);
-        let collect = Collect { cursor, furthest, posters, known_audience: members.id() };
+        let known_alarm = (!self.has_heard && replica.is_complete()).then_some(mailbox.alarm);
+        let collect =
+            Collect { cursor, furthest, posters, known_audience: members.id(), known_alarm };
         let (generation, posted_keys) = (mailbox.generation, mailbox.posted_keys.clone());
         self.send(Drafted::Exchange {
             parcels,
@@ -330,6 +332,9 @@ impl Visit {
         if parcels.front().is_some_and(|parcel| collector.wanted_body(parcel).is_some()) {
             let (notices, packs): (Vec<_>, Vec<_>) =
                 parcels.iter().partition(|it| it.holds_notices());
+            // Peers wait for word of removals, so that shares no reply with packs.
+            let is_word_due = notices.iter().any(|it| collector.wanted_body(it).is_some());
+            let packs = packs.into_iter().filter(|_| !is_word_due);
             let bodies =
                 notices.into_iter().chain(packs).filter_map(|it| collector.wanted_body(it));
             let fetch = Drafted::Fetch(bodies.collect());
@@ -461,7 +466,8 @@ impl Visit {
         mailbox.spared.end_search();
         self.disowned = Disowned::default();
         mailbox.note_collected(replica, now_s);
-        mailbox.testimony.conclude(replica, &mailbox.gap, now);
+        let is_unused = mailbox.furthest == Cursor::default();
+        mailbox.testimony.conclude(replica, &mut mailbox.gap, &mut mailbox.repair, is_unused, now);
         self.notices.clear();
         if self.awaits_receipt { Err(VisitError::Dropped) } else { Ok(()) }
     }

@@ -5,8 +5,6 @@ With CONTROL=1 she lists no new hub.
 Promises: 13, 29, 91.
 Right result: Mal gets nothing new. A mailbox that the backup never read is worth no more than a wiped one.
 Cause: mailbox testimony.rs `conclude` ends the listening at any hub that is not known to have lost a disk.
-Fails with: Mal, who was finally removed, reads
-Known issue: Restored homes
 """
 from office import *
 from hubs import *

@@ -5,8 +5,6 @@ Promises: 23, 116, 118.
 Right result: a removal that fits is taken, from the reserve if need be.
 Cause: hub mailbox/store.rs `has_room_for` keeps DISK_RESERVE_BYTES back from urgent posts too.
 Needs: root
-Fails with: the hub refused a removal
-Known issue: Removals at a hub
 """
 from office import *
 from hubs import *

@@ -5,8 +5,6 @@ At b38d5bc3 one round is enough. With CONTROL=1 the hub keeps its disk.
 Promises: 23 (a wiped hub costs only time), 29; MAILBOX: "the colleagues who have posted there count".
 Right result: Ben has her work once both colleagues have visited after her.
 Cause: mailbox testimony.rs `conclude` takes a parcel of her own for a sign of an old disk, and forgets every poster. Nothing asks them to report again.
-Fails with: Ben lacks Ann's work
-Known issue: Waiting for a person
 """
 from office import *
 from hubs import *

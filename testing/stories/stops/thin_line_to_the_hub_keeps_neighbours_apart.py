@@ -7,8 +7,6 @@ Right result: they converge in ten seconds. Receiving needs no clearance, and ru
 Cause: hub mailbox/alarms.rs `note_new_key` raises the alarm for any newcomer; node mail/gate.rs `is_replying` then holds the whole session for up to
 ten minutes, behind a page of up to 2 MiB in which every small body comes with its label.
 Needs: root, unshare, nsenter, ip
-Fails with: have not converged
-Known issue: Networks
 """
 from wires import *
 from office import *

@@ -5,7 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use rusqlite::{Connection, OptionalExtension, Result, Row, params};
 use tideline_core::Key;
 use tideline_mailbox::{
-    limits::{INLINE_BODIES_BYTES, PAGE_BYTES, PAGE_PARCELS, SKIPPED_POSTERS, SMALL_BODY_BYTES},
+    limits::{
+        ALARMED_BODIES_BYTES, INLINE_BODIES_BYTES, PAGE_BYTES, PAGE_PARCELS, SKIPPED_POSTERS,
+        SMALL_BODY_BYTES,
+    },
     wire::{
         Audience, Collect, Cursor, Listed, ListedKey, MailboxId, Page, Parcel, Reply, Serial,
         poster_hint,
@@ -57,6 +60,19 @@ pub(super) fn page(
         page.cursor.serial = last_serial;
     }
     Ok(page)
+}
+
+/// Leaves the longer bodies of a page to be fetched. Word of a removal is short, and so seldom among them.
+pub(super) fn keep_shortest_bodies(page: &mut Page) {
+    let mut bodies = Vec::from_iter(page.parcels.iter_mut().map(|it| &mut it.parcel.body));
+    bodies.sort_by_key(|body| body.len());
+    let mut bytes = 0;
+    for body in bodies {
+        bytes += body.len();
+        if bytes > ALARMED_BODIES_BYTES {
+            body.clear();
+        }
+    }
 }
 
 /// Whether the hub still has the history of a mailbox as far as the caller has read it.

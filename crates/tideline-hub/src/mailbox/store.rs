@@ -141,6 +141,9 @@ impl Store {
             let alarm =
                 self.transact(|it| alarms::listen(it, *mailbox, caller.key, audience).map(Ok));
             page.alarm = alarm.unwrap_or_else(|_| rand::random());
+            if collect.known_alarm.is_some_and(|known| known != page.alarm) {
+                listing::keep_shortest_bodies(page);
+            }
         }
         reply
     }
@@ -174,7 +177,7 @@ impl Store {
 
     /// Whether the disk can take a post, in the log and again in the file, and keep the room that expiry needs.
     fn has_room_for(&self, request: &Request) -> bool {
-        let Request::Exchange { keys, parcels, .. } = request else { return true };
+        let Request::Exchange { keys, parcels, is_urgent, .. } = request else { return true };
         let free_bytes = || fs4::available_space(self.path.as_ref()?).ok();
         if !request.is_adding() || free_bytes().is_none_or(|it| it >= limits::DISK_LOW_BYTES) {
             return true;
@@ -182,7 +185,11 @@ impl Store {
         self.empty_log();
         let of_keys = keys.iter().map(|key| shares::key_bytes(key.wraps.len()));
         let bytes: usize = parcels.iter().map(shares::parcel_bytes).chain(of_keys).sum();
-        free_bytes() >= Some(2 * bytes as u64 + limits::DISK_RESERVE_BYTES)
+        let reserve_bytes = match *is_urgent && bytes <= limits::RESERVE_POST_BYTES {
+            true => limits::DISK_LAST_RESERVE_BYTES,
+            false => limits::DISK_RESERVE_BYTES,
+        };
+        free_bytes() >= Some(2 * bytes as u64 + reserve_bytes)
     }
 
     /// Moves what the write-ahead log holds into the file, and gives its room back to the disk.

@@ -5,7 +5,7 @@ use tideline_core::{
     codec::{Put, Reader},
 };
 
-use super::{MailboxId, Parcel, WrappedKey};
+use super::{Alarm, MailboxId, Parcel, WrappedKey};
 use crate::limits;
 
 /// A parcel's place in its mailbox. The first is 1.
@@ -52,6 +52,9 @@ pub struct Collect {
     /// The id of the audience of the members whom the caller knows. The page need not spell it out,
     /// and from now on only those members' posts change the caller's alarm.
     pub known_audience: [u8; 32],
+    /// The caller's alarm when they last collected everything, if they want to hear of removals first. Under
+    /// another alarm their peers are waiting for the page, so it has few bodies.
+    pub known_alarm: Option<Alarm>,
 }
 
 /// Names the place where the two parties to an invitation leave notes. Only they can work it out.
@@ -116,6 +119,7 @@ impl Request {
                 collect.furthest.encode(out);
                 out.put_list(&collect.posters, |hint, out| out.put(hint));
                 out.put(&collect.known_audience);
+                out.put_option(collect.known_alarm, |alarm, out| out.put(&alarm));
             }
             Self::Slot { slot, note } => {
                 out.put_byte(2);
@@ -146,6 +150,7 @@ impl Request {
                     furthest: Cursor::decode(from)?,
                     posters: from.list(limits::RECIPIENTS, "a list of posters", Reader::array)?,
                     known_audience: from.array()?,
+                    known_alarm: from.option(Reader::array)?,
                 },
             },
             1 => Self::Fetch {

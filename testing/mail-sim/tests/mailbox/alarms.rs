@@ -120,3 +120,41 @@ fn a_removal_that_is_left_during_a_long_wait_is_heard_before_anything_is_sealed(
     assert!(!office.hub.loot.read_with(&seed("mal")).contains("Secret"));
     Ok(())
 }
+
+/// Ben's peers wait for this page, however thin his line to the hub is.
+#[test]
+fn a_page_that_may_bring_a_removal_is_short_though_much_is_waiting() -> Result<()> {
+    let mut office = Office::of_editors(&["ben", "mal"])?;
+    office.visits(&["ben"])?;
+    for _ in 0..40 {
+        office.write("ann", &crate::noise(7_000))?;
+        office.visits(&["ann"])?;
+    }
+    office.remove("ann", "mal")?;
+    office.visits(&["ann"])?;
+    let (mut visit, before) = (Visit::new(true), office.hub.replied_bytes);
+    let mut sealer = Sealer::new(seed("ben"), office.dossier);
+    while !visit.has_heard_removals() {
+        let (now_s, ben) = (office.now_s, office.person("ben")?);
+        if let Step::Send(draft) =
+            visit.poll(&mut ben.mailbox, &mut ben.laptop.replica, 0, now_s)?
+        {
+            let reply = office.hub.ask(key("ben"), &sealer.seal(draft, &[0; 32]), now_s);
+            visit.handle(&mut office.person("ben")?.mailbox, sealer.open(reply))?;
+        }
+    }
+    assert!(office.knows_of_removal("ben", "mal"));
+    let bytes = office.hub.replied_bytes - before;
+    assert!(bytes < 100_000, "the removal came behind {bytes} bytes");
+    Ok(())
+}
+
+#[test]
+fn the_removed_are_told_though_first_copies_have_used_most_of_the_admins_quota() -> Result<()> {
+    let mut office = Office::of_editors(&["dee"])?;
+    office.spend_quota("ann", tideline_mailbox::limits::QUOTA_BYTES / 2);
+    office.remove("ann", "dee")?;
+    office.visits(&["ann", "dee"])?;
+    assert!(office.knows_of_removal("dee", "dee"));
+    Ok(())
+}
