@@ -9,18 +9,17 @@ or a removal that is concurrent with his own. His frame is the shortest on her l
 
 **Cost.** The removed may hear up to three seconds later, though they are cut off at once. From the delay they can tell that some member is connected, and about when that member had caught up.
 
-**What remains.** If only an outsider can be reached, he is told at once, and the word is stranded if its author's disk is lost before she meets a member. A storm of the audit has ended so, two seconds after a restart.
-An admin's repetition settles it. No member can apply the operation without the text that it follows, and only the outsider is left to bring that. So he must be sent that text, or not be told, or the operation must not follow it.
+**What that left.** If only an outsider could be reached, he was told at once, and the word was stranded if its author's disk was lost before she met a member. Several of the audit's storms ended so.
+No member can apply the operation without the text that it follows, and only the outsider is left to bring that. So he must be sent that text, or not be told, or the operation must not follow it.
 
-| Way | Why not |
+| Way | What was held against it |
 |---|---|
 | Tell him nothing until a member holds the operation | It was built, by letting the wait above last for ever, and 10 of the 63 tests of access that were run failed. A laptop cannot tell a lone meeting from a lost one, and the operation is often his own removal, of which he would then never learn. Where it is another's, he could pass his own past on to her. The removal would also be lost whole with the disk, and its subject served for ever with no alert, where now she is cut off. |
-| Send him the text, sealed for the members | What he is sent would then depend on what he may not read, at least in its length and in how many members there are, and he would hold it for any key that he later came by. And he can pass on the notice without it, so this would help only where he is honest. Where a hub can be reached, its mailbox does the same already. It was not built. |
+| Send him the text, sealed for the members | What he is sent would then depend on what he may not read, at least in its length and in how many members there are, and he would hold it for any key that he later came by. And he can pass on the notice without it, so this would help only where he is honest. Where a hub can be reached, its mailbox does the same already. |
 | Have the operation link no such text | The rule has an honest revocation follow all that its author had seen count of others' work, and an admin who leaves must keep her own. The names of those edits would show him who has written, and how much. |
 
-That was called a limit for a while. A second check put it back among the known issues, since the table shows a choice between costs, and not that no fix exists. The second way would mend the story, in which the outsider's
-program is honest, and was not built. Nor was a narrower first way, which tells him of his own removal at once and of another's only once a member holds it: that would leave a removal that dies with its only disk, as any may.
+**Second fix.** The second way, as an [envelope](../envelopes.md). An altered program can still pass on the notice without it, for proof that he can check is proof that he can show.
 
-**Test.** `lost_disk::nobody_is_stranded_by_word_that_only_a_removed_person_passes_on`, which was expected to fail, and the two that follow it. `word_that_could_reach_only_a_removed_person_cuts_off_until_it_is_repeated` holds what is promised meanwhile, and `nobody_is_stranded_by_word_that_could_reach_only_a_removed_person` is expected to fail.
+**Test.** `lost_disk::nobody_is_stranded_by_word_that_only_a_removed_person_passes_on`, and the seven that follow it.
 
 **A tester's attack.** It held, in one run. With every member paused the outsider was told within the 3 s and got no text, and the members then agreed. No disk was lost.

@@ -207,6 +207,10 @@ impl Bars {
         for (who, standing) in permissions.roster.people() {
             if let Standing::Removed(_) = standing {
                 let ids = kept.awaited.entry(who).or_default();
+                // A revocation that repeats a lost one is known by not being listed with it.
+                if !holds_all(permissions, ids) {
+                    continue;
+                }
                 ids.extend(standing_revocations(permissions, who));
                 if is_voted_out(permissions, who) {
                     ids.extend(votes.iter().map(|&it| permissions.ledger.id(it)));

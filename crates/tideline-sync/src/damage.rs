@@ -13,10 +13,7 @@ use tideline_core::{
 };
 
 use crate::{
-    Disk, Inventory, Millis, Position, Replica,
-    bars::{Bars, Removals},
-    blocks::Stranded,
-    limits,
+    Disk, Inventory, Millis, Position, Replica, bars::Bars, blocks::Stranded, limits,
     replica::Origin,
 };
 
@@ -62,11 +59,6 @@ impl Loss {
     /// Adds tips that were lost from somewhere other than the log.
     pub fn add(&mut self, tips: impl Iterator<Item = Name>) {
         self.lacking.tips.extend(tips);
-    }
-
-    /// See [`Bars::denied_text`].
-    pub fn denied_text(&self) -> &Removals {
-        &self.lacking.bars.denied_text
     }
 
     /// The tips that are missing.

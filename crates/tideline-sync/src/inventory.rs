@@ -125,8 +125,9 @@ impl Inventory {
             put_keys(denied.keys(), &mut out);
             put_revocations(denied, &mut out);
         }
-        if let Some(Listening { known, heard }) = &self.rollback.listening {
+        if let Some(Listening { known, excused, heard }) = &self.rollback.listening {
             put_keys(known, &mut out);
+            put_keys(excused, &mut out);
             put_keys(heard, &mut out);
         }
         out
@@ -170,8 +171,11 @@ impl Inventory {
                 read_revocations(&mut inventory.bars.denied_text, from)?;
             }
             if flags & 32 != 0 {
-                inventory.rollback.listening =
-                    Some(Listening { known: keys(from)?, heard: keys(from)? });
+                inventory.rollback.listening = Some(Listening {
+                    known: keys(from)?,
+                    excused: keys(from)?,
+                    heard: keys(from)?,
+                });
             }
         }
         Ok(inventory)

@@ -205,7 +205,23 @@ pub(crate) const BARE_COLLEAGUES: usize = 4;
 pub(crate) const BARE_A_FRAME: usize = 64;
 /// The most bytes of those, and the most of one author's that wait for their past.
 pub(crate) const BARE_FRAME_BYTES: usize = 200 << 10;
-/// The most of everyone's that wait. Beyond that, the most junior authors' are left as mere notices.
+/// The recent past of a permission operation is among so many that arrived before it.
+pub(crate) const RECENT_PAST_OPERATIONS: u32 = 1024;
+/// The most size of it that goes with a notice.
+pub(crate) const RECENT_PAST_SIZE: u64 = 32 << 10;
+/// The most bytes. They hold about a hundred scattered keystrokes, and take 25 ms on a field link.
+pub(crate) const RECENT_PAST_BYTES: usize = 6 << 10;
+/// How many sizes are tried, each half the last, to find one that fits those.
+pub(crate) const RECENT_PAST_TRIES: u32 = 4;
+/// The room in an envelope besides that, for a backlog which its carrier may not read.
+pub(crate) const ENVELOPE_BACKLOG_BYTES: usize = OWN_BACKLOG_SIZE as usize + 2048;
+/// And for a link to the work of each person whom its carrier knows of.
+pub(crate) const ENVELOPE_BYTES_A_PERSON: usize = 200;
+/// The most of those for whom it is sealed. Other members pass it on to them.
+pub(crate) const ENVELOPE_READERS: usize = 512;
+/// The most envelopes that someone keeps who cannot open them.
+pub(crate) const CARRIED_ENVELOPES: usize = 16;
+/// The most bytes of everyone's bare packs that wait. Beyond that, the most junior authors' are left as mere notices.
 pub(crate) const WAITING_BARE_BYTES: usize = 16 * BARE_FRAME_BYTES;
 /// The longest that word of the user's own operation is kept from an outsider, while no member holds it.
 pub(crate) const MEMBERS_HEAD_START: Millis = 3000;

@@ -8,7 +8,7 @@
 
 use std::collections::BTreeSet;
 
-use tideline_core::Key;
+use tideline_core::{Key, Log, Permissions, rule::Ledger};
 
 use crate::{Access, Disk, Event, Millis, Replica};
 
@@ -17,8 +17,51 @@ use crate::{Access, Disk, Event, Millis, Replica};
 pub(crate) struct Listening {
     /// The other members, when it began to listen.
     pub known: BTreeSet<Key>,
+    /// Those of them who are not waited for. They had never taken up the user's invitation, or have been
+    /// removed since and heard out.
+    pub excused: BTreeSet<Key>,
     /// Those who have been heard out, in person or through someone whom they have let in since.
     pub heard: BTreeSet<Key>,
+}
+
+impl Listening {
+    /// Whether the word of these two would end the listening of `me`.
+    pub fn would_end_with(&self, pair: [Key; 2], ledger: &Ledger, me: Key) -> bool {
+        let lines = Lines { ledger, me };
+        let [one, other] = pair.map(|it| lines.speaks_for(it, &self.known));
+        lines.are_apart(one, other)
+    }
+}
+
+/// Who let whom in, as seen from the laptop of `me`.
+#[derive(Clone, Copy)]
+struct Lines<'a> {
+    ledger: &'a Ledger,
+    me: Key,
+}
+
+impl Lines<'_> {
+    /// Whether neither owes their place to the other.
+    fn are_apart(self, one: Key, other: Key) -> bool {
+        self.of(one).all(|it| it != other) && self.of(other).all(|it| it != one)
+    }
+
+    /// The nearest `known` member in the line of `who`, or else `who`.
+    fn speaks_for(self, who: Key, known: &BTreeSet<Key>) -> Key {
+        self.of(who).find(|it| known.contains(it)).unwrap_or(who)
+    }
+
+    /// `who`, whoever first let them in, and so on, short of the user and the founders. Everyone descends from those.
+    fn of(self, who: Key) -> impl Iterator<Item = Key> {
+        let Self { ledger, me } = self;
+        let grant_of = move |key| Some(ledger.seats_of(key).first()?.grant);
+        let inviter = move |&key: &Key| {
+            let author = ledger.get(grant_of(key)?).author;
+            (ledger.id(grant_of(author)?) != ledger.dossier()).then_some(author)
+        };
+        let mut seen = BTreeSet::from([me]);
+        std::iter::successors(Some(who), inviter).take_while(move |&it| seen.insert(it))
+    }
 }
 
 impl<D: Disk> Replica<D> {
@@ -36,6 +79,24 @@ impl<D: Disk> Replica<D> {
         }
     }
 
+    /// Waits for no invitee of the user's who has signed nothing and whom this laptop has not `met`, provided that
+    /// it has met everyone else. Such a person is no likelier to know of a removal than someone invited since
+    /// the backup. A host says this as listening begins, unless copies may have travelled unseen.
+    pub fn excuse_absentees(&mut self, has_met: impl Fn(Key) -> bool) {
+        let Permissions { graph, ledger, .. } = self.dossier.permissions();
+        let me = self.signer.key();
+        let Some(Listening { known, excused, .. }) = &mut self.rollback.listening else { return };
+        let is_idle_invitee = |&who: &Key| {
+            ledger.seats_of(who).iter().all(|seat| ledger.get(seat.grant).author == me)
+                && ledger.authored_by(who).is_empty()
+                && graph.branches_of(who, Log::Edits).is_empty()
+        };
+        let unmet = BTreeSet::from_iter(known.iter().copied().filter(|&who| !has_met(who)));
+        if unmet.len() < known.len() && unmet.iter().all(is_idle_invitee) {
+            *excused = unmet;
+        }
+    }
+
     /// Notes that the user has chosen to sync with `peer`, whose word alone will then end the listening.
     pub fn rely_on(&mut self, peer: Key) {
         if self.must_listen() {
@@ -47,12 +108,22 @@ impl<D: Disk> Replica<D> {
     /// Says whether that has ended the listening, in which case every session has begun afresh.
     pub fn note_heard_out(&mut self, who: Key, have_whole_copy: bool, now: Millis) -> bool {
         let is_colleague = who != self.owner() && self.access(who) == Access::Member;
+        // Someone who is out has now said all that could show their remover to be out too.
+        if self.must_listen()
+            && self.is_silenced(who)
+            && let Some(Listening { known, excused, .. }) = &mut self.rollback.listening
+            && known.contains(&who)
+            && excused.insert(who)
+        {
+            self.events.push_back(Event::InventoryChanged);
+            self.review_access(now);
+        }
         let Some(mut listening) = self.rollback.listening.clone().filter(|_| is_colleague) else {
             return false;
         };
         // A newcomer who has come for her first copy is no witness.
         if (have_whole_copy || listening.known.contains(&who))
-            && listening.heard.insert(self.speaks_for(who, &listening))
+            && listening.heard.insert(self.lines().speaks_for(who, &listening.known))
         {
             self.events.push_back(Event::InventoryChanged);
         }
@@ -67,8 +138,8 @@ impl<D: Disk> Replica<D> {
         is_over
     }
 
-    /// Notes who the members are as listening begins, and ends it if those who were still to be heard have
-    /// since been removed. Says whether it did.
+    /// Notes who the members are as listening begins, and ends it if the user has since removed those who
+    /// were still to be heard. Says whether it did.
     pub(crate) fn review_listening(&mut self) -> bool {
         match &self.rollback.listening {
             Some(listening) if !listening.heard.is_empty() && self.has_heard_enough(listening) => {
@@ -77,7 +148,7 @@ impl<D: Disk> Replica<D> {
             }
             None if self.must_listen() => {
                 let known = self.other_members().collect();
-                self.rollback.listening = Some(Listening { known, heard: BTreeSet::new() });
+                self.rollback.listening = Some(Listening { known, ..Listening::default() });
             }
             _ => {}
         }
@@ -85,31 +156,28 @@ impl<D: Disk> Replica<D> {
     }
 
     fn has_heard_enough(&self, listening: &Listening) -> bool {
-        let Listening { known, heard } = listening;
+        let (Listening { known, excused, heard }, lines) = (listening, self.lines());
         let is_awaited = |who| match heard.is_empty() {
             true => known.contains(&who),
-            false => !heard.contains(&self.speaks_for(who, listening)),
+            false => !heard.contains(&lines.speaks_for(who, known)) && !excused.contains(&who),
         };
-        let is_apart = |one, other| self.line_of(one).all(|it| it != other);
-        let has_second = |&one| heard.iter().any(|&it| is_apart(one, it) && is_apart(it, one));
-        heard.iter().any(has_second) || !self.other_members().any(is_awaited)
+        let mut witnesses =
+            self.other_members().chain(known.iter().copied().filter(|&it| self.is_silenced(it)));
+        let has_second = |&one| heard.iter().any(|&it| lines.are_apart(one, it));
+        heard.iter().any(has_second) || !witnesses.any(is_awaited)
     }
 
-    /// The nearest known member in the line of `who`, or else `who`.
-    fn speaks_for(&self, who: Key, listening: &Listening) -> Key {
-        self.line_of(who).find(|it| listening.known.contains(it)).unwrap_or(who)
+    /// Whether `who` is out, and neither by their own act nor by the user's. Whoever removed them may be the
+    /// very person whose removal is forgotten.
+    fn is_silenced(&self, who: Key) -> bool {
+        let Permissions { ledger, roster, .. } = self.dossier.permissions();
+        let mut removals = self.lines().of(who).flat_map(|it| ledger.revocations_of(it));
+        roster.role(who).is_none()
+            && !removals.any(|&it| [who, self.owner()].contains(&ledger.get(it).author))
     }
 
-    /// `who`, whoever first let them in, and so on, short of the user and the founders. Everyone descends from those.
-    fn line_of(&self, who: Key) -> impl Iterator<Item = Key> {
-        let ledger = self.dossier.permissions().ledger;
-        let grant_of = move |key| Some(ledger.seats_of(key).first()?.grant);
-        let inviter = move |&key: &Key| {
-            let author = ledger.get(grant_of(key)?).author;
-            (ledger.id(grant_of(author)?) != ledger.dossier()).then_some(author)
-        };
-        let mut seen = BTreeSet::from([self.owner()]);
-        std::iter::successors(Some(who), inviter).take_while(move |&it| seen.insert(it))
+    fn lines(&self) -> Lines<'_> {
+        Lines { ledger: self.dossier.permissions().ledger, me: self.owner() }
     }
 
     fn other_members(&self) -> impl Iterator<Item = Key> {

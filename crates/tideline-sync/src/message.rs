@@ -359,7 +359,8 @@ impl Message {
     /// Every encoded pack in it, bare or not.
     pub fn packs(&self) -> impl Iterator<Item = &[u8]> {
         let whole = if let Self::Pack { bytes, .. } = self { Some(bytes) } else { None };
-        whole.into_iter().chain(self.bare().iter().map(|it| &it.pack)).map(Vec::as_slice)
+        let bare = self.bare().iter().filter(|it| !it.is_envelope());
+        whole.into_iter().chain(bare.map(|it| &it.pack)).map(Vec::as_slice)
     }
 
     /// Whether it is short, and means the same if it overtakes what was said before it.

@@ -5,8 +5,6 @@ With CONTROL=1 he does not remove Cy.
 Promises: 13, 29, 91; OPERATING, Backups.
 Right result: Mal gets nothing new. A removal that only the one witness has signed does not strike a known member off the list.
 Cause: sync listening.rs `has_heard_enough` and `review_listening` await only those who are members after the caller's own revocations.
-Fails with: Mal, who was finally removed, reads
-Known issue: Restored homes
 """
 from office import *
 from disks import *

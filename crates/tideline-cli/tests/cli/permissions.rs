@@ -186,11 +186,15 @@ fn removed_twice(sandbox: &Sandbox) -> Result<[Laptop<'_>; 2]> {
 }
 
 fn remove_twice<'a>(sandbox: &'a Sandbox, mut ann: Laptop<'a>) -> Result<[Laptop<'a>; 2]> {
+    let fay = colleague(sandbox, &ann, "Fay", "editor")?;
+    let gus = colleague(sandbox, &ann, "Gus", "editor")?;
     let dee = colleague(sandbox, &ann, "Dee", "editor")?;
     let ben = colleague(sandbox, &ann, "Ben", "admin")?;
     // Each revocation follows text that the other does not, and that Dee may therefore not read.
-    for admin in [&ann, &ben] {
-        admin.run("edit d notes --at 0 --insert Secret")?;
+    // It is a colleague's and long, so no envelope that Dee carries has it either.
+    for (admin, writer) in [(&ann, &fay), (&ben, &gus)] {
+        writer.run(&format!("edit d notes --at 0 --insert {}", "Secret".repeat(10_000)))?;
+        admin.receive("d", writer)?;
         admin.run("revoke d Dee --yes")?;
     }
     ann.receive("d", &ben)?;

@@ -218,6 +218,67 @@ fn at_a_wiped_hub_a_restored_copy_waits_for_its_colleagues_to_come_back() -> Res
 }
 
 #[test]
+fn it_asks_them_to_if_they_have_all_been_there_since_it_was_wiped() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let hub = HubProcess::start(&sandbox, "hub")?;
+    let [ann, ben, cy] = office(&sandbox, &hub, ["editor"; 2])?;
+    let backup = sandbox.path().join("backup");
+    copy_folder(ann.home(), &backup)?;
+    let _hub = wiped(&sandbox, hub)?;
+    let visit_twice = || [&ann, &ben, &cy].repeat(2).iter().for_each(|it| _ = it.run("sync d"));
+    visit_twice();
+    copy_folder(&backup, ann.home())?;
+    ann.run("edit d notes --at 0 --insert 'New. '")?;
+    visit_twice();
+    assert_eq!(ben.run("cat d notes")?, "New. The tide");
+    Ok(())
+}
+
+#[test]
+fn a_hub_that_nobody_has_used_does_not_speak_for_several_colleagues() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let hub = HubProcess::start(&sandbox, "hub")?;
+    let mut ann = founder(&sandbox)?;
+    let mal = colleague(&sandbox, &ann, "Mal", "editor")?;
+    colleague(&sandbox, &ann, "Cy", "editor")?;
+    let backup = sandbox.path().join("backup");
+    copy_folder(ann.home(), &backup)?;
+    copy_folder(&backup, ann.home())?;
+    ann.run(&format!("hubs d --add {}", hub.address()))?;
+    ann.run("edit d notes --at 0 --insert 'Secret. '")?;
+    _ = ann.run("sync d");
+    ann.up()?;
+    refusal(&mal, &format!("sync d --with {}", ann.address()?))?;
+    assert_eq!(mal.run("cat d notes")?, "The tide");
+    Ok(())
+}
+
+#[test]
+fn an_invitee_who_never_joined_is_waited_for_only_if_a_bundle_may_have_reached_them() -> Result<()>
+{
+    for (has_bundle, text) in [(false, "New. The tide"), (true, "The tide")] {
+        let sandbox = Sandbox::new()?;
+        let mut ann = founder(&sandbox)?;
+        let (ben, cy) = (Laptop::new(&sandbox, "Ben")?, Laptop::new(&sandbox, "Cy")?);
+        ann.run(&format!("grant d {} --role editor", cy.key))?;
+        if has_bundle {
+            cy.receive("d", &ann)?;
+        }
+        ann.up()?;
+        ann.invite("d", &ben, "editor")?;
+        ann.down()?;
+        let backup = sandbox.path().join("backup");
+        copy_folder(ann.home(), &backup)?;
+        copy_folder(&backup, ann.home())?;
+        ann.run("edit d notes --at 0 --insert 'New. '")?;
+        ann.up()?;
+        assert_eq!(ben.sync("d", &ann).is_err(), has_bundle);
+        assert_eq!(ben.run("cat d notes")?, text);
+    }
+    Ok(())
+}
+
+#[test]
 fn a_first_caller_is_told_why_he_gets_nothing_and_counts_after_a_restart() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let mut ann = founder(&sandbox)?;

@@ -123,6 +123,24 @@ fn read_half_copy(sandbox: &Sandbox, from: &Laptop, to: &Laptop) -> Result<()> {
 }
 
 #[test]
+fn half_a_copy_that_has_lost_its_notices_sends_again_once_it_is_whole() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (mut ann, bob) = (founder(&sandbox)?, Laptop::new(&sandbox, "Bob")?);
+    ann.run(&format!("grant d {} --role editor", bob.key))?;
+    read_half_copy(&sandbox, &ann, &bob)?;
+    let id = bob.field("status d", "dossier")?;
+    for record in ["notices", "notices-copy", "inventory", "inventory-copy"] {
+        std::fs::write(bob.home().join(format!("records/{id}.{record}.record")), [7; 99])?;
+    }
+    ann.up()?;
+    bob.sync("d", &ann)?;
+    bob.run("edit d notes --at 0 --insert 'New. '")?;
+    bob.sync("d", &ann)?;
+    assert_eq!(ann.run("cat d notes")?, "New. The tide");
+    Ok(())
+}
+
+#[test]
 fn text_from_half_a_first_copy_is_said_to_be_a_part() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let (ann, bob) = (founder(&sandbox)?, Laptop::new(&sandbox, "Bob")?);

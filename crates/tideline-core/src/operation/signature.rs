@@ -54,6 +54,14 @@ impl Signer {
         self.secret.sign(message).to_bytes()
     }
 
+    /// What only this person and the holder of `other` can work out, by X25519, if that is a sound key.
+    /// It must be hashed with a domain of its own before it is used.
+    pub fn shared_secret(&self, other: Key) -> Option<[u8; 32]> {
+        let own = ed25519_dalek::SigningKey::try_from(self.secret.as_ref()).ok()?;
+        let other = ed25519_dalek::VerifyingKey::from_bytes(&other.0).ok()?;
+        (!other.is_weak()).then(|| other.to_montgomery().mul_clamped(own.to_scalar_bytes()).0)
+    }
+
     /// Bytes that nobody without the secret key can predict, and that differ for each `id`. With entropy
     /// they differ for each call too.
     pub(crate) fn salt(&self, id: OpId) -> Salt {

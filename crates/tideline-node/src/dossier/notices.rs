@@ -44,6 +44,7 @@ impl NoticeRecords {
         seed: &[u8; 32],
         replica: &mut Replica<LogDisk>,
         damage: &DamageRecords,
+        was_complete: bool,
         now: Millis,
     ) -> Result<Self, Error> {
         let [first, second] = COPIES.map(|name| records.get(name).ok().flatten());
@@ -69,7 +70,8 @@ impl NoticeRecords {
         } else if let Some(mark) = kept.mark.as_deref().and_then(NoticeMark::parse) {
             kept.report(mark, replica, now);
             kept.shows_loss = true;
-        } else if first.or(second).is_none()
+        } else if was_complete
+            && first.or(second).is_none()
             && COPIES.iter().any(|name| kept.records.contains(name).unwrap_or(true))
         {
             replica.note_unreadable_notices(now);

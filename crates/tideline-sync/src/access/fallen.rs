@@ -11,7 +11,7 @@ use super::authorship::Authorship;
 ///
 /// Whoever was ever an admin can sign a revocation of the founder, which bears on every grant. So one
 /// of the second kind is heeded only if it was essential to someone: if a standing removal of `who` follows it.
-pub(super) fn fallen_revocations(permissions: Permissions, who: Key) -> Vec<Entry> {
+pub(crate) fn fallen_revocations(permissions: Permissions, who: Key) -> Vec<Entry> {
     let Permissions { ledger, roster, .. } = permissions;
     let (standing, mut fallen): (Vec<Entry>, Vec<Entry>) =
         ledger.revocations_of(who).iter().partition(|&&it| roster.stands(it));

@@ -17,6 +17,7 @@ pub use clearing::clearing_notices;
 pub(crate) use credentials::{chain_leads_to, introducer, is_invited};
 pub use credentials::{credentials, is_genuine_chain, latest_grants};
 pub(crate) use deciding::{could_clear_someone, deciding};
+pub(crate) use fallen::fallen_revocations;
 pub(crate) use readable::ReadablePast;
 pub use showings::Showings;
 

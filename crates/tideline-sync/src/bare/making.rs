@@ -11,7 +11,7 @@ use tideline_core::{
     rule::Entry,
 };
 
-use super::{Bare, UNSIGNED, witnesses::retain_unwitnessed};
+use super::{Bare, witnesses::retain_unwitnessed};
 use crate::{Message, limits, session::Local};
 
 /// Whom a frame of notices is for.
@@ -20,6 +20,8 @@ pub(crate) enum Hearer<'a> {
     Member,
     /// A member who is told in [haste](super::haste), and will next be sent what they can pass on.
     InHaste,
+    /// Whichever member opens an [envelope](super::envelope).
+    ByEnvelope,
     /// Someone who may be sent only these operations and these notices.
     Outsider {
         operations: &'a Cut,
@@ -34,8 +36,10 @@ pub(crate) fn word(local: Local, notices: Vec<Notice>, hearer: Hearer, held: &Cu
     let ledger = local.permissions.ledger;
     let ids = BTreeSet::from_iter(notices.iter().map(|it| it.permission.id(ledger.dossier())));
     let waiting = local.bare.iter().filter_map(|it| it.to_pass_on(ledger));
-    let passed_on = waiting.filter(|it| matches!(hearer, Hearer::Member) && ids.contains(&it.id));
-    let passed_on = passed_on.filter(|it| may_send_edits(local) || !it.has_edits());
+    let passed_on = waiting
+        .filter(|it| hearer.is_passed(it) && it.goes_with().iter().any(|id| ids.contains(id)));
+    let passed_on =
+        passed_on.filter(|it| may_send_edits(local) || !it.has_edits() || it.is_envelope());
     let mut bytes = 0;
     let fits = |bare: &Bare| {
         bytes += bare.size_bytes();
@@ -86,7 +90,7 @@ fn relayed(
     let mut applied = Vec::from_iter(applied);
     applied.sort_by_key(|(_, ops)| Reverse(ops.last().copied()));
     applied.into_iter().take(limits::BARE_COLLEAGUES).filter_map(move |(author, mut ops)| {
-        if !matches!(hearer, Hearer::Outsider { .. }) {
+        if !hearer.is_seen_by_outsider() {
             retain_unwitnessed(local, author, &mut ops);
         }
         pack(local, &ops, hearer, held)
@@ -114,7 +118,7 @@ fn signed(
     hearer: Hearer,
     held: &Cut,
 ) -> Option<Bare> {
-    let Local { graph, me, signer, .. } = local;
+    let Local { graph, me, .. } = local;
     let (id, admin) = ops.last().map(|&op| (graph.id(op), graph.author(op)))?;
     let links = BTreeSet::from_iter(ops.iter().flat_map(|&op| graph.piece(op).links()));
     let needs = links.difference(ops).filter(|&&link| graph.entry_of(link).is_some());
@@ -128,8 +132,7 @@ fn signed(
     {
         backlog.before.into_iter().for_each(|before| have.insert(graph, before));
         want.insert(graph, backlog.last);
-        heeded = hearer.removals(local);
-        heeded.extend((!heeded.contains(&id)).then_some(id));
+        heeded = hearer.heeded(local, id);
     }
     let (is_hasty, own_tips) = (matches!(hearer, Hearer::InHaste), part_by(graph, admin, held));
     // If the admin's disk is lost, their last edits stay the last, and so keep their signatures.
@@ -139,11 +142,8 @@ fn signed(
     let is_whole = have.covers(&want)
         && pack.len() <= limits::BARE_BYTES
         && needs.len().max(heeded.len()) <= limits::BARE_LINKS;
-    let mut bare = Bare { author: me, id, needs, heeded, pack, signature: UNSIGNED };
-    if !is_hasty {
-        bare.signature = signer.sign(&bare.message(graph.ledger().dossier()));
-    }
-    is_whole.then_some(bare)
+    let bare = Bare::unsigned(me, id, needs, heeded, pack);
+    is_whole.then(|| if is_hasty { bare } else { bare.signed_by(local) })
 }
 
 /// The operations in `held` that `author` signed.
@@ -172,8 +172,7 @@ fn linked_backlog(
     // Only a revocation pins signatures. Which others are still kept shows what has been written since.
     let is_pinning =
         |&op: &Op| graph.entry_of(op).is_some_and(|it| graph.ledger().is_revocation(it));
-    let linking =
-        ops.iter().filter(|op| !matches!(hearer, Hearer::Outsider { .. }) || is_pinning(op));
+    let linking = ops.iter().filter(|op| !hearer.is_seen_by_outsider() || is_pinning(op));
     let is_own_edit = |&op: &Op| {
         let branch = graph.branch(graph.position(op).0);
         (branch.author, branch.log) == (admin, Log::Edits)
@@ -193,23 +192,42 @@ fn linked_backlog(
 }
 
 impl Hearer<'_> {
+    /// Whether the frame must not depend on what has happened since its operations.
+    fn is_seen_by_outsider(self) -> bool {
+        matches!(self, Self::Outsider { .. } | Self::ByEnvelope)
+    }
+
+    /// Whether they are passed a pack that waits here.
+    fn is_passed(self, waiting: &Bare) -> bool {
+        match self {
+            Self::Member => true,
+            Self::ByEnvelope => !waiting.is_envelope(),
+            Self::Outsider { .. } => waiting.is_envelope() && !waiting.has_edits(),
+            Self::InHaste => false,
+        }
+    }
+
     fn may_read(self, graph: &Graph, op: Op) -> bool {
         match self {
-            Self::Member | Self::InHaste => true,
+            Self::Member | Self::InHaste | Self::ByEnvelope => true,
             Self::Outsider { operations, .. } => operations.contains(graph, op),
         }
     }
 
-    /// The latest of the removals that go ahead of any text for them.
-    fn removals(self, local: Local) -> Vec<OpId> {
+    /// The operation `id`, and the latest of the removals that go ahead of any text that it links.
+    pub(super) fn heeded(self, local: Local, id: OpId) -> Vec<OpId> {
         let (ledger, mut urgent) = (local.permissions.ledger, local.permissions.urgent());
         if let Self::Outsider { notices, .. } = self {
             let told = BTreeSet::from_iter(notices);
             urgent.retain(|&entry: &Entry| told.contains(&ledger.id(entry)));
+        } else if let (Self::ByEnvelope, Some(linking)) = (self, ledger.find(id)) {
+            // The text is older than these, and its carrier may never be told of them.
+            urgent.retain(|&entry| !ledger.in_past(linking, entry));
         }
         let mut ids =
             Vec::from_iter(ledger.heads(urgent).into_iter().map(|entry| ledger.id(entry)));
         ids.sort_unstable();
+        ids.extend((!ids.contains(&id)).then_some(id));
         ids
     }
 }

@@ -4,12 +4,15 @@
 //! stranded if its author's disk is then lost. So every frame of notices carries whatever of them may be
 //! only on that disk, or on that and the sender's. The two arrive together or not at all, by a stream or by a mailbox.
 
+mod envelope;
 mod haste;
 mod making;
+mod recent_past;
 mod waiting;
 mod witnesses;
 
 pub(crate) use making::{Hearer, word};
+pub(crate) use recent_past::with_recent_past;
 use tideline_core::{
     Key, Malformed, OpId, Signature,
     codec::{Put, Reader},
@@ -17,7 +20,7 @@ use tideline_core::{
 };
 pub(crate) use waiting::WaitingBare;
 
-use crate::limits;
+use crate::{limits, session::Local};
 
 const SIGNED_PREFIX: &[u8] = b"tideline 5: bare operations ";
 /// What a pack has in place of a signature when it comes straight from its author.
@@ -33,7 +36,8 @@ pub struct Bare {
     pub author: Key,
     /// The latest of them.
     pub id: OpId,
-    /// The permission operations outside the pack that they link.
+    /// The permission operations outside the pack that they link. An [envelope](Bare::is_envelope) lists
+    /// instead the latest of the notices that it travels with.
     pub needs: Vec<OpId>,
     /// The removals that the edits may have been written on, which a hearer must know of first.
     /// With any edit, `id` is among them.
@@ -45,6 +49,14 @@ pub struct Bare {
 }
 
 impl Bare {
+    fn unsigned(author: Key, id: OpId, needs: Vec<OpId>, heeded: Vec<OpId>, pack: Vec<u8>) -> Self {
+        Self { author, id, needs, heeded, pack, signature: UNSIGNED }
+    }
+
+    fn signed_by(self, local: Local) -> Self {
+        Self { signature: local.signer.sign(&self.message(local.graph.ledger().dossier())), ..self }
+    }
+
     /// What its author signs.
     pub fn message(&self, dossier: OpId) -> Vec<u8> {
         let mut message = [SIGNED_PREFIX, &dossier.0].concat();

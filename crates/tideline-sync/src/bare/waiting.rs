@@ -15,7 +15,8 @@ use crate::{
 #[derive(Debug)]
 pub(crate) struct WaitingBare {
     bare: Bare,
-    pack: VerifiedPack,
+    /// There is none for an envelope that is only carried.
+    pack: Option<VerifiedPack>,
     /// The permission operations in it, if each was held when it came, if only as a notice. Or else none.
     announced: Vec<OpId>,
     /// What the pack names and does not hold, but for some that have come.
@@ -30,6 +31,11 @@ impl WaitingBare {
         (self.bare.is_signed() && self.is_heeded(ledger)).then_some(&self.bare)
     }
 
+    /// Whether it is passed on with the notice of `id`.
+    pub(crate) fn goes_with(&self, id: OpId) -> bool {
+        self.bare.goes_with().contains(&id)
+    }
+
     fn is_heeded(&self, ledger: &Ledger) -> bool {
         self.bare.heeded.iter().all(|&id| ledger.find(id).is_some())
     }
@@ -38,7 +44,8 @@ impl WaitingBare {
     fn is_ready(&mut self, dossier: &Dossier, now: Millis) -> bool {
         let graph = dossier.graph();
         while self.awaited.pop_if(|it| it.locate(graph).is_some()).is_some() {}
-        self.awaited.is_empty()
+        self.pack.is_some()
+            && self.awaited.is_empty()
             && self.retry_at <= now
             && self.bare.needs.iter().all(|&id| graph.ledger().find(id).is_some())
             && self.is_heeded(dossier.permissions().ledger)
@@ -68,7 +75,8 @@ impl<D: Disk> Replica<D> {
         {
             let mut waiting = self.bare.remove(index);
             let delivery = Origin::Peer { sender: waiting.bare.author, needed: true }.into();
-            let pause = match self.take(&waiting.pack, delivery, &|| false, now) {
+            let Some(pack) = &waiting.pack else { continue };
+            let pause = match self.take(pack, delivery, &|| false, now) {
                 Ok(_) | Err(NotTaken::Refused(_)) => None,
                 Err(NotTaken::Declined(why)) => Some(why.retry_after()),
                 Err(NotTaken::Disk(_)) => Some(Decline::Disk.retry_after()),
@@ -127,15 +135,59 @@ impl<D: Disk> Replica<D> {
         self.release_bare(now);
     }
 
-    /// Says whether it is new and there was room. Each hearer is sent only the edits that they lack, so
-    /// of two with one id the signed one is kept, or else the longer.
+    /// Says whether any of it is new and there was room.
     fn hold_bare(&mut self, bare: &Bare) -> bool {
+        if !bare.is_envelope() {
+            return self.hold_pack(bare);
+        }
+        let (id, permissions) = (self.dossier.id(), self.dossier.permissions());
+        let is_awaited = |&id: &OpId| {
+            permissions.ledger.find(id).is_some_and(|it| permissions.op_of(it).is_none())
+        };
+        let has_had_seat = |who| {
+            permissions
+                .ledger
+                .seats_of(who)
+                .iter()
+                .any(|seat| permissions.roster.stands(seat.grant))
+        };
+        if !(bare.is_signed() && has_had_seat(bare.author) && bare.needs.iter().any(is_awaited)) {
+            return false;
+        }
+        let Some(contents) = bare.open(&self.signer) else { return self.carry(bare) };
+        let genuine = contents.iter().filter(|it| it.is_signed() && !it.is_forged(id));
+        genuine.filter(|it| self.hold_pack(it)).count() > 0
+    }
+
+    /// Keeps an envelope for those who can open it. Its operations may never be applied here, so only
+    /// the latest few are kept.
+    fn carry(&mut self, envelope: &Bare) -> bool {
+        let carried =
+            Vec::from_iter((0..self.bare.len()).filter(|&it| self.bare[it].pack.is_none()));
+        let is_same = |it: &Bare| (it.author, &it.needs) == (envelope.author, &envelope.needs);
+        if carried.iter().any(|&nth| is_same(&self.bare[nth].bare)) {
+            return false;
+        } else if carried.len() >= limits::CARRIED_ENVELOPES {
+            self.bare.remove(carried[0]);
+        }
+        let (bare, announced, awaited) = (envelope.clone(), Vec::new(), Vec::new());
+        self.bare.push(WaitingBare { bare, pack: None, announced, awaited, retry_at: 0 });
+        true
+    }
+
+    /// Says whether it is new and there was room. Each hearer is sent only the edits that they lack, so
+    /// of two with the same permission operations the signed one is kept, or else the longer.
+    fn hold_pack(&mut self, bare: &Bare) -> bool {
         self.forget_useless_bare();
         let worth = |it: &Bare| (it.is_signed(), it.pack.len());
-        let is_same = |it: &WaitingBare| (it.bare.author, it.bare.id) == (bare.author, bare.id);
+        let is_same = |WaitingBare { bare: it, pack, .. }: &WaitingBare| {
+            pack.is_some() && (it.author, it.id, &it.needs) == (bare.author, bare.id, &bare.needs)
+        };
         let (mut authors_bytes, mut all_bytes) = (bare.size_bytes(), bare.size_bytes());
         let roster = self.dossier.permissions().roster;
-        for other in self.bare.iter().filter(|it| !is_same(it)).map(|it| &it.bare) {
+        for other in
+            self.bare.iter().filter(|it| it.pack.is_some() && !is_same(it)).map(|it| &it.bare)
+        {
             authors_bytes += if other.author == bare.author { other.size_bytes() } else { 0 };
             let is_junior = roster.seniority(other.author) < roster.seniority(bare.author);
             all_bytes += if is_junior { 0 } else { other.size_bytes() };
@@ -158,7 +210,13 @@ impl<D: Disk> Replica<D> {
         }
         let awaited = pack.linked_edits().collect();
         self.bare.retain(|it| !is_same(it));
-        self.bare.push(WaitingBare { bare: bare.clone(), pack, announced, awaited, retry_at: 0 });
+        self.bare.push(WaitingBare {
+            bare: bare.clone(),
+            pack: Some(pack),
+            announced,
+            awaited,
+            retry_at: 0,
+        });
         self.make_room_among_bare();
         true
     }
@@ -178,8 +236,10 @@ impl<D: Disk> Replica<D> {
 
     fn forget_useless_bare(&mut self) {
         let mut waiting = std::mem::take(&mut self.bare);
-        waiting.retain(|it| {
-            self.is_bare_of_use(&it.bare, || self.awaits_any(it.bare.author, &it.announced))
+        let is_applied = |&id: &OpId| self.dossier.graph().ledger().find(id).is_some();
+        waiting.retain(|WaitingBare { bare, announced, .. }| match bare.is_envelope() {
+            true => !bare.goes_with().iter().all(is_applied),
+            false => self.is_bare_of_use(bare, || self.awaits_any(bare.author, announced)),
         });
         self.bare = waiting;
     }
@@ -202,10 +262,11 @@ impl<D: Disk> Replica<D> {
         notices.any(|it| self.may_bring(maker, it) && roster.stands(it))
     }
 
-    /// Only a member may bring another's operation. Anyone can sign a pack with any number of keys, and
-    /// would otherwise have a share of the room for each.
+    /// Only a member or a live key may bring another's operation. Anyone can sign a pack with any number
+    /// of keys, and would otherwise have a share of the room for each.
     fn may_bring(&self, maker: Key, entry: Entry) -> bool {
         self.dossier.permissions().ledger.get(entry).author == maker
             || self.access(maker) == Access::Member
+            || self.dossier.permissions().is_live(maker)
     }
 }

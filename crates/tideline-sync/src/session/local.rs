@@ -9,8 +9,8 @@ use tideline_core::{
 };
 
 use crate::{
-    CopyState, Millis, admission::accounts_of, announced::Announced, bare::WaitingBare,
-    bars::Removals, set_aside::Manifest,
+    CopyState, Millis, admission::accounts_of, announced::Announced, bare::WaitingBare, bars::Bars,
+    listening::Listening, set_aside::Manifest,
 };
 
 /// The local replica at one moment.
@@ -30,12 +30,14 @@ pub(crate) struct Local<'a> {
     pub copy: CopyState,
     /// All that members may be sent, unless they may be sent everything.
     pub sendable: Option<&'a Cut>,
+    /// How far the copy has got with listening, if nothing else keeps it from sending.
+    pub listening: Option<&'a Listening>,
     /// The people whom the host bars, for a removal in another dossier.
     pub barred_by_host: &'a BTreeSet<Key>,
     /// What removed trustees may be shown, if the host asks the user about that.
     pub showings: Option<&'a crate::Showings>,
-    /// The people whose removal only stands in for one that the disk has lost.
-    pub denied_text: &'a Removals,
+    /// Who is refused because the disk has lost a removal.
+    pub bars: &'a Bars,
     /// The sponsors whose allowance is used up here.
     pub no_room_for: &'a [Key],
     /// The tips that the disk has lost.

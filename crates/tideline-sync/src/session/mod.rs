@@ -559,7 +559,9 @@ impl Session {
     fn with_bare(&mut self, local: Local, message: Message) -> Message {
         match (message, &mut self.treatment) {
             (Message::Notices(notices), Treatment::Member(member)) => {
-                bare::word(local, notices, Hearer::Member, &member.holdings().confirmed)
+                let held = &member.holdings().confirmed;
+                let word = bare::word(local, notices, Hearer::Member, held);
+                bare::with_recent_past(local, word, self.peer, held)
             }
             (Message::Notices(notices), Treatment::Outsider(outsider)) => {
                 outsider.word(local, notices)

@@ -25,7 +25,7 @@ use super::{
     local::Local,
 };
 use crate::{
-    Message, Millis, Notice, Query, Tips,
+    Bare, Message, Millis, Notice, Query, Tips,
     access::{ReadablePast, could_clear_someone, deciding, is_invited, motions_awaiting},
     bare::{self, Hearer},
     fair_share::served_bytes,
@@ -46,6 +46,8 @@ pub(super) struct Outsider {
     is_mutual: bool,
     /// The permission operations that have gone either way as notices.
     noticed: BTreeSet<OpId>,
+    /// Those that have gone with an envelope, which a new epoch does not earn them again.
+    enveloped: BTreeSet<OpId>,
     /// There is none after a change of permissions or of `shown`, until it is next needed.
     entitlement: Option<Entitlement>,
     holdings: Holdings,
@@ -76,6 +78,7 @@ impl Outsider {
             shown,
             is_mutual: false,
             noticed: BTreeSet::new(),
+            enveloped: BTreeSet::new(),
             entitlement: None,
             holdings: Holdings::default(),
             outbox: NoticeOutbox::default(),
@@ -123,7 +126,7 @@ impl Outsider {
             // A removal that only repeats a lost one, or one in another dossier, may have in its past
             // what that one withheld.
             let reader = Some(self.peer).filter(|it| {
-                !local.barred_by_host.contains(it) && !local.denied_text.contains_key(it)
+                !local.barred_by_host.contains(it) && !local.bars.denied_text.contains_key(it)
             });
             self.readable.update(local, subject, reader);
             let mut entries = match knows_us {
@@ -303,9 +306,23 @@ impl Outsider {
 
     /// The frame that tells them `notices`. They pass those on to members, so they need the bare too.
     pub fn word(&mut self, local: Local, notices: Vec<Notice>) -> Message {
-        let held = self.holdings.confirmed.clone();
+        let (Local { graph, permissions, .. }, held) = (local, self.holdings.confirmed.clone());
+        let id = |notice: &Notice| notice.permission.id(permissions.ledger.dossier());
+        let ids = BTreeSet::from_iter(notices.iter().map(id));
+        let (peer, is_news) = (self.peer, !ids.is_subset(&self.enveloped));
         let Entitlement { notices: owed, operations } = self.entitlement(local);
-        bare::word(local, notices, Hearer::Outsider { operations, notices: owed }, &held)
+        let may_read = |&id: &OpId| {
+            graph.ledger().find(id).is_some_and(|it| operations.contains(graph, graph.op_of(it)))
+        };
+        let envelope =
+            || Bare::envelope_for_outsider(local, &notices, peer, owed, ids.iter().all(may_read));
+        let envelope = is_news.then(envelope).flatten();
+        let word =
+            bare::word(local, notices, Hearer::Outsider { operations, notices: owed }, &held);
+        let Some(envelope) = envelope else { return word };
+        self.enveloped.extend(ids);
+        let bare = word.bare().iter().take(limits::BARE_A_FRAME - 1).cloned().chain([envelope]);
+        Message::NoticesWithBare(word.notices().into(), bare.collect())
     }
 
     fn notices(&mut self, local: Local) -> Option<Message> {

@@ -227,6 +227,21 @@ fn a_restored_copy_believes_neither_its_first_caller_nor_the_keys_that_he_has_ma
 }
 
 #[test]
+fn nor_can_that_caller_remove_the_other_witness_though_the_user_can() -> Result<()> {
+    for (remover, text) in [("mal", ""), ("ann", "secret")] {
+        let mut office = Office::with(&[("cy", Role::Editor), ("mal", Role::Admin)])?;
+        office.fleet.laptop(key("ann"))?.replica.note_restored(0);
+        office.remove(remover, "cy")?;
+        office.write("ann", "secret")?;
+        office.sync("mal", "ann")?;
+        assert_eq!(office.text("mal"), text);
+        office.sync("cy", "ann")?;
+        assert!(!office.peer("ann").replica.must_listen(), "Cy knows nothing against Mal");
+    }
+    Ok(())
+}
+
+#[test]
 fn two_restored_copies_do_not_wait_for_each_other() -> Result<()> {
     let mut office = Office::of_editors(&["bob"])?;
     for name in ["ann", "bob"] {
@@ -275,6 +290,38 @@ fn a_colleagues_demotion_does_not_stand_in_for_a_lost_removal() -> Result<()> {
         assert_eq!(office.text("mal"), "", "accepted: {is_accepted}");
         assert_eq!(office.peer("ann").replica.lacks_removal(), !is_accepted);
     }
+    Ok(())
+}
+
+#[test]
+fn a_colleagues_repetition_of_a_lost_removal_is_remembered_after_a_restart() -> Result<()> {
+    let mut office = Office::with(&[("bob", Role::Admin), ("mal", Role::Editor)])?;
+    office.remove("ann", "mal")?;
+    lose_block(&mut office, "ann", 0);
+    assert!(office.peer("ann").replica.lacks_removal());
+    office.remove("bob", "mal")?;
+    office.sync("bob", "ann")?;
+    office.start("ann", office.peer("ann").home());
+    office.write("ann", "news")?;
+    office.sync("bob", "ann")?;
+    office.sync("mal", "ann")?;
+    assert_eq!(["bob", "mal"].map(|name| office.text(name)), ["news", ""]);
+    Ok(())
+}
+
+/// Cy's typing explains why their digests differ, but not why she still lacks Bob's work.
+#[test]
+fn a_sync_with_a_restored_copy_that_keeps_its_work_back_is_not_done() -> Result<()> {
+    let mut office = Office::of_editors(&["bob", "cy"])?;
+    office.fleet.laptop(key("bob"))?.replica.note_restored(0);
+    office.write("bob", "kept back")?;
+    office.connect("cy", "bob")?;
+    for _ in 0..50 {
+        office.fleet.run(20)?;
+        office.write("cy", "a")?;
+        assert_ne!(office.progress("cy", "bob").outcome, Outcome::Done);
+    }
+    assert_eq!(office.progress("cy", "bob").outcome, Outcome::Blocked(Obstacle::TheirCopyIsBehind));
     Ok(())
 }
 

@@ -1053,7 +1053,6 @@ fn a_silent_member_keeps_word_from_the_removed_for_only_a_few_seconds() -> Resul
 
 /// Cy can reach no member, and Dee must not be left to pass her text on to Eve.
 #[test]
-#[should_panic(expected = "eve is neither in nor out")] // Known bug.
 fn nobody_is_stranded_by_word_that_could_reach_only_a_removed_person() {
     let story = || -> Result<Office> {
         let mut office = remove_another_beside_dee()?;
@@ -1065,16 +1064,153 @@ fn nobody_is_stranded_by_word_that_could_reach_only_a_removed_person() {
     assert_is_out(&story().expect("the story is played"), "eve");
 }
 
-/// Cy can reach no member. Dee must be told, so as not to pass her own text on to Eve, but may not be
-/// sent the text that the removal follows.
+/// As above, but Dee passes on only the notice, and keeps the envelope to herself.
 #[test]
-fn word_that_could_reach_only_a_removed_person_cuts_off_until_it_is_repeated() -> Result<()> {
+fn word_whose_envelope_a_removed_person_withholds_cuts_off_until_it_is_repeated() -> Result<()> {
     let mut office = remove_another_beside_dee()?;
     office.sync("dee", "cy")?;
     office.fleet.stop(key("cy"));
+    let notices = office.peer("dee").replica.notices_to_keep_alone().context("no notices")?;
+    let home = Home { notices, ..office.peer("dee").home() };
+    office.fleet.stop(key("dee"));
+    office.start("dee", home);
     office.sync("dee", "bob")?;
     assert!(!office.text("dee").contains("Not for Dee."));
     assert_is_cut_off_until_repeated(office, "eve")
+}
+
+/// Dee restarts, and meets Eve before any member. Neither can open what she carries.
+#[test]
+fn an_envelope_outlasts_a_restart_and_opens_only_for_members() -> Result<()> {
+    let mut office = remove_another_beside_dee()?;
+    office.sync("dee", "cy")?;
+    let home = office.peer("dee").home();
+    ["cy", "dee"].into_iter().for_each(|name| _ = office.fleet.stop(key(name)));
+    office.start("dee", home);
+    office.dial_by_hand("dee", "eve", Opening::Accepted)?;
+    office.say("dee", "eve", &word_of(&office, "dee"))?;
+    for name in ["dee", "eve"] {
+        assert!(word_of(&office, name).bare().iter().any(Bare::is_envelope));
+        let kept = office.peer(name).replica.notices_to_keep().context("no notices")?;
+        assert!(!kept.windows(7).any(|it| it == b"Not for") && office.text(name).is_empty());
+    }
+    office.sync("dee", "bob")?;
+    assert_is_out(&office, "eve");
+    assert_eq!(office.text("bob"), "Not for Dee.");
+    Ok(())
+}
+
+/// Ann has applied Cy's removal of Eve, and has told only Dee when both their disks are lost.
+#[test]
+fn nor_is_anyone_stranded_by_a_colleagues_word_to_a_removed_person() -> Result<()> {
+    let mut office = remove_another_beside_dee()?;
+    office.sync("cy", "ann")?;
+    office.sync("dee", "ann")?;
+    ["cy", "ann"].into_iter().for_each(|name| _ = office.fleet.stop(key(name)));
+    office.sync("dee", "bob")?;
+    assert_is_out(&office, "eve");
+    Ok(())
+}
+
+#[test]
+fn an_envelope_is_as_long_whatever_was_written_and_whoever_is_a_member_since() -> Result<()> {
+    let lengths = |is_busy: bool| -> Result<Vec<usize>> {
+        let editors = ["bob", "dee", "eve"].map(|name| (name, Role::Editor));
+        let mut office = Office::with(&[&editors[..], &[("cy", Role::Admin)]].concat())?;
+        office.remove("ann", "dee")?;
+        office.type_keys("cy", 'a', if is_busy { 300 } else { 1 })?;
+        office.remove("cy", "eve")?;
+        office.sync("cy", "ann")?;
+        if is_busy {
+            office.grant("cy", "jane", Role::Reader)?;
+            office.remove("cy", "bob")?;
+        }
+        let record = office.record();
+        office.sync("dee", "cy")?;
+        let heard = record.take().into_iter().filter(|(to, _)| *to == key("dee"));
+        let bare = heard.flat_map(|(_, message)| message.bare().to_vec());
+        Ok(bare.filter(Bare::is_envelope).map(|it| it.pack.len()).collect())
+    };
+    let quiet = lengths(false)?;
+    assert!(!quiet.is_empty() && quiet == lengths(true)?);
+    Ok(())
+}
+
+/// Eve's line reached only Cy, and then both their disks are lost.
+#[test]
+fn nobody_is_stranded_for_want_of_a_colleagues_last_words() -> Result<()> {
+    for hearer in ["bob", "dee"] {
+        let mut office = with_three_editors()?;
+        office.write("eve", "A line that is soon on no disk of hers.")?;
+        office.sync("eve", "ann")?;
+        office.remove("ann", "dee")?;
+        office.sync("ann", "cy")?;
+        ["ann", "eve"].into_iter().for_each(|name| _ = office.fleet.stop(key(name)));
+        office.type_keys("cy", 'a', 100_000)?;
+        lose_disk_at_word(&mut office, hearer, "dee")?;
+        office.sync("dee", "bob")?;
+        assert_is_out(&office, "dee");
+    }
+    Ok(())
+}
+
+/// Cy's home is restored, so she sends Bob no text. She types and removes Dee, and her disk is lost.
+fn remove_from_a_listening_home(office: &mut Office) -> Result<()> {
+    let now = office.fleet.now;
+    office.fleet.laptop(key("cy"))?.replica.note_restored(now);
+    office.write("cy", "Not for whoever was removed.")?;
+    office.grant("cy", "jane", Role::Admin)?;
+    office.remove("cy", "dee")?;
+    office.sync("bob", "cy")?;
+    office.fleet.stop(key("cy"));
+    ensure!(office.text("bob").is_empty(), "Bob's own removal may be the one that is forgotten");
+    Ok(())
+}
+
+fn with_three_editors() -> Result<Office> {
+    let editors = ["bob", "dee", "eve"].map(|name| (name, Role::Editor));
+    Office::with(&[&editors[..], &[("cy", Role::Admin)]].concat())
+}
+
+#[test]
+fn nobody_is_stranded_by_a_removal_from_a_restored_home_that_still_listens() -> Result<()> {
+    let mut office = with_three_editors()?;
+    remove_from_a_listening_home(&mut office)?;
+    office.sync("bob", "eve")?;
+    assert_is_out(&office, "dee");
+    Ok(())
+}
+
+/// Fay was let in after Cy's backup, and Dee is the very person removed.
+#[test]
+fn nor_if_it_is_heard_only_by_a_newcomer_or_by_its_subject() -> Result<()> {
+    for hearer in ["fay", "dee"] {
+        let mut office = with_three_editors()?;
+        office.fleet.laptop(key("cy"))?.replica.note_restored(0);
+        office.grant("ann", "fay", Role::Editor)?;
+        office.start("fay", office.peer("ann").home());
+        office.write("cy", "Not for whoever was removed.")?;
+        office.remove("cy", "dee")?;
+        office.sync(hearer, "cy")?;
+        office.fleet.stop(key("cy"));
+        assert_eq!(office.text("fay"), "");
+        office.sync(hearer, "bob")?;
+        assert_is_out(&office, "dee");
+    }
+    Ok(())
+}
+
+#[test]
+fn nor_does_its_text_reach_someone_whose_removal_it_has_forgotten() -> Result<()> {
+    let mut office = with_three_editors()?;
+    office.remove("ann", "eve")?;
+    office.sync("ann", "bob")?;
+    remove_from_a_listening_home(&mut office)?;
+    office.sync("eve", "bob")?;
+    assert_eq!(office.text("eve"), "");
+    office.sync("bob", "ann")?;
+    assert_is_out(&office, "dee");
+    Ok(())
 }
 
 /// Cy's disk has lost word of some removal, so she sends no new text. Then it is lost altogether.

@@ -10,8 +10,9 @@ use crate::{CopyState, Millis, Obstacle, Status, limits, session::local::Local};
 enum Doubt {
     OurDamage,
     TheirDamage,
-    /// The digests differ, and the peer has said that its copy is incomplete.
-    TheirCopyIsBehind(Digest, Digest),
+    /// The digests differ, and the peer has said that its copy is incomplete. It may then be keeping its
+    /// work back, so news from elsewhere is no excuse. With such news, the digests themselves mean nothing.
+    TheirCopyIsBehind(Option<(Digest, Digest)>),
     /// Our digest and theirs.
     Digests(Digest, Digest),
 }
@@ -104,11 +105,13 @@ impl Agreement {
     /// doubt is believed only when it comes twice running, since this catch-up may have mended the
     /// damage, or made excluded work count.
     pub fn conclude(&mut self, local: Local, status: Status, was_in_full: bool) -> bool {
-        let should_match = was_in_full && !self.has_other_news && !status.has_other_news;
-        if should_match && local.digest() != status.digest {
-            let is_behind = status.copy == CopyState::Incomplete;
-            let doubt = if is_behind { Doubt::TheirCopyIsBehind } else { Doubt::Digests };
-            self.doubt = self.doubt.or(Some(doubt(local.digest(), status.digest)));
+        if was_in_full && local.digest() != status.digest {
+            let should_match = !self.has_other_news && !status.has_other_news;
+            let digests = should_match.then(|| (local.digest(), status.digest));
+            self.doubt = self.doubt.or(match status.copy {
+                CopyState::Incomplete => Some(Doubt::TheirCopyIsBehind(digests)),
+                _ => digests.map(|(ours, theirs)| Doubt::Digests(ours, theirs)),
+            });
         }
         std::mem::replace(&mut self.last_doubt, self.doubt) != self.doubt && self.doubt.is_some()
     }

@@ -284,10 +284,11 @@ impl Member {
         self.epoch.holdings.note_pack(graph, pack);
     }
 
-    /// They need not be sent back the notices that they brought.
+    /// They need not be sent back the notices that they brought, unless those have bare packs waiting here.
     pub fn on_notices(&mut self, local: Local, ids: &[OpId]) {
         if let Some(outbox) = self.lane.outbox() {
-            outbox.note_known(local.permissions, ids.iter().copied());
+            let is_plain = |&id: &OpId| !local.bare.iter().any(|it| it.goes_with(id));
+            outbox.note_known(local.permissions, ids.iter().copied().filter(is_plain));
         }
     }
 
