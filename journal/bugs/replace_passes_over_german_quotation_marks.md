@@ -1,0 +1,9 @@
+# Replace passes over German quotation marks
+
+**Found by** an independent test of the fixes. It is open.
+
+**How it shows.** Find and Replace all of "Mieter" pass over „Mieter“, which they found before Find and Search shared one table.
+
+**Cause.** `letters.json` lacks the low quotation mark, which the list in `plain-query.ts` has.
+
+**Test.** The story `wrong/replace_passes_over_german_quotation_marks`.
