@@ -4,8 +4,8 @@
 
 **Cause.** A move did not ask whether the old dossier must still listen, and the new one never has to.
 
-**Fix.** Such a move is refused, unless `--only` names each who is to come along.
+**Fix.** Such a move leaves a record, and the new dossier sends nothing until the old has listened. A removal that then comes has missed the move, and bars its subject. It does not wait if `--only` named its people. To refuse the move was tried first, and stopped honest moves from a copied home.
 
-**Cost.** She must sync first, or name them.
+**Cost.** Nobody can join meanwhile, and no bundle of it can be written.
 
-**Test.** The story.
+**Test.** `moving_hindered::a_move_from_a_restored_home_waits_until_the_old_dossier_has_listened`.

@@ -259,3 +259,26 @@ fn nor_does_an_unreadable_one_that_was_itself_made_by_a_move() {
     };
     assert!(story().expect("the story is played"), "Ben gets nothing");
 }
+
+#[test]
+fn a_move_from_a_restored_home_waits_until_the_old_dossier_has_listened() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let mal = colleague(&sandbox, &ann, "Mal", "editor")?;
+    let mut ben = colleague(&sandbox, &ann, "Ben", "editor")?;
+    let (old, backup) = (id_of(&ann)?, sandbox.path().join("backup"));
+    assert!(
+        std::process::Command::new("cp").arg("-a").arg(ann.home()).arg(&backup).status()?.success()
+    );
+    ann.run("revoke d Mal --yes")?;
+    ben.receive("d", &ann)?;
+    fs::remove_dir_all(ann.home()).and_then(|()| fs::rename(&backup, ann.home()))?;
+
+    let new = ann.field("move d", "dossier")?;
+    ann.up()?;
+    assert!(!gets(&mal, &ann, &new, "tide")?);
+    ben.up()?;
+    ann.sync(&old, &ben)?;
+    assert!(gets(&ben, &ann, &new, "tide")? && !gets(&mal, &ann, &new, "tide")?);
+    Ok(())
+}

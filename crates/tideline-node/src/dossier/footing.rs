@@ -36,7 +36,7 @@ impl OpenDossier {
             out.put(&inheritance.origin.dossier.0);
             out.put_number(inheritance.record_count() as u32);
         });
-        out.put_byte(self.replica.lacks_removal().into());
+        out.put_byte(self.may_lack_removal().into());
         self.replica.lost_removals().iter().for_each(|who| out.put(&who.0));
         Digest(blake3::hash(&out).into())
     }

@@ -15,6 +15,9 @@ use tideline_core::{Author, Dossier, Inheritance, Key, LostRemovals, OpId, OwnBa
 use super::{damage::latest_inventory, footing::Footings};
 use crate::{OpenDossier, Peer, peer::Slot, unix_seconds};
 
+/// An empty record, which says that a dossier was moved while it was restored and had yet to listen.
+const MOVED_UNHEARD: &str = "moved-unheard";
+
 /// The people who are sent nothing new, though no removal of them is applied.
 #[derive(Clone, Debug)]
 pub struct Barred {
@@ -48,11 +51,15 @@ pub(crate) struct Unheeded(Weak<Mutex<Option<Predecessor>>>);
 impl Predecessor {
     fn of(open: &mut OpenDossier) -> Self {
         open.require_origin();
+        if !open.replica.must_listen() && open.records().contains(MOVED_UNHEARD).unwrap_or(false) {
+            // It would hold the new dossier again after the next restoring.
+            _ = open.records().remove(MOVED_UNHEARD);
+        }
         let members = open.dossier().permissions().roster.members();
         let admins = members.filter(|&(who, role)| role == Role::Admin && !open.bars(who));
         let admins = admins.map(|(who, _)| who).collect();
         let (dossier, inheritance) = (open.dossier().clone(), open.inheritance.clone());
-        let (is_awaited, subjects) = (open.replica.lacks_removal(), open.replica.lost_removals());
+        let (is_awaited, subjects) = (open.may_lack_removal(), open.replica.lost_removals());
         let loss = (is_awaited || !subjects.is_empty()).then(|| LostRemovals {
             dossier: dossier.id(),
             is_awaited,
@@ -77,6 +84,22 @@ impl OpenDossier {
     /// The dossier from which it was moved, if it was.
     pub fn moved_from(&self) -> Option<OpId> {
         self.inheritance.as_ref().map(|it| it.origin.dossier)
+    }
+
+    /// Has a dossier that is moved from this one send nothing for as long as this one must listen. It
+    /// would otherwise serve anyone whose removal a restored copy has forgotten.
+    pub fn hold_successors_while_listening(&mut self) -> Result<(), crate::Error> {
+        if self.replica.must_listen() {
+            self.records().put(MOVED_UNHEARD, &[], tideline_store::Durability::Durable)?;
+            self.peer.set_summary(self.summary());
+        }
+        Ok(())
+    }
+
+    /// Whether the dossiers that were moved from this one must wait for a removal that it may lack.
+    pub(super) fn may_lack_removal(&self) -> bool {
+        self.replica.lacks_removal()
+            || self.replica.must_listen() && self.records().contains(MOVED_UNHEARD).unwrap_or(true)
     }
 
     /// What it knows of that one. The first time, this may wait for that one to load.

@@ -216,7 +216,7 @@ fn of_loss(new: &Dossier, inheritance: &Inheritance, loss: &LostRemovals) -> Opt
         (people(&view, barred.into_iter()), hint)
     };
     let message = format!(
-        "What this laptop cannot read of the old dossier, {old:.12}, may hold a removal that missed \
+        "What this laptop lacks or cannot read of the old dossier, {old:.12}, may hold a removal that missed \
          the move. Nothing new is sent to {whom}."
     );
     Some(alert(Concern::DamagedOrigin, Person::of(&view, inheritance.origin.mover), message, hint))

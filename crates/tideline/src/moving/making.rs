@@ -48,16 +48,8 @@ impl Service {
         dossier: &str,
         mut request: Move,
     ) -> Result<Plan, Problem> {
-        let names_everyone = !request.only.is_empty();
         let observe = move |desk: &mut Desk| {
             desk.require_sound()?;
-            // The new dossier would be an original, and wait for nobody.
-            if desk.open.report().must_listen && !names_everyone {
-                let cause = "this copy may be an old one that has forgotten a removal";
-                let hint = "sync with colleagues first, or do this with the tideline command in a \
-                            terminal, and name with --only each who is to come along";
-                return Err(Kind::Conflict.because(cause, hint));
-            }
             let ouster = desk.dossier().ouster_of(desk.me());
             if ouster.is_none() {
                 desk.require(Role::Admin)?;
@@ -120,12 +112,16 @@ impl Service {
             let Prepared { attempt, founded, outdated } =
                 self.queues.of(old).run(prepare).await??;
             let (peer, new) = (self.peer.clone(), attempt.id());
+            let names_everyone = !request.only.is_empty();
             // Both writes are in one turn of the old dossier, so nothing is signed between them. The
             // pointer comes last, so that nobody hears of a dossier that does not exist.
             let write = move |desk: &mut Desk| {
                 desk.require_sound()?;
                 if !attempt.cut.is_current(desk.dossier(), desk.me()) {
                     return Ok(false);
+                }
+                if !names_everyone {
+                    desk.open.hold_successors_while_listening()?;
                 }
                 founded.map_or(Ok(()), |founded| peer.establish(&founded))?;
                 attempt
