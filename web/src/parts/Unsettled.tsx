@@ -1,6 +1,6 @@
 // A warning that quotes sentences which read as nobody wrote them, wherever their marks cannot show.
 
-import type { Collisions } from "../peer/types";
+import type { Collision, Collisions } from "../peer/types";
 import { count, shorten } from "../words";
 
 const QUOTED = 5;
@@ -16,13 +16,21 @@ export function Unsettled({ total, listed, predicate }: Collisions & { predicate
         <strong>{count(total, "sentence")}</strong> {predicate}:
       </p>
       <ul>
-        {quoted.map(({ document_name, text }) => (
-          <li>
-            <q dir="auto">{shorten(text, QUOTED_CHARS)}</q> in <bdi>{document_name}</bdi>
-          </li>
-        ))}
+        {quoted.flatMap((collision) =>
+          spoiltBy(collision).map((text) => (
+            <li>
+              <q dir="auto">{shorten(text, QUOTED_CHARS)}</q> in{" "}
+              <bdi>{collision.document_name}</bdi>
+            </li>
+          )),
+        )}
         {total > quoted.length && <li>and {total - quoted.length} more</li>}
       </ul>
     </div>
   );
+}
+
+/** A collision's text, and the other lines in which a move has left some of its words. */
+function spoiltBy({ text, left_behind }: Collision): string[] {
+  return [...new Set([text, ...left_behind.map(({ line }) => line)])].slice(0, QUOTED);
 }

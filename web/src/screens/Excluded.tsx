@@ -53,6 +53,7 @@ export function Excluded({ dossier }: Within) {
         puts it aside, on this computer.
       </p>
       <Failure message={survey.failure ?? failure} />
+      {survey.value?.caveat && <p class="note warning">{survey.value.caveat}</p>}
       <p role="status" class="settled-note">
         {restorations > 0 && `Restored ${count(restorations, "passage")}.`}
       </p>

@@ -167,7 +167,7 @@ export function Removed({ dossier }: Within) {
 /** All that this person wrote: what is excluded, what was never saved, and what still counts. */
 async function ownWork(dossier: Dossier): Promise<string> {
   let page = await dossier.get("excluded", { by: dossier.me });
-  const { passages, others } = page;
+  const { passages, others, unlisted = 0 } = page;
   while (page.more) {
     page = await dossier.get("excluded", { by: dossier.me, skip: passages.length });
     passages.push(...page.passages);
@@ -179,6 +179,13 @@ async function ownWork(dossier: Dossier): Promise<string> {
     "Excluded comments",
     others.flatMap(({ author, text }) => (author.key === dossier.me && text ? [text] : [])),
   ]);
+  const remarks = (await dossier.get("comments", {})).flatMap((thread) => thread.remarks);
+  const own = remarks.filter(({ author }) => author.key === dossier.me);
+  sections.push(["Comments and replies", own.map(({ text }) => text)]);
+  if (unlisted > 0) {
+    const rest = `${count(unlisted, "more excluded thing")}. “tideline log” has them all.`;
+    sections.push(["Not in this file", [rest]]);
+  }
   for (const { id, name } of dossier.everyDocument.value) {
     sections.push([`Typed in ${name} and not saved`, Outbox.unsavedIn(id)]);
     sections.push([`Still in ${name}`, await dossier.get("own-work/{document}", { document: id })]);

@@ -61,13 +61,18 @@ pub fn summary(Collisions { total, listed }: &Collisions, reads: &str) -> Vec<St
         count(*total, "sentence")
     );
     let place = |it: &Collision| {
-        format!("  In {:?}: {}", it.document_name, with_striking(&it.text, &it.struck))
+        let texts = [with_striking(&it.text, &it.struck)].into_iter().chain(it.left_behind.iter().map(|it| it.line.clone()));
+        let mut lines = Vec::from_iter(
+            texts.take(SUMMARIZED).map(|text| format!("  In {:?}: {text}", it.document_name)),
+        );
+        lines.dedup();
+        lines
     };
     let unquoted = total - listed.len().min(SUMMARIZED);
     (*total > 0)
         .then_some(heading)
         .into_iter()
-        .chain(listed.iter().take(SUMMARIZED).map(place))
+        .chain(listed.iter().take(SUMMARIZED).flat_map(place))
         .chain((unquoted > 0).then(|| format!("  and {unquoted} more")))
         .collect()
 }

@@ -19,6 +19,8 @@ use crate::{Kind, Person, Problem, Service, Signed, Viewed, lookup, service::Des
 /// A list ends after so many collisions, or once its texts are so long. Choosing brings up the rest.
 const LISTED: usize = 200;
 const LISTED_BYTES: usize = 1 << 20;
+/// So much of its line is quoted on each side of a [`Remnant`].
+const NEAR_CHARS: u32 = 100;
 /// An id begins with so many digits that depend on its place alone, so that choosing need not work
 /// out the wordings of every collision to find one.
 const PLACE_DIGITS: usize = 6;
@@ -67,6 +69,8 @@ pub struct Remnant {
     pub at: u32,
     /// How they read.
     pub text: String,
+    /// The line in which they now stand, as far as it is near them.
+    pub line: String,
 }
 
 /// The whole sentence as someone left it.
@@ -349,7 +353,14 @@ fn describe(dossier: &Dossier, place: &Place, collision: &core::Collision) -> Co
 fn remnants(dossier: &Dossier, collision: &core::Collision) -> Vec<Remnant> {
     let here = collision.remains().iter().filter(|&&it| dossier.root_of(it) == collision.root);
     let positions = Vec::from_iter(here.map(|&it| dossier.position_of(it)));
+    let line_around = |at: u32| {
+        let end = dossier.length(collision.root).min(at + NEAR_CHARS);
+        let [before, after] = [at.saturating_sub(NEAR_CHARS)..at, at..end]
+            .map(|it| dossier.text_at(collision.root, it));
+        before.rsplit('\n').take(1).chain(after.split('\n').take(1)).collect()
+    };
     let remnant = |run: &[u32]| Remnant {
+        line: line_around(run[run.len() - 1]),
         at: run[0],
         text: dossier.text_at(collision.root, run[0]..run[0] + run.len() as u32),
     };

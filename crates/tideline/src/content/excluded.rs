@@ -359,9 +359,16 @@ impl Listing {
         let (unread, put_aside): (Vec<_>, Vec<_>) = exhibits::excluded::select(dossier, by, &[])
             .into_iter()
             .partition(|it| is_waiting(it, &dismissed));
-        let others = others(dossier, by);
+        // Words come before formats, of which one import can make thousands.
+        let is_format =
+            |op: &Op| matches!(view.graph().piece(*op).effect(), Effect::Edit(Edit::Format(_)));
+        let (formats, others): (Vec<_>, Vec<_>) =
+            others(dossier, by).into_iter().partition(is_format);
         let unlisted = (unread.len() + put_aside.len()).saturating_sub(PASSAGES_LISTED)
-            + others.len().saturating_sub(OTHERS_LISTED);
+            + (others.len() + formats.len()).saturating_sub(OTHERS_LISTED);
+        let origin = |&op: &Op| (view.graph().author(op), op);
+        let mut others = share_out(others, OTHERS_LISTED, origin);
+        others.extend(share_out(formats, OTHERS_LISTED - others.len(), origin));
         Ok(Excluded {
             unlisted,
             operations: view.excluded_count(),
@@ -372,10 +379,7 @@ impl Listing {
                 .map(|it| ExcludedExhibit::of(dossier, it, &dismissed))
                 .collect(),
             left_out: authors.left_out.iter().map(|&key| Person::of(&view, key)).collect(),
-            others: share_out(others, OTHERS_LISTED, |&op| (view.graph().author(op), op))
-                .into_iter()
-                .map(|op| why::explain(dossier, &view, op))
-                .collect(),
+            others: others.into_iter().map(|op| why::explain(dossier, &view, op)).collect(),
             stranded: Vec::new(),
             caveat: cut_short::caveat(&view, me, records, authors.read),
         })

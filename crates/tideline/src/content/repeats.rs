@@ -121,9 +121,36 @@ impl<'a> Repeat<'a> {
         }
         self.pruning(
             &changes,
-            &Spans::default(),
+            &self.formats_of_second(reading),
             Setting::DocumentDeleted(self.documents[1].op, true),
         )
+    }
+
+    /// The formats of the second copy's words, in the slots that those words have once the first has this `reading`.
+    fn formats_of_second(&self, reading: &str) -> Spans {
+        let ([first, second], mut formats) = (&self.text.copies, Spans::default());
+        let end = Change { at: second.len() as u32, delete: 0, insert: String::new() };
+        let (mut kept, mut from, mut to) = (Vec::new(), second.start + 1, first.start + 1);
+        for Change { at, delete, insert } in
+            diff::changes_between(&self.copy(1), reading).into_iter().chain([end])
+        {
+            let slots = from..second.start + 1 + at;
+            kept.push((slots.clone(), to));
+            (from, to) = (slots.end + delete, to + (slots.len() + insert.chars().count()) as u32);
+        }
+        let spans = self.dossier.now().spans(self.documents[1].root);
+        for (attribute, slots, value) in
+            spans.iter().filter(|it| ![Attribute::PARAGRAPH, Attribute::NOTE].contains(&it.0))
+        {
+            let later = &kept[kept.partition_point(|it| it.0.end <= slots.start)..];
+            for (old, new) in
+                later.iter().take_while(|it| it.0.start < slots.end).filter(|it| !it.0.is_empty())
+            {
+                let moved = |slot: u32| new + slot.clamp(old.start, old.end) - old.start;
+                formats.set(attribute, moved(slots.start)..moved(slots.end), value);
+            }
+        }
+        formats
     }
 
     /// A second document is given the name under which it is listed, so that it is no longer a namesake.

@@ -10,9 +10,11 @@ use std::{collections::BTreeSet, ops::Range};
 
 use super::{
     Collision, Wording,
-    inquiry::fingerprint_of,
+    excerpt::Excerpt,
+    inquiry::{Inquiry, fingerprint_of},
     marks::places_of,
     moved_lines::Settlement,
+    reader::Reader,
     sentence::{CONTEXT_CHARS, is_space, sentences},
 };
 use crate::{
@@ -221,8 +223,28 @@ impl Dossier {
             let moved = Some((own_mark..choice, letters.map(Some).collect()));
             return Some(Reversal { replacements, marks, moved });
         }
-        let marks = Vec::from_iter(own_marks.iter().filter_map(|it| it.edit()));
+        let marks = own_marks.iter().filter_map(|it| it.edit());
+        let marks = Vec::from_iter(marks.map(|it| self.with_sides_since(it, choice)));
         (!marks.is_empty()).then_some(Reversal { replacements, marks, moved: None })
+    }
+
+    /// A mark that also names whoever has changed its sentence since a choice, so that their wordings are offered too.
+    fn with_sides_since(&self, mark: Edit, choice: Op) -> Edit {
+        let Edit::Mark { at, mut sides } = mark else { return mark };
+        let (position, reader) = (self.position_of(at), &mut Reader::unlimited());
+        let place = position..position;
+        if let Some(excerpt) = Excerpt::around(self, self.root_of(at), &place, 0, reader) {
+            for sentence in excerpt.at(&place) {
+                let stretch = excerpt.narrow(self, sentence, reader);
+                let present =
+                    stretch.iter().flat_map(|it| Inquiry::new(it, &excerpt, sentence).sides());
+                sides.extend(Vec::from_iter(
+                    present.filter(|it| *it > choice && !sides.contains(it)),
+                ));
+            }
+        }
+        sides.truncate(limits::SIDES);
+        Edit::Mark { at, sides }
     }
 }
 

@@ -29,13 +29,19 @@ struct NotedCopy {
 }
 
 impl Inquiry<'_> {
-    /// The choices here that changed the text: the cell of each, its last change, and what it chose.
+    /// The choices here that changed the text or kept moved lines: the cell of each, its last change, and what it chose.
     pub fn choices(&self) -> impl Iterator<Item = (usize, Op, &Fingerprint)> {
         let dossier = self.stretch.dossier;
         let notes = self.stretch.notes.iter().filter(|it| self.own.contains(&it.0));
         notes.filter_map(|&(cell, op)| match dossier.graph.piece(op).effect() {
             Effect::Edit(Edit::Choose { marks, text, .. }) if !marks.is_empty() => {
-                Some((cell, dossier.last_change_of(op)?, text))
+                // To keep moved lines as they read is to refuse a change that is not in them yet.
+                let is_of_lines = matches!(
+                    dossier.graph.piece(marks[0]).effect(),
+                    Effect::Edit(Edit::MovedLines(_))
+                );
+                let keeping = (is_of_lines && !dossier.is_settled(op)).then_some(op);
+                Some((cell, dossier.last_change_of(op).or(keeping)?, text))
             }
             _ => None,
         })

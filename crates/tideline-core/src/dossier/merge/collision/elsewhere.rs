@@ -148,7 +148,23 @@ impl Dossier {
             letters.next().is_some_and(|(_, char)| !self.had_seen(keystroke, graph.origin(char).0))
         };
         self.start_of_copy(copy).is_some()
+            || self.was_typed_over(copy.start)
             || copy.len() == 1 && (is_followed_by_new_text() || self.may_have_moved_on(copy.start))
+    }
+
+    /// Whether the letter that shows on either side of a hidden character was written straight after its deletion.
+    fn was_typed_over(&self, char: Char) -> bool {
+        let (graph, root, at) = (&self.graph, self.root_of(char), self.position_of(char));
+        let beside =
+            [at.checked_sub(1), Some(at)].into_iter().filter_map(|it| self.char_at(root, it?));
+        let deletions = self.counted_deletions_of()(char).unwrap_or_default();
+        let follows = |typing: Op, deletion: Op| {
+            graph.reaches(typing, deletion)
+                && graph.position(typing).1 <= graph.position(deletion).1 + limits::MOVE_EDITS
+        };
+        beside
+            .map(|it| graph.origin(it).0)
+            .any(|typing| deletions.iter().any(|&it| follows(typing, it)))
     }
 
     /// Whether a move begins in the hidden text that was written on either side of the first keystroke of a

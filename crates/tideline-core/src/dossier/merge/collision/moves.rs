@@ -26,6 +26,9 @@ use crate::{
     ranges::union,
 };
 
+/// A shorter sentence may begin or end a longer one by chance.
+const LENGTHENED_CHARS: usize = 24;
+
 /// A sentence of the text that was inserted or deleted, or as much of it as was.
 pub(super) struct Clipping {
     /// The operation that did so, or the last keystroke.
@@ -242,7 +245,10 @@ fn pasted_moves<'a>(
         let matches = shelves.iter().filter_map(|it| Some((it.closest(paste)?, it.is_backward)));
         let Some(((shared, index), is_backward)) = matches.max() else { return false };
         let cut = &cuts[index];
-        let is_most = 2 * shared > cut.chars.len().max(paste.chars.len());
+        // A sentence that is all there but for its stop has moved, however much has been added to it.
+        let is_lengthened =
+            cut.is_finished() && shared >= LENGTHENED_CHARS && shared + 1 >= cut.chars.len();
+        let is_most = is_lengthened || 2 * shared > cut.chars.len().max(paste.chars.len());
         // Of a mere part of a sentence, only what was kept has moved. A diff often leaves a first "The" behind.
         let begins = |it: &&Clipping| !is_backward || it.letters[0].is_uppercase();
         let are_whole = [cut, paste]

@@ -13,7 +13,7 @@ const FEWEST_WORDS: usize = 4;
 /// A sentence is compared with so many cuts: those that have its rarest words.
 pub(super) const COMPARED: usize = 16;
 /// From here on, as in Chinese, a letter may be a word with no space beside it.
-const FIRST_IDEOGRAPH: char = '\u{2e80}';
+pub(super) const FIRST_IDEOGRAPH: char = '\u{2e80}';
 
 /// Cut sentences, by the words in them.
 pub(super) struct Concordance<'a> {

@@ -9,7 +9,7 @@ use std::{
 };
 
 use super::{Inquest, source::Letter};
-use crate::{Char, Key, Op, limits};
+use crate::{Char, Key, Op, dossier::merge::collision::rewrites::FIRST_IDEOGRAPH, limits};
 
 /// A line of a source, and where it is now. Slot `n + 1` is the character at position `n`, so a line that
 /// starts at position `n` has its head in slot `n`.
@@ -147,7 +147,9 @@ impl Inquest<'_, '_> {
                 !dossier.letter(letters[index].char).is_alphanumeric()
                     && next.is_none_or(|it| dossier.is_blank(it.char))
             };
-            dossier.is_blank(letters[index].char) || is_sign()
+            dossier.is_blank(letters[index].char)
+                || dossier.letter(letters[index].char) >= FIRST_IDEOGRAPH
+                || is_sign()
         };
         let shared = (0..letters.len()).filter(|&it| letters[it].is_kept() && copies[it].is_some());
         let ends = shared.filter(is_break).filter_map(|index| Some((index, copies[index]?)));
@@ -169,9 +171,46 @@ impl Inquest<'_, '_> {
             {
                 return None;
             }
-            words.push(word);
+            if self.was_replaced_before_moving(&word) {
+                return None;
+            }
+            words.push(Word { slots: self.slots_without_new_words(root, &word), ..word });
         }
         Some(words)
+    }
+
+    /// The slots of a word, less any whole words that have been written beside it in the copy.
+    fn slots_without_new_words(&self, root: Char, word: &Word) -> Range<u32> {
+        let (Range { start, end }, mut copies) = (word.slots.clone(), word.copies.iter().flatten());
+        let Some(&first) = copies.next().filter(|_| word.letters.iter().all(|it| !it.is_newline))
+        else {
+            return start..end;
+        };
+        let last = copies.last().map_or(first, |it| *it);
+        let parts = |slot: &u32| {
+            self.dossier
+                .letter_in(root, *slot)
+                .is_some_and(|it| it.is_whitespace() || it >= FIRST_IDEOGRAPH)
+        };
+        (start..first).rfind(parts).map_or(start, |it| it + 1)
+            ..(last + 1..end).find(parts).unwrap_or(end)
+    }
+
+    /// Whether a colleague's letters have run into some that the mover had typed there unseen by them. The source
+    /// then lacks what they replaced, so only the sentence's own mark can quote them.
+    fn was_replaced_before_moving(&self, word: &Word) -> bool {
+        let dossier = self.dossier;
+        let run_together = |theirs: &Letter, movers: &Letter| {
+            let is_unseen = |typing| !dossier.had_seen(typing, dossier.graph.origin(movers.char).0);
+            movers.typing.is_none()
+                && [theirs, movers]
+                    .iter()
+                    .all(|it| it.is_kept() && dossier.letter(it.char).is_ascii_alphanumeric())
+                && theirs.typing.is_some_and(is_unseen)
+        };
+        word.letters
+            .windows(2)
+            .any(|it| run_together(&it[0], &it[1]) || run_together(&it[1], &it[0]))
     }
 
     /// What makes the copy of a word read as a colleague had it, or else as all of them together did. The

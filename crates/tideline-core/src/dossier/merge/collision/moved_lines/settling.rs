@@ -47,6 +47,8 @@ impl Dossier {
         };
         let typed = hunks.iter().flat_map(|it| &it.letters).filter(|it| it.0 != '\n');
         let (text, sources) = typed.copied().unzip::<_, _, Vec<_>, _>();
+        // Keeping types nothing, and nor does a wording that only deletes, but they are contrary choices.
+        let text = if hunks.is_empty() { Vec::from_iter(present.chars()) } else { text };
         let mut documents = vec![(root, hunks)];
         for char in collision.cleared_by(ruling) {
             let (root, slot) = (self.root_of(char), self.position_of(char) + 1);
