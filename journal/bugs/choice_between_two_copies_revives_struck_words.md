@@ -1,9 +1,13 @@
-# A choice between two copies revives struck words
+# A choice between two copies revived struck words
 
-**Found by** an independent test of the clients. It is open.
+**Who found it.** An independent test of cards.
 
-**How it shows.** A clause is imported twice, and words are struck out in the second copy. The choice that leaves it once makes them live again.
+**How it showed.** A clause was imported twice, and words were struck out in the second copy. Keeping one copy made them live.
 
-**Cause.** The copies are compared by their characters alone, and the second is always the one that goes.
+**Cause.** Only characters were carried to the first copy.
+
+**Fix.** The formats of the second copy's words are carried too.
+
+**Cost.** None known.
 
 **Test.** The story `lost/choice_between_two_copies_revives_struck_words`.

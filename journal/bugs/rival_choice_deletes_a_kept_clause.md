@@ -1,9 +1,13 @@
-# A rival choice deletes a clause that was kept
+# A rival choice deleted a clause that had been kept
 
-**Found by** an independent test of the clients. It is open.
+**Who found it.** An independent test of moved clauses.
 
-**How it shows.** Ben deletes a clause, or a word of it, while Ann moves it. Apart, she keeps it as it reads and he takes his own wording. After they sync it is gone, and neither is asked again.
+**How it showed.** Ann moved a clause that Ben deleted. Apart, she kept it and he used his wording. It was then gone, and nobody was asked again.
 
-**Cause.** Any choice that stands answers for the change, and two such choices are not compared. Keeping edits nothing, so the deletion crosses no edit. Keeping [yields on purpose](two_choices_delete_the_clause.md), with or without a move, but the guide says that both are asked again, and here the whole clause goes.
+**Cause.** Two choices were contrary only if both changed the text, and were told apart by what they typed.
+
+**Fix.** Keeping moved lines is a choice like any other, and is known by the text that it keeps.
+
+**Cost.** One more card. Keeping a merged sentence that has not moved still yields to a wording.
 
 **Test.** The story `lost/rival_choice_deletes_a_kept_clause`.

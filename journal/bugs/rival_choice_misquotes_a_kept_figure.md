@@ -1,9 +1,13 @@
-# A rival choice misquotes a figure that was kept
+# A rival choice misquoted a kept figure
 
-**Found by** an independent test of the clients. It is open.
+**Who found it.** An independent test of moved clauses.
 
-**How it shows.** Ben makes 1400 into 1900 in a clause that Ann moves. Apart, she keeps it as it reads and he takes his wording. The next card says that she had 100.
+**How it showed.** Ann kept 1400 in a moved clause while Ben chose his 1900. The next card gave her 100.
 
-**Cause.** Her wording lacks what his choice deleted, although she had not seen that choice.
+**Cause.** Her choice cleared his stray digit, so she was quoted as someone who had deleted that digit's source.
+
+**Fix.** Whoever has chosen in a sentence is quoted as they saw that sentence.
+
+**Cost.** None known.
 
 **Test.** The story `wrong/rival_choice_misquotes_a_kept_figure`.

@@ -1,9 +1,13 @@
-# Undoing a choice garbles a colleague's later figure
+# Undoing a choice garbled a colleague's later figure
 
-**Found by** an independent test of the clients. It is open.
+**Who found it.** An independent test of cards.
 
-**How it shows.** Ann chooses 900, Ben makes it 950, and she takes her choice back. It reads 950500, and the card offers only the two older figures.
+**How it showed.** Ann chose 900, Ben made it 950, and she took her choice back. The card did not offer 950.
 
-**Cause.** Taking a choice back does not look for later edits, and signs the old marks again with their old sides.
+**Cause.** The old marks were signed again with their old sides.
+
+**Fix.** They also name whoever has changed the sentence since.
+
+**Cost.** None known.
 
 **Test.** The story `wrong/undoing_a_choice_garbles_a_colleagues_later_figure`.

@@ -7,8 +7,6 @@ Right result: the clause has both changes.
 Cause: tideline-core dossier/merge/collision/moved_lines/merging.rs:143-153 ends a "word" only at a space that the source and the copy share, and :198-209
 replace all of the copy between two such spaces. That takes in words which the mover put beside it, and the whole of a clause that is written without spaces.
 CONTROL=1: Ann's "not" is further from Ben's word, and the Chinese has a space after its stop.
-Fails with: the choice erased Ann's
-Known issue: Moved clauses
 """
 from office import *
 from texts import *

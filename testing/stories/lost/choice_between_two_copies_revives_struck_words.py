@@ -6,8 +6,6 @@ Promises: 60 (a choice changes nothing else), 47; CLI: "one choice leaves it onc
 Right result: the words stay struck out, or are marked.
 Cause: tideline content/repeats.rs `readings` and `keep_one` compare and carry only the copies' characters, and delete the second copy with all its formats.
 CONTROL=1: the words are deleted instead of struck out.
-Fails with: live again
-Known issue: Struck words
 """
 import shutil
 

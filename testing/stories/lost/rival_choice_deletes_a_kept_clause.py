@@ -7,8 +7,6 @@ Right result: the place is marked, and the words that Ann kept are on offer.
 Cause: tideline-core dossier/merge/collision/moved_lines/hearings.rs:47 lets any standing choice answer for Ben's change, and nothing compares two such choices.
 Ann's keeping edits nothing in the copy (settling.rs:209-224), so Ben's deletion there crosses no edit of hers.
 CONTROL=1: Ann changes a figure in the clause instead of moving it, and chooses her own wording.
-Fails with: nobody is asked again
-Known issue: Moved clauses
 """
 from office import *
 from texts import *

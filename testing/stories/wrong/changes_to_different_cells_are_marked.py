@@ -1,8 +1,6 @@
 """Apart, Ann changes a row's quantity and Ben its price. The row is marked, and each wording on offer undoes the other's change.
 
 Right result: both changes stand, unmarked.
-Fails with: the row is marked, and offers
-Known issue: Marks
 """
 from office import *
 from clients import apart, make

@@ -4,8 +4,6 @@
 // Promises: 19, 85.
 // Right result: the page says that this may be only part of what Dee wrote.
 // Cause: web/src/screens/Excluded.tsx never reads `caveat`.
-// Fails with: Restore is offered with no warning, though the peer says
-// Known issue: Restoring excluded work
 import { mkdirSync, writeFileSync } from "node:fs";
 import { desk, Peer, verdict, FAULT } from "../lib/desk.mjs";
 verdict(await desk(async ({ page, peer, dossier, place }) => {

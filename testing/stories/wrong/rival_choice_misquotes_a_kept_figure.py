@@ -7,8 +7,6 @@ Right result: Ann's wording has 1400.
 Cause: Ann's choice is a firm mark with no edit of the copy (tideline-core dossier/merge/collision/moved_lines/settling.rs:209-224). Her wording is then read
 without the digit that Ben's choice typed, but also without the one that it deleted, although she had seen neither.
 CONTROL=1: Ann presses Edit and types 1500 instead.
-Fails with: as Ann had it
-Known issue: Moved clauses
 """
 from office import *
 from texts import *

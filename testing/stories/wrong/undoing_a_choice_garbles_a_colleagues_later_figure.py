@@ -7,8 +7,6 @@ Right result: the undo is refused, or Ben's wording is 950.
 Cause: tideline-core dossier/merge/collision/choice.rs `plan_reversal` does not look for later edits of the sentence, and signs the old marks again, with their old sides.
 The editor's own check (web/src/editor/history.ts `recordChoice`) has no places to watch.
 CONTROL=1: Ben changes another sentence.
-Fails with: Ben's last wording is not on offer
-Known issue: Undo
 """
 from office import *
 from texts import *

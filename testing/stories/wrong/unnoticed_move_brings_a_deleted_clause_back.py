@@ -2,8 +2,6 @@
 The clause is back, unmarked.
 
 Right result: it is marked, as it is when she only moves it.
-Fails with: the clause that Ben deleted is back, unmarked
-Known issue: Moved clauses
 """
 from office import *
 from texts import change, hear, marks, team

@@ -2864,7 +2864,7 @@ export interface components {
          * @description What is wrong with words that read as someone wrote them.
          * @enum {string}
          */
-        Misplacement: "ragged_row" | "shifted_row" | "stray_text" | "orphaned_text" | "rival_formats" | "repeated_text" | "repeated_document";
+        Misplacement: "ragged_row" | "shifted_row" | "stray_text" | "orphaned_text" | "blank_line" | "rival_formats" | "repeated_text" | "repeated_document";
         /** @description The first so many operations to reach this peer. */
         Moment: {
             /**
@@ -3314,6 +3314,8 @@ export interface components {
              * @description Their position in the present text.
              */
             at: number;
+            /** @description The line in which they now stand, as far as it is near them. */
+            line: string;
             /** @description How they read. */
             text: string;
         };

@@ -148,6 +148,8 @@ function causeOf({ follows_exclusion, follows_move, misplacement }: Collision): 
     return "The same document was made on two computers. Using a wording below keeps the other copy with that wording, and deletes this one.";
   if (misplacement === "rival_formats")
     return "It was formatted differently on several computers at once, or formatted on one while it was written or moved on another. The first below is what shows.";
+  if (misplacement === "blank_line")
+    return "A blank line may be missing here, or left over. Lines were added or deleted beside an edit that is now excluded, or on two computers at once.";
   if (misplacement === "orphaned_text")
     return "Words were added to a paragraph or a footnote while someone deleted it, and have landed in this one.";
   if (misplacement)

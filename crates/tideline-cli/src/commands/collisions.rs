@@ -89,6 +89,7 @@ fn with_wordings(collision: &Collision) -> Vec<String> {
         Some(Misplacement::ShiftedRow) => "a row was made for other columns".into(),
         Some(Misplacement::StrayText) => "words have strayed into a new footnote or row".into(),
         Some(Misplacement::OrphanedText) => "words have outlived their own paragraph".into(),
+        Some(Misplacement::BlankLine) => "a blank line may be missing or left over".into(),
         Some(Misplacement::RivalFormats) => "words were formatted differently at once".into(),
         Some(Misplacement::RepeatedText) => "the same text was added on two laptops".into(),
         Some(Misplacement::RepeatedDocument) => {

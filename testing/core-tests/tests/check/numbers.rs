@@ -1,7 +1,7 @@
 //! A list that two people change at once has the numbers that they meant, or else the line is marked.
 
 use anyhow::{Context, Result};
-use tideline_core::{Attribute, Change, Edit, Format, Growth, Op, Spans, Styling};
+use tideline_core::{Attribute, Change, Edit, Format, Growth, Op, Ruling, Spans, Styling};
 
 use crate::{
     collisions::{meet, team},
@@ -180,26 +180,45 @@ fn so_is_a_sub_clause_whose_clause_is_dropped_or_parted_from_it() -> Result<()> 
 }
 
 #[test]
-#[should_panic(expected = "the sentence is in another clause")] // Known bug.
-fn a_clause_that_a_choice_brings_back_takes_no_sentence_from_the_one_above() {
-    let merge = |salt| -> Result<_> {
-        let [mut ann, mut bob, mut cy] = team(salt, TERMS)?;
-        ann.put_after("", "Mend it.\n", "")?;
-        bob.put_after("Mend ", "it", "all")?;
-        cy.put_after("Pay rent.", "", " Do so monthly.")?;
-        ann.hear(&bob)?;
-        ann.choose(Some("Pay rent.\nMend all."))?;
-        ann.hear(&cy)?;
-        Ok(ann.text())
+fn a_clause_that_a_choice_brings_back_takes_no_sentence_from_the_one_above() -> Result<()> {
+    let typed: Work = &|ann| {
+        let (collision, at) = (ann.dossier.collisions().remove(0), "Pay rent.".len());
+        let changes = [(at..at, "\nMend "), (at + 3..at + 3, ".")];
+        ann.rule(&collision, Ruling::Changed(&changes)).map(drop)
     };
+    let offered: Work = &|ann| ann.choose(Some("Pay rent.\nMend all.")).map(drop);
     // Insertions at one place are ordered by their ids, which the salt changes.
-    for salt in 0..16 {
-        let text = merge(salt).expect("the edits are valid");
-        assert!(
-            text.contains("rent. Do so monthly.\nMend all."),
-            "the sentence is in another clause"
-        );
+    for (salt, choose) in (0..16).flat_map(|salt| [(salt, offered), (salt, typed)]) {
+        for added in [" Do so monthly.", "\nInsure it."] {
+            let [mut ann, mut bob, mut cy] = team(salt, TERMS)?;
+            ann.put_after("", "Mend it.\n", "")?;
+            bob.put_after("Mend ", "it", "all")?;
+            cy.put_after("Pay rent.", "", added)?;
+            ann.hear(&bob)?;
+            choose(&mut ann)?;
+            ann.hear(&cy)?;
+            assert_eq!(ann.text(), TERMS.replace("\nMend it", &format!("{added}\nMend all")));
+        }
     }
+    Ok(())
+}
+
+#[test]
+fn nor_does_a_line_that_comes_back_when_a_choice_is_undone() -> Result<()> {
+    for salt in 0..16 {
+        let [mut ann, mut bob, mut cy] = team(salt, "The tenant is to pay the\nrent now.")?;
+        ann.put_after("rent ", "now", "soon")?;
+        bob.put_after("rent ", "now", "late")?;
+        cy.put_after("pay the", "", " full")?;
+        ann.hear(&bob)?;
+        let before = ann.text();
+        let choice = ann.rewrite("No rent is due.")?;
+        assert_eq!(ann.text(), "No rent is due.");
+        ann.unchoose(choice)?;
+        ann.hear(&cy)?;
+        assert_eq!(ann.text(), before.replace("pay the", "pay the full"));
+    }
+    Ok(())
 }
 
 #[test]

@@ -39,6 +39,11 @@ impl<'a> Layer<'a> {
         self.formats.ascending(self.attribute).next().is_none()
     }
 
+    /// All its formats, in force or not, by rank.
+    pub fn all_formats(&self) -> impl Iterator<Item = Op> {
+        self.formats.ascending(self.attribute)
+    }
+
     /// The formats that are in force anywhere, in reading order.
     pub fn formats(&self) -> impl Iterator<Item = Op> {
         self.segments().iter().map(|it| it.format)

@@ -106,12 +106,12 @@ impl<'a, Deletions: FnMut(Char) -> Option<Vec<Op>>> Search<'a, Deletions> {
             let mut is_settled = false;
             for later in dossier.onward(moved).skip(1).take(limits::MOVES_FOLLOWED) {
                 let over = self.segments_over(attribute, [later.first, later.last])?;
-                is_settled |= over.iter().any(|it| dossier.had_seen(it.format, format));
+                is_settled |= over.iter().any(|it| dossier.overrules(it.format, format));
             }
             let value = dossier.value_of(format);
             let has_heard = |own: Option<Op>| {
                 own.map_or("", |it| dossier.value_of(it)) == value
-                    || own.is_some_and(|it| dossier.had_seen(it, format))
+                    || own.is_some_and(|it| dossier.overrules(it, format))
             };
             let parts = self.parts(journey.root, attribute, positions)?;
             if is_settled || !is_exact && parts.iter().any(|it| has_heard(it.1)) {

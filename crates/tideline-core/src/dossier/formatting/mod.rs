@@ -23,6 +23,7 @@ mod rivals;
 mod signing;
 mod spans;
 mod sweep;
+mod undoing;
 mod unseen_text;
 
 use std::{collections::BTreeMap, ops::Range};

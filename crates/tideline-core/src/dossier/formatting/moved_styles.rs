@@ -34,13 +34,13 @@ impl<'a, Deletions: FnMut(Char) -> Option<Vec<Op>>> Search<'a, Deletions> {
         let own = self.segments_over(Attribute::PARAGRAPH, [head; 2])?.pop().map(|it| it.format);
         let [present, value] =
             [own, Some(format)].map(|it| it.map_or("", |it| dossier.value_of(it)));
-        if present == value || own.is_some_and(|it| dossier.had_seen(it, format)) {
+        if present == value || own.is_some_and(|it| dossier.overrules(it, format)) {
             return None;
         }
         // If it was settled and then moved on, the style that settled it has stayed behind too.
         for later in dossier.onward(moved).skip(1).take(limits::MOVES_FOLLOWED) {
             let style = self.journey(later).and_then(|it| self.style_of_source(later, &it));
-            if style.is_some_and(|it| dossier.had_seen(it, format)) {
+            if style.is_some_and(|it| dossier.overrules(it, format)) {
                 return None;
             }
         }

@@ -25,6 +25,8 @@ pub struct Orphans<'a> {
     /// If that is a blank first line, and new lines follow it: the position at which the last of those runs
     /// into the line that was to be first, and the style of that line.
     pub run_in: Option<(u32, &'a str)>,
+    /// If no words are out of place, but a blank line may be missing or left over: the newlines there.
+    pub newlines_in_doubt: Option<Range<u32>>,
 }
 
 impl Orphans<'_> {
@@ -64,6 +66,7 @@ impl Dossier {
     pub fn orphans(&self, root: Char) -> Vec<Orphans<'_>> {
         let mut found = self.homeless(root);
         found.extend(self.unrecorded_orphans(root));
+        found.extend(self.doubtful_spacing(root));
         if !found.is_empty() {
             // Words that a move left behind are offered where their line went.
             let remains = self.remains_of_moves();
@@ -75,7 +78,7 @@ impl Dossier {
             };
             found.retain(|it| !is_offered(it));
         }
-        found.sort_by_key(|it| it.positions.start);
+        found.sort_by_key(|it| (it.positions.start, it.newlines_in_doubt.is_some()));
         found
     }
 

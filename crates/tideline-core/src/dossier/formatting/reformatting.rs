@@ -32,6 +32,11 @@ impl Spans {
             NewText::Format,
         )
     }
+
+    /// See [`View::reformatted`].
+    pub(super) fn differences(&self, length: u32, replaced: &[Replaced], other: &Spans) -> Spans {
+        differing(self, length, replaced, other, NewText::Compare)
+    }
 }
 
 impl View<'_> {
@@ -43,7 +48,7 @@ impl View<'_> {
             return Spans::default();
         }
         let length = self.shown_chars(root).map(|it| it.len() as u32).sum();
-        differing(&self.spans(root), length, replaced, &other.spans(root), NewText::Compare)
+        self.spans(root).differences(length, replaced, &other.spans(root))
     }
 }
 

@@ -4,16 +4,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Formats, Formatting, Spans, spans::Builder};
-use crate::{Attribute, Author, Char, Dossier, Key, Refusal};
+use crate::{Attribute, Author, Char, Dossier, Key, Op, Refusal};
 
 /// Works out the formatting of copies, reading each author and document once.
 pub(in crate::dossier) struct CopyFormatting<'a> {
     dossier: &'a Dossier,
     /// The people whose excluded formats are taken to count.
     authors: BTreeSet<Key>,
-    /// The formats that count, by whether theirs are included.
+    /// The formats that are taken not to, since they are being undone.
+    undone: Option<&'a [Op]>,
+    /// The formats that count, by whether that is so.
     formats: BTreeMap<bool, Formats>,
-    /// By root, and by whether their formats are included.
+    /// By root, and then likewise.
     formattings: BTreeMap<(Char, bool), Formatting>,
 }
 
@@ -24,17 +26,29 @@ impl<'a> CopyFormatting<'a> {
 
     /// For copies of some people's excluded work, to which the formats of them all apply.
     pub fn restoring(dossier: &'a Dossier, authors: BTreeSet<Key>) -> Self {
-        Self { dossier, authors, formats: BTreeMap::new(), formattings: BTreeMap::new() }
+        Self {
+            dossier,
+            authors,
+            undone: None,
+            formats: BTreeMap::new(),
+            formattings: BTreeMap::new(),
+        }
+    }
+
+    /// For copies that look as their originals would if some formats had never been signed.
+    pub fn undoing(dossier: &'a Dossier, undone: &'a [Op]) -> Self {
+        Self { undone: Some(undone), ..Self::new(dossier) }
     }
 
     /// What to set on a copy of `chars` that is put after `left`. Slot 0 is `left`, which has the
     /// style of the paragraph if the copy begins one.
     pub fn of(&mut self, left: Char, chars: &[Char]) -> Spans {
         let (dossier, root) = (self.dossier, self.dossier.root_of(left));
-        let keys = [!self.authors.is_empty(), false];
+        let keys = [!self.authors.is_empty() || self.undone.is_some(), false];
         for key in keys {
             let formats = self.formats.entry(key).or_insert_with(|| {
-                let mut formats = dossier.formats.clone();
+                let mut formats =
+                    dossier.formats_without(self.undone.filter(|_| key).unwrap_or_default());
                 let authors = self.authors.iter().filter(|_| key);
                 for piece in authors.flat_map(|&author| dossier.now().excluded_edits(author)) {
                     formats.revise(dossier, piece.first(), true);
@@ -57,9 +71,14 @@ impl<'a> CopyFormatting<'a> {
             // The author's formats of what is beside the copy may be restored along with it.
             let inherits = [left, chars[0]].iter().any(|&char| !value(present, char).is_empty())
                 || !value(wanted, left).is_empty();
+            // A format that is given back to the text around the copy may cover it, and so may a line's style.
+            let may_be_covered = |char| {
+                self.undone.is_some()
+                    && (attribute != Attribute::PARAGRAPH || dossier.is_head(char))
+            };
             for (slot, &char) in (1..).zip(chars) {
                 let value = value(wanted, char);
-                if inherits || !value.is_empty() {
+                if inherits || may_be_covered(char) || !value.is_empty() {
                     spans.push_value(attribute, slot..slot + 1, value);
                 }
             }

@@ -39,6 +39,8 @@ pub enum Misplacement {
     StrayText,
     /// They were typed in a paragraph that someone else was deleting, and are now inside its neighbour.
     OrphanedText,
+    /// A blank line may be missing or left over, since an edit beside it was excluded or made at the same time.
+    BlankLine,
     /// Two people formatted them differently at once. Each wording ends with its format, in brackets.
     RivalFormats,
     /// Two laptops added the same lines or sentences here while they were apart. Each wording has them once.
@@ -270,6 +272,8 @@ impl<'a> Layout<'a> {
                 text: text + &self.spell(done..positions.end),
             }
         };
+        let orphans = self.paragraphs[finding.paragraph].orphans.as_ref();
+        let is_spacing = orphans.is_some_and(|it| it.newlines_in_doubt.is_some());
         Collision {
             id: self.id_of(finding),
             document: self.document.id.to_string(),
@@ -284,6 +288,7 @@ impl<'a> Layout<'a> {
                 Fault::Ragged { .. } => Misplacement::RaggedRow,
                 Fault::Shifted => Misplacement::ShiftedRow,
                 Fault::Stray { .. } => Misplacement::StrayText,
+                Fault::Orphaned { .. } if is_spacing => Misplacement::BlankLine,
                 Fault::Orphaned { .. } => Misplacement::OrphanedText,
             }),
             wordings: wordings.iter().map(wording).collect(),

@@ -27,6 +27,10 @@ pub(super) fn offer(layout: &Layout, paragraph: usize, words: Range<usize>) -> O
             Insert::Value(Attribute::GONE, Orphans::KEPT.into(), slots.len() as u32),
         )
     };
+    if let Some(Range { start, end }) = orphans.newlines_in_doubt {
+        let (newlines, style) = (start as usize..end as usize, orphans.style.unwrap_or_default());
+        return offer_for_spacing(layout, newlines, style, keeping(line.start..line.start + 1));
+    }
     if orphans.is_line {
         let mut offer = offer_for_line(layout, line.clone(), keeping(line.start..line.start + 1));
         // The blank line's newline is the one that is missing further down.
@@ -64,6 +68,36 @@ pub(super) fn offer(layout: &Layout, paragraph: usize, words: Range<usize>) -> O
         positions: line,
         wordings: rehousing.into_iter().chain([vec![Splice::deleting(words.clone())]]).collect(),
         keeping: vec![keeping(words.start + 1..words.end + 1)],
+    }
+}
+
+/// Among some newlines there can be a blank line more, or one fewer if there is any. They are shown with the
+/// lines on either side.
+fn offer_for_spacing(
+    layout: &Layout,
+    newlines: Range<usize>,
+    style: &str,
+    keeping: Splice,
+) -> Offer {
+    let Range { start, end } = newlines;
+    let above = layout.text[..start].iter().rev().take_while(|&&it| it != '\n').count();
+    let below = layout.text[end..].iter().take_while(|&&it| it != '\n').count();
+    let has_blank = newlines.len() > usize::from(above > 0 && below > 0);
+    let more = match above == 0 && below > 0 && !has_blank {
+        // At the very top the new newline is the head of the words, which keep their style.
+        true => layout
+            .spans
+            .iter()
+            .find(|it| it.0 == Attribute::PARAGRAPH && it.1.start == 0)
+            .map_or("", |it| it.2),
+        false => style,
+    };
+    let more = Splice::inserting(start, Insert::Head(more.into()));
+    let fewer = has_blank.then(|| Splice::deleting(start..start + 1));
+    Offer {
+        positions: start - above..end + below,
+        wordings: fewer.into_iter().chain([more]).map(|it| vec![it]).collect(),
+        keeping: vec![keeping],
     }
 }
 

@@ -71,6 +71,14 @@ impl Writer {
         self.text().split('\n').map(line).collect()
     }
 
+    /// The lines with their styles, and each slot's other values.
+    fn looks(&self) -> (Reading, Vec<(Attribute, u32, String)>) {
+        let spans = self.dossier.now().spans(self.notes_root());
+        let of_words = spans.iter().filter(|it| it.0 != Attribute::PARAGRAPH);
+        let values = of_words.flat_map(|it| it.1.map(move |slot| (it.0, slot, it.2.into())));
+        (self.reading(), values.collect())
+    }
+
     fn add_lines(&mut self, line: usize, new: &[(String, String)], is_below: bool) -> Result<()> {
         let lines = self.reading();
         let (start, text) =

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
+use tideline_core::Ruling;
 
 use super::{
     intents::{Action, Reading, actions, serial_outcomes},
@@ -139,6 +140,28 @@ fn one_choice_gives_moved_lines_with_whatever_a_colleague_did_to_them() -> Resul
             "marked at the top",
         ],
     );
+    Ok(())
+}
+
+#[test]
+fn undoing_the_choice_gives_back_the_lines_and_their_styles() -> Result<()> {
+    let verdicts = survey(|[_, mut ann, mut bob], lines, moving, other| {
+        let other = actions(lines)[other];
+        ann.perform(moving)?;
+        bob.perform(other)?;
+        ann.hear(&bob)?;
+        let (before, collisions) = (ann.reading(), ann.dossier.collisions());
+        let mut offers = collisions.iter().filter(|it| it.is_of_lines());
+        let Some((collision, wording)) = offers.find_map(|it| Some((it, it.wordings.first()?)))
+        else {
+            return Ok(None);
+        };
+        let choice = ann.rule(collision, Ruling::Wording(wording))?;
+        ann.unchoose(choice)?;
+        let verdict = if ann.reading() == before { "right" } else { "wrong" };
+        Ok(Some((verdict, format!("{other:?}\n {before:?}\n {:?}", ann.reading()))))
+    })?;
+    assert_only(&verdicts, &["right"]);
     Ok(())
 }
 

@@ -264,21 +264,70 @@ fn undo_brings_back_the_text_and_the_one_mark() -> Result<()> {
 }
 
 #[test]
-#[should_panic(expected = "the bold stays")] // Known bug.
-fn undo_takes_back_the_formats_that_the_choice_carried() {
-    let bold_after_undo = || -> Result<_> {
+fn undo_takes_back_the_formats_that_the_choice_carried() -> Result<()> {
+    // The words that had the attribute at first, those that Bob formats, and the value that he gives them.
+    let ways = [
+        (Attribute::BOLD, "Law", "writing", "1"),
+        (Attribute::BOLD, "Law", "is 60 days", "1"),
+        (Attribute::BOLD, "Notice is ", "Notice is ", ""),
+        (Attribute::ITALIC, CLAUSES[2], "is 60 days", ""),
+        (Attribute::STRIKE, "Law", CHANGED, "1"),
+        (Attribute::LINK, "writing", "in writing", "https://example.org/"),
+        (Attribute::PARAGRAPH, "", "", ""),
+    ];
+    for (way, to) in ways.into_iter().flat_map(|it| [0, 1, 4].map(|to| (it, to))) {
+        let (attribute, old, new, value) = way;
         let [_, mut ann, mut bob] = team(0)?;
-        ann.perform(MOVE_UP)?;
+        ann.give(old, attribute, "1")?;
+        bob.hear(&ann)?;
+        ann.perform(Action::Move(2, 1, to))?;
+        ann.give(old, attribute, "1")?;
         bob.type_over("90", "60")?;
-        bob.give("writing", Attribute::BOLD, "1")?;
+        match attribute {
+            Attribute::PARAGRAPH => bob.perform(Action::Heading(2))?,
+            _ => bob.give(new, attribute, value)?,
+        }
         ann.hear(&bob)?;
-        let before = ann.words_with(Attribute::BOLD);
-        let choice = ann.choose(Some(CHANGED))?;
-        ann.unchoose(choice)?;
-        Ok([before, ann.words_with(Attribute::BOLD)])
-    };
-    let [before, after] = bold_after_undo().expect("the edits are valid");
-    assert_eq!(after, before, "the bold stays");
+        let (before, mut chosen) = ((ann.looks(), ann.cards()), None);
+        for _ in 0..3 {
+            let choice = ann.choose(Some(CHANGED))?;
+            assert_eq!(&ann.looks(), chosen.get_or_insert(ann.looks()), "{way:?} to {to}");
+            ann.unchoose(choice)?;
+            assert_eq!((ann.looks(), ann.cards()), before, "{way:?} to {to}");
+        }
+        bob.hear(&ann)?;
+        bob.choose(Some(CHANGED))?;
+        assert_eq!(Some(bob.looks()), chosen, "{way:?} to {to}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_line_that_is_moved_to_the_top_has_its_style_after_a_snapshot() -> Result<()> {
+    let [_, mut ann, _] = team(0)?;
+    ann.perform(Action::Heading(0))?;
+    ann.perform(Action::Move(2, 1, 0))?;
+    ann.dossier = restore(&ann.dossier.snapshot(), &ann.dossier)?;
+    assert_eq!(ann.clauses(), [CLAUSES[2], "heading 1? Rent", CLAUSES[1], "Law"]);
+    Ok(())
+}
+
+#[test]
+fn undo_keeps_what_has_been_formatted_since_and_leaves_the_rest_on_offer() -> Result<()> {
+    let [_, mut ann, mut bob] = team(0)?;
+    ann.perform(MOVE_UP)?;
+    bob.type_over("90", "60")?;
+    bob.give("in writing", Attribute::BOLD, "1")?;
+    ann.hear(&bob)?;
+    let choice = ann.choose(Some(CHANGED))?;
+    bob.hear(&ann)?;
+    bob.give("days, in ", Attribute::BOLD, "1")?;
+    ann.hear(&bob)?;
+    ann.unchoose(choice)?;
+    assert_eq!(ann.words_with(Attribute::BOLD), ["days, in "]);
+    ann.choose(None)?;
+    assert_eq!(ann.offers(), [["", "1"]]);
+    Ok(())
 }
 
 #[test]

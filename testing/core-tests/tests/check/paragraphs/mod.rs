@@ -34,18 +34,19 @@ impl Tally {
         *self.verdicts.entry(verdict).or_default() += 1;
         // No line was meant to be left then, so any style will do for the blank that is.
         if verdict == Verdict::Silent && !merged.text().is_empty() {
-            let actions = Vec::from_iter(steps.iter().map(|it| it.action));
-            self.silent.push(format!("{actions:?} without {excluded:?} gave {:?}", merged.lines()));
+            let actions = Vec::from_iter(steps.iter().map(|it| (it.action, it.after)));
+            self.silent.push(format!(
+                "{}: {actions:?} without {excluded:?} gave {:?}",
+                office.name,
+                merged.lines()
+            ));
         }
         Ok(())
     }
 }
 
-/// Plays stories on every document. At most so many in a thousand may end wrong and unmarked.
-fn survey(
-    silent_per_thousand: usize,
-    play: impl Fn(&Office, &mut ChaCha8Rng, &mut Tally) -> Result<()>,
-) -> Result<()> {
+/// Plays stories on every document. None may end wrong and unmarked.
+fn survey(play: impl Fn(&Office, &mut ChaCha8Rng, &mut Tally) -> Result<()>) -> Result<()> {
     let (mut tally, dice) = (Tally::default(), &mut ChaCha8Rng::seed_from_u64(0));
     for styles in DOCUMENTS {
         for origin in [Origin::Own, Origin::Stored, Origin::Worn] {
@@ -54,11 +55,7 @@ fn survey(
     }
     let total: usize = tally.verdicts.values().sum();
     println!("{total} stories: {:?}", tally.verdicts);
-    ensure!(
-        tally.silent.len() <= (silent_per_thousand * total).div_ceil(1000),
-        "{}",
-        tally.silent.join("\n")
-    );
+    ensure!(tally.silent.is_empty(), "{}", tally.silent.join("\n"));
     Ok(())
 }
 
@@ -67,8 +64,8 @@ fn is_sampled(dice: &mut ChaCha8Rng) -> bool {
     dice.random_range(0..1000) < seeds(20).count()
 }
 
-fn pairs(silent_per_thousand: usize, is_in_turn: bool, excluded: Option<usize>) -> Result<()> {
-    survey(silent_per_thousand, |office, dice, tally| {
+fn pairs(is_in_turn: bool, excluded: Option<usize>) -> Result<()> {
+    survey(|office, dice, tally| {
         for action in actions(&office.intents) {
             let first = office.play(0, action, None, None)?;
             let after = is_in_turn.then_some(&first);
@@ -86,8 +83,8 @@ fn pairs(silent_per_thousand: usize, is_in_turn: bool, excluded: Option<usize>) 
     })
 }
 
-fn triples(silent_per_thousand: usize, excludes: bool) -> Result<()> {
-    survey(silent_per_thousand, |office, dice, tally| {
+fn triples(excludes: bool) -> Result<()> {
+    survey(|office, dice, tally| {
         for _ in seeds(20) {
             let first = office.play(0, any_action(office, None, dice), None, None)?;
             let second = office.play(1, any_action(office, None, dice), None, None)?;
@@ -110,45 +107,107 @@ fn any_action(office: &Office, after: Option<&Step>, dice: &mut ChaCha8Rng) -> A
 
 #[test]
 fn two_edits_that_are_made_apart_are_right_or_marked() -> Result<()> {
-    pairs(0, false, None)
+    pairs(false, None)
 }
 
 #[test]
 fn so_they_are_if_one_is_excluded() -> Result<()> {
-    pairs(0, false, Some(0))
+    pairs(false, Some(0))
 }
 
 #[test]
-fn an_edit_that_builds_on_an_excluded_one_is_seldom_wrong_and_unmarked() -> Result<()> {
-    pairs(4, true, Some(0))
+fn an_edit_that_builds_on_an_excluded_one_is_right_or_marked() -> Result<()> {
+    pairs(true, Some(0))
 }
 
 #[test]
-#[should_panic(expected = "the excluded number stays")] // Known bug.
-fn a_first_line_loses_an_excluded_number_although_a_line_was_added_above_it() {
-    let judge = || -> Result<_> {
-        let office = Office::new(DOCUMENTS[2], Origin::Own)?;
-        let numbering = Action { kind: Kind::Style(1, "number 0"), line: 0 };
-        let first = office.play(0, numbering, None, None)?;
-        let second = office.play(1, Action { kind: Kind::Above, line: 0 }, Some(&first), None)?;
-        Ok(office.judge(&[&first, &second], Some(0))?.0)
-    };
-    assert_ne!(judge().expect("the edits are valid"), Verdict::Silent, "the excluded number stays");
+fn a_first_line_loses_an_excluded_number_although_a_line_was_added_above_it() -> Result<()> {
+    let office = Office::new(DOCUMENTS[2], Origin::Own)?;
+    let first = office.play(0, Action { kind: Kind::Style(1, "number 0"), line: 0 }, None, None)?;
+    let second = office.play(1, Action { kind: Kind::Above, line: 0 }, Some(&first), None)?;
+    assert_eq!(office.judge(&[&first, &second], Some(0))?.0, Verdict::Right);
+    Ok(())
 }
 
 #[test]
-fn nor_are_three_edits() -> Result<()> {
-    triples(1, false)
+fn a_blank_first_line_that_keeps_an_excluded_style_is_settled_either_way() -> Result<()> {
+    let office = Office::new(DOCUMENTS[3], Origin::Own)?;
+    let first =
+        office.play(0, Action { kind: Kind::Style(1, "heading 1"), line: 0 }, None, None)?;
+    let second = office.play(1, Action { kind: Kind::Above, line: 0 }, Some(&first), None)?;
+    let merged = office.judge(&[&first, &second], Some(0))?.1;
+    let mut adder = second.writer;
+    adder.hear(&merged)?;
+    for (value, line) in ["heading 1: ", ": "].into_iter().enumerate() {
+        for mut chooser in [merged.clone(), adder.clone()] {
+            let choice = chooser.dossier.rival_formats(chooser.root())[0].choice(value);
+            chooser.format(&choice.unwrap_or_default())?;
+            assert_eq!((chooser.lines()[1].as_str(), chooser.is_marked()), (line, false));
+        }
+    }
+    Ok(())
 }
 
 #[test]
-fn nor_three_of_which_one_is_excluded() -> Result<()> {
-    triples(2, true)
+fn so_are_three_edits() -> Result<()> {
+    triples(false)
+}
+
+#[test]
+fn and_three_of_which_one_is_excluded() -> Result<()> {
+    triples(true)
+}
+
+/// Plays a story on one document in every order of its authors' ids. The second is apart, and the third follows the first.
+fn story(styles: &[&'static str], actions: [(Kind, usize); 3]) -> Result<()> {
+    let ([first, second, third], mut tally) =
+        (actions.map(|(kind, line)| Action { kind, line }), Tally::default());
+    for origin in [Origin::Own, Origin::Stored, Origin::Worn] {
+        let office = Office::new(styles, origin)?;
+        for who in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
+            let first = office.play(who[0], first, None, None)?;
+            let second = office.play(who[1], second, None, None)?;
+            let third = office.play(who[2], third, Some(&first), None)?;
+            tally.judge(&office, &[&first, &second, &third], None)?;
+        }
+    }
+    ensure!(tally.silent.is_empty(), "{}", tally.silent.join("\n"));
+    Ok(())
+}
+
+const DROP: Kind = Kind::Drop { lines: 1, takes_endings: true };
+
+#[test]
+fn a_sentence_that_is_typed_above_a_new_clause_does_not_join_a_colleagues_new_one() -> Result<()> {
+    [Kind::Below, Kind::SubClause, Kind::BlankBelow].into_iter().try_for_each(|kind| {
+        [0, 3].into_iter().try_for_each(|line| {
+            story(DOCUMENTS[1], [(Kind::Below, line), (kind, line), (Kind::Type(2), line)])
+        })
+    })
+}
+
+#[test]
+fn a_join_to_a_dropped_line_stays_marked_after_an_edit_that_saw_only_the_dropping() -> Result<()> {
+    [(Kind::Above, 0), (Kind::BlankBelow, 0), (Kind::Rewrite, 1)]
+        .into_iter()
+        .try_for_each(|third| story(DOCUMENTS[3], [(DROP, 1), (Kind::Join, 2), third]))
+}
+
+#[test]
+#[should_panic(expected = "without None gave")] // Known bug.
+fn a_blank_line_outlasts_two_droppings_of_the_first_line_above_it() {
+    story(DOCUMENTS[2], [(Kind::BlankBelow, 0), (DROP, 0), (DROP, 0)]).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "without None gave")] // Known bug.
+fn a_new_line_takes_the_style_of_a_neighbour_that_a_colleague_joins_and_rewrites() {
+    story(DOCUMENTS[1], [(Kind::Join, 2), (Kind::Above, 2), (Kind::Rewrite, 1)]).unwrap();
 }
 
 #[test]
 fn people_who_work_in_turn_get_what_they_meant_and_no_mark() -> Result<()> {
-    survey(0, |office, dice, _| {
+    survey(|office, dice, _| {
         for _ in seeds(4) {
             let (mut last, mut done) = (None::<Step>, Vec::new());
             for nth in 0..12 {
@@ -167,7 +226,7 @@ fn people_who_work_in_turn_get_what_they_meant_and_no_mark() -> Result<()> {
 
 #[test]
 fn an_excluded_edit_that_is_restored_reads_as_its_author_left_it() -> Result<()> {
-    survey(0, |office, _, _| {
+    survey(|office, _, _| {
         for action in actions(&office.intents) {
             let step = office.play(0, action, None, None)?;
             let mut merged = office.judge(&[&step], Some(0))?.1;

@@ -43,13 +43,15 @@ pub struct Step {
     pub action: Action,
     who: usize,
     /// The person whose step they had seen.
-    after: Option<usize>,
+    pub after: Option<usize>,
     seen: Vec<Paragraph>,
     pub intents: Intents,
     pub writer: Writer,
 }
 
 pub struct Office {
+    /// Its styles and its origin, for messages.
+    pub name: String,
     pub intents: Intents,
     admin: Writer,
     editors: [Writer; 3],
@@ -61,7 +63,7 @@ impl Office {
         let [mut admin, editors @ ..] =
             Writer::team(["ann", "xenia", "yusuf", "zoe"], 1, [origin as u8; 32])?;
         editors.iter().try_for_each(|it| admin.appoint(it, Role::Editor))?;
-        let mut intents = Intents::default();
+        let (mut intents, name) = (Intents::default(), format!("{styles:?} {origin:?}"));
         for (nth, style) in styles.iter().enumerate() {
             let sentences = [
                 format!("{} {}.", SUBJECTS[nth], FIRST_WORDS[nth]),
@@ -88,7 +90,7 @@ impl Office {
             admin.format(&styles)?
         }
         let editors = editors.map(|it| Writer { dossier: admin.dossier.clone(), ..it });
-        Ok(Self { intents, admin, editors })
+        Ok(Self { name, intents, admin, editors })
     }
 
     /// Has someone act, apart from everyone or after one step. They must get exactly what they meant.

@@ -15,11 +15,12 @@ use super::{
     marks::places_of,
     moved_lines::Settlement,
     reader::Reader,
+    retyped_lines::FormerHeads,
     sentence::{CONTEXT_CHARS, is_space, sentences},
 };
 use crate::{
-    ActError, Anchor, Author, Change, Char, Dossier, Edit, Fingerprint, Key, Op, Refusal, Rewrite,
-    Spans, Splice, Styling, dossier::formatting::CopyFormatting, graph::Effect, limits,
+    ActError, Anchor, Author, Change, Char, Dossier, Edit, Fingerprint, Format, Key, Op, Refusal,
+    Rewrite, Spans, Splice, Styling, dossier::formatting::CopyFormatting, graph::Effect, limits,
     ranges::union,
 };
 
@@ -73,9 +74,27 @@ struct Rewording {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Reversal {
     replacements: Vec<Replacement>,
-    marks: Vec<Edit>,
-    /// If it settled moved lines: its operations, and the letters that are typed again.
-    moved: Option<(Range<Op>, Vec<Option<Char>>)>,
+    /// What takes back the formats that the choice gave to text which it kept, by root.
+    formats: Vec<(Char, Spans)>,
+    /// What withdraws its records that another line is the first.
+    heads: Vec<Format>,
+    reopening: Reopening,
+}
+
+/// How a reversal opens the collision again.
+#[derive(Clone, Debug, PartialEq, Eq)]
+enum Reopening {
+    /// The choice's marks are signed again.
+    Sentence(Vec<Edit>),
+    /// Another choice, with the same place and text, names it and the formats that take its own back.
+    Lines {
+        at: Char,
+        text: Fingerprint,
+        /// From the choice's mark up to the choice itself.
+        edits: Range<Op>,
+        /// The letters that are typed again.
+        originals: Vec<Option<Char>>,
+    },
 }
 
 impl Dossier {
@@ -107,7 +126,7 @@ impl Dossier {
         };
 
         let (mut replacements, mut formatting) = (Vec::new(), CopyFormatting::new(self));
-        let (mut done, mut first_typed) = (0, 0);
+        let (mut done, mut first_typed, heads) = (0, 0, FormerHeads::new(self, root));
         let ends = offsets.iter().copied().chain([Some(positions.len() as u32)]).enumerate();
         for (index, offset) in ends.filter_map(|(index, offset)| Some((index, offset?))) {
             let (at, typed) = (positions.start + done, first_typed..index);
@@ -118,24 +137,41 @@ impl Dossier {
                 // Hidden text straight after the sentence before may hold its marks, which it must keep.
                 let adjoins =
                     done == 0 && left != root && !self.spell(&[left]).chars().all(is_space);
+                let mut gap = (left, self.char_at(root, positions.start + offset));
                 if let Some(first) = self.char_at(root, at).filter(|_| adjoins) {
-                    splice.anchor = self.anchor_between(self.text.previous(first), Some(first));
+                    gap.0 = self.text.previous(first);
+                    splice.anchor = self.anchor_between(gap.0, Some(first));
                 }
                 let change = [Change { at, delete: offset - done, insert: String::new() }];
                 let takes_lines = typed.is_empty()
                     && self.text_at(root, at..at + change[0].delete).contains('\n');
                 let plan = || self.plan_rewrite(root, &change, &Spans::default(), Styling::ByLine);
-                let slots = 1..1 + typed.len() as u32;
-                let spans = match copied {
-                    Some(chars) => formatting.of(left, chars),
-                    None => self.formats_of_replacement(root, at..positions.start + offset, slots),
-                };
-                replacements.push(Replacement {
-                    lines: takes_lines.then(plan).transpose()?,
-                    splice,
-                    text: String::from_iter(&letters[typed]),
-                    formatting: Some((left, spans)).filter(|it| !it.1.spans.is_empty()),
-                });
+                let letters = &letters[typed];
+                let mut pieces = vec![(0, left, splice)];
+                // At the start of a document, text goes after whichever hidden head leads it.
+                if at > 0 {
+                    let newlines = heads.of_newlines(letters, copied, gap).into_iter();
+                    pieces.extend(newlines.map(|(start, head)| {
+                        let anchor = self.text.anchor_after(head);
+                        (start, head, Splice { deleted: Vec::new(), anchor })
+                    }));
+                }
+                let ends = Vec::from_iter(pieces[1..].iter().map(|it| it.0).chain([letters.len()]));
+                for ((start, left, splice), end) in pieces.into_iter().zip(ends) {
+                    let copied = copied.map(|it| &it[start..end]).filter(|it| !it.is_empty());
+                    let (replaced, slots) =
+                        (at..positions.start + offset, 1..1 + (end - start) as u32);
+                    let spans = match copied {
+                        Some(chars) => formatting.of(left, chars),
+                        None => self.formats_of_replacement(root, replaced, slots),
+                    };
+                    replacements.push(Replacement {
+                        lines: takes_lines.then(plan).transpose()?,
+                        splice,
+                        text: String::from_iter(&letters[start..end]),
+                        formatting: Some((left, spans)).filter(|it| !it.1.spans.is_empty()),
+                    });
+                }
             }
             (done, first_typed) = (offset + 1, index + 1);
         }
@@ -178,15 +214,20 @@ impl Dossier {
         let places = own_marks.iter().flat_map(|it| places_of(&it.effect()));
         let places = BTreeSet::from_iter(places.map(|char| self.text.address(char)));
         let (mut inserted, mut deleted) = (Vec::new(), Vec::new());
+        let (mut undone, mut records) = (Vec::new(), Vec::new());
         let earlier = std::iter::successors(graph.prev(choice), |&op| graph.prev(op));
         for piece in earlier.take_while(|&op| op > own_mark).map(|op| graph.piece(op)) {
             match piece.effect() {
                 Effect::Typed { .. } | Effect::Pasted { .. } => inserted.extend(piece.chars()),
+                Effect::Edit(Edit::Format(it)) if it.attribute.is_line_record() => records.push(it),
+                Effect::Edit(Edit::Format(_)) => undone.push(piece.first()),
                 _ => deleted.extend(piece.chars()),
             }
         }
 
         let inserted = inserted.into_iter().flatten().filter(|&it| self.text.shown().contains(it));
+        let inserted = Vec::from_iter(inserted);
+        let formats = self.plan_unformatting(&undone, &inserted);
         let splice = Splice { deleted: self.deletable(inserted), anchor: Anchor::after(*at) };
         let removal = Replacement { splice, text: String::new(), formatting: None, lines: None };
         // Text that has been excluded since would not show even without the choice.
@@ -194,19 +235,24 @@ impl Dossier {
         let deleted = deleted.filter(|&it| graph.origin(it).0 < own_mark);
         let deleted = self.text.sort(union(deleted.map(|char| char..char + 1)));
         let deleted = Vec::from_iter(deleted.into_iter().flatten());
-        let mut formatting = CopyFormatting::new(self);
+        let mut formatting = CopyFormatting::undoing(self, &undone);
+        let heads = FormerHeads::new(self, self.root_of(*at));
+        let is_head = |char| {
+            !is_of_lines && heads.contains(char) && !places.contains(&self.text.address(char))
+        };
         // A copy goes before its original, so it is cut at each mark, which then keeps its place.
         let gaps = deleted.chunk_by(|&one, &next| {
             let between = self.text.address(one)..self.text.address(next);
             let adjoins =
                 self.text.touches(one, next) && (!is_of_lines || self.text.previous(next) == one);
-            adjoins && places.range(between).next().is_none()
+            adjoins && !is_head(next) && places.range(between).next().is_none()
         });
         let retyped = gaps.map(|chars| {
-            let left = self.text.previous(chars[0]);
+            let left = if is_head(chars[0]) { chars[0] } else { self.text.previous(chars[0]) };
             // What moved lines left behind is known by its hanging from the words that it restores.
             let anchor = match is_of_lines {
                 true => Anchor::before(chars[0]),
+                false if is_head(chars[0]) => self.text.anchor_after(left),
                 false => self.anchor_between(left, Some(chars[0])),
             };
             Replacement {
@@ -217,15 +263,17 @@ impl Dossier {
             }
         });
         let replacements = retyped.chain([removal]).collect();
-        if is_of_lines {
-            let marks = vec![Edit::Choose { at: *at, marks: vec![choice], text: *text }];
+        let reopening = if is_of_lines {
             let letters = deleted.iter().copied().filter(|&it| self.letter(it) != '\n');
-            let moved = Some((own_mark..choice, letters.map(Some).collect()));
-            return Some(Reversal { replacements, marks, moved });
-        }
-        let marks = own_marks.iter().filter_map(|it| it.edit());
-        let marks = Vec::from_iter(marks.map(|it| self.with_sides_since(it, choice)));
-        (!marks.is_empty()).then_some(Reversal { replacements, marks, moved: None })
+            let originals = letters.map(Some).collect();
+            Reopening::Lines { at: *at, text: *text, edits: own_mark..choice, originals }
+        } else {
+            let marks = own_marks.iter().filter_map(|it| it.edit());
+            let marks = Vec::from_iter(marks.map(|it| self.with_sides_since(it, choice)));
+            (!marks.is_empty()).then_some(Reopening::Sentence(marks))?
+        };
+        let heads = self.plan_old_first_heads(&records, own_mark, &deleted);
+        Some(Reversal { replacements, formats, heads, reopening })
     }
 
     /// A mark that also names whoever has changed its sentence since a choice, so that their wordings are offered too.
@@ -304,12 +352,34 @@ impl Author<'_> {
     /// Signs the undoing of a choice.
     pub fn reverse(&mut self, reversal: &Reversal) -> Result<Op, Refusal> {
         let first = self.graph().end();
-        reversal.marks.iter().try_for_each(|mark| self.edit(mark).map(drop))?;
-        self.carry_out(&reversal.replacements)?;
-        if let Some((cuts, originals)) = &reversal.moved {
-            self.note_copies(first, cuts.clone(), originals)?;
+        match &reversal.reopening {
+            Reopening::Sentence(marks) => {
+                marks.iter().try_for_each(|mark| self.edit(mark).map(drop))?;
+                self.unformat(&reversal.formats)?;
+                self.carry_out(&reversal.replacements)?;
+            }
+            Reopening::Lines { at, text, edits, originals } => {
+                let named = [vec![edits.end], self.unformat(&reversal.formats)?].concat();
+                for marks in named.chunks(limits::SIDES) {
+                    self.edit(&Edit::Choose { at: *at, marks: marks.into(), text: *text })?;
+                }
+                self.carry_out(&reversal.replacements)?;
+                self.note_copies(first, edits.clone(), originals)?;
+            }
+        }
+        for record in &reversal.heads {
+            self.sign_formats(self.dossier().root_of(record.first), vec![record.clone()])?;
         }
         Ok(first)
+    }
+
+    /// Formats some documents, and returns the formats that this took.
+    fn unformat(&mut self, documents: &[(Char, Spans)]) -> Result<Vec<Op>, Refusal> {
+        let first = self.graph().end();
+        documents.iter().try_for_each(|(root, spans)| self.format(*root, &[], spans))?;
+        let signed = self.graph().pieces(first..self.graph().end());
+        let formats = signed.filter(|it| matches!(it.effect(), Effect::Edit(Edit::Format(_))));
+        Ok(formats.map(|it| it.first()).collect())
     }
 
     fn carry_out(&mut self, replacements: &[Replacement]) -> Result<(), Refusal> {

@@ -211,7 +211,16 @@ impl Parties {
         let open_marks = Vec::from_iter(inquiry.open_marks(reader).into_iter().chain(carried));
         self.marked.extend(open_marks.iter().filter_map(|&mark| dossier.sides_of(mark)).flatten());
         self.marked.extend(inquiry.doubted_sides().into_iter().flatten());
-        for rival in rivals.extract_if(.., |it| !it.is_unheard && !self.marked.contains(&it.edit)) {
+        // Whoever has made a choice here saw this place, so their wording is read here.
+        let has_chosen = |it: &Rival| inquiry.choices().any(|choice| choice.1 == it.edit);
+        let choosers = Vec::from_iter(
+            rivals.iter().filter(|it| it.is_unheard && has_chosen(it)).map(|it| it.edit),
+        );
+        self.marked.extend(&choosers);
+        let is_quiet = |it: &mut Rival| {
+            choosers.contains(&it.edit) || !it.is_unheard && !self.marked.contains(&it.edit)
+        };
+        for rival in rivals.extract_if(.., is_quiet) {
             self.quiet_rivals.entry(rival.copy.start).or_default().insert(rival.edit);
         }
         let is_merged = !inquiry.is_plain() && !inquiry.reads_as_someone_left_it();

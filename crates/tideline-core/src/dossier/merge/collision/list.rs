@@ -24,7 +24,7 @@ const VERBS: [&str; 14] = [
 const STATEMENTS: usize = 3;
 
 impl Inquiry<'_> {
-    /// Whether it is a list, each of whose items someone changed knowing of exactly what counts there.
+    /// Whether it is a list or a row, each of whose items someone changed knowing of exactly what counts there.
     /// It is given the cells of its letters, and what had been done to any cells when it read so. A line
     /// break belongs to both of its items, so that whoever cuts a line answers for both halves.
     pub fn is_list_of_seen_items(
@@ -32,27 +32,34 @@ impl Inquiry<'_> {
         cells: impl Iterator<Item = usize>,
         contributions: impl Fn(&Cells) -> Vec<Contribution>,
     ) -> bool {
-        if items_in(self.text) == 0 {
-            return false;
-        }
+        let Some(parting) = parting_of(self.text) else { return false };
         let stretch = self.stretch;
         let cells = Vec::from_iter(cells);
-        let breaks = cells.iter().copied().filter(|&cell| stretch.letter(cell) == '\n');
+        let breaks = cells.iter().copied().filter(|&cell| stretch.letter(cell) == parting);
         let breaks = Vec::from_iter(breaks);
         let starts = [self.surroundings.start].into_iter().chain(breaks.iter().copied());
         let ends = breaks.iter().map(|cell| cell + 1).chain([self.surroundings.end]);
-        let is_newline = |cell: &usize| stretch.letter(*cell) == '\n';
+        let is_newline = |cell: &usize| stretch.letter(*cell) == parting;
         let mut readings = BTreeMap::new();
         starts.zip(ends).zip(cells.split(is_newline)).all(|((start, end), line)| {
             let changes = contributions(&(start..end));
             // Lines may have come and gone beside one that is just as somebody left it.
             stretch.was_seen_whole(&changes)
-                || stretch.last_sights(&changes).any(|sight| {
-                    let read = readings.entry(sight.edit).or_insert_with(|| sight.reading().cells);
-                    read.split(is_newline).any(|it| it == line)
-                })
+                || parting == '\n'
+                    && stretch.last_sights(&changes).any(|sight| {
+                        let read =
+                            readings.entry(sight.edit).or_insert_with(|| sight.reading().cells);
+                        read.split(is_newline).any(|it| it == line)
+                    })
         })
     }
+}
+
+/// What parts the items of a sentence that is a list, or the cells of one that is a row. A single tab may be in prose.
+fn parting_of(text: &[char]) -> Option<char> {
+    let tabs = text.iter().filter(|&&it| it == '\t').count();
+    let is_row = (2..limits::LIST_ITEMS).contains(&tabs) && !text.contains(&'\n');
+    if is_row { Some('\t') } else { (items_in(text) > 0).then_some('\n') }
 }
 
 /// How many items a sentence has if it is a list, and otherwise none.

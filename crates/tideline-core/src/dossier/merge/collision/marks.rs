@@ -105,7 +105,7 @@ impl Dossier {
     }
 
     /// Whether a choice that counts names a mark.
-    pub(super) fn is_settled(&self, mark: Op) -> bool {
+    pub(in crate::dossier) fn is_settled(&self, mark: Op) -> bool {
         self.choices_naming(mark).next().is_some()
     }
 

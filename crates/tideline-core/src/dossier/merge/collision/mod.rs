@@ -54,6 +54,7 @@ mod replacement;
 mod restoration;
 mod restored_moves;
 mod retyped;
+mod retyped_lines;
 mod rewrites;
 mod runs;
 mod sentence;

@@ -20,6 +20,14 @@ struct Cause {
     head: Char,
     /// The deletion that hid it, unless it is hidden because it is excluded.
     deletion: Option<Op>,
+    /// The join that has passed this cause on from the line above. Whoever has not seen it has decided nothing.
+    joining: Option<Op>,
+}
+
+impl Cause {
+    fn of(head: Char, deletion: Option<Op>) -> Self {
+        Self { head, deletion, joining: None }
+    }
 }
 
 /// The line that is being read.
@@ -86,7 +94,7 @@ impl Dossier {
             inquiries,
             found,
         };
-        search.cause = search.dropping_of(root).map(|it| Cause { head: root, deletion: Some(it) });
+        search.cause = search.dropping_of(root).map(|it| Cause::of(root, Some(it)));
         for chars in view.all_chars(root) {
             let has_join = search.joins.range(chars.clone()).next().is_some();
             for (char, letter) in chars.clone().zip(self.graph.chars(chars)) {
@@ -160,7 +168,7 @@ impl Search<'_> {
         }
         let seam = self.seams.format_at(head).map(|it| (it, dossier.value_of(it)));
         match (self.dropping_of(head), seam) {
-            (Some(deletion), _) => self.set_cause(Some(Cause { head, deletion: Some(deletion) })),
+            (Some(deletion), _) => self.set_cause(Some(Cause::of(head, Some(deletion)))),
             (None, Some((record, LEAD))) => self.pass_lead(head, dossier.deletion_before(record)),
             (None, Some((record, JOINED))) => self.pass_join(head, record),
             (None, _) => {}
@@ -174,13 +182,16 @@ impl Search<'_> {
         // Under a colleague's new first line, its words are a line of their own as before.
         let is_alike = self.styles.value_at(head) == self.styles.value_at(self.line.head);
         let is_at_home = self.line.start == self.position && is_alike;
-        self.set_cause((!is_at_home).then_some(Cause { head, deletion: Some(deletion) }));
+        self.set_cause((!is_at_home).then_some(Cause::of(head, Some(deletion))));
         if self.line.start < self.position
             && self.dossier.graph.is_in_lines(self.line.head)
             && let Some(top) =
                 self.found.first_mut().filter(|it| it.is_line && it.positions.end == 0)
         {
             top.run_in.get_or_insert((self.position, self.styles.value_at(head)));
+        }
+        if self.line.is_left_over && self.line.start < self.position {
+            self.line.orphans.get_or_insert((self.line.start..self.position, self.line.head));
         }
         self.line.head_of_rest = Some(head);
         (self.line.is_left_over, self.line.is_spare) = (false, false);
@@ -193,10 +204,11 @@ impl Search<'_> {
         let cause = if upper_head == self.line.head {
             let is_unseen =
                 |it: &Cause| it.deletion.is_none_or(|it| dossier.are_concurrent([it, deletion]));
-            cause.filter(is_unseen).map(|it| Cause { head, ..it })
+            cause.filter(is_unseen).map(|it| Cause { head, joining: Some(deletion), ..it })
         } else {
-            let is_parted = dossier.are_concurrent([self.typing_of(self.line.head), deletion]);
-            is_parted.then_some(Cause { head, deletion: Some(deletion) })
+            // The line between them was added meanwhile, or is back because its dropping is excluded.
+            let is_parted = !dossier.had_seen(self.typing_of(self.line.head), deletion);
+            is_parted.then_some(Cause::of(head, Some(deletion)))
         };
         self.set_cause(cause);
     }
@@ -213,21 +225,17 @@ impl Search<'_> {
             self.before_excluded.entry(anchor.char).or_insert((self.cause, self.line.head));
             // Whoever restores a line deletes the original, and whoever joins it means its words to move up.
             if is_dropped || !is_deleted {
-                self.set_cause(Some(Cause { head, deletion: None }));
+                self.set_cause(Some(Cause::of(head, None)));
             }
         } else if is_dropped || !is_deleted && self.was_built_on(head) {
-            self.set_cause(Some(Cause { head, deletion: None }));
+            self.set_cause(Some(Cause::of(head, None)));
             if is_dropped && self.position == 0 {
                 self.line.head = head;
             }
         } else if let Some(&(cause, home)) = self.before_excluded.get(&head) {
             // The split is undone, but a line that was added among the excluded ones now comes before its words.
             let is_restyled = self.styles.value_at(home) != self.styles.value_at(self.line.head);
-            self.set_cause(
-                cause
-                    .or((is_restyled && !is_deleted)
-                        .then_some(Cause { head: home, deletion: None })),
-            );
+            self.set_cause(cause.or((is_restyled && !is_deleted).then_some(Cause::of(home, None))));
         }
     }
 
@@ -260,7 +268,10 @@ impl Search<'_> {
     /// Whether nobody has yet decided that some words, which start at a position, should stand there.
     fn are_homeless(&mut self, words: &[Char], cause: Cause, start: u32) -> bool {
         let dossier = self.dossier;
-        let saw_cause = |op: Op| cause.deletion.is_some_and(|it| dossier.had_seen(op, it));
+        let saw_cause = |op: Op| {
+            let saw = |it| dossier.had_seen(op, it);
+            cause.deletion.is_some_and(saw) && cause.joining.is_none_or(saw)
+        };
         let is_letter = |char: Char| !dossier.graph.chars(char..char + 1).all(char::is_whitespace);
         let Some(&first) =
             words.iter().find(|&&it| is_letter(it) && !saw_cause(self.typing_of(it)))
@@ -272,7 +283,12 @@ impl Search<'_> {
             |op: Op| dossier.had_seen(op, typing) && (cause.deletion.is_none() || saw_cause(op));
         let is_excluded =
             !dossier.text.visibility.is_inserted(cause.head) && cause.head != self.root;
-        let is_beside = cause.deletion.is_some() || is_excluded && start == self.line.start;
+        // Neither a line that was added above them, nor a break that missed their style, was meant to house them.
+        let is_missed = |it: Op| dossier.are_concurrent([it, self.typing_of(self.line.head)]);
+        let is_housed = start == self.line.start
+            && !dossier.graph.is_in_lines(self.line.head)
+            && !self.styles.format_at(cause.head).is_some_and(is_missed);
+        let is_beside = cause.deletion.is_some() || is_excluded && is_housed;
         if self.line.head != self.root && is_beside && saw_both(self.typing_of(self.line.head)) {
             return false;
         }
@@ -304,8 +320,7 @@ impl Search<'_> {
                     positions,
                     style: Some(style_of(home)),
                     style_of_rest,
-                    is_line: false,
-                    run_in: None,
+                    ..Orphans::default()
                 })
             }
             None => None,
@@ -328,7 +343,7 @@ impl Dossier {
     }
 
     /// If a deletion hid the head of lines that had just been added above the first, the head that that line got.
-    fn head_handed_on_by(&self, deletion: Op) -> Option<Char> {
+    pub(super) fn head_handed_on_by(&self, deletion: Op) -> Option<Char> {
         let adding = self.graph.piece(self.graph.prev(deletion)?);
         let Effect::Pasted { anchor, .. } = adding.effect() else { return None };
         let [added, deleted] =

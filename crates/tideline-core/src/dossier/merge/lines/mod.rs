@@ -16,6 +16,7 @@ mod page;
 mod plan;
 mod restoring;
 mod signing;
+mod spacing;
 mod styles;
 
 use std::ops::Range;

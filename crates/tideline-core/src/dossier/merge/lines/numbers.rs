@@ -3,7 +3,7 @@
 //! Each is offered as a dispute over one line's style. It ends when someone who has seen both changes styles
 //! that line, whichever way.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::styles::{Numbered, continuation_of, depth_of};
 use crate::{
@@ -60,6 +60,8 @@ impl Dossier {
         found.extend(self.misplaced_starts(&shown));
         found.extend(self.spread_headings(&shown));
         found.extend(self.style_left_at_the_top(&all));
+        found.extend(self.excluded_styles_handed_on(&all));
+        found.extend(self.style_lost_at_the_top(root, &styles, &shown));
         found.extend(self.lost_starts(&all));
         found.extend(self.strayed_sub_clauses(&all));
         if !found.is_empty() {
@@ -159,6 +161,67 @@ impl Dossier {
             && self.format_of(styling).is_some_and(|it| it.last == old.head)
             && line.format.is_none_or(|it| !self.had_seen(it, styling));
         (is_left && line.style != old.style).then(|| self.dispute_over(line, old.style, styling))
+    }
+
+    /// Lines that were once first, and were given new heads while a style that is now excluded was on the old.
+    fn excluded_styles_handed_on<'a>(&'a self, all: &[Line<'a>]) -> Vec<RivalFormats<'a>> {
+        let view = self.now();
+        let stand_in = |old: &Line<'a>| Some((self.head_handed_on_by(old.dropping?)?, *old));
+        let old_lines = BTreeMap::from_iter(all.iter().filter_map(stand_in));
+        if old_lines.is_empty() || view.excluded_count() == 0 {
+            return Vec::new();
+        }
+        let mut excluded = BTreeMap::<Char, Vec<Op>>::new();
+        for &op in self.catalogue.formats.iter().filter(|&&it| !view.counts(it)) {
+            if let Some(format) =
+                self.format_of(op).filter(|it| it.attribute == Attribute::PARAGRAPH)
+            {
+                excluded.entry(format.first).or_default().push(op);
+            }
+        }
+        let dispute = |line: &Line<'a>| {
+            let old = old_lines.get(&line.head).filter(|it| it.style != line.style)?;
+            let adding = old.dropping.filter(|_| line.dropping.is_none())?;
+            // Whoever has styled the line since then has decided, unless they too saw the excluded style.
+            let last = line.format.filter(|&it| self.had_seen(it, adding));
+            let was_copied = |&it: &Op| {
+                self.had_seen(adding, it)
+                    && last
+                        .is_none_or(|own| self.had_seen(own, it) && self.value_of(it) == line.style)
+            };
+            excluded.get(&old.head)?.iter().any(was_copied).then(|| {
+                self.dispute_over(
+                    line,
+                    old.style,
+                    old.format.unwrap_or(self.graph.origin(old.head).0),
+                )
+            })
+        };
+        all.iter().filter_map(dispute).collect()
+    }
+
+    /// A blank first line that was styled on the head which it had while excluded lines stood above it.
+    fn style_lost_at_the_top<'a>(
+        &'a self,
+        root: Char,
+        styles: &Layer<'a>,
+        shown: &[Line<'a>],
+    ) -> Option<RivalFormats<'a>> {
+        let view = self.now();
+        let line =
+            shown.first().filter(|_| self.char_at(root, 0).is_none_or(|it| self.is_newline(it)))?;
+        let hidden = view.all_chars(root).flatten().take_while(|&it| !view.shows(it));
+        let mut stand_ins = hidden.filter(|&it| {
+            !self.text.visibility.is_inserted(it)
+                && self.is_newline(it)
+                && !self.graph.is_in_lines(it)
+        });
+        let styling = stand_ins.find_map(|head| {
+            styles.format_at(head).filter(|&it| self.had_seen(it, self.graph.origin(head).0))
+        })?;
+        let is_open = line.format.is_none_or(|it| !self.had_seen(it, styling));
+        (is_open && self.value_of(styling) != line.style)
+            .then(|| self.dispute_over(line, self.value_of(styling), styling))
     }
 
     /// Items that say where their list starts, although a colleague has put another before them.

@@ -6,7 +6,10 @@ use super::{
     Change, GONE, JOINED, LEAD, LinePlace, Lines, Part, Place, Rewrite, Stamp, Styling, base::Base,
     length, page::Page, styles::Styles,
 };
-use crate::{ActError, Anchor, Attribute, Char, Dossier, Spans, View, dossier::formatting::Layer};
+use crate::{
+    ActError, Anchor, Attribute, Char, Dossier, Spans, View, dossier::formatting::Layer,
+    graph::Effect,
+};
 
 /// How many lines that hang from one another are followed in search of the last, and how many stretches of
 /// hidden text are read in search of a dropped line. A colleague can make either as many as they like.
@@ -22,6 +25,8 @@ struct Stroke<'a> {
     starts_line: bool,
     /// Whether nothing of its line comes after it.
     ends_line: bool,
+    /// Whether the line that it leaves is asked to have the style of its last line, and not of its first.
+    keeps_last: bool,
 }
 
 struct Planner<'a> {
@@ -128,7 +133,16 @@ impl Base<'_> {
             let ends_line = has_lines && is_newline(end);
             planner.styles.note_change(starts_line.then_some(at), at + added - removed, &insert);
             planner.plain_anchor = base.anchor_at(at);
-            let stroke = Stroke { at, old: &old, new: &insert, starts_line, ends_line };
+            let keeps_last = starts_line && ends_line && old.starts_with('\n') && {
+                let styles = &planner.layers[&Attribute::PARAGRAPH];
+                let [first, last] = [at, end].map(|it| styles.value_at(base.char_in(it)));
+                let slot = at + added - removed;
+                let asked = formats
+                    .iter()
+                    .filter(|it| it.0 == Attribute::PARAGRAPH && it.1.contains(&slot));
+                first != last && asked.last().is_some_and(|it| it.2 == last)
+            };
+            let stroke = Stroke { at, old: &old, new: &insert, starts_line, ends_line, keeps_last };
             stroke.halves().for_each(|it| planner.plan(it));
             (added, removed) = (added + length(&insert), removed + delete);
         }
@@ -180,9 +194,12 @@ impl Stroke<'_> {
     }
 
     /// Whether one of its texts is whole lines with their endings, and the other is empty. Where it could as
-    /// well be lines with their heads, it is taken for that.
+    /// well be lines with their heads, it is taken for that, unless the styles say otherwise.
     fn is_ended_lines(self, lines: &str, other: &str) -> bool {
-        other.is_empty() && lines.ends_with('\n') && !lines.starts_with('\n') && self.starts_line
+        other.is_empty()
+            && lines.ends_with('\n')
+            && (self.keeps_last || !lines.starts_with('\n'))
+            && self.starts_line
     }
 }
 
@@ -191,7 +208,7 @@ impl Planner<'_> {
         let Stroke { old, new, starts_line, ends_line, .. } = stroke;
         let spares_line =
             |lines, other| starts_line && !ends_line || stroke.is_ended_lines(lines, other);
-        let part = match (old.rsplit_once('\n'), new.rsplit_once('\n')) {
+        let mut part = match (old.rsplit_once('\n'), new.rsplit_once('\n')) {
             (Some((dropped, _)), _) if spares_line(old, new) => {
                 self.drop_above(stroke, length(dropped))
             }
@@ -200,7 +217,21 @@ impl Planner<'_> {
             }
             _ => self.change_below(stroke),
         };
+        part.splice.anchor = self.beside_lines(part.splice.anchor);
         self.parts.push(part);
+    }
+
+    /// Another anchor for the same place, if it is on the head of an added line. Text that hung there would follow
+    /// any line that a colleague added in that place, and so join it. As a sibling of such lines, it precedes them all.
+    fn beside_lines(&self, anchor: Anchor) -> Anchor {
+        let graph = &self.base.dossier.graph;
+        if anchor == Anchor::before(anchor.char)
+            && graph.begins_lines(anchor.char)
+            && let Effect::Pasted { anchor, .. } = graph.piece(graph.origin(anchor.char).0).effect()
+        {
+            return Anchor { is_line: false, ..anchor };
+        }
+        anchor
     }
 
     /// Drops the lines in a stroke's first so many characters. The rest of it is within the line that follows.

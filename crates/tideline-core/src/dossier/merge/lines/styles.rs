@@ -3,7 +3,7 @@
 use std::{borrow::Cow, collections::BTreeMap, ops::Range};
 
 use super::{Place, Stamp, Styling, base::Base, page::Page};
-use crate::{Attribute, Char, dossier::formatting::Layer};
+use crate::{Attribute, Char, Op, dossier::formatting::Layer};
 
 /// What a rewrite does to styles, which is gathered while its text is planned.
 pub(super) struct Styles<'a> {
@@ -16,6 +16,8 @@ pub(super) struct Styles<'a> {
     dropped: Vec<(Range<u32>, u32)>,
     /// The slots that the changes insert, and the one before each.
     changed: Vec<Range<u32>>,
+    /// The slot of the line that was first, if it is given a new head, and the format that styled its old one.
+    handed_on: Option<(u32, Op)>,
 }
 
 /// A numbered item's style.
@@ -30,7 +32,7 @@ impl<'a> Styles<'a> {
     pub fn new(base: &'a Base<'a>, styling: Styling) -> Self {
         let (wanted, dropped, changed) = Default::default();
         let present = base.layer(Attribute::PARAGRAPH);
-        Self { base, styling, present, wanted, dropped, changed }
+        Self { base, styling, present, wanted, dropped, changed, handed_on: None }
     }
 
     /// Notes a change that inserts some text after a slot of the new text. If it adds or deletes newlines
@@ -49,6 +51,7 @@ impl<'a> Styles<'a> {
     /// Notes that the line which had one head is given another, in this slot.
     pub fn note_handed_on(&mut self, head: Char, slot: u32) {
         self.wanted.entry(slot).or_insert(self.present.value_at(head).into());
+        self.handed_on = self.present.format_at(head).map(|it| (slot, it));
     }
 
     /// Notes that the lines in some old slots are dropped from above the line in a new one.
@@ -81,10 +84,15 @@ impl<'a> Styles<'a> {
         }
         let is_due = |&(&slot, style): &(&u32, &Cow<str>)| match page.place(slot) {
             Some(Place::Old(head)) => is_deliberate || self.present.value_at(head) != style,
-            // A new head never leans on a colleague's format, which might be excluded.
-            Some(Place::New(head)) => {
-                !style.is_empty() || self.present.format_around(page.insertion_of(head).1).is_some()
-            }
+            // A new line never leans on a colleague's format, which might be excluded. The line that was
+            // first goes on leaning on its own, so that it loses the style if that is.
+            Some(Place::New(head)) => match self.present.format_around(page.insertion_of(head).1) {
+                Some(format) => {
+                    self.handed_on != Some((slot, format))
+                        || self.base.dossier.value_of(format) != style
+                }
+                None => !style.is_empty(),
+            },
             None => false,
         };
         let due = Vec::from_iter(

@@ -69,7 +69,7 @@ impl Dossier {
             let copy = layers.char_in_slot(root, slot)?;
             let own = layers.format_at(attribute, copy);
             // The paste restates what its author had cut, though they may have heard more by then.
-            let is_ruling = |own| self.had_seen(own, format) && !self.graph.reaches(note.op, own);
+            let is_ruling = |own| self.overrules(own, format) && !self.graph.reaches(note.op, own);
             let differs = own.map_or("", |it| self.value_of(it)) != self.value_of(format);
             (is_meant && differs && !own.is_some_and(is_ruling)).then_some(Missed {
                 attribute,
@@ -141,6 +141,6 @@ impl<'a> Inquest<'a, '_> {
         let copies = copies.map(|it| it - u32::from(first.is_some()));
         let mut formats = copies.filter_map(|it| self.layers.format_at(attribute, it));
         let (dossier, note) = (self.dossier, self.note.op);
-        Some(formats.any(|it| dossier.had_seen(it, format) && !dossier.graph.reaches(note, it)))
+        Some(formats.any(|it| dossier.overrules(it, format) && !dossier.graph.reaches(note, it)))
     }
 }

@@ -108,6 +108,15 @@ impl Dossier {
         found
     }
 
+    /// The cut and the paste of each move of lines, whether it counts or not.
+    pub(in crate::dossier) fn edits_that_move_lines(&self) -> BTreeSet<Op> {
+        let edits = |&(copy, note): &(Char, Op)| match self.graph.piece(note).effect() {
+            Effect::Edit(Edit::MovedLines(moved)) => Some([moved.cut, self.graph.origin(copy).0]),
+            _ => None,
+        };
+        self.collision_index.copies.of_lines.iter().filter_map(edits).flatten().collect()
+    }
+
     /// Not every replica holds excluded text, so it must cost a note no steps. It is passed over once, here.
     fn counted_chars(&self, root: Char) -> Vec<Range<Char>> {
         let all = self.text.following(root);
