@@ -6,7 +6,7 @@
 
 **Cause.** A row was one sentence.
 
-**Fix.** A row of three cells or more is judged cell by cell, as a list is by its items.
+**Fix.** A full row of three cells or more is judged cell by cell, as a list is by its items.
 
 **Cost.** Such a row can combine cells that nobody saw together.
 

@@ -247,3 +247,30 @@ fn a_striking_follows_text_that_was_restored_without_it() -> Result<()> {
     assert_eq!((struck(&ann).len(), waiting(&ann, &bob)), (0, 0));
     Ok(())
 }
+
+#[test]
+fn a_change_that_crossed_a_move_is_offered_at_the_new_place_whichever_was_excluded() -> Result<()> {
+    let clause = "Pets are not allowed here.\n";
+    let change = |who: &mut Writer, at: u32, delete: usize, insert: &str| {
+        let change = Change { at, delete: delete as u32, insert: insert.into() };
+        who.change(&[change], &Spans::default(), Styling::ByLine)
+    };
+    for is_mover_excluded in [false, true] {
+        let [mut ann, mut bob] = Writer::team(["ann", "bob"], 1, [0; 32])?;
+        ann.appoint(&bob, Role::Editor)?;
+        ann.splice(0, 0, &format!("Terms.\n{clause}Rent is due.\nSigned."))?;
+        bob.hear(&ann)?;
+        let (mover, changer) =
+            if is_mover_excluded { (&mut bob, &mut ann) } else { (&mut ann, &mut bob) };
+        change(mover, 7, clause.len(), "")?;
+        change(mover, 20, 0, clause)?;
+        change(changer, 16, 4, "")?;
+        exclude(&mut ann, &[&bob])?;
+        restore(&mut ann, &[&bob])?;
+        assert_eq!(waiting(&ann, &bob), 0);
+        ann.choose(Some("Pets are allowed here."))?;
+        assert_eq!(ann.text(), "Terms.\nRent is due.\nPets are allowed here.\nSigned.");
+        assert_eq!((ann.wordings().len(), waiting(&ann, &bob)), (0, 0));
+    }
+    Ok(())
+}

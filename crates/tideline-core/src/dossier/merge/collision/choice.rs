@@ -276,7 +276,7 @@ impl Dossier {
         Some(Reversal { replacements, formats, heads, reopening })
     }
 
-    /// A mark that also names whoever has changed its sentence since a choice, so that their wordings are offered too.
+    /// A mark that also names any colleague who has changed its sentence since a choice, so that their wordings are offered too.
     fn with_sides_since(&self, mark: Edit, choice: Op) -> Edit {
         let Edit::Mark { at, mut sides } = mark else { return mark };
         let (position, reader) = (self.position_of(at), &mut Reader::unlimited());
@@ -284,11 +284,14 @@ impl Dossier {
         if let Some(excerpt) = Excerpt::around(self, self.root_of(at), &place, 0, reader) {
             for sentence in excerpt.at(&place) {
                 let stretch = excerpt.narrow(self, sentence, reader);
-                let present =
-                    stretch.iter().flat_map(|it| Inquiry::new(it, &excerpt, sentence).sides());
-                sides.extend(Vec::from_iter(
-                    present.filter(|it| *it > choice && !sides.contains(it)),
-                ));
+                let present = stretch.iter().flat_map(|it| {
+                    it.sides(&it.contributions(&Inquiry::new(it, &excerpt, sentence).cells))
+                });
+                sides.extend(Vec::from_iter(present.filter(|it| {
+                    *it > choice
+                        && self.graph.author(*it) != self.graph.author(choice)
+                        && !sides.contains(it)
+                })));
             }
         }
         sides.truncate(limits::SIDES);

@@ -55,10 +55,13 @@ impl Inquiry<'_> {
     }
 }
 
-/// What parts the items of a sentence that is a list, or the cells of one that is a row. A single tab may be in prose.
+/// What parts the items of a sentence that is a list, or the cells of one that is a row. A single tab may be in prose,
+/// and two people who fill in parts of a blank row may not mean the same record.
 fn parting_of(text: &[char]) -> Option<char> {
     let tabs = text.iter().filter(|&&it| it == '\t').count();
-    let is_row = (2..limits::LIST_ITEMS).contains(&tabs) && !text.contains(&'\n');
+    let is_row = (2..limits::LIST_ITEMS).contains(&tabs)
+        && !text.contains(&'\n')
+        && !text.split(|&it| it == '\t').any(<[_]>::is_empty);
     if is_row { Some('\t') } else { (items_in(text) > 0).then_some('\n') }
 }
 

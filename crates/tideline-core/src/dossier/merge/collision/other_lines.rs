@@ -105,12 +105,13 @@ impl Inquiry<'_> {
             let is_remnant = is_dropped && !stands.is_empty() && stands == unseen;
             stands.retain(|_| !is_remnant);
             let [old, new] = [&had, &stands].map(|it| self.trimmed_letters(it.iter()));
+            // A first line that is gone has left its newline behind, which a mark of its own mends.
             let is_other = old != new
                 && !is_theirs
                 && (is_list
                     || old.is_empty() && is_whole(&new)
                     || new.is_empty()
-                        && (is_whole(&old)
+                        && (head.is_some() && is_whole(&old)
                             || is_remnant && head.is_some_and(|it| cells.contains(&it))));
             // A line that had become the first needs its head again.
             let needs_head = follows_new_line && old.first().is_some_and(|it| it.is_uppercase());

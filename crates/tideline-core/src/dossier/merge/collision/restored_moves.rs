@@ -11,6 +11,7 @@ use std::{
 };
 
 use super::{
+    moves::is_insertion,
     reader::Reader,
     stretch::{Stretch, summarize},
 };
@@ -19,7 +20,7 @@ use crate::{
     bits::{masks, stretches},
     graph::{Effect, Piece},
     limits,
-    ranges::union,
+    ranges::{covers, union},
 };
 
 /// A source that takes more steps to read might be beyond the budget of the sentence that must offer it.
@@ -69,6 +70,15 @@ impl<'a> ExcludedMoves<'a> {
             .find(|it| self.dossier.counts_char(it.first))
     }
 
+    /// The moves of counted text whose copies the same `edits` have not deleted again.
+    fn lasting(&self, edits: &[Piece]) -> impl Iterator<Item = &'a Move> {
+        let deletions = edits.iter().filter(|it| !self.by_copy.is_empty() && !is_insertion(it));
+        let deleted = union(deletions.flat_map(Piece::chars));
+        let kept =
+            self.by_copy.values().filter(move |it| it.copy.clone().any(|it| !covers(&deleted, it)));
+        kept.filter_map(|it| self.origin_of(it.copy.start))
+    }
+
     /// The parts of some excluded text that were moved from counted text.
     pub fn moved_parts(&self, chars: &[Char]) -> Vec<MovedPart> {
         let mut copies = BTreeMap::<Char, Range<u32>>::new();
@@ -104,10 +114,8 @@ impl Dossier {
         (edits, changed): (&[Piece], &[Range<Char>]),
         own_moves: &ExcludedMoves,
     ) -> Vec<MissedChange> {
-        let own = own_moves
-            .by_copy
-            .values()
-            .map(|it| [it.first, it.last].map(|it| self.text.address(it)));
+        let own =
+            own_moves.lasting(edits).map(|it| [it.first, it.last].map(|it| self.text.address(it)));
         let own = BTreeMap::from_iter(own.map(|[first, last]| (first, last)));
         let missed = |moved: &Move| {
             let (ends, mut steps) = ([moved.first, moved.last], SOURCE_STEPS);
