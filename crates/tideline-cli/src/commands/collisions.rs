@@ -61,7 +61,9 @@ pub fn summary(Collisions { total, listed }: &Collisions, reads: &str) -> Vec<St
         count(*total, "sentence")
     );
     let place = |it: &Collision| {
-        let texts = [with_striking(&it.text, &it.struck)].into_iter().chain(it.left_behind.iter().map(|it| it.line.clone()));
+        let texts = [with_striking(&it.text, &it.struck)]
+            .into_iter()
+            .chain(it.left_behind.iter().map(|it| it.line.clone()));
         let mut lines = Vec::from_iter(
             texts.take(SUMMARIZED).map(|text| format!("  In {:?}: {text}", it.document_name)),
         );
