@@ -1,9 +1,11 @@
-# A key that is replaced in both the old and the moved dossier is barred
+# A key that was replaced in both halves of a move was barred
 
-**How it showed.** Ann replaces Dee's key in a moved dossier, and is told that an admin must replace it in the old one too. Ben does so, with the same key.
-Dee is then sent nothing new, though nobody meant to remove her, and the alert's first remedy removes her. She was served before bars followed a new key.
-An independent test of the fixes found it.
+**How it showed.** An independent test of the fixes, in `stops/key_replaced_in_both_halves_of_a_move_is_barred`. Ann replaced Dee's key in the new dossier, Ben did so in the old, and the new key was barred.
 
-**Cause.** In tideline-core dossier/bars.rs, `crosses_a_bar` keeps a missed removal unsettled beside a replacement, even if that removal only replaces the key too.
+**Cause.** [A missed removal follows its subject to a new key](removal_that_crosses_a_replaced_key_does_not_hold.md), and did so even if it was itself only that change of key.
 
-**Not fixed.** The story is `stops/key_replaced_in_both_halves_of_a_move_is_barred`.
+**Fix.** A replacement by the same key repeats it, whoever signs that.
+
+**Cost.** None.
+
+**Test.** `moving_bars::two_admins_who_give_someone_the_same_new_key_in_both_dossiers_bar_nobody`.

@@ -7,8 +7,6 @@ With CONTROL=1 Ben leaves the old dossier alone.
 Promises: 8, 83.
 Right result: Dee's new key is served.
 Cause: tideline-core dossier/bars.rs, `crosses_a_bar` keeps a missed removal unsettled beside a replacement, even if that removal only replaces the key too.
-Fails with: Dee's new key is sent nothing
-Known issue: Replaced keys
 """
 from office import *
 from moves import carry, offline_office

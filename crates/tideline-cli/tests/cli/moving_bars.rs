@@ -642,3 +642,20 @@ fn a_missed_removal_follows_its_subject_to_a_new_key_unless_the_replacer_knew_of
     }
     Ok(())
 }
+
+#[test]
+fn two_admins_who_give_someone_the_same_new_key_in_both_dossiers_bar_nobody() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    colleague(&sandbox, &ann, "Dee", "editor")?;
+    let (ben, spare) =
+        (colleague(&sandbox, &ann, "Ben", "admin")?, Laptop::new(&sandbox, "Spare")?);
+    let (old, new) = (id_of(&ann)?, ann.field("move d --yes", "dossier")?);
+    for (admin, dossier) in [(&ann, &new), (&ben, &old)] {
+        admin.run(&format!("replace-key {dossier} Dee {} --yes", spare.key))?;
+    }
+    ann.receive(&old, &ben)?;
+    ann.up()?;
+    assert!(gets_news(&spare, &ann, &new)? && !concerns(&ann, &new)?.contains(&"barred".into()));
+    Ok(())
+}

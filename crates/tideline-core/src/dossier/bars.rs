@@ -139,12 +139,15 @@ impl View<'_> {
     }
 
     /// Whether none of the `repetitions` is by someone who knew of the missed removal. A laptop records
-    /// that as soon as it bars the subject.
+    /// that as soon as it bars the subject. Whoever makes the very same change of key need not have known.
     fn are_unaware(&self, missed: &MissedRemoval, repetitions: &[Entry]) -> bool {
         let is_aware = |&repetition: &Entry| {
             let author = self.permissions().ledger.get(repetition).author;
             let mut own = self.records_of(missed).filter(|&op| self.graph().author(op) == author);
-            author == missed.author || own.any(|op| !self.is_recorded_after(op, repetition))
+            let successor = self.permissions().ledger.successor_given_with(repetition);
+            author == missed.author
+                || successor.is_some() && successor == missed.successor
+                || own.any(|op| !self.is_recorded_after(op, repetition))
         };
         !repetitions.iter().any(is_aware)
     }

@@ -24,6 +24,8 @@ pub struct MissedRemoval {
     pub author: Key,
     /// Whether the mover held it, and had no cause to heed it.
     pub was_seen: bool,
+    /// Their new key, if it only replaces the old.
+    pub successor: Option<Key>,
 }
 
 /// What only someone who holds an earlier dossier knows of a move.
@@ -118,6 +120,7 @@ impl Origin {
                 revocation: ledger.id(entry),
                 author: ledger.get(entry).author,
                 was_seen: was_seen(entry) == Some(true),
+                successor: ledger.successor_given_with(entry),
             }));
         }
         missed

@@ -131,6 +131,7 @@ impl View<'_> {
         (is_admins || who == record.about && record.dossier == old).then(|| MissedRemoval {
             who: record.about,
             role_left: None,
+            successor: None,
             revocation: record.id(),
             author: record.permission.author,
             was_seen: false,

@@ -36,6 +36,13 @@ impl Ledger {
         replaced.is_some() && replaced == self.get(revocation).who()
     }
 
+    /// The new key, if a revocation is the second half of a replacement.
+    pub(super) fn successor_given_with(&self, revocation: Entry) -> Option<Key> {
+        let grant =
+            self.prev_chain(revocation).nth(1).filter(|_| self.only_replaces_a_key(revocation));
+        self.get(grant?).who()
+    }
+
     /// Some `keys`, and each that has been let in only to take the place of one of them.
     pub(super) fn with_successors(&self, mut keys: BTreeSet<Key>) -> BTreeSet<Key> {
         if keys.is_empty() {
