@@ -5,8 +5,6 @@
 // Right result: one result.
 // Cause: web/src/editor/plain-query.ts folds the sign away, and asks whether the match ends a word before it is extended over that sign.
 // CONTROL=1: "by word" is not ticked.
-// Fails with: the word is not found
-// Known issue: Search
 import { desk, verdict, FAULT } from "../lib/desk.mjs";
 import { sheet } from "../lib/sheets.mjs";
 const WORD = "وفقاً";

@@ -5,8 +5,6 @@
 // Right result: both are replaced.
 // Cause: web/src/editor/plain-query.ts folds words by text/letters.json, which lacks the „ of its own list ALIKE.
 // CONTROL=1: the term has English curly marks.
-// Fails with: the term was passed over
-// Known issue: Search
 import { desk, verdict, FAULT } from "../lib/desk.mjs";
 import { sheet } from "../lib/sheets.mjs";
 verdict(await desk(async (it) => {

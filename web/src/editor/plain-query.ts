@@ -38,14 +38,17 @@ export class PlainQuery extends SearchQuery {
       !this.caseSensitive && /[\p{L}\p{N}].*[\p{L}\p{N}]/u.test(foldLetters(this.search));
     const passed = this.search.includes(NOTE_SIGN) ? "" : NOTE_SIGN;
     const fold = isLoose ? (text: string) => (text === passed ? "" : foldLetters(text)) : spelt;
+    const isFoldedAway = (char: string) => /\p{M}/u.test(char) && !fold(char);
+    const pastSigns = (to: number) => {
+      while (isFoldedAway(state.sliceDoc(to, to + 1))) to++;
+      return to;
+    };
     const fits = (from: number, to: number) =>
       raised(state.sliceDoc(from, to)) === raised(this.search) &&
-      !(this.wholeWord && (isInWord(state, from) || isInWord(state, to)));
+      !(this.wholeWord && (isInWord(state, from) || isInWord(state, pastSigns(to))));
     const cursor = new SearchCursor(state.doc, this.search, from, to, fold, fits);
     while (!cursor.next().done) {
-      const match = { ...cursor.value };
-      const isFoldedAway = (char: string) => /\p{M}/u.test(char) && !fold(char);
-      while (isFoldedAway(state.sliceDoc(match.to, match.to + 1))) match.to++;
+      const match = { ...cursor.value, to: pastSigns(cursor.value.to) };
       // A letter is found without its accent, but is never replaced from under it.
       const isAccented = /^\p{M}/u.test(state.sliceDoc(match.to, match.to + 2));
       // Nor is another spelling, which may be another word, or a footnote among the words.

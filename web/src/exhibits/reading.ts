@@ -106,6 +106,10 @@ async function readPdf(file: Blob, deadline: number): Promise<Reading> {
   return withinLimits({ parts, gap });
 }
 
+/** Looking at a page decodes its pictures, and hits wait for that. After the first few it is limited in time. */
+const PAGES_LOOKED_AT = 5;
+const LOOKING_MS = 1000;
+
 /** Why the words of a PDF's pages may not be all that it says. */
 async function gapIn(pdf: Pdf, file: Blob, pages: string[]): Promise<string | undefined> {
   if (pdf.lacksMap || pages.some((it) => UNTOLD.test(it)))
@@ -117,8 +121,12 @@ async function gapIn(pdf: Pdf, file: Blob, pages: string[]): Promise<string | un
     return "is in a script whose letters a PDF may keep out of order";
   // Looking at pages is slow, and the heading of a picture is never compressed.
   if (!/\/Subtype\s*\/Image/.test(await file.text())) return;
-  for (let number = 1; number <= pages.length; number++)
+  const deadline = performance.now() + LOOKING_MS;
+  for (let number = 1; number <= pages.length; number++) {
+    if (number > PAGES_LOOKED_AT && performance.now() > deadline)
+      return "has pictures, and too many pages to check for scans";
     if (await pdf.mayBeScan(number)) return "has large pictures, which may be scans";
+  }
 }
 
 function isMail(head: string): boolean {
