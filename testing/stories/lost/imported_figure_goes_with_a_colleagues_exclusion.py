@@ -6,8 +6,6 @@ Promises: 1, 2 (only the rule may exclude an edit), 67 (CLI: an import is merged
 Right result: the rent is 900, or the sentence is marked.
 Cause: tideline content/documents/merge.rs `plan` signs nothing for a change that is `made_already`, and adopts the other person's characters, which can be excluded.
 CONTROL=1: Ben's edit reaches her just after the import, and not just before.
-Fails with: Ann's saved figure is gone
-Known issue: Imports
 """
 from office import *
 from texts import *

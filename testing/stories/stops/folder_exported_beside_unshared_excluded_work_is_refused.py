@@ -4,8 +4,6 @@ receiving that note, so it does not count. Her import is refused for lack of it.
 Promise: 67 (importing brings what you changed, and colleagues' edits stay).
 Right result: Ben's change comes in and Ann's stays.
 Cause: tideline-api content/documents/basis.rs needs every operation that the folder was exported beside, whether it counts or not.
-Fails with: Ann cannot import Ben's folder for lack of excluded work
-Known issue: Imports
 """
 from office import *
 from texts import change, team

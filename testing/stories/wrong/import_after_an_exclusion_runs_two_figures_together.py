@@ -5,8 +5,6 @@ Right result: the sentence is marked, or reads 950.
 Cause: tideline-core dossier/merge/collision/recorder.rs `is_overtaken` looks only for counted edits since the folder's version, and not for a verdict that
 has changed. Her edit is signed after the removal, so she passes for having seen the 400 come back.
 CONTROL=1: the removal reaches her just after the import, and not just before.
-Fails with: which nobody wrote, is unmarked
-Known issue: Imports
 """
 from office import *
 from texts import *

@@ -2457,6 +2457,8 @@ export interface components {
         /** @description One file of an exported folder. */
         FolderFile: {
             basis?: components["schemas"]["Basis"] | null;
+            /** @description The hash of that text, under the dossier's secret. It is needed if some of the folder's version is not here. */
+            hash_before?: string | null;
             later_edits?: components["schemas"]["LaterEdits"] | null;
             /** @description The name that it gives a new document. */
             name: string;

@@ -425,3 +425,21 @@ fn an_export_clears_away_the_hidden_texts_of_one_that_was_killed() -> Result<()>
     assert_eq!(entries()?, 3);
     Ok(())
 }
+
+#[test]
+fn a_change_to_a_sentence_from_which_an_edit_has_since_been_excluded_is_marked() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, ben, file) = exported(&sandbox)?;
+    change(&ben, "400", "900")?;
+    ben.run("export d out --force")?;
+    ann.run("revoke d Ben --yes")?;
+    ann.receive("d", &ben)?;
+    for (old, new, marked) in [("Monday", "Tuesday", 0), ("900", "950", 1)] {
+        change_file(&file, old, new)?;
+        ann.run("import d out")?;
+        assert_eq!(marks(&ann)?, marked);
+    }
+    let offered = ann.json("collisions d")?["listed"][0]["wordings"].to_string();
+    assert!(offered.contains("The fee is 950 pounds."), "{offered}");
+    Ok(())
+}

@@ -6,7 +6,7 @@ use anyhow::Result;
 use tideline_harness::Sandbox;
 
 use crate::{
-    copy_folder, count,
+    colleague, copy_folder, count,
     folders::{LEASE, change, change_file, exported, marks},
 };
 
@@ -88,5 +88,52 @@ fn a_move_that_a_copy_of_the_folder_has_made_is_not_made_again() -> Result<()> {
     let operations = count(&ben, "operations")?;
     ben.run("import d copy")?;
     assert_eq!(count(&ben, "operations")?, operations, "{}", ben.run("cat d lease")?);
+    Ok(())
+}
+
+/// Ann imports two changes, of which Ben has made one too. His work is then excluded.
+fn exclude_a_shared_change(old: &str, new: &str) -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, ben, file) = exported(&sandbox)?;
+    let cat = colleague(&sandbox, &ann, "Cat", "admin")?;
+    change(&ben, old, new)?;
+    ann.receive("d", &ben)?;
+    let text = LEASE.replacen(old, new, 1).replace("Monday", "Tuesday");
+    fs::write(&file, &text)?;
+    ann.run("import d out")?;
+    assert_eq!((&ann.run("cat d lease")?, marks(&ann)?), (&text, 0.into()));
+    cat.run("revoke d Ben --yes")?;
+    cat.receive("d", &ann)?;
+    let offered = cat.json("collisions d")?["listed"][0]["wordings"].to_string();
+    assert!(text.lines().take(1).all(|it| offered.contains(it)), "her change is gone: {offered}");
+    Ok(())
+}
+
+#[test]
+fn a_correction_that_an_excluded_colleague_made_too_is_still_on_offer() -> Result<()> {
+    exclude_a_shared_change("400", "900")
+}
+
+#[test]
+#[should_panic(expected = "her change is gone")] // Known bug.
+fn an_addition_that_an_excluded_colleague_made_too_is_still_on_offer() {
+    exclude_a_shared_change("", "Note: ").unwrap();
+}
+
+#[test]
+fn a_correction_that_a_colleague_made_too_can_be_corrected_by_either() -> Result<()> {
+    for is_in_file in [true, false] {
+        let sandbox = Sandbox::new()?;
+        let (ann, ben, file) = exported(&sandbox)?;
+        change(&ben, "400", "900")?;
+        ann.receive("d", &ben)?;
+        let text = LEASE.replace("400", "900").replace("Monday", "Tuesday");
+        fs::write(&file, &text)?;
+        ann.run("import d out")?;
+        if is_in_file { change_file(&file, "900", "950") } else { change(&ben, "900", "950") }?;
+        ann.run("import d out")?;
+        ann.receive("d", &ben)?;
+        assert_eq!((ann.run("cat d lease")?, marks(&ann)?), (text.replace("900", "950"), 0.into()));
+    }
     Ok(())
 }

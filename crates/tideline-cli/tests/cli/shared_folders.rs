@@ -74,3 +74,26 @@ fn a_new_file_under_a_deleted_ones_name_spares_its_renamed_document() -> Result<
     }
     Ok(())
 }
+
+#[test]
+fn a_file_is_imported_though_the_work_in_another_has_not_arrived() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, ben, file) = exported(&sandbox)?;
+    change(&ben, "sold", "let")?;
+    ann.receive("d", &ben)?;
+    ben.run("edit d notes --at 8 --insert ' turned'")?;
+    ben.run("export d out --force")?;
+    change(&ann, "400", "900")?;
+    for (old, new) in [("Monday", "Tuesday"), ("Tuesday", "Friday")] {
+        change_file(&file, old, new)?;
+        assert!(import_warnings(&ann)?.contains("work that this computer lacks"));
+    }
+    change_file(&file, "Friday", "Sunday")?;
+    change_file(&file.with_file_name("notes.md"), "tide", "wind")?;
+    assert!(refusal(&ann, "import d out")?.contains("does not hold"));
+    ann.receive("d", &ben)?;
+    assert_eq!(import_warnings(&ann)?, "");
+    let lease = fs::read_to_string(file)?.replace("400", "900");
+    assert_eq!([ann.run("cat d lease")?, ann.run("cat d notes")?], [&lease, "The wind turned"]);
+    Ok(())
+}

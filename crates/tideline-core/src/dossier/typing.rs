@@ -76,7 +76,7 @@ impl Dossier {
     }
 
     /// Stretches of characters as the ranges that a deletion takes.
-    pub(super) fn within_insertions(
+    pub fn within_insertions(
         &self,
         stretches: impl Iterator<Item = Range<Char>>,
     ) -> Vec<Range<Char>> {

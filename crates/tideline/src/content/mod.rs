@@ -29,8 +29,8 @@ pub use self::{
         basis::{Basis, FolderVersion},
         document_text, documents, edit,
         folder::{
-            Exported, FolderFile, FolderImport, FolderImported, FolderOwner, export_folder,
-            folder_owner, import_folder,
+            Exported, FolderFile, FolderHasher, FolderImport, FolderImported, FolderOwner,
+            export_folder, folder_owner, import_folder,
         },
         provenance::LaterEdits,
         text, texts,

@@ -7,12 +7,12 @@ use std::{
 };
 
 use serde_json::{Value, json};
-use tideline_api::{Basis, Exported, Kind, Problem, count, steers_direction};
+use tideline_api::{Basis, Exported, FolderHasher, Kind, Problem, count, steers_direction};
 use tideline_core::appearance::{composed, decomposed};
 
 use super::{
     files_for,
-    record::{Export, FolderRecord, Hasher, KnownFile, key_of},
+    record::{Export, FolderRecord, KnownFile, key_of},
     sources::markdown_in,
 };
 use crate::{
@@ -29,7 +29,7 @@ impl Context {
             self.client.get(&within(dossier, "folder")).await?;
         let may_lose_text =
             self.lacks_last_export(&owner.dossier, folder).await?.unwrap_or(is_doubtful);
-        let hasher = Hasher::of(&owner)?;
+        let hasher = FolderHasher::of(&owner)?;
         let paths = files_for(documents.iter().map(|it| &it.document));
         let (mut files, mut known) = (Vec::new(), BTreeMap::new());
         for (read, path) in documents.into_iter().zip(paths) {
@@ -99,7 +99,7 @@ impl Context {
             if let Ok(owner) = self.client.get(&within(other, "folder-owner")).await
                 && let Ok(paths) = markdown_in(folder)
             {
-                let hasher = Hasher::of(&owner)?;
+                let hasher = FolderHasher::of(&owner)?;
                 let present = BTreeSet::from_iter(paths.iter().map(|it| hasher.hash(key_of(it))));
                 export.files.retain(|key, _| present.contains(key));
             }
@@ -117,8 +117,9 @@ impl Context {
         let Ok(mut record) = FolderRecord::read(folder) else { return Ok(None) };
         let Some(export) = record.exports.remove(dossier) else { return Ok(Some(false)) };
         let Some(version) = export.version else { return Ok(None) };
-        let request =
-            json!({ "names": version.last_names(), "timeout_ms": 0, "unless_set_aside": true });
+        let of_files = export.files.values().filter_map(|it| it.basis.as_ref()?.own_version().ok());
+        let names = BTreeSet::from_iter(of_files.chain([&version]).flat_map(|it| it.last_names()));
+        let request = json!({ "names": names, "timeout_ms": 0, "unless_set_aside": true });
         let answer: Value = self.client.post(&within(dossier, "await"), &request).await?;
         Ok(Some(answer["held"] != true))
     }

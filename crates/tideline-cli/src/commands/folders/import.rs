@@ -7,14 +7,14 @@ use std::{
 };
 
 use tideline_api::{
-    FolderFile, FolderImport, FolderImported, FolderOwner, Import, Imported, Kind, LaterEdits,
-    Problem, count,
+    FolderFile, FolderHasher, FolderImport, FolderImported, FolderOwner, Import, Imported, Kind,
+    LaterEdits, Problem, count,
 };
 use tideline_core::appearance::composed;
 
 use super::{
     other_exports::Importing,
-    record::{Export, FolderRecord, Hasher, KnownFile, key_of},
+    record::{Export, FolderRecord, KnownFile, key_of},
     sources::Source,
 };
 use crate::{
@@ -31,7 +31,7 @@ impl Context {
         let (mut record, place) = FolderRecord::governing(&request.folder, &dossiers)?;
         let mut sources = self.read_sources(&request.folder, &place)?;
         note_answers(&mut sources, &request)?;
-        let (export, hasher) = (record.exports.get(id).cloned(), Hasher::of(&owner)?);
+        let (export, hasher) = (record.exports.get(id).cloned(), FolderHasher::of(&owner)?);
         let importing = Importing {
             folder: &request.folder,
             dossiers: &dossiers,
@@ -80,7 +80,7 @@ impl Context {
     fn missing_files(
         &self,
         export: &Export,
-        hasher: &Hasher,
+        hasher: &FolderHasher,
         sources: &[Source],
         place: &Path,
     ) -> BTreeSet<String> {
@@ -110,7 +110,7 @@ impl Context {
         dossier: &str,
         record: &mut FolderRecord,
         mut export: Export,
-        hasher: &Hasher,
+        hasher: &FolderHasher,
         mut sources: Vec<Source>,
         missing: &BTreeSet<String>,
     ) -> Result<Imported, Problem> {
@@ -204,6 +204,7 @@ impl Context {
             name: source.name.clone(),
             text,
             basis,
+            hash_before: known.map(|it| it.hash.clone()),
             later_edits: source.later_edits,
             was_missing: known.is_some_and(|it| it.was_missing),
         })

@@ -7,10 +7,10 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use tideline_api::{Kind, Problem};
+use tideline_api::{FolderHasher, Kind, Problem};
 
 use super::{
-    record::{Export, FolderRecord, Hasher, key_of},
+    record::{Export, FolderRecord, key_of},
     sources::Source,
 };
 use crate::{
@@ -25,7 +25,7 @@ pub(super) struct Importing<'a> {
     /// The dossier that it goes to, and any from which that was moved.
     pub dossiers: &'a [&'a String],
     /// What it remembers of that dossier, if it is an export.
-    pub export: Option<(&'a Export, &'a Hasher)>,
+    pub export: Option<(&'a Export, &'a FolderHasher)>,
 }
 
 impl Importing<'_> {
@@ -64,7 +64,7 @@ impl Context {
                 record.exports.iter().filter(|it| !importing.dossiers.contains(&it.0))
             {
                 let hasher = match self.client.get(&within(other, "folder-owner")).await {
-                    Ok(owner) => Hasher::of(&owner)?,
+                    Ok(owner) => FolderHasher::of(&owner)?,
                     Err(problem) if problem.kind == Kind::NotFound && is_around => continue,
                     Err(_) => return Err(mixed(other)),
                 };

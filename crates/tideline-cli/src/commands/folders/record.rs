@@ -7,7 +7,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tideline_api::{Basis, FolderOwner, FolderVersion, Kind, Problem, file_name_as_text};
+use tideline_api::{Basis, FolderVersion, Kind, Problem, file_name_as_text};
 use tideline_core::appearance::composed;
 
 use crate::files::{Draft, Finished, file_problem};
@@ -25,7 +25,7 @@ pub struct FolderRecord {
 pub struct Export {
     /// There is none while an export replaces the files, which may then be of either version.
     pub version: Option<FolderVersion>,
-    /// By the [`Hasher`]'s hash of [`key_of`] each one's path.
+    /// By the [keyed hash](tideline_api::FolderHasher) of [`key_of`] each one's path.
     pub files: BTreeMap<String, KnownFile>,
     /// The hashes of the files of an import that is under way or was interrupted, by the same keys. The
     /// dossier may or may not have their changes.
@@ -36,7 +36,7 @@ pub struct Export {
 /// A file as it was last exported or imported.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct KnownFile {
-    /// The [`Hasher`]'s hash of its bytes.
+    /// The [keyed hash](tideline_api::FolderHasher) of its bytes.
     pub hash: String,
     /// There is none if an earlier export left the file, and its document has been renamed or deleted.
     pub basis: Option<Basis>,
@@ -48,19 +48,6 @@ pub struct KnownFile {
 impl KnownFile {
     pub fn new(hash: String, basis: Basis) -> Self {
         Self { hash, basis: Some(basis), was_missing: false }
-    }
-}
-
-/// Hashes names and texts under a dossier's [secret](FolderOwner::secret).
-pub struct Hasher([u8; 32]);
-
-impl Hasher {
-    pub fn of(owner: &FolderOwner) -> Result<Self, Problem> {
-        Ok(Self(blake3::Hash::from_hex(&owner.secret).map_err(Problem::unexpected)?.into()))
-    }
-
-    pub fn hash(&self, bytes: impl AsRef<[u8]>) -> String {
-        blake3::keyed_hash(&self.0, bytes.as_ref()).to_string()
     }
 }
 

@@ -67,6 +67,25 @@ impl FolderVersion {
         if is_aside { timeline.require_whole() } else { Ok(()) }
     }
 
+    /// Itself, if all of it is in `graph`. Otherwise each log that it has more of is taken as far as that goes here.
+    pub(super) fn held_part(&self, graph: &Graph) -> Self {
+        let held_of = |tip: &String| match lookup::name(tip) {
+            Ok(name) if graph.locate(&name).is_none() => {
+                let here = graph.whole().tips(graph).into_iter().map(|it| graph.name(it));
+                let shorter = here.filter(|it| {
+                    (it.author, it.log) == (name.author, name.log) && it.seq < name.seq
+                });
+                shorter.min().map(|it| spell(&it))
+            }
+            _ => Some(tip.clone()),
+        };
+        let imported = self.imported.iter().filter(|it| locate_stretch(graph, it).is_ok());
+        Self {
+            tips: self.tips.iter().filter_map(held_of).collect(),
+            imported: imported.cloned().collect(),
+        }
+    }
+
     pub(super) fn operations(&self, graph: &Graph) -> Result<Cut, Problem> {
         let tips: Result<Vec<Op>, _> = self.tips.iter().map(|it| locate(graph, it)).collect();
         Ok(graph.history(tips.and_then(|it| if it.is_empty() { Err(unknown()) } else { Ok(it) })?))
@@ -104,7 +123,7 @@ impl Basis {
     }
 
     /// Fails if it is of its folder's version.
-    pub(super) fn own_version(&self) -> Result<&FolderVersion, Problem> {
+    pub fn own_version(&self) -> Result<&FolderVersion, Problem> {
         self.version.as_ref().ok_or_else(unknown)
     }
 
@@ -177,10 +196,10 @@ fn locate(graph: &Graph, name: &str) -> Result<Op, Problem> {
     lookup::name(name).ok().and_then(|name| graph.locate(&name)).ok_or_else(unknown)
 }
 
-fn unknown() -> Problem {
+pub(super) fn unknown() -> Problem {
     let cause =
         "nothing was saved, since the folder is of a version that this computer does not hold";
     let hint = "sync with whoever exported it, and try again; or delete the folder's \
-                .tideline-version, and its files will replace the present texts";
+                .tideline-version, and `import --replace` will give the documents its texts";
     Kind::Conflict.because(cause, hint)
 }

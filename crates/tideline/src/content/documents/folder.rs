@@ -60,6 +60,9 @@ pub struct FolderFile {
     pub text: String,
     /// What it held before, unless it is new.
     pub basis: Option<Basis>,
+    /// The hash of that text, under the dossier's secret. It is needed if some of the folder's version is not here.
+    #[serde(default)]
+    pub hash_before: Option<String>,
     /// The user's answer, if an import was refused because the file may be older than edits that it undoes.
     #[serde(default)]
     pub later_edits: Option<LaterEdits>,
@@ -83,8 +86,23 @@ pub struct FolderImported {
     pub bases: Vec<Basis>,
 }
 
+/// Hashes names and texts under a dossier's [secret](FolderOwner::secret).
+pub struct FolderHasher([u8; 32]);
+
+impl FolderHasher {
+    /// That of one dossier.
+    pub fn of(owner: &FolderOwner) -> Result<Self, Problem> {
+        Ok(Self(blake3::Hash::from_hex(&owner.secret).map_err(Problem::unexpected)?.into()))
+    }
+
+    /// In hexadecimal.
+    pub fn hash(&self, bytes: impl AsRef<[u8]>) -> String {
+        blake3::keyed_hash(&self.0, bytes.as_ref()).to_string()
+    }
+}
+
 impl FolderOwner {
-    fn of(dossier: &Dossier) -> Result<Self, Problem> {
+    pub(super) fn of(dossier: &Dossier) -> Result<Self, Problem> {
         let founding = dossier.graph().ledger().founding();
         let founding = founding.ok_or_else(|| {
             Kind::Conflict.because("none of the dossier has arrived yet", "sync, and try again")

@@ -1,32 +1,37 @@
 //! The edits that the changed files of an exported [folder](super::folder) come to.
 
-use std::{collections::HashSet, mem, ops::Range};
+use std::{cell::OnceCell, collections::HashSet, mem, ops::Range};
 
 use tideline_core::{
-    Author, Char, Document, Dossier, Key, Op, Refusal, Revision, View,
+    Anchor, Author, Char, Deleters, Document, Dossier, Key, Op, Refusal, Revision, Splice, View,
     appearance::composed,
     graph::{Cut, Effect},
 };
 
 use super::{
     Claims, Imported,
-    basis::{Basis, FolderVersion},
-    folder::{FolderFile, FolderImport, FolderImported},
+    basis::{Basis, FolderVersion, unknown},
+    folder::{FolderFile, FolderHasher, FolderImport, FolderImported, FolderOwner},
     merge::Merge,
     new_document,
     provenance::{LaterEdits, Provenance, Recorded, Tracer, is_within},
     round_trips::{NamedStretch, PastImport, RoundTrips},
 };
-use crate::{Kind, Person, Problem, content::Decoded, excerpt, list, spell};
+use crate::{Kind, Person, Problem, content::Decoded, excerpt, list, spell, steers_direction};
 
 const EXCLUDED_IMPORT: &str = "an earlier import of this folder has been excluded, and importing does not bring that back; \
                                `tideline excluded` shows it";
+
+const LACKED_WORK: &str = "the folder was exported with work that this computer lacks; importing brings only the \
+                           changes that have been made to its files since";
 
 /// What an import is to sign and say.
 #[derive(Default)]
 pub(super) struct FolderPlan {
     /// The first is of the folder's own version.
     parts: Vec<Part>,
+    /// The folder's version, if only some of it is here. The first part is then of that much.
+    lacked: Option<FolderVersion>,
     changed: Vec<String>,
     notes: Vec<String>,
     taken_back: Vec<String>,
@@ -38,7 +43,11 @@ struct Part {
     operations: Cut,
     /// The stretches of later edits that the files have taken in.
     taken_in: Vec<[Op; 2]>,
+    /// It holds the edits of those two which counted then, and have been excluded since.
+    excluded_since: Cut,
     edits: Vec<Revision>,
+    /// The files' deletions that only colleagues have signed, and that their exclusion would undo unmarked.
+    seconded: Vec<Splice>,
     files: Vec<PlannedFile>,
     /// The operations that the edits became.
     signed: Range<Op>,
@@ -57,6 +66,7 @@ struct Planner<'a> {
     me: Key,
     trips: &'a RoundTrips,
     tracer: Tracer<'a>,
+    deleters: OnceCell<Deleters>,
     plan: FolderPlan,
     /// The version of each of the plan's parts.
     views: Vec<View<'a>>,
@@ -79,10 +89,17 @@ impl FolderPlan {
         trips: &RoundTrips,
         FolderImport { version, files, .. }: FolderImport,
     ) -> Result<Self, Problem> {
-        let (tracer, (plan, views, claims, doubtful)) =
+        let (tracer, (deleters, plan, views, claims, doubtful)) =
             (Tracer::new(dossier, trips), Default::default());
-        let mut planner = Planner { dossier, me, trips, tracer, plan, views, claims, doubtful };
-        let own = planner.part_for(&version)?;
+        let mut planner =
+            Planner { dossier, me, trips, tracer, deleters, plan, views, claims, doubtful };
+        let held = version.held_part(dossier.graph());
+        let own = planner.part_for(&held)?;
+        if held != version {
+            planner.require_texts_before(&files)?;
+            planner.plan.notes.push(LACKED_WORK.into());
+            planner.plan.lacked = Some(version);
+        }
         if planner.plan.parts[own].taken_in.iter().any(|&[_, last]| !dossier.now().counts(last)) {
             planner.plan.notes.push(EXCLUDED_IMPORT.into());
         }
@@ -102,14 +119,17 @@ impl FolderPlan {
         parts.sort_by_key(|it| it.operations.count(author.graph()));
         for (index, part) in parts.into_iter().enumerate() {
             let first = author.graph().end();
-            let for_next_part = (index + 1 < count).then(|| author.recorder().clone());
+            let unlimited = author.recorder().clone();
             author.recorder().planned_on(&part.operations);
             author.recorder().planned_with(part.taken_in.clone());
+            author.recorder().planned_before_excluding(part.excluded_since.clone());
             author.revise(&part.edits)?;
-            part.signed = first..author.graph().end();
-            if let Some(unlimited) = for_next_part {
-                *author.recorder() = unlimited;
+            *author.recorder() = unlimited;
+            // These say that the colleagues' changes have been seen, so no planned edit may follow them.
+            for splice in part.seconded.iter().filter(|_| index + 1 == count) {
+                author.replace(splice, "")?;
             }
+            part.signed = first..author.graph().end();
         }
         Ok(())
     }
@@ -129,7 +149,7 @@ impl FolderPlan {
             let mut files = Vec::new();
             for (file, basis) in part.files.iter().zip(part.bases(dossier)) {
                 files.push((file.name.clone(), basis.clone()));
-                let is_the_folders = imports.is_empty();
+                let is_the_folders = imports.is_empty() && self.lacked.is_none();
                 bases.push((
                     file.index,
                     if is_the_folders { basis } else { basis.in_version(version.clone()) },
@@ -145,7 +165,7 @@ impl FolderPlan {
             imported: Imported { unchanged, changed: self.changed, caveat },
             notes: self.notes,
             taken_back: self.taken_back,
-            version: imports[0].0.version.clone(),
+            version: self.lacked.unwrap_or_else(|| imports[0].0.version.clone()),
         };
         (imported, imports)
     }
@@ -182,17 +202,38 @@ impl Planner<'_> {
         }
         let graph = self.dossier.graph();
         let (operations, taken_in) = (version.operations(graph)?, version.imported(graph)?);
-        self.views.push(self.dossier.at(operations.clone()));
+        let (then, now) = (self.dossier.at(operations.clone()), self.dossier.now());
+        let last_counted = |id| Some(graph.branch(id).op_at(then.counted(id).next_back()?.end - 1));
+        let lasts =
+            operations.branches().filter_map(last_counted).chain(taken_in.iter().map(|it| it[1]));
+        let excluded_since = graph.cut_of(lasts.filter(|&it| !now.counts(it)));
+        self.views.push(then);
         let (version, edits, files) = (version.clone(), Vec::new(), Vec::new());
         self.plan.parts.push(Part {
             version,
             operations,
             taken_in,
+            excluded_since,
             edits,
+            seconded: Vec::new(),
             files,
             signed: Op(0)..Op(0),
         });
         Ok(self.views.len() - 1)
+    }
+
+    /// Fails unless the work that is lacking of the folder's version made no difference to what these files began as.
+    fn require_texts_before(&mut self, files: &[FolderFile]) -> Result<(), Problem> {
+        let hasher = FolderHasher::of(&FolderOwner::of(self.dossier)?)?;
+        for FolderFile { basis, hash_before, .. } in files {
+            if let Some(basis) = basis.as_ref().filter(|it| it.own_version().is_err()) {
+                let text = self.dossier.spell(&self.start_at(basis)?.chars);
+                if *hash_before != Some(hasher.hash(text.replace(steers_direction, ""))) {
+                    return Err(unknown());
+                }
+            }
+        }
+        if files.is_empty() { Err(unknown()) } else { Ok(()) }
     }
 
     fn start_at(&mut self, basis: &Basis) -> Result<Start, Problem> {
@@ -264,12 +305,19 @@ impl Planner<'_> {
         };
         let root = start.document.root;
         self.claims.add(name, Some(root))?;
-        let Merge { rewrite, held, adopted, .. } = self.merge(&start, &file)?;
+        let Merge { rewrite, held, adopted, deleted_already, .. } = self.merge(&start, &file)?;
         let part = &mut self.plan.parts[start.part];
         part.taken_in.extend(insertions_of(self.dossier, &adopted));
         part.files.push(PlannedFile { index, name: file.name.clone(), kept: Some((root, held)) });
         if let Some(rewrite) = rewrite {
             part.edits.push(Revision::Rewrite(rewrite));
+            for mut chars in deleted_already {
+                let deleters = self.deleters.get_or_init(|| now.deleters());
+                chars.retain(|&it| deleters.of(it).map(|key| key != self.me).min() == Some(true));
+                let deleted = self.dossier.within_insertions(chars.iter().map(|&it| it..it + 1));
+                part.seconded
+                    .extend(chars.first().map(|&it| Splice { deleted, anchor: Anchor::after(it) }));
+            }
             self.plan.notes.extend(fate_of(
                 &start.document,
                 &file.name,

@@ -27,6 +27,8 @@ pub(super) struct Merge {
     pub adopted: Vec<Char>,
     /// Those again that are of changes of which nothing is left in the present text.
     pub deleted_since: Vec<Char>,
+    /// The words that it deletes from lines which read as the file does already, each in reading order.
+    pub deleted_already: Vec<Vec<Char>>,
 }
 
 /// A character that is in the file's basis or the present text, or may be from an earlier import.
@@ -73,6 +75,7 @@ impl Merge {
         let (mut chars, mut changes, mut done) = (Vec::new(), Vec::new(), 0);
         let all = with_heads(&old, diff::changes_between(&old, &new));
         let made = alignment.find_made(&all);
+        merge.deleted_already = alignment.deleted_already(&all, &made);
         for (Change { at, delete, insert }, made) in all.into_iter().zip(made) {
             let stretch = at as usize..(at + delete) as usize;
             chars.extend(&basis[done..stretch.start]);
@@ -212,6 +215,39 @@ impl<'a> Alignment<'a> {
             made.take_if(|_| self.basis[stretch(change)].iter().any(&mut lives_on));
         }
         made
+    }
+
+    /// See [`Merge::deleted_already`].
+    fn deleted_already(&self, changes: &[Change], made: &[Option<Vec<Char>>]) -> Vec<Vec<Char>> {
+        let adopted = BTreeSet::from_iter(made.iter().flatten().flatten());
+        let (mut deleted, mut unmade) = (BTreeMap::new(), BTreeSet::new());
+        for (index, (Change { at, delete, .. }, made)) in changes.iter().zip(made).enumerate() {
+            let (start, end) = (*at as usize, (at + delete) as usize);
+            if made.is_some() {
+                deleted
+                    .extend(self.basis[start..end].iter().map(|&it| (self.cells[it].char, index)));
+            } else {
+                let around = &self.basis[start.saturating_sub(1)..self.basis.len().min(end + 1)];
+                unmade.extend(around.iter().map(|&it| self.cells[it].char));
+            }
+        }
+        let agrees = |Cell { char, is_in_basis, is_shown }: &Cell| {
+            let is_in_file = adopted.contains(char) || *is_in_basis && !deleted.contains_key(char);
+            is_in_file == *is_shown && !unmade.contains(char)
+        };
+        let is_newline = |it: &Cell| self.dossier.graph().chars(it.char..it.char + 1).eq(['\n']);
+        let lines = self.cells.split(|it| it.is_shown && is_newline(it));
+        let mut words = Vec::new();
+        for line in lines.filter(|it| it.iter().all(agrees)) {
+            let gone = Vec::from_iter(line.iter().filter(|it| it.is_in_basis && !it.is_shown));
+            // A line break is deleted with records that say what became of its line.
+            if !gone.iter().any(|it| is_newline(it)) {
+                let parts =
+                    gone.chunk_by(|one, next| deleted.get(&one.char) == deleted.get(&next.char));
+                words.extend(parts.map(|part| part.iter().map(|it| it.char).collect()));
+            }
+        }
+        words
     }
 
     /// If a stretch of the basis has been replaced by this text already, the characters that spell it.

@@ -43,6 +43,8 @@ pub struct Recorder {
     is_planned: bool,
     /// See [`Recorder::planned_with`].
     also_planned: Vec<[Op; 2]>,
+    /// See [`Recorder::planned_before_excluding`].
+    excluded_since: Cut,
     /// The tips that have been recorded since `prev`, by colleague.
     recorded: BTreeMap<Key, Vec<Op>>,
     /// The first character of each sentence that has been marked since `prev`.
@@ -61,6 +63,7 @@ impl Recorder {
             watched_since: None,
             is_planned: false,
             also_planned: Vec::new(),
+            excluded_since: Cut::default(),
             recorded,
             marked,
             has_recorded_all: false,
@@ -92,6 +95,11 @@ impl Recorder {
         self.also_planned = stretches;
     }
 
+    /// Says that the excluded edits in this cut still counted in the text on which the plan was made.
+    pub fn planned_before_excluding(&mut self, edits: Cut) {
+        self.excluded_since = edits;
+    }
+
     /// The end of what the author has seen of a branch, in a sentence which it last changed at `seq`.
     fn end_seen(&self, dossier: &Dossier, branch: BranchId, seq: u32) -> u32 {
         let graph = &dossier.graph;
@@ -99,7 +107,15 @@ impl Recorder {
             (graph.position(first).1..graph.end_reached(last, branch)).contains(&seq)
         };
         let end = self.version.end(branch);
-        if seq >= end && self.also_planned.iter().any(holds) { seq + 1 } else { end }
+        let was_counted = || {
+            seq < self.excluded_since.end(branch)
+                && !dossier.verdicts.counts(graph, graph.branch(branch).op_at(seq))
+        };
+        if seq >= end && (self.also_planned.iter().any(holds) || was_counted()) {
+            seq + 1
+        } else {
+            end
+        }
     }
 
     /// Says that the author has just watched everything from `op` on arrive. Keystrokes that merely
@@ -161,13 +177,14 @@ impl Recorder {
         }
         for sentence in sentences {
             let stretch = excerpt.narrow(dossier, sentence, reader).filter(|it| !it.is_crowded)?;
-            let changed =
-                stretch.contributions(&stretch.surroundings_of(&excerpt, sentence..sentence + 1));
-            let changed = Vec::from_iter(stretch.branches.iter().copied().zip(changed));
+            let cells = stretch.surroundings_of(&excerpt, sentence..sentence + 1);
+            let changed = stretch.contributions(&cells);
+            let mut changed = Vec::from_iter(stretch.branches.iter().copied().zip(changed));
             let is_aware = changed.iter().all(|&(branch, Contribution { last_counted, .. })| {
                 last_counted.is_none_or(|(seq, _)| self.has_shown(dossier, branch, seq))
             });
             let is_overtaken = self.is_overtaken(dossier, &changed);
+            self.count_as_planned(&stretch, &cells, &mut changed);
             contributions.extend(changed);
             // Whoever deletes a moved sentence must say whether they knew of another copy, wherever that is.
             let mut moves = stretch.notes.iter().filter_map(|it| dossier.move_of(it.1));
@@ -201,6 +218,30 @@ impl Recorder {
         Some(contributions)
     }
 
+    /// Counts the changes to some cells that were [excluded only after the plan](Self::planned_before_excluding),
+    /// so that the author's wording is read with them.
+    fn count_as_planned(
+        &self,
+        stretch: &Stretch,
+        cells: &Range<usize>,
+        changed: &mut [(BranchId, Contribution)],
+    ) {
+        if !changed.iter().any(|it| self.was_excluded_since(it)) {
+            return;
+        }
+        for row in stretch.rows_in(cells).filter(|it| !it.counts) {
+            let (branch, contribution) = &mut changed[row.slot];
+            if let Some(seen) = row.during(0..self.excluded_since.end(*branch)) {
+                let last_counted = contribution.last_counted.max(Some(seen.last()));
+                *contribution = Contribution { last_counted, first_excluded: None };
+            }
+        }
+    }
+
+    fn was_excluded_since(&self, &(branch, it): &(BranchId, Contribution)) -> bool {
+        it.first_excluded.is_some_and(|seq| seq < self.excluded_since.end(branch))
+    }
+
     /// The marks that keep a sentence marked whatever is typed in it, unless that takes more steps to
     /// tell than the reader has left.
     fn marks_due(
@@ -230,14 +271,14 @@ impl Recorder {
     }
 
     /// Whether the author's log already sees one of these changes, though their plan was made without
-    /// it. No record can take that back, so only a mark can say that the result is a merge.
+    /// it, or the other way round. No record can mend that, so only a mark can say that the result is a merge.
     fn is_overtaken(&self, dossier: &Dossier, changed: &[(BranchId, Contribution)]) -> bool {
         let is_unplanned = |&(branch, it): &(BranchId, Contribution)| {
             let planned = self.version.end(branch);
             it.last_counted.is_some_and(|(seq, _)| seq >= self.end_seen(dossier, branch, seq))
                 && self.horizon(dossier, branch) > planned
         };
-        self.is_planned && changed.iter().any(is_unplanned)
+        self.is_planned && changed.iter().any(|it| is_unplanned(it) || self.was_excluded_since(it))
     }
 
     /// A colleague's mark or choice may yet be excluded, and would then leave the author as a witness
