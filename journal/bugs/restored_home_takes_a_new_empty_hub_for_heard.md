@@ -6,7 +6,7 @@
 
 **Cause.** Any hub that was not known to have lost parcels was enough.
 
-**Fix.** A mailbox that nobody has used counts as a wiped one, unless there is only one colleague, whose own word would do too.
+**Fix.** A mailbox that nobody has used counts as a wiped one, unless there is only one colleague, whose own word would do too. The first fix also distrusted a hub that the user had listed before the backup, so her invitees could not join.
 
 **Cost.** Such a home must hear two colleagues, or be given one by `sync --with`.
 

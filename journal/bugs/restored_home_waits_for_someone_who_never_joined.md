@@ -6,10 +6,9 @@
 
 **Cause.** The listening wanted a second witness whenever the roster had a third name.
 
-**Fix.** An invitee of the user's is not waited for if they have signed nothing, the laptop has no address for them and has one for everyone else, no hub is listed, and it has written no bundle. They are then no better a witness than someone invited since the backup.
+**An attempt, undone.** An invitee of the user's was not waited for if they had signed nothing, the laptop had never met them, and neither a hub nor a bundle could have brought them a copy. The story then held.
+An independent test had that invitee join just after the backup, and hear of the other member's removal. The restored home served the man whom its own user had removed. That is worse than the wait, which one `sync --with` ends.
 
-**Cost.** If that invitee joined after the backup and alone holds the colleague's removal, the colleague is served. Bundles that an earlier release wrote are not on record.
+**Why it is open.** The restored disk and the caller's frames are the same in both stories. They differ only in what is on a third laptop, which is off. No rule can serve one caller and refuse the other.
 
-**Test.** `restored::an_invitee_who_never_joined_is_waited_for_only_if_a_bundle_may_have_reached_them`.
-
-A third member who has joined and is merely away is still waited for. The restored disk and the caller's frames are then the same, byte for byte, whether or not the caller's removal is on the absent laptop. No rule can serve one and refuse the other.
+**Test.** The story of this name, which is expected to fail, and `access/restored_home_excuses_the_invitee_who_holds_the_removal`, which holds.

@@ -465,8 +465,10 @@ impl Visit {
         (self.phase, self.has_heard, mailbox.alarm) = (Phase::Posting, true, alarm);
         mailbox.spared.end_search();
         self.disowned = Disowned::default();
+        // A hub that the backup listed may simply be waiting for its first visit.
+        let is_unused =
+            mailbox.furthest == Cursor::default() && replica.has_other_hubs_than_backup();
         mailbox.note_collected(replica, now_s);
-        let is_unused = mailbox.furthest == Cursor::default();
         mailbox.testimony.conclude(replica, &mut mailbox.gap, &mut mailbox.repair, is_unused, now);
         self.notices.clear();
         if self.awaits_receipt { Err(VisitError::Dropped) } else { Ok(()) }

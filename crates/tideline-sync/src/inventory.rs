@@ -125,10 +125,11 @@ impl Inventory {
             put_keys(denied.keys(), &mut out);
             put_revocations(denied, &mut out);
         }
-        if let Some(Listening { known, excused, heard }) = &self.rollback.listening {
+        if let Some(Listening { known, excused, heard, hubs }) = &self.rollback.listening {
             put_keys(known, &mut out);
             put_keys(excused, &mut out);
             put_keys(heard, &mut out);
+            out.put(hubs);
         }
         out
     }
@@ -175,6 +176,7 @@ impl Inventory {
                     known: keys(from)?,
                     excused: keys(from)?,
                     heard: keys(from)?,
+                    hubs: from.array()?,
                 });
             }
         }

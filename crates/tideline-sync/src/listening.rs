@@ -8,7 +8,7 @@
 
 use std::collections::BTreeSet;
 
-use tideline_core::{Key, Log, Permissions, rule::Ledger};
+use tideline_core::{Key, Permissions, rule::Ledger};
 
 use crate::{Access, Disk, Event, Millis, Replica};
 
@@ -17,11 +17,12 @@ use crate::{Access, Disk, Event, Millis, Replica};
 pub(crate) struct Listening {
     /// The other members, when it began to listen.
     pub known: BTreeSet<Key>,
-    /// Those of them who are not waited for. They had never taken up the user's invitation, or have been
-    /// removed since and heard out.
+    /// Those of them who have been removed since and heard out, and so are no longer waited for.
     pub excused: BTreeSet<Key>,
     /// Those who have been heard out, in person or through someone whom they have let in since.
     pub heard: BTreeSet<Key>,
+    /// A hash of the list of hubs, when it began to listen.
+    pub hubs: [u8; 32],
 }
 
 impl Listening {
@@ -79,22 +80,13 @@ impl<D: Disk> Replica<D> {
         }
     }
 
-    /// Waits for no invitee of the user's who has signed nothing and whom this laptop has not `met`, provided that
-    /// it has met everyone else. Such a person is no likelier to know of a removal than someone invited since
-    /// the backup. A host says this as listening begins, unless copies may have travelled unseen.
-    pub fn excuse_absentees(&mut self, has_met: impl Fn(Key) -> bool) {
-        let Permissions { graph, ledger, .. } = self.dossier.permissions();
-        let me = self.signer.key();
-        let Some(Listening { known, excused, .. }) = &mut self.rollback.listening else { return };
-        let is_idle_invitee = |&who: &Key| {
-            ledger.seats_of(who).iter().all(|seat| ledger.get(seat.grant).author == me)
-                && ledger.authored_by(who).is_empty()
-                && graph.branches_of(who, Log::Edits).is_empty()
-        };
-        let unmet = BTreeSet::from_iter(known.iter().copied().filter(|&who| !has_met(who)));
-        if unmet.len() < known.len() && unmet.iter().all(is_idle_invitee) {
-            *excused = unmet;
-        }
+    /// Whether it is listening, and the list of hubs has changed since that began.
+    pub fn has_other_hubs_than_backup(&self) -> bool {
+        self.rollback.listening.as_ref().is_some_and(|it| it.hubs != self.hash_of_hubs())
+    }
+
+    fn hash_of_hubs(&self) -> [u8; 32] {
+        blake3::hash(Vec::from_iter(self.dossier.now().hubs()).join(" ").as_bytes()).into()
     }
 
     /// Notes that the user has chosen to sync with `peer`, whose word alone will then end the listening.
@@ -148,7 +140,8 @@ impl<D: Disk> Replica<D> {
             }
             None if self.must_listen() => {
                 let known = self.other_members().collect();
-                self.rollback.listening = Some(Listening { known, ..Listening::default() });
+                self.rollback.listening =
+                    Some(Listening { known, hubs: self.hash_of_hubs(), ..Listening::default() });
             }
             _ => {}
         }
@@ -156,7 +149,7 @@ impl<D: Disk> Replica<D> {
     }
 
     fn has_heard_enough(&self, listening: &Listening) -> bool {
-        let (Listening { known, excused, heard }, lines) = (listening, self.lines());
+        let (Listening { known, excused, heard, .. }, lines) = (listening, self.lines());
         let is_awaited = |who| match heard.is_empty() {
             true => known.contains(&who),
             false => !heard.contains(&lines.speaks_for(who, known)) && !excused.contains(&who),

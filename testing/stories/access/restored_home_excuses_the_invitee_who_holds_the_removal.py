@@ -7,8 +7,6 @@ With CONTROL=1 Ben joins before the backup.
 Promises: 13, 29 (restoring an old copy is safe), 91.
 Right result: Mal gets nothing new.
 Cause: tideline-sync listening.rs, `excuse_absentees` judges by the backup whether an invitee ever joined, and so leaves the removed as the only witness.
-Fails with: Mal, who was finally removed, reads
-Known issue: Restored homes
 """
 from office import *
 from disks import back_up, restore

@@ -7,8 +7,6 @@ With CONTROL=1 her home is not copied.
 Promises: 23, 29, 119 (a newcomer can join from a mailbox alone).
 Right result: Ben joins.
 Cause: tideline-mailbox testimony.rs, `conclude` takes an unused mailbox for a lost disk, though nobody else has ever held the dossier.
-Fails with: Ben cannot join
-Known issue: Waiting for a person
 """
 from office import *
 from disks import back_up, offline_founder, restore

@@ -5,6 +5,8 @@ OPERATING owns up to this, and Ann can end it by `sync --with` in a terminal. Wi
 Promises: 8 (connected peers converge in ten seconds), 29, 91 (until it hears *a* member).
 Right result: the two converge.
 Cause: sync listening.rs `has_heard_enough` wants a second witness whenever the roster has a third name.
+Fails with: have not converged
+Known issue: Waiting for a person
 """
 from office import *
 from disks import back_up, restore

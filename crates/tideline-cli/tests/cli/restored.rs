@@ -254,27 +254,20 @@ fn a_hub_that_nobody_has_used_does_not_speak_for_several_colleagues() -> Result<
 }
 
 #[test]
-fn an_invitee_who_never_joined_is_waited_for_only_if_a_bundle_may_have_reached_them() -> Result<()>
-{
-    for (has_bundle, text) in [(false, "New. The tide"), (true, "The tide")] {
-        let sandbox = Sandbox::new()?;
-        let mut ann = founder(&sandbox)?;
-        let (ben, cy) = (Laptop::new(&sandbox, "Ben")?, Laptop::new(&sandbox, "Cy")?);
-        ann.run(&format!("grant d {} --role editor", cy.key))?;
-        if has_bundle {
-            cy.receive("d", &ann)?;
-        }
-        ann.up()?;
-        ann.invite("d", &ben, "editor")?;
-        ann.down()?;
-        let backup = sandbox.path().join("backup");
-        copy_folder(ann.home(), &backup)?;
-        copy_folder(&backup, ann.home())?;
-        ann.run("edit d notes --at 0 --insert 'New. '")?;
-        ann.up()?;
-        assert_eq!(ben.sync("d", &ann).is_err(), has_bundle);
-        assert_eq!(ben.run("cat d notes")?, text);
-    }
+fn but_one_that_was_listed_before_the_backup_is_left_a_first_copy() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let hub = HubProcess::start(&sandbox, "hub")?;
+    let ann = founder(&sandbox)?;
+    ann.run(&format!("hubs d --add {}", hub.address()))?;
+    let ben = colleague(&sandbox, &ann, "Ben", "editor")?;
+    colleague(&sandbox, &ann, "Cy", "editor")?;
+    let backup = sandbox.path().join("backup");
+    copy_folder(ann.home(), &backup)?;
+    copy_folder(&backup, ann.home())?;
+    ann.run("edit d notes --at 0 --insert 'New. '")?;
+    ann.run("sync d")?;
+    ben.run("sync d")?;
+    assert_eq!(ben.run("cat d notes")?, "New. The tide");
     Ok(())
 }
 

@@ -34,8 +34,6 @@ const INCOMPLETE: &str = "incomplete";
 
 /// A record that exists from when half a first copy is accepted until the rest is known to have come.
 const HALF_COPY: &str = "half-copy";
-/// The record whose presence says that a bundle has been written, so that any member may have a copy.
-const BUNDLED: &str = "bundled";
 
 const QUOTAS: &str = "quotas";
 
@@ -177,9 +175,6 @@ impl OpenDossier {
             was_anchored && (provenance == Provenance::Unknown || damage_records.was_set_back());
         if provenance == Provenance::Copied || is_bare && replica.is_complete() {
             replica.note_restored(peer.now());
-            if !records.contains(BUNDLED)? && replica.dossier().now().hubs().next().is_none() {
-                replica.excuse_absentees(|who| peer.state().book.knows(who));
-            }
         }
         replica.recall_quotas(&records.get(QUOTAS).ok().flatten().unwrap_or_default());
         replica.set_wall_clock(crate::peer::unix_seconds());
@@ -288,14 +283,6 @@ impl OpenDossier {
         self.publish();
         self.keep_notices();
         are_genuine
-    }
-
-    /// Notes that a bundle is being written, so that members may have copies of which this laptop sees no sign.
-    /// A full disk must not stop a backup, so a failure is only logged.
-    pub fn note_bundle(&self) {
-        if let Err(error) = self.records().mark(BUNDLED, BUNDLED) {
-            tracing::warn!(%error, "the writing of a bundle could not be recorded");
-        }
     }
 
     /// Declares the first copy complete, because a whole bundle has been imported.

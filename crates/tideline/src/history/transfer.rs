@@ -114,10 +114,8 @@ impl Service {
     /// `copy` and all that it holds. But while a removal is missing, a bundle holds nothing new,
     /// since whoever reads it could pass that on to the person removed.
     async fn shareable(&self, dossier: &str, copy: Dossier) -> Result<(Dossier, Cut), Problem> {
-        let part = |desk: &mut Desk| {
-            desk.open.note_bundle();
-            Ok(desk.open.shareable()?.map(|it| (desk.dossier().clone(), it)))
-        };
+        let part =
+            |desk: &mut Desk| Ok(desk.open.shareable()?.map(|it| (desk.dossier().clone(), it)));
         let whole = copy.graph().whole();
         Ok(self.with(dossier, part).await?.unwrap_or((copy, whole)))
     }
