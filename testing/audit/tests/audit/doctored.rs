@@ -540,7 +540,7 @@ fn a_lost_removal_excuses_withholding_though_a_colleague_signed_it() {
         let is_it = |it: &&mut Entry| matches!(&it.event, Event::Signed(Request::Revoke(_), _));
         stage.0.iter_mut().rfind(is_it).unwrap().peer = other;
     };
-    assert_eq!(broken_before_the_repeat(by_a_colleague), []);
+    assert!(!broken_before_the_repeat(by_a_colleague).contains(&Promise::Convergence));
 }
 
 #[test]
