@@ -1,11 +1,13 @@
-# A backup passes for whole across a gap at the hub
+# A backup passed for whole across a gap at the hub
 
-**How it showed.** Work expired at a hub before a laptop collected it. `status` said that the copy may lack work, yet its bundle claimed the whole history and passed `verify`.
+**How it showed.** `status` said "may lack work", while the backup said "the whole history" and passed.
 
 **Who found it.** An independent test of the operator's tools.
 
-**Cause.** A bundle's extent takes no account of a gap in a mailbox.
+**Cause.** A bundle's extent never asked the mailboxes.
 
-**Fix.** None yet.
+**Fix.** Both now read [one account of what a copy lacks](../lacks.md).
+
+**Cost.** Backups fail until the gap is answered or given up.
 
 **Test.** The story `wrong/backup_passes_for_whole_across_a_gap_at_the_hub`.

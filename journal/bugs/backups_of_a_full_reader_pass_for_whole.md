@@ -1,11 +1,13 @@
-# The backups of a reader with a full disk pass for whole
+# Backups of a reader with a full disk passed for whole
 
-**How it showed.** An always-on reader turned work away for want of room. Its nightly bundle, written to another disk, claimed the whole history and passed `verify`, though `status` said that work was waiting. Nothing was killed.
+**How it showed.** It turned work away, and its backups to another disk passed every night.
 
 **Who found it.** An independent test of the operator's tools.
 
-**Cause.** A bundle's extent takes no account of work that waits at a hub. Work that a direct sync refused is remembered only in a record, and a full disk does not take that either.
+**Cause.** The mailboxes were not asked, and what a direct sync had refused was kept only in a record, which the full disk did not take.
 
-**Fix.** None yet.
+**Fix.** Both are in the [one account of what a copy lacks](../lacks.md), and are kept in memory.
+
+**Cost.** A peer that is restarted on a disk with no room forgets them until its next sync.
 
 **Test.** The story `wrong/backups_of_a_full_reader_pass_for_whole`.

@@ -1,11 +1,13 @@
-# The backups of a removed admin's reader go stale in silence
+# Backups of a removed admin's reader went stale in silence
 
-**How it showed.** An always-on reader lost its place because the admin who let it in was removed. `status` said that its copy stops here, yet its bundles claimed the whole history and passed `verify`.
+**How it showed.** The reader's grant fell with its granter. It was told so, and its backups passed for ever.
 
 **Who found it.** An independent test of the operator's tools.
 
-**Cause.** A bundle is labelled `stopped` only if the roster has a standing for its maker. Someone whose only grant has fallen has none, like an outsider who has read a backup.
+**Cause.** The extent `stopped` needed a standing, and a grant that falls leaves none.
 
-**Fix.** None yet.
+**Fix.** It is enough that the ledger names a key which has no role.
 
-**Test.** The story `wrong/backups_of_a_removed_admins_reader_go_stale_in_silence`.
+**Cost.** None.
+
+**Test.** The story `wrong/backups_of_a_removed_admins_reader_go_stale_in_silence`, and `backups::the_backups_of_a_reader_fail_once_its_grant_has_fallen_with_its_granter`.

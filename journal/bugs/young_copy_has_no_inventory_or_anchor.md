@@ -8,7 +8,7 @@ a running peer that had joined a dossier, and had taken nothing since, was not k
 **Fix.** Both are written as soon as the log has its first block, and a lost `.anchored` file is made again at the next load. `accept-loss --half-copy` also removed the record
 before it had saved that the copy must listen first, and now saves that first.
 
-**Cost.** About ten syncs, once for each dossier. Half a copy that loses every record is taken for a restored one, and no longer says that it is a part.
+**Cost.** About ten syncs, once for each dossier. [Half a copy that lost every record](half_a_copy_without_its_records_passes_for_whole.md) needed a further fix.
 
 **Test.** `soundness::half_a_copy_whose_peer_is_killed_at_once_stays_a_part_though_its_record_is_lost` and `restored::a_backup_that_was_taken_just_after_the_first_copy_is_known_for_one`.
 

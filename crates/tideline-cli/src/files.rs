@@ -4,27 +4,40 @@ use std::{
     collections::BTreeSet,
     fs::{self, File, Permissions},
     io::{self, Write},
-    os::unix::fs::PermissionsExt,
+    os::{
+        fd::AsRawFd,
+        unix::fs::{OpenOptionsExt, PermissionsExt},
+    },
     path::{Path, PathBuf},
 };
 
-use tempfile::{NamedTempFile, TempPath};
+use rustix::fs::{AtFlags, CWD, linkat};
+use tempfile::TempPath;
 use tideline_api::{Kind, Problem};
 
 use crate::leftovers::{DRAFT_PREFIX, Leftovers};
 
-/// A file for a user, under a hidden name until it is whole. If it is dropped, nothing has changed.
+/// A file for a user, which gets its name only once it is whole. If it is dropped, nothing has changed.
 pub struct Draft {
-    file: NamedTempFile,
+    file: File,
+    /// Its hidden name, if it needs one. A file with none vanishes even if the process is killed.
+    hidden: Option<TempPath>,
     target: PathBuf,
     may_replace: bool,
 }
 
 /// A [`Draft`] that is whole on the disk, and has only to be given its name.
 pub struct Finished {
-    path: TempPath,
+    whole: Whole,
     target: PathBuf,
     may_replace: bool,
+}
+
+enum Whole {
+    /// It lasts only while it is open.
+    Nameless(File),
+    /// It is closed, since an export can have more files than may be open at once.
+    Hidden(TempPath),
 }
 
 impl Draft {
@@ -33,7 +46,20 @@ impl Draft {
         if target.symlink_metadata().is_ok() {
             return Err(file_problem(target, &io::ErrorKind::AlreadyExists.into()));
         }
-        Self::beside(target, Permissions::from_mode(0o600), false)
+        Leftovers::lock().enter(folder_of(target))?;
+        let nameless = File::options()
+            .read(true)
+            .write(true)
+            .mode(0o600)
+            .custom_flags(libc::O_TMPFILE)
+            .open(folder_of(target));
+        match nameless {
+            Ok(file) if path_of(&file).exists() => {
+                Ok(Self { file, hidden: None, target: target.to_owned(), may_replace: false })
+            }
+            // FAT and most network drives have no nameless files.
+            _ => Self::beside(target, Permissions::from_mode(0o600), false),
+        }
     }
 
     /// Begins a file that takes the place and the permissions of any that is there.
@@ -44,7 +70,7 @@ impl Draft {
         let draft = Self::beside(target, Permissions::from_mode(0o666), true)?;
         if let Ok(old) = fs::metadata(target) {
             // A stick's file system may have no permissions to set.
-            _ = draft.file.as_file().set_permissions(old.permissions());
+            _ = draft.file.set_permissions(old.permissions());
         }
         Ok(draft)
     }
@@ -58,23 +84,29 @@ impl Draft {
             .tempfile_in(folder_of(target));
         let file = file.map_err(|error| file_problem(target, &error))?;
         leftovers.add(file.path());
-        Ok(Self { file, target: target.to_owned(), may_replace })
+        let (file, hidden) = file.into_parts();
+        Ok(Self { file, hidden: Some(hidden), target: target.to_owned(), may_replace })
     }
 
     pub fn write(&mut self, bytes: &[u8]) -> Result<(), Problem> {
-        self.file.as_file().write_all(bytes).map_err(|error| file_problem(&self.target, &error))
+        self.file.write_all(bytes).map_err(|error| file_problem(&self.target, &error))
     }
 
     /// Another handle, by which to read what has been written.
     pub fn reopen(&self) -> Result<File, Problem> {
-        File::open(self.file.path()).map_err(|error| file_problem(&self.target, &error))
+        File::open(self.hidden.as_ref().map_or_else(|| path_of(&self.file), |it| it.to_path_buf()))
+            .map_err(|error| file_problem(&self.target, &error))
     }
 
-    /// Waits for the disk, and closes the file.
+    /// Waits for the disk.
     pub fn finish(self) -> Result<Finished, Problem> {
-        let Self { file, target, may_replace } = self;
-        file.as_file().sync_all().map_err(|error| file_problem(&target, &error))?;
-        Ok(Finished { path: file.into_temp_path(), target, may_replace })
+        let Self { file, hidden, target, may_replace } = self;
+        file.sync_all().map_err(|error| file_problem(&target, &error))?;
+        Ok(Finished {
+            whole: hidden.map_or(Whole::Nameless(file), Whole::Hidden),
+            target,
+            may_replace,
+        })
     }
 }
 
@@ -93,7 +125,16 @@ impl Finished {
     }
 
     fn rename(self) -> Result<(), Problem> {
-        let Self { path, target, may_replace } = self;
+        let Self { whole, target, may_replace } = self;
+        let path = match whole {
+            Whole::Hidden(path) => path,
+            Whole::Nameless(file) => {
+                let linked = linkat(CWD, path_of(&file), CWD, &target, AtFlags::SYMLINK_FOLLOW);
+                // Its count of names must be durable too.
+                let synced = linked.map_err(io::Error::from).and_then(|()| file.sync_all());
+                return synced.map_err(|error| file_problem(&target, &error));
+            }
+        };
         let named =
             if may_replace { path.persist(&target) } else { path.persist_noclobber(&target) };
         // The file systems of some sticks cannot rename exclusively.
@@ -122,6 +163,11 @@ fn sync_folder(folder: &Path) -> Result<(), Problem> {
         }
         outcome => outcome.map_err(|error| file_problem(folder, &error)),
     }
+}
+
+/// The path by which this process reaches a file that it has open.
+fn path_of(file: &File) -> PathBuf {
+    format!("/proc/self/fd/{}", file.as_raw_fd()).into()
 }
 
 fn folder_of(path: &Path) -> &Path {

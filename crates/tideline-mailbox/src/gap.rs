@@ -61,8 +61,14 @@ impl Gap {
 
     /// Whether members' parcels are gone or unreadable, and nobody has answered for them.
     pub fn may_lack_work(&self, is_member: impl Fn(Key) -> bool) -> bool {
-        self.doubt.as_ref().is_some_and(|it| it.has_lost)
-            || self.unreadable.keys().copied().any(is_member)
+        self.missed(is_member).next().is_some()
+    }
+
+    /// The last of the members' parcels that are gone, and each member's last that is unreadable, if nobody
+    /// has answered for them.
+    pub fn missed(&self, is_member: impl Fn(Key) -> bool) -> impl Iterator<Item = Serial> {
+        let lost = self.doubt.iter().filter(|it| it.has_lost).map(|it| it.through);
+        lost.chain(self.unreadable.iter().filter(move |it| is_member(*it.0)).map(|it| *it.1))
     }
 
     /// Whether a colleague may have left the hub for good.

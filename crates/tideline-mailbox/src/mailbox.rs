@@ -162,6 +162,9 @@ impl Mailbox {
         if is_behind && page.has_lost {
             self.gap.note_lost(page.lost_through);
         }
+        if page.has_lost_any && !page.has_lost {
+            self.strangers.note_lost_after(self.cursor.serial);
+        }
         // The report that asked for an answer may be among what is gone.
         let may_lack_report = page.is_restart || page.lost_through > self.coverage.lost_through;
         let has_lapsed = self.coverage.note_loss(page.lost_through);
@@ -254,6 +257,14 @@ impl Mailbox {
         true
     }
 
+    /// The parcel to go back to, if a member's pack may build on [some that were not taken](crate::spared).
+    pub(crate) fn take_first_spared<D: Disk>(&mut self, replica: &Replica<D>) -> Option<Serial> {
+        let unasked =
+            void_guests(replica).filter(|it| self.asked.posters.binary_search(it).is_err());
+        let guests = self.spared.wants_disowned().then(|| self.strangers.first_of(unasked));
+        self.spared.take_wanted().into_iter().chain(guests.flatten()).min()
+    }
+
     /// Whom a request would name now.
     pub(crate) fn to_ask<D: Disk>(&self, replica: &Replica<D>) -> Asked {
         let members = audience(replica).keys().iter().copied().map(poster_hint).collect();
@@ -261,7 +272,8 @@ impl Mailbox {
         if self.spared.wants_disowned() && replica.is_complete() {
             let shunned = self.repair.doubts.iter().filter(|&&key| self.shuns(replica, key));
             let room = limits::RECIPIENTS - posters.len();
-            posters.extend(shunned.copied().map(poster_hint).take(room));
+            posters
+                .extend(shunned.copied().map(poster_hint).chain(void_guests(replica)).take(room));
         }
         Asked { posters: posters.into_iter().collect(), members }
     }
@@ -363,6 +375,16 @@ impl Mailbox {
 pub(crate) fn colleagues<D: Disk>(replica: &Replica<D>) -> impl Iterator<Item = Key> {
     let members = replica.dossier().permissions().roster.members().map(|(key, _)| key);
     members.filter(|&key| key != replica.owner() && replica.access(key) == Access::Member)
+}
+
+/// Those who were let in only by grants that fell with their author's seat, and so have no standing.
+fn void_guests<D: Disk>(replica: &Replica<D>) -> impl Iterator<Item = PosterHint> {
+    let permissions = replica.dossier().permissions();
+    permissions
+        .ledger
+        .named()
+        .filter(move |&key| permissions.roster.standing(key).is_none())
+        .map(poster_hint)
 }
 
 /// Whom text is sealed for: the other members, and the user, who may come back with an empty disk.

@@ -41,6 +41,17 @@ impl Strangers {
         }
     }
 
+    /// Notes that strangers' parcels after this one are gone unread. If one of them turns out to be a
+    /// member, going back there has the hub say whether the loss was theirs.
+    pub fn note_lost_after(&mut self, serial: Serial) {
+        self.unnamed = self.unnamed.into_iter().chain([serial.saturating_add(1)]).min();
+    }
+
+    /// The first parcel that may be from one of these posters.
+    pub fn first_of(&self, posters: impl Iterator<Item = PosterHint>) -> Option<Serial> {
+        posters.flat_map(|hint| [self.named.get(&hint).copied(), self.unnamed]).flatten().min()
+    }
+
     /// Takes the first parcel that may be from one of the `known` posters, of whom the last page was
     /// asked only for those `asked`.
     pub fn take_first(

@@ -68,15 +68,24 @@ impl Awaited {
 impl Mailbox {
     /// Why the replica lacks work that was left here, if it does or may.
     pub fn uncollected<D: Disk>(&self, replica: &Replica<D>) -> Option<Uncollected> {
-        if self.shortage.is_some_and(|it| !it.is_over(replica)) {
-            Some(Uncollected::NoSpace)
-        } else if self.awaited.lacking(replica).next().is_some() {
-            Some(Uncollected::Unusable)
-        } else if self.gap.may_lack_work(|key| replica.access(key) == Access::Member) {
-            Some(Uncollected::Missed)
-        } else {
-            self.is_partly_read.then_some(Uncollected::Unread)
+        self.signs_of_lack(replica).into_iter().map(|(why, _)| why).max()
+    }
+
+    /// Every such reason, each with a mark by which it can be told from a later one of its kind.
+    pub fn signs_of_lack<D: Disk>(&self, replica: &Replica<D>) -> Vec<(Uncollected, Vec<u8>)> {
+        let mut signs = Vec::new();
+        if let Some(shortage) = self.shortage.filter(|it| !it.is_over(replica)) {
+            signs.push((Uncollected::NoSpace, shortage.serial.to_le_bytes().into()));
         }
+        for (_, name) in self.awaited.lacking(replica) {
+            let mut mark = Vec::new();
+            name.encode(&mut mark);
+            signs.push((Uncollected::Unusable, mark));
+        }
+        let missed = self.gap.missed(|key| replica.access(key) == Access::Member);
+        signs.extend(missed.map(|serial| (Uncollected::Missed, serial.to_le_bytes().into())));
+        signs.extend(self.is_partly_read.then_some((Uncollected::Unread, Vec::new())));
+        signs
     }
 
     /// Whether the user is to ask colleagues for an answer.

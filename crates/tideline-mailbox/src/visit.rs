@@ -431,7 +431,7 @@ impl Visit {
             return true;
         }
         let Some((serial, end)) = self.stuck.take() else { return false };
-        let spared = mailbox.spared.take_wanted();
+        let spared = mailbox.take_first_spared(replica);
         let serial = spared.map_or(serial, |first| first.min(serial));
         let is_worth_it = (end != replica.dossier().graph().end() || spared.is_some())
             && mailbox.needs_repair(replica)

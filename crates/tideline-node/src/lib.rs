@@ -93,6 +93,7 @@ mod peer;
 pub use dossier::left_behind::work_left_behind;
 pub use dossier::origin::Barred;
 pub use dossier::{
+    lack::{Lack, Lacks},
     mailboxes::Deposit,
     open::{Event, OpenDossier, Report},
     summary::{Summary, Unreadable},

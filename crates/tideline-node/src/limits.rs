@@ -286,3 +286,6 @@ pub const HOLDER_BATCH: usize = 64;
 pub const HOLDER_BATCH_PAUSE: Duration = Duration::from_millis(700);
 /// How many holders of one exhibit are remembered.
 pub const REMEMBERED_HOLDERS: usize = 8;
+
+/// After a damaged log could not be written afresh, the next try waits this many times as long as that one took.
+pub const MENDING_REST: u32 = 20;

@@ -89,6 +89,27 @@ impl Home {
         self.anchored_path(dossier).exists()
     }
 
+    /// Durably makes or removes the mark which says that a log is only part of a first copy. It lies
+    /// beside the log, and so outlives the dossier's records.
+    pub fn set_partial(&self, dossier: &DossierId, is_partial: bool) -> Result<(), Error> {
+        let path = self.partial_path(dossier);
+        match (self.is_partial(dossier), is_partial) {
+            (false, true) => drop(files::private_file().open(&path).at(&path)?),
+            (true, false) => std::fs::remove_file(&path).at(&path)?,
+            _ => return Ok(()),
+        }
+        files::sync_parent(&path).at(&path)
+    }
+
+    /// Whether a log has that mark.
+    pub fn is_partial(&self, dossier: &DossierId) -> bool {
+        self.partial_path(dossier).exists()
+    }
+
+    fn partial_path(&self, dossier: &DossierId) -> PathBuf {
+        self.log_path(dossier).with_extension("partial")
+    }
+
     fn anchored_path(&self, dossier: &DossierId) -> PathBuf {
         self.log_path(dossier).with_extension("anchored")
     }

@@ -1,7 +1,7 @@
-//! What a copy holds back, or waits for, because of what has happened to its disk.
+//! What a copy holds back, or waits for.
 
 use tideline_core::View;
-use tideline_node::Report;
+use tideline_node::{Lack, Lacks, Report, Uncollected};
 
 use crate::Person;
 
@@ -34,4 +34,26 @@ pub(crate) fn of_copy(view: &View, me: tideline_core::Key, report: &Report) -> V
         ));
     }
     caveats
+}
+
+/// What a copy knows that it lacks and still waits for, as a sentence, if there is anything.
+pub(crate) fn of_lacks(view: &View, lacks: &Lacks) -> Option<String> {
+    let name = |who| Person::of(view, who).plain();
+    let clause = |lack: &Lack| match *lack {
+        Lack::RestOfFirstCopy => "the rest of its first copy".into(),
+        Lack::Shown(who) => {
+            format!("work that {} showed in a sync which did not finish", name(who))
+        }
+        Lack::Announced(who) => {
+            format!("a change of permissions by {}, of which only word has come", name(who))
+        }
+        Lack::Unfinished(who) => format!("the rest of a large change by {}", name(who)),
+        Lack::AtHub(Uncollected::NoSpace) => "work at a hub for which this disk had no room".into(),
+        Lack::AtHub(Uncollected::Missed) => "whatever it has missed at a hub".into(),
+        Lack::AtHub(_) => "work that a hub has failed to bring".into(),
+    };
+    let clauses = Vec::from_iter(lacks.awaited.iter().map(clause));
+    (!clauses.is_empty()).then(|| {
+        format!("This copy is no whole backup while it waits for {}.", crate::list(&clauses, "and"))
+    })
 }

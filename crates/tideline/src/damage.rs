@@ -121,7 +121,7 @@ pub async fn accept_loss(
             Damage::of(desk.open).or_else(|| Damage::of_bars(desk.open).filter(|_| readmit))
         else {
             desk.require_complete()?;
-            return Err(Kind::Conflict.because("this copy is not damaged", "nothing need be done"));
+            return give_up_awaited(desk, readmit);
         };
         // An admin can do better than a bar, under which their edits still count.
         let can_remove = desk.require_applied(Role::Admin).is_ok() && !readmit;
@@ -159,6 +159,16 @@ fn tell_colleagues(desk: &mut Desk, barred: &[Key], readmit: bool) -> Result<(),
     desk.sign(|author| edits.iter().try_for_each(|edit| author.edit(edit).map(drop)))
 }
 
+/// Stops waiting for work that colleagues have yet to send, so that backups pass without it.
+fn give_up_awaited(desk: &mut Desk, readmit: bool) -> Result<Damage, Problem> {
+    // Whoever asks to lift a bar that is not there has agreed to nothing else.
+    if readmit || desk.open.lacks()(desk.dossier()).awaited.is_empty() {
+        return Err(Kind::Conflict.because("this copy is not damaged", "nothing need be done"));
+    }
+    desk.open.give_up_lacks()?;
+    Ok(receipt(desk, "Backups of this copy now pass without the work that it was waiting for."))
+}
+
 /// Lets someone whose colleagues are out of reach work with the part of a first copy that has arrived.
 fn accept_half_copy(desk: &mut Desk) -> Result<Damage, Problem> {
     if desk.open.is_complete() {
@@ -169,11 +179,16 @@ fn accept_half_copy(desk: &mut Desk) -> Result<Damage, Problem> {
         return Err(Kind::Conflict.because(cause, "finish the first copy with `tideline sync`"));
     }
     desk.open.accept_half_copy()?;
-    Ok(Damage {
+    Ok(receipt(desk, "You can now work with the part of this dossier that has arrived."))
+}
+
+/// The answer when what is given up was never on this disk.
+fn receipt(desk: &Desk, message: &str) -> Damage {
+    Damage {
         dossier: desk.dossier().id().to_string(),
         missing: 0,
         barred: Vec::new(),
-        message: "You can now work with the part of this dossier that has arrived.".into(),
+        message: message.into(),
         hint: "the rest still comes when you sync with a colleague".into(),
-    })
+    }
 }

@@ -13,6 +13,10 @@ const NAMED_PEOPLE: usize = 5;
 /// The shortfall of a dossier whose only mailboxes are at hubs that it has dropped.
 const NONE_LISTED: &str = "that hub is no longer listed, so colleagues may not come to it";
 
+/// The shortfall of a dossier's only member.
+const NOBODY_ELSE: &str =
+    "a hub keeps text only for colleagues, and this dossier has no other member";
+
 /// Who cannot collect all that counts from one hub, and why, if anyone cannot.
 pub(crate) fn shortfall(view: &View, deposit: &Deposit) -> Option<String> {
     let mut by_cause = BTreeMap::<Shortfall, Vec<Key>>::new();
@@ -80,6 +84,9 @@ impl Service {
         let find = |open: &mut OpenDossier| {
             let best = open.deposits().into_iter().min_by_key(|it| it.unreached.len());
             let Some(best) = best else { return Some(NONE_LISTED.into()) };
+            if best.left.is_none() && open.is_complete() {
+                return Some(NOBODY_ELSE.into());
+            }
             shortfall(&open.dossier().now(), &best)
         };
         Ok(self.peer.with(id, find).await?)

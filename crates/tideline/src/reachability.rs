@@ -127,12 +127,12 @@ impl Reachability<'_> {
             ),
             IsolationCause::NoHub => (
                 "No colleague is on this network, and the dossier lists no hub through which to reach the others.".into(),
-                "Laptops behind different routers need one. Ask an admin to list a hub and to send you a fresh ticket, and `tideline join` with that.",
+                "Laptops behind different routers need one. Ask an admin to list a hub and to send you a fresh invitation, and join with that. If you are an admin, you can list one yourself.",
             ),
             IsolationCause::Connecting => ("Connecting to a hub.".into(), "That takes a few seconds at most."),
             IsolationCause::HubsUnreachable => (
                 format!("{} cannot be reached from this network.", self.unreachable_hubs()),
-                "If this network has a sign-in page, open it in a browser. If other sites work, tell an admin. If the hub has been replaced, `tideline join` with a fresh ticket.",
+                "If this network has a sign-in page, open it in a browser. If other sites work, tell whoever runs the hub. If a colleague has replaced it, ask them for a fresh invitation, and join with that.",
             ),
             IsolationCause::ColleagueAtHub => (
                 "A colleague has been heard at the hub, but is not connected to you.".into(),

@@ -168,7 +168,7 @@ impl Service {
     pub(crate) async fn whole_copy_and<T: Send + 'static>(
         &self,
         dossier: &str,
-        read: fn(&Desk) -> Result<T, Problem>,
+        read: fn(&mut Desk) -> Result<T, Problem>,
     ) -> Result<(Dossier, T), Problem> {
         let begin = move |desk: &mut Desk| Ok((read(desk)?, desk.open.whole_copy()));
         let (found, work) = self.with(dossier, begin).await?;

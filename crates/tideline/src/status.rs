@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tideline_core::{Dossier, Key, View};
-use tideline_node::{Access, Decline, Deposit, Obstacle, Outcome, Peer, Progress, Report};
+use tideline_node::{Access, Decline, Deposit, Lacks, Obstacle, Outcome, Peer, Progress, Report};
 use tideline_store::Records;
 use utoipa::{IntoParams, ToSchema};
 
@@ -57,6 +57,9 @@ pub struct Status {
     /// What this copy holds back or waits for, because it lost a removal or was restored.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub caveats: Vec<String>,
+    /// The work that a complete copy knows of and waits for, in a sentence. Its bundles do not pass for whole meanwhile.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub awaited: Option<String>,
     /// Whether the last write found the disk full.
     pub disk_full: bool,
     /// Whether this peer is listening for others.
@@ -164,7 +167,11 @@ pub async fn status(
     let peer = service.peer.clone();
     let observe = move |desk: &mut Desk| {
         let (report, deposits) = (desk.open.report(), desk.open.deposits());
-        Ok((desk.dossier().clone(), Circumstances { me, online, report, deposits, records, peer }))
+        let lacks = Box::new(desk.open.lacks());
+        Ok((
+            desk.dossier().clone(),
+            Circumstances { me, online, report, lacks, deposits, records, peer },
+        ))
     };
     let (copy, circumstances) = service.with(dossier, observe).await?;
     let surveys = service.surveys.clone();
@@ -186,6 +193,7 @@ struct Circumstances {
     me: Key,
     online: bool,
     report: Report,
+    lacks: Box<dyn FnOnce(&Dossier) -> Lacks + Send>,
     deposits: Vec<Deposit>,
     records: Records,
     peer: Peer,
@@ -198,7 +206,7 @@ fn survey(
     detail: Detail,
     reviewing: Reviewing,
 ) -> Status {
-    let Circumstances { me, online, report, deposits, records, peer } = circumstances;
+    let Circumstances { me, online, report, lacks, deposits, records, peer } = circumstances;
     let view = dossier.now();
     let describe = Alerts { view: &view, me };
     let mut alerts = describe.of_permissions();
@@ -237,6 +245,7 @@ fn survey(
         complete: report.complete,
         extract: !report.complete && is_extract(&records, operations),
         caveats: caveats::of_copy(&view, me, &report),
+        awaited: caveats::of_lacks(&view, &lacks(dossier)).filter(|_| report.complete),
         damage: report.damage.map(|damage| Damage::describe(dossier, &damage)),
         disk_full: report.disk_full,
         online,

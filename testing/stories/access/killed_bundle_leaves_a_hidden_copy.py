@@ -4,8 +4,6 @@ dossier's text in the clear. A limit on the size of files kills the command here
 Promises: 69 and 14. `bundle write` leaves a whole file or the old ones, and a stranger gets nothing.
 Right result: a command that is killed leaves its whole file under the name asked for, or nothing.
 Cause: cli files.rs gives the draft a name before it is whole, and only a later write to that folder sweeps it away.
-Fails with: the stick keeps a hidden file, in which a stranger reads
-Known issue: Backups
 """
 from office import *
 from disks import offline_founder

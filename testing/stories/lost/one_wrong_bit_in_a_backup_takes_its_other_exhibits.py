@@ -4,8 +4,6 @@ none of the three exhibits that follow, though they are intact. A wrong bit in t
 Promises: 27, 71. CLI.md: "Damage costs only the bad segment".
 Right result: the three intact exhibits come back.
 Cause: tideline `restore` of bundled exhibits stops at the first segment that it cannot frame, though the history gives every file's hash and size.
-Fails with: of 4 exhibits came back
-Known issue: Backups
 """
 from office import *
 from disks import offline_founder

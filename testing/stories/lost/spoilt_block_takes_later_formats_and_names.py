@@ -4,8 +4,6 @@ yet after `accept-loss` and `restore --all` both changes are gone.
 Promises: 1, 90 (edits after a lost one can be restored), 33.
 Right result: the document has its emphasis and its new name.
 Cause: core pack/stranded.rs brings back formats and names only for documents that are themselves stranded.
-Fails with: the later emphasis is lost; the later renaming is lost
-Known issue: A spoilt block
 """
 from office import *
 from disks import offline_founder, spoil, written_by

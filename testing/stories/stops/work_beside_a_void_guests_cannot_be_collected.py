@@ -8,8 +8,6 @@ Promise: 22 ("left at a hub" means that every other member can collect it), 23.
 Right result: Ann has Ben's report.
 Cause: mailbox mailbox.rs `posters` and `to_ask` ask only for people with a standing, and the holder of a grant that never passed has none.
 So the search of disowned.rs, for former members' packs in a member's past, never sees her parcels.
-Fails with: Ben was told that his report was left at the hub, and Ann could not
-Known issue: Reports about hubs
 """
 from office import *
 from hubs import *

@@ -4,8 +4,6 @@
 Promises: 27, 114 (a partly arrived large change is flagged). OPERATING.md: `verify` fails if the copy was "awaiting work".
 Right result: the backup has the whole report, or one of its two commands fails until the rest comes or `accept-part` is run.
 Cause: neither `Extent::of` in tideline history/bundle.rs nor history/verify.rs looks for an unfinished change, though the file itself shows it.
-Fails with: the backup passes for whole with
-Known issue: Backups
 """
 from office import *
 from disks import peer_on_disk

@@ -4,8 +4,6 @@ nightly backup says "It holds the whole history", and `verify` passes it.
 Promises: 27, 117. OPERATING.md: `verify` fails if the copy was "awaiting work".
 Right result: the backup has that work, or one of its two commands fails until the gap is answered.
 Cause: tideline history/bundle.rs `Extent::of` does not ask the mailboxes whether a gap is open.
-Fails with: the backup passes for whole
-Known issue: Backups
 """
 from office import *
 from hubs import Hub, days_pass, office, visit

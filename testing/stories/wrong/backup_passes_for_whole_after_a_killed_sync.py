@@ -4,8 +4,6 @@ that report. A limit on the size of files kills it here. With CONTROL=1 that lim
 Promises: 27 (a bundle is the whole history), 76.
 Right result: the backup brings the report back, or else one of its commands fails.
 Cause: what a catch-up lacked is recorded only as it ends (journal/bugs/backup_claims_the_whole_history_while_work_is_awaited.md).
-Fails with: the killed reader's backup passes for whole, with
-Known issue: Backups
 """
 import resource, signal
 from office import *

@@ -5,8 +5,6 @@ Promises: 27. OPERATING.md: "`verify` fails if the bundle says that it lacks wor
 Right result: the backup has the report, or one of its two commands fails.
 Cause: tideline history/bundle.rs `Extent::of` never asks what waits at a hub. For a direct sync, node dossier/awaited.rs keeps what
 was refused only in a record, which the full disk does not take, and so the running peer forgets it when the session ends.
-Fails with: passes for whole without the report
-Known issue: Backups
 """
 from office import *
 from disks import admit, fill, offline_founder, peer_on_disk

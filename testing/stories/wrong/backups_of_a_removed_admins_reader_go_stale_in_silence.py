@@ -4,8 +4,6 @@ dossier. Your copy stops here", but every nightly backup still says "the whole h
 Promises: 27. OPERATING.md: `verify` fails if the copy's "owner had been removed".
 Right result: one of the backup's two commands fails, as it does for a reader who is removed by name.
 Cause: tideline history/bundle.rs `Extent::of` says `Stopped` only if the roster has a standing for this key, and a grant that does not stand leaves none.
-Fails with: its backup passes for whole
-Known issue: Backups
 """
 from office import *
 from acts import board, carry

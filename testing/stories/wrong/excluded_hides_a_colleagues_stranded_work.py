@@ -5,8 +5,6 @@ see `tideline excluded`". That lists nothing, and `restore --all` says that no p
 Promises: 90 (edits after a lost one can be restored), 85 (every shortened list says so).
 Right result: `excluded` shows the report, or says that there is stranded work of Ben's.
 Cause: tideline content/stranded.rs `Stranded::passages` takes only the owner's when no author is given, while damage.rs counts everyone's.
-Fails with: `excluded` lists nothing, though Ben's report is stranded and intact
-Known issue: A spoilt block
 """
 from office import *
 from disks import *

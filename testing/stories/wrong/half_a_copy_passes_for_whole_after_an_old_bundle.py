@@ -4,8 +4,6 @@ bundle, which adds nothing. The backup now passes as "the whole history", though
 Promises: 27, 76, 92.
 Cause: node dossier/open.rs `complete_by_bundle` calls `note_rest_of_copy` for a whole bundle of any age.
 Right result: the backup fails until the rest has come.
-Fails with: holds the whole history
-Known issue: Backups
 """
 from office import *
 from disks import *

@@ -4,8 +4,6 @@ With CONTROL=1 the records stay.
 Promise: 92 (half a first copy says so).
 Right result: the copy is not called complete.
 Cause: only the records say that a first copy is unfinished (journal/bugs/young_copy_has_no_inventory_or_anchor.md).
-Fails with: Bob's copy is called complete, with
-Known issue: Backups
 """
 from office import *
 from clients import ask

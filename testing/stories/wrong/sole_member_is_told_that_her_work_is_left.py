@@ -6,8 +6,6 @@ Ann's disk then dies. With her key and a ticket she gets nothing from the hub. W
 Promise: 22, 21, 29. Right result: her work is at the hub, or `sync` does not say so (`status` does not).
 Cause: mailbox posting.rs `add_work` posts only beyond colleagues' coverage. tideline deposits.rs `shortfall_at_hubs` takes an empty `unreached`
 for success, though `left` is None.
-Fails with: `sync` said that her work was left at the hub, which has none of it
-Known issue: Reports about hubs
 """
 from office import *
 from hubs import *

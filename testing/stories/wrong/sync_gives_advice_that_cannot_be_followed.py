@@ -1,8 +1,6 @@
 """With the hub down, Sync shows backticks and a command for a terminal, and tells the only admin to tell an admin.
 
 Right result: words that she can act on.
-Fails with: Sync tells the only admin
-Known issue: Notices
 """
 import re
 

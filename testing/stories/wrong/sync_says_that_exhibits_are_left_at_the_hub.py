@@ -1,8 +1,6 @@
 """With only the hub online, Ann adds an exhibit. Sync says "Everything is left at the hub", though the file is on her laptop alone.
 
 Right result: it says that the file is not there.
-Fails with: the file is on her laptop alone, and Sync says
-Known issue: Reports about hubs
 """
 from office import *
 from browser import Page

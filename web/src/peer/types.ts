@@ -3529,6 +3529,8 @@ export interface components {
         Status: {
             /** @description What needs attention. */
             alerts: components["schemas"]["Alert"][];
+            /** @description The work that a complete copy knows of and waits for, in a sentence. Its bundles do not pass for whole meanwhile. */
+            awaited?: string | null;
             /** @description What this copy holds back or waits for, because it lost a removal or was restored. */
             caveats?: string[];
             /** @description Whether the first copy is complete. Until it is, nothing can be signed. */
@@ -3620,7 +3622,7 @@ export interface components {
          * @description What was done with some stranded text.
          * @enum {string}
          */
-        StrandedKind: "wrote" | "deleted" | "struck" | "unstruck" | "commented" | "attached";
+        StrandedKind: "wrote" | "deleted" | "struck" | "unstruck" | "commented" | "attached" | "formatted" | "renamed";
         /** @description Something that one person did after an edit which the disk has lost. */
         StrandedPassage: {
             /** @description The name of its document, if that is known. */

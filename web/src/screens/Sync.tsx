@@ -95,6 +95,7 @@ function obstacles(status: Status, isReachable: boolean): string[] {
       "The disk is full, so nothing new can be saved. Free some space; nothing saved is lost.",
     held > 0 && `Waiting for earlier work to arrive before showing ${count(held, "edit")}.`,
     ...caveats,
+    status.awaited,
   ].filter((obstacle) => typeof obstacle === "string");
 }
 
@@ -141,7 +142,7 @@ function AtHub({ place, problem, detail, unposted, shortfall }: HubStatus) {
     <p class="soft">
       {unposted
         ? `${count(unposted, "edit")} not yet left at the hub at ${place}${shortfall ? `: ${shortfall}` : ""}.`
-        : `Everything is left at the hub at ${place}, sealed, for colleagues who are away. That does not mean that they have it.`}
+        : `Everything is left at the hub at ${place}, sealed, for colleagues who are away, except the files of exhibits: those can be fetched only while someone who holds them is online. That does not mean that colleagues have collected it.`}
     </p>
   );
 }

@@ -84,7 +84,8 @@ impl Context {
         let cause =
             format!("{path} was written, but is no whole backup: this laptop lacks {lacking}");
         let hint = "fetch what it lacks, or run `tideline exhibits` with --keep-all true, and write \
-                    another; if nobody has it, or it is not wanted, add --allow-missing-exhibits";
+                    another; if nobody has it, take it off the list with --delete; if it is not \
+                    wanted, add --allow-missing-exhibits";
         Err(Kind::Conflict.because(cause, hint))
     }
 

@@ -57,7 +57,11 @@ impl Context {
 
     pub async fn accept_loss(&mut self, dossier: &str, readmit: bool, consent: Consent) -> Outcome {
         let status: Status = self.client.get(&within(dossier, "status?digest=false")).await?;
-        if let Some(Damage { message, barred, .. }) = status.damage {
+        let awaited = status.awaited.filter(|_| status.damage.is_none() && !readmit);
+        if let Some(awaited) = &awaited {
+            self.console.say([awaited.clone()])?;
+            self.ask("Stop waiting for that?", "nothing was changed", consent).await?;
+        } else if let Some(Damage { message, barred, .. }) = status.damage {
             let fate = match readmit {
                 true => "may be a member again",
                 false if status.role == Some(Role::Admin) => {
@@ -75,6 +79,9 @@ impl Context {
         let request = AcceptLoss { readmit, half_copy: false };
         let accepted: Damage = self.client.post(&path, &request).await?;
         self.console.report(&accepted, |_| {
+            if awaited.is_some() {
+                return vec![accepted.message.clone()];
+            }
             let folder = self.home.path().join("dossiers");
             vec![
                 format!("The loss is accepted. What was damaged is kept in {}.", folder.display()),

@@ -53,6 +53,13 @@ fn saved(status: &Status) -> Vec<String> {
     }
     lines.extend(status.damage.iter().map(|it| format!("Damage   {}", it.message)));
     lines.extend(status.caveats.iter().map(|caveat| format!("Copy     {caveat}")));
+    if let Some(awaited) = &status.awaited {
+        lines.push(format!("Awaited  {awaited}"));
+        lines.push(format!(
+            "         If that will never come: tideline accept-loss {:.12}",
+            status.dossier
+        ));
+    }
     lines
 }
 

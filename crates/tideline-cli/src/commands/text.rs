@@ -128,7 +128,7 @@ impl Context {
                 let heading = "This followed work that the disk has lost, and cannot be applied:";
                 lines.extend(["", heading, ""].map(String::from));
                 lines.extend(stranded.iter().flat_map(stranded_lines));
-                lines.push("`tideline restore --all` copies it into new documents, and lists any exhibits again.".into());
+                lines.push("`tideline restore --all` copies it into new documents, gives any formats and names again, and lists any exhibits again.".into());
             }
             lines
         })
@@ -192,6 +192,8 @@ fn stranded_lines(StrandedPassage { document, kind, text, .. }: &StrandedPassage
         StrandedKind::Unstruck => "No longer struck out",
         StrandedKind::Commented => "Said in a comment",
         StrandedKind::Attached => "Attached as an exhibit",
+        StrandedKind::Formatted => "Formatted",
+        StrandedKind::Renamed => "A new name, given",
     };
     let place = document.as_ref().map(|name| format!(" in {name:?}")).unwrap_or_default();
     let quoted = text.lines().map(|line| format!("  │ {line}"));

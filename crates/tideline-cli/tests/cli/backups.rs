@@ -2,11 +2,12 @@
 
 use std::fs::{self, File};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use tideline_api::bundle::Bundle;
 use tideline_disk_faults::copy_home;
 use tideline_harness::{Laptop, Sandbox};
 
-use crate::{colleague, damage::ruin, founder, refusal};
+use crate::{colleague, damage::ruin, founder, refusal, soundness::read_half_copy};
 
 /// Runs the nightly backup, and gives its extent and whether it passed. One that passes must give a
 /// stranger all that `source` shows.
@@ -87,4 +88,82 @@ fn a_draft_is_cleared_away_by_the_next_writer_unless_someone_is_writing_there() 
     ann.run("bundle write d stick/nightly")?;
     assert!(!draft.exists());
     Ok(())
+}
+
+#[test]
+fn the_backups_of_a_reader_fail_once_its_grant_has_fallen_with_its_granter() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let ben = colleague(&sandbox, &ann, "Ben", "admin")?;
+    let shelf = colleague(&sandbox, &ben, "Shelf", "reader")?;
+    ann.run("revoke d Ben --yes")?;
+    shelf.receive("d", &ann)?;
+    assert_eq!(nightly(&sandbox, &shelf, &ann, "monday")?, ("stopped".into(), false));
+    Ok(())
+}
+
+#[test]
+fn half_a_copy_fails_its_backups_until_the_rest_has_come_or_is_given_up() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, bob) = (founder(&sandbox)?, Laptop::new(&sandbox, "Bob")?);
+    ann.run(&format!("grant d {} --role editor", bob.key))?;
+    ann.run("bundle write d old")?;
+    ann.run("edit d notes --at 8 --insert ' is'")?;
+    read_half_copy(&sandbox, &ann, &bob)?;
+    ann.run("edit d notes --at 11 --insert ' out'")?;
+    fs::remove_dir_all(bob.home().join("records"))?;
+    assert_eq!(bob.json("status d")?["complete"], false);
+
+    bob.run("accept-loss d --half-copy --yes")?;
+    bob.run("bundle read old")?;
+    assert!(bob.field("status d", "awaited")?.contains("the rest of its first copy"));
+    assert_eq!(nightly(&sandbox, &bob, &bob, "monday")?, ("half".into(), false));
+    bob.run("accept-loss d --yes")?;
+    assert!(bob.json("status d")?["awaited"].is_null());
+    assert_eq!(nightly(&sandbox, &bob, &bob, "tuesday")?, ("after_loss".into(), true));
+    ann.run("bundle write d new")?;
+    bob.run("bundle read new")?;
+    assert_eq!(nightly(&sandbox, &bob, &ann, "wednesday")?, ("whole".into(), true));
+    Ok(())
+}
+
+#[test]
+fn a_wrong_bit_anywhere_in_a_segment_costs_only_its_own_exhibit() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    for name in ["a", "b", "c"] {
+        fs::write(sandbox.path().join(name), name.repeat(2000))?;
+        ann.run(&format!("attach d {name}"))?;
+    }
+    ann.run("bundle write d sound")?;
+    let sound = fs::read(sandbox.path().join("sound"))?;
+    let start = Bundle::end_of_history(&sound).context("the bundle has no length")? as usize;
+    // In the hash, the size, the number, both ends of the length, and the content.
+    for offset in [0, 39, 40, 44, 47, 500] {
+        let mut spoilt = sound.clone();
+        spoilt[start + offset] ^= 1;
+        fs::write(sandbox.path().join("spoilt"), spoilt)?;
+        let reader = Laptop::new(&sandbox, &format!("reader-{offset}"))?;
+        assert!(refusal(&reader, "verify spoilt")?.contains("damaged"));
+        assert!(refusal(&reader, "bundle read spoilt")?.contains("but for 1 segment"));
+        assert_eq!(reader.run("exhibits d")?.matches("held only by you").count(), 2, "{offset}");
+    }
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "half a copy passes for whole")] // Known bug.
+fn half_a_copy_that_an_earlier_release_accepted_fails_its_backups() {
+    let backup = || {
+        let sandbox = Sandbox::new()?;
+        let (ann, bob) = (founder(&sandbox)?, Laptop::new(&sandbox, "Bob")?);
+        ann.run(&format!("grant d {} --role editor", bob.key))?;
+        read_half_copy(&sandbox, &ann, &bob)?;
+        let id = bob.field("accept-loss d --half-copy --yes", "dossier")?;
+        // Version 0.2.0 wrote neither of these.
+        fs::remove_file(bob.home().join(format!("records/{id}.half-copy.record")))?;
+        fs::remove_file(bob.home().join(format!("dossiers/{id}.partial")))?;
+        nightly(&sandbox, &bob, &bob, "monday")
+    };
+    assert!(!backup().unwrap().1, "half a copy passes for whole");
 }

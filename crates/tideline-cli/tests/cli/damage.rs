@@ -280,3 +280,27 @@ fn work_that_follows_a_lost_block_can_be_read_and_restored() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn a_colleagues_stranded_work_is_named_and_is_restored_once_though_the_record_is_lost() -> Result<()>
+{
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let ben = colleague(&sandbox, &ann, "Ben", "editor")?;
+    for word in ["Lost", "Stranded"] {
+        ben.run(&format!("edit d notes --at {} --insert {word}", word.len() - 4))?;
+        ann.receive("d", &ben)?;
+    }
+    ruin(&ann, 1)?;
+    ann.run("accept-loss d --yes")?;
+    let option = format!("--by {}", ben.key);
+    assert!(ann.run("excluded d")?.contains(&option));
+
+    let restored = ann.json(&format!("restore d {option}"))?;
+    ann.run(&format!("edit d {} --at 0 --insert Corrected", restored["documents"][0]))?;
+    let (id, listed) = (ann.field("status d", "dossier")?, ann.run("list d")?);
+    fs::remove_file(ann.home().join(format!("records/{id}.recovered-documents.record")))?;
+    refusal(&ann, &format!("restore d {option}"))?;
+    assert_eq!(ann.run("list d")?, listed);
+    Ok(())
+}

@@ -114,7 +114,7 @@ fn a_copy_that_lacks_a_removal_puts_nothing_new_in_a_bundle() -> Result<()> {
 }
 
 /// Gives `to` a first copy that is not known to be whole, and leaves the bundle `whole`.
-fn read_half_copy(sandbox: &Sandbox, from: &Laptop, to: &Laptop) -> Result<()> {
+pub fn read_half_copy(sandbox: &Sandbox, from: &Laptop, to: &Laptop) -> Result<()> {
     from.run("bundle write d whole")?;
     let whole = std::fs::read(sandbox.path().join("whole"))?;
     let part = Bundle { extent: Extent::Part, ..Bundle::decode(&whole)? };
@@ -317,7 +317,7 @@ fn half_a_copy_whose_peer_is_killed_at_once_stays_a_part_though_its_record_is_lo
     std::fs::remove_file(bob.home().join(format!("records/{id}.incomplete.record")))?;
     assert_eq!(bob.json("status d")?["complete"], false);
 
-    // With every record gone nothing can say so, but the copy is not taken for an up-to-date one.
+    // With every record gone, the copy is not taken for an up-to-date one either.
     std::fs::remove_dir_all(bob.home().join("records"))?;
     assert!(bob.run("status d")?.contains("sends nothing until it has heard"));
     Ok(())

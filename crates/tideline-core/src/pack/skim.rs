@@ -3,7 +3,7 @@
 //! Ids cannot be computed without those ancestors, so operations are known here by author and seq.
 //! And a link into a lost operation cannot be read for certain, since it has an offset only if that
 //! operation made several characters. So a pack is read under one guess after another, until it
-//! comes out even. Nothing that is read in this way is proven, and it is only shown to the user.
+//! comes out even. Nothing that is read in this way is proven, so it is shown to the user, who may sign it afresh.
 
 use std::{
     collections::{BTreeMap, BTreeSet, BinaryHeap},
@@ -236,8 +236,18 @@ impl<'a> Attempt<'a> {
             return (Some(chars.clone()), true);
         }
         let log = self.skimmer.logs.get(&lane.author).map(|&id| graph.branch(id));
-        let held = log.filter(|log| log.seqs.contains(&seq));
-        (held.map(|log| graph.chars_of(log.op_at(seq))), false)
+        let held = log.filter(|log| log.seqs.contains(&seq)).map(|log| log.op_at(seq));
+        (held.filter(|&op| !self.was_signed_later(op)).map(|op| graph.chars_of(op)), false)
+    }
+
+    /// Whether an operation is younger than the pack by its author's own clock, and so has taken a lost one's place.
+    fn was_signed_later(&self, op: Op) -> bool {
+        let graph = self.skimmer.graph;
+        let own = self.pack.witnesses.iter().filter(|it| it.author == graph.author(op));
+        own.map(|it| it.proof.claimed_at_s).max().is_some_and(|packed_at_s| {
+            let proof = graph.next_proven(op).and_then(|it| graph.proof(it));
+            proof.is_some_and(|it| it.claimed_at_s > packed_at_s)
+        })
     }
 
     /// Reads the rest of a link to a character, and says whether it lies in a longer insertion.

@@ -42,6 +42,22 @@ pub enum StrandedText {
         /// Which of the two was done.
         is_struck: bool,
     },
+    /// Any other format that was given to characters of the graph.
+    Formatting {
+        /// They begin at this side of this character.
+        from: (Char, Side),
+        /// They end at this side of this one.
+        to: (Char, Side),
+        /// The format, whose own links may be to stranded characters.
+        format: Format,
+    },
+    /// A new name for a document of the graph.
+    Renaming {
+        /// The document's root.
+        root: Char,
+        /// Its last name.
+        name: String,
+    },
     /// Characters of the graph that were deleted.
     Deleted(std::ops::Range<Char>),
     /// A comment, a reply, or a new wording of one.
@@ -70,7 +86,7 @@ impl Graph {
         for pack in packs {
             match skimmer.skim(pack) {
                 Some(edits) => edits.into_iter().for_each(|(by, edit)| sheet.apply(by, edit)),
-                None if pack.witnesses.iter().any(|it| it.author == author) => {
+                None if pack.signers().any(|it| it == author) => {
                     let written = |text| StrandedText::Written {
                         beside: None,
                         text,
@@ -86,6 +102,11 @@ impl Graph {
 }
 
 impl Pack {
+    /// Whose signatures it carries. They are not checked.
+    pub fn signers(&self) -> impl Iterator<Item = Key> {
+        self.witnesses.iter().map(|it| it.author)
+    }
+
     /// What was typed and what looks pasted, without places or corrections. This needs no guess.
     fn bare_text(&self) -> impl Iterator<Item = String> {
         let is_break = |char: char| char.is_control() && char != '\n';
@@ -108,6 +129,8 @@ struct Sheet {
     passages: BTreeMap<LetterId, Passage>,
     formats: Vec<Format>,
     deleted: BTreeSet<Char>,
+    /// The last names that were given to the graph's documents, by their roots.
+    names: BTreeMap<Char, String>,
     exhibits: BTreeMap<Digest, StrandedText>,
     /// What has no place in a passage.
     loose: Vec<StrandedText>,
@@ -149,6 +172,8 @@ impl Sheet {
                 let passage = self.letter_of(root).and_then(|it| self.passages.get_mut(&it.0));
                 if let Some(Passage::Document(old)) = passage {
                     *old = name;
+                } else if root < self.first {
+                    self.names.insert(root, name);
                 }
             }
             Edit::Delete { ranges } if is_wanted => {
@@ -211,19 +236,19 @@ impl Sheet {
         beginning.into_iter().chain(ending).for_each(|places| reading.paint(format, places));
     }
 
-    /// What a format does to the striking of the graph's own characters, if that is known.
-    fn striking(&self, format: &Format) -> Option<StrandedText> {
+    /// What a format does to the graph's own characters, if that is known.
+    fn formatting(&self, format: &Format) -> Option<StrandedText> {
         let edge = |char, side| match self.letter_of(char).map(|it| &self.passages[&it.1]) {
             Some(Passage::Beside(place)) => *place,
             Some(Passage::Document(_)) => None,
             None => (char < self.first).then_some((char, side)),
         };
         let (from, to) = (edge(format.first, Side::Before)?, edge(format.last, Side::After)?);
-        let is_struck = !format.value.is_empty();
-        (format.attribute == Attribute::STRIKE && from != to).then_some(StrandedText::Striking {
-            from,
-            to,
-            is_struck,
+        (from != to && !format.attribute.is_line_record()).then(|| match format.attribute {
+            Attribute::STRIKE => {
+                StrandedText::Striking { from, to, is_struck: !format.value.is_empty() }
+            }
+            _ => StrandedText::Formatting { from, to, format: format.clone() },
         })
     }
 
@@ -241,7 +266,10 @@ impl Sheet {
                 }
             }
         }));
-        all.extend(self.formats.iter().filter_map(|format| self.striking(format)));
+        all.extend(self.formats.iter().filter_map(|format| self.formatting(format)));
+        all.extend(
+            self.names.into_iter().map(|(root, name)| StrandedText::Renaming { root, name }),
+        );
         for char in self.deleted {
             match all.last_mut() {
                 Some(StrandedText::Deleted(range)) if range.end == char => range.end += 1,
@@ -262,7 +290,10 @@ impl StrandedText {
                 text.is_empty()
             }
             Self::Deleted(chars) => chars.is_empty(),
-            Self::Striking { .. } | Self::Exhibit { .. } => false,
+            Self::Striking { .. }
+            | Self::Formatting { .. }
+            | Self::Renaming { .. }
+            | Self::Exhibit { .. } => false,
         }
     }
 }

@@ -37,6 +37,7 @@ pub(super) fn page(
     let serial = if is_restart { 0 } else { collect.cursor.serial };
     let cursor =
         Cursor { timeline: timelines.last().map(|&(id, _)| id).unwrap_or_default(), serial };
+    let has_lost_any = serial < lost_through;
     let (posted_through, lost_through) =
         losses::of_members(database, mailbox, caller, collect.known_audience)?
             .unwrap_or((lost_through, lost_through));
@@ -44,6 +45,7 @@ pub(super) fn page(
         cursor,
         is_restart,
         has_lost: serial < posted_through,
+        has_lost_any,
         lost_through,
         exposed: shelter::exposed(database, id, caller)?,
         room_bytes,

@@ -48,6 +48,8 @@ pub struct Page {
     pub is_restart: bool,
     /// Some parcels after the caller's cursor are gone, which the caller's members may have posted.
     pub has_lost: bool,
+    /// Some parcels after the caller's cursor are gone, whoever posted them.
+    pub has_lost_any: bool,
     /// Any parcel up to this one may have expired or been pushed out, whoever has read it. None after
     /// it has that the caller's members posted or built on.
     pub lost_through: Serial,
@@ -140,7 +142,7 @@ impl Reply {
 impl Page {
     fn encode(&self, out: &mut Vec<u8>) {
         self.cursor.encode(out);
-        out.put(&[self.is_restart, self.has_lost, self.has_more].map(u8::from));
+        out.put(&[self.is_restart, self.has_lost, self.has_lost_any, self.has_more].map(u8::from));
         out.put_number(self.lost_through);
         out.put_number(self.exposed);
         out.put_number(self.now_s);
@@ -181,6 +183,7 @@ impl Page {
             cursor: Cursor::decode(from)?,
             is_restart: from.flag()?,
             has_lost: from.flag()?,
+            has_lost_any: from.flag()?,
             has_more: from.flag()?,
             lost_through: from.number()?,
             exposed: from.number()?,

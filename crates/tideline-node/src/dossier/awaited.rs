@@ -1,12 +1,14 @@
 //! Remembering the work that a colleague showed in a sync which broke off, so that this copy does not
 //! pass for whole until that has come, by any route.
 
+use std::collections::BTreeMap;
+
 use tideline_core::{
     Key, Malformed,
     codec::{Put, Reader},
     graph::Name,
 };
-use tideline_store::Durability;
+use tideline_store::{Durability, Records};
 use tideline_sync::Outcome;
 
 use super::open::OpenDossier;
@@ -18,27 +20,72 @@ const MOST_NAMES: usize = 1024;
 /// A colleague, and an operation that they had.
 type Shown = (Key, Name);
 
+/// What colleagues have shown. It is kept in memory too, since a full disk takes no record.
+pub(super) struct Awaited {
+    /// By the sessions that have ended.
+    broken_off: Vec<Shown>,
+    /// By the catch-ups that are under way. It is on record, and so counts if this process is killed.
+    underway: BTreeMap<Key, Vec<Name>>,
+    /// What the record holds.
+    saved: Vec<Shown>,
+}
+
+impl Awaited {
+    pub fn read(records: &Records) -> Self {
+        let bytes = records.get(RECORD).ok().flatten().unwrap_or_default();
+        let read =
+            |from: &mut Reader| Ok::<_, Malformed>((Key(from.array()?), Name::decode(from)?));
+        let saved =
+            Reader::new(&bytes).list(MOST_NAMES, "the awaited work", read).unwrap_or_default();
+        Self { broken_off: saved.clone(), underway: BTreeMap::new(), saved }
+    }
+}
+
 impl OpenDossier {
-    /// Whether a member has shown some member's work in a sync that has broken off or is blocked, and
-    /// it has not come since.
-    pub fn awaits_work(&self) -> bool {
-        let mut shown = self.recorded_as_shown();
+    /// The members' work that members have shown in syncs which have broken off or are blocked, and
+    /// that has not come since.
+    pub(super) fn awaited_work(&self) -> Vec<Shown> {
+        let mut shown = self.awaited.broken_off.clone();
         for progress in self.report().peers {
             if progress.is_caught_up || matches!(progress.outcome, Outcome::Blocked(_)) {
                 self.revise_shown(&mut shown, progress.peer);
             }
         }
-        shown.iter().any(|it| self.is_awaited(it))
+        shown.retain(|it| self.is_awaited(it));
+        shown
+    }
+
+    /// Records what a catch-up with `peer` has yet to bring, unless some of that is on record already.
+    pub(super) fn note_catching_up(&mut self, peer: Key) {
+        let mut names = self.replica.unreceived(peer);
+        names.retain(|name| self.is_missing(name));
+        let mut noted = self.awaited.underway.get(&peer).into_iter().flatten();
+        let is_noted = noted.any(|name| self.is_missing(name));
+        if is_noted == names.is_empty() && self.has_log() {
+            self.awaited.underway.insert(peer, names);
+            self.save_awaited();
+        }
     }
 
     /// Records what the session with `peer` has failed to bring. It is about to end.
-    pub(crate) fn note_awaited(&self, peer: Key) {
-        let recorded = self.recorded_as_shown();
-        let mut shown = recorded.clone();
+    pub(crate) fn note_awaited(&mut self, peer: Key) {
+        let mut shown = std::mem::take(&mut self.awaited.broken_off);
         self.revise_shown(&mut shown, peer);
         shown.retain(|it| self.is_awaited(it));
         shown.truncate(MOST_NAMES);
-        if shown == recorded {
+        self.awaited.broken_off = shown;
+        self.awaited.underway.remove(&peer);
+        self.save_awaited();
+    }
+
+    /// Brings the record up to date. It may go on naming work that has come.
+    pub(super) fn save_awaited(&mut self) {
+        let Awaited { broken_off, underway, saved } = &self.awaited;
+        let underway =
+            underway.iter().flat_map(|(&by, names)| names.iter().map(move |&it| (by, it)));
+        let all = broken_off.iter().copied().chain(underway);
+        let shown = Vec::from_iter(all.filter(|it| self.is_missing(&it.1)).take(MOST_NAMES));
+        if !self.has_log() || saved.iter().filter(|it| self.is_missing(&it.1)).eq(&shown) {
             return;
         }
         let mut bytes = Vec::new();
@@ -46,8 +93,9 @@ impl OpenDossier {
             out.put(&by.0);
             name.encode(out);
         });
-        if let Err(error) = self.records().put(RECORD, &bytes, Durability::Cache) {
-            tracing::debug!(%error, "that some work is awaited could not be saved");
+        match self.records().put(RECORD, &bytes, Durability::Cache) {
+            Ok(()) => self.awaited.saved = shown,
+            Err(error) => tracing::debug!(%error, "that some work is awaited could not be saved"),
         }
     }
 
@@ -66,14 +114,16 @@ impl OpenDossier {
         let permissions = self.dossier().permissions();
         let is_member = |who| permissions.roster.role(who).is_some();
         is_member(*by)
-            && self.dossier().graph().longest_log_like(name) <= name.seq
+            && self.is_missing(name)
             && permissions.ledger.named().any(|it| it.0.starts_with(&name.author) && is_member(it))
     }
 
-    fn recorded_as_shown(&self) -> Vec<Shown> {
-        let bytes = self.records().get(RECORD).ok().flatten().unwrap_or_default();
-        let read =
-            |from: &mut Reader| Ok::<_, Malformed>((Key(from.array()?), Name::decode(from)?));
-        Reader::new(&bytes).list(MOST_NAMES, "the awaited work", read).unwrap_or_default()
+    /// A first copy that has not begun must leave no record behind.
+    fn has_log(&self) -> bool {
+        self.dossier().graph().end().0 > 0
+    }
+
+    fn is_missing(&self, name: &Name) -> bool {
+        self.dossier().graph().longest_log_like(name) <= name.seq
     }
 }

@@ -1,6 +1,8 @@
 //! Keeping an open dossier's [inventory](Inventory) on disk, and its damage on record for as long as
 //! the replica says that something is missing.
 
+use std::time::Instant;
+
 use tideline_core::{
     Op,
     codec::{Put, Reader},
@@ -45,6 +47,8 @@ pub(crate) struct DamageRecords {
     was_set_back: bool,
     /// Whether both copies were found lost or old when they alone said who was removed.
     may_have_lost_removals: bool,
+    /// If the log could not be written afresh: when that may next be tried, and where the log ended then.
+    failed_mending: Option<(Instant, Position)>,
 }
 
 impl DamageRecords {
@@ -88,6 +92,7 @@ impl DamageRecords {
             serial: serial.max(anchored),
             is_kept_twice: is_kept_twice && !was_set_back,
             has_new_removals: false,
+            failed_mending: None,
         })
     }
 
@@ -137,8 +142,7 @@ impl DamageRecords {
     /// Brings the records up to date with whatever has just happened to the replica.
     pub fn follow(&mut self, replica: &mut Replica<LogDisk>, has_permissions: bool, now: Millis) {
         if replica.disk().met_damage && !replica.disk().is_full {
-            replica.disk_mut().met_damage = replica.store_afresh().is_err();
-            self.note_stored_afresh();
+            self.mend_log(replica);
         }
         if self.symptom.is_some()
             && !replica.is_damaged()
@@ -159,6 +163,20 @@ impl DamageRecords {
             self.save_inventory(replica);
             self.has_new_removals = true;
         }
+    }
+
+    /// Writes the log afresh from memory, unless that has only just failed.
+    fn mend_log(&mut self, replica: &mut Replica<LogDisk>) {
+        // A write that has worked since ends the pause, as it may build on blocks that the file has lost.
+        let (began, end) = (Instant::now(), replica.disk().log().known_end());
+        if self.failed_mending.is_some_and(|(due, end_then)| began < due && end_then == end) {
+            return;
+        }
+        let has_failed = replica.store_afresh().is_err();
+        replica.disk_mut().met_damage = has_failed;
+        self.note_stored_afresh();
+        let due = Instant::now() + began.elapsed() * limits::MENDING_REST;
+        self.failed_mending = has_failed.then(|| (due, replica.disk().log().known_end()));
     }
 
     /// Whether the removals have changed since this was last called.

@@ -147,6 +147,7 @@ impl Delivery {
                 Err(refusal.into())
             }
         };
+        open.note_catching_up(self.remote);
         let is_free = matches!(outcome, Ok(Handled::News | Handled::PutAside(_)))
             || outcome.is_ok() && self.is_members_lane(open);
         if !is_free {

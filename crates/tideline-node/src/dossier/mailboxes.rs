@@ -15,6 +15,10 @@ use super::{
 };
 use crate::{OpenDossier, Summary, peer::unix_seconds};
 
+const RECORD_PREFIX: &str = "mailbox-";
+/// This and the name of a mailbox's record name the one which says whether its last visit is doubted.
+const DOUBT_PREFIX: &str = "doubted-";
+
 /// What is waiting for a dossier's other members at one hub, as of the last visit.
 #[derive(Clone, Debug)]
 pub struct Deposit {
@@ -51,7 +55,34 @@ pub(crate) fn saved_mailbox(records: &Records, hub: Key) -> Vec<u8> {
 }
 
 fn record_name(hub: Key) -> String {
-    format!("mailbox-{hub:.16}")
+    format!("{RECORD_PREFIX}{hub:.16}")
+}
+
+/// Records whether a hub may have lost its disk since the visit that was last saved. This needs no open dossier.
+pub(crate) fn set_visit_doubted(records: &Records, hub: Key, is_doubted: bool) {
+    if is_visit_doubted(records, hub) != is_doubted {
+        save_doubt(records, &record_name(hub), is_doubted);
+    }
+}
+
+/// Records that of every hub, since a restored home has forgotten whatever it saw after its backup.
+pub(super) fn doubt_all_visits(records: &Records) {
+    let names = records.names().unwrap_or_default();
+    names
+        .iter()
+        .filter(|it| it.starts_with(RECORD_PREFIX))
+        .for_each(|it| save_doubt(records, it, true));
+}
+
+fn save_doubt(records: &Records, mailbox: &str, is_doubted: bool) {
+    let name = format!("{DOUBT_PREFIX}{mailbox}");
+    if let Err(error) = records.put(&name, &[is_doubted.into()], Durability::Cache) {
+        tracing::debug!(%error, "a doubt of a hub could not be saved");
+    }
+}
+
+fn is_visit_doubted(records: &Records, hub: Key) -> bool {
+    records.get(&format!("{DOUBT_PREFIX}{}", record_name(hub))).is_ok_and(|it| it == Some(vec![1]))
 }
 
 impl OpenDossier {
@@ -65,7 +96,9 @@ impl OpenDossier {
         let visited = Vec::from_iter(hubs.iter().map(|&(key, ref hub)| {
             let mailbox = &self.mailboxes.0[&key];
             let is_current = self.peer.is_visit_current(id, hub);
-            let is_current = is_current.unwrap_or_else(|| mailbox.is_recent(unix_seconds()));
+            let is_current = is_current.unwrap_or_else(|| {
+                mailbox.is_recent(unix_seconds()) && !is_visit_doubted(&records, key)
+            });
             VisitedHub { key, hub, listing: Listing::of(&view, hub), mailbox, is_current }
         }));
         let known = KnownHubs::new(&self.replica, &visited);
@@ -82,17 +115,23 @@ impl OpenDossier {
     }
 
     /// The gravest reason why work that was left at a hub in use is not here, if any is not.
-    pub fn uncollected(&self) -> Option<Uncollected> {
-        let (hubs, id) = (self.peer.visited_hubs(self.dossier().id()), self.dossier().id());
+    pub fn uncollected(&mut self) -> Option<Uncollected> {
+        self.uncollected_by_hub().into_iter().map(|(_, why, _)| why).max()
+    }
+
+    /// Each such reason, with the key of its hub and its [mark](Mailbox::signs_of_lack).
+    pub(super) fn uncollected_by_hub(&mut self) -> Vec<(Key, Uncollected, Vec<u8>)> {
+        let (id, records, mut all) = (self.dossier().id(), self.records(), Vec::new());
         let listed = self.peer.state().mailbox_hubs(id);
-        let at_hub = |hub: &Hub| {
-            let key = Key(hub.key()?);
-            let why = self.mailboxes.0.get(&key)?.uncollected(&self.replica)?;
+        for key in self.peer.visited_hubs(id).iter().filter_map(Hub::key).map(Key) {
             // Colleagues answer for a gap at the hubs that are listed, and may never visit a former one again.
             let is_left_behind = !listed.is_empty() && listed.iter().all(|&(it, _)| it != key);
-            (why != Uncollected::Missed || !is_left_behind).then_some(why)
-        };
-        hubs.iter().filter_map(at_hub).max()
+            let mut signs =
+                self.mailboxes.get(key, &records, &self.replica).signs_of_lack(&self.replica);
+            signs.retain(|it| it.0 != Uncollected::Missed || !is_left_behind);
+            all.extend(signs.into_iter().map(|(why, mark)| (key, why, mark)));
+        }
+        all
     }
 
     pub(crate) fn trust_for_first_copy(&mut self, hub: Key, peers: Vec<Key>) {

@@ -9,6 +9,7 @@ pub(crate) mod disk;
 mod footing;
 pub(crate) mod former_hubs;
 mod known_hubs;
+pub(crate) mod lack;
 pub(crate) mod lease;
 mod ledger_facts;
 pub(crate) mod left_behind;

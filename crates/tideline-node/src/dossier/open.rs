@@ -17,6 +17,7 @@ use tideline_sync::{Damage, Flaw, Inventory, Loader, Millis, Progress, QuotaUse,
 use tokio::sync::broadcast;
 
 use super::{
+    awaited::Awaited,
     damage::DamageRecords,
     disk::LogDisk,
     footing::Heeded,
@@ -98,6 +99,7 @@ pub struct OpenDossier {
     pub(crate) damage_records: DamageRecords,
     pub(crate) set_aside: SetAsideWork,
     pub(super) mailboxes: Mailboxes,
+    pub(super) awaited: Awaited,
     pub(super) inheritance: Option<Inheritance>,
     /// Whom the dossier itself barred at the last review.
     pub(super) own_bars: tideline_core::OwnBars,
@@ -141,9 +143,11 @@ impl OpenDossier {
         let damage_records = DamageRecords::read(records.clone(), &log, damage, &mut loader)?;
         let (mut set_aside, manifest) = SetAsideWork::open(peer.home().clone(), id);
         loader.set_manifest(manifest);
-        // A record that has vanished must not make half a copy whole, so the inventory says it too.
-        let is_complete =
+        // A record that has vanished must not make half a copy whole, so the inventory and a mark beside the log say it too.
+        let is_half_copy = records.contains(HALF_COPY)?;
+        let is_whole_by_records =
             !records.contains(INCOMPLETE)? && !damage_records.inventory().is_incomplete();
+        let is_complete = is_whole_by_records && (is_half_copy || !peer.home().is_partial(&id.0));
         let mut replica =
             Replica::new(peer.signer().clone(), loader, LogDisk::new(log), is_complete, peer.now());
         replica.share_notice_budget(peer.0.notice_budget.clone());
@@ -173,7 +177,11 @@ impl OpenDossier {
         let was_anchored = peer.home().was_anchored(&id.0);
         let is_bare =
             was_anchored && (provenance == Provenance::Unknown || damage_records.was_set_back());
-        if provenance == Provenance::Copied || is_bare && replica.is_complete() {
+        let has_only_its_mark = is_whole_by_records && !is_complete;
+        if provenance == Provenance::Copied
+            || is_bare && (replica.is_complete() || has_only_its_mark)
+        {
+            super::mailboxes::doubt_all_visits(&records);
             replica.note_restored(peer.now());
         }
         replica.recall_quotas(&records.get(QUOTAS).ok().flatten().unwrap_or_default());
@@ -206,12 +214,13 @@ impl OpenDossier {
             damage_records,
             set_aside,
             mailboxes: Mailboxes::default(),
+            awaited: Awaited::read(&records),
             inheritance: None,
             own_bars: Default::default(),
             heeded: Heeded::default(),
             ledger_facts: RefCell::default(),
             may_owe_endorsement: true,
-            is_half_copy: records.contains(HALF_COPY)?,
+            is_half_copy,
         };
         open.damage_records.follow(&mut open.replica, true, open.peer.now());
         open.damage_records.catch_up(&mut open.replica);
@@ -291,7 +300,6 @@ impl OpenDossier {
         if !self.is_complete() && self.has_lost_a_disk() {
             self.replica.note_restored(self.peer.now());
         }
-        self.note_rest_of_copy();
         self.complete();
     }
 
@@ -301,8 +309,9 @@ impl OpenDossier {
     }
 
     /// Notes that this copy holds all that some complete one does.
-    fn note_rest_of_copy(&mut self) {
-        self.is_half_copy = self.is_half_copy && self.records().remove(HALF_COPY).is_err();
+    pub fn note_rest_of_copy(&mut self) {
+        let unmarked = self.peer.home().set_partial(&self.dossier().id().0, false);
+        self.is_half_copy &= unmarked.and_then(|()| self.records().remove(HALF_COPY)).is_err();
     }
 
     /// Declares the first copy complete, on the host's word that it lacks nothing that its owner signed.
@@ -613,7 +622,9 @@ impl OpenDossier {
         // The old anchor may be all that says that this copy is itself restored.
         self.damage_records.save_inventory(&mut self.replica);
         let (id, serial) = (self.dossier().id(), self.damage_records.serial());
-        self.is_anchor_due = !self.damage_records.is_listed(&self.replica)
+        self.is_anchor_due = !self.is_complete()
+            && self.peer.home().set_partial(&id.0, true).is_err()
+            || !self.damage_records.is_listed(&self.replica)
             || self.peer.home().anchor(&id.0, serial).is_err();
         let retry = self.peer.now() + limits::ROOM_REVIEW.as_millis() as Millis;
         self.urgent_anchor = self.is_anchor_due.then_some(retry);
@@ -715,6 +726,7 @@ impl OpenDossier {
     }
 
     pub(crate) fn forget_incompleteness(&self) -> Result<(), tideline_store::Error> {
+        self.peer.home().set_partial(&self.dossier().id().0, self.is_half_copy)?;
         self.records().remove(INCOMPLETE)
     }
 }

@@ -351,7 +351,8 @@ impl OpenDossier {
         std::mem::take(&mut self.send_queues).values().for_each(|queues| queues.close());
         let has_log = peer.home().has_dossier(&summary.id.0);
         if has_log {
-            self.replica.peers().for_each(|it| self.note_awaited(it));
+            Vec::from_iter(self.replica.peers()).into_iter().for_each(|it| self.note_awaited(it));
+            self.save_awaited();
             self.save_caches();
         } else {
             // A first copy that never began leaves nothing behind.

@@ -19,7 +19,11 @@ use super::{
     client::{Client, MailError},
     gate::Gate,
 };
-use crate::{Peer, dossier::mailboxes::saved_mailbox, peer::State};
+use crate::{
+    Peer,
+    dossier::mailboxes::{saved_mailbox, set_visit_doubted},
+    peer::State,
+};
 
 /// How the latest visit to a mailbox ended.
 #[derive(Clone, Copy, Debug)]
@@ -93,7 +97,31 @@ pub(super) struct Progress {
     pub awaited: Option<Instant>,
 }
 
+impl Progress {
+    /// Whether the last visit can still be believed, unless nothing has happened since this peer started.
+    fn is_current(&self) -> Option<bool> {
+        let Some(LastVisit { began, failure }) = self.last else {
+            return self.relinked.map(|_| false);
+        };
+        let is_recent = began.elapsed().as_secs() <= VISIT_BELIEVED_S.into();
+        Some(has_listed(failure) && is_recent && Some(began) > self.relinked)
+    }
+}
+
 impl Route {
+    /// Notes the end of a visit or a break in the link, and has any doubt that follows outlive this peer.
+    pub fn record(&self, peer: &Peer, change: impl FnOnce(&mut Progress)) {
+        // A peer that stops breaks its own links.
+        let is_news = !peer.state().is_shutting_down && peer.home().has_dossier(&self.dossier.0);
+        self.progress.send_modify(|progress| {
+            change(progress);
+            if let Some(is_current) = progress.is_current().filter(|&it| it || is_news) {
+                let records = peer.home().dossier_records(&self.dossier.0);
+                set_visit_doubted(&records, self.hub_key, !is_current);
+            }
+        });
+    }
+
     /// Whether every removal that was left before `since` is enforced, or the alarms rule one out.
     pub fn is_heard_since(&self, since: Instant) -> bool {
         let Progress { heard, alarm, .. } = *self.progress.borrow();
@@ -147,10 +175,7 @@ impl Peer {
     /// Whether what the last visit found at `hub` can still be believed, if this run of the peer can tell.
     pub(crate) fn is_visit_current(&self, id: OpId, hub: &Hub) -> Option<bool> {
         let route = self.state().mail.routes.get(&(id, hub.clone()))?.clone();
-        let Progress { last, relinked, .. } = *route.progress.borrow();
-        let Some(LastVisit { began, failure }) = last else { return relinked.map(|_| false) };
-        let is_recent = began.elapsed().as_secs() <= VISIT_BELIEVED_S.into();
-        Some(has_listed(failure) && is_recent && Some(began) > relinked)
+        route.progress.borrow().is_current()
     }
 
     /// Makes one request of a hub's mailboxes, apart from any visit.

@@ -31,7 +31,7 @@ pub(crate) async fn keep_routes(peer: Peer, endpoint: Endpoint) {
             let key = (route.dossier, route.hub.clone());
             let start = || {
                 let mut tasks = JoinSet::new();
-                tasks.spawn(watch_link(endpoint.clone(), route.clone()));
+                tasks.spawn(watch_link(peer.clone(), endpoint.clone(), route.clone()));
                 tasks.spawn(keep_visiting(peer.clone(), route));
                 tasks
             };
@@ -106,7 +106,7 @@ fn has_failed(route: &Route) -> bool {
 }
 
 /// Calls for a visit whenever the link to a route's hub comes back, and until then has the last one doubted.
-async fn watch_link(endpoint: Endpoint, route: Arc<Route>) {
+async fn watch_link(peer: Peer, endpoint: Endpoint, route: Arc<Route>) {
     let mut changes = endpoint.changes();
     let is_up = || endpoint.hubs().contains(&(route.hub.clone(), HubState::Connected));
     let mut was_up = is_up();
@@ -118,7 +118,7 @@ async fn watch_link(endpoint: Endpoint, route: Arc<Route>) {
         // The link's first coming is no news, unless a visit has failed for want of it.
         let relinked = route.progress.borrow().relinked;
         if !was_up || relinked.is_some() || has_failed(&route) {
-            route.progress.send_modify(|progress| progress.relinked = Some(Instant::now()));
+            route.record(&peer, |progress| progress.relinked = Some(Instant::now()));
             if was_up {
                 route.summon();
             }

@@ -69,7 +69,7 @@ impl Peer {
             routes.iter().filter(|it| it.progress.borrow().last.is_none_or(|it| it.began < began))
         {
             let last = LastVisit { began, failure: Some(MailError::Slow) };
-            route.progress.send_modify(|progress| progress.last = Some(last));
+            route.record(self, |progress| progress.last = Some(last));
             route.hasten(Duration::ZERO);
             let hub = route.hub_key;
             _ = self.with(route.dossier, move |open| open.end_visit(hub, false)).await;
@@ -178,7 +178,7 @@ impl Peer {
             peeked => peeked.map(|_| trip.note_heard()).map(|()| Outcome::Settled),
         };
         let last = LastVisit { began, failure: outcome.err() };
-        route.progress.send_modify(|progress| progress.last = Some(last));
+        route.record(self, |progress| progress.last = Some(last));
         outcome
     }
 }

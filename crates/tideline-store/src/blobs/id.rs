@@ -34,10 +34,10 @@ impl BlobId {
     }
 
     /// Whether these bytes are one of its segments, as [`Blob::prove`](super::Blob::prove) gives it.
-    pub fn is_proven(&self, segment: u32, proven: &[u8]) -> bool {
+    pub fn is_proven(&self, segment: u32, mut proven: &[u8]) -> bool {
         let chunks = chunks_of(segment);
-        let mut parts = DecodeResponseIter::new(self.hash.into(), self.tree(), proven, &chunks);
-        segment < self.segments() && parts.all(|part| part.is_ok())
+        let parts = DecodeResponseIter::new(self.hash.into(), self.tree(), &mut proven, &chunks);
+        segment < self.segments() && parts.into_iter().all(|part| part.is_ok()) && proven.is_empty()
     }
 
     /// The shape of the hash tree over its ciphertext.

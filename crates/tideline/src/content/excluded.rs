@@ -163,10 +163,18 @@ pub async fn excluded(
     let stranded = Stranded::read(service, dossier).await?;
     let me = service.peer.key();
     let list = move |dossier: &Dossier| {
+        let others = stranded.of_others(dossier).filter(|_| listing.by.is_none());
         let stranded = stranded.passages(dossier, listing.by.as_deref())?;
-        Ok(Excluded { stranded, ..listing.survey(dossier, me, &records)? })
+        let mut excluded = listing.survey(dossier, me, &records)?;
+        let caveat = both(excluded.caveat.take(), others);
+        Ok(Excluded { stranded, caveat, ..excluded })
     };
     service.view_whole(dossier, list).await
+}
+
+/// Whichever of two warnings there are, as one.
+fn both(first: Option<String>, second: Option<String>) -> Option<String> {
+    first.into_iter().chain(second).reduce(|first, second| format!("{first} {second}"))
 }
 
 /// How many excluded passages are neither restored nor dismissed, leaving out what is set aside.
@@ -197,6 +205,8 @@ pub async fn restore(
     let (me, records) = (service.peer.key(), service.records(dossier).await?);
     let rest = filter.clone();
     let plan = move |dossier: &Dossier| {
+        let unrestored =
+            stranded.of_others(dossier).filter(|_| filter.ops.is_empty() && filter.by.is_none());
         let stranded = match rescued {
             None if filter.ops.is_empty() => stranded.passages(dossier, filter.by.as_deref())?,
             rescued => rescued.unwrap_or_default(),
@@ -206,7 +216,8 @@ pub async fn restore(
             Err(problem) if problem.kind == Kind::NotFound && !recovery.is_empty() => {
                 <_>::default()
             }
-            selected => selected?,
+            selected => selected
+                .map_err(|it| Problem { hint: unrestored.clone().unwrap_or(it.hint), ..it })?,
         };
         let exhibits = exhibits.into_iter().map(|it| (it.attachment, it.name));
         let exhibits = Vec::from_iter(exhibits.chain(recovery.exhibits.drain(..)));
@@ -216,7 +227,7 @@ pub async fn restore(
             exhibits: exhibits.len(),
             documents: recovery.names(),
             new_dossier,
-            caveat: cut_short::caveat(&dossier.now(), me, &records, authors),
+            caveat: both(cut_short::caveat(&dossier.now(), me, &records, authors), unrestored),
         };
         let listings = exhibits::excluded::plan_restoration(dossier, exhibits);
         // Someone who only formatted excluded text has no passage to show for it.

@@ -1,18 +1,23 @@
 //! Signing [stranded](super::stranded) work again.
 //!
 //! It is restored into documents of its own. Its places in the others cannot be known for certain,
-//! and if the lost work ever comes back it is applied there after all. An exhibit is simply listed again.
+//! and if the lost work ever comes back it is applied there after all. An exhibit is simply listed again,
+//! and formats and names are given again in place, since that does no harm if it is done twice.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tideline_core::{Attachment, Author, Dossier, OpId, Refusal, Revision, Spans, limits};
+use tideline_core::{
+    Attachment, Author, Char, Dossier, Edit, Format, OpId, Refusal, Revision, Setting, Spans,
+    graph::Graph, limits,
+};
 use tideline_store::{Durability, Records};
 
-use super::stranded::{Stranded, StrandedKind, StrandedPassage};
+use super::stranded::{Change, Stranded, StrandedKind, StrandedPassage};
 use crate::{
     Problem, Service,
     dossiers::{self, NewDossier},
     service::Desk,
+    taken_names::TakenNames,
 };
 
 /// The name of the document for what belongs to none that is known.
@@ -25,6 +30,7 @@ const COPIES_RECORD: &str = "recovered-documents";
 const REFUGE_RECORD: &str = "recovered-into";
 
 /// The hash of each stranded document's name and text, and then the id of a document that restored it.
+/// Likewise the hash of each change that was made again, and then the id of its document.
 type Copies = Vec<[[u8; 32]; 2]>;
 
 /// New documents that hold stranded passages, and the exhibits to list again.
@@ -34,6 +40,11 @@ pub(super) struct Recovery {
     documents: BTreeMap<String, Recovered>,
     /// Each with its name.
     pub exhibits: Vec<(Attachment, String)>,
+    /// The formats for the document with each root, in order.
+    formats: BTreeMap<Char, Vec<Format>>,
+    renamings: Vec<Edit>,
+    /// What is to be recorded of those formats and renamings.
+    changes: Copies,
 }
 
 /// The stranded passages of one document.
@@ -52,7 +63,8 @@ impl Recovery {
     /// still there. `records` are those of `dossier`.
     pub fn plan(dossier: &Dossier, records: &Records, passages: &[StrandedPassage]) -> Self {
         let (mut recovery, mut found) = (Self::default(), BTreeMap::<&str, Recovered>::new());
-        for passage in passages {
+        recovery.plan_changes(dossier, records, passages);
+        for passage in passages.iter().filter(|it| it.change.is_none()) {
             let name = passage.document.as_deref().unwrap_or(HOMELESS);
             match passage.attachment {
                 Some(attachment) => recovery.exhibits.push((attachment, passage.text.clone())),
@@ -64,17 +76,35 @@ impl Recovery {
             BTreeSet::from_iter(view.documents().iter().map(|it| dossier.graph().id(it.op).0));
         let copies = load_copies(records).into_iter().filter(|[_, copy]| listed.contains(copy));
         let restored = BTreeSet::from_iter(copies.map(|[hash, _]| hash));
+        let renamed = passages
+            .iter()
+            .filter(|it| it.kind == StrandedKind::Renamed && !recovery.renamings.is_empty());
+        let new_names = BTreeMap::from_iter(
+            renamed.filter_map(|it| Some((it.document.as_deref()?, it.text.as_str()))),
+        );
         for (name, mut document) in found {
-            let key = blake3::hash(name.as_bytes());
-            document.hash = blake3::keyed_hash(key.as_bytes(), document.text.as_bytes()).into();
-            // Equal text shows an earlier recovery too, should the record be lost.
-            let text_of = |name: &str| view.document(name).map(|it| view.text(it.root));
-            let fits = |name: &String| {
-                !recovery.documents.contains_key(name)
-                    && text_of(name).is_none_or(|it| it == document.text)
+            let hash_under = |name: &str| -> [u8; 32] {
+                let key = blake3::hash(name.as_bytes());
+                blake3::keyed_hash(key.as_bytes(), document.text.as_bytes()).into()
             };
-            if !restored.contains(&document.hash)
-                && let Some(name) = names_for(name).find(fits).filter(|it| text_of(it).is_none())
+            let is_restored = restored.contains(&hash_under(name));
+            // From now on its passages will be listed under any new name.
+            let name = new_names.get(name).copied().unwrap_or(name);
+            document.hash = hash_under(name);
+            // Equal text shows an earlier recovery too, should there be no record of it.
+            let is_copy = |root| {
+                view.text(root) == document.text || began_as(dossier.graph(), root, &document)
+            };
+            let fits = |name: &String| match view.document(name) {
+                Some(it) => is_copy(it.root),
+                None => {
+                    !recovery.documents.contains_key(name)
+                        && !new_names.values().any(|it| it == name)
+                }
+            };
+            if !is_restored
+                && let Some(name) =
+                    names_for(name).find(fits).filter(|it| view.document(it).is_none())
             {
                 recovery.documents.insert(name, document);
             }
@@ -82,8 +112,31 @@ impl Recovery {
         recovery
     }
 
+    /// Plans the formats and renamings that no earlier recovery has made, since the user may have undone those.
+    fn plan_changes(&mut self, dossier: &Dossier, records: &Records, passages: &[StrandedPassage]) {
+        let (view, graph) = (dossier.now(), dossier.graph());
+        let (made, mut names) =
+            (BTreeSet::from_iter(load_copies(records)), TakenNames::of_documents(&view));
+        for (root, change) in passages.iter().filter_map(|it| it.change.as_ref()) {
+            let document = graph.origin(*root).0;
+            let record = [hash_of(graph, change), graph.id(document).0];
+            if made.contains(&record) {
+                continue;
+            }
+            self.changes.push(record);
+            match change {
+                Change::Format(format) => {
+                    self.formats.entry(*root).or_default().push(format.clone())
+                }
+                Change::Name(name) => {
+                    self.renamings.push(view.set(Setting::DocumentName(document, names.take(name))))
+                }
+            }
+        }
+    }
+
     pub fn is_empty(&self) -> bool {
-        self.documents.is_empty() && self.exhibits.is_empty()
+        self.documents.is_empty() && self.exhibits.is_empty() && self.changes.is_empty()
     }
 
     /// The names of its documents.
@@ -91,20 +144,24 @@ impl Recovery {
         self.documents.keys().cloned().collect()
     }
 
-    /// How many passages they hold.
+    /// How many passages it restores.
     pub fn passages(&self) -> usize {
-        self.documents.values().map(|it| it.passages).sum()
+        self.documents.values().map(|it| it.passages).sum::<usize>() + self.changes.len()
     }
 
     /// Signs its documents. Once they are saved, the result is for [`note_copies`].
     pub fn write(self, author: &mut Author) -> Result<Copies, Refusal> {
+        self.formats
+            .into_iter()
+            .try_for_each(|(root, formats)| author.sign_formats(root, formats))?;
+        self.renamings.iter().try_for_each(|edit| author.edit(edit).map(drop))?;
         let write = |(name, Recovered { text, length, spans, hash, .. })| {
             let root = author.graph().char_count();
             author.revise(&[Revision::Make { name, text }])?;
             author.format_new(root, length, &spans)?;
             Ok([hash, author.graph().id(author.graph().origin(root).0).0])
         };
-        self.documents.into_iter().map(write).collect()
+        self.documents.into_iter().map(write).chain(self.changes.into_iter().map(Ok)).collect()
     }
 }
 
@@ -119,7 +176,10 @@ impl Recovered {
         }
         self.passages += 1;
         let label = match kind {
-            StrandedKind::Wrote | StrandedKind::Attached => return self.push(text),
+            StrandedKind::Wrote
+            | StrandedKind::Attached
+            | StrandedKind::Formatted
+            | StrandedKind::Renamed => return self.push(text),
             StrandedKind::Deleted => "Deleted",
             StrandedKind::Struck => "Struck out",
             StrandedKind::Unstruck => "No longer struck out",
@@ -132,6 +192,30 @@ impl Recovered {
         self.text += text;
         self.length += text.chars().count() as u32;
     }
+}
+
+/// Whether the document with this root was made with just that text, whatever it says now.
+fn began_as(graph: &Graph, root: Char, Recovered { text, length, .. }: &Recovered) -> bool {
+    let chars = root + 1..root + 1 + length;
+    chars.end <= graph.char_count()
+        && graph.origin(chars.start).1 == chars
+        && graph.spell([chars]) == *text
+}
+
+/// A hash of a change that is the same after any restart.
+fn hash_of(graph: &Graph, change: &Change) -> [u8; 32] {
+    let mut hasher = blake3::Hasher::new();
+    match change {
+        Change::Name(name) => hasher.update(name.as_bytes()),
+        Change::Format(Format { first, last, attribute, value, .. }) => {
+            for char in [*first, *last] {
+                let (op, chars) = graph.origin(char);
+                hasher.update(&graph.id(op).0).update(&(char - chars.start).to_le_bytes());
+            }
+            hasher.update(&[attribute.number()]).update(value.as_bytes())
+        }
+    };
+    hasher.finalize().into()
 }
 
 /// Remembers what has been restored. A failure means only that it could be restored again.

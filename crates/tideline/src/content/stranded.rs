@@ -1,13 +1,15 @@
 //! Work that is intact on a damaged disk and cannot be applied, because it follows work that is lost.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::Range};
 
 use serde::{Deserialize, Serialize};
-use tideline_core::{Attachment, Char, Dossier, Key, Pack, Side, Spans, StrandedText};
+use tideline_core::{
+    Attachment, Attribute, Char, Dossier, Format, Growth, Key, Pack, Side, Spans, StrandedText,
+};
 use tideline_store::LockedHome;
 use utoipa::ToSchema;
 
-use crate::{Problem, Service, exhibits::spare_keys, lookup, service::Desk};
+use crate::{Person, Problem, Service, exhibits::spare_keys, lookup, service::Desk};
 
 /// Something that one person did after an edit which the disk has lost.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -24,6 +26,16 @@ pub struct StrandedPassage {
     /// The formatting of the text.
     #[serde(skip)]
     pub(super) spans: Spans,
+    /// What was done to a document that is still here, with its root. That can be done again in place.
+    #[serde(skip)]
+    pub(super) change: Option<(Char, Change)>,
+}
+
+/// A change that leaves a document's words as they are.
+#[derive(Clone, Debug)]
+pub(super) enum Change {
+    Format(Format),
+    Name(String),
 }
 
 /// What was done with some stranded text.
@@ -42,6 +54,10 @@ pub enum StrandedKind {
     Commented,
     /// It names a file that was attached.
     Attached,
+    /// It was formatted, and still shows as it was.
+    Formatted,
+    /// It is a new name for the document.
+    Renamed,
 }
 
 /// The stranded blocks of one copy.
@@ -58,6 +74,22 @@ impl Stranded {
             Ok(Self { packs: desk.open.stranded_packs(), owner: desk.me(), home })
         };
         service.with(dossier, read).await
+    }
+
+    /// A sentence that names the colleagues who have stranded work too, if any have.
+    pub fn of_others(&self, dossier: &Dossier) -> Option<String> {
+        let (view, mut signers) =
+            (dossier.now(), BTreeSet::from_iter(self.packs.iter().flat_map(Pack::signers)));
+        signers.remove(&self.owner);
+        let describe = |who| format!("{} (--by {who})", Person::of(&view, who).plain());
+        let people = Vec::from_iter(signers.into_iter().map(describe));
+        (!people.is_empty()).then(|| {
+            format!(
+                "The damage has also stranded work of {}. They can usually send it again. If not, add \
+                 that option to `tideline excluded` or `tideline restore`.",
+                crate::list(&people, "and")
+            )
+        })
     }
 
     /// The passages of `by`, or else of the copy's owner. Other people can usually send theirs again.
@@ -89,6 +121,20 @@ impl Stranded {
                     text_between(dossier, from, to)
                         .map(|it| kind.passage(Some(name_at(from.0)), it))
                 }
+                StrandedText::Formatting { from, to, format } => placed(dossier, from, to, format)
+                    .map(|format| StrandedPassage {
+                        change: Some((dossier.root_of(from.0), Change::Format(format))),
+                        ..StrandedKind::Formatted.passage(
+                            Some(name_at(from.0)),
+                            text_between(dossier, from, to).unwrap_or_default(),
+                        )
+                    }),
+                StrandedText::Renaming { root, name } => (dossier.root_of(root) == root
+                    && name_at(root) != name)
+                    .then(|| StrandedPassage {
+                        change: Some((root, Change::Name(name.clone()))),
+                        ..StrandedKind::Renamed.passage(Some(name_at(root)), name)
+                    }),
                 StrandedText::Remark(text) => Some(StrandedKind::Commented.passage(None, text)),
                 StrandedText::Exhibit { attachment, name, is_deleted } => {
                     files.insert(attachment.id());
@@ -107,18 +153,58 @@ impl Stranded {
     }
 }
 
+/// `format` with only links that the graph holds, if it covers anything between these places.
+fn placed(
+    dossier: &Dossier,
+    from: (Char, Side),
+    to: (Char, Side),
+    format: Format,
+) -> Option<Format> {
+    let (root, is_held) = (dossier.root_of(from.0), |char| char < dossier.graph().char_count());
+    let growth = match format.growth {
+        Growth::Until(next) if !is_held(next) => Growth::None,
+        growth => growth,
+    };
+    // A line's style is on the character before it, which for the first line does not show.
+    if format.attribute == Attribute::PARAGRAPH && format.first == format.last {
+        return is_held(format.first).then_some(Format { growth, ..format });
+    }
+    let positions = positions_between(dossier, from, to)?;
+    let held =
+        |char, position| if is_held(char) { Some(char) } else { dossier.char_at(root, position) };
+    let (first, last) =
+        (held(format.first, positions.start)?, held(format.last, positions.end - 1)?);
+    let growth = if last == format.last || growth == Growth::Heads { growth } else { Growth::None };
+    Some(Format { first, last, growth, ..format })
+}
+
 /// What shows between two places, each at one side of a character, if anything does.
 fn text_between(dossier: &Dossier, from: (Char, Side), to: (Char, Side)) -> Option<String> {
+    positions_between(dossier, from, to).map(|it| dossier.text_at(dossier.root_of(from.0), it))
+}
+
+fn positions_between(
+    dossier: &Dossier,
+    from: (Char, Side),
+    to: (Char, Side),
+) -> Option<Range<u32>> {
     let (view, root) = (dossier.now(), dossier.root_of(from.0));
     let [start, end] = [from, to].map(|(char, side)| {
         dossier.position_of(char) + u32::from(side == Side::After && view.shows(char))
     });
-    (start < end && root == dossier.root_of(to.0)).then(|| dossier.text_at(root, start..end))
+    (start < end && root == dossier.root_of(to.0)).then_some(start..end)
 }
 
 impl StrandedKind {
     fn passage(self, document: Option<String>, text: String) -> StrandedPassage {
-        StrandedPassage { document, kind: self, text, attachment: None, spans: Spans::default() }
+        StrandedPassage {
+            document,
+            kind: self,
+            text,
+            attachment: None,
+            spans: Spans::default(),
+            change: None,
+        }
     }
 }
 

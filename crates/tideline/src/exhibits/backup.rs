@@ -6,18 +6,21 @@ use std::{
     io,
 };
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes, BytesMut};
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tideline_core::{Attachment, OpId, limits::ATTACHMENT_BYTES};
 use tideline_node::{Error, Intake, Peer, blob_id};
 use tideline_store::blobs::{BlobId, PROVEN_SEGMENT_BYTES};
-use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt};
+use tokio::io::{AsyncBufRead, AsyncBufReadExt};
 use tokio_util::io::StreamReader;
 use utoipa::ToSchema;
 
 use super::damage::read_through;
 use crate::{Kind, Problem, Service, count};
+
+/// What comes before the bytes of a segment: the hash and size of its file, its number and its length.
+const HEAD_BYTES: usize = 32 + 8 + 4 + 4;
 
 /// What came of reading a bundle's exhibits.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -26,7 +29,7 @@ pub struct ExhibitsRead {
     pub restored: usize,
 }
 
-/// One segment of one file, which nothing has checked yet.
+/// One segment of one file, with its proof.
 struct Segment {
     blob: BlobId,
     number: u32,
@@ -83,9 +86,9 @@ async fn restore(
     named: &BTreeMap<BlobId, Attachment>,
     from: &mut (impl AsyncBufRead + Unpin),
 ) -> Result<ExhibitsRead, Problem> {
-    let (mut restored, mut false_segments) = (0, 0);
-    let mut checked = BTreeSet::new();
-    let mut next = Segment::read(from).await;
+    let (mut restored, mut checked) = (0, BTreeSet::new());
+    let mut salvage = Salvage { from, named, window: BytesMut::new(), spoilt: 0 };
+    let mut next = salvage.next().await;
     while let Ok(Some(Segment { blob, .. })) = next {
         let mut intake: Option<Intake> = match named.get(&blob) {
             Some(attachment) => {
@@ -100,21 +103,17 @@ async fn restore(
         while let Some(segment) = next.as_mut().ok().and_then(|it| it.take_if(|it| it.blob == blob))
         {
             if let Some(writing) = intake {
-                let (written, is_true) = writing.write(segment.number, segment.proven).await?;
-                false_segments += usize::from(!is_true);
-                intake = Some(written);
-            } else {
-                false_segments += usize::from(!blob.is_proven(segment.number, &segment.proven));
+                intake = Some(writing.write(segment.number, segment.proven).await?.0);
             }
-            next = Segment::read(from).await;
+            next = salvage.next().await;
         }
         if let Some(intake) = intake {
             restored += usize::from(intake.review().await?.finish().await?);
         }
     }
-    next?;
-    if false_segments > 0 {
-        let segments = count(false_segments, "segment");
+    next.map_err(broken_off)?;
+    if salvage.spoilt > 0 {
+        let segments = count(salvage.spoilt, "segment");
         return Err(damaged(format!("all was read but for {segments} of its exhibits")));
     }
     Ok(ExhibitsRead { restored })
@@ -125,10 +124,9 @@ pub async fn check_bundled_exhibits(
     mut from: impl AsyncBufRead + Unpin,
 ) -> Result<BTreeSet<String>, Problem> {
     let mut found = BTreeMap::<BlobId, BTreeSet<u32>>::new();
-    while let Some(Segment { blob, number, proven }) = Segment::read(&mut from).await? {
-        if !blob.is_proven(number, &proven) {
-            return Err(damaged("part of an exhibit does not have its hash"));
-        }
+    let mut window = BytesMut::new();
+    while fill(&mut window, &mut from).await.map_err(broken_off)? {
+        let Segment { blob, number, .. } = Segment::take(&mut window)?;
         found.entry(blob).or_default().insert(number);
     }
     found.retain(|blob, numbers| numbers.len() == blob.segments() as usize);
@@ -142,25 +140,75 @@ impl Segment {
         [&self.blob.hash[..], &size, &number, &length, &self.proven].concat()
     }
 
-    /// The next one, unless the bundle has ended.
-    async fn read(from: &mut (impl AsyncBufRead + Unpin)) -> Result<Option<Self>, Problem> {
-        let reading = async {
-            if from.fill_buf().await?.is_empty() {
-                return Ok(None);
-            }
-            let mut hash = [0; 32];
-            from.read_exact(&mut hash).await?;
-            let blob = BlobId { hash, size_bytes: from.read_u64_le().await? };
-            let (number, length) = (from.read_u32_le().await?, from.read_u32_le().await? as usize);
-            if blob.size_bytes > ATTACHMENT_BYTES || length > PROVEN_SEGMENT_BYTES {
-                return Err(io::Error::from(io::ErrorKind::InvalidData));
-            }
-            let mut proven = vec![0; length];
-            from.read_exact(&mut proven).await?;
-            Ok(Some(Self { blob, number, proven }))
-        };
-        reading.await.map_err(|error| damaged(format!("its exhibits break off: {error}")))
+    /// Takes the one with which a [filled](fill) window begins, if it is sound.
+    fn take(window: &mut BytesMut) -> Result<Self, Problem> {
+        let cut_short = || broken_off(io::ErrorKind::UnexpectedEof.into());
+        let (mut head, rest) = window.split_at_checked(HEAD_BYTES).ok_or_else(cut_short)?;
+        let (blob, number, length) = (take_blob(&mut head), head.get_u32_le(), head.get_u32_le());
+        let proven = rest.get(..length as usize).ok_or_else(cut_short)?;
+        if blob.size_bytes > ATTACHMENT_BYTES || !blob.is_proven(number, proven) {
+            return Err(damaged("part of an exhibit does not have its hash"));
+        }
+        let segment = Self { blob, number, proven: proven.to_vec() };
+        window.advance(HEAD_BYTES + segment.proven.len());
+        Ok(segment)
     }
+}
+
+/// Reads the sound segments of a bundle, whatever lies between them.
+struct Salvage<'a, R> {
+    from: R,
+    /// The files by whose names the next segment is found after damage.
+    named: &'a BTreeMap<BlobId, Attachment>,
+    window: BytesMut,
+    /// How many damaged segments have been passed over.
+    spoilt: usize,
+}
+
+impl<R: AsyncBufRead + Unpin> Salvage<'_, R> {
+    async fn next(&mut self) -> io::Result<Option<Segment>> {
+        let mut is_at_head = true;
+        while fill(&mut self.window, &mut self.from).await? {
+            if is_at_head {
+                match Segment::take(&mut self.window) {
+                    Ok(segment) => return Ok(Some(segment)),
+                    Err(_) => self.spoilt += 1,
+                }
+            }
+            // No length in a damaged segment can be believed.
+            let mut heads = self.window.windows(HEAD_BYTES).skip(1);
+            let searched = heads.len().max(1);
+            let found = heads.position(|mut it| self.named.contains_key(&take_blob(&mut it)));
+            is_at_head = found.is_some();
+            self.window.advance(found.map_or(searched, |it| it + 1));
+        }
+        Ok(None)
+    }
+}
+
+/// Reads until `window` is as long as the longest segment, or the bundle ends. Says whether it holds anything.
+async fn fill(window: &mut BytesMut, from: &mut (impl AsyncBufRead + Unpin)) -> io::Result<bool> {
+    while window.len() < HEAD_BYTES + PROVEN_SEGMENT_BYTES {
+        let part = from.fill_buf().await?;
+        let length = part.len();
+        if length == 0 {
+            break;
+        }
+        window.extend_from_slice(part);
+        from.consume(length);
+    }
+    Ok(!window.is_empty())
+}
+
+/// Takes the name of a file from the start of a segment's head.
+fn take_blob(head: &mut &[u8]) -> BlobId {
+    let mut hash = [0; 32];
+    head.copy_to_slice(&mut hash);
+    BlobId { hash, size_bytes: head.get_u64_le() }
+}
+
+fn broken_off(error: io::Error) -> Problem {
+    damaged(format!("its exhibits break off: {error}"))
 }
 
 fn damaged(how: impl std::fmt::Display) -> Problem {

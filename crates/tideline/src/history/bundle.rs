@@ -6,6 +6,7 @@ use tideline_core::{
     codec::{Put, Reader},
     graph::Cut,
 };
+use tideline_node::Lack;
 use utoipa::ToSchema;
 
 use crate::{Kind, Problem, service::Desk};
@@ -54,26 +55,28 @@ impl Extent {
         Self::Moved,
     ];
 
-    /// That of a bundle of all that can be packed from this copy: the gravest that applies.
-    pub(crate) fn of(desk: &Desk) -> Self {
-        let (open, permissions) = (&desk.open, desk.dossier().permissions());
-        let is_member = |who| permissions.roster.role(who).is_some();
-        // A removed admin could send word of work that never comes, and so fail every backup.
-        let is_awaited = |entry| is_member(permissions.ledger.get(entry).author);
-        if open.damage().is_some() {
-            Self::Damaged
-        } else if !open.is_complete() || open.is_half_copy() {
-            Self::Half
-        } else if !is_member(desk.me()) && permissions.roster.standing(desk.me()).is_some() {
-            Self::Stopped
-        } else if permissions.notice_entries().any(is_awaited) || open.awaits_work() {
-            Self::Behind
-        } else if desk.dossier().now().sound_pointer().is_some() {
-            Self::Moved
-        } else if open.given_up() > 0 {
-            Self::AfterLoss
-        } else {
-            Self::Whole
+    /// The work of finding that of a bundle of all that this copy holds now: the gravest that applies.
+    pub(crate) fn of(desk: &mut Desk) -> impl FnOnce(&Dossier) -> Self + Send + use<> {
+        let (me, lacks, open) = (desk.me(), desk.open.lacks(), &desk.open);
+        let (is_damaged, is_complete, has_lost) =
+            (open.damage().is_some(), open.is_complete(), open.given_up() > 0);
+        move |dossier| {
+            let (lacks, permissions) = (lacks(dossier), dossier.permissions());
+            if is_damaged {
+                Self::Damaged
+            } else if !is_complete || lacks.awaited.contains(&Lack::RestOfFirstCopy) {
+                Self::Half
+            } else if permissions.roster.role(me).is_none() && permissions.ledger.names(me) {
+                Self::Stopped
+            } else if !lacks.awaited.is_empty() {
+                Self::Behind
+            } else if dossier.now().sound_pointer().is_some() {
+                Self::Moved
+            } else if has_lost || lacks.has_given_up {
+                Self::AfterLoss
+            } else {
+                Self::Whole
+            }
         }
     }
 
@@ -88,7 +91,9 @@ impl Extent {
         match self {
             Self::Whole | Self::AfterLoss | Self::Part => None,
             Self::Damaged => Some("mend that copy or accept its loss"),
-            Self::Behind => Some("let that copy finish syncing"),
+            Self::Behind => Some(
+                "let that copy finish syncing (`tideline status` there says what it waits for)",
+            ),
             Self::Half => Some("sync that copy directly with a colleague"),
             Self::Stopped => Some("have an admin let its maker back in"),
             Self::Moved => Some("run `tideline follow` to get the new dossier"),
@@ -99,7 +104,7 @@ impl Extent {
     pub fn contents(self) -> &'static str {
         match self {
             Self::Whole => "the whole history",
-            Self::AfterLoss => "the history except for work that was lost to damage",
+            Self::AfterLoss => "the history except for work that was lost to damage or given up",
             Self::Damaged => "only part of the history, as the copy that it came from is damaged",
             Self::Part => "only part of the history",
             Self::Behind => "only part of the history, as the copy that it came from awaits work",

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tideline_core::{
-    Dossier, Refusal,
+    Dossier, Key, Refusal,
     graph::{Cut, Name},
 };
 use tideline_node::{Error, OpenDossier};
@@ -13,7 +13,7 @@ use utoipa::ToSchema;
 
 use super::{
     bundle::{self, Bundle, Extent},
-    verify::unsound,
+    verify::{rebuild, unsound},
 };
 use crate::{
     Kind, Problem, Service, Viewed, lookup,
@@ -89,11 +89,14 @@ pub async fn tips(
 
 /// A bundle of the whole history.
 pub async fn write_bundle(service: &Service, dossier: &str) -> Result<Vec<u8>, Problem> {
-    let extent = |desk: &Desk| desk.require_complete().map(|()| Extent::of(desk));
+    let extent = |desk: &mut Desk| desk.require_complete().map(|()| Extent::of(desk));
     let (copy, extent) = service.whole_copy_and(dossier, extent).await?;
     let (copy, want) = service.shareable(dossier, copy).await?;
-    let extent = if want.covers(&copy.graph().whole()) { extent } else { Extent::Damaged };
-    let pack = move || bundle::between(&copy, Cut::default(), &want, extent);
+    let pack = move || {
+        let extent =
+            if want.covers(&copy.graph().whole()) { extent(&copy) } else { Extent::Damaged };
+        bundle::between(&copy, Cut::default(), &want, extent)
+    };
     service.aside(pack).await?
 }
 
@@ -167,6 +170,12 @@ pub async fn read_bundle(
     if extent == Extent::Part && added > 0 {
         service.peer.with(id, note_extract).await??;
     }
+    if is_whole && service.peer.with(id, |open| open.is_half_copy()).await? {
+        let copy = service.copy(&id.to_string()).await?;
+        if service.aside(move || is_as_new_as(&bytes, &copy, me)).await? {
+            service.peer.with(id, OpenDossier::note_rest_of_copy).await?;
+        }
+    }
     let finish = move |open: &mut OpenDossier| {
         let is_first_copy = is_whole && !open.is_complete();
         if is_whole {
@@ -180,6 +189,14 @@ pub async fn read_bundle(
         _ = service.bring_exhibits_along(id).await;
     }
     Ok(BundleRead { dossier: id.to_string(), added, held, complete })
+}
+
+/// Whether a bundle holds all that `copy` does of others than `me`. An older one cannot be the rest of that copy.
+fn is_as_new_as(bundle: &[u8], copy: &Dossier, me: Key) -> bool {
+    let Ok(file) = Bundle::decode(bundle).and_then(|it| rebuild(&it)) else { return false };
+    let graph = copy.graph();
+    let mut tips = graph.whole().tips(graph).into_iter().filter(|&tip| graph.author(tip) != me);
+    tips.all(|tip| file.graph().locate(&graph.name(tip)).is_some())
 }
 
 /// Says whether the pack was applied, rather than held, and how many operations were new.

@@ -113,10 +113,11 @@ pub async fn verify_dossier(service: &Service, dossier: &str) -> Result<Verified
     let inspection = service.with(dossier, |desk| Ok(desk.open.disk_inspection())).await?;
     let is_sound = service.aside(inspection).await?;
     let mended = service.with(dossier, move |desk| Ok(desk.open.check_disk(is_sound)?)).await?;
-    let extent = |desk: &Desk| desk.require_sound().map(|()| Extent::of(desk));
+    let extent = |desk: &mut Desk| desk.require_sound().map(|()| Extent::of(desk));
     let (copy, extent) = service.whole_copy_and(dossier, extent).await?;
     service.require_sound_exhibits(copy.clone()).await?;
     let check = move || {
+        let extent = extent(&copy);
         let bytes = bundle::between(&copy, Cut::default(), &copy.graph().whole(), extent)?;
         let verified = describe(&rebuild(&Bundle::decode(&bytes)?)?, extent);
         if verified.digest != copy.now().digest().to_string() {
@@ -176,7 +177,8 @@ fn compare(file: &Dossier, ours: &Dossier) -> Omissions {
     }
 }
 
-fn rebuild(bundle: &Bundle) -> Result<Dossier, Problem> {
+/// The dossier that a bundle holds by itself.
+pub(super) fn rebuild(bundle: &Bundle) -> Result<Dossier, Problem> {
     if !Notice::verify_all(bundle.dossier, &bundle.notices) {
         return Err(unsound(Refusal::BadSignature));
     }

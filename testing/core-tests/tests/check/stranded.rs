@@ -55,6 +55,8 @@ fn every_letter_that_was_written_after_a_loss_and_not_deleted_is_read() -> Resul
                 StrandedText::Written { text, .. } => in_notes.extend(text.bytes()),
                 StrandedText::Deleted(_)
                 | StrandedText::Striking { .. }
+                | StrandedText::Formatting { .. }
+                | StrandedText::Renaming { .. }
                 | StrandedText::Remark(_)
                 | StrandedText::Exhibit { .. } => {}
             }

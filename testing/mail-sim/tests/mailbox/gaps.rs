@@ -1,6 +1,7 @@
 //! A laptop that has missed parcels says so, until someone who missed none has answered it.
 
 use anyhow::{Context, Result, ensure};
+use tideline_core::Role;
 use tideline_hub::Store;
 use tideline_mail_sim::{
     Office, Sabotage,
@@ -198,5 +199,20 @@ fn work_that_exists_nowhere_is_not_awaited_for_ever() -> Result<()> {
     let mut tally = Tally::default();
     desertion::play(282, &mut tally)?;
     assert!(tally.needlessly_warned.is_empty());
+    Ok(())
+}
+
+#[test]
+fn work_that_builds_on_the_guest_of_a_removed_admin_is_collected() -> Result<()> {
+    let mut office = Office::with(&[("bob", Role::Admin), ("ben", Role::Editor)], 0)?;
+    office.visits(&["ann", "bob", "ben"])?;
+    office.remove("ann", "bob")?;
+    office.invite("bob", "eve", Role::Editor)?;
+    office.visits(&["bob", "eve"])?;
+    office.write("eve", "Void. ")?;
+    office.visits(&["eve", "ben"])?;
+    office.write("ben", "Report. ")?;
+    office.visits(&["ben", "ann", "ann"])?;
+    assert_eq!(office.text("ann"), "Report. ");
     Ok(())
 }

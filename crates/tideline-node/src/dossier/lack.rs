@@ -1,0 +1,118 @@
+//! The one account of the work that a sound copy knows to exist elsewhere, and does not hold.
+//!
+//! Whoever has that work may never return, so the user can give it up. That covers only the signs of it
+//! that are known then: any later sign counts afresh.
+
+use std::collections::BTreeSet;
+
+use tideline_core::{Dossier, Key, Log, Role};
+use tideline_mailbox::Uncollected;
+use tideline_store::Durability;
+
+use crate::{Error, OpenDossier};
+
+/// The record of the signs that the user has given up.
+const GIVEN_UP: &str = "given-up";
+
+/// The hash of what shows that something is lacking.
+type Sign = [u8; 32];
+
+/// Why a copy is known to lack work.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Lack {
+    /// The user works with half a first copy.
+    RestOfFirstCopy,
+    /// This member showed work in a sync that did not bring it.
+    Shown(Key),
+    /// Only word has come of this member's change of permissions.
+    Announced(Key),
+    /// Only part has come of this editor's large change.
+    Unfinished(Key),
+    /// A visit to a hub did not bring all that was left there.
+    AtHub(Uncollected),
+}
+
+/// All that a copy lacks.
+#[derive(Clone, Debug, Default)]
+pub struct Lacks {
+    /// What it still waits for.
+    pub awaited: BTreeSet<Lack>,
+    /// Whether it lacks anything that the user has given up.
+    pub has_given_up: bool,
+}
+
+impl OpenDossier {
+    /// The work of finding what this copy is known to lack, apart from what its disk has lost. Any thread
+    /// can do it, given the dossier as it is now.
+    pub fn lacks(&mut self) -> impl FnOnce(&Dossier) -> Lacks + Send + use<> {
+        let (mut signs, records) = (self.signs_from_syncs(), self.records());
+        move |dossier| {
+            signs.add_those_in(dossier);
+            let record = records.get(GIVEN_UP).ok().flatten().unwrap_or_default();
+            let given_up = BTreeSet::<&Sign>::from_iter(record.as_chunks().0);
+            let mut lacks = Lacks::default();
+            for (lack, sign) in signs.0 {
+                match given_up.contains(&sign) {
+                    true => lacks.has_given_up = true,
+                    false => _ = lacks.awaited.insert(lack),
+                }
+            }
+            lacks
+        }
+    }
+
+    /// Stops waiting for all that is lacking now. It is still taken if it comes.
+    pub fn give_up_lacks(&mut self) -> Result<(), Error> {
+        let mut signs = self.signs_from_syncs();
+        signs.add_those_in(self.dossier());
+        let record = Vec::from_iter(signs.0.into_iter().flat_map(|(_, sign)| sign));
+        Ok(self.records().put(GIVEN_UP, &record, Durability::Durable)?)
+    }
+
+    fn signs_from_syncs(&mut self) -> Signs {
+        let mut signs = Signs(Vec::new());
+        if self.is_half_copy() {
+            signs.add(Lack::RestOfFirstCopy, &[]);
+        }
+        for (by, name) in self.awaited_work() {
+            let mut bytes = Vec::new();
+            name.encode(&mut bytes);
+            signs.add(Lack::Shown(by), &bytes);
+        }
+        for (hub, why, mark) in self.uncollected_by_hub() {
+            // Every visit that is under way has more to read.
+            if why != Uncollected::Unread {
+                signs.add(Lack::AtHub(why), &[&hub.0[..], &mark].concat());
+            }
+        }
+        signs
+    }
+}
+
+/// What is lacking, and what shows it. Only members' word counts, or someone who is removed could keep
+/// every copy waiting.
+struct Signs(Vec<(Lack, Sign)>);
+
+impl Signs {
+    fn add(&mut self, lack: Lack, evidence: &[u8]) {
+        self.0.push((lack, blake3::hash(evidence).into()));
+    }
+
+    /// Adds those that the history itself shows.
+    fn add_those_in(&mut self, dossier: &Dossier) {
+        let (view, graph, permissions) = (dossier.now(), dossier.graph(), dossier.permissions());
+        for entry in permissions.notice_entries() {
+            let author = permissions.ledger.get(entry).author;
+            if permissions.roster.role(author).is_some() {
+                self.add(Lack::Announced(author), &permissions.ledger.id(entry).0);
+            }
+        }
+        for change in view.unfinished_changes() {
+            if view.require(change.author, Role::Editor).is_ok() {
+                let branches = graph.branches_of(change.author, Log::Edits).iter();
+                let tips = Vec::from_iter(branches.map(|&it| graph.id(graph.branch(it).tip()).0));
+                self.add(Lack::Unfinished(change.author), tips.as_flattened());
+            }
+        }
+    }
+}
