@@ -8,6 +8,6 @@
 
 **Fix.** A collision and its wordings say which stretches are `struck`. Cards draw them so, and `collisions` writes `[struck out: …]`.
 
-**Cost.** The striking is read once for each listed collision.
+**Cost.** The striking is read once for each listed collision, in documents that have any. Finding each character by its position was tried first, and failed the test of costs.
 
 **Test.** The story of this name.

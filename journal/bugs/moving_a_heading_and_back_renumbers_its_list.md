@@ -1,9 +1,13 @@
-# Moving a heading and back renumbers its list
+# Moving a heading and back renumbered its list
 
-**Found by** an independent test of the fixes. It is open.
+**How it showed.** A schedule's items 1 and 2 became 3 and 4.
 
-**How it shows.** After Alt+Up and Alt+Down on the heading between two lists, the second is saved as 3, 4 in place of 1, 2, with no notice. So it is after numbering the line between them and unnumbering it. Neither happened before lists were mended after each edit.
+**Who found it.** An independent test of [the rule for numbers](../editing-rules.md), which had caused it.
 
-**Cause.** `running-numbers.ts` takes two lists that touch for a moment for one, and has the second carry on once they part.
+**Cause.** Two lists that touched for a moment were one from then on, and so carried on once they were parted.
 
-**Test.** The story `wrong/moving_a_heading_and_back_renumbers_its_list`.
+**Fix.** The editor remembers where an edit has joined two lists, and the second starts again if they are parted there.
+
+**Cost.** That is remembered only while the document is open. Afterwards they are the one list that they look like.
+
+**Test.** The story of this name, and "two lists that have touched" in `web/tests/keys.test.ts`.

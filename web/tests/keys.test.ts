@@ -193,6 +193,28 @@ test("a clause that is pasted over the first of a list takes its number", () => 
   expect(clauseNumbers(ann.at("a", "\n\n").paste("number 0: x", "").lines)).toEqual([17, 18]);
 });
 
+test("two lists that have touched are two again once they are parted", () => {
+  const lists = ["number 0: a", "number 0: b", "Schedule", "number 0: x", "number 0: y"];
+  for (const keys of [
+    ["Alt-ArrowUp", "Alt-ArrowDown"],
+    ["Alt-ArrowDown", "Alt-ArrowUp"],
+    ["Alt-ArrowUp", "Alt-ArrowUp", "Alt-ArrowDown", "Alt-ArrowDown"],
+    ["Mod-Shift-7", "Mod-Shift-7"],
+  ])
+    expect(clauseNumbers(new Typewriter(...lists).at("Schedule").press(...keys).lines)).toEqual([
+      1, 2, 1, 2,
+    ]);
+  for (const [item, ...keys] of [
+    ["b", "Alt-ArrowDown", "Alt-ArrowUp"],
+    ["x", "Alt-ArrowUp", "Alt-ArrowDown"],
+  ])
+    expect(clauseNumbers(new Typewriter(...lists).at(item).press(...keys).lines)).toEqual([
+      1, 2, 1, 2,
+    ]);
+  const pasted = new Typewriter(...lists).at("Schedule", "x").cut().paste("Schedule", "");
+  expect(clauseNumbers(pasted.lines)).toEqual([1, 2, 1, 2]);
+});
+
 test("a second list stays apart from the first when its first item goes", () => {
   const ann = new Typewriter(...STATEMENT.with(4, "number 0: c")).at("c", "C").cut();
   expect([...numbering(ann.state).items.values()]).toEqual([1, 2, 1]);

@@ -6,8 +6,6 @@
 // Right result: the Schedule starts at 1, as it did.
 // Cause: web/src/editor/running-numbers.ts takes two lists that touch for a moment for one, and has the second carry on once they part.
 // CONTROL=1: she moves the last item up and back.
-// Fails with: the Schedule is renumbered
-// Known issue: Lines
 import { desk, labelled, sleep, verdict, FAULT } from "../lib/desk.mjs";
 import { sheet } from "../lib/sheets.mjs";
 const item = (words) => ["number 0", words];

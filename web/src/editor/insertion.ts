@@ -119,12 +119,10 @@ function cautionsOnNotes(
 }
 
 function intoText(state: EditorState, from: number, to: number, rich: RichText): Insertion {
-  const plain = replacement(state, from, to, rich);
-  const told = losesItsNumber(state, from, to, rich, plain)
+  const spec = replacement(state, from, to, rich);
+  const told = losesItsNumber(state, from, to, rich, spec)
     ? ["It is numbered as part of the list that it joined."]
     : [];
-  if (!renumbers(state, to, plain)) return { spec: plain, cautions: told };
-  const spec = withListContinued(state, to, plain);
   const caution = "The numbers of the items after it have changed.";
   return { spec, cautions: renumbers(state, to, spec) ? [...told, caution] : told };
 }
@@ -226,22 +224,6 @@ function renumbers(state: EditorState, at: number, spec: TransactionSpec): boole
   const after = state.update(spec).state;
   const [{ items }, added] = [numbering(after), after.doc.lines - state.doc.lines];
   return later.some(([line, number]) => items.get(line + added) !== number);
-}
-
-/** A list starts again after any other paragraph, so the rest of one that is interrupted is told to go on. */
-function withListContinued(state: EditorState, at: number, spec: Replacement): Replacement {
-  const [[line]] = itemsAfter(state, at);
-  const [above, style] = [Math.max(1, line - 1), line].map((it) =>
-    styleOf(state, state.doc.line(it)),
-  );
-  if (line === 1 || !isItem(above) || style.kind !== "number" || style.start !== undefined)
-    return spec;
-  const { doc } = state.update(spec).state;
-  const continued = styleSpan(doc.line(line + doc.lines - state.doc.lines).from, {
-    ...style,
-    start: "+",
-  });
-  return { ...spec, effects: [...spec.effects, wantFormats.of([continued])] };
 }
 
 type Replacement = ReturnType<typeof replacement>;

@@ -29,6 +29,15 @@ const cuttings = StateField.define<Cutting[]>({
     old.map(({ names, at }) => ({ names, at: changes.mapPos(at, -1) })),
 });
 
+const noteSeams = StateEffect.define<number[]>();
+/** The end of each item that began a list until an edit joined that to the one above. Parted there, it does again. */
+const seams = StateField.define<number[]>({
+  create: () => [],
+  update: (old, { effects, changes }) =>
+    effects.find((it) => it.is(noteSeams))?.value ??
+    old.flatMap((at) => changes.mapPos(at, -1, MapMode.TrackDel) ?? []),
+});
+
 const mending = EditorState.transactionFilter.of((edit) => {
   const restyles = edit.effects.some(
     (it) => it.is(wantFormats) && it.value.some(({ attribute }) => attribute === "paragraph"),
@@ -37,12 +46,13 @@ const mending = EditorState.transactionFilter.of((edit) => {
   return effects.length ? [edit, { effects }] : edit;
 });
 
-export const runningNumbers: Extension = [cuttings, mending];
+export const runningNumbers: Extension = [cuttings, seams, mending];
 
 function effectsOn(edit: Transaction): StateEffect<unknown>[] {
   const { startState, newDoc, changes } = edit;
   const { doc } = startState;
-  const before = listItems(doc, formattingOf(startState));
+  const joined = startState.field(seams).map((at) => doc.lineAt(at).number);
+  const before = listItems(doc, formattingOf(startState), joined);
   if (!before.length) return [];
   /** By its new line, each item that is still there; and by name, the list of each whose words have gone. */
   const [stayed, gone] = [new Map<number, ListItem>(), new Map<string, List | undefined>()];
@@ -88,6 +98,8 @@ function effectsOn(edit: Transaction): StateEffect<unknown>[] {
     item.list ??= replaced.get(item.line);
   }
   joinNeighbours(items, newcomers);
+  const atSeams = items.filter(({ adjoins, previous, list }) => adjoins && previous!.list !== list);
+  effects.push(noteSeams.of(atSeams.map(({ line }) => newDoc.line(line).to)));
   const spans = Array.from(mendedStarts(items, settled), ([{ line }, style]) =>
     styleSpan(newDoc.line(line).from, style),
   );

@@ -23,14 +23,15 @@ export interface ListItem {
   list?: List;
 }
 
-/** The numbered items of a document, each in the list that its number follows from. */
-export function listItems(text: Text, formatting: Formatting): ListItem[] {
+/** The numbered items of a document, each in the list that its number follows from, but that another begins on the line of each seam. */
+export function listItems(text: Text, formatting: Formatting, seams: number[] = []): ListItem[] {
   const latest: (ListItem | undefined)[] = [];
   return Array.from(countedItems(text, formatting), ([line, style, counter]) => {
     const [{ depth, start }, { gap }] = [style, counter];
     latest.length = Math.min(depth, counter.shallowest) + 1;
     const previous = latest[depth];
-    const countsOn = typeof start !== "number" && counter.follows(depth, start);
+    const isSeam = start === undefined && seams.includes(line);
+    const countsOn = !isSeam && typeof start !== "number" && counter.follows(depth, start);
     const own = { start: typeof start === "number" ? start : undefined };
     const [list, adjoins] = [countsOn ? previous?.list : own, !!previous && depth < gap];
     return (latest[depth] = { line, style, previous, gap, adjoins, list });

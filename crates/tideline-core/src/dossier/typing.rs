@@ -31,6 +31,11 @@ impl Dossier {
             .map_or_else(|| Some(self.now().first_head(root)), |at| self.char_at(root, at))
     }
 
+    /// As many of the characters at some positions as there are.
+    pub fn chars_at(&self, root: Char, positions: Range<u32>) -> impl Iterator<Item = Char> {
+        self.text.chars_at(root, positions).flatten()
+    }
+
     /// As much of the text at some positions as there is.
     pub fn text_at(&self, root: Char, positions: Range<u32>) -> String {
         self.graph.spell(self.text.chars_at(root, positions))

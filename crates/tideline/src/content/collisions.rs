@@ -323,12 +323,12 @@ fn place_id(dossier: &Dossier, place: &Place) -> String {
 }
 
 fn describe(dossier: &Dossier, place: &Place, collision: &core::Collision) -> Collision {
-    let (view, mut is_struck) = (dossier.now(), dossier.striking());
-    let chars = collision.positions.clone().filter_map(|it| dossier.char_at(collision.root, it));
+    let (view, striking) = (dossier.now(), dossier.striking(collision.root));
+    let chars = dossier.chars_at(collision.root, collision.positions.clone());
     let wordings = Vec::from_iter(collision.wordings.iter().map(|wording| Wording {
         authors: wording.authors.iter().map(|&key| Person::of(&view, key)).collect(),
         text: wording.text.clone(),
-        struck: struck::stretches(wording.chars.iter().copied(), &mut is_struck),
+        struck: struck::stretches(wording.chars.iter().copied(), striking.as_ref()),
     }));
     let text = dossier.text_at(collision.root, collision.positions.clone());
     let first = place_id(dossier, place);
@@ -341,7 +341,7 @@ fn describe(dossier: &Dossier, place: &Place, collision: &core::Collision) -> Co
         document_name: place.document.name.clone(),
         at: collision.positions.start,
         text,
-        struck: struck::stretches(chars, is_struck),
+        struck: struck::stretches(chars, striking),
         follows_exclusion: collision.follows_exclusion,
         follows_move: collision.follows_move,
         left_behind: remnants(dossier, collision),

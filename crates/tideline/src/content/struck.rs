@@ -7,8 +7,9 @@ use tideline_core::Char;
 /// The start and end of each stretch of struck characters, by their places among some.
 pub(super) fn stretches(
     chars: impl IntoIterator<Item = Char>,
-    mut is_struck: impl FnMut(Char) -> bool,
+    striking: Option<impl Fn(Char) -> bool>,
 ) -> Vec<[u32; 2]> {
+    let Some(is_struck) = striking else { return Vec::new() };
     let places = Vec::from_iter((0..).zip(chars).filter(|it| is_struck(it.1)).map(|it| it.0));
     let runs = places.chunk_by(|one, next| one + 1 == *next);
     runs.map(|run| [run[0], run[0] + run.len() as u32]).collect()

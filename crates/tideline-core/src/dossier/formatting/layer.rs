@@ -140,9 +140,9 @@ pub(super) fn in_force(dossier: &Dossier, segments: &[Segment], char: Char) -> O
 }
 
 impl Dossier {
-    /// A function that says whether a character, shown or not, is struck out.
-    pub fn striking(&self) -> impl FnMut(Char) -> bool {
-        let mut layers = Layers::new(self);
-        move |char| !layers.value_at(Attribute::STRIKE, char).is_empty()
+    /// A function that says whether a character of a document, shown or not, is struck out; unless none ever was.
+    pub fn striking(&self, root: Char) -> Option<impl Fn(Char) -> bool> {
+        let layer = Layer::new(&self.now(), root, Attribute::STRIKE);
+        (!layer.is_unused()).then_some(move |char| !layer.value_at(char).is_empty())
     }
 }
