@@ -1,9 +1,13 @@
-# Enter before a restarted item gives two ones
+# Enter before a restarted item gave two ones
 
-**Found by** an independent test of the fixes. It is open.
+**How it showed.** Directly under another list, the items read 1, 1, 2.
 
-**How it shows.** Where a list that starts again directly follows another, Enter at the start of its first item gives 1, 1, 2. Before lists were mended after each edit it gave 1, 2, 3.
+**Who found it.** An independent test of the editor's fixes.
 
-**Cause.** `joinNeighbours` puts the new item in the list above, though it keeps its start. So the old item is given that start too.
+**Cause.** [The rule for numbers](../editing-rules.md) put the new item in the list above, and so gave the old one the start again.
 
-**Test.** The story `wrong/enter_before_a_restarted_item_gives_two_ones`.
+**Fix.** A new item that has the start of the list below belongs to that list.
+
+**Cost.** None.
+
+**Test.** The story of this name, and `web/tests/keys.test.ts`.

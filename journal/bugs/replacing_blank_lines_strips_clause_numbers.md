@@ -1,9 +1,13 @@
-# Replacing blank lines strips clause numbers
+# Replacing blank lines stripped clause numbers
 
-**Found by** an independent test of the fixes. It is open.
+**How it showed.** Every heading and clause after a blank line became plain.
 
-**How it shows.** Replace all of `\n\n` with `\n` makes plain text of every heading and clause that followed a blank line, with no notice.
+**Who found it.** An independent test of the editor's fixes.
 
-**Cause.** `replacing.ts` pairs the new line feed with the first of the two, which holds the style of the blank line.
+**Cause.** The line feed that was left took the style of the blank line.
 
-**Test.** The story `wrong/replacing_blank_lines_strips_clause_numbers`.
+**Fix.** The last line feed of a replacement has the style of the words after it.
+
+**Cost.** None.
+
+**Test.** The story of this name, and `web/tests/keys.test.ts`.

@@ -215,6 +215,16 @@ test("two lists that have touched are two again once they are parted", () => {
   expect(clauseNumbers(pasted.lines)).toEqual([1, 2, 1, 2]);
 });
 
+test("Enter before the first words of a list that starts again gives it one first item", () => {
+  const ann = new Typewriter("number 0: a", "number 0 1: x", "number 0: y").at("x").press("Enter");
+  expect(clauseNumbers(ann.lines)).toEqual([1, 1, 2, 3]);
+});
+
+test("replacing a blank line leaves the next its style", () => {
+  const ann = new Typewriter("a", "", "number 0: x").replace("\n\n", "\n");
+  expect(ann.lines).toEqual(["a", "1. x"]);
+});
+
 test("a second list stays apart from the first when its first item goes", () => {
   const ann = new Typewriter(...STATEMENT.with(4, "number 0: c")).at("c", "C").cut();
   expect([...numbering(ann.state).items.values()]).toEqual([1, 2, 1]);

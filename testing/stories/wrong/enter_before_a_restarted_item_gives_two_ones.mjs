@@ -5,8 +5,6 @@
 // Right result: the second list reads 1, 2, 3.
 // Cause: web/src/format/lists.ts `joinNeighbours` puts the new item in the list above, though it keeps its start. So the old one is given that start too.
 // CONTROL=1: she presses Enter at the item's end.
-// Fails with: two items have one number
-// Known issue: Lines
 import { desk, labelled, sleep, verdict, FAULT } from "../lib/desk.mjs";
 import { sheet } from "../lib/sheets.mjs";
 const item = (words) => ["number 0", words];

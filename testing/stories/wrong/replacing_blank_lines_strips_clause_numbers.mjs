@@ -4,8 +4,6 @@
 // Right result: the clauses keep their numbers.
 // Cause: web/src/editor/replacing.ts `repeatedWords` pairs the new line feed with the first of the two, which holds the blank line's style.
 // CONTROL=1: she replaces \n(?=\n) with nothing, which gives the same text.
-// Fails with: the clauses have lost their numbers
-// Known issue: Lines
 import { desk, labelled, verdict, FAULT } from "../lib/desk.mjs";
 import { sheet } from "../lib/sheets.mjs";
 verdict(await desk(async (it) => {

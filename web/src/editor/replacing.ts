@@ -4,7 +4,7 @@ import { EditorState, Transaction } from "@codemirror/state";
 import { shiftSpans, type Span } from "../format/formatting";
 import { count } from "../words";
 import { crossesBounds, type Stretch } from "./bounds";
-import { explain, formattingOf, wantFormats } from "./state";
+import { explain, formattingOf, styleOf, styleSpan, wantFormats } from "./state";
 
 /** A word, a number or a sign, and the spaces after it. */
 const WORD = /([\p{L}\p{M}]+|\p{N}+|[^ ]) */gu;
@@ -52,11 +52,15 @@ function formatsKept(state: EditorState, { from, to }: Stretch, insert: string):
   const lost = striking.filter((it) => replaced.slice(it.from, it.to).join("").trim());
   const isLive = (lost.length ? lost : striking).some(({ value }) => !value);
   const value = isLive ? "" : striking.find((it) => it.value)!.value;
+  // The last line feed holds the style of the words after the match.
+  const [last, lastStart] = [state.doc.lineAt(to), from + insert.lastIndexOf("\n") + 1];
+  const headsRest = from < last.from && to < last.to && from < lastStart;
   return [
     { attribute: "strike", from: from + 1, to: from + insert.length + 1, value },
     ...repeats.flatMap(({ old, now, length }) =>
       shiftSpans(formatting.spans(from + old + 1, from + old + length + 1), now - old),
     ),
+    ...(headsRest ? [styleSpan(lastStart, styleOf(state, last))] : []),
   ];
 }
 

@@ -58,8 +58,18 @@ function effectsOn(edit: Transaction): StateEffect<unknown>[] {
   const [stayed, gone] = [new Map<number, ListItem>(), new Map<string, List | undefined>()];
   /** By its new line, the list of each item in whose place something has been put. */
   const replaced = new Map<number, List | undefined>();
+  const untouched: { from: number; to: number; now: number }[] = [];
+  changes.iterGaps((from, now, length) => untouched.push({ from, to: from + length, now }));
+  untouched.reverse();
   for (const item of before) {
     const old = doc.line(item.line);
+    while (untouched.length && untouched.at(-1)!.to < old.to) untouched.pop();
+    const around = untouched.at(-1);
+    if (old.length && around && around.from <= old.from) {
+      const { number } = newDoc.lineAt(old.from + around.now - around.from);
+      if (!stayed.has(number)) stayed.set(number, item);
+      continue;
+    }
     const hasWords = hasWordsLeft(old, changes);
     if (!hasWords && old.length) gone.set(nameOf(doc, item), item.list);
     const [start, end] = [-1, 1].map((side) =>

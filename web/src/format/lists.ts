@@ -46,6 +46,9 @@ export function joinNeighbours(items: ListItem[], newcomers: Set<ListItem>) {
     for (const lists of item.adjoins ? [later, below] : [later])
       lists.set(item.previous, newcomers.has(item) ? lists.get(item) : item.list);
   for (const item of newcomers) {
+    // Enter before a list's first words leaves its start on a new line.
+    if (item.style.start !== undefined && item.style.start === below.get(item)?.start)
+      item.list = below.get(item);
     if (item.list && item.list === below.get(item)) continue;
     const above = item.previous?.list;
     const isWithin = item.adjoins || above === later.get(item);
