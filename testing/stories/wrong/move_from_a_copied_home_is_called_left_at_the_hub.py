@@ -2,12 +2,13 @@
 
 Ann's home is copied to a new disk, and she moves a dossier that has a sound hub. Each `sync` says that her work is left there, but nothing is, and Ben
 cannot join. Only a sync of the old dossier, by its id, would end that. Before such a move was held, he joined.
+Since reports about hubs were mended, `sync` says instead that the dossier has no other member, which is false too.
 With CONTROL=1 her home is not copied.
 
 Promises: 22 (left at a hub means that every other member can collect it), 29.
 Right result: Ben joins, or `sync` says that the work is held back.
 Cause: tideline-node dossier/origin.rs, the hold bars every member of the new dossier, and the barred are not counted among those who cannot collect.
-Fails with: says that the work is left, but Ben cannot collect it
+Fails with: says nothing of holding her work back, but Ben cannot collect it
 Known issue: Reports about hubs
 """
 from office import *
@@ -22,12 +23,13 @@ def story():
     new = ann.ask("move", "d")["dossier"]
     ann.type("NEW ")
     visit(ann)
-    is_called_left = sync_says_left(ann)
+    said = ann.show("sync", "d").stdout
+    hides_the_hold = "and left your work there." in said or "has no other member" in said
     ben.show("join", ann.ask("ticket", new)["ticket"])
     has_come = "NEW" in ben.cat(dossier=new)
     assert FAULT or has_come
-    if is_called_left and not has_come:
-        yield "Ann's sync says that the work is left, but Ben cannot collect it"
+    if hides_the_hold and not has_come:
+        yield "Ann's sync says nothing of holding her work back, but Ben cannot collect it"
 
 
 tell(story)
