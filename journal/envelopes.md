@@ -33,6 +33,11 @@ of two, as the listening demands. An outsider is trusted with one only as he is 
 
 Word to an outsider is longer by 6 KiB, or 24 if he may not read what it follows, and by 230 bytes and one X25519 for each person. That is paid once for each notice on each stream. A carrier keeps up to sixteen envelopes.
 
+## The storms afterwards
+
+With these and the other cures that the same storms led to, none of 169 stranded a removal, and 166 kept every promise. The three others were among 38 that ran twelve at once on an overloaded machine.
+Two converged in 10.5 and 12.2 s. In the third, a laptop that had lost its log barred every admin, and so could fetch no exhibit. The record did not prove that it had lost a removal, so the audit did not accept the loss for it. Its cause was not found.
+
 ## What remains
 
 A removal is still stranded if what it needs is older or longer than that and every disk with it is lost, if the carrier withholds the envelope, or if a restored home is heard only by people who were out already. Mailboxes carry neither kind of pack.
