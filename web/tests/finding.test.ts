@@ -27,8 +27,8 @@ test("a named version reads alike on every laptop, and can be compared and resto
   await bens.getByRole("link", { name: "History" }).click();
   await press(bens, "Compare");
   await bens.getByLabel("From, by name").selectOption("As filed");
-  await expect(bens.locator("ins")).toHaveText(["Draft. ", "2.4m"]);
-  await expect(bens.locator("del")).toHaveText(["4.2m"]);
+  await expect(bens.locator("ins")).toHaveText(["Draft. ", "$2.4m"]);
+  await expect(bens.locator("del")).toHaveText(["$4.2m"]);
   await press(bens, "Compare");
   await bens.getByLabel("Version, by name").selectOption("As filed");
   await press(bens, "Versions: name or restore one");
