@@ -5,10 +5,8 @@ There was no mark before such typing was anchored beside the added line.
 
 Promises: 34 and 60 (marks and their wordings).
 Right result: no mark.
-Cause: tideline-core dossier/merge/lines/plan.rs `beside_lines` gives her typing the added line's own anchor. It then seems not to record what she had seen in the rent's sentence.
+Cause: tideline-core dossier/merge/lines/plan.rs `beside_lines` gives her typing the added line's own anchor. What she had seen was recorded there, and not in the rent's sentence.
 CONTROL=1: the line below was there from the start.
-Fails with: taking turns has made a collision
-Known issue: Marks
 """
 from office import *
 from texts import *

@@ -80,8 +80,10 @@ enum Place {
 /// What is signed for one change.
 #[derive(Clone, Debug, PartialEq, Eq)]
 struct Part {
-    /// What it deletes, and where its ordinary text goes.
+    /// What it deletes, and where its ordinary text goes. The author records what they had seen there.
     splice: Splice,
+    /// What that text hangs from, which may be lines away from where it shows.
+    anchor: Anchor,
     typed: String,
     /// What becomes of the heads that it deletes.
     records: Vec<Stamp>,

@@ -208,7 +208,7 @@ impl Planner<'_> {
         let Stroke { old, new, starts_line, ends_line, .. } = stroke;
         let spares_line =
             |lines, other| starts_line && !ends_line || stroke.is_ended_lines(lines, other);
-        let mut part = match (old.rsplit_once('\n'), new.rsplit_once('\n')) {
+        let part = match (old.rsplit_once('\n'), new.rsplit_once('\n')) {
             (Some((dropped, _)), _) if spares_line(old, new) => {
                 self.drop_above(stroke, length(dropped))
             }
@@ -217,7 +217,6 @@ impl Planner<'_> {
             }
             _ => self.change_below(stroke),
         };
-        part.splice.anchor = self.beside_lines(part.splice.anchor);
         self.parts.push(part);
     }
 
@@ -250,7 +249,8 @@ impl Planner<'_> {
         self.page.delete(survivor..stroke.end());
         self.styles.note_dropped(at..survivor, self.page.length);
         self.type_text(stroke.new, splice.anchor);
-        Part { splice, typed: stroke.new.into(), records, lines: None }
+        let anchor = self.beside_lines(splice.anchor);
+        Part { splice, anchor, typed: stroke.new.into(), records, lines: None }
     }
 
     /// Adds lines above the one that a stroke starts, in which it then types.
@@ -273,7 +273,8 @@ impl Planner<'_> {
         self.page.delete(at..stroke.end());
         let slots = self.page.show(typed_offsets);
         self.inherit(slots, splice.anchor);
-        Part { splice, typed, records: Vec::new(), lines: Some(Lines { text, place }) }
+        let anchor = self.beside_lines(splice.anchor);
+        Part { splice, anchor, typed, records: Vec::new(), lines: Some(Lines { text, place }) }
     }
 
     /// Changes the line that a stroke starts in, and drops, joins, splits off or adds those below it.
@@ -307,7 +308,8 @@ impl Planner<'_> {
             }
         };
         dropped.into_iter().for_each(|slots| self.styles.note_dropped(slots, self.page.length + 1));
-        Part { splice, typed: typed.into(), records, lines }
+        let anchor = self.beside_lines(splice.anchor);
+        Part { splice, anchor, typed: typed.into(), records, lines }
     }
 
     fn type_text(&mut self, text: &str, anchor: Anchor) {

@@ -60,9 +60,9 @@ impl Signing<'_, '_> {
         edits.try_for_each(|edit| self.author.edit(&edit).map(drop))
     }
 
-    fn insert(&mut self, Part { splice, typed, lines, .. }: &Part) -> Result<(), Refusal> {
+    fn insert(&mut self, Part { anchor, typed, lines, .. }: &Part) -> Result<(), Refusal> {
         let typed_offset = self.inserted.len();
-        self.hang(splice.anchor, typed)?;
+        self.hang(*anchor, typed)?;
         let Some(lines) = lines else { return Ok(()) };
         let anchor = match lines.place {
             LinePlace::At(anchor) => anchor,
