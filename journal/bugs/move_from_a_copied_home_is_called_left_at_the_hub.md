@@ -1,10 +1,11 @@
-# A move from a copied home is called left at the hub, though nothing is left
+# A move from a copied home was called left at the hub
 
-**How it showed.** Ann's home is copied to a new disk, and she moves a dossier that has a sound hub. Each `sync` says that her work is left there, but nothing is, and Ben
-cannot join. Only a sync of the old dossier, by its id, would end that. Before such a move was held, he joined.
-Since reports about hubs were mended, `sync` says instead that the dossier has no other member, which is false too.
-An independent test of the fixes found it.
+**How it showed.** An independent test of the fixes to access, in `wrong/move_from_a_copied_home_is_called_left_at_the_hub`. Nothing was left, and nobody could join.
 
-**Cause.** In tideline-node dossier/origin.rs, the hold bars every member of the new dossier, and the barred are not counted among those who cannot collect.
+**Cause.** The new dossier [waits until the old has listened](move_from_a_restored_home_serves_the_removed.md), but `sync` visited only the new one's mailbox, and did not report the wait.
 
-**Not fixed.** The story is `wrong/move_from_a_copied_home_is_called_left_at_the_hub`.
+**Fix.** It first visits the hubs of the dossier that is awaited. If the wait outlasts that, it says that the work is held back.
+
+**Cost.** One more visit for each `sync` while the wait lasts.
+
+**Test.** That story.

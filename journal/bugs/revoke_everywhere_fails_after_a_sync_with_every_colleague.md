@@ -1,9 +1,11 @@
-# `revoke --everywhere` fails for a gap, though every colleague has synced directly
+# `revoke --everywhere` failed for a gap that could hide no grant
 
-**How it showed.** Ben's parcel expires while Ann is away. She then syncs directly with him, her only colleague, and both are done. Yet a removal everywhere of someone
-who was never in that dossier fails, and tells her, its only admin, to ask an admin. It succeeded before the command looked for gaps.
-An independent test of the fixes found it.
+**How it showed.** An independent test of the fixes to access, in `stops/revoke_everywhere_fails_after_a_sync_with_every_colleague`. It told a dossier's only admin to ask an admin.
 
-**Cause.** In tideline permissions/dismissal.rs, `require_all_news` heeds a gap, which only an answer at the hub can end.
+**Cause.** Any gap at a hub failed the command.
 
-**Not fixed.** The story is `stops/revoke_everywhere_fails_after_a_sync_with_every_colleague`.
+**Fix.** A gap counts only if someone else could have granted. One that `accept-loss` has given up is only a caution.
+
+**Cost.** None. Where there is another admin or trustee, a direct sync still does not end the gap.
+
+**Test.** That story.

@@ -1,9 +1,11 @@
-# `revoke --everywhere` waits for the hub of a dossier that the user does not administer
+# `revoke --everywhere` waited for a hub, and said nothing of it
 
-**How it showed.** Ben administers one dossier, and is an editor of another, whose hub is down. He removes Mal everywhere. Nothing is signed for eight seconds, and the
-command then says nothing of that hub or dossier. Before it looked for promotions at hubs, it took a tenth of a second.
-An independent test of the fixes found it.
+**How it showed.** An independent test of the fixes to access, in `stops/revoke_everywhere_waits_for_the_hub_of_anothers_dossier`. It took eight seconds, and named neither hub nor dossier.
 
-**Cause.** In tideline permissions/dismissal.rs, every removal waits for `catch_up` of every dossier, and `require_all_news` drops a failed visit where the user is no admin.
+**Cause.** It looks for the user's own promotion at every dossier's hubs, and dropped a failed visit where the user was no admin.
 
-**Not fixed.** The story is `stops/revoke_everywhere_waits_for_the_hub_of_anothers_dossier`.
+**Fix.** The preview names each such dossier in a caution.
+
+**Cost.** The wait stays. Without it, a dossier whose promotion is at a hub is passed over, and the removed person reads on.
+
+**Test.** That story.

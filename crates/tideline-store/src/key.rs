@@ -35,6 +35,7 @@ pub(crate) fn read_or_create(home: &Path, fresh: Option<Seed>) -> Result<Seed, E
     if let copies @ [Some(first), Some(second)] = read_copies(home)?
         && first == second
         && let Some(seed) = own_seed(home, copies)
+        && !wins_only_by_age(home, &seed)
     {
         return Ok(seed);
     }
@@ -53,6 +54,10 @@ pub(crate) fn read_or_create(home: &Path, fresh: Option<Seed>) -> Result<Seed, E
         return Err(Error::Sealed(home.to_owned()));
     } else if surviving.is_none() && found != [None; 2] {
         return Err(Error::WrongKey(home.to_owned()));
+    }
+    if let Some(restored) = surviving.filter(|it| wins_only_by_age(home, it)) {
+        // A copy of the home would give both keys new ages. It can wait for room.
+        _ = move_others_aside(home, &restored, true);
     }
     let fresh = fresh.filter(|_| !has_any(home, COPIES));
     let seed = surviving.or(fresh).ok_or_else(|| Error::KeyDamaged(home.to_owned()))?;
@@ -90,6 +95,11 @@ fn own_seed(home: &Path, copies: [Option<Seed>; 2]) -> Option<Seed> {
         let proven = unrivalled().find(|seed| ownership::opens_a_record(home, seed));
         proven.or_else(|| unrivalled().find(|seed| !ownership::is_refuted(home, seed)))
     })
+}
+
+/// Whether the home's own `seed` has a sealed rival, and no log tells them apart.
+fn wins_only_by_age(home: &Path, seed: &Seed) -> bool {
+    has_other_sealed(home, seed) && !ownership::has_logs(home)
 }
 
 /// Whether `home` has a sealed key that is not `seed`.

@@ -52,6 +52,11 @@ pub(crate) fn lack(deposit: &Deposit) -> Option<&'static str> {
     }
 }
 
+/// The dossier from which this one was moved, if nothing is sent for as long as that may lack a removal.
+pub(crate) fn awaited_origin(open: &mut OpenDossier) -> Option<OpId> {
+    open.inheritance()?.losses.values().find(|it| it.is_awaited).map(|it| it.dossier)
+}
+
 impl Service {
     /// Some sentences on what visits to the hubs have not brought. It fails if this disk is the reason.
     pub(crate) async fn lack_after_visits(
@@ -82,6 +87,12 @@ impl Service {
     /// The shortfall at the hub that reaches most members, if even that has one.
     pub(crate) async fn shortfall_at_hubs(&self, id: OpId) -> Result<Option<String>, Problem> {
         let find = |open: &mut OpenDossier| {
+            if let Some(old) = awaited_origin(open) {
+                return Some(format!(
+                    "it is held back while the old dossier may lack a removal, and \
+                     `tideline status {old:.12}` says how to mend that"
+                ));
+            }
             let best = open.deposits().into_iter().min_by_key(|it| it.unreached.len());
             let Some(best) = best else { return Some(NONE_LISTED.into()) };
             if best.left.is_none() && open.is_complete() {

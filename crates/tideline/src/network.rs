@@ -286,6 +286,12 @@ impl Service {
         if !self.reach_for_hubs(id).await? {
             return Err(Error::NoMailbox.into());
         }
+        if let Some(old) = self.peer.with(id, crate::deposits::awaited_origin).await?
+            && self.reach_for_hubs(old).await.unwrap_or(false)
+        {
+            // If this does not end the wait, the shortfall says so.
+            _ = self.peer.visit_hubs(old).await;
+        }
         self.peer.visit_hubs(id).await?;
         let lack = self.lack_after_visits(id).await?;
         let (shortfall, troubles) =

@@ -7,8 +7,6 @@ With CONTROL=1 she is away for 29 days.
 Promises: 80, 117 (a gap lasts until a colleague who missed none answers).
 Right result: the command succeeds.
 Cause: tideline permissions/dismissal.rs, `require_all_news` heeds a gap, which only an answer at the hub can end.
-Fails with: fails, though Ann holds all
-Known issue: Reports about hubs
 """
 from office import *
 from disks import meet

@@ -7,8 +7,6 @@ With CONTROL=1 the hub is up.
 Promises: 108 (commands go online only when they must), 114.
 Right result: the removal that needs no hub is signed at once, or the wait's failure is reported.
 Cause: tideline permissions/dismissal.rs, every removal waits for `catch_up` of every dossier, and `require_all_news` drops a failed visit where the user is no admin.
-Fails with: waited for a hub
-Known issue: Networks
 """
 from office import *
 from hubs import *

@@ -7,8 +7,6 @@ With CONTROL=1 the first start is not sealed.
 Promises: 29 (restoring an old copy of a home is safe).
 Right result: the copy has Ann's key.
 Cause: tideline-store key.rs, `own_seed` leaves both keys in place and chooses by their files' change times, which any copy or `chown` sets afresh.
-Fails with: the copy of her home is not hers
-Known issue: Keys
 """
 from office import *
 from upkeep import Folder, secret

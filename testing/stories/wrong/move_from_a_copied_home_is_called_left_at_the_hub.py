@@ -8,8 +8,6 @@ With CONTROL=1 her home is not copied.
 Promises: 22 (left at a hub means that every other member can collect it), 29.
 Right result: Ben joins, or `sync` says that the work is held back.
 Cause: tideline-node dossier/origin.rs, the hold bars every member of the new dossier, and the barred are not counted among those who cannot collect.
-Fails with: says nothing of holding her work back, but Ben cannot collect it
-Known issue: Reports about hubs
 """
 from office import *
 from disks import back_up, restore

@@ -96,6 +96,19 @@ fn a_key_that_is_put_back_after_a_first_start_takes_the_place_of_both_copies() {
 }
 
 #[test]
+fn a_key_that_is_put_back_after_a_sealed_first_start_moves_the_sealed_one_aside() {
+    let (backup, new) = (home_of(OWN), home_of(FIRST));
+    lock(new.path()).seal(PASSPHRASES[0]).unwrap();
+    for name in ["key", "key.copy"] {
+        fs::copy(backup.path().join(name), new.path().join(name)).unwrap();
+    }
+    assert_eq!(opened(new.path(), None).seed().unwrap(), OWN);
+    assert!(!new.path().join("key.sealed").exists());
+    let replaced = opened(&new.path().join("replaced-key-1"), Some(PASSPHRASES[0]));
+    assert_eq!(replaced.seed().unwrap(), FIRST);
+}
+
+#[test]
 fn sealing_keeps_a_stray_key() {
     let (home, other) = (home_of(OWN), home_of(FIRST));
     fs::copy(other.path().join("key"), home.path().join("key")).unwrap();

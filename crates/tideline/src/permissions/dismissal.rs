@@ -8,7 +8,7 @@ use tideline_core::{
     Key, Permissions, Role,
     rule::{Removal, Standing},
 };
-use tideline_node::Uncollected;
+use tideline_node::{Lack, Uncollected};
 use tokio::{sync::Notify, time::timeout};
 use utoipa::ToSchema;
 
@@ -57,7 +57,7 @@ pub async fn preview_dismissal(
     }
     let visited = Notify::new();
     let news = join_all(summaries.iter().map(|it| catch_up(service, &it.id, key, &visited))).await;
-    let mut dossiers = Vec::new();
+    let (mut dossiers, mut doubts) = (Vec::new(), Vec::new());
     for (mut dossier, caught_up) in summaries.into_iter().zip(news) {
         // A dossier that cannot be opened must not leave the person in all the others.
         if service.with(&dossier.id, move |desk| Ok(has_foothold(desk, key))).await.unwrap_or(false)
@@ -76,12 +76,22 @@ pub async fn preview_dismissal(
             let outcome = service.foresee(&dossier.id, removal, risks.clone()).await;
             let (consequences, problem) = (outcome.clone().ok(), outcome.err());
             dossiers.push(Prospect { dossier, peers, consequences, problem });
-        } else if let Err(problem) =
-            service.with(&dossier.id, knows_its_members).await.and(caught_up)
-        {
-            let problem = Some(problem);
-            dossiers.push(Prospect { dossier, peers: Vec::new(), consequences: None, problem });
+        } else {
+            match service.with(&dossier.id, knows_its_members).await.and(caught_up) {
+                Ok(doubt) => doubts.extend(doubt.map(|cause| {
+                    format!(
+                        "{dossier} is passed over. They are no member in your copy, but {cause}."
+                    )
+                })),
+                Err(problem) => {
+                    let (peers, problem) = (Vec::new(), Some(problem));
+                    dossiers.push(Prospect { dossier, peers, consequences: None, problem });
+                }
+            }
         }
+    }
+    if let Some(last) = dossiers.iter_mut().rev().find_map(|it| it.consequences.as_mut()) {
+        last.cautions.extend(doubts);
     }
     if dossiers.is_empty() {
         return Err(nowhere(&who));
@@ -99,19 +109,20 @@ fn has_foothold(desk: &Desk, who: Key) -> bool {
 /// Asks the members at hand for their news, since work that has not arrived by the preview is not kept.
 /// Where `who` seems to have no place a grant may be waiting at a hub, as may the user's own promotion.
 /// So this fails for an admin if none answers, or if work that was left there has not come.
+/// Anyone else is only given the cause.
 /// The dossiers take turns at a hub, so each that has `visited` renews the patience of the others.
 async fn catch_up(
     service: &Service,
     dossier: &str,
     who: Key,
     visited: &Notify,
-) -> Result<(), Problem> {
+) -> Result<Option<&'static str>, Problem> {
     let id = service.find(dossier).await?;
     service.peer.refresh(id).await;
     let would_be_passed_over =
         move |desk: &mut Desk| Ok(desk.require(Role::Reader).is_ok() && !has_foothold(desk, who));
     if !service.with(dossier, would_be_passed_over).await? || !service.reach_for_hubs(id).await? {
-        return Ok(());
+        return Ok(None);
     }
     let peer = service.peer.clone();
     let visit = tokio::spawn(async move { peer.visit_hubs(id).await });
@@ -126,23 +137,38 @@ async fn catch_up(
     service.with(dossier, move |desk| require_all_news(desk, is_heard)).await
 }
 
-/// Fails if the user is an admin, and may lack a grant that was left at a hub.
-fn require_all_news(desk: &mut Desk, is_hub_heard: bool) -> Result<(), Problem> {
-    // Another hub may be down, and have been left unread.
-    let mut lacks = desk.open.deposits().into_iter().filter_map(|it| it.uncollected);
-    let (cause, hint) = match is_hub_heard {
-        _ if desk.require(Role::Admin).is_err() => return Ok(()),
-        false => (
-            "no hub has said whether a colleague has let them in",
-            "do this again when you are online",
-        ),
-        true if lacks.all(|it| it == Uncollected::Unread) => return Ok(()),
-        true => (
-            "it may lack work that was left at a hub",
-            "sync with your colleagues, and do this again",
-        ),
+/// Why the copy may lack a grant that was left at a hub, if it may. This fails instead if the user is an
+/// admin, and has not given up what is lacking.
+fn require_all_news(desk: &mut Desk, is_hub_heard: bool) -> Result<Option<&'static str>, Problem> {
+    let (cause, hint) = if is_hub_heard {
+        // Another hub may be down, and have been left unread.
+        let mut lacks = desk.open.deposits().into_iter().filter_map(|it| it.uncollected);
+        if lacks.all(|it| it == Uncollected::Unread) || !can_another_grant(desk) {
+            return Ok(None);
+        }
+        let cause = "it may lack work that was left at a hub";
+        let awaited = desk.open.lacks()(desk.dossier()).awaited;
+        if !awaited.iter().any(|it| matches!(it, Lack::AtHub(_))) {
+            return Ok(Some(cause));
+        }
+        (cause, "have your colleagues sync with that hub, and do this again")
+    } else {
+        ("no hub has said whether a colleague has let them in", "do this again when you are online")
     };
+    if desk.require(Role::Admin).is_err() {
+        return Ok(Some(cause));
+    }
     Err(Kind::Conflict.because(format!("they are no member in your copy, but {cause}"), hint))
+}
+
+/// Whether a grant could have been made anywhere but in this copy, which if restored may have forgotten its own.
+fn can_another_grant(desk: &mut Desk) -> bool {
+    let (me, is_restored) = (desk.me(), desk.open.report().must_listen);
+    let Permissions { ledger, roster, .. } = desk.dossier().permissions();
+    let was_admin = |who| ledger.seats_of(who).iter().any(|it| it.role == Role::Admin);
+    is_restored
+        || roster.trustees().iter().any(|&who| who != me)
+        || ledger.named().any(|who| who != me && was_admin(who) && has_foothold(desk, who))
 }
 
 /// Fails if a grant may be among what the copy lacks.
