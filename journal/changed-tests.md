@@ -380,3 +380,28 @@ These came later, and another reader who wrote none of them judged them.
 | `unread`, in the cost fuzzer and in `bench views` | They give the present in its new form | Yes, though the benchmark's bare count leaves the check of a position untimed |
 | `a_file_from_a_later_export_brings_back_nothing…` | It expects a refusal first, and then the same text | Yes |
 | `no_act_but_a_restoration_adopts…` | It had pinned a bug | Stricter |
+
+## Changed after `3de7215f`
+
+A reader who wrote none of these changes judged them from the diff, and built nothing.
+
+| Test | Change | As strict? |
+|---|---|---|
+| The audit's `must_withhold` | A laptop may withhold its work for a lost removal that any honest person signed, and not only for its own | **Looser.** The old check was wrong, since the promise never asked who signed. But the new one does not prove that the laptop had heard of the removal. At first anyone's lost or unanswered contest excused any bar. That was narrowed, and read again: the contester's own disk must have been harmed since. No doctored record tests that yet. The laptop must still have been corrupted and report the bar, and nobody is excused after the repeat. |
+| `make test-long` | It has four parts | Yes. Each suite is in one part with its old filter, and CI runs all four. |
+| `remove_twice` | The hidden text is a colleague's, and long | Yes, for a changed behaviour. A short text now arrives by envelope, which `lost_disk` tests. The assertions are the same. |
+| `word_that_could_reach_only_a_removed_person…` | The removed person now withholds the envelope | Yes. Its old steps pinned the bug, and its neighbour now demands their cure. |
+| The home and bundle of version 4 | Real ones replace relabelled ones | Stricter |
+| `sort_during_a_correction` | It chooses only if there is a mark | Yes. It no longer demands a mark, but still the exact text, and now that no mark is left. |
+| `restores_as_bob_had_it` | A restoration may take several steps | Yes in the result, which is compared as before |
+| The surveys of paragraphs | None may end wrong and unmarked, where up to four in a thousand could | Stricter. Two known bugs lie outside the fixed sample, so a larger `SEEDS` may meet them. |
+| `nor_by_undoing_her_grant…`, the dragged clauses, `an_earlier_formatting_is_brought_back…` | They expect her words, numbers that run on, and the link | Yes. Each had pinned a bug, and is still exact. |
+| `unread`, `finding` and `faithful-editing` | New wording, and a figure has its currency | Yes |
+| Known bugs that are cured, in `consent`, `numbers`, `moved_lines`, `paragraphs` and `kept-typing` | They must pass, and ask for more | Stricter |
+| The stories of `cat` and OpenAPI, guessable passphrases, and removal from all dossiers | More cases | Stricter |
+| `move_from_a_copied_home_is_called_left_at_the_hub` | It catches a second false report | Stricter |
+| `assert_kept`, the keychain's skip, `stranded`, the order of stories | Messages and plumbing | Yes |
+
+Two new stories depended on a quiet machine, and now play alone with the same limits. `search_stalls_on_a_scan_with_recognised_text` allows eight seconds,
+and `removal_waits_behind_an_upload_to_the_hub` needs an upload to begin within three.
+Sixty-three new stories that need no browser were each played eight times or more on a busy machine, and none varied.

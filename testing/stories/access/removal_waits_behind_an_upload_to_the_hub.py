@@ -9,6 +9,7 @@ Cause: a visit has one request under way at a time, and holds the route's sealer
 Needs: root, unshare, nsenter, ip, nft
 Fails with: it was not at the hub, and Mal collected
 Known issue: Removals at a hub
+Plays alone: the upload must begin within three seconds.
 """
 from wires import *
 from office import *

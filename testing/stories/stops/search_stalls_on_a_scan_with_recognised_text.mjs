@@ -5,6 +5,7 @@
 // Right result: the hit comes within seconds.
 // Cause: web/src/exhibits/reading.ts `gapIn` asks `mayBeScan` of every page before any word is given, and `getOperatorList` decodes each picture.
 // CONTROL=1: the file is the same, but its pages do not paint the pictures.
+// Plays alone: it measures time.
 import { desk, verdict, FAULT } from "../lib/desk.mjs";
 import { attach, line, pdf, picture, stream } from "../lib/papers.mjs";
 const [PAGES, WIDTH, HEIGHT] = [300, 2550, 3300];
