@@ -6,7 +6,7 @@
 
 **Cause.** Any whole bundle was taken for the rest.
 
-**Fix.** The bundle must hold all of colleagues' work that the half copy does.
+**Fix.** The bundle must hold all of colleagues' work that the half copy did when it was accepted.
 
 **Cost.** Half a copy checks a whole bundle twice.
 

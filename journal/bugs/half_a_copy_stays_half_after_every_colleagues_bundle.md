@@ -4,6 +4,10 @@
 half a first copy. It passed before bundles were compared with the copy.
 An independent test of the fixes found it.
 
-**Cause.** In tideline history/transfer.rs, `is_as_new_as` wants one bundle to hold all that the copy does, even what came after the half.
+**Cause.** One bundle had to hold all that the copy did, even what came after the half.
 
-**Not fixed.** The story is `stops/half_a_copy_stays_half_after_every_colleagues_bundle`.
+**Fix.** Accepting half a copy records its tips, and a whole bundle that holds those is taken for the rest. If the record cannot be read, the copy's present tips serve, as before.
+
+**Cost.** One small durable write on accepting.
+
+**Test.** The story `stops/half_a_copy_stays_half_after_every_colleagues_bundle`.

@@ -8,6 +8,6 @@
 
 **Fix.** They are listed, and signed again in place, once. A link is not followed to an edit that its author signed later than the stranded block, since that has only taken a lost edit's place.
 
-**Cost.** That last check goes by the author's clock. What is signed again prevails over formats and names given meanwhile.
+**Cost.** That last check goes by the author's clock. Formats and names given meanwhile [stay](restoring_a_stranded_link_overwrites_a_later_one.md).
 
 **Test.** The story `lost/spoilt_block_takes_later_formats_and_names`.

@@ -7,8 +7,6 @@ With CONTROL=1 Cy has written nothing that Ann lacks.
 Promises: 27 (a bundle brings a dossier back), 92.
 Right result: the backup passes.
 Cause: tideline history/transfer.rs, `is_as_new_as` wants one bundle to hold all that the copy does, even what came after the half.
-Fails with: the backup fails, though Bob holds everything
-Known issue: Backups
 """
 from office import *
 from disks import *

@@ -7,8 +7,6 @@ With CONTROL=1 nothing is spoilt.
 Promises: 47 (formatting reaches colleagues), 90.
 Right result: Ben's link stays, or she is told that it would go.
 Cause: tideline content/recovery.rs, `plan_changes` signs each stranded format over whatever the words have been given since.
-Fails with: undoes Ben's later link
-Known issue: A spoilt block
 """
 from office import *
 from clients import apart, emphasize, id_of, reading

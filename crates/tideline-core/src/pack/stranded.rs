@@ -99,6 +99,20 @@ impl Graph {
         }
         sheet.finish()
     }
+
+    /// A function that says whether an operation is known to have come before `author`'s work in these
+    /// packs. Their own log is broken where it was lost, so that is judged by their clock.
+    pub fn precedes_stranded(&self, packs: &[Pack], author: Key) -> impl Fn(Op) -> bool {
+        let own = packs.iter().filter(|pack| pack.signers().any(|it| it == author));
+        let seen = self.history(own.flat_map(|it| &it.lanes).filter_map(|it| it.locate(self)));
+        let witnesses = packs.iter().flat_map(|it| &it.witnesses).filter(|it| it.author == author);
+        let last_s = witnesses.map(|it| it.proof.claimed_at_s).max();
+        move |op| {
+            let proof = self.next_proven(op).and_then(|it| self.proof(it));
+            seen.contains(self, op)
+                || self.author(op) == author && proof.map(|it| it.claimed_at_s) <= last_s
+        }
+    }
 }
 
 impl Pack {

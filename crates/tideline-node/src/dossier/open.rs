@@ -9,8 +9,9 @@ use std::{
 };
 
 use tideline_core::{
-    Author, Dossier, Inheritance, Key, Log, Notice, OpId, Pack, Refusal, Update, codec::Reader,
-    graph::Cut,
+    Author, Dossier, Inheritance, Key, Log, Notice, OpId, Pack, Refusal, Update,
+    codec::Reader,
+    graph::{Cut, Name},
 };
 use tideline_store::{Durability, Provenance, Records};
 use tideline_sync::{Damage, Flaw, Inventory, Loader, Millis, Progress, QuotaUse, Replica};
@@ -34,6 +35,7 @@ use crate::{Error, Peer, Summary, UnsettledMove, limits, network::send_queues::S
 const INCOMPLETE: &str = "incomplete";
 
 /// A record that exists from when half a first copy is accepted until the rest is known to have come.
+/// It holds the names of that half's [tips](OpenDossier::tips_of_half_copy).
 const HALF_COPY: &str = "half-copy";
 
 const QUOTAS: &str = "quotas";
@@ -308,6 +310,21 @@ impl OpenDossier {
         self.is_half_copy
     }
 
+    /// The last of colleagues' operations that half a copy held when it was accepted. If that is not
+    /// on record, the last that it holds now.
+    pub fn tips_of_half_copy(&self) -> Vec<Name> {
+        let bytes = self.records().get(HALF_COPY).ok().flatten().unwrap_or_default();
+        let mut from = Reader::new(&bytes);
+        let recorded = Vec::from_iter(std::iter::from_fn(|| Name::decode(&mut from).ok()));
+        if recorded.is_empty() { self.tips_of_colleagues() } else { recorded }
+    }
+
+    fn tips_of_colleagues(&self) -> Vec<Name> {
+        let (graph, me) = (self.dossier().graph(), self.peer.key());
+        let tips = graph.whole().tips(graph).into_iter().filter(|&tip| graph.author(tip) != me);
+        tips.map(|tip| graph.name(tip)).collect()
+    }
+
     /// Notes that this copy holds all that some complete one does.
     pub fn note_rest_of_copy(&mut self) {
         let unmarked = self.peer.home().set_partial(&self.dossier().id().0, false);
@@ -324,6 +341,10 @@ impl OpenDossier {
     pub fn accept_half_copy(&mut self) -> Result<(), Error> {
         self.records().mark(HALF_COPY, HALF_COPY)?;
         self.is_half_copy = true;
+        let mut tips = Vec::new();
+        self.tips_of_colleagues().iter().for_each(|it| it.encode(&mut tips));
+        // Without them, more is asked of a bundle.
+        _ = self.records().put(HALF_COPY, &tips, Durability::Durable);
         // The disk must say that this copy listens first before it stops saying that it is a part.
         self.replica.note_restored(self.peer.now());
         self.damage_records.save_inventory_now(&mut self.replica)?;

@@ -2,7 +2,7 @@
 //!
 //! It is restored into documents of its own. Its places in the others cannot be known for certain,
 //! and if the lost work ever comes back it is applied there after all. An exhibit is simply listed again,
-//! and formats and names are given again in place, since that does no harm if it is done twice.
+//! and formats and names are given again in place, unless others have been given there since.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -76,9 +76,9 @@ impl Recovery {
             BTreeSet::from_iter(view.documents().iter().map(|it| dossier.graph().id(it.op).0));
         let copies = load_copies(records).into_iter().filter(|[_, copy]| listed.contains(copy));
         let restored = BTreeSet::from_iter(copies.map(|[hash, _]| hash));
-        let renamed = passages
-            .iter()
-            .filter(|it| it.kind == StrandedKind::Renamed && !recovery.renamings.is_empty());
+        let renamed = passages.iter().filter(|it| {
+            it.kind == StrandedKind::Renamed && !it.is_overtaken && !recovery.renamings.is_empty()
+        });
         let new_names = BTreeMap::from_iter(
             renamed.filter_map(|it| Some((it.document.as_deref()?, it.text.as_str()))),
         );
@@ -117,7 +117,8 @@ impl Recovery {
         let (view, graph) = (dossier.now(), dossier.graph());
         let (made, mut names) =
             (BTreeSet::from_iter(load_copies(records)), TakenNames::of_documents(&view));
-        for (root, change) in passages.iter().filter_map(|it| it.change.as_ref()) {
+        let standing = passages.iter().filter(|it| !it.is_overtaken);
+        for (root, change) in standing.filter_map(|it| it.change.as_ref()) {
             let document = graph.origin(*root).0;
             let record = [hash_of(graph, change), graph.id(document).0];
             if made.contains(&record) {

@@ -1,10 +1,14 @@
 //! Work that is intact on a damaged disk and cannot be applied, because it follows work that is lost.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use serde::{Deserialize, Serialize};
 use tideline_core::{
-    Attachment, Attribute, Char, Dossier, Format, Growth, Key, Pack, Side, Spans, StrandedText,
+    Attachment, Attribute, Char, Dossier, Edit, Format, Growth, Key, Pack, Setting, Side, Spans,
+    StrandedText,
 };
 use tideline_store::LockedHome;
 use utoipa::ToSchema;
@@ -29,6 +33,9 @@ pub struct StrandedPassage {
     /// What was done to a document that is still here, with its root. That can be done again in place.
     #[serde(skip)]
     pub(super) change: Option<(Char, Change)>,
+    /// Whether that would overwrite a format or name which its author is not known to have seen.
+    #[serde(skip)]
+    pub(super) is_overtaken: bool,
 }
 
 /// A change that leaves a document's words as they are.
@@ -149,7 +156,30 @@ impl Stranded {
                 lost.filter(|it| !files.contains(&it.0.id())).map(StrandedPassage::of_exhibit),
             );
         }
+        self.mark_overtaken(dossier, author, &mut all);
         Ok(all)
+    }
+
+    fn mark_overtaken(&self, dossier: &Dossier, author: Key, passages: &mut [StrandedPassage]) {
+        if passages.iter().all(|it| it.change.is_none()) {
+            return;
+        }
+        let (view, graph) = (dossier.now(), dossier.graph());
+        let (is_earlier, mut under) =
+            (graph.precedes_stranded(&self.packs, author), BTreeMap::new());
+        for passage in passages {
+            let Some((root, change)) = &passage.change else { continue };
+            passage.is_overtaken = match change {
+                Change::Format(format) => {
+                    let under = under.entry(*root).or_insert_with(|| view.formats_under(*root));
+                    !under(format).into_iter().all(&is_earlier)
+                }
+                Change::Name(name) => {
+                    let edit = view.set(Setting::DocumentName(graph.origin(*root).0, name.clone()));
+                    matches!(edit, Edit::Set { replaces: Some(op), .. } if !is_earlier(op))
+                }
+            };
+        }
     }
 }
 
@@ -204,6 +234,7 @@ impl StrandedKind {
             attachment: None,
             spans: Spans::default(),
             change: None,
+            is_overtaken: false,
         }
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tideline_core::{
-    Dossier, Key, Refusal,
+    Dossier, Refusal,
     graph::{Cut, Name},
 };
 use tideline_node::{Error, OpenDossier};
@@ -171,8 +171,8 @@ pub async fn read_bundle(
         service.peer.with(id, note_extract).await??;
     }
     if is_whole && service.peer.with(id, |open| open.is_half_copy()).await? {
-        let copy = service.copy(&id.to_string()).await?;
-        if service.aside(move || is_as_new_as(&bytes, &copy, me)).await? {
+        let tips = service.peer.with(id, |open| open.tips_of_half_copy()).await?;
+        if service.aside(move || is_as_new_as(&bytes, &tips)).await? {
             service.peer.with(id, OpenDossier::note_rest_of_copy).await?;
         }
     }
@@ -191,12 +191,10 @@ pub async fn read_bundle(
     Ok(BundleRead { dossier: id.to_string(), added, held, complete })
 }
 
-/// Whether a bundle holds all that `copy` does of others than `me`. An older one cannot be the rest of that copy.
-fn is_as_new_as(bundle: &[u8], copy: &Dossier, me: Key) -> bool {
+/// Whether a bundle holds the `tips` of half a copy. An older one cannot be the rest of that copy.
+fn is_as_new_as(bundle: &[u8], tips: &[Name]) -> bool {
     let Ok(file) = Bundle::decode(bundle).and_then(|it| rebuild(&it)) else { return false };
-    let graph = copy.graph();
-    let mut tips = graph.whole().tips(graph).into_iter().filter(|&tip| graph.author(tip) != me);
-    tips.all(|tip| file.graph().locate(&graph.name(tip)).is_some())
+    tips.iter().all(|tip| file.graph().locate(tip).is_some())
 }
 
 /// Says whether the pack was applied, rather than held, and how many operations were new.

@@ -92,6 +92,16 @@ impl View<'_> {
         move |attribute, char| layers.get(&attribute)?.format_at(char)
     }
 
+    /// A function that lists the formats in force, removals included, which a new one in this document would cover.
+    pub fn formats_under(&self, root: Char) -> impl Fn(&Format) -> Vec<Op> {
+        let layers = Attribute::all().map(|it| (it, Layer::new(self, root, it)));
+        let layers = BTreeMap::from_iter(layers);
+        move |new| {
+            let layer = layers.get(&new.attribute).into_iter();
+            layer.flat_map(|it| it.formats_over([new.first, new.last])).collect()
+        }
+    }
+
     /// Whether any format counts in the document with this root, besides records of its lines.
     pub fn has_formats(&self, root: Char) -> bool {
         let formats = self.formats().of(root);
