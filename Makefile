@@ -271,7 +271,8 @@ web/node_modules: web/package-lock.json
 # Generates the editor's types from the API's description. A test fails while they are out of date.
 .PHONY: types
 types: web/node_modules
-	cargo build --locked -p tideline-cli
+	REWRITE_OPENAPI=1 cargo test --workspace --locked --lib the_stored_description
+	cargo build --workspace --locked --bin tideline
 	npm --prefix web run types
 
 # These drive a real Chromium against real peers. Where there is none, test-editor says so and runs

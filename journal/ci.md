@@ -39,6 +39,12 @@ Repeating a suite with twelve threads on four cores found little. What worked wa
 | Any that restarts a hub or an editor | Not seen | Its port could go to another test meanwhile. They now take ports that the system never hands out. |
 | A story that restarts a hub | 1 of 166, when all were first played | Its hub did not start again, probably for the same reason. Each story now has a network of its own. |
 
+## A storm that failed
+
+CI refused the first of these fixes for one storm, in which a peer never showed what the members held. The same commit had passed. That was no luck of the test's: 11 of 149 storms failed when they were
+run in a loop, and the refusal matches their [stranded removals](envelopes.md), which had been listed as a known issue and left. After the fix 3 of 175 failed, none in that way, and all on a machine with six times more work than processors.
+The refusal showed only the first 240 characters of the report. A storm now begins with its breach, and a lone failure is shown at greater length.
+
 ## Stories
 
 Fixed and open bugs share one folder, since they share their helpers, and a line in each story says which it is. A story that held used to be forgiven if it "may have been lucky", as were two suites. Nothing is now.

@@ -31,3 +31,45 @@ and by leaving out unused parts of SQLite. What that does to its speed is unmeas
 | A restored home | Two members, the sole trustee, a sound hub, or its user's own `sync --with` |
 | `revoke --everywhere`, beside a dead hub | 8 s, and it then fails for the dossiers that it could not ask about |
 | An import that may undo somebody's edit | Its user's answer |
+
+## The later fixes
+
+### Stranded removals
+
+- Word to an outsider: +6 KiB (24 if he may not read its past), +230 bytes and one X25519 a person, once a stream. Word to a member: up to +6 KiB.
+- One more round trip to a hub when a removal or newcomer comes with over 32 KiB of bodies.
+- While others type, a sync with an incomplete or listening copy fails even if it has nothing to send.
+
+### Bars and keys
+
+- Format 7: setting 20 (word of a lost removal); a replacing grant lists the old key in `waives`; the records `showings` and `moved-unheard`. New alerts: `barred_key`, `awaits_showing`.
+- An owner whose stolen key is revoked by one admin and replaced by another at once waits for an admin to keep the new key. An honest admin's invitees wait likewise if his removals from both dossiers cross.
+- A dead hub of any dossier delays `--everywhere` by up to 8 s. While a link is open, an admin's page asks the hubs every 30 s.
+- Another user who holds the port can have an open page ask for the passphrase; before, that took a reload.
+
+### Backups
+
+One unsynced record write per catch-up that brings something; two folder syncs per first copy; one small write per dossier when a hub's link breaks; one more hash per restored segment. The hub's Page has a new flag (has_lost_any). New files: dossiers/ID.partial, records given-up and doubted-mailbox-HUB. A stranger's lost junk and then a newcomer can open one needless gap.
+
+### Restoring and cards
+
+- Restoring several copies or several people's moves takes several saves. An `edit` of a document with struck words is planned on a copy.
+- Listing comments and marks takes longer where much has been moved, and marks read each document once more. Neither was timed.
+
+### The editor
+
+Lists are read twice for each edit of lines. Undo refuses more often in a shared sentence. A disk that refuses the record of windows refuses the edit. New record `outdated-copies`; the editor's version gains `excluded`. A window asks for another dossier's status every 3 s while typing waits there.
+
+### Word and Search
+
+About 165 kB of the program (estimated from compressed files; no release build). The crate `tideline` includes web/src/text/letters.json and uses icu_properties, which was in the tree. Every Arabic or South Asian PDF, and any with a large picture, is named as perhaps not read whole.
+
+### Slower, by an independent test
+
+These are single runs on a busy machine, of an unoptimized build with the fixes against an optimized one without, so they overstate the cost.
+
+| | Before | After |
+|---|---|---|
+| *What changed* after 64 turns in a document of 2 MB | 0.1 s | 5.5 s |
+| `cat` of a document with 968 collisions | 0.1 s | 6.7 s |
+| A page with sixty photographs | 287 MB | 692 MB |

@@ -13,7 +13,12 @@
 //! | `server`, `lobby`, `guard`, `socket_owner`, `lsof` | The socket, and who may use it |
 //! | `assets`, `entry`, `reentry`, `unlocking`, `stamp`, `detour` | The editor's files, and letting a browser in |
 
+#[macro_use]
+mod routing;
+
 mod assets;
+#[cfg(test)]
+mod description;
 mod detour;
 mod entry;
 mod failure;
@@ -31,7 +36,7 @@ mod unlocking;
 pub use entry::{Destination, Entry};
 pub use guard::Access;
 pub use reentry::BrowserVisits;
-pub use server::{Server, description, router};
+pub use server::{Server, router};
 pub use tideline::{
     Kind, NameWarning, Person, Problem, Removal, Role, Service, Signed, Standing,
     content::{
@@ -76,3 +81,6 @@ use failure::Failure;
 
 /// What a route returns.
 type Answer<T> = Result<axum::Json<T>, Failure>;
+
+/// The API's description of itself, in OpenAPI's JSON.
+pub const DESCRIPTION: &str = include_str!("../openapi.json");

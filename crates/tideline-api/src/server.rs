@@ -1,11 +1,6 @@
 //! The routes, and the socket on loopback that serves them.
 
-use std::{
-    io,
-    net::SocketAddr,
-    sync::{Arc, LazyLock},
-    time::Duration,
-};
+use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
 use axum::{
     Extension, Router,
@@ -19,17 +14,10 @@ use axum::{
 use tideline::random_bytes;
 use tideline_store::Home;
 use tokio::{net::TcpListener, sync::Notify, time::sleep};
-use utoipa::{
-    Modify, OpenApi,
-    openapi::{
-        self, Content, Ref, ResponseBuilder,
-        security::{Http, HttpAuthScheme, SecurityScheme},
-    },
-};
-use utoipa_axum::{router::OpenApiRouter, routes};
+use utoipa_axum::router::OpenApiRouter;
 
 use crate::{
-    Access, Kind, Problem, Service, assets, detour,
+    Access, DESCRIPTION, Kind, Problem, Service, assets, detour,
     entry::{self, Entry, EntryCodes},
     failure::{self, Failure},
     guard,
@@ -46,16 +34,8 @@ const BODY_BYTES: usize = 2 << 30;
 /// request to it unfinished.
 const LAST_ANSWERS: Duration = Duration::from_secs(1);
 
-#[derive(OpenApi)]
-#[openapi(
-    info(title = "Tideline", description = "The local API of one peer."),
-    components(schemas(Problem)),
-    security(("token" = []))
-)]
-struct Description;
-
-fn routes() -> OpenApiRouter<Service> {
-    OpenApiRouter::with_openapi(Description::openapi())
+pub(crate) fn routes() -> OpenApiRouter<Service> {
+    OpenApiRouter::new()
         .merge(routes::all())
         .routes(routes!(metrics::metrics))
         .routes(routes!(entry::offer_entry))
@@ -63,20 +43,24 @@ fn routes() -> OpenApiRouter<Service> {
 }
 
 /// What can be asked without the token.
-fn open_routes() -> OpenApiRouter<Service> {
+pub(crate) fn open_routes() -> OpenApiRouter<Service> {
     OpenApiRouter::new()
         .routes(routes!(reentry::challenge, reentry::reenter))
         .routes(routes!(reentry::prove))
 }
 
 /// What only a stamped page can ask, or a program of this user's.
-fn entry_routes() -> OpenApiRouter<Service> {
+pub(crate) fn entry_routes() -> OpenApiRouter<Service> {
     OpenApiRouter::new().routes(routes!(entry::enter))
 }
 
 /// What can be asked while the home is sealed.
-fn sealed_routes() -> OpenApiRouter<Unlocking> {
+pub(crate) fn sealed_routes() -> OpenApiRouter<Unlocking> {
     OpenApiRouter::new().routes(routes!(unlocking::unlock))
+}
+
+async fn description_as_json() -> impl IntoResponse {
+    ([(header::CONTENT_TYPE, "application/json")], DESCRIPTION)
 }
 
 /// The API with no guard on it, for a caller in the same process.
@@ -88,38 +72,6 @@ pub fn router(service: Service) -> Router {
         .layer(from_fn_with_state(metrics.clone(), metrics::measure))
         .layer(Extension(metrics))
         .with_state(service)
-}
-
-/// The API's description of itself. It is built when asked for, so an idle peer does not hold it.
-pub fn description() -> openapi::OpenApi {
-    let mut description = routes().merge(entry_routes()).merge(open_routes()).into_openapi();
-    description.merge(sealed_routes().into_openapi());
-    Conventions.modify(&mut description);
-    description
-}
-
-/// Anyone on this machine can ask for this without end, so it is worked out only the first time.
-async fn description_as_json() -> impl IntoResponse {
-    static JSON: LazyLock<String> = LazyLock::new(|| description().to_json().unwrap_or_default());
-    ([(header::CONTENT_TYPE, "application/json")], JSON.as_str())
-}
-
-/// What is true of every request: it needs the token, and fails with a [`Problem`].
-struct Conventions;
-
-impl Modify for Conventions {
-    fn modify(&self, description: &mut openapi::OpenApi) {
-        let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
-        description.components.get_or_insert_default().add_security_scheme("token", bearer);
-        let problem = ResponseBuilder::new()
-            .description("Why it failed, and what to try")
-            .content("application/json", Content::new(Some(Ref::from_schema_name("Problem"))))
-            .build();
-        let items = description.paths.paths.values_mut();
-        for operation in items.flat_map(|item| item.get.iter_mut().chain(&mut item.post)) {
-            operation.responses.responses.insert("default".into(), problem.clone().into());
-        }
-    }
 }
 
 /// A socket that is bound, and does not answer yet.

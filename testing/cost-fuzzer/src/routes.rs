@@ -143,7 +143,7 @@ fn edited_folder(history: &History) -> Value {
 
 /// Every request, with those that change nothing first.
 pub fn requests(history: &History) -> Result<Vec<Request>> {
-    let description = serde_json::to_value(tideline_api::description())?;
+    let description: serde_json::Value = serde_json::from_str(tideline_api::DESCRIPTION)?;
     let (bodies, mut requests) = (bodies(history), Vec::new());
     for (route, methods) in description["paths"].as_object().context("no routes")? {
         for (method, operation) in methods.as_object().context("no methods")? {

@@ -14,7 +14,7 @@ use tideline::{
         PassageCount, PassageFilter, Restored, Scope, Unchoose, Unfinished,
     },
 };
-use utoipa_axum::{router::OpenApiRouter, routes};
+use utoipa_axum::router::OpenApiRouter;
 
 use super::viewed::{admitting, as_json};
 use crate::{Answer, Failure};

@@ -8,7 +8,7 @@ use tideline::{
     Service,
     damage::{self, AcceptLoss, Damage},
 };
-use utoipa_axum::{router::OpenApiRouter, routes};
+use utoipa_axum::router::OpenApiRouter;
 
 use crate::Answer;
 

@@ -9,7 +9,7 @@ use tideline::{
     Service,
     dossiers::{self, Created, Identity, NewDossier, OwnName, Summary},
 };
-use utoipa_axum::{router::OpenApiRouter, routes};
+use utoipa_axum::router::OpenApiRouter;
 
 use crate::{Answer, Failure};
 

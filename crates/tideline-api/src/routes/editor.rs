@@ -14,7 +14,7 @@ use tideline::{
         Stint, Thread, Unread, Version, Versioning, Wanted,
     },
 };
-use utoipa_axum::{router::OpenApiRouter, routes};
+use utoipa_axum::router::OpenApiRouter;
 
 use super::viewed::{admitting, as_json};
 use crate::{Answer, Failure};

@@ -14,7 +14,7 @@ use tideline::{
     Limit, Service, Signed,
     exhibits::{self, Asking, Attached, ExhibitChange, Exhibits, ExhibitsRead, Fetched, Naming},
 };
-use utoipa_axum::{router::OpenApiRouter, routes};
+use utoipa_axum::router::OpenApiRouter;
 
 use crate::{Answer, Failure};
 

@@ -12,7 +12,7 @@ use tideline::{
     history::{self, Await, Awaited, BundleRead, Explanation, LogLine, Names, Tips, Verified},
     status::Detail,
 };
-use utoipa_axum::{router::OpenApiRouter, routes};
+use utoipa_axum::router::OpenApiRouter;
 
 use super::viewed::as_json;
 use crate::{Answer, Failure};

@@ -9,7 +9,7 @@ use tideline::{
     Service,
     hubs::{self, ChangeHubs, Hubs},
 };
-use utoipa_axum::{router::OpenApiRouter, routes};
+use utoipa_axum::router::OpenApiRouter;
 
 use super::viewed::as_json;
 use crate::{Answer, Failure};

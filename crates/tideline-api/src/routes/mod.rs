@@ -19,7 +19,7 @@ mod viewed;
 
 pub(crate) use exhibits::STREAMED;
 use tideline::Service;
-use utoipa_axum::{router::OpenApiRouter, routes};
+use utoipa_axum::router::OpenApiRouter;
 
 pub(crate) fn all() -> OpenApiRouter<Service> {
     OpenApiRouter::new()

@@ -9,7 +9,7 @@ use tideline::{
     dossiers::Created,
     moving::{self, Agreement, Follow, Move, MovePreview, Settled, Settlement},
 };
-use utoipa_axum::{router::OpenApiRouter, routes};
+use utoipa_axum::router::OpenApiRouter;
 
 use crate::Answer;
 

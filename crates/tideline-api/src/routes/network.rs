@@ -10,7 +10,7 @@ use tideline::{
     network::{self, Contacts, Invitation, Progress, Refreshed, Steering, SyncWith, Synced},
     status::Detail,
 };
-use utoipa_axum::{router::OpenApiRouter, routes};
+use utoipa_axum::router::OpenApiRouter;
 
 use crate::Answer;
 

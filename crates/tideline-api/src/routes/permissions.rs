@@ -14,7 +14,7 @@ use tideline::{
         Revoke, Risks, Subject, Trustees, Vote, VoteOut, WhichRoster, WritingAnyway,
     },
 };
-use utoipa_axum::{router::OpenApiRouter, routes};
+use utoipa_axum::router::OpenApiRouter;
 
 use super::viewed::as_json;
 use crate::{Answer, Failure};

@@ -5,7 +5,7 @@ use tideline::{
     Service,
     sealing::{self, RecoveryPhrase, Seal},
 };
-use utoipa_axum::{router::OpenApiRouter, routes};
+use utoipa_axum::router::OpenApiRouter;
 
 use crate::Answer;
 

@@ -8,7 +8,7 @@ use tideline::{
     Service,
     status::{self, Detail, Reach, Reviewing, Status},
 };
-use utoipa_axum::{router::OpenApiRouter, routes};
+use utoipa_axum::router::OpenApiRouter;
 
 use crate::Answer;
 

@@ -95,7 +95,8 @@ pub async fn run(arguments: Arguments, console: Console) -> Outcome {
             console.write(&script)
         }
         Command::Openapi => {
-            let description = tideline_api::description().to_pretty_json();
+            let description = serde_json::from_str::<serde_json::Value>(tideline_api::DESCRIPTION)
+                .and_then(|it| serde_json::to_string_pretty(&it));
             console.write(description.map_err(Problem::unexpected)?.as_bytes())
         }
     }
