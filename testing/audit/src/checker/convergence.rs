@@ -98,7 +98,14 @@ fn must_withhold(evidence: &Evidence, graph: &Graph, peer: &str) -> bool {
         }
         _ => false,
     };
-    let mut removals = evidence.entries.iter().filter(is_lost_removal);
+    // A contest names nobody, so a colleague's is an excuse only if their own disk can have lost it.
+    let can_excuse = |entry: &&Entry| match entry.event {
+        Event::Signed(Request::Contest, _) | Event::Unanswered(Request::Contest) => {
+            evidence.harms(&entry.peer).any(|(harm, _)| entry.from < harm.to)
+        }
+        _ => true,
+    };
+    let mut removals = evidence.entries.iter().filter(is_lost_removal).filter(can_excuse);
     removals
         .any(|it| evidence.harms(peer).any(|(harm, fault)| fault.corrupts() && it.from < harm.to))
 }
