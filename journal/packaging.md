@@ -23,7 +23,15 @@ rest was spread over 590 crates. Each row adds to those above it. The program al
 **Not taken.** `panic = "abort"` would drop the landing pads and unwinding tables, perhaps 5 MB. But a panic in one connection's task now ends that connection, and would then end the peer, or a hub. A program that is not position-independent
 would save 1 MB and lose address randomization.
 
-**There is little room.** `make test-dist` fails above 30,000,000 bytes. The next gains, estimated from the symbols, are the code that builds the API's description at run time (about 1.2 MB, which a stored file could replace), and the keychain's D-Bus client (about 1 MB).
+**There is little room.** `make test-dist` fails above 30,000,000 bytes, and the fixes of format 7 took the program past 30.7 MB. Three ways back were built from one commit:
+
+| Change | MB |
+|---|---|
+| The API's description is a stored file, which a test compares with the routes | 30.11 |
+| The core and the protocol at `"s"` | 29.36 |
+| The core at `"s"`, and the protocol, node and network at `"z"` | 29.02 |
+
+The first was taken, with the protocol at `"s"`, so that the core is still built for speed. What that costs in time is unmeasured. The core at `"s"` is the next step.
 
 ## The launcher
 
