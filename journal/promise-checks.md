@@ -403,3 +403,8 @@ It was judged afterwards, and did break *mailbox*. [The fix that both storms poi
 The second check was run on release builds by a model that wrote none of the code: 13 profiles, seeds 9101 to 9104, at a load of about 20 on 32 cores. **All 52 runs kept every promise.** The slowest agreement took 1.4 s.
 It still does not play evidence files, folders or gaps at a hub. The audit now does, and its *proof* [found a bug](bugs/fork_outside_a_version_refuses_its_evidence.md) in one of CI's storms. The simulator
 [found another](bugs/own_fallen_removal_withholds_work.md). Both were fixed before this check, and the audit's drills and storms and the simulator's 100,000 fixed seeds then passed. `make audit` was not run.
+
+## After the later fixes of format 7
+
+Someone who wrote none of the code ran the outside check on 6bd7e694, which lacks the last mends: each of its 16 profiles once, with seed 115093. Fifteen kept every promise. In `mailbox`, the only hub was wiped,
+and seven seconds later a laptop started on an old disk. Only one colleague visited, so it waited for a second, and left its work after 13 s. Nothing was lost or leaked. That wait is open.

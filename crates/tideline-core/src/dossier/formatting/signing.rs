@@ -127,7 +127,7 @@ impl Author<'_> {
     }
 
     /// Signs some formats, each of which is made to prevail over those before it, and over all that the author has seen.
-    /// A record of the formats that the author has seen comes first, or those would be [rivals](super::rivals).
+    /// A record of the formats that the author has seen comes first, or those would be rivals.
     pub fn sign_formats(&mut self, root: Char, formats: Vec<Format>) -> Result<(), Refusal> {
         if formats.is_empty() {
             return Ok(());
