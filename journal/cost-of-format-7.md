@@ -73,3 +73,16 @@ These are single runs on a busy machine, of an unoptimized build with the fixes 
 | *What changed* after 64 turns in a document of 2 MB | 0.1 s | 5.5 s |
 | `cat` of a document with 968 collisions | 0.1 s | 6.7 s |
 | A page with sixty photographs | 287 MB | 692 MB |
+
+### Timed against `b38d5bc3`
+
+`tideline-lab bench catch-up --flood --typing 20 --trials 6 --link hotel` and `bench start --trials 10`, alternately, on 32 cores. The third run with the fixes waited 8 s for its host's processors.
+
+| Three runs | `b38d5bc3` | `63d68a89` |
+|---|---|---|
+| Catching up with own work: median, ms | 434, 452, 427 | 456, 475, 426 |
+| Worst, ms | 724, 751, 505 | 712, 706, 560 |
+| With a colleague's: median, ms | 420, 421, 420 | 419, 422, 465 |
+| Worst, ms | 424, 512, 429 | 431, 573, 535 |
+| A start: median, ms | 108, 97, 108 | 105, 102, 176 |
+| Memory, MB | 82, 81, 81 | 78, 77, 77 |

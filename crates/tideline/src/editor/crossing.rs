@@ -19,8 +19,6 @@ pub(super) struct Sent {
     version: Option<u32>,
     /// Each step with the version that its message followed. A message with no steps has an empty entry.
     steps: VecDeque<(u32, Option<Shift>)>,
-    /// Whether any are by the editor's own user, whose insertions it may put on either side of its own.
-    pub has_own_steps: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -67,7 +65,7 @@ impl Sent {
         let Some(mut shifts) = self.since(base).map(Vec::from_iter) else { return Vec::new() };
         let carry = |(mut steps, mut formats): (Vec<Step>, Spans)| {
             for shift in &mut shifts {
-                *shift = shift.cross(&mut steps, &mut formats, !self.has_own_steps)?;
+                *shift = shift.cross(&mut steps, &mut formats)?;
             }
             Some((steps, formats))
         };
@@ -88,13 +86,12 @@ impl Sent {
 
 impl Shift {
     /// Moves an edit past this, unless they touch, and returns this as it is after that edit.
-    fn cross(self, edit: &mut [Step], formats: &mut Spans, may_tie: bool) -> Option<Self> {
+    fn cross(self, edit: &mut [Step], formats: &mut Spans) -> Option<Self> {
         let mut after_ours = self;
         for ours in edit {
             // Of two insertions at one place, the editor puts its own first. But how lines are signed
             // depends on what follows them, and after a crash they are looked for as the editor had them.
-            let is_tie = may_tie
-                && ours.at == self.at
+            let is_tie = ours.at == self.at
                 && (ours.delete, self.delete) == (0, 0)
                 && !ours.insert.contains('\n');
             let is_before = ours.at.checked_add(ours.delete)? < self.at;

@@ -26,14 +26,9 @@ pub(super) fn own_typing(
 /// Whether only the user can tell how many of an editor's edits were saved. `typing` says, of each
 /// of their changes since its version, whether it was recognized, and whether that editor is recorded
 /// as having signed it.
-pub(super) fn is_in_doubt(typing: impl Iterator<Item = (bool, bool)>, has_more: bool) -> bool {
-    let mut others = typing.skip_while(|&(_, is_recorded)| is_recorded);
-    // Another window's like keys would be recognized too, and an edit that was moved past theirs would not.
-    others.any(
-        |(is_recognized, is_recorded)| {
-            if is_recognized { !is_recorded } else { is_recorded && has_more }
-        },
-    )
+pub(super) fn is_in_doubt(mut typing: impl Iterator<Item = (bool, bool)>) -> bool {
+    // Another window's like keys would be recognized too.
+    typing.any(|(is_recognized, is_recorded)| is_recognized && !is_recorded)
 }
 
 /// How many of `unconfirmed` were saved after `since`, and the version that is those on top of it.

@@ -36,9 +36,6 @@ use super::{
 };
 use crate::{Problem, service::Desk};
 
-/// An editor whose edits have been sent back so many times running is being outrun.
-const OUTRUN_AFTER: usize = 3;
-
 /// The latest connection of each queue of edits. Without this, an edit that was still waiting on an
 /// old connection could be saved after the new one had been told that it was not.
 #[derive(Clone, Default)]
@@ -96,8 +93,6 @@ pub(super) struct Session {
     events: Receiver<Event>,
     news: News,
     sent: Sent,
-    /// How many messages of edits have been sent back since one was saved.
-    sent_back: usize,
     /// The earlier text that the editor was given on opening, for as long as it may be edited.
     departure: Option<Departure>,
     /// There is none until the editor has been sent the text.
@@ -135,7 +130,6 @@ impl Session {
             events: desk.open.watch(),
             news: News::after(desk.dossier()),
             sent: Sent::default(),
-            sent_back: 0,
             departure: None,
             told: None,
             window: None,
@@ -232,10 +226,7 @@ impl Session {
         let changes_verdicts = news.changes_verdicts(dossier);
         let is_own = resume::has_typed(dossier, own, news.since);
         self.departure.iter_mut().for_each(|it| it.is_overtaken |= changes_verdicts || is_own);
-        if changes_verdicts
-            || news.may_change_permissions()
-            || (is_own && self.sent_back < OUTRUN_AFTER)
-        {
+        if changes_verdicts || news.may_change_permissions() || is_own {
             let version = self.start_afresh(dossier);
             return Some(Reply::Steps { version, steps, changes_verdicts, is_own });
         }
@@ -246,7 +237,6 @@ impl Session {
             return None;
         }
         self.sent.add(&steps, dossier.graph().end().0);
-        self.sent.has_own_steps |= is_own;
         self.has_new_text = true;
         Some(Reply::Steps { version: Moment::now(dossier), steps, changes_verdicts, is_own })
     }
@@ -289,7 +279,7 @@ impl Session {
                 let typing = typing.map(|op| {
                     (version.contains(graph, op), queues.is_from(&self.queue, graph, op))
                 });
-                let is_in_doubt = resume::is_in_doubt(typing, saved < unconfirmed.len());
+                let is_in_doubt = resume::is_in_doubt(typing);
                 let unseen = last_saved.map_or(since, |it| Op(it.0 + 1));
                 self.interruptions.from = Some(unseen);
                 unconfirmed.truncate(saved);
@@ -353,7 +343,6 @@ impl Session {
                 Err(_) => break,
             }
         }
-        self.sent_back = if matches!(answer, Reply::Stale) { self.sent_back + 1 } else { 0 };
         Some(answer)
     }
 
