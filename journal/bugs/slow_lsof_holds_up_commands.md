@@ -6,11 +6,11 @@
 
 **Fix.** Only a connection whose owner has been asked for stays longer, and the lobby pushes out whichever is due first. It looks again while it waits, so a quick run ends the longer stays at once (`lobby.rs`).
 
-**Cost.** None that is new. While every run is slow, a flood in which every connection asks still delays a command by up to two runs for each 48 in the queue. Those connections cannot be told from the owner's browser until the run ends.
+While every run was slow, a flood in which every connection asks still delayed a command by up to two runs for each 48 in the queue (K84). Commands now go to the API's second port, which has a lobby of its own where nobody is asked about.
+A socket in the home was not used, since some programs cannot copy a folder that holds one.
 
-**Test.** `a_slow_system_lengthens_the_stay_only_of_those_it_is_asked_about`.
+**Cost.** Up to 96 connections without the token can be open, where it was 48. Such a flood still delays the owner's browser, which cannot be told from it until the run ends.
 
-**Still open.** `a_command_does_not_wait_for_a_slow_system_to_be_asked_about_a_flood` shows that delay, and is expected to fail. No fix was tried. To give the longer stay to only some would let the same flood
-push out the owner's browser, which is worse than a wait. The likely fix is a socket of their own for commands, which other users cannot reach.
+**Test.** `a_slow_system_lengthens_the_stay_only_of_those_it_is_asked_about`, and `a_command_does_not_wait_for_a_slow_system_to_be_asked_about_a_flood`, which was expected to fail.
 
 **A tester's attack.** A tester reran the first script, and tried nothing new. After a run of 3 s, 300 idle connections held up a command for 1.5 s, as after a quick run, so the fix held.

@@ -17,6 +17,8 @@ use crate::{Failure, Kind, lobby::Place};
 pub struct Access {
     /// An address on loopback.
     pub address: SocketAddr,
+    /// A second way to that address, at which no connection waits for the system to say whose it is.
+    pub for_commands: Option<SocketAddr>,
     /// What follows `Authorization: Bearer`.
     pub token: String,
 }

@@ -40,9 +40,11 @@ const PLACES: usize = 48;
 /// needs the system to say whose it is also has as long as that takes.
 const LEAST_STAY: Duration = Duration::from_millis(250);
 
-/// The API's socket, and that of its [detour](crate::detour).
+/// One of the API's sockets.
 pub(crate) struct Lobby {
-    listeners: [TcpListener; 2],
+    listener: TcpListener,
+    /// Whether the system may be asked whose a connection is.
+    may_ask: bool,
     /// Oldest first, with when each came.
     places: VecDeque<(Instant, Place)>,
     /// How long the system is likely to take to say whose a connection is.
@@ -53,7 +55,7 @@ pub(crate) struct Lobby {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Place {
     eviction: Arc<Mutex<Option<oneshot::Sender<()>>>>,
-    /// The near end of the connection and the far one.
+    /// The near end of the connection and the far one, if the system may be asked about it.
     ends: Option<(SocketAddr, SocketAddr)>,
     /// Whether the system has been asked whose it is.
     is_asked_about: Arc<AtomicBool>,
@@ -102,8 +104,13 @@ impl Connected<IncomingStream<'_, Lobby>> for Place {
 }
 
 impl Lobby {
-    pub fn new(listeners: [TcpListener; 2]) -> Self {
-        Self { listeners, places: VecDeque::new(), likely_wait: lsof::likely_wait }
+    pub fn for_editor(listener: TcpListener) -> Self {
+        Self { listener, may_ask: true, places: VecDeque::new(), likely_wait: lsof::likely_wait }
+    }
+
+    /// Nobody is asked about here, so a slow system keeps nobody waiting.
+    pub fn for_commands(listener: TcpListener) -> Self {
+        Self { may_ask: false, ..Self::for_editor(listener) }
     }
 
     async fn make_room(&mut self) {
@@ -133,15 +140,11 @@ impl Listener for Lobby {
 
     async fn accept(&mut self) -> (Visitor, Place) {
         self.make_room().await;
-        let [api, detour] = &mut self.listeners;
-        let (stream, far) = tokio::select! {
-            accepted = Listener::accept(api) => accepted,
-            accepted = Listener::accept(detour) => accepted,
-        };
+        let (stream, far) = Listener::accept(&mut self.listener).await;
         // Without it an answer is merely slower.
         _ = stream.set_nodelay(true);
         let (evict, eviction) = oneshot::channel();
-        let ends = stream.local_addr().ok().map(|near| (near, far));
+        let ends = stream.local_addr().ok().filter(|_| self.may_ask).map(|near| (near, far));
         let place = Place { eviction: Arc::new(Mutex::new(Some(evict))), ends, ..Place::default() };
         self.places.push_back((Instant::now(), place.clone()));
         (Visitor { stream, standing: Standing::Waiting(eviction) }, place)
@@ -224,11 +227,10 @@ mod tests {
 
     #[tokio::test]
     async fn a_slow_system_lengthens_the_stay_only_of_those_it_is_asked_about() -> io::Result<()> {
-        let bind = || TcpListener::bind("127.0.0.1:0");
-        let listeners = [bind().await?, bind().await?];
-        let address = listeners[0].local_addr()?;
+        let listener = TcpListener::bind("127.0.0.1:0").await?;
+        let address = listener.local_addr()?;
         let mut lobby =
-            Lobby { likely_wait: || Duration::from_secs(3600), ..Lobby::new(listeners) };
+            Lobby { likely_wait: || Duration::from_secs(3600), ..Lobby::for_editor(listener) };
         let mut enter = async || -> io::Result<_> {
             let client = TcpStream::connect(address).await?;
             let (visitor, place) =
@@ -246,13 +248,11 @@ mod tests {
     }
 
     #[tokio::test]
-    #[should_panic(expected = "the command was held up")] // Known bug.
     async fn a_command_does_not_wait_for_a_slow_system_to_be_asked_about_a_flood() {
-        let bind = async || TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let listeners = [bind().await, bind().await];
-        let address = listeners[0].local_addr().unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
         let mut lobby =
-            Lobby { likely_wait: || Duration::from_secs(3600), ..Lobby::new(listeners) };
+            Lobby { likely_wait: || Duration::from_secs(3600), ..Lobby::for_commands(listener) };
         let mut flood = Vec::new();
         for _ in 0..PLACES {
             let client = TcpStream::connect(address).await.unwrap();

@@ -11,6 +11,7 @@ use axum::{
     response::IntoResponse,
     routing::get,
 };
+use futures_util::FutureExt;
 use tideline::random_bytes;
 use tideline_store::Home;
 use tokio::{net::TcpListener, sync::Notify, time::sleep};
@@ -76,7 +77,7 @@ pub fn router(service: Service) -> Router {
 
 /// A socket that is bound, and does not answer yet.
 pub struct Server {
-    /// That of the API, and that of its [`detour`].
+    /// That of the API, and the second, which is for commands and for the [`detour`].
     listeners: [std::net::TcpListener; 2],
     address: SocketAddr,
     /// It is new for each run, since an open editor sends it to whoever has the port next.
@@ -126,7 +127,8 @@ impl Server {
 
     /// What a client needs in order to use this server.
     pub fn access(&self) -> Access {
-        Access { address: self.address, token: self.token.clone() }
+        let for_commands = Some(self.stamper.detour);
+        Access { address: self.address, for_commands, token: self.token.clone() }
     }
 
     /// Prepares to let a browser in to this server, which serves `home`.
@@ -148,17 +150,15 @@ impl Server {
             .fallback(async move || Failure::from(tideline_store::Error::Sealed(path)))
             .with_state(unlocking);
         let closing = Arc::new(Notify::new());
-        let guarded = self.guarded(assets::pages(self.stamper.clone()).merge(api));
-        let serving =
-            axum::serve(self.lobby()?, guarded.into_make_service_with_connect_info::<Place>())
-                .with_graceful_shutdown(closing.clone().notified_owned());
+        let routes = assets::pages(self.stamper.clone()).merge(api);
+        let serving = self.answer(routes, closing.clone().notified_owned());
         let last_answers = async {
             unlocked.notified().await;
             closing.notify_one();
             sleep(LAST_ANSWERS).await;
         };
         tokio::select! {
-            outcome = serving => outcome.map_err(Problem::unexpected),
+            outcome = serving => outcome,
             () = last_answers => Ok(()),
         }
     }
@@ -176,26 +176,30 @@ impl Server {
             .layer(from_fn_with_state(access.clone(), guard::require_token))
             .route("/openapi.json", get(description_as_json));
         // In this order, it is the API that answers for an unknown path.
-        let guarded = self.guarded(
-            open.merge(api).layer(Extension(access)).layer(Extension(self.entry_codes.clone())),
-        );
-        let guarded = guarded.into_make_service_with_connect_info::<Place>();
-        axum::serve(self.lobby()?, guarded).await.map_err(Problem::unexpected)
+        let routes =
+            open.merge(api).layer(Extension(access)).layer(Extension(self.entry_codes.clone()));
+        self.answer(routes, std::future::pending()).await
     }
 
-    fn guarded(&self, routes: Router) -> Router {
-        routes
+    /// Guards the routes, and serves them at both sockets, which stay bound afterwards.
+    async fn answer(
+        &self,
+        routes: Router,
+        closing: impl Future<Output = ()> + Send + 'static,
+    ) -> Result<(), Problem> {
+        let guarded = routes
             .layer(from_fn_with_state(self.address, guard::refuse_foreigners))
             .layer(from_fn_with_state([self.address, self.stamper.detour], detour::send_back))
-    }
-
-    /// Other handles on the sockets, which stay bound when those handles are dropped.
-    fn lobby(&self) -> Result<Lobby, Problem> {
+            .into_make_service_with_connect_info::<Place>();
         let [first, second] = self
             .listeners
             .each_ref()
             .map(|it| it.try_clone().and_then(TcpListener::from_std).map_err(Problem::unexpected));
-        Ok(Lobby::new([first?, second?]))
+        let closing = closing.shared();
+        let serve =
+            |lobby| axum::serve(lobby, guarded.clone()).with_graceful_shutdown(closing.clone());
+        let (editor, commands) = (Lobby::for_editor(first?), Lobby::for_commands(second?));
+        tokio::try_join!(serve(editor), serve(commands)).map(drop).map_err(Problem::unexpected)
     }
 }
 

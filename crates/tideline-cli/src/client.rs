@@ -188,7 +188,7 @@ async fn send_over_loopback(
     let authorization = HeaderValue::try_from(format!("Bearer {}", access.token))?;
     request.headers_mut().insert(header::AUTHORIZATION, authorization);
     request.headers_mut().insert(header::HOST, access.address.to_string().try_into()?);
-    let stream = TcpStream::connect(access.address).await?;
+    let stream = TcpStream::connect(access.for_commands.unwrap_or(access.address)).await?;
     stream.set_nodelay(true)?;
     let (mut sender, connection) =
         hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
