@@ -3,6 +3,8 @@
 //! A chain is the create, then grants of which each is signed by the admin whom the one before
 //! names. It earns a hearing and nothing more, for any of the grants may have fallen.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use tideline_core::{
     Action, Dossier, Key, OpId, Role,
     rule::{Roster, Seat},
@@ -25,7 +27,35 @@ pub fn credentials(dossier: &Dossier, who: Key) -> Vec<Notice> {
     tried.truncate(limits::CHAINS_TRIED);
     tried.extend(seats.first().filter(|_| tried.is_empty() || seats.len() > limits::CHAINS_TRIED));
     let within = |bytes| tried.iter().find_map(|seat| chain_to(dossier, seat, bytes));
-    within(limits::HELLO_BYTES).or_else(|| within(limits::LONG_HELLO_BYTES)).unwrap_or_default()
+    within(limits::HELLO_BYTES)
+        .or_else(|| shortest_chain(dossier, who))
+        .or_else(|| within(limits::LONG_HELLO_BYTES))
+        .unwrap_or_default()
+}
+
+/// The chain of grants that passed which leads to `who` in the fewest bytes, if a hello can hold it.
+/// No admin can lengthen that, but finding it may read every grant.
+fn shortest_chain(dossier: &Dossier, who: Key) -> Option<Vec<Notice>> {
+    let (graph, ledger) = (dossier.graph(), dossier.graph().ledger());
+    // For each grantor, and `None` for the create: the bytes from there on, the link, and whom it seats.
+    let mut ways = BTreeMap::<Option<Key>, (usize, Notice, Key)>::new();
+    let mut nearest = BTreeSet::from([(HELLO_HEADER_BYTES, Some(who))]);
+    while let (bytes, Some(holder)) = nearest.pop_first()? {
+        let seats = ledger.seats_of(holder).iter().filter(|it| dossier.roster().passed(it.grant));
+        let seats = seats.filter(|seat| holder == who || seat.role == Role::Admin);
+        for link in seats.filter_map(|seat| Notice::of(graph, seat.grant)) {
+            let grantor = link.permission.who().map(|_| link.permission.author);
+            let bytes = bytes + link.size_bytes();
+            let best = ways.get(&grantor).map_or(limits::LONG_HELLO_BYTES + 1, |way| way.0);
+            if bytes < best && grantor != Some(who) {
+                nearest.remove(&(best, grantor));
+                nearest.insert((bytes, grantor));
+                ways.insert(grantor, (bytes, link, holder));
+            }
+        }
+    }
+    let chain = std::iter::successors(ways.get(&None), |way| ways.get(&Some(way.2)));
+    Some(chain.map(|way| way.1.clone()).collect())
 }
 
 /// The grants that lead to the latest open seat of `who`, which a colleague who was away may not know.
