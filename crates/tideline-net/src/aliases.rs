@@ -7,7 +7,7 @@
 
 use std::{
     collections::HashMap,
-    net::SocketAddr,
+    net::{IpAddr, SocketAddr},
     sync::{LazyLock, Mutex, MutexGuard, PoisonError},
     time::Instant,
 };
@@ -19,6 +19,7 @@ use crate::{Key, hubs::HubId, limits};
 /// These tell each transport's addresses from those of others. They never leave the process.
 const SOCKET_TRANSPORT: u64 = u64::from_be_bytes(*b"tideline");
 const HUB_TRANSPORT: u64 = u64::from_be_bytes(*b"tide-hub");
+const LOCAL_ADDRESS: u64 = u64::from_be_bytes(*b"tide-own");
 
 static POOL: LazyLock<Mutex<Pool>> = LazyLock::new(Mutex::default);
 
@@ -65,6 +66,21 @@ pub(crate) fn is_socket(alias: &CustomAddr) -> bool {
 /// Whether packets to this address go through a hub.
 pub(crate) fn is_hub(alias: &CustomAddr) -> bool {
     alias.id() == HUB_TRANSPORT
+}
+
+/// What iroh knows one of this machine's addresses as. Those are few, so they need no pool.
+pub(crate) fn of_local(address: IpAddr) -> CustomAddr {
+    match address {
+        IpAddr::V4(it) => CustomAddr::from_parts(LOCAL_ADDRESS, &it.octets()),
+        IpAddr::V6(it) => CustomAddr::from_parts(LOCAL_ADDRESS, &it.octets()),
+    }
+}
+
+/// The reverse of [`of_local`].
+pub(crate) fn local(alias: &CustomAddr) -> Option<IpAddr> {
+    let octets = Some(alias.data()).filter(|_| alias.id() == LOCAL_ADDRESS)?;
+    let short = <[u8; 4]>::try_from(octets).map(IpAddr::from);
+    short.or_else(|_| <[u8; 16]>::try_from(octets).map(IpAddr::from)).ok()
 }
 
 fn pool() -> MutexGuard<'static, Pool> {

@@ -9,8 +9,15 @@ use iroh::{
 use tokio::sync::{Notify, watch};
 
 use crate::{
-    Account, Budget, Disconnected, FrameReceiver, FrameSender, Key, Origin, aliases::Remote,
-    frames::framed, limits, question::Asked, quic::Quic, stall, throttle, unread::Reader,
+    Account, Budget, Disconnected, FrameReceiver, FrameSender, Key, Origin,
+    aliases::Remote,
+    frames::framed,
+    hubs::{self, Detours},
+    limits,
+    question::Asked,
+    quic::Quic,
+    stall, throttle,
+    unread::Reader,
 };
 
 /// A handle to a connection. It closes when every clone and every stream has been dropped.
@@ -38,9 +45,19 @@ pub struct Traffic {
 }
 
 impl Connection {
-    pub(crate) fn new(quic: Quic, admitted: Arc<Notify>, budget: &Budget) -> Self {
+    pub(crate) fn new(
+        quic: Quic,
+        admitted: Arc<Notify>,
+        budget: &Budget,
+        detours: Detours,
+    ) -> Self {
         let has_sent = Arc::<Notify>::default();
-        tokio::spawn(stall::probe(quic.weak_handle(), has_sent.clone()));
+        tokio::spawn(stall::probe(
+            quic.remote_key(),
+            quic.weak_handle(),
+            has_sent.clone(),
+            detours,
+        ));
         let (handle, (evict, is_evicted)) = (quic.weak_handle(), watch::channel(false));
         let account = budget.open(Origin::Lobby, quic.remote_key(), move || {
             evict.send_replace(true);
@@ -158,9 +175,12 @@ impl Connection {
         self.quic.close(reason);
     }
 
-    /// Whether it has ended because this side closed it.
-    pub fn was_closed_here(&self) -> bool {
-        self.quic.close_reason().map(Disconnected::from) == Some(Disconnected::Locally)
+    /// Whether this side has closed it, or the peer has because its data did not pass. Another dial may do better.
+    pub fn was_given_up(&self) -> bool {
+        let ending = self.quic.close_reason();
+        ending.is_some_and(|it| {
+            hubs::is_stuck(&it) || Disconnected::from(it) == Disconnected::Locally
+        })
     }
 
     /// Whether the connection has ended.

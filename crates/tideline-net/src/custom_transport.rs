@@ -4,6 +4,7 @@
 use std::{
     fmt::Debug,
     io::{self, IoSliceMut},
+    net::IpAddr,
     num::NonZeroUsize,
     sync::{Arc, Mutex, PoisonError},
     task::{Context, Poll},
@@ -16,7 +17,7 @@ use iroh_base::CustomAddr;
 use n0_watcher::Watchable;
 use noq_udp::RecvMeta;
 
-use crate::aliases::Remote;
+use crate::aliases::{self, Remote};
 
 /// The sending half of a transport.
 pub(crate) trait Outlet: Debug + Send + Sync + 'static {
@@ -27,7 +28,8 @@ pub(crate) trait Outlet: Debug + Send + Sync + 'static {
     fn batch_packets(&self) -> NonZeroUsize;
 
     /// Packets that cannot leave at once are lost, as in any full queue, and QUIC repairs that.
-    fn send(&self, to: Remote, packets: &Transmit<'_>);
+    /// They leave `from` the address at which the remote reached this machine, if that is known.
+    fn send(&self, to: Remote, from: Option<IpAddr>, packets: &Transmit<'_>);
 }
 
 /// The receiving half of a transport.
@@ -45,8 +47,13 @@ pub(crate) struct Buffers<'a, 'b> {
 
 impl Buffers<'_, '_> {
     /// Puts one datagram in each buffer, with its source, and returns how many there were. It takes no
-    /// more than fit. An oversized datagram is cut short, and then fails to decrypt.
-    pub fn fill(self, datagrams: impl Iterator<Item = (CustomAddr, impl AsRef<[u8]>)>) -> usize {
+    /// more than fit. An oversized datagram is cut short, and then fails to decrypt. They came to the
+    /// `local` address, if that matters for the replies.
+    pub fn fill(
+        self,
+        local: Option<IpAddr>,
+        datagrams: impl Iterator<Item = (CustomAddr, impl AsRef<[u8]>)>,
+    ) -> usize {
         let mut count = 0;
         for (buffer, (source, datagram)) in self.bytes.iter_mut().zip(datagrams) {
             let length = datagram.as_ref().len().min(buffer.len());
@@ -54,7 +61,7 @@ impl Buffers<'_, '_> {
             self.metas[count] = RecvMeta::default();
             self.metas[count].len = length;
             self.metas[count].stride = length;
-            self.infos[count] = RecvInfo::new(source, None);
+            self.infos[count] = RecvInfo::new(source, local.map(aliases::of_local));
             count += 1;
         }
         count
@@ -126,11 +133,11 @@ impl<O: Outlet> CustomSender for Sender<O> {
         &self,
         _context: &mut Context,
         destination: &CustomAddr,
-        _source: Option<&CustomAddr>,
+        source: Option<&CustomAddr>,
         transmit: &Transmit<'_>,
     ) -> Poll<io::Result<()>> {
         if let Some(remote) = Remote::destination(destination) {
-            self.0.send(remote, transmit);
+            self.0.send(remote, source.and_then(aliases::local), transmit);
         }
         Poll::Ready(Ok(()))
     }

@@ -4,17 +4,12 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
     sync::Arc,
-    time::SystemTime,
 };
 
 use iroh::{
-    EndpointAddr, PublicKey, RelayMode, SecretKey, TransportAddr,
-    endpoint::{
-        BindOpts, Builder, ConnectError, ConnectOptions, ConnectingError, ConnectionError,
-        NetReportConfig, TransportErrorCode, presets,
-    },
+    RelayMode, SecretKey, TransportAddr,
+    endpoint::{BindOpts, Builder, NetReportConfig, presets},
 };
-use rustls::AlertDescription;
 use tokio::{
     sync::{Mutex, broadcast, mpsc},
     task::JoinSet,
@@ -24,22 +19,21 @@ use tokio::{
 use crate::{
     BindError, Budget, Change, Circle, Connection, DialError, Discovery, FirstFlight, Hub,
     HubState, Introduction, Key, Question,
-    addressee::{self, Addressee},
+    addressee::Addressee,
     aliases::Remote,
     changes, ciphers,
+    dialling::Dial,
     hubs::{self, Hubs},
     limits, lobby,
     lost_handshake::HandshakeWatch,
     pinned::PinnedSocket,
     port_mapping,
-    question::Asked,
-    quic::Quic,
 };
 
 /// Names the protocol in the handshake. Its version covers the framing and the rule, since peers
 /// under different rules would show different text for the same operations. It covers the kinds of
 /// operation too, since a peer gets nothing that follows one which it cannot read.
-const PROTOCOL: &[u8] = b"tideline/8";
+pub(crate) const PROTOCOL: &[u8] = b"tideline/8";
 
 /// A test of a caller's key.
 pub type Knows = Arc<dyn Fn(Key) -> bool + Send + Sync>;
@@ -277,36 +271,9 @@ impl Endpoint {
         named: &[SocketAddr],
         question: Option<&[u8]>,
     ) -> Result<Connection, DialError> {
-        let (hubs, direct) = (&self.shared.hubs, self.direct_routes(addresses));
-        let dial = async {
-            // The peer may come to be sought only during the dial, as when a dossier has loaded.
-            if !hubs.is_present(&key) {
-                hubs.call(key);
-                // Whoever else is at an old address, the peer itself may yet come to a hub.
-                let directly = async {
-                    let outcome = self.shake_hands(key, direct.clone(), named, question).await;
-                    Some(outcome)
-                        .filter(|it| !(hubs.seeks(&key) && matches!(it, Err(DialError::Failed(_)))))
-                };
-                tokio::select! {
-                    Some(outcome) = directly => return outcome,
-                    () = self.arrival_of(key) => {}
-                }
-            }
-            self.shake_hands(key, [direct, hubs.routes_to(key)].concat(), named, question).await
-        };
-        timeout(limits::DIAL_TIMEOUT, dial).await.unwrap_or_else(|_| {
-            // A hub is slow to notice that a laptop's lid has been closed.
-            hubs.call(key);
-            Err(DialError::NoAnswer)
-        })
-    }
-
-    async fn arrival_of(&self, key: Key) {
-        let mut changes = self.changes();
-        while !self.is_present(&key) {
-            _ = changes.recv().await;
-        }
+        let Shared { quic, hubs, budget, changes, .. } = &*self.shared;
+        let direct = self.direct_routes(addresses);
+        Dial { quic, hubs, budget, changes, key, direct, named, question }.run().await
     }
 
     /// Waits for a peer that dialled us and proved its key, or returns `None` once closed.
@@ -344,41 +311,6 @@ impl Endpoint {
         self.shared.quic.closed().await;
     }
 
-    /// Starts afresh after silence. A crowded peer hands out a connection id with only 24 random
-    /// bits, and if that is already in use, it never hears that attempt again.
-    async fn shake_hands(
-        &self,
-        key: Key,
-        routes: Vec<TransportAddr>,
-        named: &[SocketAddr],
-        question: Option<&[u8]>,
-    ) -> Result<Connection, DialError> {
-        let id = PublicKey::from_bytes(&key).map_err(|_| DialError::InvalidKey)?;
-        let remote = EndpointAddr::from_parts(id, routes);
-        let seed = self.shared.quic.secret_key().to_bytes();
-        loop {
-            let asked = question.and_then(|it| Asked::new(&seed, &key, it, SystemTime::now()));
-            let options = connect_options(named, asked.as_ref());
-            let attempt = async {
-                let begun = self.shared.quic.connect_with_opts(remote.clone(), PROTOCOL, options);
-                Ok::<_, ConnectError>(begun.await?.await?)
-            };
-            match attempt.await {
-                Err(error) if is_silence(&error) => {}
-                Err(error) if is_other_version(&error) => return Err(DialError::OtherVersion),
-                Err(error) => return Err(DialError::Failed(error.into())),
-                Ok(quic) => {
-                    self.shared.hubs.leave_once_direct(&quic);
-                    let quic = Quic::tracked(quic);
-                    let mut connection = Connection::new(quic, Arc::default(), &self.shared.budget);
-                    connection.asked = asked.map(Arc::new);
-                    connection.admit();
-                    return Ok(connection);
-                }
-            }
-        }
-    }
-
     fn direct_routes(&self, addresses: &[SocketAddr]) -> Vec<TransportAddr> {
         let route_to = |&address| match self.shared.advertise {
             Some(_) => TransportAddr::Custom(Remote::Socket(address).alias()),
@@ -386,13 +318,6 @@ impl Endpoint {
         };
         addresses.iter().map(route_to).collect()
     }
-}
-
-fn connect_options(named: &[SocketAddr], asked: Option<&Asked>) -> ConnectOptions {
-    let mut protocols = addressee::encode(named);
-    protocols.extend(asked.map(|asked| asked.protocol.clone()));
-    let transport = limits::transport_config_for_dialling(asked.is_some());
-    ConnectOptions::new().with_transport_config(transport).with_additional_alpns(protocols)
 }
 
 /// An endpoint with no socket yet, which knows of no server.
@@ -452,23 +377,4 @@ async fn bind_roaming(
     })?;
     let bound = quic.bound_sockets().into_iter().find(|it| it.is_ipv4() == listen.is_ipv4());
     Ok((quic, bound.unwrap_or(listen)))
-}
-
-fn connection_error(error: &ConnectError) -> Option<&ConnectionError> {
-    match error {
-        ConnectError::Connecting {
-            source: ConnectingError::ConnectionError { source, .. },
-            ..
-        } => Some(source),
-        _ => None,
-    }
-}
-
-fn is_silence(error: &ConnectError) -> bool {
-    matches!(connection_error(error), Some(ConnectionError::TimedOut))
-}
-
-fn is_other_version(error: &ConnectError) -> bool {
-    let no_protocol = TransportErrorCode::crypto(AlertDescription::NoApplicationProtocol.into());
-    matches!(connection_error(error), Some(ConnectionError::ConnectionClosed(close)) if close.error_code == no_protocol)
 }

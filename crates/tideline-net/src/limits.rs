@@ -4,7 +4,7 @@ use std::{num::NonZeroUsize, sync::Arc, time::Duration};
 
 use iroh::endpoint::{QuicTransportConfig, QuicTransportConfigBuilder, VarInt};
 
-use crate::{FirstFlight, congestion};
+use crate::{FirstFlight, congestion, progress};
 
 const KIB: u32 = 1024;
 const MIB: u32 = 1024 * KIB;
@@ -97,7 +97,23 @@ pub(crate) fn stall_probe_period(round_trip: Duration) -> Duration {
 }
 /// Those probes are empty datagrams, which nobody reads. This holds the last one.
 const PROBE_BUFFER_BYTES: usize = 64;
+/// A direct path is given up when no packet of some size has been confirmed for this long, which is
+/// just longer than the silence that ends a connection,
+pub(crate) fn progress_patience(round_trip: Duration) -> Duration {
+    (10 * round_trip).max(Duration::from_secs(6))
+}
+/// in at least this many tries.
+pub(crate) const STUCK_TRIES: u32 = 4;
+/// How long dials to its peer then go through a hub first.
+pub(crate) const DETOUR_KEPT: Duration = Duration::from_secs(120);
 
+/// How long a dial waits for an answer by the likelier routes before it tries the others too. That leaves
+/// time for a lost packet and for the peer's line, since a handshake that is dropped costs the peer a wide window.
+pub(crate) fn dial_head_start(round_trip_to_hub: Duration) -> Duration {
+    Duration::from_millis(1200) + 2 * round_trip_to_hub
+}
+/// How long after a handshake's packet its echo is sent.
+pub(crate) const ECHO_DELAY: Duration = Duration::from_millis(60);
 /// Leaves time for a second handshake, if the first meets with silence.
 pub(crate) const DIAL_TIMEOUT: Duration = Duration::from_secs(8);
 /// How long closing waits for peers to hear of it.
@@ -150,8 +166,17 @@ pub(crate) const ROUTE_AFTER_ADDRESS: Duration = Duration::from_millis(10);
 
 /// The most sockets in a hub's address.
 pub(crate) const HUB_SOCKETS: usize = 4;
-/// How long the handshakes with a hub may take: four round trips, on a link that loses packets.
+/// How long a hub may take to accept a TCP connection.
 pub(crate) const HUB_CONNECT_TIMEOUT: Duration = Duration::from_secs(8);
+/// It is called unreachable after this much of that time, though it may yet answer.
+pub(crate) const HUB_DOUBTED: Duration = Duration::from_millis(1750);
+/// How long the handshakes on that connection may take: three round trips, on a link that loses packets.
+pub(crate) fn hub_handshake_patience(round_trip: Duration) -> Duration {
+    (6 * round_trip).max(HUB_CONNECT_TIMEOUT)
+}
+/// The TCP segments of a link to a hub, once one has fallen silent. Every IPv4 path carries these.
+#[cfg(unix)]
+pub(crate) const SMALL_SEGMENT_BYTES: u32 = 512;
 /// The time between the starts of two attempts to connect to a hub. Each failure doubles it,
 pub(crate) const HUB_RETRY_SHORTEST: Duration = Duration::from_millis(50);
 /// but only up to this, since a router can come back online with no sign on this machine.
@@ -169,13 +194,15 @@ pub(crate) fn hub_ping_patience(round_trip: Duration) -> Duration {
 pub(crate) fn hub_ping_patience_after_pause(round_trip: Duration) -> Duration {
     round_trip * 2 + Duration::from_millis(150)
 }
-/// How many times each of a hub's addresses is tried in one attempt, a quarter of a second apart.
-/// The kernel repeats an unanswered try only after a second, which is half the time that we have.
-pub(crate) const HUB_TRIES_PER_ADDRESS: usize = 2;
-/// The time between the starts of the tries at each of a plain relay's addresses.
+/// The time between the starts of the tries at each of a hub's addresses. All are tried twice at that
+/// pace, since the kernel repeats an unanswered try only after a second.
 pub(crate) const RELAY_ADDRESS_STAGGER: Duration = Duration::from_millis(250);
-/// The longest frame that is read from a plain relay: its largest batch of packets, with room to spare.
+/// Further tries begin this far apart, while the earlier ones go on. The kernel's own pauses double.
+pub(crate) const RELAY_RETRY_STAGGER: Duration = Duration::from_millis(750);
+/// The longest frame that is read from a relay: its largest batch of packets, with room to spare.
 pub(crate) const RELAY_FRAME_BYTES: usize = 65 * KIB as usize;
+/// The most that is shown of a relay's reason for turning this peer away.
+pub(crate) const RELAY_REASON_BYTES: usize = 100;
 /// The most that is read of a proxy's reply.
 pub(crate) const PROXY_REPLY_BYTES: usize = 8 * KIB as usize;
 /// How many batches of packets may wait to be sent to one hub, or to be read from all of them.
@@ -245,6 +272,7 @@ fn transport_builder(
     first_window_bytes: u32,
     first_flight: FirstFlight,
 ) -> QuicTransportConfigBuilder {
+    let controllers = Arc::new(congestion::Factory(first_flight));
     QuicTransportConfig::builder()
         .max_concurrent_bidi_streams(STRANGER_STREAMS.into())
         .max_concurrent_uni_streams(0_u32.into())
@@ -258,5 +286,5 @@ fn transport_builder(
         .mtu_discovery_config(None)
         .initial_rtt(INITIAL_ROUND_TRIP)
         .persistent_congestion_threshold(OUTAGE_PROBE_TIMEOUTS)
-        .congestion_controller_factory(Arc::new(congestion::Factory(first_flight)))
+        .congestion_controller_factory(Arc::new(progress::Factory(controllers)))
 }

@@ -26,7 +26,7 @@ use crate::{
     Budget, Connection, Key, Knows, Question,
     addressee::Addressee,
     connection::socket_address,
-    hubs::{self, HubId, Hubs},
+    hubs::{self, Detours, HubId, Hubs},
     limits,
     question::PendingAnswer,
     quic::Quic,
@@ -91,7 +91,8 @@ pub(crate) async fn run(
             let hold = if let Source::Colleague(..) = source { hubs.hold(&route) } else { None };
             let handshake = shake_hands(handshake, route, answer, knows.clone());
             let handshake = handshake.inspect(|_| drop(hold));
-            let visit = attend(handshake, lobby.enter(source), budget.clone(), arrivals.clone());
+            let (place, detours) = (lobby.enter(source), hubs.detours.clone());
+            let visit = attend(handshake, place, budget.clone(), detours, arrivals.clone());
             visits.spawn(async move { (source, settle(visit.await, wide_window)) });
         }
     }
@@ -143,6 +144,7 @@ async fn attend(
     handshake: impl Future<Output = Result<Quic, ConnectingError>>,
     mut eviction: Eviction,
     budget: Budget,
+    detours: Detours,
     arrivals: mpsc::Sender<Connection>,
 ) -> Departure {
     let quic = tokio::select! {
@@ -159,7 +161,7 @@ async fn attend(
     let closed = handle.closed();
     let admitted = Arc::new(Notify::new());
     let admission = async {
-        if arrivals.send(Connection::new(quic, admitted.clone(), &budget)).await.is_ok() {
+        if arrivals.send(Connection::new(quic, admitted.clone(), &budget, detours)).await.is_ok() {
             admitted.notified().await;
         }
     };

@@ -7,7 +7,7 @@
 
 use std::{
     io::{self, IoSliceMut},
-    net::SocketAddr,
+    net::{IpAddr, SocketAddr},
     num::NonZeroUsize,
     sync::Arc,
     task::{Context, Poll, ready},
@@ -51,7 +51,9 @@ impl PinnedSocket {
     /// The socket as iroh sees it, given its [own address](Self::local_address).
     pub(crate) fn into_transport(self, address: SocketAddr) -> Arc<dyn CustomTransport> {
         let (batch, meta) = (vec![0; BATCH_BYTES], RecvMeta::default());
-        let reader = Reader { pinned: self.clone(), batch, meta, consumed_bytes: 0 };
+        let is_on_every_address = address.ip().is_unspecified();
+        let reader =
+            Reader { pinned: self.clone(), batch, meta, consumed_bytes: 0, is_on_every_address };
         custom_transport::new(self, reader, Some(Remote::Socket(address)))
     }
 }
@@ -65,14 +67,14 @@ impl Outlet for PinnedSocket {
         self.offload.max_gso_segments()
     }
 
-    fn send(&self, to: Remote, transmit: &Transmit<'_>) {
+    fn send(&self, to: Remote, from: Option<IpAddr>, transmit: &Transmit<'_>) {
         let Remote::Socket(destination) = to else { return };
         let datagrams = noq_udp::Transmit {
             destination,
             ecn: None,
             contents: transmit.contents,
             segment_size: transmit.segment_size,
-            src_ip: None,
+            src_ip: from,
         };
         if let Err(error) = self.offload.try_send((&*self.socket).into(), &datagrams) {
             tracing::debug!(%error, "a packet was not sent");
@@ -87,6 +89,7 @@ struct Reader {
     batch: Vec<u8>,
     meta: RecvMeta,
     consumed_bytes: usize,
+    is_on_every_address: bool,
 }
 
 impl Reader {
@@ -111,10 +114,12 @@ impl Reader {
 impl Inlet for Reader {
     fn poll_fill(&mut self, context: &mut Context, buffers: Buffers) -> Poll<io::Result<usize>> {
         ready!(self.poll_batch(context))?;
-        let RecvMeta { addr: source, len: length, stride, .. } = self.meta;
+        let RecvMeta { addr: source, len: length, stride, dst_ip, .. } = self.meta;
         let datagrams = self.batch[self.consumed_bytes..length].chunks(stride);
         let source = Remote::Socket(source).alias();
-        let count = buffers.fill(datagrams.map(|it| (source.clone(), it)));
+        // A router lets in only replies from the address that was dialled, and the machine may have several.
+        let local = dst_ip.filter(|_| self.is_on_every_address);
+        let count = buffers.fill(local, datagrams.map(|it| (source.clone(), it)));
         self.consumed_bytes += count * stride;
         Poll::Ready(Ok(count))
     }

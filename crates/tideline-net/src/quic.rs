@@ -21,7 +21,7 @@ use iroh::{
 };
 use tokio::{sync::watch, time::sleep};
 
-use crate::{Key, Knows, hubs, limits};
+use crate::{Key, Knows, hubs, limits, progress::Progress};
 
 /// A connection whose peer has proved its key. It closes when the last clone is dropped.
 #[derive(Clone, Debug)]
@@ -134,6 +134,16 @@ impl Quic {
             Some(connection) => connection.paths().iter().map(|path| path.rtt()).min(),
             None => either!(self, it => it.rtt(PathId::ZERO)),
         }
+    }
+
+    /// How packets are faring on the path in use, if that is direct. The way through a hub has its own watch.
+    pub fn direct_progress(&self) -> Option<Progress> {
+        self.routes().first().filter(|route| hubs::hub_and_peer(route).is_none())?;
+        let path = match self.as_tracked() {
+            Some(connection) => connection.paths().iter().min_by_key(|it| !it.is_selected())?.id(),
+            None => PathId::ZERO,
+        };
+        Progress::of(either!(self, it => it.congestion_state(path))?)
     }
 
     /// Whether the other side dialled.

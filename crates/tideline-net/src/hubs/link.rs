@@ -8,6 +8,7 @@ use std::{
     collections::BTreeSet,
     convert::Infallible,
     io,
+    pin::pin,
     sync::{Arc, Mutex, MutexGuard, PoisonError},
     time::Duration,
 };
@@ -28,6 +29,7 @@ use super::{
     introducing::Introducing,
     screening::{Screen, could_be_quic},
     transport::{Arrival, HubId},
+    tunnel::{FirstHop, Segments},
 };
 use crate::{Cause, Change, Key, discovery::introduction::is_introduction, limits};
 
@@ -74,6 +76,8 @@ pub(super) struct Link {
 #[derive(Debug, Default)]
 struct Roll {
     state: HubState,
+    /// As the latest connection measured it when it was made.
+    round_trip: Duration,
     sought: BTreeSet<Key>,
     /// Those of the sought who have been heard, and have not left since.
     present: BTreeSet<Key>,
@@ -117,6 +121,10 @@ impl Link {
 
     pub fn state(&self) -> HubState {
         self.roll().state.clone()
+    }
+
+    pub fn round_trip(&self) -> Duration {
+        self.roll().round_trip
     }
 
     /// Forgets that the last attempt failed, if it did, and begins another.
@@ -165,14 +173,11 @@ impl Link {
     }
 
     async fn stay_connected(self: Arc<Self>, mut outgoing: mpsc::Receiver<ClientToRelayMsg>) {
-        let mut pause = limits::HUB_RETRY_SHORTEST;
+        let (mut pause, mut segments) = (limits::HUB_RETRY_SHORTEST, Segments::Full);
         loop {
             let attempt = async {
                 let began = Instant::now();
-                let Err(error) = match self.hub.connect(&self.secret).await {
-                    Ok(client) => self.converse(client, &mut outgoing).await,
-                    Err(error) => Err(error),
-                };
+                let Err(error) = self.attempt(&mut segments, &mut outgoing).await;
                 self.enter(HubState::Unreachable(root_cause(&*error)));
                 // The pause counts from the start, so a link that had lasted is made again at once.
                 // Peers that lost a hub together must not all come back together.
@@ -183,6 +188,7 @@ impl Link {
                 has_lasted = attempt => has_lasted,
                 () = self.has_moved.notified() => {
                     self.enter(HubState::Connecting);
+                    segments = Segments::Full;
                     true
                 }
             };
@@ -190,6 +196,36 @@ impl Link {
                 true => limits::HUB_RETRY_SHORTEST,
                 false => limits::HUB_RETRY_LONGEST.min(2 * pause),
             };
+        }
+    }
+
+    /// Makes one connection and uses it until it fails. If it stalls, its path may be dropping large packets,
+    /// so the next has small `segments`. A hub that noticed the stall first has reset the connection.
+    async fn attempt(
+        &self,
+        segments: &mut Segments,
+        outgoing: &mut mpsc::Receiver<ClientToRelayMsg>,
+    ) -> Result<Infallible, Cause> {
+        let hop = self.reach(std::mem::replace(segments, Segments::Full)).await?;
+        self.roll().round_trip = hop.round_trip;
+        let Err(error) = match self.hub.enter(hop, &self.secret).await {
+            Ok(client) => self.converse(client, outgoing).await,
+            Err(error) => Err(error),
+        };
+        if causes(&*error).filter_map(|it| it.downcast_ref::<io::Error>()).any(is_stall) {
+            *segments = Segments::Small;
+        }
+        Err(error)
+    }
+
+    async fn reach(&self, segments: Segments) -> Result<FirstHop, Cause> {
+        let mut reaching = pin!(self.hub.reach(segments));
+        match timeout(limits::HUB_DOUBTED, &mut reaching).await {
+            Ok(outcome) => outcome,
+            Err(elapsed) => {
+                self.enter(HubState::Unreachable(io::Error::from(elapsed).to_string()));
+                reaching.await
+            }
         }
     }
 
@@ -282,7 +318,9 @@ impl Link {
                 biased;
                 message = stream.next() => Some(message),
                 () = self.has_paused.notified() => None,
-                () = silence => return Err("it stopped answering".into()),
+                () = silence => {
+                    return Err(io::Error::new(io::ErrorKind::TimedOut, "it stopped answering").into());
+                }
             };
             let Some(message) = message else {
                 self.ping(PING_AFTER_PAUSE);
@@ -299,7 +337,10 @@ impl Link {
                 RelayToClientMsg::Ping(data) => {
                     _ = self.outbox.try_send(ClientToRelayMsg::Pong(data))
                 }
-                RelayToClientMsg::Pong(FIRST_PING) => round_trip = began.elapsed(),
+                RelayToClientMsg::Pong(FIRST_PING) => {
+                    round_trip = began.elapsed();
+                    self.roll().round_trip = round_trip;
+                }
                 RelayToClientMsg::Pong(PING_AFTER_PAUSE) => is_doubted = false,
                 _ => {}
             }
@@ -356,6 +397,16 @@ fn call_to(key: &Key) -> Option<ClientToRelayMsg> {
     Some(ClientToRelayMsg::Datagrams { dst_endpoint_id, datagrams: CALL.into() })
 }
 
-fn root_cause(error: &(dyn std::error::Error + 'static)) -> String {
-    std::iter::successors(Some(error), |error| error.source()).last().unwrap_or(error).to_string()
+fn is_stall(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::TimedOut | io::ErrorKind::ConnectionReset)
+}
+
+type Error = dyn std::error::Error + 'static;
+
+fn causes(error: &Error) -> impl Iterator<Item = &Error> {
+    std::iter::successors(Some(error), |error| error.source())
+}
+
+fn root_cause(error: &Error) -> String {
+    causes(error).last().unwrap_or(error).to_string()
 }

@@ -7,15 +7,17 @@
 
 mod address;
 mod connect;
+mod detours;
+mod echoes;
 mod fallback;
 mod holding;
 mod introducing;
 mod leaving;
 mod link;
 mod mask;
-mod plain;
 mod proxy;
 mod punching;
+mod relay_protocol;
 mod screening;
 mod stand_in;
 mod transport;
@@ -25,11 +27,14 @@ mod tunnel;
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::{Arc, Mutex, PoisonError},
+    time::Duration,
 };
 
 pub use address::{BadHub, Hub, Password};
 pub(crate) use connect::system_resolver;
 pub use connect::{RelayClient, RelayFrames};
+pub(crate) use detours::{Detours, is_stuck};
+use echoes::Echoes;
 pub(crate) use fallback::close_on_fallback;
 use holding::{Hold, Holding};
 use introducing::Introducing;
@@ -61,6 +66,8 @@ pub(crate) struct Hubs {
     /// Each link's task, which stops when it is dropped.
     tasks: Mutex<BTreeMap<HubId, JoinSet<()>>>,
     connected: watch::Sender<BTreeSet<Hub>>,
+    pub detours: Detours,
+    echoes: Echoes,
     leaving: Leaving,
     holding: Holding,
     circles: watch::Sender<Vec<Circle>>,
@@ -80,7 +87,14 @@ impl Hubs {
         let (arrivals, unread) = mpsc::channel(limits::HUB_QUEUE);
         let (links, connected) = (watch::Sender::default(), watch::Sender::default());
         let (leaving, holding) = (Leaving::default(), Holding::default());
-        let transport = transport::new(links.subscribe(), leaving.clone(), unread, holding.clone());
+        let echoes = Echoes::default();
+        let transport = transport::new(
+            links.subscribe(),
+            leaving.clone(),
+            echoes.clone(),
+            unread,
+            holding.clone(),
+        );
         let builder = builder
             .add_custom_transport(transport)
             .path_selector(Arc::new(punching::PreferDirect))
@@ -94,6 +108,8 @@ impl Hubs {
             links,
             tasks,
             connected,
+            detours: Detours::default(),
+            echoes,
             leaving,
             holding,
             circles,
@@ -190,6 +206,18 @@ impl Hubs {
         present.map(|(&id, _)| TransportAddr::Custom(Remote::AtHub(id, key).alias())).collect()
     }
 
+    /// The shortest round trip to a hub at which a peer is present, or zero if there is none.
+    pub fn round_trip_towards(&self, key: &Key) -> Duration {
+        let links = self.links.borrow();
+        let present = links.values().filter(|link| link.is_present(key));
+        present.map(|link| link.round_trip()).min().unwrap_or_default()
+    }
+
+    /// Has handshakes to a peer [echoed](echoes), until the result is dropped.
+    pub fn echo_handshakes_to(&self, key: Key) -> Arc<Key> {
+        self.echoes.begin(key)
+    }
+
     /// Takes a peer for absent until it answers, at each hub where it is sought.
     pub fn call(&self, key: Key) {
         self.links.borrow().values().for_each(|link| link.call(key));
@@ -215,6 +243,7 @@ impl Hubs {
 
     /// Connects to every hub afresh, as the network has changed.
     pub fn reconnect(&self) {
+        self.detours.end_all();
         self.links.borrow().values().for_each(|link| link.has_moved.notify_one());
     }
 }

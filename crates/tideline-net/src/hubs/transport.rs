@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeMap,
     io,
+    net::IpAddr,
     num::{NonZeroU16, NonZeroUsize},
     sync::Arc,
     task::{Context, Poll},
@@ -19,7 +20,9 @@ use tokio::sync::{mpsc, watch};
 
 use super::{
     Hub,
+    echoes::Echoes,
     holding::{Holding, Packet},
+    is_handshake,
     leaving::Leaving,
     link::Link,
 };
@@ -55,11 +58,12 @@ pub(super) struct Arrival {
 pub(super) fn new(
     links: watch::Receiver<Links>,
     leaving: Leaving,
+    echoes: Echoes,
     arrivals: mpsc::Receiver<Arrival>,
     holding: Holding,
 ) -> Arc<dyn CustomTransport> {
     custom_transport::new(
-        Sender { links, leaving },
+        Sender { links, leaving, echoes },
         Reader { arrivals, unread: None, holding },
         None,
     )
@@ -69,6 +73,7 @@ pub(super) fn new(
 struct Sender {
     links: watch::Receiver<Links>,
     leaving: Leaving,
+    echoes: Echoes,
 }
 
 impl Outlet for Sender {
@@ -80,7 +85,7 @@ impl Outlet for Sender {
         limits::HUB_BATCH_PACKETS
     }
 
-    fn send(&self, to: Remote, transmit: &Transmit<'_>) {
+    fn send(&self, to: Remote, _from: Option<IpAddr>, transmit: &Transmit<'_>) {
         if let Remote::AtHub(hub, peer) = to
             && self.leaving.lets_pass(peer, transmit.contents)
             && let Some(link) = self.links.borrow().get(&hub)
@@ -88,7 +93,15 @@ impl Outlet for Sender {
         {
             let segment_size = transmit.segment_size.and_then(|it| NonZeroU16::new(it as u16));
             let contents = Bytes::copy_from_slice(transmit.contents);
-            link.send(peer, Datagrams { ecn: None, segment_size, contents });
+            let datagrams = Datagrams { ecn: None, segment_size, contents };
+            if is_handshake(transmit.contents) && self.echoes.apply_to(*peer.as_bytes()) {
+                let (link, echo) = (link.clone(), datagrams.clone());
+                tokio::spawn(async move {
+                    tokio::time::sleep(limits::ECHO_DELAY).await;
+                    link.send(peer, echo);
+                });
+            }
+            link.send(peer, datagrams);
         }
     }
 }
@@ -125,7 +138,7 @@ impl Inlet for Reader {
         let (holding, waker) = (self.holding.clone(), context.waker());
         let packets = std::iter::from_fn(|| holding.next(waker, || self.poll_packet(context)));
         let datagrams = packets.map(|it| (Remote::AtHub(it.hub, it.from).alias(), it.bytes));
-        let count = buffers.fill(datagrams);
+        let count = buffers.fill(None, datagrams);
         if count == 0 { Poll::Pending } else { Poll::Ready(Ok(count)) }
     }
 }

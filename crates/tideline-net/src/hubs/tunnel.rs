@@ -1,13 +1,13 @@
-//! The stream of bytes that leads to a plain relay: TCP, perhaps through a proxy, and perhaps under TLS.
+//! The stream of bytes that leads to a hub or a plain relay: TCP, perhaps through a proxy.
 
-use std::sync::Arc;
+use std::{io, net::SocketAddr, time::Duration};
 
-use futures_util::future::select_ok;
-use rustls::{ClientConfig, pki_types::ServerName};
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use rustls::pki_types::ServerName;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
-    net::{TcpStream, lookup_host},
-    time::sleep,
+    net::{TcpSocket, TcpStream, lookup_host},
+    time::{Instant, sleep_until},
 };
 use tokio_rustls::TlsConnector;
 use url::Url;
@@ -20,32 +20,98 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> Duplex for T {}
 
 pub(super) type Tunnel = Box<dyn Duplex>;
 
-pub(super) async fn open(to: &Url, proxy: Option<Url>, tls: ClientConfig) -> Result<Tunnel, Cause> {
-    let tls = TlsConnector::from(Arc::new(tls));
-    let mut tunnel: Tunnel = Box::new(dial(proxy.as_ref().unwrap_or(to)).await?);
-    if let Some(proxy) = proxy {
-        tunnel = secure(tunnel, &proxy, &tls).await?;
-        ask_for_passage(&mut tunnel, &proxy, to).await?;
-    }
-    secure(tunnel, to, &tls).await
+/// How large the packets of a TCP connection are, in both directions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Segments {
+    Full,
+    /// For a path that may drop large packets without a word, on which TCP would send them for ever.
+    Small,
 }
 
-/// Tries a host's addresses a moment apart, so that one which is silent does not hold up the rest.
-async fn dial(url: &Url) -> Result<TcpStream, Cause> {
-    let attempts = lookup_host(host_and_port(url)?).await?.zip(0..).map(|(address, nth)| {
-        Box::pin(async move {
-            sleep(limits::RELAY_ADDRESS_STAGGER * nth).await;
-            TcpStream::connect(address).await
-        })
-    });
-    let attempts = Some(Vec::from_iter(attempts)).filter(|it| !it.is_empty());
-    let (stream, _) = select_ok(attempts.ok_or("its name has no address")?).await?;
-    stream.set_nodelay(true)?;
-    Ok(stream)
+/// A TCP connection to a relay, or to the proxy that leads there.
+pub(super) struct FirstHop {
+    stream: TcpStream,
+    proxy: Option<Url>,
+    /// How long it took to be accepted.
+    pub round_trip: Duration,
+}
+
+impl FirstHop {
+    /// Connects to the proxy if there is one, or else to one of `sockets`, or with none to the host of `to`.
+    pub async fn open(
+        to: &Url,
+        sockets: &[SocketAddr],
+        proxy: Option<Url>,
+        segments: Segments,
+    ) -> Result<Self, Cause> {
+        let addresses = match &proxy {
+            None if !sockets.is_empty() => sockets.to_vec(),
+            _ => lookup_host(host_and_port(proxy.as_ref().unwrap_or(to))?).await?.collect(),
+        };
+        let (stream, round_trip) = dial(&addresses, segments).await?;
+        stream.set_nodelay(true)?;
+        Ok(Self { stream, proxy, round_trip })
+    }
+
+    /// Goes through the proxy, if there is one.
+    pub async fn lead_to(self, to: &Url, tls: &TlsConnector) -> Result<Tunnel, Cause> {
+        let mut tunnel: Tunnel = Box::new(self.stream);
+        if let Some(proxy) = self.proxy {
+            tunnel = secure(tunnel, &proxy, tls).await?;
+            ask_for_passage(&mut tunnel, &proxy, to).await?;
+        }
+        Ok(tunnel)
+    }
+}
+
+/// Tries the addresses in turn, a moment apart, so that one which is silent does not hold up the rest.
+/// It fails once every one of them has refused.
+async fn dial(
+    addresses: &[SocketAddr],
+    segments: Segments,
+) -> Result<(TcpStream, Duration), Cause> {
+    addresses.first().ok_or("its name has no address")?;
+    let (mut hopeful, mut tries) = (addresses.to_vec(), FuturesUnordered::new());
+    let (mut begun, mut next_at) = (0, Instant::now());
+    loop {
+        if next_at <= Instant::now() {
+            let address = addresses[begun % addresses.len()];
+            tries.push(async move { (address, connect(address, segments).await) });
+            begun += 1;
+            next_at = Instant::now()
+                + match begun < 2 * addresses.len() {
+                    true => limits::RELAY_ADDRESS_STAGGER,
+                    false => limits::RELAY_RETRY_STAGGER,
+                };
+        }
+        tokio::select! {
+            () = sleep_until(next_at) => {}
+            Some((address, outcome)) = tries.next() => {
+                hopeful.retain(|&it| it != address);
+                if outcome.is_ok() || hopeful.is_empty() {
+                    return Ok(outcome?);
+                }
+                if begun < addresses.len() {
+                    next_at = Instant::now();
+                }
+            }
+        }
+    }
+}
+
+async fn connect(address: SocketAddr, segments: Segments) -> io::Result<(TcpStream, Duration)> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    // Windows finds such paths by itself, and a system that refuses the size may too.
+    if segments == Segments::Small {
+        #[cfg(unix)]
+        socket2::SockRef::from(&socket).set_tcp_mss(limits::SMALL_SEGMENT_BYTES).ok();
+    }
+    let began = Instant::now();
+    Ok((socket.connect(address).await?, began.elapsed()))
 }
 
 /// Begins TLS, if `url` calls for it.
-async fn secure(tunnel: Tunnel, url: &Url, tls: &TlsConnector) -> Result<Tunnel, Cause> {
+pub(super) async fn secure(tunnel: Tunnel, url: &Url, tls: &TlsConnector) -> Result<Tunnel, Cause> {
     if url.scheme() != "https" {
         return Ok(tunnel);
     }
@@ -95,7 +161,11 @@ mod tests {
             stream.write_all(b"HTTP/1.1 200 OK\r\n\r\n!").await?;
             Ok::<_, Cause>(request)
         };
-        let (request, mut tunnel) = tokio::try_join!(serve, open(&to, Some(proxy), tls))?;
+        let open = async {
+            let hop = FirstHop::open(&to, &[], Some(proxy), Segments::Full).await?;
+            hop.lead_to(&to, &std::sync::Arc::new(tls).into()).await
+        };
+        let (request, mut tunnel) = tokio::try_join!(serve, open)?;
         assert!(request.starts_with("CONNECT relay.invalid:80 "), "{request}");
         assert!(request.contains("Proxy-Authorization: Basic YW5hOnNlY3JldA==\r\n"), "{request}");
         assert_eq!(tunnel.read_u8().await?, b'!');

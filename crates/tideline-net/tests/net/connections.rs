@@ -53,6 +53,21 @@ async fn whoever_answers_with_another_key_is_refused() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_neighbour_who_answers_first_does_not_hide_the_peer() -> Result<()> {
+    let (ana, neighbour) = two_peers().await?;
+    let port = tideline_netem::LastingPort::claim()?;
+    let key = *iroh::SecretKey::from_bytes(&[3; 32]).public().as_bytes();
+    let addresses = [neighbour.listen_address(), port.address()];
+    let late = async {
+        sleep(Duration::from_millis(100)).await;
+        Endpoint::bind(Config { listen: port.address(), ..loopback(3) }).await
+    };
+    let (to_ben, ben) = tokio::join!(ana.dial(key, &addresses), late);
+    let (to_ben, ben) = (to_ben?, ben?);
+    carries_a_frame(&to_ben, &ben.accept().await.context("closed")?).await
+}
+
+#[tokio::test]
 async fn dialling_a_silent_address_gives_up() -> Result<()> {
     let (ana, ben) = two_peers().await?;
     let silent = UdpSocket::bind("127.0.0.1:0")?;

@@ -135,8 +135,8 @@ impl Client {
                 _ => MailError::NoAnswer,
             })?;
             match self.exchange(&connection, hub, frame.clone()).await {
-                // The transport gives up a connection whose handshake lost a packet, but not twice running.
-                Err(_) if connection.was_closed_here() && std::mem::take(&mut may_redial) => {}
+                // The transport gives up a connection whose handshake lost a packet, or whose data is stuck.
+                Err(_) if connection.was_given_up() && std::mem::take(&mut may_redial) => {}
                 reply => return reply.inspect(|_| *idle = Some(connection)),
             }
         }

@@ -1,0 +1,144 @@
+//! Speaking iroh's relay protocol: to a hub, or to a plain relay under a [`Mask`]. The library's own client
+//! cannot sign with a masked key, and makes its own TCP connection, for which it allows only 1.5 s.
+
+use std::{future::ready, io, num::NonZeroU16};
+
+use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
+use bytes::Bytes;
+use futures_util::{SinkExt, StreamExt, TryStreamExt};
+use iroh::{PublicKey, SecretKey};
+use iroh_relay::{
+    http::{CLIENT_AUTH_HEADER, ProtocolVersion, RELAY_PATH},
+    protos::{
+        common::FrameType,
+        relay::{ClientToRelayMsg, Datagrams, RelayToClientMsg},
+    },
+};
+use tokio_rustls::client::TlsStream;
+use tokio_websockets::{ClientBuilder, Config, Limits, Message, WebSocketStream};
+use url::Url;
+
+use super::{RelayClient, mask::Mask, tunnel::Tunnel};
+use crate::{Cause, limits};
+
+/// Becomes a hub's client. The key signs a secret of the TLS session, so its proof is good nowhere else.
+pub(super) async fn enter_hub(
+    session: TlsStream<Tunnel>,
+    url: &Url,
+    secret: &SecretKey,
+    token: &str,
+) -> Result<RelayClient, Cause> {
+    let (key, (_, tls)) = (*secret.public().as_bytes(), session.get_ref());
+    let exported = tls.export_keying_material([0; 32], b"iroh-relay handshake v1", Some(&key))?;
+    let (message, suffix) = exported.split_at(16);
+    let signature = secret.sign(message).to_bytes();
+    let proof = [&key[..], &[signature.len() as u8], &signature, suffix].concat();
+    let request = request_for(url)?
+        .add_header("authorization".parse()?, format!("Bearer {token}").parse()?)?
+        .add_header(CLIENT_AUTH_HEADER, URL_SAFE_NO_PAD.encode(proof).parse()?)?;
+    let (mut socket, _) = request.connect_on(Box::new(session) as Tunnel).await?;
+    expect(&mut socket, FrameType::ServerConfirmsAuth).await?;
+    Ok(framed(socket, None))
+}
+
+/// Connects as the holder of `secret` to the plain relay at `url`, to which `tunnel` leads.
+pub(super) async fn enter_plain_relay(
+    tunnel: Tunnel,
+    url: &Url,
+    secret: &SecretKey,
+) -> Result<RelayClient, Cause> {
+    let mask = Mask::of(url);
+    let (mut socket, _) = request_for(url)?.connect_on(tunnel).await?;
+    let challenge = expect(&mut socket, FrameType::ServerChallenge).await?;
+    let message = blake3::derive_key("iroh-relay handshake v1 challenge signature", &challenge);
+    let (key, signature) = mask.sign(secret, &message);
+    socket
+        .send(frame(FrameType::ClientAuth, &[&key, &[signature.len() as u8], &signature]))
+        .await?;
+    expect(&mut socket, FrameType::ServerConfirmsAuth).await?;
+    Ok(framed(socket, Some(mask)))
+}
+
+/// The request for a WebSocket, which writes nothing until it is flushed.
+fn request_for(url: &Url) -> Result<ClientBuilder<'static>, Cause> {
+    let mut target = url.clone();
+    target.set_path(RELAY_PATH);
+    Ok(ClientBuilder::new()
+        .uri(&target.as_str().replacen("http", "ws", 1))?
+        .add_header("sec-websocket-protocol".parse()?, ProtocolVersion::all_as_header_value())?
+        .config(Config::default().flush_threshold(usize::MAX))
+        .limits(Limits::default().max_payload_len(Some(limits::RELAY_FRAME_BYTES))))
+}
+
+fn framed(socket: WebSocketStream<Tunnel>, mask: Option<Mask>) -> RelayClient {
+    let frames = (socket.map_err(io::Error::other))
+        .try_filter_map(move |message| ready(Ok(decode(mask.as_ref(), message))))
+        .sink_map_err(io::Error::other);
+    Box::pin(frames.with(move |message| {
+        ready(encode(mask.as_ref(), message).ok_or(io::Error::from(io::ErrorKind::InvalidInput)))
+    }))
+}
+
+/// What follows the type of the next frame, which must be this one.
+async fn expect(socket: &mut WebSocketStream<Tunnel>, kind: FrameType) -> Result<Vec<u8>, Cause> {
+    let message = socket.next().await.ok_or("it hung up")??;
+    match &message.as_payload()[..] {
+        [first, rest @ ..] if *first == kind as u8 => Ok(rest.into()),
+        [first, _length, reason @ ..] if *first == FrameType::ServerDeniesAuth as u8 => {
+            let reason = reason[..reason.len().min(limits::RELAY_REASON_BYTES)].escape_ascii();
+            Err(format!("it does not admit this key: {reason}").into())
+        }
+        _ => Err("it does not admit this key".into()),
+    }
+}
+
+fn frame(kind: FrameType, parts: &[&[u8]]) -> Message {
+    Message::binary([&[&[kind as u8][..]], parts].concat().concat())
+}
+
+/// The zero before a batch of packets says that they have no mark of congestion.
+fn encode(mask: Option<&Mask>, message: ClientToRelayMsg) -> Option<Message> {
+    Some(match message {
+        ClientToRelayMsg::Ping(data) => frame(FrameType::Ping, &[&data]),
+        ClientToRelayMsg::Pong(data) => frame(FrameType::Pong, &[&data]),
+        ClientToRelayMsg::Datagrams { dst_endpoint_id: to, datagrams } => {
+            let to = mask.map_or(Some(*to.as_bytes()), |mask| mask.put_on(to))?;
+            let contents = &datagrams.contents;
+            match datagrams.segment_size.map(|size| size.get().to_be_bytes()) {
+                None => frame(FrameType::ClientToRelayDatagram, &[&to, &[0], contents]),
+                Some(size) => {
+                    frame(FrameType::ClientToRelayDatagramBatch, &[&to, &[0], &size, contents])
+                }
+            }
+        }
+        _ => return None,
+    })
+}
+
+/// Frames that a peer has no use for are passed over, as are malformed ones.
+fn decode(mask: Option<&Mask>, message: Message) -> Option<RelayToClientMsg> {
+    let peer = |shown: &[u8; 32]| match mask {
+        Some(mask) => mask.take_off(shown),
+        None => PublicKey::from_bytes(shown).ok(),
+    };
+    let (&kind, rest) = message.as_payload().split_first().filter(|_| message.is_binary())?;
+    let kind = FrameType::from_repr(kind.into())?;
+    match kind {
+        FrameType::Ping => Some(RelayToClientMsg::Ping(rest.try_into().ok()?)),
+        FrameType::Pong => Some(RelayToClientMsg::Pong(rest.try_into().ok()?)),
+        FrameType::EndpointGone => peer(rest.try_into().ok()?).map(RelayToClientMsg::EndpointGone),
+        FrameType::RelayToClientDatagram | FrameType::RelayToClientDatagramBatch => {
+            let (from, rest) = rest.split_first_chunk()?;
+            let (_congestion_mark, rest) = rest.split_first()?;
+            let (size, contents) = match kind {
+                FrameType::RelayToClientDatagram => (&[0; 2], rest),
+                _ => rest.split_first_chunk()?,
+            };
+            let segment_size = NonZeroU16::new(u16::from_be_bytes(*size));
+            let contents = Bytes::copy_from_slice(contents);
+            let datagrams = Datagrams { ecn: None, segment_size, contents };
+            Some(RelayToClientMsg::Datagrams { remote_endpoint_id: peer(from)?, datagrams })
+        }
+        _ => None,
+    }
+}
