@@ -6,4 +6,11 @@ An independent test of the fixes found it.
 
 **Cause.** In tideline-core dossier/bars.rs, `crosses_a_bar` takes any removal in the old dossier to have crossed the replacement, even one that came after it.
 
-**Not fixed.** The story is `stops/removing_a_stolen_key_everywhere_bars_its_successor`.
+**Fix.** No link between two dossiers can show what the remover had seen, so he records it: his laptop waives the removal for the new keys that it holds in the later dossiers (`moving/new_keys.rs`).
+The preview says that the person stays there. The old key is not waived, so a thief who contests his way back is still barred.
+
+To infer it from the order of the remover's own records would be wrong when he first gets the new dossier after signing, which is a true crossing.
+
+**Cost.** A colleague who hears the old dossier first bars the new key until the waiver comes. If the laptop dies between the two, the bar stays under its alert.
+
+**Test.** The story `stops/removing_a_stolen_key_everywhere_bars_its_successor`, which failed before, and `replaced_keys::whoever_has_seen_a_new_key_let_in_removes_only_the_old_one_from_before_a_move`.

@@ -6,4 +6,11 @@ An independent test of the fixes found it.
 
 **Cause.** In tideline-core dossier/replaced_keys.rs, `crossed_replacements` drops an inherited removal that is in the second grant's past, and no caution says so.
 
-**Not fixed.** The story is `access/replacing_a_barred_key_again_ends_its_bar`.
+**Fix.** A new key inherits every bar of the old one that nobody has ended, whatever the replacer had seen. Its preview says so.
+
+**The same mistake elsewhere.** To replace the key of a barred admin's guest vouched for the guest. A replacement now says no more for someone than was said before (`dossier/vouching.rs`).
+Where a replacement does end a bar, because it repeats a removal that was lost or missed a move, its preview now says that.
+
+**Cost.** To keep the new key takes a grant.
+
+**Test.** `replaced_keys::replacing_a_barred_key_or_its_guests_passes_the_bar_on_and_says_so`, and the story `access/replacing_a_barred_key_again_ends_its_bar`, which failed before.

@@ -6,4 +6,10 @@ An independent test of the fixes found it.
 
 **Cause.** In tideline permissions/dismissal.rs, `identify` and `has_foothold` know only keys, though the ledger now says which key took whose place.
 
-**Not fixed.** The story is `access/revoke_everywhere_passes_over_a_replaced_key`.
+**Fix.** The command follows replacements through all of the user's dossiers, forwards and back (`permissions/other_keys.rs`). It signs the other removals, names each place that is left, and fails unless `--keep` names that key.
+
+To remove those keys unasked would throw out the owner whenever a stolen key is cleared away. It would also let the admin of one dossier have a colleague removed from all the others, by calling her key a replacement.
+
+**Cost.** Clearing away a stolen key that has been replaced in some dossiers needs `--keep` to end without an error.
+
+**Test.** `replaced_keys::a_removal_everywhere_fails_while_its_subject_has_a_place_by_another_key`, and the story `access/revoke_everywhere_passes_over_a_replaced_key`, which failed before.

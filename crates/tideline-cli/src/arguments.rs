@@ -617,7 +617,7 @@ pub struct Signing {
     /// Agree that a vote shows the text to this removed trustee, so that they can vote too
     #[arg(long, value_name = "KEY")]
     pub show_to: Vec<String>,
-    /// In removing a barred admin, keep this person whom only the barred have let in
+    /// In removing a barred admin, keep this person whom only the barred have let in. With --everywhere, keep this other key of the same person
     #[arg(long, value_name = "KEY")]
     pub keep: Vec<String>,
 }

@@ -7,8 +7,6 @@ With CONTROL=1 his key is not replaced.
 Promises: 13, 15, 87.
 Right result: the new key is barred in the new dossier too.
 Cause: tideline-core dossier/missed_removals.rs, only the removed key is looked for, and it was not carried. The old dossier's own bars are not inherited.
-Fails with: reads Ann's new text in the moved dossier
-Known issue: Replaced keys
 """
 from office import *
 from moves import carry, offline_office

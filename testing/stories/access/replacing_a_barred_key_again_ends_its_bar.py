@@ -7,8 +7,6 @@ With CONTROL=1 the key is replaced only once.
 Promises: 13, 15, 38 (acts are previewed).
 Right result: the bar follows the key, as that for a lost removal does, or the preview says that it ends.
 Cause: tideline-core dossier/replaced_keys.rs, `crossed_replacements` drops an inherited removal that is in the second grant's past, and no caution says so.
-Fails with: by his third key
-Known issue: Replaced keys
 """
 from office import *
 from moves import carry, offline_office

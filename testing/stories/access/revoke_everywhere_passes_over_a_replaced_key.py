@@ -7,8 +7,6 @@ With CONTROL=1 his key is not replaced.
 Promises: 80 (`--everywhere` reaches every dossier that you administer), 13.
 Right result: it removes the key's successor too, or fails and names that dossier.
 Cause: tideline permissions/dismissal.rs, `identify` and `has_foothold` know only keys, though the ledger now says which key took whose place.
-Fails with: after Ann removed him everywhere, Mal reads
-Known issue: Replaced keys
 """
 from office import *
 from moves import carry, offline_office

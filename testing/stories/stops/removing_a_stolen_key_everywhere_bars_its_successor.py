@@ -7,8 +7,6 @@ With CONTROL=1 Ben removes nothing.
 Promises: 8, 80, 83.
 Right result: Dee's new key is served, since the remover had seen it let in.
 Cause: tideline-core dossier/bars.rs, `crosses_a_bar` takes any removal in the old dossier to have crossed the replacement, even one that came after it.
-Fails with: Dee's new key is sent nothing
-Known issue: Replaced keys
 """
 from office import *
 from moves import carry, offline_office

@@ -108,20 +108,27 @@ impl Context {
         self.ask_to_sign(consent.plain).await?;
         let act = Intention::Revoke(api::Revoke { who: key, since: None });
         let mut done = std::collections::BTreeMap::new();
-        let mut failures = Vec::new();
+        let (mut failures, mut hints) = (Vec::new(), Vec::new());
         for Prospect { dossier, consequences, problem, .. } in dossiers {
-            let shown = consequences.map(|it| it.outline);
+            let (shown, cautions) = consequences.map(|it| (it.outline, it.cautions)).unzip();
             let revoked = match problem {
                 Some(problem) => Err(problem),
                 None => self.carry_out::<Acted>(&dossier.id, act.clone(), shown, &consent).await,
             };
             match revoked {
-                Ok(revoked) => {
+                Ok(mut revoked) => {
+                    // A program has seen no preview.
+                    revoked.cautions.extend(cautions.unwrap_or_default());
                     self.console
                         .say(outcome(&revoked).iter().map(|it| format!("{dossier}: {it}")))?;
                     done.insert(dossier.id, revoked);
                 }
-                Err(problem) => failures.push(format!("{dossier}: {problem}")),
+                Err(problem) => {
+                    failures.push(format!("{dossier}: {problem}"));
+                    if problem.kind == Kind::Conflict && !hints.contains(&problem.hint) {
+                        hints.push(problem.hint);
+                    }
+                }
             }
         }
         self.console.report(&json!({ "revoked": done }), |_| Vec::new())?;
@@ -129,7 +136,8 @@ impl Context {
             return Ok(());
         }
         let cause = format!("they may still be a member of {}", failures.join("; "));
-        Err(Kind::Conflict.because(cause, "ask an admin of each to remove them"))
+        hints.push("ask an admin of each to remove them".into());
+        Err(Kind::Conflict.because(cause, hints.join("; or ")))
     }
 
     pub async fn write_anyway(&self, dossier: &str) -> Outcome {

@@ -112,7 +112,8 @@ impl View<'_> {
         let Permissions { ledger, roster, .. } = self.permissions();
         let standing = ledger.revocations_of(missed.author).iter().filter(|&&it| roster.stands(it));
         let removers = BTreeSet::from_iter(standing.map(|&it| ledger.get(it).author));
-        !removers.is_empty() && removers.is_subset(&self.unvouched_admins(&[missed.who].into()))
+        !removers.is_empty()
+            && removers.is_subset(&self.judgement().unvouched_admins(&[missed.who].into()))
     }
 
     /// The edits that record a removal which missed the move.
@@ -139,14 +140,17 @@ impl View<'_> {
     }
 
     /// Whether none of the `repetitions` is by someone who knew of the missed removal. A laptop records
-    /// that as soon as it bars the subject. Whoever makes the very same change of key need not have known.
+    /// that as soon as it bars the subject. Whoever makes the very same change of key need not have known,
+    /// nor whoever gave a new key for which the remover has waived it.
     fn are_unaware(&self, missed: &MissedRemoval, repetitions: &[Entry]) -> bool {
+        let is_spared = |new| self.waived_by(new, missed.revocation).any(|it| it == missed.author);
         let is_aware = |&repetition: &Entry| {
             let author = self.permissions().ledger.get(repetition).author;
             let mut own = self.records_of(missed).filter(|&op| self.graph().author(op) == author);
             let successor = self.permissions().ledger.successor_given_with(repetition);
             author == missed.author
                 || successor.is_some() && successor == missed.successor
+                || successor.is_some_and(is_spared)
                 || own.any(|op| !self.is_recorded_after(op, repetition))
         };
         !repetitions.iter().any(is_aware)
@@ -178,7 +182,7 @@ impl View<'_> {
         barred: &BTreeSet<Key>,
         ousted: &BTreeSet<Key>,
     ) -> Unheeded {
-        let admins = |suspects| self.unvouched(&origin.carried, suspects).admins;
+        let admins = |suspects| self.judgement().unvouched(&origin.carried, suspects).admins;
         let includes_the_unaware =
             barred.iter().any(|&who| self.permissions().roster.role(who).is_some())
                 || !self.promoted_by(&origin.carried, barred).is_empty();
@@ -244,6 +248,6 @@ impl View<'_> {
         suspects: BTreeSet<Key>,
     ) -> BTreeSet<Key> {
         let suspects = self.permissions().ledger.with_successors(suspects);
-        self.unvouched(&origin.carried, &suspects).readers
+        self.judgement().unvouched(&origin.carried, &suspects).readers
     }
 }

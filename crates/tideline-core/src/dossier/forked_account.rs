@@ -21,7 +21,8 @@ impl View<'_> {
             return BTreeSet::new();
         };
         let founders = founding.admins.iter().map(|&it| (it, Role::Admin)).collect();
-        let Unvouched { readers, admins: suspects } = self.unvouched(&founders, &[founder].into());
+        let Unvouched { readers, admins: suspects } =
+            self.judgement().unvouched(&founders, &[founder].into());
         // Whoever has been removed must not be able to stop the work by a fork that nobody builds on, or
         // where nobody is left who could end the bar.
         let may_be_puppets_work = || {

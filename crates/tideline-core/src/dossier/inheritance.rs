@@ -192,6 +192,16 @@ impl Inheritance {
         new.left_in_unawares(&self.origin, missed, &self.unheeded)
     }
 
+    /// The keys that have taken the place of `key` since the work left the dossier `old`.
+    pub fn successors_since(&self, new: &View, old: OpId, key: Key) -> BTreeSet<Key> {
+        let Some(age) = self.known.iter().position(|it| it.dossier() == old) else {
+            return BTreeSet::new();
+        };
+        let ledgers = self.known[..age].iter().rev().map(|it| &it.ledger);
+        let ledgers = ledgers.chain([new.permissions().ledger]);
+        &ledgers.fold([key].into(), |keys, ledger| ledger.with_successors(keys)) - &[key].into()
+    }
+
     /// Whether a waiver by the user would be heeded, if they are an admin, as of the last review.
     pub fn may_waive(&self) -> bool {
         !self.unheeded.waivers.contains(&self.me)

@@ -24,7 +24,7 @@ impl View<'_> {
     pub fn unrepeated_lost_removals(&self) -> BTreeMap<Key, Op> {
         let (graph, ledger, roster) = (self.graph(), self.ledger(), self.roster());
         let mut lost = self.lost_removals();
-        let unheeded = self.unvouched_admins(&lost.keys().copied().collect());
+        let unheeded = self.judgement().unvouched_admins(&lost.keys().copied().collect());
         lost.retain(|&who, &mut word| {
             let is_news = |&it: &Entry| {
                 roster.stands(it) && !graph.is_found_in_past(graph.op_of(it), word, usize::MAX)

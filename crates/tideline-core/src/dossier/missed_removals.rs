@@ -1,15 +1,10 @@
 //! Finding the removals in earlier dossiers that a move did not heed. Those who hold the dossiers and
 //! those who have only transcripts find them alike, by the rule.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use super::{moving::Origin, transcript::Transcript};
-use crate::{
-    Key, OpId, Role,
-    bits::Bits,
-    limits,
-    rule::{Entry, Seat},
-};
+use super::{moving::Origin, transcript::Transcript, vouching::Judgement};
+use crate::{Key, OpId, Role, bits::Bits, limits, rule::Entry};
 
 /// A revocation in an earlier dossier that lowers someone below the role with which they came along.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -85,11 +80,12 @@ impl Origin {
         was_seen: &dyn Fn(Entry) -> Option<bool>,
     ) -> Vec<MissedRemoval> {
         // Those whom the move left out must not be able to lift a bar by granting a new seat.
-        let is_heeded = |seat: &&Seat| {
-            self.carried.get(&ledger.get(seat.grant).author) == Some(&Role::Admin)
-                || was_seen(seat.grant) != Some(false)
+        let is_heeded = |entry| {
+            ledger.is_revocation(entry)
+                || self.carried.get(&ledger.get(entry).author) == Some(&Role::Admin)
+                || was_seen(entry) != Some(false)
         };
-        let seats_of = |who| ledger.seats_of(who).iter().filter(is_heeded);
+        let seats_of = |who| ledger.seats_of(who).iter().filter(|it| is_heeded(it.grant));
         let role_of =
             |who| seats_of(who).filter(|it| roster.is_open(ledger, it)).map(|it| it.role).max();
         let causes = |who, role| {
@@ -102,19 +98,30 @@ impl Origin {
             seats.retain(|seat| latest.contains(&seat.grant));
             BTreeSet::from_iter(seats.iter().flat_map(|it| roster.behind_closure(ledger, it)))
         };
+        let crossed = barred_by_crossing(Judgement { ledger, roster }, &is_heeded);
         let mut missed = Vec::new();
-        for (&who, &role) in self.carried.iter().filter(|&(&who, &role)| role_of(who) < Some(role))
-        {
-            let (role_left, mut found) = (role_of(who), causes(who, role));
+        for (&who, &role) in &self.carried {
+            let role_left = role_of(who);
+            let mut found =
+                if role_left < Some(role) { causes(who, role) } else { BTreeSet::new() };
+            let mut known_as = who;
             // Someone who never had the role there has it on the word of whoever gave it to them since.
-            let mut sponsors = self.sponsors(who, later);
-            if found.is_empty()
-                && let Some(sponsor) = sponsors.find(|&it| seats_of(it).next().is_some())
-                && role_of(sponsor).is_none()
+            if role_left < Some(role)
+                && found.is_empty()
+                && let Some((sponsor, needed)) =
+                    self.sponsors(who, later).find(|&(it, _)| seats_of(it).next().is_some())
             {
-                found = causes(sponsor, Role::Admin);
+                if role_of(sponsor).is_none() {
+                    found = causes(sponsor, needed);
+                }
+                known_as = if role_left.is_none() { sponsor } else { who };
             }
-            missed.extend(found.into_iter().map(|entry| MissedRemoval {
+            let found = found.into_iter().map(|entry| (entry, role_left));
+            let crossing =
+                crossed.get(&known_as).into_iter().flatten().map(|(&it, &left)| (it, left));
+            let removals =
+                BTreeMap::from_iter(found.chain(crossing.filter(|it| it.1 < Some(role))));
+            missed.extend(removals.into_iter().map(|(entry, role_left)| MissedRemoval {
                 who,
                 role_left,
                 revocation: ledger.id(entry),
@@ -127,15 +134,49 @@ impl Origin {
     }
 
     /// Whoever first let `who` into one of the `later` dossiers, or else the mover; then whoever let
-    /// that person in, and so on.
-    fn sponsors(&self, who: Key, later: &[Transcript]) -> impl Iterator<Item = Key> {
-        let sponsor = move |&who: &Key| {
-            let grantor = later.iter().rev().find_map(|Transcript { ledger, roster, .. }| {
+    /// that person in, and so on. A new key has its place from the old one. Each comes with the least role
+    /// that it needed for that.
+    fn sponsors(&self, who: Key, later: &[Transcript]) -> impl Iterator<Item = (Key, Role)> {
+        let sponsor = move |&(who, needed): &(Key, Role)| {
+            let source = later.iter().rev().find_map(|Transcript { ledger, roster, .. }| {
                 let seats = ledger.seats_of(who).iter().filter(|it| roster.passed(it.grant));
-                Some(ledger.get(seats.min_by_key(|it| it.rank)?.grant).author)
+                let grant = seats.min_by_key(|it| it.rank)?.grant;
+                let replaced = ledger.key_replaced_by(grant).map(|old| (old, needed));
+                Some(replaced.unwrap_or((ledger.get(grant).author, Role::Admin)))
             });
-            Some(grantor.unwrap_or(self.mover)).filter(|&it| it != who)
+            Some(source.unwrap_or((self.mover, Role::Admin))).filter(|it| it.0 != who)
         };
-        std::iter::successors(sponsor(&who), sponsor).take(limits::SPONSORS_FOLLOWED)
+        std::iter::successors(sponsor(&(who, Role::Reader)), sponsor)
+            .take(limits::SPONSORS_FOLLOWED)
     }
+}
+
+/// The new keys that removals have followed, and whoever only those have let in. Each comes with the
+/// revocations, and the role that each of those leaves.
+fn barred_by_crossing(
+    judgement: Judgement,
+    is_heeded: &dyn Fn(Entry) -> bool,
+) -> BTreeMap<Key, BTreeMap<Entry, Option<Role>>> {
+    let Judgement { ledger, roster } = judgement;
+    let (crossed, mut barred) =
+        (judgement.crossed_replacements(is_heeded), BTreeMap::<_, BTreeMap<_, _>>::new());
+    for it in &crossed {
+        barred.entry(it.new).or_default().insert(it.revocation, it.role_left);
+    }
+    let removed =
+        BTreeSet::from_iter(crossed.iter().filter(|it| it.role_left.is_none()).map(|it| it.new));
+    if removed.is_empty() {
+        return barred;
+    }
+    let dependants =
+        &judgement.unvouched(&judgement.unquestioned_roles(), &removed).readers - &removed;
+    for grant in ledger.entries().filter(|&it| ledger.is_grant(it) && roster.stands(it)) {
+        let Some(who) = ledger.get(grant).who().filter(|it| dependants.contains(it)) else {
+            continue;
+        };
+        let sponsors = ledger.key_replaced_by(grant).into_iter().chain([ledger.get(grant).author]);
+        let causes = Vec::from_iter(sponsors.filter_map(|it| barred.get(&it).cloned()).flatten());
+        barred.entry(who).or_default().extend(causes.into_iter().filter(|it| it.1.is_none()));
+    }
+    barred
 }

@@ -33,32 +33,11 @@ impl View<'_> {
         if subjects.is_empty() {
             return OwnBars::default();
         }
-        let trusted = self.unquestioned_roles();
-        let mut everyone = self.unvouched(&trusted, &(&subjects | &successors)).readers;
+        let trusted = self.judgement().unquestioned_roles();
+        let mut everyone = self.judgement().unvouched(&trusted, &(&subjects | &successors)).readers;
         // Someone whose grants have all fallen is out for another reason.
         let Permissions { ledger, roster, .. } = self.permissions();
         everyone.retain(|&who| ledger.seats_of(who).iter().any(|it| roster.stands(it.grant)));
         OwnBars { promoted: self.promoted_by(&trusted, &everyone), everyone, subjects }
-    }
-
-    /// The `suspects`, and everyone whom nobody else has made an admin.
-    pub(super) fn unvouched_admins(&self, suspects: &BTreeSet<Key>) -> BTreeSet<Key> {
-        match suspects.is_empty() {
-            true => BTreeSet::new(),
-            false => self.unvouched(&self.unquestioned_roles(), suspects).admins,
-        }
-    }
-
-    /// The roles that rest on no admin's word: the founders', and those that the trustees have carried.
-    fn unquestioned_roles(&self) -> BTreeMap<Key, Role> {
-        let (permissions, mut roles) = (self.permissions(), BTreeMap::new());
-        let seats = permissions.ledger.named().flat_map(|who| permissions.ledger.seats_of(who));
-        for seat in seats.filter(|it| permissions.roster.is_carried(it.grant)) {
-            let highest = roles.entry(seat.holder).or_insert(seat.role);
-            *highest = seat.role.max(*highest);
-        }
-        let founders = permissions.ledger.founding().into_iter().flat_map(|it| &it.admins);
-        roles.extend(founders.map(|&who| (who, Role::Admin)));
-        roles
     }
 }

@@ -1,15 +1,18 @@
-//! Removals that crossed the replacement of their subject's key.
+//! Which keys are one person, and whether a removal follows that person to a new key.
 //!
-//! The rule knows only keys, so the new key's seat stays open. But the removal was meant for the person.
-//! The grant of a replacement therefore lists the old key among what it waives, where it matches no
-//! revocation and changes no verdict, and the new key is [barred](super::own_bars) until an admin keeps it.
+//! The rule knows only keys. So the grant of a replacement lists the old key among what it waives, where
+//! it matches no revocation and changes no verdict.
+//!
+//! A removal that crossed the replacement was meant for the person. It [bars](super::own_bars) the new
+//! key, and each that replaces that one, until an admin who knows of it gives the key a role. It does not
+//! if the replacer had seen the removal, or the remover had seen the new key.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Act, ActError, Deed, View};
+use super::{Act, ActError, Deed, View, vouching::Judgement};
 use crate::{
-    Key, OpId, Permissions, Role,
-    rule::{Entry, Ledger, Seat},
+    Key, OpId, Role,
+    rule::{Entry, Ledger, Roster, Seat},
 };
 
 /// A key that took another's place while that one was being removed or demoted.
@@ -21,13 +24,23 @@ pub struct CrossedReplacement {
     pub new: Key,
     /// Who signed the removal.
     pub remover: Key,
-    revocation: Entry,
+    pub(super) revocation: Entry,
+    /// The role that it leaves to the owner, if it is a demotion.
+    pub(super) role_left: Option<Role>,
+    /// Whether it is of a still earlier key, and reaches `new` only for as long as it bars `old`.
+    is_inherited: bool,
 }
 
 impl Ledger {
     /// The key whose place a grant gives to another, if it does.
     pub fn key_replaced_by(&self, grant: Entry) -> Option<Key> {
         self.get(grant).waived().iter().map(|id| Key(id.0)).find(|&key| self.names(key))
+    }
+
+    /// Each key that a standing grant has replaced, with the one that took its place, oldest first.
+    pub fn replacements(&self, roster: &Roster) -> impl Iterator<Item = (Key, Key)> {
+        let standing = self.waiving_grants().iter().filter(|&&grant| roster.stands(grant));
+        standing.filter_map(|&grant| self.key_replaced_by(grant).zip(self.get(grant).who()))
     }
 
     /// Whether a revocation is the second half of a replacement.
@@ -44,7 +57,7 @@ impl Ledger {
     }
 
     /// Some `keys`, and each that has been let in only to take the place of one of them.
-    pub(super) fn with_successors(&self, mut keys: BTreeSet<Key>) -> BTreeSet<Key> {
+    pub fn with_successors(&self, mut keys: BTreeSet<Key>) -> BTreeSet<Key> {
         if keys.is_empty() {
             return keys;
         }
@@ -77,7 +90,48 @@ impl View<'_> {
 
     /// The replacements that crossed a removal, and that nobody who knew of it has kept.
     pub fn crossed_replacements(&self) -> Vec<CrossedReplacement> {
-        let Permissions { ledger, roster, .. } = self.permissions();
+        // Only an applied revocation can be in the past of the grant that would end its bar.
+        let permissions = self.permissions();
+        let is_heeded = |it| permissions.ledger.is_grant(it) || permissions.op_of(it).is_some();
+        self.judgement().crossed_replacements(&is_heeded)
+    }
+}
+
+impl Judgement<'_> {
+    /// See [`View::crossed_replacements`]. A revocation bars, and a grant keeps, only if it `is_heeded`.
+    pub fn crossed_replacements(
+        &self,
+        is_heeded: &dyn Fn(Entry) -> bool,
+    ) -> Vec<CrossedReplacement> {
+        let Self { ledger, roster } = self;
+        let mut crossed = self.crossings(is_heeded, &|_| false);
+        // Whoever is kept may have kept others, but no two of the barred can keep each other.
+        while !crossed.is_empty() {
+            let doubted = self.unvouched_admins(&crossed.iter().map(|it| it.new).collect());
+            let is_kept = |it: &CrossedReplacement| {
+                ledger.seats_of(it.new).iter().map(|seat| seat.grant).any(|grant| {
+                    roster.stands(grant)
+                        && is_heeded(grant)
+                        && !doubted.contains(&ledger.get(grant).author)
+                        && self.is_meant_to_keep(grant, it)
+                })
+            };
+            let left = self.crossings(is_heeded, &is_kept);
+            if left.len() >= crossed.len() {
+                break;
+            }
+            crossed = left;
+        }
+        crossed
+    }
+
+    /// Each new key that a removal follows, unless it `is_kept`.
+    fn crossings(
+        &self,
+        is_heeded: &dyn Fn(Entry) -> bool,
+        is_kept: &dyn Fn(&CrossedReplacement) -> bool,
+    ) -> Vec<CrossedReplacement> {
+        let Self { ledger, roster } = self;
         let mut crossed = Vec::<CrossedReplacement>::new();
         for &grant in ledger.waiving_grants() {
             let Some((old, new)) = ledger.key_replaced_by(grant).zip(ledger.get(grant).who())
@@ -87,49 +141,63 @@ impl View<'_> {
             // The trustees have the last word.
             let is_in_doubt = roster.stands(grant) && !roster.is_carried(grant);
             let Some(seat) = ledger.seat(new, grant).filter(|_| is_in_doubt) else { continue };
-            let inherited = crossed.iter().filter(|it| it.new == old).map(|it| it.revocation);
-            let mut removals = self.removals_of_owner(old, seat.role);
-            removals.extend(inherited);
-            // A remover who had seen the new key let in, and left it, meant only the old one.
-            let is_seen =
-                |it| ledger.seats_of(new).iter().any(|seat| ledger.in_past(seat.grant, it));
-            removals.retain(|&it| !ledger.in_past(it, grant) && !is_seen(it));
-            crossed.extend(removals.into_iter().map(|revocation| CrossedReplacement {
+            let inherited = crossed.iter().filter(|it| it.new == old);
+            let inherited =
+                inherited.map(|&it| CrossedReplacement { old, new, is_inherited: true, ..it });
+            let removals = self.removals_of_owner(old, seat.role).into_iter();
+            let unknown = removals.filter(|&it| is_heeded(it) && !ledger.in_past(it, grant));
+            let own = unknown.map(|revocation| CrossedReplacement {
                 old,
                 new,
                 remover: ledger.get(revocation).author,
                 revocation,
-            }));
+                role_left: self.role_given_after(old, revocation),
+                is_inherited: false,
+            });
+            let mut removals =
+                BTreeMap::from_iter(inherited.chain(own).map(|it| (it.revocation, it)));
+            // A remover who had seen the new key let in, and left it, meant only the old one.
+            removals.retain(|&it, _| {
+                !ledger.seats_of(new).iter().any(|seat| ledger.in_past(seat.grant, it))
+            });
+            crossed.extend(removals.into_values().filter(|it| !is_kept(it)));
         }
-        let unheeded = self.unvouched_admins(&crossed.iter().map(|it| it.new).collect());
-        crossed.retain(|it| {
-            let keeps = |seat: &Seat| {
-                let author = ledger.get(seat.grant).author;
-                let has_known = author == it.remover || ledger.in_past(it.revocation, seat.grant);
-                has_known && roster.stands(seat.grant) && !unheeded.contains(&author)
-            };
-            !ledger.seats_of(it.new).iter().any(keeps)
-        });
         crossed
     }
 
-    /// The applied revocations that leave the owner of `old` with less than `role`. One that only
-    /// replaces that key does not, nor one that a later grant has made good.
+    /// Whether the signer of a grant to a barred key knew of the removal, and did more than pass on a bar.
+    fn is_meant_to_keep(&self, grant: Entry, crossed: &CrossedReplacement) -> bool {
+        let ledger = self.ledger;
+        let is_earlier = |seat: &Seat| seat.grant != grant && ledger.in_past(seat.grant, grant);
+        let passes_it_on = crossed.is_inherited
+            && ledger.key_replaced_by(grant) == Some(crossed.old)
+            && !ledger.seats_of(crossed.new).iter().any(is_earlier);
+        !passes_it_on
+            && (ledger.get(grant).author == crossed.remover
+                || ledger.in_past(crossed.revocation, grant))
+    }
+
+    /// The revocations that leave the owner of `old` with less than `role`. One that only replaces that
+    /// key does not, nor one that a later grant has made good.
     fn removals_of_owner(&self, old: Key, role: Role) -> BTreeSet<Entry> {
-        let permissions @ Permissions { ledger, roster, .. } = self.permissions();
-        let standing = || ledger.seats_of(old).iter().filter(|it| roster.stands(it.grant));
+        let Self { ledger, roster } = self;
+        let seats = ledger.seats_of(old);
         let mut removals = BTreeSet::from_iter(ledger.revocations_of(old).iter().copied());
-        if standing().next().is_none() {
-            let seats = ledger.seats_of(old).iter();
-            removals.extend(seats.flat_map(|seat| roster.behind_closure(ledger, seat)));
+        if !seats.iter().any(|it| roster.stands(it.grant)) {
+            removals.extend(seats.iter().flat_map(|seat| roster.behind_closure(ledger, seat)));
         }
         removals.retain(|&it| {
             roster.stands(it)
-                && permissions.op_of(it).is_some()
                 && ledger.get(it).author != old
                 && !(ledger.get(it).who() == Some(old) && ledger.only_replaces_a_key(it))
-                && !standing().any(|seat| seat.role >= role && ledger.in_past(it, seat.grant))
+                && self.role_given_after(old, it) < Some(role)
         });
         removals
+    }
+
+    fn role_given_after(&self, who: Key, revocation: Entry) -> Option<Role> {
+        let Self { ledger, roster } = self;
+        let is_later = |it: &&Seat| roster.stands(it.grant) && ledger.in_past(revocation, it.grant);
+        ledger.seats_of(who).iter().filter(is_later).map(|it| it.role).max()
     }
 }

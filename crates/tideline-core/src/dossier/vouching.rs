@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::View;
 use crate::{
     Action, Key, Permissions, Role,
-    rule::{Entry, Seat},
+    rule::{Entry, Ledger, Roster, Seat},
 };
 
 /// The people for whom nobody but the suspects has vouched. The suspects are among them.
@@ -20,7 +20,14 @@ pub(super) struct Unvouched {
     pub admins: BTreeSet<Key>,
 }
 
-impl View<'_> {
+/// Permission operations and what the rule makes of them: a dossier's own, or a transcript of an earlier one's.
+#[derive(Clone, Copy)]
+pub(super) struct Judgement<'a> {
+    pub ledger: &'a Ledger,
+    pub roster: &'a Roster,
+}
+
+impl Judgement<'_> {
     /// Starts from the roles that are `trusted`, and follows the grants of the admins among them.
     pub(super) fn unvouched(
         &self,
@@ -30,12 +37,86 @@ impl View<'_> {
         if suspects.is_empty() {
             return Unvouched::default();
         }
-        let (roster, trusted) = (self.permissions().roster, self.vouched_roles(trusted, suspects));
+        let (roster, trusted) = (self.roster, self.vouched_roles(trusted, suspects));
         let below = |role| {
             let people = roster.people().map(|(who, _)| who);
             people.filter(|who| trusted.get(who) < Some(&role)).collect()
         };
         Unvouched { readers: below(Role::Reader), admins: below(Role::Admin) }
+    }
+
+    /// The highest role that each person has had on the word of anyone but the suspects.
+    fn vouched_roles(
+        &self,
+        trusted: &BTreeMap<Key, Role>,
+        suspects: &BTreeSet<Key>,
+    ) -> BTreeMap<Key, Role> {
+        let Self { ledger, roster } = self;
+        let mut trusted = trusted.clone();
+        trusted.retain(|who, _| !suspects.contains(who));
+        for entry in ledger.entries().filter(|&entry| roster.stands(entry)) {
+            if let Action::Grant { who, role, .. } = ledger.get(entry).action
+                && trusted.get(&ledger.get(entry).author) == Some(&Role::Admin)
+                && !suspects.contains(&who)
+                && !ledger.prev_chain(entry).nth(1).is_some_and(|it| self.demotes(it, who, role))
+                && let Some(role) = match self.unsuspected_predecessor(entry, suspects) {
+                    Some(old) => trusted.get(&old).map(|&vouched| vouched.min(role)),
+                    None => Some(role),
+                }
+            {
+                let highest = trusted.entry(who).or_insert(role);
+                *highest = role.max(*highest);
+            }
+        }
+        trusted
+    }
+
+    /// The key that a grant replaces, if that had a place and is no suspect itself. To give someone a new
+    /// key says no more for them than was said before.
+    fn unsuspected_predecessor(&self, grant: Entry, suspects: &BTreeSet<Key>) -> Option<Key> {
+        let Self { ledger, roster } = self;
+        let had_a_place = |old| ledger.seats_of(old).iter().any(|it| roster.stands(it.grant));
+        let old = ledger.key_replaced_by(grant).filter(|_| !roster.is_carried(grant));
+        old.filter(|&old| !suspects.contains(&old) && had_a_place(old))
+    }
+
+    /// Whether a grant of `role` to `who` that comes next after `prev` only gives back part of what
+    /// that took away. That says nothing for them.
+    fn demotes(&self, prev: Entry, who: Key, role: Role) -> bool {
+        let ledger = self.ledger;
+        let was_higher = |seat: &Seat| seat.role > role && ledger.in_past(seat.grant, prev);
+        ledger.is_revocation(prev)
+            && ledger.get(prev).who() == Some(who)
+            && ledger.seats_of(who).iter().any(was_higher)
+    }
+
+    /// The `suspects`, and everyone whom nobody else has made an admin.
+    pub(super) fn unvouched_admins(&self, suspects: &BTreeSet<Key>) -> BTreeSet<Key> {
+        match suspects.is_empty() {
+            true => BTreeSet::new(),
+            false => self.unvouched(&self.unquestioned_roles(), suspects).admins,
+        }
+    }
+
+    /// The roles that rest on no admin's word: the founders', and those that the trustees have carried.
+    pub(super) fn unquestioned_roles(&self) -> BTreeMap<Key, Role> {
+        let mut roles = BTreeMap::new();
+        let seats = self.ledger.named().flat_map(|who| self.ledger.seats_of(who));
+        for seat in seats.filter(|it| self.roster.is_carried(it.grant)) {
+            let highest = roles.entry(seat.holder).or_insert(seat.role);
+            *highest = seat.role.max(*highest);
+        }
+        let founders = self.ledger.founding().into_iter().flat_map(|it| &it.admins);
+        roles.extend(founders.map(|&who| (who, Role::Admin)));
+        roles
+    }
+}
+
+impl View<'_> {
+    /// The judgement that decides who is served, so with the notices.
+    pub(super) fn judgement(&self) -> Judgement<'_> {
+        let Permissions { ledger, roster, .. } = self.permissions();
+        Judgement { ledger, roster }
     }
 
     /// The members who are not `barred`, but whom only the barred have promoted, each with the role that
@@ -49,7 +130,7 @@ impl View<'_> {
             return BTreeMap::new();
         }
         let Permissions { ledger, roster, .. } = self.permissions();
-        let vouched = self.vouched_roles(trusted, barred);
+        let vouched = self.judgement().vouched_roles(trusted, barred);
         let is_sound = |seat: &&Seat| {
             let is_by_admin = vouched.get(&ledger.get(seat.grant).author) == Some(&Role::Admin);
             roster.is_open(ledger, seat) && (is_by_admin || seat.grant == Entry::CREATE)
@@ -63,43 +144,11 @@ impl View<'_> {
         roster.members().filter_map(promoted).collect()
     }
 
-    /// The highest role that each person has had on the word of anyone but the suspects.
-    fn vouched_roles(
-        &self,
-        trusted: &BTreeMap<Key, Role>,
-        suspects: &BTreeSet<Key>,
-    ) -> BTreeMap<Key, Role> {
-        let Permissions { ledger, roster, .. } = self.permissions();
-        let mut trusted = trusted.clone();
-        trusted.retain(|who, _| !suspects.contains(who));
-        for entry in ledger.entries().filter(|&entry| roster.stands(entry)) {
-            if let Action::Grant { who, role, .. } = ledger.get(entry).action
-                && trusted.get(&ledger.get(entry).author) == Some(&Role::Admin)
-                && !suspects.contains(&who)
-                && !ledger.prev_chain(entry).nth(1).is_some_and(|it| self.demotes(it, who, role))
-            {
-                let highest = trusted.entry(who).or_insert(role);
-                *highest = role.max(*highest);
-            }
-        }
-        trusted
-    }
-
-    /// Whether a grant of `role` to `who` that comes next after `prev` only gives back part of what
-    /// that took away. That says nothing for them.
-    fn demotes(&self, prev: Entry, who: Key, role: Role) -> bool {
-        let ledger = self.permissions().ledger;
-        let was_higher = |seat: &Seat| seat.role > role && ledger.in_past(seat.grant, prev);
-        ledger.is_revocation(prev)
-            && ledger.get(prev).who() == Some(who)
-            && ledger.seats_of(who).iter().any(was_higher)
-    }
-
-    /// Whether such a grant, if `by` signed it now, would be taken for the second half of a demotion
+    /// Whether a grant that `by` signed now would be taken for the second half of a demotion
     /// where that matters.
     pub(super) fn would_not_vouch(&self, by: Key, who: Key, role: Role) -> bool {
         let last = self.permissions().ledger.authored_by(by).last();
-        last.is_some_and(|&it| self.demotes(it, who, role))
+        last.is_some_and(|&it| self.judgement().demotes(it, who, role))
             && (self.moved_from().is_some()
                 || self.own_bars().everyone.contains(&who)
                 || self.lost_removals().contains_key(&who))

@@ -10,6 +10,7 @@ mod company;
 mod contents;
 mod cut;
 mod making;
+mod new_keys;
 mod pointer;
 pub(crate) mod settling;
 

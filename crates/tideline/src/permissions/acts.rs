@@ -11,6 +11,7 @@ use super::{
     finality,
     intention::{Grant, Intention, Propose, Repair, ReplaceKey, Revoke, Subject, Vote, VoteOut},
     outline::Outline,
+    own_bars,
     plan::Plan,
     risks::Risks,
     showing,
@@ -260,16 +261,19 @@ impl Service {
                 others: plan.others_affected(),
                 missing_steps: plan.missing_steps(),
                 meanwhile: Vec::new(),
-                cautions: Vec::new(),
+                cautions: Vec::from_iter(own_bars::caution(&plan).filter(|_| outline.is_none())),
             };
             let departure = plan.departure();
             Ok((acted, departure, outline.map(|outline| (outline, basis.copy))))
         };
         let (mut acted, departure, shown) = self.with(dossier, carry_out).await?;
+        if let Some(departure) = &departure {
+            departure.spare_new_keys(self).await;
+        }
         if let Some((outline, before)) = shown {
             acted.meanwhile = self.meanwhile(outline, before).await;
         } else if let Some(departure) = departure {
-            acted.cautions = departure.cautions(self).await;
+            acted.cautions.extend(departure.cautions(self).await);
             acted.cautions.extend(departure.only_here());
         }
         Ok(acted)
@@ -321,6 +325,7 @@ impl Basis {
         signer: &'a Signer,
     ) -> Result<Plan<'a>, Problem> {
         let mut plan = Plan::make(intention, &self.copy, &self.holdings, signer)?;
+        plan.note_replaced_bar(&self.barred);
         plan.remove_the_freed(&self.barred, &Risks::named(&risks.keep, &self.copy.now())?)?;
         Ok(plan)
     }

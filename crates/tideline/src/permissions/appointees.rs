@@ -73,7 +73,12 @@ impl Plan<'_> {
         // A puppet whom an honest admin has demoted keeps a seat even if the plan undoes its first grant.
         let Permissions { ledger: earlier, roster: before, .. } = self.before.permissions();
         for grant in earlier.entries().filter(|&it| earlier.is_grant(it) && before.stands(it)) {
-            if sponsors.contains(&earlier.get(grant).author) {
+            let replaced = earlier.key_replaced_by(grant);
+            if replaced
+                .into_iter()
+                .chain([earlier.get(grant).author])
+                .any(|it| sponsors.contains(&it))
+            {
                 sponsors.extend(earlier.get(grant).who());
             }
         }

@@ -16,6 +16,7 @@ pub(crate) fn cautions(plan: &Plan, outcome: &Roster) -> Vec<String> {
         outsiders_charter(plan),
         unfinished_repair(plan),
         super::waivers::caution(plan),
+        super::own_bars::caution(plan),
     ];
     cautions.into_iter().flatten().chain(super::appointees::cautions(plan)).collect()
 }

@@ -12,6 +12,7 @@ use tideline_node::{Lack, Uncollected};
 use tokio::{sync::Notify, time::timeout};
 use utoipa::ToSchema;
 
+use super::other_keys;
 use crate::{
     Consequences, Intention, Kind, Partner, Problem, Revoke, Risks, Service, Subject, Summary,
     lookup, service::Desk, status,
@@ -58,6 +59,7 @@ pub async fn preview_dismissal(
     let visited = Notify::new();
     let news = join_all(summaries.iter().map(|it| catch_up(service, &it.id, key, &visited))).await;
     let (mut dossiers, mut doubts) = (Vec::new(), Vec::new());
+    let places = other_keys::places(service, &summaries, key, &risks).await;
     for (mut dossier, caught_up) in summaries.into_iter().zip(news) {
         // A dossier that cannot be opened must not leave the person in all the others.
         if service.with(&dossier.id, move |desk| Ok(has_foothold(desk, key))).await.unwrap_or(false)
@@ -93,6 +95,7 @@ pub async fn preview_dismissal(
     if let Some(last) = dossiers.iter_mut().rev().find_map(|it| it.consequences.as_mut()) {
         last.cautions.extend(doubts);
     }
+    other_keys::report(service, places, key, &mut dossiers).await;
     if dossiers.is_empty() {
         return Err(nowhere(&who));
     }

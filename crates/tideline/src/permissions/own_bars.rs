@@ -1,9 +1,45 @@
 //! What people are told of the bars that a dossier itself shows.
 
 use tideline_core::{CrossedReplacement, Key, OpId, OwnBars};
+use tideline_node::Barred;
 
-use super::alerts::{Alert, Alerts, Concern, LISTED};
+use super::{
+    alerts::{Alert, Alerts, Concern, LISTED},
+    plan::Plan,
+};
 use crate::{Person, list};
+
+impl Plan<'_> {
+    /// The key that it replaces, and the one that takes its place.
+    fn replacement(&self) -> Option<(Key, Key)> {
+        let ledger = self.after.graph().ledger();
+        self.entries().find_map(|it| ledger.key_replaced_by(it).zip(ledger.get(it).who()))
+    }
+
+    /// Notes what becomes of any bar on the key that it replaces. Its revocation repeats a removal that
+    /// was lost here or missed a move, so such a bar ends.
+    pub(super) fn note_replaced_bar(&mut self, barred: &Barred) {
+        let replaced = self.replacement().filter(|(old, _)| barred.everyone.contains(old));
+        self.passes_on_bar = replaced.map(|(old, new)| {
+            let is_appointee_after_a_move = barred.lost.is_empty()
+                && !barred.missed.contains(&old)
+                && !barred.own.everyone.contains(&old);
+            self.charter().is_none()
+                && (is_appointee_after_a_move
+                    || self.after.now().own_bars().everyone.contains(&new))
+        });
+    }
+}
+
+/// The warning to an admin who is about to replace a barred key.
+pub(super) fn caution(plan: &Plan) -> Option<String> {
+    let who = Person::of(&plan.before.now(), plan.replacement()?.0).plain();
+    let fate = match plan.passes_on_bar? {
+        true => "The new key will be barred too, until an admin keeps it.",
+        false => "This ends that bar, and the new key will be sent everything.",
+    };
+    Some(format!("{who} is barred because of a removal, which an alert describes. {fate}"))
+}
 
 impl Alerts<'_> {
     /// An alert for each key that is barred, for as long as it or anyone who depends on it is a member.
@@ -44,8 +80,11 @@ impl Alerts<'_> {
                 [self.view.graph().author(word), who].map(|it| Person::of(self.view, it));
             return Some(format!("The disk of {admin} has lost a removal of {who}."));
         }
-        let crossed = self.view.crossed_replacements().into_iter().find(|it| it.new == who);
-        crossed.map(|CrossedReplacement { old, remover, .. }| {
+        let crossed = self.view.crossed_replacements();
+        let crossing = |new| crossed.iter().find(|it| it.new == new);
+        let first =
+            std::iter::successors(crossing(who), |it| crossing(it.old)).take(crossed.len()).last();
+        first.map(|&CrossedReplacement { old, remover, .. }| {
             let [old, remover] = [old, remover].map(|it| Person::of(self.view, it));
             format!("{remover} removed or demoted {old} while that key was being replaced.")
         })

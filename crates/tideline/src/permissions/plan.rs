@@ -41,6 +41,8 @@ pub(crate) struct Plan<'a> {
     pub rewrites: bool,
     /// The members whose bars it ends, and whom it therefore removes unless they were kept by name.
     pub freed: Vec<Key>,
+    /// Whether the key that it replaces is barred, and if so whether the new one will be.
+    pub passes_on_bar: Option<bool>,
     /// Whether it replaces a key or reaches back to a moment, so that each act of that key is in question.
     pub suspects_theft: bool,
     /// A motion that has its vote already. It then signs nothing, and only [shows](super::showing) that.
@@ -145,6 +147,7 @@ impl<'a> Plan<'a> {
             unnamed: Vec::new(),
             rewrites: false,
             freed: Vec::new(),
+            passes_on_bar: None,
             suspects_theft: false,
             repeated_vote: None,
             drops: Vec::new(),

@@ -1,6 +1,6 @@
 //! What bears on a removal from outside its dossier's graph: other dossiers, files, and who is connected.
 
-use tideline_core::{Dossier, Exhibit, Key};
+use tideline_core::{Dossier, Exhibit, Key, OpId};
 
 use super::plan::Plan;
 use crate::{Person, Service, count, list};
@@ -14,6 +14,8 @@ pub(super) struct Departure {
     person: Person,
     /// The dossier as the removal would leave it.
     after: Dossier,
+    /// The revocation of them that it signs, unless it only endorses one.
+    revocation: Option<OpId>,
     replaces_key: bool,
     is_colleague_connected: bool,
 }
@@ -23,8 +25,10 @@ impl Plan<'_> {
     pub(super) fn departure(&self) -> Option<Departure> {
         let who = self.removed.filter(|&who| self.opposes(who))?;
         let ledger = self.after.graph().ledger();
+        let revokes = |&it: &_| ledger.is_revocation(it) && ledger.get(it).who() == Some(who);
         Some(Departure {
             who,
+            revocation: self.entries().find(revokes).map(|it| ledger.id(it)),
             person: Person::of(&self.before.now(), who),
             after: self.after.clone(),
             replaces_key: self.entries().any(|it| ledger.key_replaced_by(it).is_some()),
@@ -45,10 +49,23 @@ impl Departure {
 
     /// What else the signer should see to, in sentences.
     pub async fn cautions(&self, service: &Service) -> Vec<String> {
-        [self.other_dossiers(service).await, self.last_copies(service).await]
-            .into_iter()
-            .flatten()
-            .collect()
+        let cautions = [self.other_dossiers(service).await, self.last_copies(service).await];
+        let mut cautions = Vec::from_iter(cautions.into_iter().flatten());
+        if self.plain_revocation().is_some() {
+            cautions.extend(service.new_keys_left_in(self.after.id(), self.who).await);
+        }
+        cautions
+    }
+
+    /// Once it is signed: keeps it from following its subject to the new keys of which the cautions told.
+    pub async fn spare_new_keys(&self, service: &Service) {
+        if let Some(revocation) = self.plain_revocation() {
+            service.spare_new_keys(self.after.id(), self.who, revocation).await;
+        }
+    }
+
+    fn plain_revocation(&self) -> Option<OpId> {
+        self.revocation.filter(|_| !self.replaces_key)
     }
 
     async fn other_dossiers(&self, service: &Service) -> Option<String> {
