@@ -83,6 +83,7 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [What the fixes of 0.2.0 cost](what-the-fixes-cost.md) | Catch-ups and replays against the release before, in turns |
 | [Timing a catch-up](timing-a-catch-up.md) | What the main benchmark counts, and when its clock stops |
 | [Getting online](getting-online.md) | Real routers in namespaces; a laptop must notice what its system does not tell it |
+| [Earlier builds](earlier-builds.md), [the first fleets](first-fleets.md) | Timings that no longer describe the program |
 | [The baseline](baseline.md) | What the first version measured, before any tuning |
 | [Catching up](catch-up.md) | Where the time of a catch-up went, and what was done about it |
 | [The preview](preview.md) | The listener speaks during the handshake |

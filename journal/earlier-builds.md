@@ -1,0 +1,34 @@
+# Timings of earlier builds
+
+## Against earlier builds
+
+The builds took turns on one machine, each with its own lab. `e437d16` is a release build, and `0d67e91` had no link-time optimization. Each figure is one run's.
+
+| | The earlier build | `95f388b` | Ratio |
+|---|---|---|---|
+| Loopback, median of 10, against `e437d16` | 96, 72, 67 ms | 89, 74, 80 ms | 0.93, 1.03, **1.19** |
+| The same, worst | 4.4, 4.3, 3.6 s | 126, 123, 121 ms | 0.03 |
+| Office, median of 10, against `e437d16` | 232, 195 ms | 204, 200 ms | 0.88, 1.03 |
+| The same, worst | 4,585, 200 ms | 216, 211 ms | 0.05, **1.05** |
+| First copy, median of 3, against `0d67e91` | 2.85, 2.79 s | 3.34, 3.41 s | **1.2** |
+| The same, against one run of `e437d16`, whose history had 3% fewer operations | 2.12 s | | **1.6** |
+
+The catch-ups had typing and the flood, and ours `--source own`. Their machine was slower at the time than that of the loopback row above. The stalls of `e437d16` are gone, but the medians are no better:
+in longer turns at about `ffd7a7d`, without link-time optimization, ours were **1.48** of its on loopback and **1.08** on the office link. **A first copy has become slower**, and we have not found why.
+
+Release builds of both also took three turns on a machine of 32 cores, with these four cases side by side on eight cores each. Ratios compare the middle runs.
+
+| Milliseconds, `e437d16` and then `95f388b` | Medians | Worst | A keystroke's p99 |
+|---|---|---|---|
+| Loopback, 18 trials | 27, 28, 27; 33, 28, 28: 1.05 | 37, 39, 40; 48, 47, 60: **1.23** | 11, 11, 8; 23, 19, 17: **1.77** |
+| Office, 16 | 187, 189, 189; 193, 192, 191: 1.02 | 207, 204, 205; 208, 202, 202: 0.99 | 11, 18, 7; 9, 13, 10: 0.91 |
+| Office, just started, 10 | 262, 281, 266; 229, 226, 222: 0.85 | 283, 333, 292; 252, 250, 228: 0.86 | 170, 200, 157; 98, 78, 68: 0.46 |
+| Start, 5 | 160, 209, 149; 122, 95, 103: 0.65 | 382, 467, 357; 1,433, 1,351, 1,365: **3.6** | |
+
+[The baseline](baseline.md) last took turns with `ddd628a`, before the present admission, format and store. Our medians were then 0.92 of its on loopback, 0.77 on the office link,
+0.46 there when just started, and 0.75 at the hotel. [The journal](catch-up.md) has each bottleneck in turn.
+
+## Earlier results
+
+The raw results of [`2ba3e0e`](../docs/performance/2ba3e0e.jsonl), of [`ddd628a`](../docs/performance/catch-up.jsonl) with [their plot](../docs/performance/catch-up.svg), and of getting online
+[before](../docs/performance/get-online.jsonl) and [just after](../docs/performance/get-online-mailbox.jsonl) mailboxes came, are kept as a record.
