@@ -8,8 +8,8 @@
 
 use tideline_model::graph::Graph;
 
-use super::{Verdict, evidence::Evidence, losses};
-use crate::record::{Entry, Event, Key, Micros, Reading, Request, Roster, short};
+use super::{Verdict, evidence::Evidence, losses::must_withhold};
+use crate::record::{Entry, Event, Key, Micros, Reading, Roster, short};
 
 pub const ALLOWED: Micros = 10_000_000;
 
@@ -72,50 +72,12 @@ fn check_calm(
     slowest.filter(|&took| took != Micros::MAX).map(|took| took / 1000)
 }
 
-/// The peer's own word is not enough. The record must show that an honest person signed a removal of a member
-/// whom it bars, that its disk was corrupted after that, and that no honest peer holds the removal. Nor may
-/// the removal stand by its notice, so every member's access roster must still have its subject.
-fn must_withhold(evidence: &Evidence, graph: &Graph, peer: &str) -> bool {
-    let Some((_, reading)) = evidence.readings_of(peer).next_back() else { return false };
-    let held = evidence.final_history().operations;
-    let members = final_roster(evidence).unwrap_or_default().members;
-    let last_words = evidence.last_words();
-    let of_members = members.keys().filter_map(|it| last_words.get(it.as_str())?.1);
-    let is_in = |&who: &&Key| {
-        members.contains_key(who)
-            && of_members.clone().all(|it| it.access.members.contains_key(who))
-    };
-    let barred = Vec::from_iter(reading.barred().filter(is_in));
-    let bars_its_subject = |request: &Request| match request {
-        Request::Revoke(who) | Request::Confirm(who) => barred.contains(&who),
-        Request::Contest => !barred.is_empty(),
-        _ => false,
-    };
-    let is_lost_removal = |entry: &&Entry| match &entry.event {
-        Event::Signed(it, id) => bars_its_subject(it) && held.iter().all(|it| it.id != *id),
-        Event::Unanswered(it) => {
-            bars_its_subject(it) && !losses::has_arrived(evidence, graph, entry, it)
-        }
-        _ => false,
-    };
-    // A contest names nobody, so a colleague's is an excuse only if their own disk can have lost it.
-    let can_excuse = |entry: &&Entry| match entry.event {
-        Event::Signed(Request::Contest, _) | Event::Unanswered(Request::Contest) => {
-            evidence.harms(&entry.peer).any(|(harm, _)| entry.from < harm.to)
-        }
-        _ => true,
-    };
-    let mut removals = evidence.entries.iter().filter(is_lost_removal).filter(can_excuse);
-    removals
-        .any(|it| evidence.harms(peer).any(|(harm, fault)| fault.corrupts() && it.from < harm.to))
-}
-
 fn healed(evidence: &Evidence) -> Option<Micros> {
     let begins_calm = |entry: &&Entry| matches!(entry.event, Event::Healed);
     evidence.entries.iter().rfind(begins_calm).map(|it| it.to)
 }
 
-fn final_roster(evidence: &Evidence) -> Option<Roster> {
+pub(super) fn final_roster(evidence: &Evidence) -> Option<Roster> {
     Some(evidence.model(&evidence.final_history()).ok()?.roster)
 }
 

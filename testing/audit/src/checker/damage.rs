@@ -5,7 +5,7 @@
 use std::collections::HashSet;
 
 use super::{Verdict, evidence::Evidence, losses::has_lost_permissions};
-use crate::record::{Event, short};
+use crate::record::{Entry, Event, short};
 
 pub fn check(evidence: &Evidence) -> Verdict {
     let mut verdict = Verdict::default();
@@ -28,7 +28,10 @@ pub fn check(evidence: &Evidence) -> Verdict {
                 _ if entry.from < harmed_at => {}
                 Event::Signed(_, id) => had.extend([short(id)]),
                 Event::AcceptingLoss => {
-                    let is_proven = has_lost_permissions(&evidence.entries[..index], peer);
+                    // Repeating one removal changes whom a laptop bars, so the proof comes before any.
+                    let is_repeat = |it: &Entry| matches!(it.event, Event::Repeating);
+                    let end = evidence.entries[..index].iter().position(is_repeat).unwrap_or(index);
+                    let is_proven = has_lost_permissions(&evidence.entries[..end], peer);
                     verdict.require(is_proven.unwrap_or(false), || {
                         format!("{} gave up a loss that nothing proves", evidence.who(entry))
                     });

@@ -6,11 +6,12 @@ use std::collections::HashSet;
 use anyhow::Result;
 use tideline_model::{graph::Graph, scenario::Act};
 
-use super::{authentic::fulfils, evidence::Evidence};
-use crate::record::{Entry, Event, Micros, Request, short};
+use super::{authentic::fulfils, convergence::final_roster, evidence::Evidence};
+use crate::record::{Entry, Event, Key, Micros, Request, short};
 
 /// Whether `peer`, before its disk was corrupted, had a permission operation that no honest peer holds
-/// at the end of `entries`.
+/// at the end of `entries`. A colleague's removal may be in none of its readings, since it can come as a notice,
+/// or just before the fault. So a loss that makes it withhold its work is proof too.
 pub fn has_lost_permissions(entries: &[Entry], peer: &str) -> Result<bool> {
     let evidence = Evidence::gather(entries)?;
     let history = evidence.final_history();
@@ -29,7 +30,44 @@ pub fn has_lost_permissions(entries: &[Entry], peer: &str) -> Result<bool> {
         }
         _ => false,
     };
-    Ok(entries.iter().filter(|it| it.peer == peer && it.from < last_corruption.to).any(shows_loss))
+    let mut own = entries.iter().filter(|it| it.peer == peer && it.from < last_corruption.to);
+    Ok(own.any(shows_loss) || must_withhold(&evidence, &graph, peer))
+}
+
+/// Whether `peer` has lost a removal for good. The record must show that an honest person signed a removal of a member
+/// whom it bars, that its disk was corrupted after that, and that no honest peer holds the removal. Nor may
+/// the removal stand by its notice, so every member's access roster must still have its subject.
+pub(super) fn must_withhold(evidence: &Evidence, graph: &Graph, peer: &str) -> bool {
+    let Some((_, reading)) = evidence.readings_of(peer).next_back() else { return false };
+    let held = evidence.final_history().operations;
+    let members = final_roster(evidence).unwrap_or_default().members;
+    let last_words = evidence.last_words();
+    let of_members = members.keys().filter_map(|it| last_words.get(it.as_str())?.1);
+    let is_in = |&who: &&Key| {
+        members.contains_key(who)
+            && of_members.clone().all(|it| it.access.members.contains_key(who))
+    };
+    let barred = Vec::from_iter(reading.barred().filter(is_in));
+    let bars_its_subject = |request: &Request| match request {
+        Request::Revoke(who) | Request::Confirm(who) => barred.contains(&who),
+        Request::Contest => !barred.is_empty(),
+        _ => false,
+    };
+    let is_lost_removal = |entry: &&Entry| match &entry.event {
+        Event::Signed(it, id) => bars_its_subject(it) && held.iter().all(|it| it.id != *id),
+        Event::Unanswered(it) => bars_its_subject(it) && !has_arrived(evidence, graph, entry, it),
+        _ => false,
+    };
+    // A contest names nobody, so a colleague's is an excuse only if their own disk can have lost it.
+    let can_excuse = |entry: &&Entry| match entry.event {
+        Event::Signed(Request::Contest, _) | Event::Unanswered(Request::Contest) => {
+            evidence.harms(&entry.peer).any(|(harm, _)| entry.from < harm.to)
+        }
+        _ => true,
+    };
+    let mut removals = evidence.entries.iter().filter(is_lost_removal).filter(can_excuse);
+    removals
+        .any(|it| evidence.harms(peer).any(|(harm, fault)| fault.corrupts() && it.from < harm.to))
 }
 
 fn is_about_permissions(request: &Request) -> bool {
@@ -38,12 +76,7 @@ fn is_about_permissions(request: &Request) -> bool {
 }
 
 /// Whether any honest peer holds, in the end, an operation that may be what an `unanswered` request signed.
-pub(super) fn has_arrived(
-    evidence: &Evidence,
-    graph: &Graph,
-    unanswered: &Entry,
-    request: &Request,
-) -> bool {
+fn has_arrived(evidence: &Evidence, graph: &Graph, unanswered: &Entry, request: &Request) -> bool {
     let held = evidence.final_history().operations;
     let mut signed =
         held.iter().filter(|it| it.by == unanswered.peer && fulfils(evidence, graph, it, request));

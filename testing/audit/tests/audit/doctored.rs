@@ -1,6 +1,7 @@
 //! Each test tells one lie in the real record, and the promise that it breaks must notice.
 
 mod errands;
+mod losses;
 
 use std::{collections::HashSet, process::Command, sync::LazyLock};
 
