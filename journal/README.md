@@ -46,6 +46,7 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [Gaps](gaps.md) | A laptop that has missed parcels says so until someone who missed none has answered, and reads no clock for it |
 | [The mailbox](mailbox.md) | Each poster has their own keys, and one rule says what to post: whatever some member has not been left |
 | [One gate](gate.md) | Nothing leaves a laptop without a clearance, for which its hubs are really asked |
+| [Restored homes](restored-homes.md) | Nobody's own word shows that they are still a member |
 | [Envelopes](envelopes.md) | Word of a removal travels with its past |
 | [What a copy lacks](lacks.md) | `status`, a backup and `accept-loss` share one account |
 | [Rules for every edit](editing-rules.md) | Every key, paste and undo changes only what was selected |

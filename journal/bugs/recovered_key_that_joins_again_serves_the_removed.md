@@ -1,11 +1,13 @@
-# A recovered key that joins again serves the removed
+# A recovered key that joined again served the removed
 
-**How it showed.** After `recover`, someone joined again with an admin's ticket. She was offline, so the copy came from another member on that ticket, whose removal the dead disk had held. He was then sent new text.
+**Found by** an independent test of the operator's tools.
 
-**Who found it.** An independent test of the operator's tools.
+**How it showed.** Ben's old ticket led to Cy, whose removal he had heard of before his disk died. His new copy waited for nobody, and Cy got his next text.
 
-**Cause.** A key that has lost a disk must listen only if its first copy comes by bundle. A first copy by sync is trusted, even if its source is not the person who issued the ticket.
+**Cause.** A first copy can be completed by a bundle, a colleague or a mailbox, and only the first asked whether the key had had another home.
 
-**Fix.** None yet.
+**Fix.** All three call `Replica::complete_from_source`. The source counts as one witness, and is enough if the user [chose them](../restored-homes.md).
+
+**Cost.** Such a key that joins through anyone but the ticket's maker sends nothing until it has heard a second member or a hub.
 
 **Test.** The story `access/recovered_key_that_joins_again_serves_the_removed`.

@@ -281,6 +281,11 @@ pub enum Request {
         /// Take all that they send, even beyond its authors' daily quotas
         #[arg(long, requires = "with")]
         force: bool,
+        // Ends a restored copy's wait with one colleague. Off because that copy may have forgotten their
+        // removal. Turn it on for someone who you know is still a member. See journal/restored-homes.md.
+        /// Do not ask whether they are still a member, as a restored copy otherwise does
+        #[arg(long, short, requires = "with")]
+        yes: bool,
     },
     /// Carry operations in a file, where there is no network
     #[command(subcommand)]

@@ -456,7 +456,7 @@ impl Visit {
         mailbox.cursor = cursor;
         // Someone who is back with an empty disk must not sign before all their own work is here.
         if !has_more && self.has_whole_copy && replica.access(replica.owner()) == Access::Member {
-            replica.complete();
+            replica.complete_from_source(now);
         }
         if mailbox.rewind(replica) || has_more || self.retry(mailbox, replica) {
             self.phase = Phase::Listing;

@@ -105,6 +105,12 @@ impl Slot {
         self.ancestors.contains(&old) || moved_from == Some(old)
     }
 
+    /// The dossiers that it [comes from](Self::comes_from).
+    pub fn origins(&self) -> Vec<OpId> {
+        let moved_from = self.summary.as_ref().and_then(|it| it.moved_from);
+        self.ancestors.iter().copied().chain(moved_from).collect()
+    }
+
     pub fn open_worker(&self) -> Option<&Worker> {
         self.worker.as_ref().filter(|worker| !worker.is_stopping())
     }

@@ -4,14 +4,36 @@
 //! the change time of a small file, its witness, and the two disagree in any copy. A tool that
 //! restores only the files which differ leaves an old witness alone, so it is replaced whenever
 //! something happens that must not be forgotten.
+//!
+//! Some tools change that time in the original while they back it up, by putting back its time of access or
+//! by linking to it. So the anchor also holds the witness's *identity*, which they leave alone, and either will do.
 
-use std::path::PathBuf;
+use std::{fs::Metadata, os::unix::fs::MetadataExt, path::PathBuf, time::UNIX_EPOCH};
 
 use crate::{DossierId, Durability, Error, Home, Records, error::At, files};
 
 const ANCHOR: &str = "anchor";
 /// They take turns, so that a crash always leaves the one that the anchor names.
 const WITNESSES: [&str; 2] = ["witness-0", "witness-1"];
+/// A file that holds the [birth] of the folder in which a home's records were first kept.
+const FIRST_FOLDER: &str = "first-folder";
+
+/// When a file was last touched in any way.
+fn change_time(file: &Metadata) -> Vec<u8> {
+    [file.ctime(), file.ctime_nsec()].map(i64::to_le_bytes).concat()
+}
+
+/// A file's inode, and when that was made if the file system says.
+fn birth(file: &Metadata) -> Vec<u8> {
+    let made = file.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+    [file.ino().into(), made.unwrap_or_default().as_nanos()].map(u128::to_le_bytes).concat()
+}
+
+/// A file's [birth], and when it was last written. Inodes are reused, so it has none without a time of birth.
+fn identity(file: &Metadata) -> Option<Vec<u8>> {
+    let written = [file.mtime(), file.mtime_nsec()].map(i64::to_le_bytes).concat();
+    file.created().is_ok_and(|it| it > UNIX_EPOCH).then(|| [birth(file), written].concat())
+}
 
 /// Whether some records are where they were written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,20 +62,35 @@ impl Records {
     pub fn anchor_at(&self, serial: u32) -> Result<(), Error> {
         let old = self.witness().unwrap_or(1);
         let new = WITNESSES[1 - old];
-        let renewed = self.put(new, &serial.to_le_bytes(), Durability::Durable).and_then(|()| {
-            self.put(ANCHOR, &self.change_time(new)?.unwrap_or_default(), Durability::Durable)
+        let renewed = self.disown_links(new).and_then(|()| {
+            self.put(new, &serial.to_le_bytes(), Durability::Durable)?;
+            let both = |it| [change_time(&it), identity(&it).unwrap_or_default()].concat();
+            self.put(
+                ANCHOR,
+                &self.metadata(new)?.map(both).unwrap_or_default(),
+                Durability::Durable,
+            )
         });
         if let Err(error) = renewed {
             return self.witness().map_or(Err(error), |it| self.anchor_in_place(it, serial));
         }
+        self.disown_links(WITNESSES[old])?;
         if self.contains(WITNESSES[old])? { self.remove(WITNESSES[old]) } else { Ok(()) }
+    }
+
+    /// Changes the identity of a witness that has had its turn, if a backup of hard links shares the file.
+    fn disown_links(&self, witness: &str) -> Result<(), Error> {
+        let is_shared = self.metadata(witness)?.is_some_and(|it| it.nlink() > 1);
+        if is_shared { self.overwrite(witness, &[]) } else { Ok(()) }
     }
 
     /// Renews the anchor on a disk that has no room for another witness. A crash midway leaves the records
     /// looking like a copy, which errs on the safe side.
     fn anchor_in_place(&self, witness: usize, serial: u32) -> Result<(), Error> {
         self.overwrite(WITNESSES[witness], &serial.to_le_bytes())?;
-        self.overwrite(ANCHOR, &self.change_time(WITNESSES[witness])?.unwrap_or_default())
+        // Its identity is left out, since a tool that restores in place would bring that back.
+        let file = self.metadata(WITNESSES[witness])?;
+        self.overwrite(ANCHOR, &file.as_ref().map(change_time).unwrap_or_default())
     }
 
     /// The serial number at which they were last [anchored](Records::anchor_at), or 0.
@@ -70,13 +107,33 @@ impl Records {
     /// Which of the witnesses agrees with the anchor.
     fn witness(&self) -> Option<usize> {
         let anchor = self.get(ANCHOR).ok()??;
-        WITNESSES
-            .iter()
-            .position(|it| self.change_time(it).is_ok_and(|it| it.as_ref() == Some(&anchor)))
+        let agrees = |file: Metadata| {
+            anchor.starts_with(&change_time(&file))
+                || identity(&file).is_some_and(|it| anchor.ends_with(&it))
+        };
+        WITNESSES.iter().position(|it| self.metadata(it).ok().flatten().is_some_and(agrees))
     }
 }
 
 impl Home {
+    /// Records which folder holds the records, unless that has been done. A home with no room tries again later.
+    pub(crate) fn note_first_folder(&self) {
+        let path = self.path().join(FIRST_FOLDER);
+        if let (Ok(false), Some(folder)) = (path.try_exists(), self.present_folder()) {
+            _ = files::write_checked(&path, FIRST_FOLDER, &folder, Durability::Durable);
+        }
+    }
+
+    /// Whether it is a copy of another home, which may have had dossiers that this one knows nothing of.
+    pub fn is_copy(&self) -> bool {
+        let first = files::read_checked(&self.path().join(FIRST_FOLDER), FIRST_FOLDER);
+        first.is_ok_and(|it| it.is_some() && it != self.present_folder())
+    }
+
+    fn present_folder(&self) -> Option<Vec<u8>> {
+        self.records().directory.metadata().ok().as_ref().map(birth)
+    }
+
     /// [Anchors](Records::anchor_at) a dossier's records, and says so in an empty file beside its log.
     pub fn anchor(&self, dossier: &DossierId, serial: u32) -> Result<(), Error> {
         self.dossier_records(dossier).anchor_at(serial)?;

@@ -59,7 +59,9 @@ impl Home {
         for name in [RECORDS, DOSSIERS] {
             files::make_private_directory(&path.join(name)).at(&path)?;
         }
-        Ok(Self { keyring: Keyring::new(path.clone()), path })
+        let home = Self { keyring: Keyring::new(path.clone()), path };
+        home.note_first_folder();
+        Ok(home)
     }
 
     /// Where the home is.

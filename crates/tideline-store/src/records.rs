@@ -3,7 +3,6 @@
 use std::{
     fs::{self, File},
     io::Write,
-    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
 
@@ -77,11 +76,10 @@ impl Records {
         files::sync_parent(&path).at(&path)
     }
 
-    /// When the file of `name` was last touched in any way, as bytes that no copy of it will share.
-    pub(crate) fn change_time(&self, name: &str) -> Result<Option<Vec<u8>>, Error> {
+    /// What the file system says of the file of `name`.
+    pub(crate) fn metadata(&self, name: &str) -> Result<Option<fs::Metadata>, Error> {
         let path = self.directory.join(self.file_name(name)?);
-        let file = files::if_present(path.metadata()).at(&path)?;
-        Ok(file.map(|it| [it.ctime(), it.ctime_nsec()].map(i64::to_le_bytes).concat()))
+        files::if_present(path.metadata()).at(&path)
     }
 
     /// Forgets `name` durably, whether or not it was set. This works on a full disk.

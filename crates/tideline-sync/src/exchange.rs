@@ -261,7 +261,11 @@ impl<D: Disk> Replica<D> {
                     self.with_session(peer, now, |it, local| it.on_flushed(local, end));
                 let is_whole = end.status.is_some_and(|status| status.copy == CopyState::Complete);
                 if has_sent_all == Some(true) && is_whole && self.may_complete_copy(peer) {
-                    self.complete();
+                    let is_first_copy = !self.is_complete;
+                    self.complete_from_source(now);
+                    if is_first_copy {
+                        self.note_heard_out(peer, true, now);
+                    }
                     self.hear_trustee(peer, true);
                 }
             }

@@ -1,10 +1,11 @@
 //! When a copy that [may have forgotten a removal](crate::rollback) has heard enough to send again.
 //!
-//! The first member to be heard out may be the very person whose removal is forgotten. So it takes two,
-//! unless there is nobody else, and neither may owe their place to the other, since one removal could have
-//! ended both. A key that the old copy did not know speaks only for whoever let it in, or a removed admin
-//! could make his own witnesses. A hub that has lost nothing is enough by itself, and so is a sole trustee,
-//! whom nobody else can remove for good, or a member whom the user has chosen to sync with.
+//! The first member to be heard out may be the very person whose removal is forgotten, whatever their rank.
+//! So nobody's own word shows that they are still a member, unless there is nobody else to ask. It takes a
+//! second member, a hub that has lost nothing, or the user.
+//!
+//! Of two members, neither may owe their place to the other, since one removal could have ended both. A key
+//! that the old copy did not know speaks only for whoever let it in, or a removed admin could make his own witnesses.
 
 use std::collections::BTreeSet;
 
@@ -89,10 +90,18 @@ impl<D: Disk> Replica<D> {
         blake3::hash(Vec::from_iter(self.dossier.now().hubs()).join(" ").as_bytes()).into()
     }
 
-    /// Notes that the user has chosen to sync with `peer`, whose word alone will then end the listening.
+    /// Notes that the user vouches for `peer`, whose word alone will then end the listening.
     pub fn rely_on(&mut self, peer: Key) {
         if self.must_listen() {
             self.relied_on.insert(peer);
+        }
+    }
+
+    /// The same for a `peer` who was asked for the first copy, and so may have been heard out already.
+    pub fn rely_on_source(&mut self, peer: Key, now: Millis) {
+        self.rely_on(peer);
+        if self.rollback.listening.as_ref().is_some_and(|it| it.heard.contains(&peer)) {
+            self.note_heard_out(peer, false, now);
         }
     }
 
@@ -119,10 +128,7 @@ impl<D: Disk> Replica<D> {
         {
             self.events.push_back(Event::InventoryChanged);
         }
-        let is_sole_trustee = self.dossier.permissions().roster.trustees().iter().eq([&who]);
-        let is_over = is_sole_trustee && have_whole_copy
-            || self.relied_on.contains(&who)
-            || self.has_heard_enough(&listening);
+        let is_over = self.relied_on.contains(&who) || self.has_heard_enough(&listening);
         self.rollback.listening = Some(listening);
         if is_over {
             self.note_listened(now);
@@ -149,15 +155,25 @@ impl<D: Disk> Replica<D> {
     }
 
     fn has_heard_enough(&self, listening: &Listening) -> bool {
+        let (heard, lines) = (&listening.heard, self.lines());
+        let has_second = |&one| heard.iter().any(|&it| lines.are_apart(one, it));
+        heard.iter().any(has_second) || self.unheard(listening).next().is_none()
+    }
+
+    /// Once a copy that is listening has heard someone: the others who could speak.
+    pub fn unheard_witnesses(&self) -> Vec<Key> {
+        let listening = self.rollback.listening.iter().filter(|it| !it.heard.is_empty());
+        listening.flat_map(|it| self.unheard(it)).collect()
+    }
+
+    fn unheard(&self, listening: &Listening) -> impl Iterator<Item = Key> {
         let (Listening { known, excused, heard, .. }, lines) = (listening, self.lines());
-        let is_awaited = |who| match heard.is_empty() {
+        let is_awaited = move |&who: &Key| match heard.is_empty() {
             true => known.contains(&who),
             false => !heard.contains(&lines.speaks_for(who, known)) && !excused.contains(&who),
         };
-        let mut witnesses =
-            self.other_members().chain(known.iter().copied().filter(|&it| self.is_silenced(it)));
-        let has_second = |&one| heard.iter().any(|&it| lines.are_apart(one, it));
-        heard.iter().any(has_second) || !witnesses.any(is_awaited)
+        let silenced = known.iter().copied().filter(|&it| self.is_silenced(it));
+        self.other_members().chain(silenced).filter(is_awaited)
     }
 
     /// Whether `who` is out, and neither by their own act nor by the user's. Whoever removed them may be the

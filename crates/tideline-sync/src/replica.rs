@@ -114,6 +114,8 @@ pub struct Replica<D> {
     pub(crate) rollback: Rollback,
     /// See [`Replica::rely_on`].
     pub(crate) relied_on: BTreeSet<Key>,
+    /// See [`Replica::mind`].
+    pub(crate) other_homes: Option<crate::OtherHomes>,
     /// See [`Replica::sendable`].
     pub(crate) sendable: Option<Cut>,
     /// The people whom the host bars, for a removal in another dossier.
@@ -167,6 +169,7 @@ impl<D: Disk> Replica<D> {
             rollback: std::mem::take(&mut loss.lacking.rollback),
             loss,
             relied_on: BTreeSet::new(),
+            other_homes: None,
             sendable: None,
             notice_pacer: NoticePacer::default(),
             notice_share: NoticeShare::default(),

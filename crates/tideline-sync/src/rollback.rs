@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 
 use tideline_core::{
-    Key,
+    Key, Log,
     rule::{Removal, Standing},
 };
 
@@ -25,7 +25,37 @@ pub(crate) struct Rollback {
     pub heard_trustees: Option<BTreeSet<Key>>,
 }
 
+/// What a host knows of the other homes that its user's key has had.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OtherHomes {
+    /// Nothing. A first copy shows that there was one if the key has signed some of it.
+    Unknown,
+    /// The key was recovered, or its home is a copy.
+    Some,
+}
+
 impl<D: Disk> Replica<D> {
+    /// Has a first copy count as a restored one if its owner may have lost a newer copy with another home.
+    pub fn mind(&mut self, other_homes: OtherHomes) {
+        self.other_homes = Some(other_homes);
+    }
+
+    /// Declares the first copy complete on the word of its source: a colleague, a mailbox or a bundle. Any of
+    /// those may lack a removal that the user has known of.
+    pub fn complete_from_source(&mut self, now: Millis) {
+        let (graph, me) = (self.dossier.graph(), self.owner());
+        let has_signed = |log| !graph.branches_of(me, log).is_empty();
+        let has_had_copy =
+            |it| it == OtherHomes::Some || has_signed(Log::Edits) || has_signed(Log::Permissions);
+        if !self.is_complete
+            && !graph.ledger().is_empty()
+            && self.other_homes.is_some_and(has_had_copy)
+        {
+            self.note_restored(now);
+        }
+        self.complete();
+    }
+
     /// Notes that the disk is a copy of an earlier one.
     pub fn note_restored(&mut self, now: Millis) {
         (self.rollback.must_listen, self.rollback.listening) = (true, None);

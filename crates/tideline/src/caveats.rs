@@ -3,7 +3,7 @@
 use tideline_core::View;
 use tideline_node::{Lack, Lacks, Report, Uncollected};
 
-use crate::Person;
+use crate::{Person, terms::list};
 
 /// Each thing that the user should know, as a sentence or two.
 pub(crate) fn of_copy(view: &View, me: tideline_core::Key, report: &Report) -> Vec<String> {
@@ -20,10 +20,17 @@ pub(crate) fn of_copy(view: &View, me: tideline_core::Key, report: &Report) -> V
         }));
     }
     if report.must_listen {
-        let caveat = "This copy may be an old one, so it sends nothing until it has heard from two \
-                      colleagues, or a hub that has lost nothing. One is enough if you know that \
-                      they are still a member, and name them in `tideline sync --with`.";
-        caveats.push(caveat.into());
+        let unheard =
+            Vec::from_iter(report.unheard_witnesses.iter().map(|&it| Person::of(view, it)));
+        let whom = match &unheard[..] {
+            [] => "two colleagues".into(),
+            some => format!("another colleague (it has yet to hear {})", list(some, "and")),
+        };
+        caveats.push(format!(
+            "This copy may be an old one, so it sends nothing until it has heard from {whom}, or a \
+             hub that has lost nothing. One colleague is enough if you know that they are still a \
+             member, and say so when you run `tideline sync --with` them."
+        ));
     }
     if !report.unheard_trustees.is_empty() && view.roster().trustees().contains(&me) {
         let people = report.unheard_trustees.iter().map(|&who| Person::of(view, who).to_string());

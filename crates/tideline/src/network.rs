@@ -38,6 +38,10 @@ pub struct SyncWith {
     /// Whether to take all that the peer sends, even beyond its authors' daily quotas.
     #[serde(default)]
     pub force: bool,
+    /// Whether a restored copy is to take it that the peer is still a member, as it does unless this is
+    /// false. If it is, and work is kept back for want of a second colleague's word, the sync is `pending`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub vouch: Option<bool>,
 }
 
 /// Each peer has stored all that the other had for it.
@@ -367,6 +371,10 @@ const NOTHING_NEW: &str = "You have been removed from this dossier, so you are s
 const NOTHING_NEW_FOR_THEM: &str =
     "They are not a member as far as this computer knows, so they were sent nothing new.";
 
+/// What a sync tells the owner of a restored copy that had nothing to keep back.
+const STILL_LISTENING: &str = "This copy may be an old one, so your next work waits until it has \
+    heard a second colleague or a hub, or you vouch for a member with `tideline sync --with --yes`.";
+
 /// Syncs with one peer, or with the mailboxes of the hubs, and answers once that is done.
 pub async fn sync(
     service: &Service,
@@ -381,12 +389,16 @@ pub async fn sync(
             service.reach_for(address.as_slice()).await?;
             let observer = service.activity.observer();
             let _forced = request.force.then(|| service.peer.force(id, key)).transpose()?;
-            if service.peer.dossiers().contains(&id) {
-                service.peer.with(id, move |open| open.rely_on(key)).await?;
-            }
-            let progress = service.peer.sync(id, key, address.as_slice(), observer).await?;
+            let sync = service.peer.sync(id, key, address.as_slice(), observer);
+            let progress = match request.vouch {
+                Some(false) => service.sync_in_doubt(id, sync).await?,
+                _ => service.sync_vouching(id, key, sync).await?,
+            };
             let withheld = (progress.access != Access::Member).then(|| NOTHING_NEW_FOR_THEM.into());
-            let caveats = withheld.into_iter().chain(quotas::left_behind(progress.left_behind));
+            let is_listening = request.vouch == Some(false)
+                && service.peer.with(id, |open| open.report().must_listen).await?;
+            let caveats = withheld.into_iter().chain(is_listening.then(|| STILL_LISTENING.into()));
+            let caveats = caveats.chain(quotas::left_behind(progress.left_behind));
             (progress.rounds, progress.is_welcome != Some(false), Vec::from_iter(caveats))
         }
         None => (0, true, vec![service.sync_with_hubs(id).await?]),

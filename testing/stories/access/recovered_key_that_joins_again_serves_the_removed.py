@@ -5,8 +5,6 @@ He has named only Ann and heard only Cy, yet his home waits for nobody, and Cy g
 Promises: 91, 13, 29. OPERATING.md: "The first member to call may be someone whose removal it has forgotten". THREAT_MODEL.md: "Join through someone you trust".
 Right result: Cy is sent nothing until Ben has heard a second member or a hub, as when the same copy comes by bundle (the control).
 Cause: node dossier/open.rs calls `note_restored` for a lost disk only in `complete_by_bundle`. On `Event::Completed` it holds back votes alone, whoever the source was.
-Fails with: the removed Cy reads
-Known issue: Restored homes
 """
 from office import *
 from disks import admit, carry, offline_founder

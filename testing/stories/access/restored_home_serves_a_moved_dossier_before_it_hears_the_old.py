@@ -7,8 +7,6 @@ With CONTROL=1 she restores nothing.
 Promises: 13, 29 (restoring an old copy is safe), 87.
 Right result: Mal gets nothing new.
 Cause: tideline-node dossier/origin.rs, `may_lack_removal` makes the new dossier wait for the old one's listening only if the move came after the restoring.
-Fails with: Mal, whose removal she had heard of, reads
-Known issue: Restored homes
 """
 from office import *
 from disks import back_up, restore

@@ -4,8 +4,6 @@ as a member again. That one call ends the listening, and gives Mal what Ben has 
 Promises: 13, 29 (restoring an old copy is safe), 91.
 Right result: Mal gets nothing new. His own word does not show that he is still a member.
 Cause: whoever is named in `sync --with` is enough to end a restored home's listening (journal/gate.md).
-Fails with: a restored home called Mal, whose removal it had forgotten, and he reads
-Known issue: Restored homes
 """
 from office import *
 from disks import *

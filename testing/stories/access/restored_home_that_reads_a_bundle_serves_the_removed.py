@@ -4,8 +4,6 @@ restores the home, reads last night's bundle, and starts writing. The home does 
 Promises: 91, 13, 29. OPERATING.md: a restored home "sends no text or exhibit until it has heard from two members, or a hub".
 Right result: Cy is sent nothing, as when Ben had once typed there (the control), or brings his key back with `recover`.
 Cause: node dossier/open.rs `has_lost_a_disk` asks only whether the key has signed in this dossier or came by `recover`, and not whether the home is a copy.
-Fails with: the removed Cy reads
-Known issue: Restored homes
 """
 from office import *
 from disks import admit, back_up, carry, meet, offline_founder, restore

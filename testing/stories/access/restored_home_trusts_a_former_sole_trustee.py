@@ -5,8 +5,6 @@ With CONTROL=1 the backup is from after the handover.
 Promises: 13, 29 (restoring an old copy is safe), 91.
 Right result: Mal gets nothing new.
 Cause: a restored home believes whoever was the only trustee in its backup (journal/gate.md).
-Fails with: Mal, who was once the only trustee and is removed for good, reads
-Known issue: Restored homes
 """
 from office import *
 from disks import *

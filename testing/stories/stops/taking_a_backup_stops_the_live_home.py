@@ -4,8 +4,6 @@ home now takes itself for an old copy. It sends none of his work to the colleagu
 Promises: 8. OPERATING.md advises copying the stopped home, and lists only moving it, losing records, or changing owner or mode as having this effect.
 Right result: the two agree, as they do after a plain `tar`.
 Cause: store anchor.rs tells a copy by its witness's change time alone, which also moves when a tool puts the access time back or adds a link.
-Fails with: after a mere backup
-Known issue: Waiting for a person
 """
 from office import *
 from acts import board

@@ -3674,6 +3674,11 @@ export interface components {
             /** @description Whether to take all that the peer sends, even beyond its authors' daily quotas. */
             force?: boolean;
             /**
+             * @description Whether a restored copy is to take it that the peer is still a member, as it does unless this is
+             *     false. If it is, and work is kept back for want of a second colleague's word, the sync is `pending`.
+             */
+            vouch?: boolean | null;
+            /**
              * @description `KEY@IP:PORT`, or just the key of a peer whose address is known. With none, work
              *     is collected from the dossier's hubs and left there.
              */

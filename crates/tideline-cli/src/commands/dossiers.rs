@@ -3,13 +3,13 @@
 use serde_json::json;
 use tideline_api::{
     ChangeHubs, Charter, Charters, Created, Damage, Hubs, Identity, Invitation, Kind, NewDossier,
-    Summary, SyncWith, Synced, count,
+    Problem, Summary, SyncWith, Synced, count,
 };
 use tideline_node::Ticket;
 
 use super::{Context, Outcome};
 use crate::{
-    arguments::New,
+    arguments::{Consent, New},
     client::{Client, within},
     console::table,
 };
@@ -115,9 +115,15 @@ impl Context {
     }
 
     pub async fn sync(&mut self, dossier: &str, with: SyncWith) -> Outcome {
-        let path = within(dossier, "sync");
-        let sync = async |it: &Client| it.with_progress("Syncing", it.post(&path, &with)).await;
-        let synced: Synced = self.request_online(sync).await?;
+        let synced = match self.request_sync(dossier, &with).await {
+            Err(doubt) if doubt.kind == Kind::Pending && with.with.is_some() => {
+                let question = "This copy may be an old one that has forgotten a removal, so they \
+                                have been sent nothing. Do you know that they are still a member?";
+                self.ask(question, &doubt.cause, Consent { yes: false }).await?;
+                self.request_sync(dossier, &SyncWith { vouch: Some(true), ..with }).await?
+            }
+            outcome => outcome?,
+        };
         if let Some(Damage { message, hint, .. }) = synced.damage {
             let cause = format!(
                 "you have all that they could send, but your copy is still damaged. {message}"
@@ -128,5 +134,11 @@ impl Context {
             let done = caveat.as_deref().unwrap_or("Both are done.");
             Vec::from_iter(digest.iter().map(|it| format!("{done} Your digest is {it:.16}.")))
         })
+    }
+
+    async fn request_sync(&mut self, dossier: &str, with: &SyncWith) -> Result<Synced, Problem> {
+        let path = within(dossier, "sync");
+        let sync = async |it: &Client| it.with_progress("Syncing", it.post(&path, with)).await;
+        self.request_online(sync).await
     }
 }

@@ -203,8 +203,9 @@ impl Context {
             Request::Export { dossier, folder, force } => {
                 self.export(&dossier, &folder, force).await
             }
-            Request::Sync { dossier, with, force } => {
-                self.sync(&dossier, SyncWith { with, force }).await
+            Request::Sync { dossier, with, force, yes } => {
+                let vouch = Some(yes || self.console.json);
+                self.sync(&dossier, SyncWith { with, force, vouch }).await
             }
             Request::Bundle(Bundle::Write(request)) => self.write_bundle(request).await,
             Request::Bundle(Bundle::Read { file }) => self.read_bundle(&file).await,

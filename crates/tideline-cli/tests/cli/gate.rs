@@ -140,7 +140,7 @@ impl<'a> Office<'a> {
         let gets_secret = |outcast: &Laptop| {
             _ = match way {
                 Way::Answer => outcast.sync(id, ben),
-                Way::Call => ben.sync(id, outcast),
+                Way::Call => ben.run(&format!("sync {id} --with {}", outcast.address()?)),
                 Way::Bundle => outcast.sync(id, cy),
                 Way::Parcel => {
                     _ = [outcast, ben].map(|it| it.run(&format!("sync {id}")));
@@ -203,10 +203,10 @@ fn nothing_leaves_a_dossier_that_must_be_loaded_to_name_its_hubs() -> Result<()>
     check(State::Unloaded, &WAYS)
 }
 
-/// Its user may still choose to call someone, or to hand out a bundle.
+/// Its user may still choose to hand out a bundle.
 #[test]
 fn nothing_leaves_a_restored_home_unasked() -> Result<()> {
-    check(State::Restored, &[Way::Answer, Way::Exhibit, Way::Parcel])
+    check(State::Restored, &[Way::Answer, Way::Call, Way::Exhibit, Way::Parcel])
 }
 
 #[test]

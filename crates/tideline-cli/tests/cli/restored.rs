@@ -142,13 +142,14 @@ fn a_restoration_is_noticed_though_the_peer_was_killed_just_after_it_heard_of_a_
     Ok(())
 }
 
-/// Changing the mode of its files is enough for that, and so are some tools that make backups.
+/// Touching its files is enough for that.
 #[test]
 fn a_home_that_is_wrongly_taken_for_a_copy_is_no_trap() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let mut ann = founder(&sandbox)?;
     let touch = |ann: &Laptop| {
-        assert!(Command::new("chmod").args(["-R", "u+r"]).arg(ann.home()).status()?.success());
+        let each_file = ["-type", "f", "-exec", "touch", "{}", "+"];
+        assert!(Command::new("find").arg(ann.home()).args(each_file).status()?.success());
         assert!(ann.run("status d")?.contains("sends nothing until it has heard"));
         anyhow::Ok(())
     };

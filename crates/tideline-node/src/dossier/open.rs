@@ -9,12 +9,14 @@ use std::{
 };
 
 use tideline_core::{
-    Author, Dossier, Inheritance, Key, Log, Notice, OpId, Pack, Refusal, Update,
+    Author, Dossier, Inheritance, Key, Notice, OpId, Pack, Refusal, Update,
     codec::Reader,
     graph::{Cut, Name},
 };
 use tideline_store::{Durability, Provenance, Records};
-use tideline_sync::{Damage, Flaw, Inventory, Loader, Millis, Progress, QuotaUse, Replica};
+use tideline_sync::{
+    Damage, Flaw, Inventory, Loader, Millis, OtherHomes, Progress, QuotaUse, Replica,
+};
 use tokio::sync::broadcast;
 
 use super::{
@@ -71,8 +73,10 @@ pub struct Report {
     pub barred: Vec<Key>,
     /// What the user has agreed to show to removed trustees.
     pub showings: tideline_sync::Showings,
-    /// Whether the copy is restored, and sends nothing until it has heard a member or a hub.
+    /// Whether the copy is restored, and sends nothing until it has heard two members or a hub.
     pub must_listen: bool,
+    /// Once it has heard one: the others who could speak.
+    pub unheard_witnesses: Vec<Key>,
     /// The trustees for whom the user's votes wait, because the copy is restored.
     pub unheard_trustees: Vec<Key>,
     /// Whether the last write found the disk full.
@@ -153,6 +157,8 @@ impl OpenDossier {
         let mut replica =
             Replica::new(peer.signer().clone(), loader, LogDisk::new(log), is_complete, peer.now());
         replica.share_notice_budget(peer.0.notice_budget.clone());
+        let has_had_others = peer.home().is_recovered() || peer.home().is_copy();
+        replica.mind(if has_had_others { OtherHomes::Some } else { OtherHomes::Unknown });
         replica.limit_showings(super::showings::read(&records));
         // Half a copy is told of every removal before it is complete, just as an empty disk is.
         if is_complete && damage_records.may_have_lost_removals() {
@@ -191,7 +197,7 @@ impl OpenDossier {
         if is_complete && !replica.is_complete() {
             records.put(INCOMPLETE, &damage_records.inventory().encode(), Durability::Durable)?;
         } else if !is_complete && is_complete_again(&records, replica.dossier()) {
-            replica.complete();
+            replica.complete_from_source(peer.now());
         }
         if let Some(damage) = replica.damage() {
             let symptom = damage_records.symptom();
@@ -298,11 +304,8 @@ impl OpenDossier {
 
     /// Declares the first copy complete, because a whole bundle has been imported.
     pub fn complete_by_bundle(&mut self) {
-        // A bundle of any age can be read, so it is an old copy to whoever has lost a newer one.
-        if !self.is_complete() && self.has_lost_a_disk() {
-            self.replica.note_restored(self.peer.now());
-        }
-        self.complete();
+        self.replica.complete_from_source(self.peer.now());
+        self.publish();
     }
 
     /// Whether the user works with half a first copy, whose rest is not known to have come.
@@ -355,9 +358,15 @@ impl OpenDossier {
         Ok(self.forget_incompleteness()?)
     }
 
-    /// Notes that the user has chosen to sync with `peer`, so that a restored copy need hear nobody else.
+    /// Notes that the user vouches for `peer`, so that a restored copy need hear nobody else.
     pub fn rely_on(&mut self, peer: Key) {
         self.replica.rely_on(peer);
+    }
+
+    /// The same for a `peer` who was asked for the first copy, and so may have been heard already.
+    pub fn rely_on_source(&mut self, peer: Key) {
+        self.replica.rely_on_source(peer, self.peer.now());
+        self.publish();
     }
 
     /// Whether the first copy is complete.
@@ -448,6 +457,7 @@ impl OpenDossier {
             barred: replica.barred(),
             showings: self.showings(),
             must_listen: replica.must_listen(),
+            unheard_witnesses: replica.unheard_witnesses(),
             unheard_trustees: replica.unheard_trustees(),
             disk_full: replica.disk().is_full,
             heavy_quota_uses: replica.heavy_quota_uses().collect(),
@@ -545,9 +555,6 @@ impl OpenDossier {
                 tideline_sync::Event::Completed => {
                     self.damage_records.outdate_inventory();
                     (is_outdated, is_inventory_due) = (true, true);
-                    if self.has_lost_a_disk() {
-                        self.replica.note_forgotten_votes();
-                    }
                     if let Err(error) = self.forget_incompleteness() {
                         tracing::warn!(%error, "the next sync will have to confirm the first copy");
                     }
@@ -672,13 +679,6 @@ impl OpenDossier {
             self.is_anchor_due = true;
             self.anchor_if_due();
         }
-    }
-
-    /// Whether the key that is getting a first copy has had another home, and may have signed more there.
-    fn has_lost_a_disk(&self) -> bool {
-        let (graph, me) = (self.dossier().graph(), self.peer.key());
-        let is_begun = |&log: &Log| !graph.branches_of(me, log).is_empty();
-        [Log::Edits, Log::Permissions].iter().any(is_begun) || self.peer.home().is_recovered()
     }
 
     /// Loads the work that is set aside, and begins the sync afresh with a member who has lost it.

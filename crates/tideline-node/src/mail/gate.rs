@@ -19,7 +19,7 @@ use super::{
     hearing::{Hearing, Word, within_last},
     route::Route,
 };
-use crate::{OpenDossier, Peer, limits, network::send_queues::SendQueues};
+use crate::{OpenDossier, Peer, limits, network::send_queues::SendQueues, peer::Slot};
 
 /// Proof that a dossier's hubs have been heard on this network, or have had their time to answer.
 #[derive(Clone, Copy)]
@@ -133,12 +133,31 @@ impl Peer {
         }
     }
 
+    /// The mailboxes that are heard before anything of a dossier is sent: its own, and those of each dossier
+    /// from which it was moved and whose copy may have forgotten a removal.
+    pub(super) fn routes_to_hear(&self, id: OpId) -> Vec<Arc<Route>> {
+        let (mut routes, mut line) = (self.routes(id), vec![id]);
+        for index in 0.. {
+            let Some(new) = line.get(index) else { break };
+            let origins = self.state().dossiers.get(new).map(Slot::origins).unwrap_or_default();
+            for old in origins {
+                if !line.contains(&old) {
+                    line.push(old);
+                    if self.state().summary(old).is_some_and(|it| it.is_withholding) {
+                        routes.extend(self.routes(old));
+                    }
+                }
+            }
+        }
+        routes
+    }
+
     /// Advances the hearing of each of a dossier's hubs, and says whether any is still waited for.
     fn holds_peers_back(&self, endpoint: &Endpoint, id: OpId) -> bool {
         let Some(network_since) = self.state().network_since else { return true };
         let is_manual = !self.is_roaming();
         let mut is_closed = false;
-        for route in self.routes(id) {
+        for route in self.routes_to_hear(id) {
             let mut gate = route.gate.lock().unwrap_or_else(PoisonError::into_inner);
             // A manual peer does not poll its hubs, so what it has heard is good only for as long as a poll.
             let has_expired = |at: Instant| is_manual && at.elapsed() > limits::MAIL_POLL;

@@ -207,8 +207,8 @@ impl Trip<'_> {
     /// [Awaits](Peer::await_round) the other hubs. It gives `None` as soon as another visit needs a
     /// newer word from this hub, since two visits must not wait for each other.
     async fn await_other_hubs(&self, since: Instant, patience: &mut PatienceLeft) -> Option<()> {
-        let mut others = self.peer.routes(self.route.dossier);
-        others.retain(|other| other.hub != self.route.hub);
+        let mut others = self.peer.routes_to_hear(self.route.dossier);
+        others.retain(|other| other.hub != self.route.hub || other.dossier != self.route.dossier);
         let mut progress = self.route.progress.subscribe();
         tokio::select! {
             biased;

@@ -129,6 +129,10 @@ impl Peer {
         // Anyone can make a ticket, so it has no lasting say in where a colleague is sought.
         let is_new = |peer: &&Whereabouts| !self.state().has_heard_of(peer.key);
         let unheard_of = Vec::from_iter(ticket.peers.iter().filter(is_new));
+        let is_first_copy = match self.state().summary(ticket.dossier) {
+            Some(summary) => !summary.complete,
+            None => !self.home().has_dossier(&ticket.dossier.0),
+        };
         let _in_use = TicketInUse::new(self, ticket);
         let by_mail = async {
             sleep(limits::MAIL_JOIN_DELAY).await;
@@ -151,6 +155,10 @@ impl Peer {
                 }
                 Err(_) => return Err(failure),
             }
+        }
+        // The user has chosen the ticket's maker, but not the others on it.
+        if let Some(maker) = ticket.peers.first().map(|it| it.key).filter(|_| is_first_copy) {
+            self.with(ticket.dossier, move |open| open.rely_on_source(maker)).await?;
         }
         self.remember_other_members(ticket.dossier, &unheard_of);
         // A copy is of little use to a peer that does not remember where it came from.

@@ -135,3 +135,70 @@ fn a_home_that_has_come_back_open_to_all_is_made_private_again() {
     Home::open(home.path()).unwrap();
     assert_eq!(home.path().metadata().unwrap().permissions().mode() & 0o777, 0o700);
 }
+
+/// Something that befalls a home.
+#[derive(Clone, Copy, Debug)]
+enum Step {
+    Seal,
+    /// Sealing is cut short once the new files are written, and before the old ones are destroyed.
+    CrashWhileSealing,
+    /// The passphrase is forgotten, and the recovery phrase opens the home.
+    Recover,
+    /// The home is backed up, and unpacked on a new laptop that has made a key of its own.
+    Restore,
+}
+
+/// Copies the files of `from` into `to`, over those that are there if it `may_replace` them.
+fn unpack(from: &Path, to: &Path, may_replace: bool) {
+    if from.is_dir() {
+        fs::create_dir_all(to).unwrap();
+        for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
+            unpack(&entry.path(), &to.join(entry.file_name()), may_replace);
+        }
+    } else if may_replace || !to.exists() {
+        fs::copy(from, to).unwrap();
+    }
+}
+
+#[test]
+fn after_any_two_steps_each_key_can_be_had_and_none_lies_in_the_clear_in_a_sealed_home() {
+    use Step::*;
+    // Each step follows each other step once.
+    let order = [0, 0, 1, 0, 2, 0, 3, 1, 1, 2, 1, 3, 2, 2, 3, 3, 0];
+    let steps = order.map(|it| [Seal, CrashWhileSealing, Recover, Restore][it]);
+    let (mut root, mut passphrase, mut keys) = (home_of(OWN), None, vec![OWN]);
+    let mut home = opened(root.path(), None);
+    for (index, step) in steps.into_iter().enumerate() {
+        let new = PASSPHRASES[index % 2];
+        match step {
+            Seal => passphrase = home.seal(new).map(|()| Some(new)).unwrap(),
+            CrashWhileSealing => {
+                let before = tempdir().unwrap();
+                unpack(root.path(), before.path(), true);
+                home.seal(new).unwrap();
+                unpack(before.path(), root.path(), false);
+                passphrase = passphrase.and(Some(new));
+            }
+            Recover => passphrase = lock(root.path()).recover(OWN, None).map(|_| None).unwrap(),
+            Restore => {
+                keys.push([index as u8 + 2; 32]);
+                let old = std::mem::replace(&mut root, home_of(keys[keys.len() - 1]));
+                unpack(old.path(), root.path(), true);
+                // Unpacking a home that is not sealed is itself what overwrites the other key.
+                keys.truncate(keys.len() - usize::from(passphrase.is_none()));
+            }
+        }
+        let so_far = &steps[..=index];
+        home = opened(root.path(), passphrase);
+        let homes = [home.clone()].into_iter().chain(home.replaced_homes().unwrap());
+        let mut kept = Vec::from_iter(homes.map(|it| it.seed().unwrap()));
+        kept.sort_unstable();
+        assert_eq!(kept, keys, "{so_far:?}");
+        assert!(
+            passphrase.is_none() || !keys.iter().any(|it| holds(root.path(), it)),
+            "{so_far:?}"
+        );
+        let mut log = home.lock(Default::default()).unwrap().log(&DOSSIER).unwrap();
+        assert_eq!(load_undamaged(&mut log), [Sample::keystroke(0)], "{so_far:?}");
+    }
+}

@@ -2,6 +2,8 @@
 #![allow(clippy::unwrap_used, reason = "a test's helpers may panic as the test may")]
 
 mod acknowledged;
+#[cfg(target_os = "linux")]
+mod anchor;
 mod blobs;
 #[cfg(target_os = "linux")]
 mod crashes;

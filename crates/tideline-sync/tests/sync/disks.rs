@@ -242,6 +242,20 @@ fn nor_can_that_caller_remove_the_other_witness_though_the_user_can() -> Result<
 }
 
 #[test]
+fn nor_is_the_only_trustee_believed_about_herself() -> Result<()> {
+    let mut office = Office::of_editors(&["bob", "cy"])?;
+    office.fleet.laptop(key("bob"))?.replica.note_restored(0);
+    office.write("bob", "secret")?;
+    office.sync("ann", "bob")?;
+    assert_eq!(office.text("ann"), "");
+    assert_eq!(office.peer("bob").replica.unheard_witnesses(), [key("cy")]);
+    office.sync("cy", "bob")?;
+    office.sync("ann", "bob")?;
+    assert_eq!(office.text("ann"), "secret");
+    Ok(())
+}
+
+#[test]
 fn two_restored_copies_do_not_wait_for_each_other() -> Result<()> {
     let mut office = Office::of_editors(&["bob"])?;
     for name in ["ann", "bob"] {

@@ -91,7 +91,7 @@ impl Dossier {
 
     /// Exchanges work with one colleague, and returns once both have stored it.
     pub async fn sync(&self, with: PeerAddress) -> Result<Synced, SyncError> {
-        let request = SyncWith { with: Some(with.to_string()), force: false };
+        let request = SyncWith { with: Some(with.to_string()), force: false, vouch: None };
         Ok(network::sync(&self.service, &self.id.to_string(), Detail::default(), request).await?)
     }
 

@@ -24,7 +24,7 @@ use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use tideline_core::{Deed, Dossier, Founding, Key, Op, OpId, Role, Signer, graph::Cut};
 use tideline_core_tests::{office::prose, salting_signer_named};
-use tideline_sync::{Access, CopyState, Millis, Opening};
+use tideline_sync::{Access, Millis, Opening};
 
 use crate::{
     Link,
@@ -283,8 +283,7 @@ impl Story {
         self.check_pair(pair)
     }
 
-    /// A restored home takes no lone member's word unless its user names them, as `sync --with` does.
-    /// A sole trustee with a whole copy must be believed unaided, so she is not named.
+    /// A restored home takes no lone member's word unless its user vouches for them, as in `sync --with`.
     fn name_only_colleague(&mut self, who: &str, people: &[&str]) -> Result<()> {
         let replica = &self.laptop_of(who).replica;
         let is_colleague =
@@ -293,10 +292,7 @@ impl Story {
             return Ok(());
         };
         let (key, now) = (self.key(colleague), self.fleet.now);
-        let is_whole = self.laptop_of(colleague).replica.copy_state() == CopyState::Complete;
-        if !replica.must_listen()
-            || is_whole && replica.dossier().roster().trustees().iter().eq([&key])
-        {
+        if !replica.must_listen() {
             return Ok(());
         }
         let is_absent =

@@ -1,0 +1,61 @@
+//! A copy that may have forgotten a removal sends its work to a lone colleague only on its user's word.
+
+use anyhow::Result;
+use tideline_harness::{Laptop, Sandbox};
+
+use crate::{colleague, copy_folder, founder, refusal};
+
+fn copy_back(sandbox: &Sandbox, laptop: &Laptop) -> Result<()> {
+    let backup = sandbox.path().join("backup");
+    copy_folder(laptop.home(), &backup)?;
+    copy_folder(&backup, laptop.home())
+}
+
+#[test]
+fn a_restored_home_takes_what_one_colleague_has_and_asks_before_it_sends() -> Result<()> {
+    for is_running in [false, true] {
+        let sandbox = Sandbox::new()?;
+        let mut ann = founder(&sandbox)?;
+        colleague(&sandbox, &ann, "Cy", "editor")?;
+        let mut bob = colleague(&sandbox, &ann, "Bob", "editor")?;
+        copy_back(&sandbox, &bob)?;
+        ann.run("edit d notes --at 0 --insert 'Hers. '")?;
+        ann.up()?;
+        if is_running {
+            bob.up()?;
+        }
+        let sync = format!("sync d --with {}", ann.address()?);
+        assert!(bob.run(&sync)?.contains("your next work waits"));
+        bob.run("edit d notes --at 0 --insert 'His. '")?;
+        let complaint = refusal(&bob, &sync)?;
+        assert!(complaint.contains("forgotten") && complaint.contains("--yes"), "{complaint}");
+        assert_eq!(ann.run("cat d notes")?, "Hers. The tide");
+        assert!(bob.run(&format!("{sync} --yes"))?.contains("Both are done"));
+        assert_eq!(ann.run("cat d notes")?, "His. Hers. The tide");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_copied_home_that_joins_waits_for_nobody_if_its_user_chose_the_source() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    colleague(&sandbox, &ann, "Cy", "editor")?;
+    ann.up()?;
+    for way in ["ticket", "sync", "bundle"] {
+        let guest = Laptop::new(&sandbox, way)?;
+        copy_back(&sandbox, &guest)?;
+        let ticket = ann.field(&format!("grant d {} --role editor", guest.key), "ticket")?;
+        match way {
+            "ticket" => _ = guest.run(&format!("join {ticket}"))?,
+            "sync" => _ = guest.sync(&ann.field("status d", "dossier")?, &ann)?,
+            _ => guest.receive("d", &ann)?,
+        }
+        assert_eq!(
+            guest.run("status d")?.contains("sends nothing until"),
+            way == "bundle",
+            "{way}"
+        );
+    }
+    Ok(())
+}

@@ -1,0 +1,49 @@
+# Whose word a restored home takes
+
+## The problem
+
+Eight stories showed a restored home serving someone whose removal it had forgotten, and four cases showed one waiting when nobody had been removed. Each earlier fix
+of one kind had made a case of the other. [The gate](gate.md#restored-homes) had come to have five ways of ending the wait.
+
+## The rule
+
+**Nobody's own word shows that they are still a member.** It takes a second member, a hub that has lost nothing, or the user, who is asked. Only where there is nobody
+else to ask is one member enough. Until then no text or exhibit goes to anybody, since an honest colleague who lacks the removal would pass it on.
+
+It binds every copy whose owner may have known more: one from a backup, and a first copy by any route for a key that has had another home.
+
+## What no rule can tell apart
+
+A laptop decides from its disk and the bytes that it receives. In each row those are the same in both worlds, which differ only on a laptop that is off. So any rule gives both the same answer.
+
+| It should send | It should not | What it does |
+|---|---|---|
+| Ben calls, and Cy never joined | Cy joined after the backup, and holds the caller's removal | Waits |
+| Ben has replaced Cy's lost key, and both call | Ben was removed, and has "replaced" the witness by a key of his own | Waits |
+| One colleague has come back to a wiped hub | He is the one whose removal the hub lost | Waits |
+| The only trustee calls | He has handed the trust on, has been removed, and calls from a laptop that lacks both | Waits |
+| The user calls a colleague | She calls someone whose removal her laptop once held | Asks her |
+| Two of several members call | Both were removed, or neither has heard of the removal | **Sends** |
+| A sound hub holds no removal | The removal went to Cy on a stick, and never to the hub | **Sends** |
+| A laptop is switched off and on | Its whole disk is rolled back | **Sends** |
+
+The last three are open leaks. The safe answer to the first two is to hear every member, which in a dossier of 300 never ends, so no restored home would ever converge unaided.
+The safe answer to the last is to treat every start as a restoring, after which no two laptops converge without a third. Only a counter off the disk, as in a TPM, could tell those two apart.
+
+## Options for a lone colleague
+
+Each was built behind a switch, and played against the 57 stories that copy or restore a home.
+
+| One colleague is enough if | Leaks closed, of two | Stories of honest use broken |
+|---|---|---|
+| They are the only trustee, or are named in `sync --with` | 0 | 0 |
+| The same, and every admin of the backup has been heard | 2, but not if the second admin was appointed after the backup | 1 |
+| Never | 2 | 1 |
+| **The user is asked, and says that they are still a member** | 2 | 0 |
+
+The broken story is a script that restores an editor's home and runs `--json sync --with` another editor, as the manual of 0.2.0 allows. `--json` answers yes to every question
+of this program, and so to this one, and the API's `vouch` is true unless it is set. **A script that names a removed person therefore still serves him.**
+
+A ticket counts as the user's word for its maker, and for nobody else on it. Otherwise a key that was once recovered would wait in every dossier that it joined afterwards.
+
+*The cost:* with no hub, a restored home that reaches only the sole trustee now waits as it does with any other lone colleague. The simulator had required that pair to converge unaided, which is the leak itself.
