@@ -15,5 +15,4 @@
 **Later.** A connection had 256 streams each way, so two people who shared over 128 dossiers could run short of lanes, and the 256th dossier could not be fetched at all: `two_members_who_share_hundreds_of_dossiers_agree_in_the_last`.
 A colleague now has two more for each dossier that is here. A larger constant would only have moved the failure, and cost every connection of a hub.
 
-**Still open.** The connection for an exhibit can really hold a dossier back. In `stops/connected_for_an_exhibit_stays_apart`, Ann has four partners and fetches 5 MB from Ben at 50 kB/s, and her edit had not reached him in 15 s.
-Without those partners it comes at once. A random draw may pick Ben among the 35 others, so the story is allowed to be lucky. No fix was tried.
+The connection for an exhibit [has since been given streams too](connected_for_an_exhibit_stays_apart.md).

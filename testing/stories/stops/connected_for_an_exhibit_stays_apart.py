@@ -4,8 +4,6 @@ Cause: node network/incidental.rs gives streams only to a connection that some d
 each has partners enough in their own office, and nothing else joins the offices, only a random draw (rotation.rs) can open one.
 Fix: count a connection that is busy with an exhibit as lasting.
 
-Fails with: Ann and Ben were connected throughout, and her edit had not reached him
-Known issue: Networks
 Plays alone: it measures time.
 """
 import select, socket, threading

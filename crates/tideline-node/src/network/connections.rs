@@ -72,7 +72,11 @@ impl Link {
 impl Contact {
     /// Whether its connections are needed, even if no dossier has a stream on them.
     pub fn is_busy(&self) -> bool {
-        self.dialling_since.is_some() || Arc::strong_count(&self.exhibit_streams) > 1
+        self.dialling_since.is_some() || self.has_exhibit_streams()
+    }
+
+    pub fn has_exhibit_streams(&self) -> bool {
+        Arc::strong_count(&self.exhibit_streams) > 1
     }
 
     pub fn fail(&mut self) {

@@ -1,4 +1,4 @@
-//! Streams between members who are connected for some other dossier's sake.
+//! Streams between members who are connected for the sake of another dossier, or of an exhibit.
 //!
 //! A dossier chooses only a few partners, and nothing else may join one group of partners to another.
 //! But two members who are connected must agree. So a connection that lasts carries a stream for every
@@ -52,12 +52,12 @@ pub(super) fn needed_links(state: &State) -> BTreeSet<Instant> {
 
 fn missing_streams(state: &State) -> Vec<(OpId, Link)> {
     let needed = needed_links(state);
-    let is_lasting = |link: &&Link| {
-        !state.is_manual
-            && needed.contains(&link.since)
-            && link.since.elapsed() >= limits::LASTING_CONNECTION
-    };
-    let links = state.contacts.values().filter_map(|it| it.connections.iter().rfind(is_lasting));
+    let links = state.contacts.values().filter(|_| !state.is_manual).filter_map(|contact| {
+        contact.connections.iter().rfind(|link| {
+            (needed.contains(&link.since) || contact.has_exhibit_streams())
+                && link.since.elapsed() >= limits::LASTING_CONNECTION
+        })
+    });
     let mut missing = Vec::new();
     for link in links {
         let key = Key(link.connection.remote_key());
