@@ -61,5 +61,5 @@ A keystroke overtakes the file inside the peer, but not in the router, whose que
   file's poster sleeps. An always-on reader with `exhibits --keep-all true` does the job meanwhile.
 - Bundles and `export` carry no files.
 - Who holds a file is only what they say. One who lies can make a colleague think it safe to free the last real copy.
-- A holder who sends just over 40 kB a second is not replaced by a quicker one.
+- A holder who sends just over 40 kB a second was not replaced by a quicker one. [That is fixed](bugs/slow_holder_is_never_replaced.md).
 - The blob of an excluded exhibit stays on the disks that have it until it is [restored or destroyed](bugs/excluded_exhibit_cannot_be_got_back.md). So does that of an `attach` that was killed before it signed.

@@ -264,6 +264,10 @@ pub const EXHIBIT_STREAMS_PER_PEER: usize = 16;
 pub const EXHIBIT_STALL: Duration = Duration::from_secs(60);
 /// Another holder is sought if a segment takes this long. One leaves the field link in just over 4 s.
 pub const SLOW_SEGMENT: Duration = Duration::from_secs(6);
+/// A holder's pace is measured over this long, and then another may be given a trial.
+pub const HOLDER_STINT: Duration = Duration::from_secs(10);
+/// Trials take at most one part in so many of the time that the rest of a fetch would.
+pub const TRIAL_SHARE: u32 = 8;
 /// How long a holder waits, once its last segment has stopped moving, to hear that the exhibit is stored.
 pub const EXHIBIT_LAST_WORD: Duration = Duration::from_secs(300);
 /// How often a holder who is waiting to send looks whether the receiver is still a member.

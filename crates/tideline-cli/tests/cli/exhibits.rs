@@ -200,6 +200,31 @@ fn a_removal_stops_a_transfer_and_the_removed_get_no_more() -> Result<()> {
 }
 
 #[test]
+fn a_slow_holder_is_replaced_by_a_quick_one_who_comes_later() -> Result<()> {
+    let (sandbox, network) = (Sandbox::new()?, Network::start(1)?);
+    let (mut ann, film) = (founder(&sandbox)?, write(&sandbox, "film", 3 * LARGE)?);
+    ann.run("attach d film")?;
+    let mut ben = colleague(&sandbox, &ann, "Ben", "reader")?;
+    let mut cat = colleague(&sandbox, &ann, "Cat", "reader")?;
+    ann.run("bundle write d everything")?;
+    ben.run("bundle read everything")?;
+    let (anns_line, bens_line) = (up_slowly(&mut ann, &network)?, up_slowly(&mut ben, &network)?);
+    up_slowly(&mut cat, &network)?;
+    meet(&cat, &ann, anns_line)?;
+
+    // No segment is so late that Ann is given up for that, but all of them would take three minutes.
+    network.set_link(anns_line, Link { up_kbit: 800, ..SLOW });
+    let mut fetching = cat.command("fetch d film copy")?.stdout(Stdio::null()).spawn()?;
+    await_first(&cat, |it| it["fetched_bytes"].as_u64() > Some(0))?;
+    meet(&cat, &ben, bens_line)?;
+    assert!(fetching.wait()?.success() && fs::read(sandbox.path().join("copy"))? == film);
+    let contacts: Value = cat.process()?.api().get("/network")?;
+    let from_ann = contacts["peers"][ann.key.to_string()]["received_bytes"].as_u64();
+    assert!(from_ann.is_some_and(|bytes| bytes < LARGE as u64), "{from_ann:?}");
+    Ok(())
+}
+
+#[test]
 fn the_last_copy_is_not_freed_under_a_deleted_exhibit_that_names_the_same_bytes() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let (ann, deed) = (founder(&sandbox)?, write(&sandbox, "deed", 100)?);

@@ -1,10 +1,10 @@
 //! Fetching an exhibit. A holder who lies, stalls, leaves or has only a part costs only time: the next
-//! one is asked for the segments that are still missing.
+//! one is asked for the segments that are still missing. One who is slow gives way to a [quicker](Paces).
 
 use std::{
     collections::{HashMap, VecDeque},
     future::pending,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use tideline_core::{Exhibit, Key, OpId};
@@ -14,6 +14,7 @@ use tokio::time::{sleep, timeout};
 use super::{
     blob::blob_id,
     intake::Intake,
+    paces::Paces,
     search::{Asked, Search},
     wire::{LACKING, Request, STORED},
 };
@@ -40,6 +41,7 @@ struct Sources<'a> {
     /// How long each holder may take over a segment before a fallback has another try. It doubles
     /// whenever it runs out, or on a thin line no segment would ever be finished.
     patience: HashMap<Key, Duration>,
+    paces: Paces,
 }
 
 impl Peer {
@@ -94,8 +96,8 @@ impl<'a> Sources<'a> {
         }
         let search = Search::among_likely(peer, dossier, blob_id(&exhibit.attachment), &likely);
         let search = if effort == Effort::Nearby { search.and_no_others() } else { search };
-        let (fallbacks, patience) = (VecDeque::new(), HashMap::new());
-        Ok(Self { peer, dossier, exhibit, search, replacement: None, fallbacks, patience })
+        let (fallbacks, patience, paces) = Default::default();
+        Ok(Self { peer, dossier, exhibit, search, replacement: None, fallbacks, patience, paces })
     }
 
     /// Takes all that one holder will send of what is missing. Also gives the stream, if there was one.
@@ -112,7 +114,18 @@ impl<'a> Sources<'a> {
             return Ok((intake, None));
         };
         let (mut has_sent, mut is_true) = (false, true);
+        let mut left: u32 = wanted.iter().map(|run| run.end - run.start).sum();
+        let (mut stint_began, mut left_then) = (Instant::now(), left);
         for segment in wanted.into_iter().flatten() {
+            if stint_began.elapsed() >= limits::HOLDER_STINT && left < left_then {
+                self.paces.note(holder, stint_began.elapsed() / (left_then - left));
+                (stint_began, left_then) = (Instant::now(), left);
+                self.replacement = self.better_than(holder, left).await;
+                if self.replacement.is_some() {
+                    break;
+                }
+            }
+            left -= 1;
             let Some(frame) = self.next_frame(holder, &mut stream).await else { break };
             if frame != LACKING {
                 (intake, is_true) = intake.write(segment, frame).await?;
@@ -126,6 +139,17 @@ impl<'a> Sources<'a> {
             self.fallbacks.push_back(holder);
         }
         Ok((if has_sent { intake.review().await? } else { intake }, Some(stream)))
+    }
+
+    /// Who should take over from `holder` for so many segments: one who has been quicker, or is untried.
+    async fn better_than(&mut self, holder: Key, segments: u32) -> Option<Key> {
+        if let Some(quicker) = self.paces.quicker(holder, self.fallbacks.iter().copied()) {
+            self.fallbacks.retain(|&other| other != quicker);
+            return Some(quicker);
+        } else if !self.paces.is_worth_a_trial(holder, segments) {
+            return None;
+        }
+        timeout(limits::HOLDER_BATCH_PAUSE, self.search.next_or_newcomer()).await.ok()?
     }
 
     /// A holder's next frame, unless the stream ends, or is so slow that another holder takes over.

@@ -8,6 +8,7 @@ mod freeing;
 mod holders;
 mod intake;
 mod keeping;
+mod paces;
 mod search;
 mod serving;
 mod state;

@@ -33,6 +33,7 @@ pub(super) struct Search {
     blob: BlobId,
     questions: JoinSet<Option<Key>>,
     unasked: Vec<Key>,
+    found: Vec<Key>,
     next_batch: Instant,
 }
 
@@ -45,6 +46,7 @@ impl Search {
             blob,
             questions: JoinSet::new(),
             unasked: Vec::new(),
+            found: Vec::new(),
             next_batch: Instant::now() + limits::HOLDER_BATCH_PAUSE,
         };
         let first;
@@ -67,6 +69,7 @@ impl Search {
                 biased;
                 Some(answer) = self.questions.join_next() => {
                     if let Ok(Some(holder)) = answer {
+                        self.found.push(holder);
                         return Some(holder);
                     }
                 }
@@ -78,6 +81,18 @@ impl Search {
                 else => return None,
             }
         }
+    }
+
+    /// As [`Search::next`], but once all have answered it asks the connected members again. One may have
+    /// come online since, or have fetched it.
+    pub async fn next_or_newcomer(&mut self) -> Option<Key> {
+        if let Some(holder) = self.next().await {
+            return Some(holder);
+        }
+        let (mut connected, _) = self.peer.colleagues_at_hand(self.dossier, &[]);
+        connected.retain(|key| !self.found.contains(key));
+        connected.into_iter().for_each(|key| self.ask(key));
+        self.next().await
     }
 
     fn ask(&mut self, key: Key) {
