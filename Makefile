@@ -109,7 +109,7 @@ lint-docs: editor
 	RUSTDOCFLAGS="-D warnings" cargo doc --workspace --no-deps --locked --keep-going
 
 # Plays the stories of bugs. Each must hold, or fail for its own reason if its bug is open.
-.PHONY: stories known-bug-crowd known-bug-floods known-bug-laptop known-bug-overload
+.PHONY: stories known-bug-crowd known-bug-floods story-laptop known-bug-overload
 stories: build
 	testing/stories/run
 
@@ -119,8 +119,8 @@ known-bug-crowd: build
 known-bug-floods: build
 	testing/stories/run stops/floods_delay_agreement_on_a_removal; test $$? = 1
 
-known-bug-laptop: build
-	testing/stories/run stops/whole_laptop_returns_slowly_through_a_hub; test $$? = 1
+story-laptop: build
+	testing/stories/run stops/whole_laptop_returns_slowly_through_a_hub
 
 known-bug-overload: build
 	testing/stories/run stops/overloaded_peers_miss_ten_seconds; test $$? = 1

@@ -1,12 +1,10 @@
 """A laptop that is days behind on 24 dossiers, and reaches its colleagues only through a hub, takes 17.9 to 19.6 s to catch up.
 
-Cause: not traced. With colleagues who can be dialled it takes 4.3 to 6.4 s (docs/PERFORMANCE.md, "A whole laptop").
-Fix: not known. The 9.4 MB that cross the hotel's line would fill it for about nine seconds, so start with those.
+Cause: requests to a hub take turns, and each dossier with a removal waited twice for all the others' before it met a colleague.
+Fix: those requests go first.
 Needs: root, eight quiet cores, several minutes
 
-Fails with: to catch up
-Known issue: Load
-Played by: `make known-bug-laptop`, since it needs a quiet machine for minutes.
+Played by: `make story-laptop`, since it needs a quiet machine for minutes.
 """
 from office import *
 

@@ -40,6 +40,8 @@ pub enum MailError {
 pub(super) struct Client {
     /// Requests take turns, as the hub answers one caller's in order.
     idle: Mutex<Option<Connection>>,
+    /// Held by the one request among those that nobody [waits for](Route::ask) whose turn is next.
+    pub unhurried: Mutex<()>,
     /// When the latest dial that succeeded began, and the alarms that the hub answered it with.
     greeting: watch::Sender<Option<(Instant, Option<Alarms>)>>,
     /// Told when alarms have come.
@@ -78,8 +80,8 @@ impl SignsOfLife {
 
 impl Client {
     pub fn new(heard: Arc<Notify>) -> Self {
-        let (greeting, motion, signs) = Default::default();
-        Self { idle: Mutex::default(), greeting, heard, motion, signs }
+        let (unhurried, greeting, motion, signs) = Default::default();
+        Self { idle: Mutex::default(), unhurried, greeting, heard, motion, signs }
     }
 
     /// Whether the hub has sent anything from `since` on, and since it was last dialled.

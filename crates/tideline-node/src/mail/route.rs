@@ -12,7 +12,7 @@ use tideline_mailbox::{
     limits::VISIT_BELIEVED_S,
     wire::{Alarm, Refusal},
 };
-use tideline_net::Hub;
+use tideline_net::{Endpoint, Hub};
 use tokio::sync::{Mutex, Notify, watch};
 
 use super::{
@@ -140,6 +140,19 @@ impl Route {
         };
         self.progress.send_modify(|progress| progress.alarm = alarm);
         bookmark
+    }
+
+    /// Makes a request. One that leaves a removal, or reads a mailbox whose word is awaited, goes ahead of
+    /// other dossiers' requests. Each of those takes a round trip, and a laptop that returns has dozens.
+    pub async fn ask(&self, endpoint: &Endpoint, request: &Request) -> Result<Reply, MailError> {
+        let is_removal = matches!(request, Request::Exchange { is_urgent: true, .. });
+        let mut progress = self.progress.subscribe();
+        let _turn = tokio::select! {
+            biased;
+            _ = progress.wait_for(|it| is_removal || it.awaited > it.heard) => None,
+            turn = self.client.unhurried.lock() => Some(turn),
+        };
+        self.client.ask(endpoint, &self.hub, request).await
     }
 
     /// Asks for a visit at once.

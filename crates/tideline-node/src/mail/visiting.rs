@@ -219,13 +219,13 @@ impl Trip<'_> {
 
     /// Says whether a closed dossier can stay closed, because neither side has news.
     async fn peek(&self, bookmark: Option<Bookmark>) -> Result<bool, MailError> {
-        let Route { dossier, hub, client, .. } = self.route;
+        let dossier = &self.route.dossier;
         let summary = self.peer.state().dossiers.get(dossier).and_then(Slot::dormant);
         let request = summary.and_then(|summary| {
             bookmark.as_ref()?.peek(*dossier, summary.hello.digest?, unix_seconds())
         });
         let Some((request, bookmark)) = request.zip(bookmark) else { return Ok(false) };
-        Ok(bookmark.is_quiet(&client.ask(self.endpoint, hub, &request).await?))
+        Ok(bookmark.is_quiet(&self.route.ask(self.endpoint, &request).await?))
     }
 
     async fn converse(
@@ -282,7 +282,7 @@ impl Trip<'_> {
             }
             let (request, opened);
             (sealer, request) = aside(sealer, |it| it.seal(draft, &rand::random())).await?;
-            let answer = self.route.client.ask(self.endpoint, &self.route.hub, &request).await?;
+            let answer = self.route.ask(self.endpoint, &request).await?;
             (sealer, opened) = aside(sealer, |it| it.open(answer)).await?;
             reply = Some(opened);
         }
