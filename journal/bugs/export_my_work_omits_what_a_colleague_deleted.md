@@ -1,0 +1,9 @@
+# Export my work omits what a colleague deleted
+
+**Found by** an independent test of the clients.
+
+**How it shows.** Ann deletes Ben's sentence, and then removes him. His "Export my work" lacks the sentence, and does not say so.
+
+**Cause.** tideline editor/own_work.rs reads only the characters that still show.
+
+**Open.** The story `wrong/export_my_work_omits_what_a_colleague_deleted` shows it.

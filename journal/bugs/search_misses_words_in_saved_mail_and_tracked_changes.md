@@ -1,0 +1,9 @@
+# Search misses words in saved mail and tracked changes
+
+**Found by** an independent test of the clients.
+
+**How it shows.** Search misses words, and names no file: in an e-mail that Notepad saved with a byte order mark or that Apple Mail stored, in a phrase that runs over two quoted lines of a reply, and in a figure of which a tracked change replaced one digit.
+
+**Cause.** web/src/exhibits/reading.ts `isMail` wants a field first, so the first two are searched undecoded. parser.ts keeps each line's ">", and reads a deletion apart from the words around it.
+
+**Open.** The story `wrong/search_misses_words_in_saved_mail_and_tracked_changes` shows it.
