@@ -125,5 +125,6 @@ impl OpenDossier {
 
     fn is_missing(&self, name: &Name) -> bool {
         self.dossier().graph().longest_log_like(name) <= name.seq
+            && !self.replica.manifest().reaches(name)
     }
 }

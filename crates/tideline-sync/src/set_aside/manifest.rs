@@ -124,6 +124,11 @@ impl Manifest {
         graph.locate(name).is_none() && self.absent(graph).any(|it| it.is_in_log_of(name))
     }
 
+    /// Whether this work goes as far along an operation's log as that operation.
+    pub fn reaches(&self, name: &Name) -> bool {
+        self.parts.iter().any(|it| it.is_in_log_of(name) && it.tip.seq >= name.seq)
+    }
+
     /// Forgets what `graph` lacks though all the packs have been added to it, since that is lost.
     pub fn forget_absent(&mut self, graph: &Graph) {
         self.parts.retain(|part| graph.locate(&part.tip).is_some());
