@@ -2,8 +2,10 @@
 
 **Found by** an independent test of the clients.
 
-**How it shows.** Ann deletes Ben's sentence, and then removes him. His "Export my work" lacks the sentence, and does not say so.
+**How it showed.** Ann deletes Ben's sentence, and then removes him. His "Export my work" lacks the sentence, and does not say so.
 
 **Cause.** tideline editor/own_work.rs reads only the characters that still show.
 
-**Open.** The story `wrong/export_my_work_omits_what_a_colleague_deleted` shows it.
+**Fix.** It also gives the characters that only others have deleted.
+
+**Test.** The story `wrong/export_my_work_omits_what_a_colleague_deleted`, which failed before.

@@ -3,8 +3,6 @@
 // Promises: 1, 48.
 // Right result: the table goes below the picture.
 // Cause: web/src/editor/tables.ts `insertTable` takes over any empty line, also a picture's or a footnote's.
-// Fails with: the picture has gone
-// Known issue: Pictures
 import { desk, verdict, FAULT } from "../lib/desk.mjs";
 import { addPicture, choose, hasPicture, textOf, until } from "../lib/albums.mjs";
 verdict(await desk(async (ann) => {

@@ -3,8 +3,6 @@
 // Promise: 66 (the guide: "Export my work gives you all that you wrote").
 // Right result: the file has it.
 // Cause: tideline editor/own_work.rs reads only the characters that still show.
-// Fails with: his sentence is not in the file
-// Known issue: Notices
 import { readFileSync } from "node:fs";
 import { desk, verdict, FAULT } from "../lib/desk.mjs";
 import { colleague, replace } from "../lib/albums.mjs";

@@ -3,8 +3,6 @@
 // Promises: 34, 59 (paper warns of collisions).
 // Right result: both warn.
 // Cause: web/src/screens/History.tsx `printable` gives no collisions.
-// Fails with: the page has no warning
-// Known issue: Marks
 import { desk, verdict, FAULT } from "../lib/desk.mjs";
 import { colleague, replace } from "../lib/albums.mjs";
 import { print, wordsOn } from "../lib/papers.mjs";

@@ -3,8 +3,6 @@
 // Promises: 42, 48.
 // Right result: the picture goes in, or she is told that it did not.
 // Cause: web/src/editor/transfers.ts `addPictures` dispatches to a view that has been destroyed, whose writer has ended.
-// Fails with: the picture is not in the document
-// Known issue: Pictures
 import { desk, sleep, verdict, FAULT } from "../lib/desk.mjs";
 import { ask, choosePicture, hasPicture, until } from "../lib/albums.mjs";
 import { notices } from "../lib/papers.mjs";

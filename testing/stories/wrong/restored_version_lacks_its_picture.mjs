@@ -3,8 +3,6 @@
 // Promise: 63 (restoring a version makes the document read so again).
 // Right result: the restored document shows the picture.
 // Cause: tideline editor/versions.rs restores text and formats, and lists no exhibit again.
-// Fails with: the restored document reads
-// Known issue: Pictures
 import { desk, verdict, FAULT } from "../lib/desk.mjs";
 import { addPicture, ask, choose, replace } from "../lib/albums.mjs";
 verdict(await desk(async (ann) => {

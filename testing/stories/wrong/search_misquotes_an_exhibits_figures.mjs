@@ -3,8 +3,6 @@
 // Promises: 55, 56.
 // Right result: figures are quoted as the file has them.
 // Cause: web/src/exhibits/search.ts `contentsOf` shows the text in NFKC, and parser.ts `wordsOfElement` heeds neither w:vertAlign nor w:sym.
-// Fails with: is quoted as
-// Known issue: Search
 import { desk, docx, para, run, verdict, FAULT } from "../lib/desk.mjs";
 import { attach, search } from "../lib/papers.mjs";
 const RAISED = FAULT ? run("2", '<w:vertAlign w:val="superscript"/>') : "";

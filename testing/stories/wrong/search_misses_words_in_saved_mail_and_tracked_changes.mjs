@@ -3,8 +3,6 @@
 // Promises: 55, 56.
 // Right result: each is found, or its file is named.
 // Cause: web/src/exhibits/reading.ts `isMail` wants a field first, so the first two are searched undecoded. parser.ts keeps each line's ">", and reads a deletion apart from the words around it.
-// Fails with: is not found in
-// Known issue: Search
 import { desk, docx, para, run, verdict, FAULT } from "../lib/desk.mjs";
 import { attach, search } from "../lib/papers.mjs";
 const mail = (words) => `From: a@example.org\r\nMIME-Version: 1.0\r\nContent-Type: text/plain; charset=utf-8\r\nContent-Transfer-Encoding: base64\r\n\r\n${btoa(words)}\r\n`;

@@ -3,8 +3,6 @@
 // Promises: 47, 55.
 // Right result: the quotation shows the striking.
 // Cause: tideline editor/search.rs `Hit` has no struck parts, and web/src/exhibits/parser.ts reads no w:strike.
-// Fails with: results show the struck word as live
-// Known issue: Search
 import { desk, docx, para, run, verdict, FAULT } from "../lib/desk.mjs";
 import { attach, search } from "../lib/papers.mjs";
 import { sheet } from "../lib/sheets.mjs";

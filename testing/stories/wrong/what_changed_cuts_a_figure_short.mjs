@@ -3,8 +3,6 @@
 // Promises: 54 (whole words), 63.
 // Right result: the figure is whole, or left out.
 // Cause: tideline editor/comparison.rs `add` and `bridge` cut at CONTEXT_CHARS, and web/src/screens/Hunks.tsx shows that as it comes.
-// Fails with: the passage ends
-// Known issue: Compare and What changed
 import { desk, verdict, FAULT } from "../lib/desk.mjs";
 import { colleague, markRead, replace } from "../lib/albums.mjs";
 const TERMS = FAULT ? ", on the first day of each period, to the account which the landlord has named to him in writing" : "";

@@ -3,8 +3,6 @@
 // Promises: 54, 63.
 // Right result: it says that a picture has gone.
 // Cause: tideline editor/comparison.rs gives a deleted run its striking, but not its paragraph's style.
-// Fails with: no word of the picture
-// Known issue: Compare and What changed
 import { desk, verdict, FAULT } from "../lib/desk.mjs";
 import { addPicture, colleague, hasPicture, markRead, replace } from "../lib/albums.mjs";
 verdict(await desk(async (ann) => {

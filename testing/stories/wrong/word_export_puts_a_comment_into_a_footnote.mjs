@@ -3,8 +3,6 @@
 // Promises: 52, 59.
 // Right result: the comment is on its clause.
 // Cause: web/src/export/docx-comments.ts ends a comment that takes in a line's ending on the next line, which is in another part of the file.
-// Fails with: the comment is in the footnote
-// Known issue: Word
 import { desk, verdict, FAULT } from "../lib/desk.mjs";
 import { sheet } from "../lib/sheets.mjs";
 verdict(await desk(async (ann) => {

@@ -33,6 +33,11 @@ export function command(plan: (state: EditorState) => TransactionSpec | undefine
   };
 }
 
+/** Whether a table can take a line's place, and nothing is lost. */
+export function isVacant(state: EditorState, line: Line): boolean {
+  return !line.length && !["picture", "note"].includes(styleOf(state, line).kind);
+}
+
 export function formatting(spans: Span[]): TransactionSpec {
   return { effects: wantFormats.of(spans) };
 }

@@ -3,7 +3,7 @@
 
 import type { EditorState, Line, StateCommand, TransactionSpec } from "@codemirror/state";
 import { MOST_CELLS, PLAIN, type Style } from "../format/styles";
-import { command, currentLine, formatting } from "./commands";
+import { command, currentLine, formatting, isVacant } from "./commands";
 import { styleOf, styleSpan } from "./state";
 
 const ROW: Style = { kind: "row" };
@@ -51,10 +51,10 @@ function emptyRow(cells: number): string {
   return "\t".repeat(cells - 1);
 }
 
-/** Puts a table after the current paragraph, or in its place if it is empty. */
+/** Puts a table after the current paragraph, or in its place if it is vacant. */
 export const insertTable = command((state) => {
   const [line, row] = [currentLine(state), emptyRow(NEW_TABLE.cells)];
-  const opening = line.length ? "\n" : "";
+  const opening = isVacant(state, line) ? "" : "\n";
   const starts = Array.from(
     { length: NEW_TABLE.rows + 1 },
     (_, index) => line.to + opening.length + index * (row.length + 1),
@@ -79,7 +79,7 @@ export const addRow = inTable((_state, place) => rowBelow(place));
 export const deleteRow = inTable(({ doc }, { line }) => {
   if (line.number > 1) return { changes: { from: line.from - 1, to: line.to } };
   const changes = { from: 0, to: Math.min(doc.length, line.to + 1) };
-  return changes.to < doc.length ? { changes } : { changes, ...formatting([styleSpan(0, PLAIN)]) };
+  return doc.lines > 1 ? { changes } : { changes, ...formatting([styleSpan(0, PLAIN)]) };
 });
 
 /** Every row of the table that a line is in. */

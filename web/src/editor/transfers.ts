@@ -186,7 +186,16 @@ export async function addPictures(view: EditorView, dossier: Dossier, files: Fil
         dossier,
         "Nothing was pasted or added. The text can hold only words and pictures. Other files belong in Exhibits.",
       );
-    for (const file of files) insertPicture(await attachPicture(dossier, file))(view);
+    let areAllIn = true;
+    for (const file of files) {
+      const exhibit = await attachPicture(dossier, file);
+      areAllIn &&= view.dom.isConnected && insertPicture(exhibit)(view);
+    }
+    if (!areAllIn)
+      return tell(
+        dossier,
+        "A picture was not put in the text, since its document was closed or locked first. It is under Exhibits. Open the document, and insert it again.",
+      );
     tell(
       dossier,
       "Pictures are also kept under Exhibits, unaltered. A photograph may record where it was taken.",
@@ -236,6 +245,8 @@ async function insertFiles(
   }
   const read = await readDocuments(dossier, files, false);
   if (view.state.readOnly) return tell(dossier, refusal);
+  if (!view.dom.isConnected)
+    return tell(dossier, "Nothing was dropped, since its document was closed first.");
   let [start, spans] = [0, [] as Span[]];
   for (const file of read)
     [start, spans] = [start + file.text.length + 1, spans.concat(shiftSpans(file.spans, start))];

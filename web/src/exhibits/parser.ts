@@ -3,18 +3,17 @@
 
 import { Parser } from "htmlparser2";
 import PostalMime, { decodeWords } from "postal-mime";
-import { Part } from "../import/docx-package";
-import { type Element, parseXml } from "../import/docx-xml";
 import { DAMAGED, MISREAD, withinLimits } from "./limits";
+import { readWord } from "./word-text";
 
 const MOST_ATTACHMENTS = 100;
-/** What has words that are not read. */
-const EMBEDDED = ["a:blip", "v:imagedata", "w:object", "w:altChunk", "c:chart", "dgm:relIds"];
 /** The fields of an e-mail that are read apart, or are only for programs. */
 const USUAL_FIELD =
   /^(from|to|b?cc|subject|references|in-reply-to|return-path|received|(received|content|mime|message|dkim|arc|authentication|x)-[\w-]*)$/;
 /** The place before each message of a mailbox but the first. */
 const NEXT_MESSAGE = /(?<=\n)(?=From \S+ .*\d\d:\d\d.*\r?\n[\w-]+:)/;
+/** A reply has these before every line that it quotes, where they would part a phrase. */
+const REPEATED_QUOTING = /(?<=^>.*[^>\s] *\r?\n)(> ?)+/gm;
 /** A saved page may have comments or a declaration before its first tag. */
 const PREAMBLE = /\s*(<!--.*?-->|<\?xml.*?>)/gsy;
 const PAGE = /^\s*<(!doctype html|html|head|body|meta|title|div|p|table|h1)[\s>]/i;
@@ -46,56 +45,10 @@ async function parse(job: Job): Promise<Parsed> {
 }
 
 function paragraphsOf(text: string): string[] {
-  return text.split(/\n[ \t\r]*\n/).filter((it) => it.trim());
-}
-
-/** Unlike an import, this takes in headers, comments and what tracked changes have deleted. */
-async function readWord(file: Blob): Promise<Parsed> {
-  const main = Part.main(new Uint8Array(await file.arrayBuffer()));
-  if (main.root.name !== "w:document")
-    return {
-      parts: [],
-      gap: "is a spreadsheet, a presentation or another zipped file that is not read",
-    };
-  const margins = main.root.find("w:headerReference", "w:footerReference");
-  const targets = margins.flatMap(({ attributes }) => main.target(attributes["r:id"]) ?? []);
-  const roots = [
-    main.root,
-    ...["footnotes", "endnotes", "comments"].map((role) => main.related(role).root),
-    ...[...new Set(targets.flatMap((target) => main.file(target) ?? []))].map(parseXml),
-  ];
-  const deletions = roots.flatMap((root) => root.find("w:del"));
-  const parts = [
-    ...roots.flatMap((root) => paragraphsOf(wordsOfElement(root))),
-    ...roots
-      .flatMap((root) => root.find("w:p"))
-      .map(guidesOf)
-      .filter(Boolean),
-    ...deletions.map((it) =>
-      it
-        .find("w:delText")
-        .map(({ text }) => text)
-        .join(""),
-    ),
-  ];
-  const hasOthers = roots.some((root) => root.find(...EMBEDDED).length > 0);
-  return { parts, gap: hasOthers ? "has pictures, charts or other files in it" : undefined };
-}
-
-/** The guides to pronunciation that stand above a paragraph's letters. */
-function guidesOf(paragraph: Element): string {
-  return paragraph
-    .find("w:rt")
-    .flatMap(({ children }) => children.map(wordsOfElement))
-    .join("");
-}
-
-function wordsOfElement({ name, text, children }: Element): string {
-  if (["w:t", "m:t", "a:t"].includes(name)) return text;
-  if (name === "w:rt") return "";
-  if (["w:tab", "w:ptab", "w:br", "w:cr"].includes(name)) return " ";
-  if (name === "w:noBreakHyphen") return "-";
-  return children.map(wordsOfElement).join("") + (name === "w:p" ? "\n\n" : "");
+  return text
+    .replace(REPEATED_QUOTING, "")
+    .split(/\n[ \t\r]*\n/)
+    .filter((it) => it.trim());
 }
 
 async function readMailbox(file: Blob): Promise<Parsed> {

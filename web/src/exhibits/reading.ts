@@ -20,6 +20,8 @@ import { startWorker } from "./workers";
 /** How many e-mails deep an attachment is still read. */
 const DEEPEST = 3;
 const HEAD_BYTES = 64 << 10;
+/** A saved e-mail may begin with a byte order mark, blank lines, or the length that Apple Mail notes. */
+const BEFORE_MAIL = /^(\xef\xbb\xbf)?\s*(\d+ *\r?\n)?/;
 /** How the files of Office 97 to 2003 and of Outlook begin, and any that Office has locked. */
 const COMPOUND_FILE = [0xd0, 0xcf, 0x11, 0xe0].join();
 /** What a PDF gives for letters whose font does not say which they are. One alone may be a bullet. */
@@ -53,7 +55,8 @@ export async function read(
       parts: [],
       gap: "is in a format of Office that is not read, such as .doc or .msg, or is locked",
     };
-  if (isMail(head) && depth < DEEPEST) return readMail(file, depth, deadline);
+  const mail = await mailIn(file);
+  if (mail && depth < DEEPEST) return readMail(mail, depth, deadline);
   if (file.size > TEXT_BYTES) return { parts: [], gap: tooLarge(TEXT_BYTES) };
   const decoded = await post("decode", file).catch((problem) => {
     if (!(problem instanceof Problem && problem.kind === "invalid")) throw problem;
@@ -67,7 +70,7 @@ export async function read(
     { text: decoded.text },
     deadline,
   );
-  return { parts, gap: isMail(head) ? "has an e-mail that is nested too deeply" : gap };
+  return { parts, gap: mail ? "has an e-mail that is nested too deeply" : gap };
 }
 
 /** What some work gives, or `late` if it is. */
@@ -127,6 +130,14 @@ async function gapIn(pdf: Pdf, file: Blob, pages: string[]): Promise<string | un
       return "has pictures, and too many pages to check for scans";
     if (await pdf.mayBeScan(number)) return "has large pictures, which may be scans";
   }
+}
+
+/** The e-mail that a file holds, if it does. */
+async function mailIn(file: Blob): Promise<Blob | undefined> {
+  // This has one character for each byte.
+  const head = new TextDecoder("latin1").decode(await file.slice(0, HEAD_BYTES).arrayBuffer());
+  const { length } = BEFORE_MAIL.exec(head)![0];
+  return isMail(head.slice(length)) ? file.slice(length) : undefined;
 }
 
 function isMail(head: string): boolean {

@@ -16,10 +16,12 @@ const CONTEXT_CHARS = 70;
 const REFRESH_MS = 1000;
 /** A figure, or a letter of a script that puts spaces between its words and breaks lines only there. */
 const PARTED = String.raw`[[\p{L}\p{N}]--[\p{scx=Han}\p{scx=Hira}\p{scx=Kana}\p{sc=Hang}\p{sc=Thai}\p{sc=Lao}\p{sc=Khmer}]]`;
+/** All but fractions and what is raised or lowered, whose plain forms would read as another figure. */
+const LEVEL_TEXT = /[^\p{No}\u2070-\u209f]+/gu;
 /** A longer phrase is looked for only as it is spaced. */
 const LOOSE_CHARS = 500;
 
-/** The words of a page or a paragraph, on one line. Folding seldom moves a letter far from its place. */
+/** The words of a page or a paragraph, on one line. */
 type Line = { text: string; folded: string };
 type Contents = Omit<Reading, "parts"> & { lines: Line[] };
 
@@ -70,7 +72,12 @@ async function contentsOf(dossier: Dossier, { id, bytes }: Exhibit): Promise<Con
     failed.add(id);
     return { parts: [], gap: "could not be read" };
   });
-  const texts = parts.map((it) => it.normalize("NFKC").replace(/\s+/g, " ").trim());
+  const texts = parts.map((it) =>
+    it
+      .replace(LEVEL_TEXT, (text) => text.normalize("NFKC"))
+      .replace(/\s+/g, " ")
+      .trim(),
+  );
   return { ...rest, lines: texts.map((text) => ({ text, folded: fold(text) })) };
 }
 
@@ -79,6 +86,18 @@ function gapIn(exhibit: Exhibit): Gap[] {
   const reason = found ? found.gap : "is not on this laptop";
   const isPdf = found ? !!found.isPdf : /\.pdf( \(\d+\))?$/i.test(exhibit.name);
   return reason ? [{ exhibit, isPdf, reason }] : [];
+}
+
+/** The place in a line's text that corresponds to one among its folded letters. */
+function unfolded({ text, folded }: Line, at: number): number {
+  if (text.length === folded.length) return at;
+  let [low, high] = [0, text.length];
+  while (low < high) {
+    const middle = (low + high) >> 1;
+    if (fold(text.slice(0, middle)).length < at) low = middle + 1;
+    else high = middle;
+  }
+  return low;
 }
 
 /** Where some words begin on a page. They may run on to the next, or have been hyphenated at a line's end. */
@@ -129,8 +148,8 @@ function hitsIn(exhibit: Exhibit, terms: string[]): Hit[] {
     const { wanted, places } = together.places[nth] >= 0 ? together : rarest;
     if (places[nth] < 0 || !(isDispersed || hasEvery(nth))) return [];
     const [from, to] = [
-      Math.max(0, places[nth] - CONTEXT_CHARS),
-      places[nth] + wanted.length + CONTEXT_CHARS,
+      Math.max(0, unfolded(lines[nth], places[nth]) - CONTEXT_CHARS),
+      unfolded(lines[nth], places[nth] + wanted.length) + CONTEXT_CHARS,
     ];
     const start = from ? fromWholeWord(text.slice(from, to)) : text.slice(0, to);
     const passage = to < text.length ? toWholeWord(start) : start;

@@ -22,6 +22,16 @@ export function withComments(text: Text, paragraphs: Paragraph[], threads: Threa
     const paragraph = marked[number - 1];
     paragraph.runs = withRun(paragraph.runs, at - from, { text: "", emphases: [], comment });
   };
+  // The body and each footnote are apart in the file, and a comment must end where it starts.
+  const partAt = (at: number) => {
+    const { style } = marked[text.lineAt(at).number - 1];
+    return style.kind === "note" ? JSON.stringify(style) : "";
+  };
+  const endInSamePart = (from: number, end: number) => {
+    let to = end;
+    while (partAt(to) !== partAt(from)) to = text.lineAt(to).from - 1;
+    return to;
+  };
   const firstShown = text.line(
     Math.max(
       0,
@@ -34,7 +44,8 @@ export function withComments(text: Text, paragraphs: Paragraph[], threads: Threa
     const isLeftOut = isStrayNote(marked[text.lineAt(start).number - 1]);
     const from = isLeftOut ? firstShown : start;
     const isQuoted = !!quote && !isLeftOut && text.sliceString(from, from + quote.length) === quote;
-    const to = isQuoted ? toUnits(text, at + [...quote].length + (unquoted ?? 0)) : from;
+    const end = isQuoted ? toUnits(text, at + [...quote].length + (unquoted ?? 0)) : from;
+    const to = endInSamePart(from, end);
     const caveat = isQuoted
       ? []
       : [quote ? `[This comment is on other words: “${quote}”]` : ORPHANED];

@@ -12,8 +12,11 @@ const ORDINAL_ENDING = /^\s*(st|nd|rd|th|e|er|re|ème)\s*$/i;
 /** The characters for some raised or lowered text. The builder is told if some have none. */
 export function inScript(text: string, script: Script | undefined, builder: Builder): string {
   if (!script) return text;
-  const shifted = text.replace(/./g, (char) => SHIFTED[script][LEVEL.indexOf(char)] ?? char);
   if (/[\p{L}.,/]/u.test(text) && !ORDINAL_ENDING.test(text))
     builder.omit(script === "sup" ? "the raising of some text" : "the lowering of some text");
-  return shifted;
+  return shiftedDigits(text, script);
+}
+
+export function shiftedDigits(text: string, script: Script | undefined): string {
+  return script ? text.replace(/./g, (char) => SHIFTED[script][LEVEL.indexOf(char)] ?? char) : text;
 }

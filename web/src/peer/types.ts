@@ -2593,6 +2593,8 @@ export interface components {
             name: string;
             /** @description Whether this is the last that is listed, and there are more for a higher limit to find. */
             precedes_unlisted: boolean;
+            /** @description Where each struck part starts and ends, counted from the start of `before`. */
+            struck?: number[][];
             text: string;
         };
         /** @description One of a dossier's hubs. */
@@ -3483,6 +3485,10 @@ export interface components {
             fate: components["schemas"]["Fate"];
             /** @description Whether both versions hold the edit that wrote or deleted it, and one of them excludes that. */
             follows_exclusion: boolean;
+            /** @description Whether it begins or ends its hunk in the middle of a line. */
+            is_cut?: boolean;
+            /** @description The name of the picture that it stands for, in which case it has no text. */
+            picture?: string | null;
             /** @description Where each struck part of it starts and ends, in its own version or else in the second. */
             struck?: number[][];
             text: string;

@@ -15,7 +15,7 @@ import { Failure } from "../parts/Form";
 import { type Answer, useAnswer } from "../parts/hooks";
 import { Menu } from "../parts/Menu";
 import type { Dossier } from "../peer/dossier";
-import type { Comparison, Position, Version } from "../peer/types";
+import type { Collisions, Comparison, Position, Version } from "../peer/types";
 import { difference, textOf } from "../text/units";
 import { claimedTime, count, nameOf } from "../words";
 import { Evidence } from "./Evidence";
@@ -175,7 +175,13 @@ function Versions({ dossier, document: opened, latest }: Of & { latest: Position
         />
       </div>
       {earlier === null ? (
-        <Past dossier={dossier} answer={answer} name={name} open={setDocument} />
+        <Past
+          dossier={dossier}
+          document={document}
+          answer={answer}
+          name={name}
+          open={setDocument}
+        />
       ) : (
         <Changes dossier={dossier} answer={answer} />
       )}
@@ -187,14 +193,24 @@ interface Showing extends Within {
   answer: Answer<Shown>;
 }
 
-interface ShowingPast extends Showing {
+interface ShowingPast extends Showing, Of {
   /** What the document is called now. */
   name?: string;
   /** Turns to another document of the same version. */
   open(document: string): void;
 }
 
-function Past({ dossier, answer, name, open }: ShowingPast) {
+/** Those of a document's collisions that one of its versions has too. */
+function thoseIn(text: string, collisions: Collisions): Collisions {
+  const listed = collisions.listed.filter((it) => text.includes(it.text));
+  return {
+    ...collisions,
+    listed,
+    total: collisions.total - collisions.listed.length + listed.length,
+  };
+}
+
+function Past({ dossier, document, answer, name, open }: ShowingPast) {
   const [{ failure, isStale }, value] = [answer, answer.value?.past];
   const [sheet, view] = [useRef<HTMLDivElement>(null), useRef<EditorView>(null)];
   useLayoutEffect(() => {
@@ -215,12 +231,14 @@ function Past({ dossier, answer, name, open }: ShowingPast) {
     const effects = showFormatting.of(toFormatting(text, value.formats));
     view.current!.dispatch({ changes: difference(state.doc, text), effects });
   }, [value]);
+  const unsettled = useAnswer(() => dossier.get("collisions", { document }), [document]).value;
   function printable() {
     const { state } = view.current!;
     const paragraphs = paragraphsOf(state.doc, formattingOf(state));
-    return { paragraphs, pictures: state.facet(pictureSource) };
+    const collisions = unsettled && thoseIn(state.doc.toString(), unsettled);
+    return { paragraphs, collisions, pictures: state.facet(pictureSource) };
   }
-  useLayoutEffect(() => offerToPrint(printable), []);
+  useLayoutEffect(() => offerToPrint(printable), [unsettled]);
   return (
     <>
       <Failure message={failure} />

@@ -1,8 +1,8 @@
 // The differences between two versions of a document, each with some text around it.
 
-import type { ComponentChild } from "preact";
 import { itemLabel } from "../format/numbering";
 import { exhibitAt, parseStyle, type Style } from "../format/styles";
+import { withStriking } from "../parts/striking";
 import type { Comparison, Reformatted, Run } from "../peer/types";
 import { listOf, nameOf } from "../words";
 import type { Within } from "./Shell";
@@ -16,9 +16,11 @@ export function Hunks({
     <>
       {hunks.map((hunk) => (
         <blockquote class="excerpt" dir="auto">
+          {hunk[0]?.is_cut && "…"}
           {hunk.map((run) => (
             <Change dossier={dossier} run={run} isBackward={isBackward} />
           ))}
+          {hunk.length > 1 && hunk.at(-1)!.is_cut && "…"}
         </blockquote>
       ))}
       {reformatted.map((change) => (
@@ -70,18 +72,17 @@ function describeStyle(style: Style): string {
   return `${STYLES.number} at level ${depth + 1}${start ? ", which continues the numbering above" : ""}`;
 }
 
-function withStriking({ text, struck = [] }: Run): ComponentChild[] {
-  const [chars, starts] = [[...text], [0, ...struck.flat()]];
-  return starts.map((start, nth) => {
-    const part = chars.slice(start, starts[nth + 1]).join("");
-    return nth % 2 ? <s title="Struck through">{part}</s> : part;
-  });
-}
-
 /** Some text, with who is behind its being in only one of the two versions. */
 function Change({ dossier, run, isBackward }: Within & { run: Run; isBackward: boolean }) {
   const { fate, author, coauthors, deleted_by, follows_exclusion } = run;
-  const text = withStriking(run);
+  const text =
+    run.picture == null ? (
+      withStriking(run.text, run.struck)
+    ) : (
+      <i>
+        The picture “<bdi>{run.picture}</bdi>”
+      </i>
+    );
   if (fate === "same") return <>{text}</>;
   const Tag = fate === "added" ? "ins" : "del";
   // The other form of a word that was only lengthened or shortened has the credit.
@@ -98,7 +99,7 @@ function Change({ dossier, run, isBackward }: Within & { run: Run; isBackward: b
         : `deleted by ${deleters} in only one of the two`
       : `written by ${writer}`
     : deleters
-      ? `deleted by ${deleters}`
+      ? `${run.picture == null ? "deleted" : "removed"} by ${deleters}`
       : follows_exclusion
         ? `by ${writer}, excluded`
         : `written by ${writer} in only one of the two`;

@@ -188,7 +188,10 @@ async function ownWork(dossier: Dossier): Promise<string> {
   }
   for (const { id, name } of dossier.everyDocument.value) {
     sections.push([`Typed in ${name} and not saved`, Outbox.unsavedIn(id)]);
-    sections.push([`Still in ${name}`, await dossier.get("own-work/{document}", { document: id })]);
+    sections.push([
+      `Written in ${name}`,
+      await dossier.get("own-work/{document}", { document: id }),
+    ]);
   }
   const written = sections.filter(([, passages]) => passages.length);
   return written.map(([title, passages]) => `# ${title}\n\n${passages.join("\n\n")}\n`).join("\n");

@@ -7,6 +7,7 @@ import { REMARK_CHARS } from "../parts/Abridged";
 import { Failure } from "../parts/Form";
 import { useAnswer } from "../parts/hooks";
 import { Name } from "../parts/Name";
+import { withStriking } from "../parts/striking";
 import type { Hit } from "../peer/types";
 import { hasAll, termsOf } from "../text/query";
 import { count, fromWholeWord, listOf, shorten, toWholeWord } from "../words";
@@ -103,18 +104,20 @@ export function Search({ dossier }: Within) {
 }
 
 function InDocument({ dossier, hit }: Within & { hit: Hit }) {
-  const { document, name, is_deleted, is_scattered, at, before, text, after } = hit;
+  const { document, name, is_deleted, is_scattered, at, before, text, after, struck } = hit;
+  const [lead, rest] = [leadUp(before), followOn(after)];
+  const [start, length] = [before, text].map((it) => [...it].length);
   return (
-    <a href={dossier.link("write", { document, at, length: [...text].length })}>
+    <a href={dossier.link("write", { document, at, length })}>
       <small>
         <bdi>{name}</bdi>
         {is_deleted && " · deleted"}
         {is_scattered && " · the words are apart"}
       </small>
       <span dir="auto">
-        {leadUp(before)}
-        <mark>{text}</mark>
-        {followOn(after)}
+        {withStriking(lead, struck, start - [...lead].length)}
+        <mark>{withStriking(text, struck, start)}</mark>
+        {withStriking(rest, struck, start + length)}
       </span>
     </a>
   );

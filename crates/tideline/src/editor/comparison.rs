@@ -1,17 +1,21 @@
 //! How a document differs between two versions: whole words in context, each with who is behind it.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use serde::Serialize;
 use tideline_core::{
-    Attribute, Char, Deleters, Dossier, Key, Replaced, View,
+    Char, Deleters, Dossier, Key, Replaced, View,
     ranges::{covers, union},
 };
 use utoipa::ToSchema;
 
 use super::{
     chars_of,
-    formats::{LISTED_REFORMATTINGS, Reformatted, reformatted},
+    excerpts::{Striking, words_after, words_before},
+    formats::{LISTED_REFORMATTINGS, Reformatted, pictures_of, reformatted},
     redline::{self, Change},
     slice,
 };
@@ -61,6 +65,12 @@ pub struct Run {
     deleted_by: Vec<String>,
     /// Whether both versions hold the edit that wrote or deleted it, and one of them excludes that.
     follows_exclusion: bool,
+    /// Whether it begins or ends its hunk in the middle of a line.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_cut: bool,
+    /// The name of the picture that it stands for, in which case it has no text.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    picture: Option<String>,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, ToSchema)]
@@ -79,8 +89,7 @@ struct Side<'a> {
     chars: Vec<Char>,
     /// Who has deleted what in the other version.
     deleters: Deleters,
-    /// The positions that are struck through, in order.
-    struck: Vec<Range<usize>>,
+    struck: Striking,
     /// The characters of the edits that both versions hold and only one counts, in order.
     excluded: Vec<Range<Char>>,
     /// That of the words which only this version has.
@@ -123,8 +132,9 @@ impl Comparison {
             end = Some(change.new.end);
         }
         if let Some(end) = end.filter(|_| !self.is_cut_short) {
-            self.push(after.same(end..end + CONTEXT_CHARS));
+            self.push(after.context_after(end));
         }
+        self.add_removed_pictures(&before, old, root);
         let replaced = |Change { old, new }: &Change| Replaced {
             at: old.start as u32,
             deleted: old.len() as u32,
@@ -142,6 +152,29 @@ impl Comparison {
         self.is_cut_short |= self.reformatted.len() > LISTED_REFORMATTINGS;
     }
 
+    /// Names each picture that has gone, whose text may be no more than a line's ending.
+    fn add_removed_pictures(&mut self, before: &Side, old: &View, root: Char) {
+        let mut kept = BTreeMap::<_, usize>::new();
+        for (exhibit, _) in pictures_of(before.other, root) {
+            *kept.entry(exhibit).or_default() += 1;
+        }
+        let mut gone = pictures_of(old, root);
+        gone.retain(|(exhibit, _)| {
+            kept.get_mut(exhibit).filter(|left| **left > 0).map(|left| *left -= 1).is_none()
+        });
+        self.is_cut_short |= gone.len() > LISTED_RUNS;
+        for (exhibit, at) in gone.into_iter().take(LISTED_RUNS) {
+            let picture = Some(old.exhibit(exhibit).map(|it| it.name).unwrap_or_default());
+            let opening = before.run(at.saturating_sub(1)..at);
+            self.hunks.push(vec![Run {
+                text: String::new(),
+                struck: Vec::new(),
+                picture,
+                ..opening
+            }]);
+        }
+    }
+
     /// Adds the unchanged text up to `at`, starting a new hunk if there is much of it.
     fn bridge(&mut self, side: &Side, last_end: Option<usize>, at: usize) {
         if let Some(end) = last_end {
@@ -149,10 +182,10 @@ impl Comparison {
                 self.push(side.same(end..at));
                 return;
             }
-            self.push(side.same(end..end + CONTEXT_CHARS));
+            self.push(side.context_after(end));
         }
         self.hunks.push(Vec::new());
-        self.push(side.same(at.saturating_sub(CONTEXT_CHARS)..at));
+        self.push(side.context_before(at));
     }
 
     fn push(&mut self, run: Run) {
@@ -165,11 +198,6 @@ impl Comparison {
 impl<'a> Side<'a> {
     fn of(view: &View, other: &'a View<'a>, root: Char, fate: Fate) -> Self {
         let chars = view.shown_chars(root).flatten().collect();
-        let spans = view.spans(root);
-        let struck = spans.iter().filter(|it| it.0 == Attribute::STRIKE && !it.2.is_empty());
-        let struck = struck
-            .map(|(_, slots, _)| slots.start.saturating_sub(1) as usize..slots.end as usize - 1)
-            .collect();
         let differing = view.edits_that_differ(other).into_iter();
         let excluded = differing.filter(|it| view.holds(it.first()) && other.holds(it.first()));
         let excluded = union(excluded.flat_map(|it| it.chars()));
@@ -178,7 +206,7 @@ impl<'a> Side<'a> {
             text: chars_of(view, root),
             chars,
             deleters: other.deleters(),
-            struck,
+            struck: Striking::of(view, root),
             excluded,
             fate,
         }
@@ -186,20 +214,31 @@ impl<'a> Side<'a> {
 
     /// Some of its text, credited to nobody.
     fn same(&self, positions: Range<usize>) -> Run {
-        let Range { start, end } = positions;
-        let later = &self.struck[self.struck.partition_point(|it| it.end <= start)..];
-        let struck = later.iter().take_while(|it| it.start < end);
         Run {
-            text: slice(&self.text, positions),
-            struck: struck
-                .map(|it| [it.start.max(start) - start, it.end.min(end) - start])
-                .collect(),
+            text: slice(&self.text, positions.clone()),
+            struck: self.struck.within(positions),
             fate: Fate::Same,
             author: None,
             coauthors: Vec::new(),
             deleted_by: Vec::new(),
             follows_exclusion: false,
+            is_cut: false,
+            picture: None,
         }
+    }
+
+    fn context_before(&self, at: usize) -> Run {
+        let words = words_before(&self.text, at, CONTEXT_CHARS);
+        Run { is_cut: self.is_within_line(words.start), ..self.same(words) }
+    }
+
+    fn context_after(&self, at: usize) -> Run {
+        let words = words_after(&self.text, at, CONTEXT_CHARS);
+        Run { is_cut: self.is_within_line(words.end), ..self.same(words) }
+    }
+
+    fn is_within_line(&self, at: usize) -> bool {
+        at > 0 && self.text.get(at - 1..=at).is_some_and(|sides| !sides.contains(&'\n'))
     }
 
     /// Some of its words, cut wherever different people are behind them.

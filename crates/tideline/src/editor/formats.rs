@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tideline_core::{self as core, Char, Dossier, Formatting, View};
+use tideline_core::{self as core, Char, Digest, Dossier, Formatting, View};
 use utoipa::ToSchema;
 
 use super::protocol::{Reply, Step};
@@ -235,6 +235,22 @@ impl Told {
             self.guessed.push(slots);
         }
     }
+}
+
+/// The exhibit of each picture in a document, and the position at which its caption starts.
+pub(crate) fn pictures_of(view: &View, root: Char) -> Vec<(Digest, usize)> {
+    let (spans, mut pictures) = (view.spans(root), Vec::new());
+    let text = std::cell::LazyCell::new(|| super::chars_of(view, root));
+    for (attribute, slots, value) in spans.iter() {
+        if attribute == core::Attribute::PARAGRAPH
+            && let Some(Ok(exhibit)) = value.strip_prefix("picture ").map(str::parse)
+        {
+            let starts = (slots.start as usize..slots.end as usize)
+                .filter(|&at| at == 0 || text.get(at - 1) == Some(&'\n'));
+            pictures.extend(starts.map(|at| (exhibit, at)));
+        }
+    }
+    pictures
 }
 
 #[cfg(test)]

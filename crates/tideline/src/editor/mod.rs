@@ -10,6 +10,7 @@ mod comments;
 mod comparison;
 mod crossing;
 mod evidence;
+mod excerpts;
 mod filing;
 mod folding;
 mod formats;

@@ -5,7 +5,8 @@ use tideline_core::Dossier;
 use super::find_document;
 use crate::{Problem, Service, Viewed};
 
-/// The passages of a document that this person wrote and that still show, in reading order.
+/// The passages of a document that this person wrote, in reading order: those that still show, and
+/// those that only others have deleted.
 pub async fn own_work(
     service: &Service,
     dossier: &str,
@@ -15,10 +16,17 @@ pub async fn own_work(
     let read = move |dossier: &Dossier| {
         let (view, graph) = (dossier.now(), dossier.graph());
         let (mut passages, mut passage) = (Vec::new(), String::new());
-        for char in view.shown_chars(find_document(&view, &document)?.root).flatten() {
-            if graph.author(graph.origin(char).0) == me {
+        let deleters = view.deleters();
+        let is_deleted_by_others = |char| {
+            let by = Vec::from_iter(deleters.of(char));
+            !by.is_empty() && !by.contains(&me)
+        };
+        for char in view.all_chars(find_document(&view, &document)?.root).flatten() {
+            let (op, is_shown) = (graph.origin(char).0, view.shows(char));
+            if graph.author(op) == me && (is_shown || view.counts(op) && is_deleted_by_others(char))
+            {
                 passage.extend(graph.chars(char..char + 1));
-            } else if !passage.is_empty() {
+            } else if is_shown && !passage.is_empty() {
                 passages.push(std::mem::take(&mut passage));
             }
         }

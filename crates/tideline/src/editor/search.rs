@@ -1,6 +1,6 @@
 //! Finding words in all the documents of a dossier, whatever their case and accents.
 
-use std::ops::Range;
+use std::{cell::LazyCell, ops::Range};
 
 use serde::{Deserialize, Serialize};
 use tideline_core::Dossier;
@@ -8,6 +8,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::{
     chars_of,
+    excerpts::Striking,
     folding::{fold, is_optional_mark},
     slice,
 };
@@ -41,6 +42,9 @@ pub struct Hit {
     before: String,
     text: String,
     after: String,
+    /// Where each struck part starts and ends, counted from the start of `before`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    struck: Vec<[usize; 2]>,
     /// Whether the words are apart there, so that `text` is only the rarest of them.
     is_scattered: bool,
     /// Whether this is the last that is listed, and there are more for a higher limit to find.
@@ -64,6 +68,7 @@ pub async fn search(
                 break;
             }
             let text = chars_of(&view, document.root);
+            let striking = LazyCell::new(|| Striking::of(&view, document.root));
             for (kind, places) in places_in(&text, &terms).into_iter().enumerate() {
                 let hit = |Range { start, end }| Hit {
                     document: document.id.to_string(),
@@ -73,6 +78,9 @@ pub async fn search(
                     before: slice(&text, start.saturating_sub(CONTEXT_CHARS)..start),
                     text: slice(&text, start..end),
                     after: slice(&text, end..end + CONTEXT_CHARS),
+                    struck: striking.within(
+                        start.saturating_sub(CONTEXT_CHARS)..text.len().min(end + CONTEXT_CHARS),
+                    ),
                     is_scattered: kind == 1,
                     precedes_unlisted: false,
                 };

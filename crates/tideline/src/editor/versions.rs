@@ -2,19 +2,21 @@
 //!
 //! A request gives a version in any of the ways that [`crate::timeline`] lists.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use tideline_core::{
-    Author, Document, Dossier, Edit, Key, Naming, Op, Refusal, Revision, Revival, Rewrite, Setting,
-    Styling, View,
+    Author, Char, Document, Dossier, Edit, Key, Naming, Op, Refusal, Revision, Revival, Rewrite,
+    Setting, Styling, View,
     appearance::is_same_name,
     graph::{Cut, Effect, Piece},
 };
 use utoipa::ToSchema;
 
-use super::{claimed_times::ClaimedTimes, history::find_in_any};
+use super::{claimed_times::ClaimedTimes, formats::pictures_of, history::find_in_any};
 use crate::{
     Kind, Person, Problem, Service, Signed, Viewed, content::diff::changes_between, lookup,
-    service::Desk, sharing::Limit, timeline::Timeline,
+    service::Desk, sharing::Limit, taken_names::TakenNames, timeline::Timeline,
 };
 
 /// A version of the whole dossier, as the person who named it saw it.
@@ -57,7 +59,8 @@ pub enum Versioning {
 enum Plan {
     Name(Naming),
     Unname(Edit),
-    Restore(Rewrite, Revival),
+    /// With the edits that put its pictures back among the exhibits.
+    Restore(Rewrite, Revival, Vec<Edit>),
 }
 
 /// The named versions, the latest first.
@@ -109,9 +112,10 @@ impl Plan {
         match self {
             Self::Name(naming) => author.name_version(&naming).map(drop),
             Self::Unname(edit) => author.edit(&edit).map(drop),
-            Self::Restore(rewrite, revival) => {
+            Self::Restore(rewrite, revival, pictures) => {
                 author.revise(&[Revision::Rewrite(rewrite)])?;
-                author.note_revival(&revival)
+                author.note_revival(&revival)?;
+                pictures.iter().try_for_each(|edit| author.edit(edit).map(drop))
             }
         }
     }
@@ -154,16 +158,25 @@ impl Versioning {
                 let changes = changes_between(&view.text(root), &then.text(root));
                 let formats = dossier.plan_formatting(root, &changes, &then.spans(root));
                 let rewrite = dossier.plan_rewrite(root, &changes, &formats, Styling::Exact)?;
-                if rewrite.is_empty() {
+                let pictures = plan_undeleting_pictures(&then, &view, root);
+                if rewrite.is_empty() && pictures.is_empty() {
                     return Err(
                         Kind::Invalid.because("it reads so already", "choose another version")
                     );
                 }
                 let revival = dossier.plan_revival(&then, &rewrite);
-                Ok(Plan::Restore(rewrite, revival))
+                Ok(Plan::Restore(rewrite, revival, pictures))
             }
         }
     }
+}
+
+fn plan_undeleting_pictures(then: &View, now: &View, root: Char) -> Vec<Edit> {
+    let mut shown = BTreeSet::from_iter(pictures_of(then, root).into_iter().map(|it| it.0));
+    shown.retain(|&id| then.exhibit(id).is_some_and(|it| !it.is_deleted));
+    let deleted = shown.into_iter().filter_map(|id| now.exhibit(id)).filter(|it| it.is_deleted);
+    let mut names = TakenNames::of_exhibits(now);
+    deleted.flat_map(|it| now.plan_exhibit(it.attachment, &names.take(&it.name), false)).collect()
 }
 
 /// An edit whose history is the version that was `shown`. It follows its author's own edits and the

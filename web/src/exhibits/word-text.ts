@@ -1,0 +1,89 @@
+// The words of a Word file. Unlike an import, this takes in headers, comments and what tracked changes
+// have deleted.
+
+import { Part } from "../import/docx-package";
+import { type Look, scriptOf, Styles } from "../import/docx-styles";
+import { type Element, NOTHING, parseXml } from "../import/docx-xml";
+import { shiftedDigits } from "../import/scripts";
+import { inFont } from "../import/symbols";
+import type { Parsed } from "./parser";
+
+/** What has words that are not read. */
+const EMBEDDED = ["a:blip", "v:imagedata", "w:object", "w:altChunk", "c:chart", "dgm:relIds"];
+const DELETED = ["w:del", "w:moveFrom"];
+const INSERTED = ["w:ins", "w:moveTo"];
+/** It strikes through the letter before it, and a search passes over it as over an accent. */
+const STROKE = "\u0336";
+
+interface Context {
+  styles: Styles;
+  /** The tracked changes that this reading leaves out. */
+  without: string[];
+  paragraph: Element;
+  look?: Look;
+  isDeleted?: boolean;
+}
+
+export async function readWord(file: Blob): Promise<Parsed> {
+  const main = Part.main(new Uint8Array(await file.arrayBuffer()));
+  if (main.root.name !== "w:document")
+    return {
+      parts: [],
+      gap: "is a spreadsheet, a presentation or another zipped file that is not read",
+    };
+  const margins = main.root.find("w:headerReference", "w:footerReference");
+  const targets = margins.flatMap(({ attributes }) => main.target(attributes["r:id"]) ?? []);
+  const roots = [
+    main.root,
+    ...["footnotes", "endnotes", "comments"].map((role) => main.related(role).root),
+    ...[...new Set(targets.flatMap((target) => main.file(target) ?? []))].map(parseXml),
+  ];
+  const styles = new Styles(main.related("styles").root);
+  const readWithout = (without: string[]) => (element: Element) =>
+    wordsOf(element, { styles, without, paragraph: NOTHING });
+  const paragraphs = roots.flatMap((root) => root.find("w:p"));
+  const texts = [
+    ...roots.map(readWithout(DELETED)),
+    ...paragraphs.map((it) => guidesOf(it).map(readWithout(DELETED)).join("")),
+    ...paragraphs.filter((it) => it.find(...DELETED).some(hasContent)).map(readWithout(INSERTED)),
+  ];
+  const parts = texts.flatMap((it) => it.split("\n\n")).filter((it) => it.trim());
+  const hasOthers = roots.some((root) => root.find(...EMBEDDED).length > 0);
+  return { parts, gap: hasOthers ? "has pictures, charts or other files in it" : undefined };
+}
+
+function hasContent({ children }: Element): boolean {
+  return children.length > 0;
+}
+
+/** The guides to pronunciation that stand above a paragraph's letters. */
+function guidesOf(paragraph: Element): Element[] {
+  return paragraph.find("w:rt").flatMap(({ children }) => children);
+}
+
+function wordsOf(element: Element, context: Context): string {
+  const { name, text, attributes, children } = element;
+  if (["w:t", "w:delText"].includes(name)) return drawn(inFont(text, context.look?.font), context);
+  if (["m:t", "a:t"].includes(name)) return text;
+  if (name === "w:sym") {
+    const char = String.fromCharCode(parseInt(attributes["w:char"] ?? "", 16) || 0xf000);
+    return drawn(inFont(char, attributes["w:font"]), context);
+  }
+  if (name === "w:rt" || context.without.includes(name)) return "";
+  if (["w:tab", "w:ptab", "w:br", "w:cr"].includes(name)) return " ";
+  if (name === "w:noBreakHyphen") return "-";
+  const inner = contextIn(element, context);
+  return children.map((it) => wordsOf(it, inner)).join("") + (name === "w:p" ? "\n\n" : "");
+}
+
+function contextIn(element: Element, outer: Context): Context {
+  if (element.name === "w:p") return { ...outer, paragraph: element };
+  if (element.name === "w:r")
+    return { ...outer, look: outer.styles.look(element.child("w:rPr"), outer) };
+  return DELETED.includes(element.name) ? { ...outer, isDeleted: true } : outer;
+}
+
+function drawn(text: string, { look, isDeleted }: Context): string {
+  const shifted = shiftedDigits(text, look && scriptOf(look));
+  return isDeleted || look?.values.strike ? shifted.replace(/\S\p{M}*/gu, `$&${STROKE}`) : shifted;
+}
