@@ -10,6 +10,9 @@
    A phrase that changed with each passphrase would stop him, but would void the one that its owner has on paper.
 2. With the key he is the owner, so any colleague or hub sends him the later work. He needs no disk.
 
+A longer phrase, with a second secret to whose public half each new storage key is wrapped, would answer the first reason for homes that are sealed from then on. It was not built:
+it needs every file to be [encrypted afresh](../sealing.md) at each change of passphrase, and by the second reason protects only dossiers that have no colleague and no hub.
+
 Only a new key helps, and only each dossier's admins can give it the old one's place.
 
 **What changed.** `seal` says that earlier backups open later work, and to destroy them or have the key replaced.

@@ -8,6 +8,8 @@
 
 **Fix.** All three call `Replica::complete_from_source`. The source counts as one witness, and is enough if the user [chose them](../restored-homes.md).
 
+The first form also held back a home that had lost only its log, although its inventory lists every removal (`vouching::nor_does_a_home_that_has_lost_only_its_log…`).
+
 **Cost.** Such a key that joins through anyone but the ticket's maker sends nothing until it has heard a second member or a hub.
 
 **Test.** The story `access/recovered_key_that_joins_again_serves_the_removed`.

@@ -73,7 +73,7 @@ pub use notice::{NoticeBudget, SignatureCache};
 pub use preview::Preview;
 pub use progress::{LeftBehind, Obstacle, Outcome, Progress};
 pub use replica::{Event, Replica, SaveError};
-pub use rollback::OtherHomes;
+pub use rollback::EarlierCopies;
 pub use session::Opening;
 pub use sessionless::{Owed, Rejection};
 pub use soundness::Flaw;

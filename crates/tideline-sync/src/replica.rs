@@ -115,7 +115,7 @@ pub struct Replica<D> {
     /// See [`Replica::rely_on`].
     pub(crate) relied_on: BTreeSet<Key>,
     /// See [`Replica::mind`].
-    pub(crate) other_homes: Option<crate::OtherHomes>,
+    pub(crate) earlier_copies: Option<crate::EarlierCopies>,
     /// See [`Replica::sendable`].
     pub(crate) sendable: Option<Cut>,
     /// The people whom the host bars, for a removal in another dossier.
@@ -169,7 +169,7 @@ impl<D: Disk> Replica<D> {
             rollback: std::mem::take(&mut loss.lacking.rollback),
             loss,
             relied_on: BTreeSet::new(),
-            other_homes: None,
+            earlier_copies: None,
             sendable: None,
             notice_pacer: NoticePacer::default(),
             notice_share: NoticeShare::default(),

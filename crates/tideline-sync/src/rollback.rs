@@ -25,33 +25,37 @@ pub(crate) struct Rollback {
     pub heard_trustees: Option<BTreeSet<Key>>,
 }
 
-/// What a host knows of the other homes that its user's key has had.
+/// What a host knows of the copies that its user had before a first one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum OtherHomes {
-    /// Nothing. A first copy shows that there was one if the key has signed some of it.
-    Unknown,
-    /// The key was recovered, or its home is a copy.
-    Some,
+pub struct EarlierCopies {
+    /// Whether the key was recovered, or its home is a copy. Work that it has signed shows an earlier copy too.
+    pub has_had_other_home: bool,
+    /// Whether the last was in this home, whose inventory still lists its removals.
+    pub is_inventoried: bool,
 }
 
 impl<D: Disk> Replica<D> {
     /// Has a first copy count as a restored one if its owner may have lost a newer copy with another home.
-    pub fn mind(&mut self, other_homes: OtherHomes) {
-        self.other_homes = Some(other_homes);
+    pub fn mind(&mut self, earlier: EarlierCopies) {
+        self.earlier_copies = Some(earlier);
     }
 
     /// Declares the first copy complete on the word of its source: a colleague, a mailbox or a bundle. Any of
-    /// those may lack a removal that the user has known of.
+    /// those may lack a removal that the user has known of, or a vote that they have cast.
     pub fn complete_from_source(&mut self, now: Millis) {
         let (graph, me) = (self.dossier.graph(), self.owner());
         let has_signed = |log| !graph.branches_of(me, log).is_empty();
-        let has_had_copy =
-            |it| it == OtherHomes::Some || has_signed(Log::Edits) || has_signed(Log::Permissions);
-        if !self.is_complete
+        if let Some(EarlierCopies { has_had_other_home, is_inventoried }) = self.earlier_copies
+            && !self.is_complete
             && !graph.ledger().is_empty()
-            && self.other_homes.is_some_and(has_had_copy)
+            && (has_had_other_home || has_signed(Log::Edits) || has_signed(Log::Permissions))
         {
-            self.note_restored(now);
+            if is_inventoried {
+                self.complete();
+                self.note_forgotten_votes();
+            } else {
+                self.note_restored(now);
+            }
         }
         self.complete();
     }

@@ -59,3 +59,21 @@ fn a_copied_home_that_joins_waits_for_nobody_if_its_user_chose_the_source() -> R
     }
     Ok(())
 }
+
+#[test]
+fn nor_does_a_home_that_has_lost_only_its_log_and_so_knows_who_was_removed() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    colleague(&sandbox, &ann, "Cy", "editor")?;
+    let mut bob = colleague(&sandbox, &ann, "Bob", "editor")?;
+    bob.run("edit d notes --at 0 --insert 'Old. '")?;
+    ann.receive("d", &bob)?;
+    let id = ann.field("status d", "dossier")?;
+    std::fs::remove_file(bob.home().join(format!("dossiers/{id}.db")))?;
+    bob.up()?;
+    ann.sync("d", &bob)?;
+    bob.run("edit d notes --at 0 --insert 'New. '")?;
+    ann.sync("d", &bob)?;
+    assert_eq!(ann.run("cat d notes")?, "New. Old. The tide");
+    Ok(())
+}

@@ -15,7 +15,7 @@ use tideline_core::{
 };
 use tideline_store::{Durability, Provenance, Records};
 use tideline_sync::{
-    Damage, Flaw, Inventory, Loader, Millis, OtherHomes, Progress, QuotaUse, Replica,
+    Damage, EarlierCopies, Flaw, Inventory, Loader, Millis, Progress, QuotaUse, Replica,
 };
 use tokio::sync::broadcast;
 
@@ -157,8 +157,11 @@ impl OpenDossier {
         let mut replica =
             Replica::new(peer.signer().clone(), loader, LogDisk::new(log), is_complete, peer.now());
         replica.share_notice_budget(peer.0.notice_budget.clone());
-        let has_had_others = peer.home().is_recovered() || peer.home().is_copy();
-        replica.mind(if has_had_others { OtherHomes::Some } else { OtherHomes::Unknown });
+        replica.mind(EarlierCopies {
+            has_had_other_home: peer.home().is_recovered() || peer.home().is_copy(),
+            is_inventoried: is_complete && !damage_records.inventory().is_empty()
+                || earlier_inventory(&records).is_some_and(|it| !it.is_empty()),
+        });
         replica.limit_showings(super::showings::read(&records));
         // Half a copy is told of every removal before it is complete, just as an empty disk is.
         if is_complete && damage_records.may_have_lost_removals() {
@@ -754,6 +757,10 @@ impl OpenDossier {
 
 /// Whether a copy that had to begin again holds all that it did, as when its log has been put back.
 fn is_complete_again(records: &Records, dossier: &Dossier) -> bool {
-    let bytes = records.get(INCOMPLETE).ok().flatten().unwrap_or_default();
-    Inventory::decode(&mut Reader::new(&bytes)).is_ok_and(|it| it.is_held_by(dossier.graph()))
+    earlier_inventory(records).is_some_and(|it| it.is_held_by(dossier.graph()))
+}
+
+/// The inventory that a copy had when it had to begin again.
+fn earlier_inventory(records: &Records) -> Option<Inventory> {
+    Inventory::decode(&mut Reader::new(&records.get(INCOMPLETE).ok()??)).ok()
 }
