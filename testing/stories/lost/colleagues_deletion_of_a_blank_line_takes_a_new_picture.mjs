@@ -3,8 +3,6 @@
 // Promises: 1, 34, 49.
 // Right result: the picture stays, or its place is marked.
 // Cause: web/src/editor/pictures.ts `insertPicture` only styles the blank line's line feed, and no collision is found for a style whose character was deleted unseen.
-// Fails with: her picture has gone, and nothing is marked
-// Known issue: Pictures
 import { desk, verdict, FAULT } from "../lib/desk.mjs";
 import { addPicture, ask, colleague, hasPicture, replace } from "../lib/albums.mjs";
 verdict(await desk(async (ann) => {

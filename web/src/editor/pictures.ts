@@ -33,11 +33,11 @@ export const loadingPictures = ViewPlugin.define((view) => {
   };
 });
 
-/** Puts a picture after the current paragraph, or in its place if it is empty and plain. */
+/** Puts a picture on a new line after the current one. A colleague may be deleting a line that is blank. */
 export function insertPicture(exhibit: string): StateCommand {
   return command((state) => {
     const line = currentLine(state);
-    const insert = line.length || styleOf(state, line).kind !== "plain" ? "\n" : "";
+    const insert = state.doc.length || styleOf(state, line).kind !== "plain" ? "\n" : "";
     const anchor = line.to + insert.length;
     const style = styleSpan(anchor, { kind: "picture", exhibit });
     return { changes: { from: line.to, insert }, selection: { anchor }, ...formatting([style]) };
