@@ -45,7 +45,11 @@ Limits on size alone were considered for Search. They bound no parser's worst ca
 The cost fuzzer's first body for an import of a folder replaced the whole story with one letter. That is a save as large as the attack, and it left one huge collision for the stage that chooses, which then grew with
 the power 1.2 to 2 of the history, and its save by up to 4. That was not looked into. The body now adds one letter, as that of `edit` does.
 
+## The full list of permissions
+
+The cost fuzzer now also asks for that list with its limit raised, and so showed the power 1.56 again (K72). To explain each act, every revocation of its author was tried, and the strongest that dropped it was taken.
+They are now sorted once for each seat, and the first that drops it ends the search. The corpus passes, and no reason changes.
+
 ## Still open
 
-That growth of a choice, and that of the full list which the command `permissions` asks for, are a known issue with no test. The figures above are the only evidence. A story could only time them, which is
-not certain. A test in steps needs the cost fuzzer to ask a route in a second way, with the list's limit raised, and with a choice after the whole story has been replaced.
+By reading, an act that all of many revocations keep is still tried against each. That and the growth of a choice are a known issue with no test. The latter needs the cost fuzzer to make a choice after the whole story has been replaced.

@@ -162,6 +162,10 @@ pub fn requests(history: &History) -> Result<Vec<Request>> {
             let short = route.trim_start_matches("/api/dossiers/{dossier}");
             let name = format!("{} {short}", method.to_uppercase());
             let (uri, is_large_save) = (uri(route, operation, history)?, is_large_save(&name));
+            if name == "GET /permissions" {
+                let (name, uri) = (format!("{name} in full"), format!("{uri}?limit={}", u32::MAX));
+                requests.push((order, Request { name, uri, kind: Kind::Get, is_large_save }));
+            }
             requests.push((order, Request { name, uri, kind, is_large_save }));
         }
     }

@@ -1,12 +1,15 @@
 //! Why an operation counts, or does not.
 
-use std::{cmp::Reverse, mem::discriminant, sync::Arc};
+use std::{cmp::Reverse, collections::BTreeMap, mem::discriminant, sync::Arc};
 
 use super::{View, coverage::Coverage};
 use crate::{
     Key, Op, Role,
     rule::{Authority, Entry, Seat},
 };
+
+/// By the holder and the grant of each seat that has been asked about.
+pub(super) type ClosersInOrder = BTreeMap<(Key, Entry), Arc<[Entry]>>;
 
 /// The grant or revocation responsible for a verdict. Of several, the earlier listed is given.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -125,8 +128,9 @@ impl View<'_> {
         } else if !roster.stands(seat.grant) {
             Reason::GrantFell { grant }
         } else {
-            let closers = roster.closers(self.ledger(), seat);
-            let droppers = closers.filter(|&closer| seq >= coverage.kept_end(closer, branch));
+            let closers = self.closers_in_order(seat);
+            let droppers =
+                closers.iter().copied().filter(|&closer| seq >= coverage.kept_end(closer, branch));
             let reason = self.unless_dropped(grant, droppers);
             let is_concurrent = |&waived: &Entry| {
                 roster.stands(waived)
@@ -154,9 +158,9 @@ impl View<'_> {
         } else if !seat_survives {
             Reason::GrantFell { grant }
         } else {
-            let binding = roster
-                .closers(ledger, seat)
-                .filter(|&closer| is_grant || roster.outranks(closer, seat));
+            let closers = self.closers_in_order(seat);
+            let binding =
+                closers.iter().copied().filter(|&closer| is_grant || roster.outranks(closer, seat));
             self.unless_dropped(
                 grant,
                 binding.filter(|&closer| !roster.keeps(ledger, closer, entry)),
@@ -164,10 +168,23 @@ impl View<'_> {
         }
     }
 
-    fn unless_dropped(&self, grant: Op, droppers: impl Iterator<Item = Entry>) -> Reason {
-        let strongest =
-            droppers.min_by_key(|&entry| (self.roster().authority(entry), self.ledger().id(entry)));
-        strongest.map_or(Reason::Seat { grant }, |entry| Reason::NotKept {
+    /// The revocations that close a seat, the strongest first.
+    fn closers_in_order(&self, seat: &Seat) -> Arc<[Entry]> {
+        let (ledger, roster) = (self.ledger(), self.roster());
+        let sort = || {
+            let mut closers = Vec::from_iter(roster.closers(ledger, seat));
+            closers.sort_unstable_by_key(|&entry| (roster.authority(entry), ledger.id(entry)));
+            closers.into()
+        };
+        self.closers_in_order
+            .borrow_mut()
+            .entry((seat.holder, seat.grant))
+            .or_insert_with(sort)
+            .clone()
+    }
+
+    fn unless_dropped(&self, grant: Op, mut droppers: impl Iterator<Item = Entry>) -> Reason {
+        droppers.next().map_or(Reason::Seat { grant }, |entry| Reason::NotKept {
             revocation: self.graph().op_of(entry),
         })
     }

@@ -13,7 +13,7 @@ use super::{
     coverage::{Coverage, Walks, Windows},
     formatting::Formats,
     names::NameWarnings,
-    reason::SeatsInOrder,
+    reason::{ClosersInOrder, SeatsInOrder},
     settings::Settings,
 };
 use crate::{
@@ -34,6 +34,7 @@ pub struct View<'a> {
     admin_windows: Cow<'a, BTreeMap<BranchId, Windows>>,
     pub(super) walks: RefCell<Walks>,
     pub(super) seats_in_order: RefCell<BTreeMap<Key, SeatsInOrder>>,
+    pub(super) closers_in_order: RefCell<ClosersInOrder>,
     shown_in_past: OnceCell<Bits>,
     settings_in_past: OnceCell<Settings>,
     formats_in_past: OnceCell<Formats>,
@@ -52,6 +53,7 @@ impl<'a> View<'a> {
             admin_windows: Cow::Borrowed(&dossier.verdicts.admin_windows),
             walks: dossier.verdicts.walks.clone().into(),
             seats_in_order: RefCell::default(),
+            closers_in_order: RefCell::default(),
             shown_in_past: OnceCell::new(),
             settings_in_past: OnceCell::new(),
             formats_in_past: OnceCell::new(),
@@ -77,6 +79,7 @@ impl<'a> View<'a> {
             admin_windows,
             walks: walks.into(),
             seats_in_order: RefCell::default(),
+            closers_in_order: RefCell::default(),
             shown_in_past: OnceCell::new(),
             settings_in_past: OnceCell::new(),
             formats_in_past: OnceCell::new(),
