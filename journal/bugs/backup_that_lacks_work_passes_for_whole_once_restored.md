@@ -1,0 +1,9 @@
+# A backup that lacks work passes for whole once it is restored
+
+**Found by** an independent test of the operator's tools.
+
+**How it shows.** The reader awaits a report that a broken sync showed it, so its backup rightly fails `verify`. Its disk dies, and that backup is read into a home with its key. `bundle read` and `status` say nothing of the lack, and the next backup passes as "the whole history", with no report.
+
+**Cause.** tideline history/bundle.rs, `Extent::is_complete`, is true of `Behind`, and history/transfer.rs, `read_bundle`, keeps nothing of the extent.
+
+**Open.** The story `wrong/backup_that_lacks_work_passes_for_whole_once_restored` is expected to fail.
