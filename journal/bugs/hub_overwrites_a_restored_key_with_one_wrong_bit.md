@@ -6,4 +6,8 @@
 
 **Cause.** store key.rs, `read_or_create`, takes any unreadable `key` for a damaged twin of `key.copy`, however many of their bytes differ.
 
-**Open.** The story `stops/hub_overwrites_a_restored_key_with_one_wrong_bit` is expected to fail.
+**Fix.** A damaged copy is first asked which key it is by its own checksum, allowing one wrong byte in the key and eight in the checksum. If that is not the other copy's key, it is mended, and then treated as any restored key is.
+
+**Cost.** About 8,000 short hashes when a copy is damaged. A file with more damage cannot be told from a ruined twin, which must not stop a hub, and is still replaced.
+
+**Test.** The story `stops/hub_overwrites_a_restored_key_with_one_wrong_bit`.

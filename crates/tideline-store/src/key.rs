@@ -40,6 +40,7 @@ pub(crate) fn read_or_create(home: &Path, fresh: Option<Seed>) -> Result<Seed, E
         return Ok(seed);
     }
     let _turn = take_turn(home)?;
+    mend_lone_copies(home)?;
     if let [Some(restored), Some(other)] = read_copies(home)?
         && restored != other
         && !ownership::has_logs(home)
@@ -235,6 +236,33 @@ fn read_pair(home: &Path, names: [&str; 2], label: &str) -> Result<[Option<Vec<u
         [Err(_), Ok(Some(second))] => Ok([None, Some(second)]),
         [first, second] => Ok([first?, second?]),
     }
+}
+
+/// Mends each damaged copy that shows by itself which key it is, if the other copy is not of that key.
+/// A restored one would otherwise be taken for a twin of the key that it was to replace.
+fn mend_lone_copies(home: &Path) -> Result<(), Error> {
+    let copies = read_copies(home)?;
+    for (name, _) in COPIES.iter().zip(copies).filter(|(_, copy)| copy.is_none()) {
+        let path = home.join(name);
+        if let Some(seed) = nearly_in(&path).filter(|&seed| !copies.contains(&Some(seed))) {
+            files::write_checked(&path, LABEL, &seed, Durability::Durable)
+                .or_else(|error| if copies == [None; 2] { Ok(()) } else { Err(error) })?;
+        }
+    }
+    Ok(())
+}
+
+/// The seed in a file, if at most one of its bytes is wrong, and few of its checksum's.
+fn nearly_in(path: &Path) -> Option<Seed> {
+    let bytes = fs::read(path).ok()?;
+    let (&seed, sum) = bytes.split_first_chunk::<32>()?;
+    let is_vouched_for = |seed: &Seed| {
+        let right = files::checksum(LABEL, seed);
+        right.as_bytes().iter().zip(sum).filter(|(one, other)| one == other).count()
+            >= CONVINCING_BYTES
+    };
+    let guesses = |place| (0..=u8::MAX).map(move |byte| with_byte(seed, place, byte));
+    (0..seed.len()).flat_map(guesses).find(is_vouched_for)
 }
 
 /// Finds the seed when both copies are damaged. Where they differ one of them is right, except

@@ -4,8 +4,6 @@ the first start's key over it without a word, and comes up as another, which no 
 Promise: 88, 90 and 115. One wrong byte is repaired, worse is reported, and a hub keeps its address.
 Right: it has its old address, or refuses to start and leaves the file.
 Cause: store key.rs, `read_or_create`, takes any unreadable `key` for a damaged twin of `key.copy`, however many of their bytes differ.
-Fails with: came up as another
-Known issue: Networks
 """
 from office import *
 from hubs import *

@@ -96,6 +96,17 @@ fn a_key_that_is_put_back_after_a_first_start_takes_the_place_of_both_copies() {
 }
 
 #[test]
+fn so_does_one_that_has_a_wrong_byte() {
+    for place in [0, 31, 32, 63] {
+        let (backup, new) = (home_of(OWN), home_of(FIRST));
+        let mut bytes = fs::read(backup.path().join("key")).unwrap();
+        bytes[place] ^= 0x55;
+        fs::write(new.path().join("key"), bytes).unwrap();
+        assert_both_are_kept(new.path(), None);
+    }
+}
+
+#[test]
 fn a_key_that_is_put_back_after_a_sealed_first_start_moves_the_sealed_one_aside() {
     let (backup, new) = (home_of(OWN), home_of(FIRST));
     lock(new.path()).seal(PASSPHRASES[0]).unwrap();
