@@ -6,4 +6,8 @@
 
 **Cause.** tideline moving/ never asks for the stranded blocks (content/stranded.rs).
 
-**Open.** The story `wrong/move_leaves_stranded_work_behind_in_silence` is expected to fail.
+**Fix.** The preview of a move says so. In the new dossier, `excluded` and `restore` reach the text and exhibits that are stranded in the old ones and were not restored there (`stranded_before_move.rs`), if the mover is trusted. Refusing the move was rejected: it would hold up an escape, and do nothing for a colleague who follows.
+
+**Cost.** Those two commands load the old dossier. Stranded formats and names of older documents are restored only there.
+
+**Test.** The story `wrong/move_leaves_stranded_work_behind_in_silence`.

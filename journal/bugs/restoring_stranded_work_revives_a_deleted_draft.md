@@ -6,4 +6,8 @@
 
 **Cause.** core pack/stranded.rs, `Sheet::apply`, passes over `Setting::DocumentDeleted`, and tideline content/recovery.rs, `Recovery::plan`, joins documents by name.
 
-**Open.** The story `wrong/restoring_stranded_work_revives_a_deleted_draft` is expected to fail.
+**Fix.** Each document that was made in stranded blocks is restored by itself. One that was deleted there, by its author or a present editor, is listed as "NAME (deleted)", and restored as a deleted document, which the editor can bring back.
+
+**Cost.** None.
+
+**Test.** The story `wrong/restoring_stranded_work_revives_a_deleted_draft`.

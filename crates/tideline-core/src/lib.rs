@@ -108,6 +108,7 @@ pub use operation::{
 };
 pub use operation::{Attribute, Format, Growth};
 pub use pack::{
-    Block, Fate, OrphanBuffer, OrphanLimits, Pack, PackOptions, Signed, StrandedText, VerifiedPack,
+    Block, Fate, OrphanBuffer, OrphanLimits, Pack, PackOptions, Signed, StrandedCorrection,
+    StrandedText, VerifiedPack,
 };
 pub use text::TextChange;

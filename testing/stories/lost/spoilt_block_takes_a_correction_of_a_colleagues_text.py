@@ -4,8 +4,6 @@ That strands both edits. Hers is intact, but `excluded` shows it under neither n
 Promise: 1 and 90, and OPERATING.md: restoring "quotes the older words that you had deleted".
 Right: the clause comes back as it read, or her deletion is quoted, as it is in the control, where a comma of her own is spoilt.
 Cause: core pack/stranded.rs, `Sheet::apply`, reads one author at a time. Her sheet has none of his letters to delete, and his passes over her deletion.
-Fails with: her deletion is neither restored nor shown
-Known issue: A spoilt block
 """
 from office import *
 from disks import *

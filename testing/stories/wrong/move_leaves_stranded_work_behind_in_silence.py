@@ -4,8 +4,6 @@ the new dossier says that they stayed behind: `excluded` and `restore --all` und
 Promise: 30, 86 and 90. Work that missed a move is listed, and edits after a lost one can be restored.
 Right: the move is refused, brings the work, or says that it stays behind. In the control she restores it first.
 Cause: tideline moving/ never asks for the stranded blocks (content/stranded.rs).
-Fails with: nothing says that the lease stayed behind
-Known issue: A spoilt block
 """
 from office import *
 from disks import *

@@ -4,8 +4,6 @@ live lease that has both texts, the discarded rent first. Neither it nor `exclud
 Promise: 90 and 3. Edits after a lost one can be restored.
 Right: the lease reads as she left it, or the discarded text is labelled, as deleted words are.
 Cause: core pack/stranded.rs, `Sheet::apply`, passes over `Setting::DocumentDeleted`, and tideline content/recovery.rs, `Recovery::plan`, joins documents by name.
-Fails with: the discarded draft is live text
-Known issue: A spoilt block
 """
 from office import *
 from disks import *

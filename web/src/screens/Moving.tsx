@@ -84,6 +84,7 @@ function Move({ dossier }: Within) {
       {plan?.unfinished.map(({ message }) => (
         <p class="note warning">{message}</p>
       ))}
+      {plan?.stranded && <p class="note warning">{plan.stranded}</p>}
       {plan?.weakness && <p class="note warning">{plan.weakness}</p>}
       <Details>
         <p>

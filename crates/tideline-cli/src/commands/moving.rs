@@ -193,6 +193,7 @@ fn describe(preview: &MovePreview) -> Vec<String> {
         format!("{collisions} will stay marked there, but the wordings to choose from stay here.")
     }));
     lines.extend(preview.unfinished.iter().map(|it| it.message.clone()));
+    lines.extend(preview.stranded.clone());
     lines.extend(preview.weakness.clone());
     lines
 }

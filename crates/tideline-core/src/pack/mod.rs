@@ -37,7 +37,7 @@ use std::{
 
 pub use orphans::{Fate, OrphanBuffer, OrphanLimits};
 pub use select::PackOptions;
-pub use stranded::StrandedText;
+pub use stranded::{StrandedCorrection, StrandedText};
 use witness::ShortWitness;
 pub use witness::Signed;
 pub(crate) use witness::Witness;

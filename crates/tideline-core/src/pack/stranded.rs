@@ -1,6 +1,9 @@
 //! The text, formatting and exhibits in stranded blocks: those that are intact, and follow one that a disk has lost.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use super::{
     Pack,
@@ -23,6 +26,10 @@ pub enum StrandedText {
         text: String,
         /// Its formatting.
         spans: Spans,
+        /// What was done to colleagues' stranded words in it.
+        corrections: Vec<StrandedCorrection>,
+        /// The start of the key of whoever deleted it, if they leave it deleted.
+        deleted_by: Option<[u8; 4]>,
     },
     /// Text that was written at one place, as they leave it.
     Written {
@@ -32,6 +39,8 @@ pub enum StrandedText {
         text: String,
         /// The formatting that they give it.
         spans: Spans,
+        /// What was done to colleagues' stranded words there.
+        corrections: Vec<StrandedCorrection>,
     },
     /// Characters of the graph that were struck out, or whose striking was undone.
     Striking {
@@ -59,7 +68,7 @@ pub enum StrandedText {
         name: String,
     },
     /// Characters of the graph that were deleted.
-    Deleted(std::ops::Range<Char>),
+    Deleted(Range<Char>),
     /// A comment, a reply, or a new wording of one.
     Remark(String),
     /// A file that they name. They may hold its only key.
@@ -71,6 +80,17 @@ pub enum StrandedText {
         /// Whether they take it off the list.
         is_deleted: bool,
     },
+}
+
+/// Words that a colleague wrote in stranded blocks, and what an author did to them there.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum StrandedCorrection {
+    /// They were deleted.
+    Deleted(String),
+    /// They were struck out.
+    Struck(String),
+    /// Their striking was undone.
+    Unstruck(String),
 }
 
 impl Graph {
@@ -91,6 +111,7 @@ impl Graph {
                         beside: None,
                         text,
                         spans: Spans::default(),
+                        corrections: Vec::new(),
                     };
                     sheet.loose.extend(pack.bare_text().map(written));
                 }
@@ -137,6 +158,10 @@ struct Sheet {
     first: Char,
     author: Hint,
     letters: Vec<Letter>,
+    /// The character of each letter that is a colleague's, unless a colleague has deleted it.
+    theirs: Vec<Option<char>>,
+    /// Those of them that the author has deleted.
+    theirs_deleted: BTreeSet<LetterId>,
     /// The letter of each stranded character, and the root of its passage.
     by_handle: Vec<(LetterId, LetterId)>,
     /// By their roots.
@@ -151,8 +176,10 @@ struct Sheet {
 }
 
 enum Passage {
-    /// A document, with its name.
-    Document(String),
+    Document {
+        name: String,
+        deleted_by: Option<Hint>,
+    },
     /// Text at one side of a character of the graph, or else of a lost one.
     Beside(Option<(Char, Side)>),
 }
@@ -162,7 +189,7 @@ impl Sheet {
         let is_wanted = by == self.author;
         match edit {
             Edit::NewDocument { name } => {
-                let root = self.begin(Passage::Document(name));
+                let root = self.begin(Passage::Document { name, deleted_by: None });
                 self.by_handle.push((root, root));
             }
             Edit::Insert { anchor: Anchor { char, side, is_line }, text } => {
@@ -177,6 +204,7 @@ impl Sheet {
                 for char in text.chars() {
                     let letter = self.letters.len() as LetterId;
                     self.letters.push(Letter { char: is_wanted.then_some(char), hook: Some(hook) });
+                    self.theirs.push((!is_wanted).then_some(char));
                     self.by_handle.push((letter, root));
                     hook = (letter, Side::After, false);
                 }
@@ -184,17 +212,24 @@ impl Sheet {
             Edit::Format(format) if is_wanted => self.formats.push(format),
             Edit::Set { setting: Setting::DocumentName(Op(root), name), .. } if is_wanted => {
                 let passage = self.letter_of(root).and_then(|it| self.passages.get_mut(&it.0));
-                if let Some(Passage::Document(old)) = passage {
+                if let Some(Passage::Document { name: old, .. }) = passage {
                     *old = name;
                 } else if root < self.first {
                     self.names.insert(root, name);
                 }
             }
-            Edit::Delete { ranges } if is_wanted => {
+            Edit::Set { setting: Setting::DocumentDeleted(Op(root), is_deleted), .. } => {
+                let passage = self.letter_of(root).and_then(|it| self.passages.get_mut(&it.0));
+                if let Some(Passage::Document { deleted_by, .. }) = passage {
+                    *deleted_by = is_deleted.then_some(by);
+                }
+            }
+            Edit::Delete { ranges } => {
                 let end = self.first.saturating_add(self.by_handle.len() as u32);
-                for char in ranges.into_iter().flat_map(|range| range.start..range.end.min(end)) {
+                let start = if is_wanted { 0 } else { self.first };
+                for char in ranges.into_iter().flat_map(|it| it.start.max(start)..it.end.min(end)) {
                     match self.letter_of(char) {
-                        Some((letter, _)) => self.letters[letter as usize].char = None,
+                        Some((letter, _)) => self.delete(letter, is_wanted),
                         None => _ = self.deleted.insert(char),
                     }
                 }
@@ -216,6 +251,15 @@ impl Sheet {
         }
     }
 
+    fn delete(&mut self, letter: LetterId, is_by_author: bool) {
+        if is_by_author {
+            self.letters[letter as usize].char = None;
+            self.theirs_deleted.extend(self.theirs[letter as usize].map(|_| letter));
+        } else if !self.theirs_deleted.contains(&letter) {
+            self.theirs[letter as usize] = None;
+        }
+    }
+
     /// The letter of a stranded character, and the root of its passage.
     fn letter_of(&self, char: Char) -> Option<(LetterId, LetterId)> {
         self.by_handle.get(char.checked_sub(self.first)? as usize).copied()
@@ -224,12 +268,13 @@ impl Sheet {
     fn begin(&mut self, passage: Passage) -> LetterId {
         let root = self.letters.len() as LetterId;
         self.letters.push(Letter { char: None, hook: None });
+        self.theirs.push(None);
         self.passages.insert(root, passage);
         root
     }
 
-    /// Lays a format on the passages in which it begins and ends.
-    fn paint<'a>(&self, reading: &mut Reading<'a>, format: &'a Format) {
+    /// The roots of the passages in which a format begins and ends, each with the places that it covers there.
+    fn reach(&self, reading: &Reading, format: &Format) -> Vec<(LetterId, Range<usize>)> {
         let place_in = |root, char| {
             self.letter_of(char).filter(|it| it.1 == root).map(|it| reading.places(it.0).start)
         };
@@ -241,20 +286,34 @@ impl Sheet {
                 Growth::Until(limit) => place_in(root, limit)
                     .map_or(grown.end, |it| it.clamp(grown.start + 1, grown.end)),
             };
-            place_in(root, format.first).unwrap_or(reading.places(root).start + 1)..end
+            (root, place_in(root, format.first).unwrap_or(reading.places(root).start + 1)..end)
         });
         let beginning =
             self.letter_of(format.first).filter(|it| place_in(it.1, format.last).is_none());
-        let beginning =
-            beginning.map(|(first, root)| reading.places(first).start..reading.places(root).end);
-        beginning.into_iter().chain(ending).for_each(|places| reading.paint(format, places));
+        let beginning = beginning
+            .map(|(first, root)| (root, reading.places(first).start..reading.places(root).end));
+        beginning.into_iter().chain(ending).collect()
+    }
+
+    fn their_words(&self, letters: &[LetterId]) -> Option<String> {
+        let words = String::from_iter(letters.iter().filter_map(|&it| self.theirs[it as usize]));
+        (!words.is_empty()).then_some(words)
+    }
+
+    /// Each unbroken run of colleagues' words that the author has deleted among these letters.
+    fn deletions(&self, letters: &[LetterId]) -> Vec<StrandedCorrection> {
+        let stays = |it: &LetterId| {
+            self.theirs[*it as usize].is_some() && !self.theirs_deleted.contains(it)
+        };
+        let runs = letters.split(stays).filter_map(|run| self.their_words(run));
+        runs.map(StrandedCorrection::Deleted).collect()
     }
 
     /// What a format does to the graph's own characters, if that is known.
     fn formatting(&self, format: &Format) -> Option<StrandedText> {
         let edge = |char, side| match self.letter_of(char).map(|it| &self.passages[&it.1]) {
             Some(Passage::Beside(place)) => *place,
-            Some(Passage::Document(_)) => None,
+            Some(Passage::Document { .. }) => None,
             None => (char < self.first).then_some((char, side)),
         };
         let (from, to) = (edge(format.first, Side::Before)?, edge(format.last, Side::After)?);
@@ -268,15 +327,34 @@ impl Sheet {
 
     fn finish(self) -> Vec<StrandedText> {
         let mut reading = Reading::of(&self.letters);
-        self.formats.iter().for_each(|format| self.paint(&mut reading, format));
+        let mut strikings = BTreeMap::<LetterId, Vec<StrandedCorrection>>::new();
+        for format in &self.formats {
+            for (root, places) in self.reach(&reading, format) {
+                if format.attribute == Attribute::STRIKE {
+                    let kind = match format.value.is_empty() {
+                        true => StrandedCorrection::Unstruck,
+                        false => StrandedCorrection::Struck,
+                    };
+                    let words = self.their_words(reading.letters_at(places.clone()));
+                    strikings.entry(root).or_default().extend(words.map(kind));
+                }
+                reading.paint(format, places);
+            }
+        }
         let mut all = Vec::from_iter(self.passages.iter().map(|(&root, passage)| {
             let (text, spans) = reading.passage(root);
+            let mut corrections = self.deletions(reading.letters_at(reading.places(root)));
+            corrections.extend(strikings.remove(&root).into_iter().flatten());
             match passage {
-                Passage::Document(name) => {
-                    StrandedText::Document { name: name.clone(), text, spans }
-                }
+                &Passage::Document { ref name, deleted_by } => StrandedText::Document {
+                    name: name.clone(),
+                    text,
+                    spans,
+                    corrections,
+                    deleted_by,
+                },
                 Passage::Beside(place) => {
-                    StrandedText::Written { beside: place.map(|it| it.0), text, spans }
+                    StrandedText::Written { beside: place.map(|it| it.0), text, spans, corrections }
                 }
             }
         }));
@@ -300,9 +378,10 @@ impl Sheet {
 impl StrandedText {
     fn is_empty(&self) -> bool {
         match self {
-            Self::Document { text, .. } | Self::Written { text, .. } | Self::Remark(text) => {
-                text.is_empty()
+            Self::Document { text, corrections, .. } | Self::Written { text, corrections, .. } => {
+                text.is_empty() && corrections.is_empty()
             }
+            Self::Remark(text) => text.is_empty(),
             Self::Deleted(chars) => chars.is_empty(),
             Self::Striking { .. }
             | Self::Formatting { .. }

@@ -77,6 +77,11 @@ impl<'a> Reading<'a> {
         self.places[letter as usize].clone()
     }
 
+    /// The letters at some places.
+    pub fn letters_at(&self, places: Range<usize>) -> &[LetterId] {
+        self.order.get(places).unwrap_or_default()
+    }
+
     /// Lays a format on some places, over all that came before it.
     pub fn paint(&mut self, format: &'a Format, places: Range<usize>) {
         let index = self.layers.partition_point(|it| it.0 < format.attribute);

@@ -161,12 +161,14 @@ pub async fn excluded(
 ) -> Result<Viewed<Excluded>, Problem> {
     let records = service.records(dossier).await?;
     let stranded = Stranded::read(service, dossier).await?;
+    let earlier = service.stranded_before_move(dossier, listing.by.clone()).await?;
     let me = service.peer.key();
     let list = move |dossier: &Dossier| {
         let others = stranded.of_others(dossier).filter(|_| listing.by.is_none());
-        let stranded = stranded.passages(dossier, listing.by.as_deref())?;
+        let mut stranded = stranded.passages(dossier, listing.by.as_deref())?;
+        stranded.extend(earlier.passages(dossier));
         let mut excluded = listing.survey(dossier, me, &records)?;
-        let caveat = both(excluded.caveat.take(), others);
+        let caveat = both(excluded.caveat.take(), both(others, earlier.others));
         Ok(Excluded { stranded, caveat, ..excluded })
     };
     service.view_whole(dossier, list).await
@@ -204,13 +206,20 @@ pub async fn restore(
     let stranded = Stranded::read(service, dossier).await?;
     let (me, records) = (service.peer.key(), service.records(dossier).await?);
     let rest = filter.clone();
+    let earlier = match filter.ops.is_empty() {
+        true => service.stranded_before_move(dossier, filter.by.clone()).await?,
+        false => <_>::default(),
+    };
+    earlier.bring_files(service, dossier).await?;
     let plan = move |dossier: &Dossier| {
         let unrestored =
             stranded.of_others(dossier).filter(|_| filter.ops.is_empty() && filter.by.is_none());
-        let stranded = match rescued {
+        let unrestored = both(unrestored, earlier.others.clone());
+        let mut stranded = match rescued {
             None if filter.ops.is_empty() => stranded.passages(dossier, filter.by.as_deref())?,
             rescued => rescued.unwrap_or_default(),
         };
+        stranded.extend(earlier.passages(dossier));
         let mut recovery = Recovery::plan(dossier, &records, &stranded);
         let (passages, exhibits) = match filter.select(dossier) {
             Err(problem) if problem.kind == Kind::NotFound && !recovery.is_empty() => {

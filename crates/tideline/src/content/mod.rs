@@ -13,6 +13,7 @@ mod recovery;
 pub(crate) mod repeats;
 pub(crate) mod rival_formats;
 pub(crate) mod stranded;
+mod stranded_before_move;
 mod struck;
 mod surroundings;
 pub(crate) mod surveys;

@@ -4,7 +4,10 @@
 //! and if the lost work ever comes back it is applied there after all. An exhibit is simply listed again,
 //! and formats and names are given again in place, unless others have been given there since.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use tideline_core::{
     Attachment, Author, Char, Dossier, Edit, Format, OpId, Refusal, Revision, Setting, Spans,
@@ -54,7 +57,10 @@ struct Recovered {
     /// How many characters the text has.
     length: u32,
     spans: Spans,
-    passages: usize,
+    /// The indexes of its passages.
+    passages: Vec<usize>,
+    /// Whether the stranded work had deleted it, as restoring then does again.
+    is_deleted: bool,
     hash: [u8; 32],
 }
 
@@ -62,32 +68,35 @@ impl Recovery {
     /// Plans one for each document that has passages, unless the one that an earlier recovery made is
     /// still there. `records` are those of `dossier`.
     pub fn plan(dossier: &Dossier, records: &Records, passages: &[StrandedPassage]) -> Self {
-        let (mut recovery, mut found) = (Self::default(), BTreeMap::<&str, Recovered>::new());
+        let (mut recovery, mut found) = (Self::default(), BTreeMap::<_, Recovered>::new());
         recovery.plan_changes(dossier, records, passages);
-        for passage in passages.iter().filter(|it| it.change.is_none()) {
+        for (index, passage) in passages.iter().enumerate().filter(|it| it.1.change.is_none()) {
             let name = passage.document.as_deref().unwrap_or(HOMELESS);
             match passage.attachment {
                 Some(attachment) => recovery.exhibits.push((attachment, passage.text.clone())),
-                None => found.entry(name).or_default().add(passage),
+                // Of several documents with one name, the latest keeps it.
+                None => found.entry((name, Reverse(passage.made))).or_default().add(index, passage),
             }
         }
         let view = dossier.now();
         let listed =
             BTreeSet::from_iter(view.documents().iter().map(|it| dossier.graph().id(it.op).0));
-        let copies = load_copies(records).into_iter().filter(|[_, copy]| listed.contains(copy));
-        let restored = BTreeSet::from_iter(copies.map(|[hash, _]| hash));
+        let copies = load_copies(records);
         let renamed = passages.iter().filter(|it| {
             it.kind == StrandedKind::Renamed && !it.is_overtaken && !recovery.renamings.is_empty()
         });
         let new_names = BTreeMap::from_iter(
             renamed.filter_map(|it| Some((it.document.as_deref()?, it.text.as_str()))),
         );
-        for (name, mut document) in found {
+        for ((name, _), mut document) in found {
             let hash_under = |name: &str| -> [u8; 32] {
                 let key = blake3::hash(name.as_bytes());
                 blake3::keyed_hash(key.as_bytes(), document.text.as_bytes()).into()
             };
-            let is_restored = restored.contains(&hash_under(name));
+            let hash = hash_under(name);
+            let is_restored = copies
+                .iter()
+                .any(|[of, copy]| *of == hash && (document.is_deleted || listed.contains(copy)));
             // From now on its passages will be listed under any new name.
             let name = new_names.get(name).copied().unwrap_or(name);
             document.hash = hash_under(name);
@@ -110,6 +119,20 @@ impl Recovery {
             }
         }
         recovery
+    }
+
+    /// The texts and exhibits among `passages` that have yet to be restored in `dossier`.
+    pub fn unrestored(
+        dossier: &Dossier,
+        records: &Records,
+        passages: Vec<StrandedPassage>,
+    ) -> Vec<StrandedPassage> {
+        let documents = Self::plan(dossier, records, &passages).documents;
+        let planned = BTreeSet::from_iter(documents.into_values().flat_map(|it| it.passages));
+        let all = passages.into_iter().enumerate();
+        all.filter(|(index, it)| it.attachment.is_some() || planned.contains(index))
+            .map(|it| it.1)
+            .collect()
     }
 
     /// Plans the formats and renamings that no earlier recovery has made, since the user may have undone those.
@@ -140,14 +163,14 @@ impl Recovery {
         self.documents.is_empty() && self.exhibits.is_empty() && self.changes.is_empty()
     }
 
-    /// The names of its documents.
+    /// The names of its documents, but for those that it leaves deleted.
     pub fn names(&self) -> Vec<String> {
-        self.documents.keys().cloned().collect()
+        self.documents.iter().filter(|it| !it.1.is_deleted).map(|it| it.0.clone()).collect()
     }
 
     /// How many passages it restores.
     pub fn passages(&self) -> usize {
-        self.documents.values().map(|it| it.passages).sum::<usize>() + self.changes.len()
+        self.documents.values().map(|it| it.passages.len()).sum::<usize>() + self.changes.len()
     }
 
     /// Signs its documents. Once they are saved, the result is for [`note_copies`].
@@ -156,11 +179,16 @@ impl Recovery {
             .into_iter()
             .try_for_each(|(root, formats)| author.sign_formats(root, formats))?;
         self.renamings.iter().try_for_each(|edit| author.edit(edit).map(drop))?;
-        let write = |(name, Recovered { text, length, spans, hash, .. })| {
+        let write = |(name, Recovered { text, length, spans, hash, is_deleted, .. })| {
             let root = author.graph().char_count();
             author.revise(&[Revision::Make { name, text }])?;
             author.format_new(root, length, &spans)?;
-            Ok([hash, author.graph().id(author.graph().origin(root).0).0])
+            let document = author.graph().origin(root).0;
+            if is_deleted {
+                let setting = Setting::DocumentDeleted(document, true);
+                author.edit(&Edit::Set { setting, replaces: None })?;
+            }
+            Ok([hash, author.graph().id(document).0])
         };
         self.documents.into_iter().map(write).chain(self.changes.into_iter().map(Ok)).collect()
     }
@@ -168,14 +196,16 @@ impl Recovery {
 
 impl Recovered {
     /// Adds a passage as a paragraph of its own.
-    fn add(&mut self, StrandedPassage { kind, text, spans, .. }: &StrandedPassage) {
-        if self.passages > 0 {
+    fn add(&mut self, index: usize, passage: &StrandedPassage) {
+        let StrandedPassage { kind, text, spans, made, .. } = passage;
+        self.is_deleted = made.is_some_and(|it| it.is_deleted);
+        if !self.passages.is_empty() {
             self.push("\n\n");
         }
         for (attribute, slots, value) in spans.iter() {
             self.spans.set(attribute, slots.start + self.length..slots.end + self.length, value);
         }
-        self.passages += 1;
+        self.passages.push(index);
         let label = match kind {
             StrandedKind::Wrote
             | StrandedKind::Attached
@@ -238,7 +268,8 @@ fn names_for(name: &str) -> impl Iterator<Item = String> {
     [name.to_owned(), format!("{} (recovered)", stem(name))].into_iter().chain(numbered)
 }
 
-fn stem(name: &str) -> &str {
+/// As much of a name as leaves room for saying what became of its document.
+pub(super) fn stem(name: &str) -> &str {
     &name[..name.floor_char_boundary(limits::NAME_BYTES - SUFFIX_BYTES)]
 }
 

@@ -7,12 +7,13 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tideline_core::{
-    Attachment, Attribute, Char, Dossier, Edit, Format, Growth, Key, Pack, Setting, Side, Spans,
-    StrandedText,
+    Attachment, Attribute, Char, Dossier, Edit, Format, Growth, Key, OpId, Pack, Role, Setting,
+    Side, Spans, StrandedCorrection, StrandedText,
 };
 use tideline_store::LockedHome;
 use utoipa::ToSchema;
 
+use super::recovery::stem;
 use crate::{Person, Problem, Service, exhibits::spare_keys, lookup, service::Desk};
 
 /// Something that one person did after an edit which the disk has lost.
@@ -36,6 +37,17 @@ pub struct StrandedPassage {
     /// Whether that would overwrite a format or name which its author is not known to have seen.
     #[serde(skip)]
     pub(super) is_overtaken: bool,
+    /// Its document, if the making of that is stranded too.
+    #[serde(skip)]
+    pub(super) made: Option<Made>,
+}
+
+/// A document that was made in stranded blocks. Several can have one name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Made {
+    dossier: OpId,
+    index: usize,
+    pub is_deleted: bool,
 }
 
 /// A change that leaves a document's words as they are.
@@ -83,10 +95,14 @@ impl Stranded {
         service.with(dossier, read).await
     }
 
+    /// Whoever may have stranded work, and the copy's owner.
+    pub fn authors(&self) -> BTreeSet<Key> {
+        self.packs.iter().flat_map(Pack::signers).chain([self.owner]).collect()
+    }
+
     /// A sentence that names the colleagues who have stranded work too, if any have.
     pub fn of_others(&self, dossier: &Dossier) -> Option<String> {
-        let (view, mut signers) =
-            (dossier.now(), BTreeSet::from_iter(self.packs.iter().flat_map(Pack::signers)));
+        let (view, mut signers) = (dossier.now(), self.authors());
         signers.remove(&self.owner);
         let describe = |who| format!("{} (--by {who})", Person::of(&view, who).plain());
         let people = Vec::from_iter(signers.into_iter().map(describe));
@@ -109,14 +125,26 @@ impl Stranded {
         let author = by.map_or(Ok(self.owner), |by| lookup::person(&view, by))?;
         let name_at = |char: Char| view.document_name(dossier.root_of(char)).to_owned();
         let (mut all, mut files) = (Vec::new(), BTreeSet::new());
-        for stranded in dossier.graph().stranded_text(&self.packs, author) {
-            all.extend(match stranded {
-                StrandedText::Document { name, text, spans } => {
-                    Some(StrandedPassage { spans, ..StrandedKind::Wrote.passage(Some(name), text) })
+        // Nothing that is stranded has been judged, so someone who is removed must not delete by it.
+        let may_delete = |hint: [u8; 4]| {
+            let mut people = view.ledger().named().filter(|it| it.0.starts_with(&hint));
+            author.0.starts_with(&hint) || people.any(|it| view.require(it, Role::Editor).is_ok())
+        };
+        let texts = dossier.graph().stranded_text(&self.packs, author);
+        for (index, stranded) in texts.into_iter().enumerate() {
+            let passage = match stranded {
+                StrandedText::Document { name, text, spans, corrections, deleted_by } => {
+                    let is_deleted = deleted_by.is_some_and(may_delete);
+                    let name = if is_deleted { format!("{} (deleted)", stem(&name)) } else { name };
+                    let made = Some(Made { dossier: dossier.id(), index, is_deleted });
+                    let written = StrandedKind::Wrote.passage(Some(name), text);
+                    all.extend(StrandedPassage { spans, made, ..written }.with(corrections));
+                    continue;
                 }
-                StrandedText::Written { beside, text, spans } => {
-                    let document = beside.map(name_at);
-                    Some(StrandedPassage { spans, ..StrandedKind::Wrote.passage(document, text) })
+                StrandedText::Written { beside, text, spans, corrections } => {
+                    let written = StrandedKind::Wrote.passage(beside.map(name_at), text);
+                    all.extend(StrandedPassage { spans, ..written }.with(corrections));
+                    continue;
                 }
                 StrandedText::Deleted(chars) => {
                     let document = Some(name_at(chars.start));
@@ -148,7 +176,8 @@ impl Stranded {
                     let is_wanted = !is_deleted && view.exhibit(attachment.id()).is_none();
                     is_wanted.then(|| StrandedPassage::of_exhibit((*attachment, name)))
                 }
-            });
+            };
+            all.extend(passage);
         }
         if author == self.owner {
             let lost = spare_keys::unlisted(&self.home, dossier)?.into_iter();
@@ -235,11 +264,27 @@ impl StrandedKind {
             spans: Spans::default(),
             change: None,
             is_overtaken: false,
+            made: None,
         }
     }
 }
 
 impl StrandedPassage {
+    /// Itself unless it is empty, and then the `corrections` that were made at its place.
+    fn with(self, corrections: Vec<StrandedCorrection>) -> Vec<Self> {
+        let (document, made) = (self.document.clone(), self.made);
+        let quote = |correction| {
+            let (kind, words) = match correction {
+                StrandedCorrection::Deleted(words) => (StrandedKind::Deleted, words),
+                StrandedCorrection::Struck(words) => (StrandedKind::Struck, words),
+                StrandedCorrection::Unstruck(words) => (StrandedKind::Unstruck, words),
+            };
+            Self { made, ..kind.passage(document.clone(), words) }
+        };
+        let written = (!self.text.is_empty()).then_some(self);
+        written.into_iter().chain(corrections.into_iter().map(quote)).collect()
+    }
+
     fn of_exhibit((file, name): (Attachment, String)) -> Self {
         Self { attachment: Some(file), ..StrandedKind::Attached.passage(None, name) }
     }

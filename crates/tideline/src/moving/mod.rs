@@ -61,6 +61,9 @@ pub struct MovePreview {
     pub collisions: usize,
     /// The large changes of which only a part would be copied.
     pub unfinished: Vec<Unfinished>,
+    /// What becomes of the work that damage has stranded, if any has yet to be restored.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stranded: Option<String>,
     /// Who would come along, this person first and then the other admins by seniority.
     pub members: Vec<Person>,
     /// The members who would not, by request or because word of their removal has come.
@@ -105,6 +108,7 @@ pub async fn preview_move(
 ) -> Result<MovePreview, Problem> {
     let Plan { copy: old, company, surveys, .. } = service.plan_move(dossier, request).await?;
     let (queue, invitees) = (service.queues.of(old.id()), service.invitees(old.id()).await?);
+    let stranded = service.stranded_by_move(&old.id().to_string()).await?;
     let describe = move || {
         let view = old.now();
         let people = |keys: &[Key]| Vec::from_iter(keys.iter().map(|&it| Person::of(&view, it)));
@@ -117,6 +121,7 @@ pub async fn preview_move(
             members: people(&Vec::from_iter(company.members.iter().map(|it| it.key))),
             left_out: people(&company.left_out),
             invitees,
+            stranded,
             trustees: people(&company.trustees),
             quorum: company.quorum,
             weakness: weakness(company.trustees.len(), company.quorum as usize).map(String::from),
