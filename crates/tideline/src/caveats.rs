@@ -48,6 +48,7 @@ pub(crate) fn of_lacks(view: &View, lacks: &Lacks) -> Option<String> {
     let name = |who| Person::of(view, who).plain();
     let clause = |lack: &Lack| match *lack {
         Lack::RestOfFirstCopy => "the rest of its first copy".into(),
+        Lack::RestOfBackup => "the work that the backup from which it was made awaited".into(),
         Lack::Shown(who) => {
             format!("work that {} showed in a sync which did not finish", name(who))
         }

@@ -166,7 +166,14 @@ impl Remote {
     /// Gives it these packs as a bundle.
     pub fn import(&self, dossier: OpId, packs: &[Vec<u8>]) -> Result<()> {
         let packs = packs.iter().map(Vec::as_slice).collect();
-        let bundle = Bundle { dossier, extent: Extent::Whole, packs, notices: Vec::new() }.encode();
+        let bundle = Bundle {
+            dossier,
+            extent: Extent::Whole,
+            packs,
+            notices: Vec::new(),
+            awaited: Vec::new(),
+        }
+        .encode();
         let path = format!("/dossiers/{dossier}/bundle");
         self.ask(|api| api.post_bytes(&path, "application/octet-stream", &bundle)).map(drop)
     }

@@ -4,8 +4,6 @@ That night's `export --force` exits 0 and puts the old text over the only copy o
 Promise: 69, and CLI.md: "Even with --force, export overwrites no export that has work which this copy lacks".
 Right: the export is refused, as it is when the dossier has not moved.
 Cause: cli commands/folders/export.rs, `lacks_last_export`, reads only this dossier's entry in the record, though another's wrote the files last.
-Fails with: overwrote the only copy of the later work
-Known issue: Backups
 """
 from office import *
 from disks import *

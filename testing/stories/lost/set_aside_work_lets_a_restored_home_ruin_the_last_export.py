@@ -5,8 +5,6 @@ Promise: 69, and CLI.md: "Even with --force, export overwrites no export that ha
 Right: the export is refused.
 Cause: sync set_aside/manifest.rs, `may_hold`, is true of any missing operation in a log that has a part set aside, even one beyond that part's end.
 cli commands/folders/export.rs, `lacks_last_export`, takes that for held.
-Fails with: overwrote work that this copy lacks
-Known issue: Backups
 """
 from office import *
 from disks import *

@@ -4,8 +4,6 @@ a home with its key. `bundle read` and `status` say nothing of the lack, and the
 Promise: 27 and 76, and OPERATING.md: the waiting "ends when the work comes or that person is removed", or with `accept-loss`.
 Right: backups fail until the report has come or is given up, as they do on the first disk.
 Cause: tideline history/bundle.rs, `Extent::is_complete`, is true of `Behind`, and history/transfer.rs, `read_bundle`, keeps nothing of the extent.
-Fails with: passes for whole without the report
-Known issue: Backups
 """
 from office import *
 from disks import *
@@ -26,6 +24,9 @@ def story():
     _, has_succeeded, _ = nightly(shelf, "tuesday.bundle")
     if has_succeeded and not shelf.cat("archive"):
         yield "the next backup passes for whole without the report"
+    carry(ann, shelf)
+    if not nightly(shelf, "wednesday.bundle")[1]:
+        yield "backups still fail once the report has come"
 
 
 tell(story)

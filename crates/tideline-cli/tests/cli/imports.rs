@@ -33,7 +33,13 @@ fn missing_packs(sandbox: &Sandbox, author: &Laptop, reader: &Laptop) -> Result<
 
 fn hand_over(sandbox: &Sandbox, reader: &Laptop, pack: &[u8]) -> Result<()> {
     let dossier = reader.field("status d", "dossier")?.parse()?;
-    let bundle = Bundle { dossier, extent: Extent::Part, packs: vec![pack], notices: Vec::new() };
+    let bundle = Bundle {
+        dossier,
+        extent: Extent::Part,
+        packs: vec![pack],
+        notices: Vec::new(),
+        awaited: Vec::new(),
+    };
     std::fs::write(sandbox.path().join("part"), bundle.encode())?;
     reader.run("bundle read part").map(drop)
 }

@@ -126,7 +126,13 @@ pub fn claiming_origin(old: OpId, admins: &[&Laptop]) -> Result<Dossier> {
 pub fn hand_over(sandbox: &Sandbox, dossier: &Dossier, laptop: &Laptop) -> Result<()> {
     let packs = dossier.graph().packs(&mut Default::default(), &dossier.graph().whole())?;
     let (packs, notices) = (packs.iter().map(Vec::as_slice).collect(), Vec::new());
-    let bundle = Bundle { dossier: dossier.id(), extent: Extent::Whole, packs, notices };
+    let bundle = Bundle {
+        dossier: dossier.id(),
+        extent: Extent::Whole,
+        packs,
+        notices,
+        awaited: Vec::new(),
+    };
     fs::write(sandbox.path().join("handed"), bundle.encode())?;
     laptop.run("bundle read handed").map(drop)
 }

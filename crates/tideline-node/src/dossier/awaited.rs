@@ -44,7 +44,7 @@ impl Awaited {
 impl OpenDossier {
     /// The members' work that members have shown in syncs which have broken off or are blocked, and
     /// that has not come since.
-    pub(super) fn awaited_work(&self) -> Vec<Shown> {
+    pub fn awaited_work(&self) -> Vec<(Key, Name)> {
         let mut shown = self.awaited.broken_off.clone();
         for progress in self.report().peers {
             if progress.is_caught_up || matches!(progress.outcome, Outcome::Blocked(_)) {
@@ -75,6 +75,15 @@ impl OpenDossier {
         shown.truncate(MOST_NAMES);
         self.awaited.broken_off = shown;
         self.awaited.underway.remove(&peer);
+        self.save_awaited();
+    }
+
+    /// Waits also for work that was shown to another copy.
+    pub(super) fn adopt_awaited(&mut self, mut shown: Vec<Shown>) {
+        shown.truncate(MOST_NAMES);
+        shown.retain(|it| self.is_awaited(it) && !self.awaited.broken_off.contains(it));
+        self.awaited.broken_off.extend(shown);
+        self.awaited.broken_off.truncate(MOST_NAMES);
         self.save_awaited();
     }
 

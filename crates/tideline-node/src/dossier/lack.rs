@@ -22,6 +22,8 @@ type Sign = [u8; 32];
 pub enum Lack {
     /// The user works with half a first copy.
     RestOfFirstCopy,
+    /// The copy was made from a backup that awaited work, and could not name it.
+    RestOfBackup,
     /// This member showed work in a sync that did not bring it.
     Shown(Key),
     /// Only word has come of this member's change of permissions.
@@ -74,6 +76,9 @@ impl OpenDossier {
         if self.is_half_copy() {
             signs.add(Lack::RestOfFirstCopy, &[]);
         }
+        if self.is_short_backup() {
+            signs.add(Lack::RestOfBackup, b"backup");
+        }
         for (by, name) in self.awaited_work() {
             let mut bytes = Vec::new();
             name.encode(&mut bytes);
@@ -87,6 +92,13 @@ impl OpenDossier {
         }
         signs
     }
+}
+
+/// Whether the history itself shows that something is lacking.
+pub(super) fn shows_in(dossier: &Dossier) -> bool {
+    let mut signs = Signs(Vec::new());
+    signs.add_those_in(dossier);
+    !signs.0.is_empty()
 }
 
 /// What is lacking, and what shows it. Only members' word counts, or someone who is removed could keep

@@ -21,6 +21,7 @@ pub(crate) mod origin;
 mod room;
 pub(crate) mod sending;
 pub(crate) mod set_aside;
+mod short_backup;
 mod showings;
 pub(crate) mod summary;
 mod tie;

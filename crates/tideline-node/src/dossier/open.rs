@@ -116,6 +116,7 @@ pub struct OpenDossier {
     /// Whether permissions have changed since it was last asked if a second endorsement is due.
     may_owe_endorsement: bool,
     is_half_copy: bool,
+    pub(super) is_short_backup: bool,
     pub(super) notice_records: NoticeRecords,
     /// When the user last signed anything in it, by this computer's clock.
     signed_at_s: u32,
@@ -232,6 +233,7 @@ impl OpenDossier {
             ledger_facts: RefCell::default(),
             may_owe_endorsement: true,
             is_half_copy,
+            is_short_backup: records.contains(super::short_backup::SHORT_BACKUP)?,
         };
         open.damage_records.follow(&mut open.replica, true, open.peer.now());
         open.damage_records.catch_up(&mut open.replica);
@@ -306,9 +308,19 @@ impl OpenDossier {
     }
 
     /// Declares the first copy complete, because a whole bundle has been imported.
-    pub fn complete_by_bundle(&mut self) {
+    ///
+    /// It fails unless the disk says so too.
+    pub fn complete_by_bundle(&mut self) -> Result<(), Error> {
+        let is_news = !self.is_complete()
+            || self.records().contains(INCOMPLETE)?
+            || self.damage_records.inventory().is_incomplete();
         self.replica.complete_from_source(self.peer.now());
         self.publish();
+        if is_news && self.is_complete() {
+            self.damage_records.save_inventory_now(&mut self.replica)?;
+            self.forget_incompleteness()?;
+        }
+        Ok(())
     }
 
     /// Whether the user works with half a first copy, whose rest is not known to have come.
@@ -568,8 +580,11 @@ impl OpenDossier {
             _ = self.events.send(event);
         }
         self.replica.list_changes(self.events.receiver_count() > 0);
-        if self.is_half_copy && self.report().peers.iter().any(|it| it.is_in_sync) {
+        if (self.is_half_copy || self.is_short_backup)
+            && self.report().peers.iter().any(|it| it.is_in_sync)
+        {
             self.note_rest_of_copy();
+            self.note_rest_of_backup();
         }
         if has_permissions || is_inventory_due {
             // The inventory must not list a notice that a crash could still lose.

@@ -2,9 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 use tideline_core::{
-    Dossier, Malformed, Notice, OpId,
+    Dossier, Key, Malformed, Notice, OpId,
     codec::{Put, Reader},
-    graph::Cut,
+    graph::{Cut, Name},
 };
 use tideline_node::Lack;
 use utoipa::ToSchema;
@@ -127,6 +127,8 @@ pub struct Bundle<'a> {
     /// The removals and votes that its maker knew of, with their past. They take effect before any
     /// pack is read, since its text may have been written on word of them.
     pub notices: Vec<Notice>,
+    /// The work that its maker was waiting for, each operation with the member who had shown it.
+    pub awaited: Vec<(Key, Name)>,
 }
 
 impl<'a> Bundle<'a> {
@@ -167,16 +169,28 @@ impl<'a> Bundle<'a> {
             true => Vec::new(),
             false => from.list(usize::MAX, "the notices", Notice::decode)?,
         };
+        let shown =
+            |from: &mut Reader| Ok::<_, Malformed>((Key::decode(from)?, Name::decode(from)?));
+        let awaited = match from.rest().is_empty() {
+            true => Vec::new(),
+            false => from.list(usize::MAX, "the awaited work", shown)?,
+        };
         from.finish()?;
-        Ok(Self { dossier, extent, packs, notices })
+        Ok(Self { dossier, extent, packs, notices, awaited })
     }
 
     /// The bytes of the file, to which exhibits can be appended.
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = [MAGIC, VERSION, &self.dossier.0, &[self.extent as u8], &[0; 8]].concat();
         bytes.put_list(&self.packs, |pack, bytes| bytes.put_bytes(pack));
-        if !self.notices.is_empty() {
+        if !self.notices.is_empty() || !self.awaited.is_empty() {
             bytes.put_list(&self.notices, Notice::encode);
+        }
+        if !self.awaited.is_empty() {
+            bytes.put_list(&self.awaited, |(by, name), bytes| {
+                bytes.put(&by.0);
+                name.encode(bytes);
+            });
         }
         let length = (bytes.len() - HEAD_BYTES) as u64;
         bytes[HEAD_BYTES - 8..HEAD_BYTES].copy_from_slice(&length.to_le_bytes());
@@ -190,9 +204,10 @@ pub(crate) fn between(
     have: Cut,
     want: &Cut,
     extent: Extent,
+    awaited: Vec<(Key, Name)>,
 ) -> Result<Vec<u8>, Problem> {
     let is_present = want.covers(&dossier.graph().whole()) || extent == Extent::Damaged;
-    pack(dossier, have, want, extent, is_present)
+    pack(dossier, have, want, extent, is_present, awaited)
 }
 
 /// Whether a bundle is of a version that may hold removals in its packs, and not list them as notices.
@@ -210,7 +225,7 @@ pub(crate) fn notices_within(mut copy: Dossier, packs: &[&[u8]]) -> Vec<Notice> 
 
 /// A bundle of one version for outsiders. It has no word of any removal that the version lacks.
 pub(crate) fn of_version(dossier: &Dossier, version: &Cut) -> Result<Vec<u8>, Problem> {
-    pack(dossier, Cut::default(), version, Extent::Part, false)
+    pack(dossier, Cut::default(), version, Extent::Part, false, Vec::new())
 }
 
 fn pack(
@@ -219,6 +234,7 @@ fn pack(
     want: &Cut,
     extent: Extent,
     has_all_notices: bool,
+    awaited: Vec<(Key, Name)>,
 ) -> Result<Vec<u8>, Problem> {
     let (graph, permissions) = (dossier.graph(), dossier.permissions());
     let is_held = |entry| permissions.op_of(entry).is_some_and(|op| have.contains(graph, op));
@@ -233,7 +249,7 @@ fn pack(
         packs.extend(graph.packs(&mut have, &stage)?);
     }
     let packs = packs.iter().map(Vec::as_slice).collect();
-    Ok(Bundle { dossier: dossier.id(), extent, packs, notices }.encode())
+    Ok(Bundle { dossier: dossier.id(), extent, packs, notices, awaited }.encode())
 }
 
 fn after_version_with_exhibits(versioned: &[u8]) -> Option<&[u8]> {

@@ -49,7 +49,7 @@ pub struct Await {
     pub names: Names,
     /// How long to wait.
     pub timeout_ms: u64,
-    /// Whether to pass over those that may be among the excluded work which is set aside.
+    /// Whether to pass over those that are among the excluded work which is set aside.
     #[serde(default)]
     pub unless_set_aside: bool,
 }
@@ -89,13 +89,16 @@ pub async fn tips(
 
 /// A bundle of the whole history.
 pub async fn write_bundle(service: &Service, dossier: &str) -> Result<Vec<u8>, Problem> {
-    let extent = |desk: &mut Desk| desk.require_complete().map(|()| Extent::of(desk));
-    let (copy, extent) = service.whole_copy_and(dossier, extent).await?;
+    let extent = |desk: &mut Desk| {
+        desk.require_complete().map(|()| (Extent::of(desk), desk.open.awaited_work()))
+    };
+    let (copy, (extent, awaited)) = service.whole_copy_and(dossier, extent).await?;
     let (copy, want) = service.shareable(dossier, copy).await?;
     let pack = move || {
         let extent =
             if want.covers(&copy.graph().whole()) { extent(&copy) } else { Extent::Damaged };
-        bundle::between(&copy, Cut::default(), &want, extent)
+        let awaited = if extent == Extent::Behind { awaited } else { Vec::new() };
+        bundle::between(&copy, Cut::default(), &want, extent, awaited)
     };
     service.aside(pack).await?
 }
@@ -108,7 +111,7 @@ pub async fn missing(service: &Service, dossier: &str, names: Names) -> Result<V
         let graph = copy.graph();
         let have = graph.history(names.iter().filter_map(|it| graph.locate(it)));
         let extent = if want.covers(&graph.whole()) { Extent::Part } else { Extent::Damaged };
-        bundle::between(&copy, have, &want, extent)
+        bundle::between(&copy, have, &want, extent, Vec::new())
     };
     service.aside(pack).await?
 }
@@ -131,7 +134,7 @@ pub async fn read_bundle(
     bytes: Bytes,
 ) -> Result<BundleRead, Problem> {
     let id = service.find_or_await(dossier).await?;
-    let Bundle { dossier, extent, packs, mut notices } = Bundle::decode(&bytes)?;
+    let Bundle { dossier, extent, packs, mut notices, awaited } = Bundle::decode(&bytes)?;
     if dossier != id {
         let hint = "send it to the dossier whose id it holds";
         return Err(Kind::Invalid.because("that bundle is of another dossier", hint));
@@ -170,20 +173,29 @@ pub async fn read_bundle(
     if extent == Extent::Part && added > 0 {
         service.peer.with(id, note_extract).await??;
     }
-    if is_whole && service.peer.with(id, |open| open.is_half_copy()).await? {
+    if is_whole && extent == Extent::Behind {
+        service.peer.with(id, move |open| open.await_as_backup_did(awaited)).await??;
+    }
+    let brings_rest = added > 0 && extent == Extent::Whole;
+    let awaits_it =
+        move |open: &mut OpenDossier| open.is_half_copy() || brings_rest && open.is_short_backup();
+    if is_whole && service.peer.with(id, awaits_it).await? {
         let tips = service.peer.with(id, |open| open.tips_of_half_copy()).await?;
         if service.aside(move || is_as_new_as(&bytes, &tips)).await? {
             service.peer.with(id, OpenDossier::note_rest_of_copy).await?;
+            if brings_rest {
+                service.peer.with(id, OpenDossier::note_rest_of_backup).await?;
+            }
         }
     }
     let finish = move |open: &mut OpenDossier| {
         let is_first_copy = is_whole && !open.is_complete();
         if is_whole {
-            open.complete_by_bundle();
+            open.complete_by_bundle()?;
         }
-        (is_first_copy, open.report().held, open.is_complete())
+        Ok::<_, Error>((is_first_copy, open.report().held, open.is_complete()))
     };
-    let (is_first_copy, held, complete) = service.peer.with(id, finish).await?;
+    let (is_first_copy, held, complete) = service.peer.with(id, finish).await??;
     if is_first_copy {
         // The bundle's own files come next, so a failure must not end the restore. `follow` tries again.
         _ = service.bring_exhibits_along(id).await;
@@ -215,16 +227,22 @@ pub async fn await_operations(
 ) -> Result<Awaited, Problem> {
     let id = service.find_or_await(dossier).await?;
     let mut wanted = names.parse()?;
-    let mut has_all = move |open: &mut OpenDossier| {
-        let graph = open.dossier().graph();
-        let is_held = |name: &mut Name| {
-            graph.locate(name).is_some()
-                || unless_set_aside && open.manifest().may_hold(graph, name)
+    service.peer.expect(id);
+    if unless_set_aside {
+        // The manifest knows only which logs have work set aside, so that work itself is asked.
+        let names = wanted.clone();
+        let may_hold_any = move |open: &mut OpenDossier| {
+            names.iter().any(|name| open.manifest().may_hold(open.dossier().graph(), name))
         };
-        while wanted.pop_if(is_held).is_some() {}
+        if service.peer.with(id, may_hold_any).await? {
+            let whole = service.whole_copy(&id.to_string()).await?;
+            wanted.retain(|name| whole.graph().locate(name).is_none());
+        }
+    }
+    let mut has_all = move |open: &mut OpenDossier| {
+        while wanted.pop_if(|name| open.dossier().graph().locate(name).is_some()).is_some() {}
         wanted.is_empty()
     };
-    service.peer.expect(id);
     // However short the wait, what is here already is found.
     let (held, mut has_all) = service.peer.with(id, move |open| (has_all(open), has_all)).await?;
     if held {

@@ -118,7 +118,8 @@ pub async fn verify_dossier(service: &Service, dossier: &str) -> Result<Verified
     service.require_sound_exhibits(copy.clone()).await?;
     let check = move || {
         let extent = extent(&copy);
-        let bytes = bundle::between(&copy, Cut::default(), &copy.graph().whole(), extent)?;
+        let bytes =
+            bundle::between(&copy, Cut::default(), &copy.graph().whole(), extent, Vec::new())?;
         let verified = describe(&rebuild(&Bundle::decode(&bytes)?)?, extent);
         if verified.digest != copy.now().digest().to_string() {
             let cause = "this peer shows something other than its operations say";

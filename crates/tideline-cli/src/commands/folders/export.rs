@@ -6,7 +6,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use serde_json::{Value, json};
+use serde_json::json;
 use tideline_api::{Basis, Exported, FolderHasher, Kind, Problem, count, steers_direction};
 use tideline_core::appearance::{composed, decomposed};
 
@@ -27,8 +27,7 @@ impl Context {
         self.warn_of_collisions(dossier, "will be exported reading").await?;
         let Exported { owner, version, documents, is_doubtful } =
             self.client.get(&within(dossier, "folder")).await?;
-        let may_lose_text =
-            self.lacks_last_export(&owner.dossier, folder).await?.unwrap_or(is_doubtful);
+        let earlier = self.earlier_exports(&owner, folder, is_doubtful).await?;
         let hasher = FolderHasher::of(&owner)?;
         let paths = files_for(documents.iter().map(|it| &it.document));
         let (mut files, mut known) = (Vec::new(), BTreeMap::new());
@@ -38,7 +37,7 @@ impl Context {
             let file = folder.join(&path);
             // Whatever program opens the file would obey marks of direction.
             let text = read.text.replace(steers_direction, "");
-            if may_lose_text && holds_other_than(&file, &text)? {
+            if earlier.may_have_only_copy(&path, &file) && holds_other_than(&file, &text)? {
                 return Err(would_lose(&file));
             }
             if !force && holds_other_than(&file, &text)? {
@@ -50,7 +49,9 @@ impl Context {
             files.push((file, text, read));
         }
         let record = self.record_for_export(&owner.dossier, folder).await?;
-        if may_lose_text && let Some(last) = record.exports.get(&owner.dossier) {
+        if earlier.lacks_own
+            && let Some(last) = record.exports.get(&owner.dossier)
+        {
             // It would be recorded as a deleted document's file, which no import brings in.
             let is_left = |path: &PathBuf| {
                 let key = hasher.hash(key_of(path));
@@ -105,23 +106,6 @@ impl Context {
             }
         }
         Ok(record)
-    }
-
-    /// Whether this copy lacks work that was last exported to `folder`, or imported from it since. That is unknown
-    /// if the folder's record is damaged or unfinished.
-    async fn lacks_last_export(
-        &self,
-        dossier: &str,
-        folder: &Path,
-    ) -> Result<Option<bool>, Problem> {
-        let Ok(mut record) = FolderRecord::read(folder) else { return Ok(None) };
-        let Some(export) = record.exports.remove(dossier) else { return Ok(Some(false)) };
-        let Some(version) = export.version else { return Ok(None) };
-        let of_files = export.files.values().filter_map(|it| it.basis.as_ref()?.own_version().ok());
-        let names = BTreeSet::from_iter(of_files.chain([&version]).flat_map(|it| it.last_names()));
-        let request = json!({ "names": names, "timeout_ms": 0, "unless_set_aside": true });
-        let answer: Value = self.client.post(&within(dossier, "await"), &request).await?;
-        Ok(Some(answer["held"] != true))
     }
 }
 

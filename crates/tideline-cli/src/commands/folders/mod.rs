@@ -1,5 +1,6 @@
 //! Folders of Markdown files, in and out, and the file that each document has there.
 
+mod earlier_exports;
 mod export;
 mod import;
 mod other_exports;
