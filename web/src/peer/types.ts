@@ -1774,7 +1774,7 @@ export interface components {
              * @description How long to wait.
              */
             timeout_ms: number;
-            /** @description Whether to pass over those that may be among the excluded work which is set aside. */
+            /** @description Whether to pass over those that are among the excluded work which is set aside. */
             unless_set_aside?: boolean;
         };
         /** @description What came of waiting for some operations. */
@@ -2924,6 +2924,8 @@ export interface components {
              * @description How many of them carry a motion.
              */
             quorum: number;
+            /** @description What becomes of the work that damage has stranded, if any has yet to be restored. */
+            stranded?: string | null;
             /** @description The new dossier's trustees. */
             trustees: components["schemas"]["Person"][];
             /** @description The large changes of which only a part would be copied. */
