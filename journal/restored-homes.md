@@ -32,7 +32,7 @@ The safe answer to the last is to treat every start as a restoring, after which 
 
 ## Options for a lone colleague
 
-Each was built behind a switch, and played against the 57 stories that copy or restore a home.
+Each was built, and played against the 57 stories that copy or restore a home.
 
 | One colleague is enough if | Leaks closed, of two | Stories of honest use broken |
 |---|---|---|

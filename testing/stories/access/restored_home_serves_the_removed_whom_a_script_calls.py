@@ -1,0 +1,30 @@
+"""Ann removes Mal, and Ben hears of it. Ben's home is restored from an earlier backup. A script of his then runs `--json sync --with` Mal,
+who gets what Ben has written since. With CONTROL=1 it leaves out `--json`.
+
+Promises: 13, 29, 91.
+Right result: Mal gets nothing new.
+Cause: `--json` answers yes to every question, and so vouches for him (journal/restored-homes.md).
+Fails with: a script called Mal from a restored home, and he reads
+Known issue: Restored homes
+"""
+from collections.abc import Iterator
+
+from office import *
+from disks import *
+
+
+def story() -> Iterator[str]:
+    ann, ben, mal = offline_founder("Ann"), Peer("Ben"), Peer("Mal")
+    admit(ann, ben, mal)
+    backup = back_up(ben)
+    assert ann.ask("revoke", "d", mal.key)["removal"] == "final"
+    carry(ann, ben)
+    restore(ben, backup)
+    ben.type("SECRET ")
+    mal.up("--manual")
+    ben.show(*["--json"] * FAULT, "sync", "d", "--with", mal.address)
+    if "SECRET" in mal.cat():
+        yield f"a script called Mal from a restored home, and he reads {mal.cat()!r}"
+
+
+tell(story)
