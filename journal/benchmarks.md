@@ -30,4 +30,4 @@ A p99 needs about half an hour on ten cores for the first, and much longer for t
 - **`quiet`** exists because the fleet's figures for a delivery and for rest come from phases with adversaries, or after a collapse. It has one dossier and no adversary, so its 2.8 ms cannot be compared with a fleet's.
 - **`hub-mail`** plays laptops at the level of requests, since 20,000 real peers do not fit on one machine. Each visit is timed from when it was due, and every acknowledged parcel must be collected afterwards.
   It measures the hub alone: how often real laptops post and poll is an input (`--posts`, `--poll-s`), to be taken from `fleet --hub`. Each laptop holds several open files, so 10,000 need a higher limit than our machine had.
-- **3,000 dossiers** have no figure. `idle` prepares its homes by opening a hundred dossiers at a time and restarting, and in both runs a peer then took over 30 s to shut down. We have not found why.
+- **3,000 dossiers** have no figure. `idle` prepares its homes by opening a hundred dossiers at a time and restarting, and in both runs a peer then took over 30 s to shut down. [That has since been fixed](bugs/hundreds_of_dossiers_catch_up_slowly.md).

@@ -89,6 +89,7 @@ mod limits;
 mod mail;
 mod network;
 mod peer;
+mod strain;
 
 pub use dossier::left_behind::work_left_behind;
 pub use dossier::origin::Barred;

@@ -39,6 +39,8 @@ pub const ADDENDUM_NAMES: usize = 1024;
 pub const SET_ASIDE_DELAY: Duration = Duration::from_secs(2);
 /// The pause after a log is rewritten starts as that long too, and doubles up to this.
 pub const SET_ASIDE_LONGEST_PAUSE: Duration = Duration::from_secs(600);
+/// Work that looks at every dossier is done less often for each so many that there are.
+pub const MANY_DOSSIERS: usize = 100;
 /// How many dossiers load at once for the network's sake. The user's never wait.
 pub const BACKGROUND_LOADS: usize = 2;
 /// How many operations may be in the dossiers that are open only to catch up: about 200 MB of memory.
@@ -102,6 +104,29 @@ pub const SYNC_RETRY: Duration = Duration::from_millis(20);
 pub const EXACT_DIAL: Duration = Duration::from_secs(2);
 /// How often a dial that has had no answer looks for a new address.
 pub const ADDRESS_REVIEW: Duration = Duration::from_millis(100);
+
+/// How busy the machine is goes by the longest hold-up in each such period,
+pub const STRAIN_PERIOD: Duration = Duration::from_millis(500);
+/// on average over so many of them,
+pub const STRAIN_PERIODS: usize = 20;
+/// but for so many of the worst. The laptop may have slept, or have had one long job.
+pub const EXCUSED_PERIODS: usize = 2;
+/// A machine that keeps up can have such hold-ups, as when a few packs wait for its disk.
+pub const USUAL_HOLD_UP: Duration = Duration::from_millis(100);
+/// About how many hold-ups an edit meets on its way through a tree.
+pub const HOLD_UPS_AN_ANSWER: u32 = 10;
+/// A late timer counts as a hold-up so many times as long. The system favours a thread that has slept.
+pub const WAKINGS_A_HOLD_UP: u32 = 100;
+/// Gossip, a change of partners and each further partner wait for so many times the slack,
+pub const CHORE_SLACKS: u32 = 20;
+/// once a dossier has chosen this many. About as many again have chosen it.
+pub const FEWEST_PARTNERS: usize = 2;
+/// While jobs are waiting, a dossier's thread stops to send at most so often in the time of the slack.
+pub const SENDINGS_A_SLACK: u32 = 8;
+/// The most [slack](crate::strain) for a peer that is connected to so many others.
+pub fn most_slack(connected_peers: usize) -> Duration {
+    Duration::from_secs(connected_peers.saturating_sub(5).min(4) as u64)
+}
 
 /// How many partners a peer chooses for a dossier with this many members. About as many again
 /// choose it. The more members, the likelier that one of them draws only partners that withhold.

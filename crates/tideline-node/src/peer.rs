@@ -24,6 +24,7 @@ use crate::{
     limits,
     mail::Mail,
     network::{addresses::AddressBook, connections::Contact, stream::Stream},
+    strain::Strain,
 };
 
 const ADDRESSES: &str = "addresses";
@@ -78,6 +79,9 @@ pub(crate) struct State {
     /// Whether the moves of earlier versions are being looked for, so that not every pointer is known.
     pub is_upgrading: bool,
     pub is_shutting_down: bool,
+    pub strain: Strain,
+    /// Whether [`Peer::update_hubs_soon`] has left its work undone.
+    pub are_hubs_outdated: bool,
 }
 
 #[derive(Default)]
@@ -494,7 +498,7 @@ impl Peer {
             }
             *known = Some(Arc::new(summary));
         }
-        self.update_hubs();
+        self.update_hubs_soon();
         self.0.routes_changed.notify_one();
         self.reconsider_partners();
     }
@@ -521,7 +525,7 @@ impl Peer {
         }
         drop(state);
         // Saving the summary may have completed its introduction.
-        self.update_hubs();
+        self.update_hubs_soon();
     }
 
     /// Returns once all that the address book held when this was called is durable, if it can be.

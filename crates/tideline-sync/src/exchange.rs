@@ -149,6 +149,7 @@ impl<D: Disk> Replica<D> {
             partners: self.sessions.len(),
             is_receiving_bulk: self.is_receiving_bulk(now),
             lateness: self.load.lateness(),
+            slack: self.load.slack,
             now,
         }
     }
@@ -346,7 +347,7 @@ impl<D: Disk> Replica<D> {
         let why = match self.take(pack, delivery, is_interrupted, now) {
             Ok(new) => {
                 if let Some(since) = repairs_since.filter(|_| new > 0) {
-                    self.blame_parent(since);
+                    self.blame_parent(since, now);
                 }
                 return Ok(self.follow_up(peer, pack, new, now));
             }
@@ -504,10 +505,17 @@ impl<D: Disk> Replica<D> {
             .chain(room)
             .chain(self.next_clearance(now))
             .chain(self.next_overdue(now))
+            .chain(self.next_tree_review())
             .chain(self.notice_pacer.retry_at)
             .chain(self.next_relay(now))
             .chain(self.next_bare_retry())
             .min()
+    }
+
+    /// Says how much longer than usual an answer may take, because this machine has more to do than it
+    /// can. Whatever would be done for want of an answer is put off by as much.
+    pub fn set_slack(&mut self, slack: Millis) {
+        self.load.slack = slack;
     }
 
     /// Does whatever has fallen due.

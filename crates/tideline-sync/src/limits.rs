@@ -234,6 +234,8 @@ pub(crate) const TREE_DEPTH: u8 = 8;
 pub(crate) const MOVES: Rate = Rate { burst: 48 * MOVE, per_second: 1 };
 /// What one change takes of that.
 pub(crate) const MOVE: u64 = 4;
+/// A slow partner is not taken for a parent for this long.
+pub(crate) const DOUBT: Millis = 30_000;
 /// A partner whose round trip exceeds the shortest by more than this is not taken as a parent.
 pub(crate) const PARENT_DETOUR: Millis = 300;
 /// After passing on so many operations, a session waits this long before it passes on more, since a
@@ -245,6 +247,16 @@ pub(crate) fn push_pause(operations: u32) -> Millis {
 pub(crate) fn busy_pause(lateness: Millis) -> Millis {
     (20 * lateness).min(600)
 }
+/// Offers that back up the tree, and the backstop, wait longer by so many times a machine's slack.
+pub(crate) const BACKUP_SLACKS: Millis = 2;
+/// Digests wait longer by so many, since they differ for as long as anything is on its way.
+pub(crate) const DIGEST_SLACKS: Millis = 10;
+/// A link is pushed to at most so often in the time of that slack,
+pub(crate) const PUSHES_A_SLACK: Millis = 16;
+/// a partner outside the tree is made so many offers,
+pub(crate) const OFFERS_A_SLACK: Millis = 2;
+/// and our place in the tree changes so often.
+pub(crate) const MOVES_A_SLACK: Millis = 4;
 /// No one timer counts as later than this. The thread may have been busy with a single long job.
 pub(crate) const LONGEST_LATENESS: Millis = 50;
 /// Receipts, and offers that the tree should make needless, go to one partner this often.

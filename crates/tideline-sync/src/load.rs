@@ -12,6 +12,12 @@ pub(crate) struct Load {
     lag: (Millis, Millis),
     /// The mean lateness of timers, times [`SMOOTHING`].
     lateness: Millis,
+    /// What the host has [said](crate::Replica::set_slack).
+    pub slack: Millis,
+    /// Our place in the tree is not reviewed before then.
+    pub tree_rests_until: Millis,
+    /// Whether a review has been put off for that.
+    pub owes_tree_review: bool,
 }
 
 impl Load {
@@ -32,7 +38,7 @@ impl Load {
     /// How long to wait for something, besides its round trips, before another partner is asked.
     pub fn patience(&self, now: Millis) -> Millis {
         let usual = limits::PULL_PATIENCE + limits::busy_pause(self.lateness());
-        (usual + 2 * self.recent_lag(now)).min(limits::LONGEST_PATIENCE)
+        (usual + 2 * self.recent_lag(now)).min(limits::LONGEST_PATIENCE) + self.slack
     }
 
     fn recent_lag(&self, now: Millis) -> Millis {

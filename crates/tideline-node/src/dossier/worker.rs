@@ -12,11 +12,14 @@ use tideline_sync::SignatureCache;
 use tokio::{runtime::Handle, sync::watch};
 
 use super::lease::Lease;
-use crate::{Error, Event, OpenDossier, Peer, limits};
+use crate::{Error, Event, OpenDossier, Peer, limits, strain::Spell};
 
 /// Something to do with the dossier, or with the reason that it could not be loaded. If it returns
 /// false it is run again after every later job.
 pub(crate) type Job = Box<dyn FnMut(Result<&mut OpenDossier, Error>) -> bool + Send>;
+
+/// A job, and when it was queued.
+type Queued = (Job, Instant);
 
 /// On whose behalf a job runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,9 +32,9 @@ pub(crate) enum Urgency {
 
 #[derive(Default)]
 struct Queue {
-    user: VecDeque<Job>,
-    prompt: VecDeque<Job>,
-    network: VecDeque<Job>,
+    user: VecDeque<Queued>,
+    prompt: VecDeque<Queued>,
+    network: VecDeque<Queued>,
     /// How much longer prompt jobs go ahead of the network's others. They get as long as the last of
     /// those took, so neither kind starves the other.
     prompt_share: Duration,
@@ -54,7 +57,7 @@ impl Queue {
 
     /// The user's next job, unless the user's jobs have had their turn. Otherwise someone who typed
     /// faster than their peer could save would hear from nobody.
-    fn next_user_job(&mut self, now: Instant) -> Option<Job> {
+    fn next_user_job(&mut self, now: Instant) -> Option<Queued> {
         if self.user.is_empty() || self.prompt.is_empty() && self.network.is_empty() {
             self.user_first_since = None;
             return self.user.pop_front();
@@ -123,9 +126,9 @@ impl Worker {
         let mut queue = self.queue();
         match urgency {
             _ if queue.is_stopping => return Err(job),
-            Urgency::User => queue.user.push_back(job),
-            Urgency::Prompt => queue.prompt.push_back(job),
-            Urgency::Network => queue.network.push_back(job),
+            Urgency::User => queue.user.push_back((job, Instant::now())),
+            Urgency::Prompt => queue.prompt.push_back((job, Instant::now())),
+            Urgency::Network => queue.network.push_back((job, Instant::now())),
         }
         self.queue.1.notify_one();
         Ok(())
@@ -180,7 +183,7 @@ impl Worker {
         self.stop();
         let jobs = std::mem::take(&mut self.queue().user);
         let mut first = Some(first);
-        for mut job in jobs {
+        for (mut job, _) in jobs {
             job(Err(first.take().or_else(&mut again).unwrap_or(Error::Interrupted)));
         }
     }
@@ -190,11 +193,20 @@ impl Worker {
         open.answer_successors();
         let (mut waiting, mut last_used) = (Vec::<Job>::new(), Instant::now());
         let mut has_had_stream = false;
+        let (mut spell, mut last_round) = (Spell::begin(), Instant::now());
         loop {
             let operations = open.dossier().graph().end();
-            match self.next_job(open.patience(last_used)) {
-                Some((urgency, mut job)) => {
+            let was_idle = self.queue().is_empty();
+            let patience = if was_idle { open.patience(last_used) } else { Duration::ZERO };
+            let next = self.next_job(patience);
+            if was_idle {
+                (spell, last_round) = (Spell::begin(), Instant::now());
+            }
+            match next {
+                Some((urgency, (mut job, queued_at))) => {
                     let start = Instant::now();
+                    let hold_up = spell.stalled().min(start - queued_at);
+                    open.peer.state().strain.note_hold_up(hold_up);
                     if !job(Ok(&mut open)) {
                         waiting.push(job);
                     }
@@ -215,7 +227,11 @@ impl Worker {
             }
             open.keep_time();
             waiting.retain_mut(|job| !job(Ok(&mut open)));
-            open.send(|| self.queue().is_empty(), || self.is_user_waiting());
+            let slack = open.peer.state().strain.slack;
+            if self.queue().is_empty() || last_round.elapsed() >= slack / limits::SENDINGS_A_SLACK {
+                open.send(|| self.queue().is_empty(), || self.is_user_waiting());
+                last_round = Instant::now();
+            }
             open.keep_notices();
             open.anchor_if_urgent();
             has_had_stream |= !open.send_queues.is_empty();
@@ -240,7 +256,7 @@ impl Worker {
         }
     }
 
-    fn next_job(&self, patience: Duration) -> Option<(Urgency, Job)> {
+    fn next_job(&self, patience: Duration) -> Option<(Urgency, Queued)> {
         let is_idle = |queue: &mut Queue| queue.is_empty() && !queue.is_stopping;
         let (mut queue, _) = self
             .queue
@@ -299,6 +315,7 @@ impl OpenDossier {
 
     fn keep_time(&mut self) {
         self.replica.set_wall_clock(crate::peer::unix_seconds());
+        self.replica.set_slack(self.peer.state().strain.slack.as_millis() as u64);
         self.replica.handle_timeout(self.peer.now());
         self.review_room();
         self.review_former_hubs();
@@ -372,7 +389,7 @@ mod tests {
 
     #[test]
     fn a_user_who_always_has_a_job_waiting_takes_turns_with_the_network() {
-        let job = || -> Job { Box::new(|_| true) };
+        let job = || -> Queued { (Box::new(|_| true), Instant::now()) };
         let (mut queue, start) = (Queue::default(), Instant::now());
         queue.user.extend(std::iter::repeat_with(job).take(6));
         queue.network.push_back(job());

@@ -11,7 +11,7 @@ use super::{
     preview::{self, PreviewRequest},
     stream,
 };
-use crate::{Error, Peer, exhibits, invitation, limits, mail, peer::unix_seconds};
+use crate::{Error, Peer, exhibits, invitation, limits, mail, peer::unix_seconds, strain};
 
 /// How to go online.
 #[derive(Clone, Debug)]
@@ -127,6 +127,7 @@ impl Peer {
         self.update_hubs();
         tokio::spawn(mail::keep_routes(self.clone(), endpoint.clone()));
         tokio::spawn(invitation::tend_invitations(self.clone(), endpoint.clone()));
+        tokio::spawn(strain::keep_gauging(self.clone()));
         tokio::spawn(exhibits::keep_exhibits(self.clone()));
         tokio::spawn(partners::keep_company(self.clone(), endpoint.clone()));
         Ok(endpoint.listen_address())

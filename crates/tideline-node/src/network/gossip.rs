@@ -57,7 +57,8 @@ impl Gossip {
         loop {
             let offered = self.offered;
             _ = self.edition.wait_for(|&edition| Some(edition) != offered).await;
-            sleep_until(self.next_offer).await;
+            let slack = self.peer.state().strain.slack;
+            sleep_until(self.next_offer + slack * limits::CHORE_SLACKS).await;
             self.next_offer = Instant::now() + self.pause();
             self.offered = Some(*self.edition.borrow());
             if let Some(frame) = self.offer(offered, false) {
@@ -106,7 +107,7 @@ impl Gossip {
         let is_curious = records.iter().filter(is_unheard_of).count() > limits::GOSSIP_RECORDS / 8;
         if !records.is_empty() {
             records.into_iter().for_each(|record| self.peer.state().book.accept(record));
-            self.peer.update_hubs();
+            self.peer.update_hubs_soon();
             self.peer.reconsider_partners();
         }
         Ok((wants_more || is_curious).then(|| self.offer(None, is_curious)).flatten())

@@ -61,6 +61,17 @@ impl Peer {
         }
     }
 
+    /// The same, after a change to one dossier. That work grows with the number of dossiers, and so can
+    /// the number of changes. So among many it is left to the next review of partners.
+    pub(crate) fn update_hubs_soon(&self) {
+        if self.state().dossiers.len() < limits::MANY_DOSSIERS {
+            self.update_hubs();
+        } else {
+            self.state().are_hubs_outdated = true;
+            self.reconsider_partners();
+        }
+    }
+
     /// Forgets the failures, and closes the connections, that each change has made obsolete.
     pub(crate) async fn follow_changes(self, endpoint: Endpoint) {
         let mut changes = endpoint.changes();

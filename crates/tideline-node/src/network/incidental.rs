@@ -55,7 +55,7 @@ fn missing_streams(state: &State) -> Vec<(OpId, Link)> {
     let links = state.contacts.values().filter(|_| !state.is_manual).filter_map(|contact| {
         contact.connections.iter().rfind(|link| {
             (needed.contains(&link.since) || contact.has_exhibit_streams())
-                && link.since.elapsed() >= limits::LASTING_CONNECTION
+                && link.since.elapsed() >= limits::LASTING_CONNECTION + state.strain.slack
         })
     });
     let mut missing = Vec::new();

@@ -60,7 +60,7 @@ async fn complete_introductions(peer: Peer) {
         worker.post(move |open| _ = answer.send(open.clearing_search()));
         if let Ok(search) = answered.await {
             _ = spawn_blocking(search).await;
-            peer.update_hubs();
+            peer.update_hubs_soon();
         }
     }
 }

@@ -34,6 +34,8 @@ const REVIEW: Duration = Duration::from_secs(2);
 const REVIEW_SEARCHING: Duration = Duration::from_millis(200);
 /// The least time between reviews, so that a storm of events does not become one of work.
 const PAUSE: Duration = Duration::from_millis(20);
+/// On an overloaded machine there are at most so many in the time of its slack.
+const REVIEWS_A_SLACK: u32 = 16;
 /// How often our own addresses are checked.
 const ANNOUNCEMENT: Duration = Duration::from_secs(5);
 /// The least time between saves of the address book.
@@ -79,14 +81,18 @@ pub(crate) async fn keep_company(peer: Peer, endpoint: Endpoint) {
     let mut next_announcement = Instant::now();
     let mut next_save = Instant::now();
     while !peer.state().is_shutting_down {
+        let slack = peer.state().strain.slack;
         if Instant::now() >= next_announcement && !peer.state().is_manual {
             next_announcement = Instant::now() + ANNOUNCEMENT;
             peer.announce_addresses();
         }
         if Instant::now() >= next_save && peer.state().book.is_unsaved {
-            next_save = Instant::now() + SAVE;
+            next_save = Instant::now() + SAVE + slack;
             let saver = peer.clone();
             tokio::task::spawn_blocking(move || saver.save_addresses());
+        }
+        if std::mem::take(&mut peer.state().are_hubs_outdated) {
+            peer.update_hubs();
         }
         let (unloaded, chosen) = {
             let mut review = Review {
@@ -107,9 +113,12 @@ pub(crate) async fn keep_company(peer: Peer, endpoint: Endpoint) {
         if let Some(id) = unloaded {
             _ = peer.background_worker(id).await;
         }
-        let due = Instant::now() + PAUSE;
-        sleep(PAUSE).await;
-        company.note_lateness(due.elapsed());
+        // Dossiers are loaded one for each review, and must not wait for that.
+        let dossiers = if unloaded.is_some() { 0 } else { peer.state().dossiers.len() };
+        let pause = PAUSE * (1 + dossiers / limits::MANY_DOSSIERS) as u32 + slack / REVIEWS_A_SLACK;
+        let due = Instant::now() + pause;
+        sleep(pause).await;
+        company.note_lateness(due.elapsed(), slack);
         let patience = if company.is_searching { REVIEW_SEARCHING } else { REVIEW };
         _ = timeout(patience, peer.0.partners_changed.notified()).await;
     }
@@ -118,9 +127,9 @@ pub(crate) async fn keep_company(peer: Peer, endpoint: Endpoint) {
 impl Company {
     /// Takes how late a timer was. A handshake waits for the processor several times over, and more
     /// dials would only make it wait longer.
-    fn note_lateness(&mut self, lateness: Duration) {
+    fn note_lateness(&mut self, lateness: Duration, least: Duration) {
         let slack = lateness.saturating_sub(limits::TIMER_GRAIN) * limits::WAITS_A_HANDSHAKE;
-        self.slack = slack.min(limits::DIAL_SLACK).max(self.slack.mul_f64(0.9));
+        self.slack = slack.min(limits::DIAL_SLACK).max(self.slack.mul_f64(0.9)).max(least);
     }
 
     /// Chooses the peers to visit, and returns a dossier that must be loaded to learn its members.
@@ -144,7 +153,11 @@ impl Company {
             match &slot.summary {
                 Some(summary) => {
                     let rotation = self.rotations.entry(id).or_default();
-                    let rotates = rotation.is_due(slot.open_worker().is_some(), Instant::now());
+                    let rotates = rotation.is_due(
+                        slot.open_worker().is_some(),
+                        state.strain.slack,
+                        Instant::now(),
+                    );
                     let errand = if rotates { Errand::Rotate(id) } else { Errand::Fill };
                     let picks = self.choose(state, slot, summary, rotates, review);
                     review.chosen.extend(picks.into_iter().map(|key| (key, errand)));
@@ -186,7 +199,7 @@ impl Company {
         review: &Review,
     ) -> Vec<Key> {
         retire_a_partner(slot, summary);
-        let missing = missing_partners(slot, summary);
+        let missing = missing_partners(slot, summary, state.strain.slack);
         if missing == 0 && !rotates {
             return Vec::new();
         }
@@ -256,10 +269,17 @@ impl Company {
     }
 }
 
-/// How many more partners this peer should choose for a dossier.
-fn missing_partners(slot: &Slot, summary: &Summary) -> usize {
-    let (enough, room) = (limits::partners(summary.members.len()), limits::ENOUGH_STREAMS);
-    let missing = enough.saturating_sub(chosen_streams(slot, summary).count());
+/// How many more partners this peer should choose for a dossier. An overloaded machine that has a few
+/// adds the rest one at a time.
+fn missing_partners(slot: &Slot, summary: &Summary, slack: Duration) -> usize {
+    let (mut enough, room) = (limits::partners(summary.members.len()), limits::ENOUGH_STREAMS);
+    let chosen = chosen_streams(slot, summary).count();
+    if !slack.is_zero() {
+        let pause = slack * limits::CHORE_SLACKS;
+        let has_rested = chosen_streams(slot, summary).all(|(_, it)| it.since.elapsed() >= pause);
+        enough = enough.min((chosen + usize::from(has_rested)).max(limits::FEWEST_PARTNERS));
+    }
+    let missing = enough.saturating_sub(chosen);
     let streams = slot.streams.values().filter(|stream| !stream.is_incidental);
     missing.min(room.saturating_sub(streams.count()))
 }
@@ -331,8 +351,9 @@ async fn visit(peer: Peer, key: Key, errand: Errand) {
     };
     if let Some(link) = link {
         // More may answer than were wanted, and each stream costs for as long as it lasts.
+        let slack = peer.state().strain.slack;
         peer.open_shared_streams(&link, key, |slot, summary| {
-            errand == Errand::Rotate(summary.id) || missing_partners(slot, summary) > 0
+            errand == Errand::Rotate(summary.id) || missing_partners(slot, summary, slack) > 0
         });
         // Until the streams have registered, this peer must not be drawn again.
         sleep(PAUSE).await;

@@ -32,9 +32,9 @@ pub(super) struct Rotation {
 
 impl Rotation {
     /// Whether a turn has come. If it has, the next is set.
-    pub fn is_due(&mut self, is_open: bool, now: Instant) -> bool {
+    pub fn is_due(&mut self, is_open: bool, slack: Duration, now: Instant) -> bool {
         let period = if is_open { limits::ROTATION_OPEN } else { limits::ROTATION_CLOSED };
-        let is_due = self.next_turn.is_some_and(|turn| turn <= now);
+        let is_due = self.next_turn.is_some_and(|turn| turn + slack * limits::CHORE_SLACKS <= now);
         if is_due || self.next_turn.is_none_or(|turn| turn > now + 2 * period) {
             self.next_turn = Some(now + about(period));
         }

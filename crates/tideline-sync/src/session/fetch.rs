@@ -42,6 +42,8 @@ pub(crate) struct Fetch {
     relayed_at: Millis,
     /// It let something fall due, so nobody waits for it until it is prompt again.
     is_slow: bool,
+    /// While it is slow, it is not taken for a parent until then.
+    doubted_until: Millis,
 }
 
 impl Fetch {
@@ -53,12 +55,14 @@ impl Fetch {
             round_trip,
             relayed_at: now,
             is_slow: false,
+            doubted_until: 0,
         }
     }
 
     /// Beginning again earns no more time, or a peer could keep others waiting for ever.
-    pub fn await_catch_up(&mut self, now: Millis) {
-        let due = self.due().unwrap_or(now + limits::CATCH_UP_PATIENCE + 2 * self.round_trip);
+    pub fn await_catch_up(&mut self, slack: Millis, now: Millis) {
+        let due =
+            self.due().unwrap_or(now + limits::CATCH_UP_PATIENCE + slack + 2 * self.round_trip);
         (self.awaited, self.oldest_offers) = (Awaited::CatchUp { due }, None);
     }
 
@@ -82,8 +86,14 @@ impl Fetch {
     }
 
     /// Takes the peer for slow if it has brought nothing since then.
-    pub fn doubt_if_silent(&mut self, since: Millis) {
-        self.is_slow |= self.relayed_at < since;
+    pub fn doubt_if_silent(&mut self, since: Millis, now: Millis) {
+        if self.relayed_at < since {
+            (self.is_slow, self.doubted_until) = (true, now + limits::DOUBT);
+        }
+    }
+
+    pub fn is_doubted(&self, now: Millis) -> bool {
+        self.is_slow && now < self.doubted_until
     }
 
     /// Follows the offers that are left to the tree, if there are any, and notes how long it takes.
@@ -103,14 +113,19 @@ impl Fetch {
     }
 
     /// Times the oldest of the peer's offers. Newer ones that are made good meanwhile earn no more time.
-    pub fn time_offers(&mut self, offers: &BTreeSet<Name>, now: Millis) {
+    pub fn time_offers(&mut self, offers: &BTreeSet<Name>, slack: Millis, now: Millis) {
         if let Some((oldest, _)) = &mut self.oldest_offers {
             while oldest.pop_if(|name| !offers.contains(name)).is_some() {}
             if !oldest.is_empty() {
                 return;
             }
         }
-        let timed = || (offers.iter().copied().collect(), now + limits::BACKSTOP);
+        let timed = || {
+            (
+                offers.iter().copied().collect(),
+                now + limits::BACKSTOP + slack * limits::BACKUP_SLACKS,
+            )
+        };
         self.oldest_offers = (!offers.is_empty()).then(timed);
     }
 
@@ -123,9 +138,13 @@ impl Fetch {
         self.due().into_iter().chain(self.watch.as_ref().and_then(|watch| watch.due)).min()
     }
 
-    pub fn tick(&mut self, now: Millis) {
+    pub fn tick(&mut self, slack: Millis, now: Millis) {
         if self.due().is_some_and(|due| due <= now) {
             (self.awaited, self.is_slow) = (Awaited::Nothing, true);
+            // On an overloaded machine the fault is probably ours.
+            if slack == 0 {
+                self.doubted_until = now + limits::DOUBT;
+            }
         }
         if let Some(watch) = &mut self.watch {
             watch.due.take_if(|due| *due <= now);

@@ -50,6 +50,8 @@ pub(crate) struct Local<'a> {
     pub is_receiving_bulk: bool,
     /// How late timers have lately been.
     pub lateness: Millis,
+    /// How much longer every answer may take, because this machine is overloaded.
+    pub slack: Millis,
     pub now: Millis,
 }
 

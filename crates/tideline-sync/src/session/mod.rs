@@ -219,7 +219,7 @@ impl Session {
             _ if busy || !pull => self.download = Download::Idle,
             // Beginning again earns no more time, or a peer could keep others waiting for ever.
             Download::Cleared(_) => {}
-            _ => self.download.clear(self.round_trip, local.now),
+            _ => self.download.clear(self.round_trip + local.slack, local.now),
         }
         let mut tips = Tips { epoch, careful, pull, busy, ..Tips::default() };
         if let Treatment::Member(member) = &mut self.treatment {
@@ -227,7 +227,11 @@ impl Session {
         }
         self.conversation.send_tips(tips);
         self.statistics.rounds += 1;
-        if pull { self.fetch.await_catch_up(local.now) } else { self.fetch.await_nothing() }
+        if pull {
+            self.fetch.await_catch_up(local.slack, local.now)
+        } else {
+            self.fetch.await_nothing()
+        }
     }
 }
 
@@ -369,7 +373,11 @@ impl Session {
                 conversation.say(Message::ClearToSend);
             }
             (Message::RequestToSend(mark), _) => {
-                self.download.on_request(mark.filter(|_| is_member), self.round_trip, local.now);
+                self.download.on_request(
+                    mark.filter(|_| is_member),
+                    self.round_trip + local.slack,
+                    local.now,
+                );
             }
             (Message::Ping { answer: 0, .. }, _) => conversation.say(Message::Pong(0)),
             (Message::HaveYouHeard(_), Treatment::Outsider(_)) => {
@@ -456,9 +464,9 @@ impl Session {
         }
     }
 
-    pub fn hurry_news(&mut self) {
+    pub fn hurry_news(&mut self, by: Millis, now: Millis) {
         if let Treatment::Member(member) = &mut self.treatment {
-            member.hurry_news();
+            member.hurry_news(by, now);
             self.is_settled = false;
         }
     }
@@ -468,7 +476,7 @@ impl Session {
         if let Treatment::Member(member) = &self.treatment {
             let offers = (member.path() == Path::Tree).then_some(&member.holdings().offered);
             self.fetch.watch(offers, load, now);
-            self.fetch.time_offers(&member.holdings().offered, now);
+            self.fetch.time_offers(&member.holdings().offered, load.slack, now);
         }
     }
 
@@ -512,7 +520,7 @@ impl Session {
     pub fn tick(&mut self, local: Local) -> Option<Millis> {
         let due = self.next_tick(local.graph.end(), local.now).filter(|&due| due <= local.now);
         self.is_settled &= due.is_none();
-        self.fetch.tick(local.now);
+        self.fetch.tick(local.slack, local.now);
         if self.conversation.pause().is_some_and(|(until, _)| until <= local.now) {
             self.restart(local, Request::Everything);
             if let Treatment::Member(member) = &mut self.treatment {
@@ -624,7 +632,7 @@ impl Session {
         if let Treatment::Member(member) = &mut self.treatment {
             member.tell_holdings(&mut self.conversation, local);
         }
-        self.download.clear(self.round_trip, local.now);
+        self.download.clear(self.round_trip + local.slack, local.now);
         self.conversation.say(Message::ClearToSend);
     }
 

@@ -68,6 +68,61 @@ fn a_third_who_withhold_delay_only_the_first_edits_of_a_quiet_dossier() -> Resul
     Ok(())
 }
 
+/// The most that a peer tells its replicas.
+const MOST_SLACK: Millis = 4000;
+
+fn overload(office: &mut Office, names: &[&str]) -> Result<()> {
+    for name in names {
+        office.fleet.laptop(key(name))?.replica.set_slack(MOST_SLACK);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_third_who_withhold_do_not_delay_a_removal_among_overloaded_peers() -> Result<()> {
+    let (mut office, honest) = crowd_with_withholders()?;
+    honest[1..5].iter().try_for_each(|name| office.connect("ann", name))?;
+    office.fleet.run(5000)?;
+    overload(&mut office, &honest)?;
+    office.remove("ann", honest[0])?;
+    assert!(office.converge(&[&["ann"], &honest[1..]].concat(), 2000)?.is_some());
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "an edit never arrived")] // Known bug.
+fn a_third_who_withhold_do_not_delay_an_edit_among_overloaded_peers() {
+    let story = || {
+        let (mut office, honest) = crowd_with_withholders()?;
+        overload(&mut office, &honest)?;
+        delays(&mut office, &honest, 20)
+    };
+    story().unwrap_or_else(|error| panic!("{error}"));
+}
+
+#[test]
+fn partners_who_were_all_late_once_still_make_a_tree() -> Result<()> {
+    let (mut office, names) = crowd()?;
+    // Each asks all its partners for everything, and gets no processor until the answers are overdue.
+    for name in &names {
+        let now = office.fleet.now;
+        let replica = &mut office.fleet.laptop(key(name))?.replica;
+        Vec::from_iter(replica.peers()).into_iter().for_each(|peer| replica.resync(peer, now));
+    }
+    office.fleet.now += 2000;
+    for name in &names {
+        let now = office.fleet.now;
+        office.fleet.laptop(key(name))?.replica.handle_timeout(now);
+    }
+    office.fleet.run(30_000)?;
+    delays(&mut office, &names, 1)?;
+    office.fleet.run(5000)?;
+    let record = office.record();
+    delays(&mut office, &names, 10)?;
+    assert_eq!(count(&record, |it| matches!(it, Message::Pull(_))), 0);
+    Ok(())
+}
+
 /// Digests are never compared meanwhile, so only the silence of a parent can give it away.
 #[test]
 fn the_tree_grows_round_withholders_while_people_type() -> Result<()> {

@@ -30,6 +30,8 @@ pub(super) struct Agreement {
     /// The digest that they were last sent, and the end of the graph when it was last found current.
     ours: Option<(Digest, Op)>,
     theirs: Option<Digest>,
+    /// Whether theirs has come since the dossier last grew, and ours has not been checked since.
+    owes_answer: bool,
     /// What has been seen amiss so far in this epoch.
     doubt: Option<Doubt>,
     /// What was amiss when the last catch-up ended.
@@ -39,6 +41,8 @@ pub(super) struct Agreement {
     still_since: Millis,
     round_trip: Millis,
     backoff: Millis,
+    /// The machine's slack, when this was last looked at.
+    pub slack: Millis,
 }
 
 impl Agreement {
@@ -46,12 +50,14 @@ impl Agreement {
         Self {
             ours: None,
             theirs: None,
+            owes_answer: false,
             doubt: None,
             last_doubt: None,
             has_other_news: false,
             still_since: now,
             round_trip,
             backoff: limits::STILLNESS,
+            slack: 0,
         }
     }
 
@@ -68,6 +74,7 @@ impl Agreement {
     pub fn on_growth(&mut self, is_from_peer: bool, is_apart: bool, now: Millis) {
         self.still_since =
             now + if is_apart { limits::STILLNESS_APART - limits::STILLNESS } else { 0 };
+        self.owes_answer = false;
         if is_from_peer {
             self.backoff = limits::STILLNESS;
         } else {
@@ -84,6 +91,7 @@ impl Agreement {
 
     pub fn on_digest(&mut self, digest: Digest, now: Millis) {
         (self.theirs, self.still_since) = (Some(digest), now.max(self.still_since));
+        self.owes_answer = true;
     }
 
     /// What to say of ourselves at the end of either half of a catch-up.
@@ -135,12 +143,15 @@ impl Agreement {
     /// When to [check](Agreement::check), given the end of the graph.
     pub fn due(&self, end: Op) -> Option<Millis> {
         let still = self.still_since + limits::STILLNESS;
+        let slack = self.slack * limits::DIGEST_SLACKS;
         match self.ours {
             Some((ours, current_at)) if current_at == end => {
                 let differs = self.theirs.is_some_and(|theirs| theirs != ours);
-                differs.then_some(still + self.backoff + 2 * self.round_trip)
+                differs.then_some(still + slack + self.backoff + 2 * self.round_trip)
             }
-            _ => Some(still),
+            // The peer would soon take the digest that it was last sent for a difference.
+            _ if self.owes_answer => Some(still),
+            _ => Some(still + slack),
         }
     }
 
@@ -163,7 +174,7 @@ impl Agreement {
     }
 
     fn tell(&mut self, local: Local) -> Digest {
-        self.ours = Some((local.digest(), local.graph.end()));
+        (self.ours, self.owes_answer) = (Some((local.digest(), local.graph.end())), false);
         local.digest()
     }
 }

@@ -369,8 +369,9 @@ impl Member {
         }
     }
 
-    pub fn hurry_news(&mut self) {
-        self.news.hurry();
+    pub fn hurry_news(&mut self, by: Millis, now: Millis) {
+        self.news.shorten(by);
+        self.news.tick(now);
     }
 
     pub fn permissions_changed(&mut self) {
@@ -404,6 +405,7 @@ impl Member {
         self.pushes.tick(local.now);
         self.news.tick(local.now);
         self.epoch.upload.tick(local.now);
+        self.agreement.slack = local.slack;
         if self.digest_due(conversation, local.graph.end()).is_some_and(|due| due <= local.now) {
             let upload = &self.epoch.upload;
             let is_moving = expects_bulk || upload.is_recent() || upload.waiting().is_some();
@@ -670,9 +672,10 @@ impl Member {
         if path != Path::Tree
             && let Some(operations) = self.pushes.take()
         {
-            self.pushes.hush(
-                local.now + limits::push_pause(operations) + limits::busy_pause(local.lateness),
-            );
+            let pause = limits::push_pause(operations) + limits::busy_pause(local.lateness);
+            let most =
+                if path == Path::Link { limits::PUSHES_A_SLACK } else { limits::OFFERS_A_SLACK };
+            self.pushes.hush(local.now + pause + local.slack / most);
             let Epoch { holdings, backlog, upload, .. } = &mut self.epoch;
             let is_clear = backlog.is_empty(holdings) && !upload.fills_stream();
             let is_small =
@@ -693,7 +696,8 @@ impl Member {
 
     /// Partners are given the news in turn, so that someone is always about to be.
     fn next_news_turn(&self, local: Local) -> Millis {
-        let period = limits::NEWS_PERIOD.min(limits::NEWS_PACE * local.partners as Millis);
+        let period = limits::NEWS_PERIOD.min(limits::NEWS_PACE * local.partners as Millis)
+            + local.slack * limits::BACKUP_SLACKS;
         let offset = Millis::from(u16::from_le_bytes([self.peer.0[0], self.peer.0[1]]));
         local.now + period - (local.now + offset) % period
     }

@@ -25,6 +25,11 @@ impl Pace {
         self.hushed_until = None;
     }
 
+    /// Keeps back the news until then at the latest.
+    pub fn shorten(&mut self, latest: Millis) {
+        self.hushed_until = self.hushed_until.min(Some(latest));
+    }
+
     /// How many items go now, if any do.
     pub fn take(&mut self) -> Option<u32> {
         (!self.is_idle() && self.hushed_until.is_none()).then(|| std::mem::take(&mut self.waiting))
