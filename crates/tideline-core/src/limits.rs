@@ -26,6 +26,8 @@ pub const CHAINED_SENTENCES: usize = 64;
 pub const MOVES_FOLLOWED: usize = 16;
 /// The most rivals whose wordings are read for one sentence. A choice brings up the rest.
 pub const RIVALS: usize = 16;
+/// The wordings of one collision are vetted if that means reading no more characters than this, for all of them together.
+pub const VETTED_CHARS: usize = 32 << 10;
 /// The most characters in the copy of one move.
 pub const COPY_CHARS: usize = 16 << 10;
 /// If the first keystroke of a typed copy is deleted, the rest is sought among so many characters.

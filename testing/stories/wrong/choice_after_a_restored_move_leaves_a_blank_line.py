@@ -4,8 +4,6 @@ Promises: 60 (a choice changes nothing else), 61.
 Right result: the lease reads as Ann had it.
 Cause: the mark of tideline-core dossier/merge/collision/restored_moves.rs seems to cover the clause's words, but not the head of its line.
 CONTROL=1: Ben is not removed, and his move simply arrives.
-Fails with: a blank line is left
-Known issue: Moved clauses
 """
 from office import *
 from texts import *

@@ -4,8 +4,6 @@ to him, and his credits it to her. With CONTROL=1 he has seen her edit before he
 Promises: 63, 4.
 Right result: both laptops name the same author.
 Cause: a version's `author` is that of the edit which arrived here last.
-Fails with: the two laptops credit the same version to different people
-Known issue: Compare and What changed
 """
 from office import *
 from texts import change, hear, meet, team

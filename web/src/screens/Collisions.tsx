@@ -143,7 +143,7 @@ function causeOf({ follows_exclusion, follows_move, misplacement }: Collision): 
   if (misplacement === "shifted_row")
     return "This row was made while its table had other columns, so a figure may be under the wrong heading.";
   if (misplacement === "repeated_text")
-    return "The same text was added here on two computers, so it is there twice.";
+    return "The same text was added or moved on two computers, so it is there twice.";
   if (misplacement === "repeated_document")
     return "The same document was made on two computers. Using a wording below keeps the other copy with that wording, and deletes this one.";
   if (misplacement === "rival_formats")

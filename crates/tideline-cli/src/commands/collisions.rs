@@ -93,7 +93,9 @@ fn with_wordings(collision: &Collision) -> Vec<String> {
         Some(Misplacement::OrphanedText) => "words have outlived their own paragraph".into(),
         Some(Misplacement::BlankLine) => "a blank line may be missing or left over".into(),
         Some(Misplacement::RivalFormats) => "words were formatted differently at once".into(),
-        Some(Misplacement::RepeatedText) => "the same text was added on two laptops".into(),
+        Some(Misplacement::RepeatedText) => {
+            "the same text was added or moved on two laptops".into()
+        }
         Some(Misplacement::RepeatedDocument) => {
             "the same document was made on two laptops, and choosing a wording leaves one".into()
         }

@@ -98,7 +98,7 @@ impl Dossier {
     }
 
     /// Each excluded character that a deletion took, with its copy; unless that was no restoration.
-    fn restored_by(&self, cut: Op) -> Option<Vec<(Char, Char)>> {
+    pub(super) fn restored_by(&self, cut: Op) -> Option<Vec<(Char, Char)>> {
         let graph = &self.graph;
         let before = |op| graph.prev(op).map(|it| graph.piece(it));
         let earlier = std::iter::successors(before(cut), |it| before(it.first()));

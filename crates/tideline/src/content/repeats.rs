@@ -39,11 +39,16 @@ impl<'a> Repeat<'a> {
         let is_wanted = |it: &Document| id.is_none_or(|id| it.id.to_string() == id);
         let marked = places.iter().map(|it| (it.document.root, dossier.position_of(it.first)));
         let (marked, mut all) = (BTreeSet::from_iter(marked), Vec::new());
+        let moved = dossier.lines_moved_twice();
         for document in dossier.now().documents().into_iter().filter(is_wanted) {
-            let root = document.root;
-            for text in dossier.repeated_text(root) {
+            let (root, mut texts) = (document.root, dossier.repeated_text(document.root));
+            let added = BTreeSet::from_iter(texts.iter().flat_map(|it| it.copies[1].clone()));
+            let own =
+                moved.iter().filter(|it| it.0 == root && !added.contains(&it.1.copies[1].start));
+            texts.extend(own.map(|it| it.1.clone()));
+            for text in texts {
                 let Range { start, end } = match text.copies[0].start..text.copies[1].end {
-                    lines if text.has_head => lines,
+                    lines if text.has_head && !text.original.is_empty() => lines,
                     words => dossier.sentences_around(root, words),
                 };
                 if marked.range((root, start)..(root, end)).next().is_none() {

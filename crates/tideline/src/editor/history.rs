@@ -1,7 +1,7 @@
 //! Reading and comparing earlier [versions](super::versions).
 
 use serde::Serialize;
-use tideline_core::{Document, View};
+use tideline_core::{Document, Dossier, Op, View, limits};
 use utoipa::ToSchema;
 
 use super::{
@@ -68,8 +68,8 @@ pub async fn version(
 ) -> Result<Viewed<Version>, Problem> {
     let read = move |timeline: &Timeline| {
         let (dossier, version) = (timeline.dossier, timeline.find(&version)?);
-        let (graph, count_after) = (dossier.graph(), timeline.counter());
-        let last = version.tips(graph).into_iter().max_by_key(|&tip| count_after(tip));
+        let (graph, times) = (dossier.graph(), ClaimedTimes::in_graph(dossier.graph()));
+        let last = last_of(dossier, version.tips(graph), &times);
         let (view, now) = (timeline.view(version), dossier.now());
         let Document { op, id, root, name } = find_in_any(&[&view, &now], &document)?;
         let (exists, last) = (view.document_with_id(id).is_some(), last.unwrap_or(op));
@@ -83,10 +83,24 @@ pub async fn version(
             excluded_since: excluded_since(&view, &now),
             formats: spans.into(),
             author: Person::of(&now, graph.author(last)),
-            claimed_at_s: ClaimedTimes::in_graph(graph).of(last),
+            claimed_at_s: times.of(last),
         })
     };
     service.view_past(dossier, read).await
+}
+
+/// The last of a version's tips by the times that they claim, then by how many of the others each had seen, and then
+/// by id. The order in which they arrived differs from laptop to laptop, so it has no say.
+fn last_of(dossier: &Dossier, mut tips: Vec<Op>, times: &ClaimedTimes) -> Option<Op> {
+    let graph = dossier.graph();
+    tips.sort_by_cached_key(|&it| (times.of(it), graph.id(it)));
+    let latest = &tips[tips.len().saturating_sub(limits::RIVALS)..];
+    latest.iter().copied().max_by_key(|&tip| {
+        let past = graph.history([tip]);
+        let seen =
+            latest.iter().filter(|&&it| past.contains(graph, it) || dossier.had_seen(tip, it));
+        (times.of(tip), seen.count())
+    })
 }
 
 /// The pictures that some values of formats show in an earlier version.

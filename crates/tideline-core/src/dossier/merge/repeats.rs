@@ -26,7 +26,7 @@ const STEPS_PER_LINE: usize = 32;
 pub struct RepeatedText {
     /// The positions of each copy, in reading order.
     pub copies: [Range<u32>; 2],
-    /// How both read when they were inserted.
+    /// How both read when they were inserted, unless they were moved.
     pub original: String,
     /// Whether each came with a newline before it.
     pub has_head: bool,

@@ -13,7 +13,7 @@ use super::{
     basis::{Basis, FolderVersion, unknown},
     folder::{FolderFile, FolderHasher, FolderImport, FolderImported, FolderOwner},
     merge::Merge,
-    new_document,
+    new_document, pictures,
     provenance::{LaterEdits, Provenance, Recorded, Tracer, is_within},
     round_trips::{NamedStretch, PastImport, RoundTrips},
 };
@@ -310,6 +310,12 @@ impl Planner<'_> {
         part.taken_in.extend(insertions_of(self.dossier, &adopted));
         part.files.push(PlannedFile { index, name: file.name.clone(), kept: Some((root, held)) });
         if let Some(rewrite) = rewrite {
+            if pictures::any_deleted_by(self.dossier, &rewrite) {
+                self.plan.notes.push(format!(
+                    "a picture has gone with the lines that {} deletes; it is still among the exhibits",
+                    file_name(&file.name)
+                ));
+            }
             part.edits.push(Revision::Rewrite(rewrite));
             for mut chars in deleted_already {
                 let deleters = self.deleters.get_or_init(|| now.deleters());

@@ -11,6 +11,7 @@ use std::{
 
 use tideline_core::{ActError, Change, Char, Dossier, Rewrite, Styling};
 
+use super::pictures;
 use crate::content::{carried_formats, diff};
 
 /// A passage of this many bytes does not turn up elsewhere by chance.
@@ -61,8 +62,9 @@ impl Merge {
         text: String,
         may_be_imported: impl Fn(Char) -> bool,
     ) -> Result<Self, ActError> {
-        let (view, old) = (dossier.now(), dossier.spell(basis));
-        let new = as_meant(&old, text);
+        let (view, new) = (dossier.now(), as_meant(&dossier.spell(basis), text));
+        let basis = &pictures::without_unseen(dossier, root, basis, &new);
+        let old = dossier.spell(basis);
         let present = view.text(root);
         let alignment = Alignment::of(dossier, root, basis, &new, may_be_imported);
         let mut merge = Self::default();

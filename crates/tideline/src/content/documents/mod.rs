@@ -4,6 +4,7 @@ pub(crate) mod basis;
 pub(crate) mod folder;
 mod folder_plan;
 mod merge;
+mod pictures;
 pub(crate) mod provenance;
 mod round_trips;
 mod undone;

@@ -9,7 +9,12 @@ use serde::{Deserialize, Serialize};
 use tideline_core::{Change, Dossier, Key, Revision, Styling, View};
 use utoipa::ToSchema;
 
-use super::{Claims, Imported, merge::as_meant, new_document, undone::Colleagues};
+use super::{
+    Claims, Imported,
+    merge::{Merge, as_meant},
+    new_document, pictures,
+    undone::Colleagues,
+};
 use crate::{
     Kind, Problem, Service,
     content::{carried_formats, diff},
@@ -71,6 +76,7 @@ impl Import {
             };
             let old = view.text(root);
             let text = as_meant(&old, text);
+            let shown = Vec::from_iter(view.shown_chars(root).flatten());
             let changes = diff::changes_between(&old, &text);
             if changes.is_empty() {
                 continue;
@@ -88,10 +94,14 @@ impl Import {
                 );
                 undone.extend(edits.into_iter().map(|edit| format!("{edit} in {name:?}")));
             }
-            let spans = carried_formats::plan(&view.spans(root), [&old, &text], &changes);
-            let rewrite = dossier.plan_rewrite(root, &changes, &spans, Styling::BySlot)?;
-            revisions.push(Revision::Rewrite(rewrite));
-            changed.push(name);
+            let rewrite = if pictures::without_unseen(dossier, root, &shown, &text) == shown {
+                let spans = carried_formats::plan(&view.spans(root), [&old, &text], &changes);
+                Some(dossier.plan_rewrite(root, &changes, &spans, Styling::BySlot)?)
+            } else {
+                Merge::plan(dossier, root, &shown, text, |_| false)?.rewrite
+            };
+            changed.extend(rewrite.is_some().then_some(name));
+            revisions.extend(rewrite.map(Revision::Rewrite));
         }
         if !undone.is_empty() {
             return Err(would_undo(&undone));

@@ -113,6 +113,9 @@ impl Dossier {
             Ruling::Changed(changes) => (changed(&present, changes), None),
         };
         let letters = Vec::from_iter(text.chars());
+        let is_dropped = letters.is_empty() && collision.follows_move;
+        let line = is_dropped.then(|| self.with_own_newline(root, positions)).flatten();
+        let positions = line.as_ref().unwrap_or(positions);
         let part = |sentence: &Range<usize>| {
             let kept = offsets[sentence.clone()].iter().flatten().next()?;
             let (at, text) =
@@ -177,6 +180,22 @@ impl Dossier {
         }
         let (collision, text) = (collision.clone(), fingerprint_of(chosen));
         Ok(Choice(Plan::Sentence(Rewording { collision, replacements, text, parts }.into())))
+    }
+
+    /// The positions of a whole line with a newline, if one was inserted along with it.
+    fn with_own_newline(
+        &self,
+        root: Char,
+        &Range { start, end }: &Range<u32>,
+    ) -> Option<Range<u32>> {
+        let beside = [start.checked_sub(1), Some(end)].map(|it| self.char_at(root, it?));
+        let insertion = self.graph.origin(self.char_at(root, start).filter(|_| start < end)?).1;
+        let is_line = beside.iter().flatten().all(|&it| self.letter(it) == '\n');
+        match beside.map(|it| is_line && it.is_some_and(|it| insertion.contains(&it))) {
+            [true, _] => Some(start - 1..end),
+            [_, true] if start == 0 => Some(start..end + 1),
+            _ => None,
+        }
     }
 
     /// The sentences of some letters, cut as they will be once they stand at a position.

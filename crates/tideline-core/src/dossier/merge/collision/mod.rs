@@ -12,7 +12,7 @@
 //!    The [`reader`] bounds what that costs a save, and the [`budget`] what it costs a survey.
 //! 3. The [`inquiry`] asks whether any of them saw the sentence as it reads now. If none did, it is a
 //!    [`Collision`], and each [`wording`] is the sentence as one of them left it. A [`list`] is asked about item by item,
-//!    and one of two [`halves`] does not pass for the whole.
+//!    and one of two [`halves`] does not pass for the whole. No wording is offered without [`vetting`].
 //! 4. Whoever types in a collision has then seen it, so they first sign a [mark](marks) at each
 //!    [`disputed`] word, which keeps it open until someone signs a [`choice`]. The exception is a
 //!    [`crossing`] of keystrokes. An author who cannot tell in time signs a [`doubt`].
@@ -64,8 +64,11 @@ mod sightings;
 mod stretch;
 mod survey;
 mod trail;
+mod twice_moved;
 mod untraced;
+mod vetting;
 mod wording;
+mod written_lines;
 
 pub use choice::{Choice, Reversal, Ruling};
 pub use description::Collision;

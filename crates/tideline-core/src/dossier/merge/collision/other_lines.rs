@@ -58,7 +58,8 @@ impl Inquiry<'_> {
         }
     }
 
-    fn is_head(&self, cell: usize) -> bool {
+    /// Whether a cell is a newline that counts, shown or not.
+    pub fn is_head(&self, cell: usize) -> bool {
         self.stretch.letter(cell) == '\n'
             && self.stretch.dossier.counts_char(self.stretch.chars[cell])
     }
@@ -174,7 +175,7 @@ impl Inquiry<'_> {
 }
 
 /// Whether a line is a row, or begins and ends as sentences do.
-fn is_whole(line: &[char]) -> bool {
+pub(super) fn is_whole(line: &[char]) -> bool {
     line.contains(&'\t')
         || line.first().is_some_and(|it| !it.is_lowercase()) && !is_open_ended(line)
 }

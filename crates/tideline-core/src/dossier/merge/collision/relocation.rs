@@ -43,7 +43,7 @@ pub(super) struct Rival {
     /// The first character of the source.
     pub source: Char,
     /// What they had there, without the space around it.
-    chars: Vec<Char>,
+    pub chars: Vec<Char>,
 }
 
 impl Origins {
@@ -98,7 +98,14 @@ impl Inquiry<'_> {
             edits.sort_by_cached_key(|edit| (offered.contains(edit), dossier.graph.id(*edit)));
             edits.dedup();
             for edit in edits.into_iter().take(limits::RIVALS - origins.rivals.len()) {
-                let chars = source.trimmed(&source.sight(edit).reading());
+                let mut chars = source.trimmed(&source.sight(edit).reading());
+                // Whoever moved it too has none of it here, whatever else they saw in its place.
+                let mut others = source.notes.iter().filter_map(|it| dossier.move_of(it.1));
+                if others.any(|it| (it.cut, it.first) == (edit, moved.first))
+                    && !chars.contains(&moved.last)
+                {
+                    chars.clear();
+                }
                 let is_unheard = unseen.contains(&edit)
                     && !offered.contains(&edit)
                     && !dossier.spell(&chars).chars().eq(dossier.graph.chars(moved.copy.clone()))
@@ -147,12 +154,12 @@ impl Inquiry<'_> {
         rivals
     }
 
-    /// The sentence with a rival's text in place of the copy.
-    pub fn wording_of(&self, rival: &Rival) -> Option<Wording> {
+    /// The offsets of what a rival's text would replace.
+    pub fn replaced_by(&self, rival: &Rival) -> Option<Range<usize>> {
         let (dossier, rest) = (self.stretch.dossier, |first| self.offsets_of(&(first..first + 1)));
         let mut replaced =
             self.offsets_of(&rival.copy).or_else(|| rest(dossier.start_of_copy(&rival.copy)?))?;
-        let mut chars = Vec::from_iter(self.shown_cells().map(|cell| self.stretch.chars[cell]));
+        let chars = Vec::from_iter(self.shown_cells().map(|cell| self.stretch.chars[cell]));
         // A copy that was typed is named by its first keystroke, and goes on as far as later text does.
         if rival.copy.len() == 1 {
             let keystroke = dossier.graph.origin(rival.copy.start).0;
@@ -168,9 +175,19 @@ impl Inquiry<'_> {
             (None, Some('\n')) if rival.chars.is_empty() => replaced.end += 1,
             _ => {}
         }
-        chars.splice(replaced, rival.chars.iter().copied());
-        let text = self.stretch.dossier.spell(&chars);
-        let offsets = common_ends(&String::from_iter(self.text), &text);
+        Some(replaced)
+    }
+
+    /// The sentence with a rival's text in place of the copy.
+    pub fn wording_of(&self, rival: &Rival) -> Option<Wording> {
+        let mut chars = Vec::from_iter(self.shown_cells().map(|cell| self.stretch.chars[cell]));
+        let (dossier, Range { start, end }) = (self.stretch.dossier, self.replaced_by(rival)?);
+        chars.splice(start..end, rival.chars.iter().copied());
+        let text = dossier.spell(&chars);
+        let inner =
+            common_ends(&String::from_iter(&self.text[start..end]), &dossier.spell(&rival.chars));
+        let mut offsets = Vec::from_iter((0..self.text.len() as u32).map(Some));
+        offsets.splice(start..end, inner.into_iter().map(|it| Some(it? + start as u32)));
         Some(Wording {
             authors: vec![self.stretch.dossier.graph.author(rival.edit)],
             text,

@@ -276,6 +276,11 @@ impl<'a> Stretch<'a> {
         self.chars.partition_point(|&it| address(it) < address(char))
     }
 
+    /// The index of a character, unless that is not in it.
+    pub fn find_cell(&self, char: Char) -> Option<usize> {
+        Some(self.cell_from(char)).filter(|&it| self.chars.get(it) == Some(&char))
+    }
+
     pub fn is_shown(&self, cell: usize) -> bool {
         self.dossier.text.shown().contains(self.chars[cell])
     }

@@ -10,6 +10,7 @@ use super::{
     relocation::Rival,
     sentence::{is_space, sentences},
     stretch::{Reading, Sight, Stretch},
+    vetting::Vetting,
 };
 use crate::{Char, Key, Op, limits};
 
@@ -37,9 +38,17 @@ impl Inquiry<'_> {
         reader: &mut Reader,
     ) -> Vec<Wording> {
         let here = sides.iter().zip(self.cells_of_all(sides, losses, reader));
-        let here = here.map(|(side, cells)| self.wording(side, cells));
-        let mut wordings = Vec::<Wording>::new();
-        for wording in here.chain(rivals.iter().filter_map(|it| self.wording_of(it))) {
+        let here = here.map(|(side, cells)| (self.wording(side, cells), side.edit, None));
+        let moved = rivals.iter().filter_map(|it| Some((self.wording_of(it)?, it.edit, Some(it))));
+        let all = Vec::from_iter(here.chain(moved));
+        let edits = Vec::from_iter(all.iter().map(|it| it.1));
+        let (vetting, mut wordings) =
+            (LazyCell::new(|| Vetting::of(self, &edits)), Vec::<Wording>::new());
+        let has_lines = self.cells.clone().any(|it| self.is_head(it));
+        for (wording, side, rival) in all {
+            let is_of_lines = has_lines || wording.text.is_empty() || wording.text.contains('\n');
+            let mended = is_of_lines.then(|| vetting.as_ref()?.mended(&wording, side, rival));
+            let wording = mended.flatten().unwrap_or(wording);
             match wordings.iter_mut().find(|it| it.text == wording.text) {
                 Some(same) if same.authors.contains(&wording.authors[0]) => {}
                 Some(same) => same.authors.extend(wording.authors),
@@ -114,19 +123,27 @@ impl Inquiry<'_> {
         cells.retain(|cell| self.cells.contains(cell) || !stretch.is_shown(*cell));
         let shown = Vec::from_iter(self.shown_cells());
         let cells = self.with_new_sentences(&cells, &shown);
-        // A letter that now comes before one that it used to follow must be typed again.
-        let (mut offsets, mut next) = (vec![None; cells.len()], shown.len());
-        for (index, cell) in cells.iter().enumerate().rev() {
-            if let Ok(offset) = shown[..next].binary_search(cell) {
-                (offsets[index], next) = (Some(offset as u32), offset);
-            }
-        }
         Wording {
             authors: vec![stretch.dossier.graph.author(side.edit)],
             text: cells.iter().map(|&cell| stretch.letter(cell)).collect(),
-            offsets,
+            offsets: self.offsets_in_order(cells.iter().copied().map(Some)),
             chars: cells.iter().map(|&cell| stretch.chars[cell]).collect(),
         }
+    }
+
+    /// Where it shows each of some cells. A letter that now comes before one that it used to follow must be typed again.
+    pub fn offsets_in_order(
+        &self,
+        cells: impl DoubleEndedIterator<Item = Option<usize>>,
+    ) -> Vec<Option<u32>> {
+        let shown = Vec::from_iter(self.shown_cells());
+        let mut next = shown.len();
+        let mut offsets = Vec::from_iter(cells.rev().map(|cell| {
+            next = shown[..next].binary_search(&cell?).ok()?;
+            Some(next as u32)
+        }));
+        offsets.reverse();
+        offsets
     }
 
     /// The cells of a wording, and after each of its sentences the whole sentences that someone else

@@ -263,8 +263,19 @@ impl Story {
 
 /// Plays some seeds with documents of so many clauses, in each form, with two people and with three.
 fn play_all(seeds: Range<u64>, length: usize, meetings: &[Meeting], settles: bool) {
-    let forms = [Form::Sentences, Form::WithoutStops, Form::Cells];
-    for (form, people) in forms.into_iter().flat_map(|it| [(it, 2), (it, 3)]) {
+    for people in [2, 3] {
+        play_among(people, seeds.clone(), length, meetings, settles);
+    }
+}
+
+fn play_among(
+    people: usize,
+    seeds: Range<u64>,
+    length: usize,
+    meetings: &[Meeting],
+    settles: bool,
+) {
+    for form in [Form::Sentences, Form::WithoutStops, Form::Cells] {
         for (seed, &meeting) in
             seeds.clone().flat_map(|seed| meetings.iter().map(move |it| (seed, it)))
         {
@@ -284,6 +295,18 @@ fn no_word_changes_unmarked_in_a_short_document() {
 #[test]
 fn no_word_changes_unmarked_in_a_long_document() {
     play_all(0..4, 600, &MEETINGS, false);
+}
+
+#[test]
+fn whichever_wordings_of_two_people_are_chosen_each_clause_stands_once() {
+    play_among(2, 0..100, 7, &[Meeting::Sync, Meeting::RestoredTogether], true);
+}
+
+#[test]
+fn a_clause_that_two_people_move_and_a_third_changes_ends_up_in_one_place() -> Result<(), String> {
+    [3, 75, 84]
+        .into_iter()
+        .try_for_each(|seed| Story::new(seed, Form::Sentences).play([3, 7], Meeting::Sync, true))
 }
 
 #[test]

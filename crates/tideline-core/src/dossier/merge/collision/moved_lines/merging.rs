@@ -171,12 +171,26 @@ impl Inquest<'_, '_> {
             {
                 return None;
             }
-            if self.was_replaced_before_moving(&word) {
+            let word = Word { slots: self.slots_without_new_words(root, &word), ..word };
+            if self.was_replaced_before_moving(&word) || self.has_line_run_in(root, &word) {
                 return None;
             }
-            words.push(Word { slots: self.slots_without_new_words(root, &word), ..word });
+            words.push(word);
         }
         Some(words)
+    }
+
+    /// Whether a line that a colleague put in the same place has run into the copy of a word, and would go with it.
+    fn has_line_run_in(&self, root: Char, word: &Word) -> bool {
+        let positions = word.slots.start.saturating_sub(1)..word.slots.end.saturating_sub(1);
+        let mut runs = self.dossier.text.chars_at(root, positions);
+        runs.any(|run| {
+            let typing = self.dossier.graph.origin(run.end - 1).0;
+            run.len() >= limits::MOVED_CHARS
+                && !self.note.is_excluded
+                && self.is_apart(typing)
+                && word.letters.iter().all(|it| it.char != run.end - 1)
+        })
     }
 
     /// The slots of a word, less any whole words that have been written beside it in the copy.

@@ -164,6 +164,8 @@ impl Author<'_> {
                 *steps = steps.checked_sub(1)?;
                 let was_shown = dossier.graph.origin(char).0 < op
                     && dossier.counts_char(char)
+                    // An import cuts a line as its file had it, without what colleagues have typed there since.
+                    && dossier.had_seen(op, dossier.graph.origin(char).0)
                     && deletions_of(char).is_some_and(|all| all.iter().all(|&it| it >= op));
                 if was_shown || !dossier.graph.is_text(char) {
                     return Some(Some(char));

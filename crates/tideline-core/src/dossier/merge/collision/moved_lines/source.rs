@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Inquest;
-use crate::{Attribute, Char, Op, dossier::merge::lines::GONE};
+use crate::{Attribute, Char, Op, dossier::merge::lines::GONE, limits};
 
 /// A character that the cut took, or that a colleague has typed among those.
 #[derive(Clone)]
@@ -46,6 +46,16 @@ impl Inquest<'_, '_> {
             letters[0].deletions.clear();
         }
         let mut lines = self.cut_into_lines(letters)?;
+        // A line that a colleague moved to the top has no newline before it, yet is no part of the old first line.
+        let has_arrived = |it: &Letter| {
+            it.typing.is_some() && it.is_kept() && self.dossier.note_of_lines_at(it.char).is_some()
+        };
+        if lines
+            .first()
+            .is_some_and(|it| !self.dossier.graph.is_text(it[0].char) && it.iter().any(has_arrived))
+        {
+            return None;
+        }
         // A first line is dropped with the head of the second, so only its record tells of that.
         for line in
             lines.iter_mut().filter(|it| it[0].is_kept() && !it[1..].iter().any(Letter::is_kept))
@@ -78,6 +88,18 @@ impl Inquest<'_, '_> {
                         let is_shown = self.dossier.text.shown().contains(self.trail.follow(copy)?);
                         *shows.entry(cut).or_default() |= is_shown;
                     }
+                }
+            }
+            // A line that was reworded as it was moved has no copy letter for letter.
+            for letter in line[1..].iter().filter(|it| it.typing.is_none()).take(1) {
+                let moves = self.dossier.moves_out_of(letter.char..letter.char + 1);
+                for (_, moved) in moves.take(limits::MOVES_FOLLOWED) {
+                    let deletions = self.trail.deletions_of(moved.copy.start)?;
+                    let was_chosen_away = self.dossier.destination(moved).is_none()
+                        && deletions
+                            .iter()
+                            .any(|&it| self.dossier.had_seen(it, self.note.moved.cut));
+                    shows.entry(moved.cut).or_insert(!was_chosen_away);
                 }
             }
             for letter in line.iter_mut().filter(|it| it.typing.is_none()) {
