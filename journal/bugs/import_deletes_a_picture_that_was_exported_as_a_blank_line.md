@@ -6,4 +6,8 @@
 
 **Cause.** tideline content/documents/ merges characters alone, and the picture is the style of a line feed.
 
-**Open.** The story `lost/import_deletes_a_picture_that_was_exported_as_a_blank_line` shows it.
+**Fix.** Where a file only closes up blank lines, their pictures are taken out of what the file is held to have begun as, and so stay. If a picture goes along with lines of words, the import of a folder says so.
+
+**Cost.** A document with pictures is compared twice. A file cannot delete a picture by itself.
+
+**Test.** The story `lost/import_deletes_a_picture_that_was_exported_as_a_blank_line`.

@@ -3,8 +3,6 @@
 // Promises: 59, 67, 68.
 // Right result: the picture stays, or `import` names it.
 // Cause: tideline content/documents/ merges characters alone, and the picture is the style of a line feed.
-// Fails with: the import has deleted the picture
-// Known issue: Pictures
 import { spawnSync } from "node:child_process";
 import { readFileSync, writeFileSync } from "node:fs";
 import { desk, verdict, BIN, FAULT } from "../lib/desk.mjs";

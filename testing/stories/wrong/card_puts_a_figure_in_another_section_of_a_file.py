@@ -7,8 +7,6 @@ Right result: his figure is offered under The deposit.
 Cause (likely): no move of whole lines is noted where his digits stand (tideline-core dossier/merge/collision/moved_lines/noting.rs `lines_cut_by`), and moves.rs
 pairs single sentences by their text alone.
 CONTROL=1: no other section has the deposit's figure.
-Fails with: Ben's figure for the deposit is under
-Known issue: Moved clauses
 """
 from office import *
 from texts import *

@@ -7,8 +7,6 @@ Right result: the clause says 28 days, or that is on offer.
 Cause: tideline-core dossier/merge/collision/moved_lines/mod.rs `is_crossed_by` wants an edit that is concurrent with the cut. Hers follows it in her own log, although
 it was planned on the folder's version. recorder.rs `is_overtaken` marks only the old place.
 CONTROL=1: it is Ben who moves the clause.
-Fails with: neither in the text nor on offer
-Known issue: Moved clauses
 """
 from office import *
 from texts import *

@@ -7,8 +7,6 @@ Right result: cement is marked in its new place, and one choice makes it 900.
 Cause: tideline-core dossier/merge/collision/moved_lines/noting.rs `lines_cut_by` judges her cut by the present text, in which Ben's digits
 still stand in that line. So it is no whole line, and no move is noted.
 CONTROL=1: Ben's edit reaches her just after the import, and not just before.
-Fails with: cement is listed twice
-Known issue: Moved clauses
 """
 from office import *
 from texts import *

@@ -34,7 +34,7 @@ pub struct Author<'a> {
     needs_salt: bool,
     /// What some colleague is known to hold.
     shared: Cut,
-    recorder: Recorder,
+    pub(super) recorder: Recorder,
     /// The characters that [`Author::insert`] has signed, in order.
     inserted: Vec<Range<Char>>,
     /// The last format of each attribute that has been signed, by the root of its document.

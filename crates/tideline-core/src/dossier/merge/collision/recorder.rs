@@ -423,6 +423,12 @@ impl Recorder {
         self.records(dossier, edits.into_iter().map(|it| Contribution::of(dossier, it)).collect())
     }
 
+    /// Whether the edits were planned on a text that lacked this one, as those of an import can be.
+    pub(super) fn was_planned_without(&self, dossier: &Dossier, edit: Op) -> bool {
+        let (branch, seq) = dossier.graph.position(edit);
+        self.is_planned && !self.has_shown(dossier, branch, seq)
+    }
+
     /// Whether the author has been shown the edit at a seq of a branch.
     fn has_shown(&self, dossier: &Dossier, branch: BranchId, seq: u32) -> bool {
         seq < self.end_seen(dossier, branch, seq)

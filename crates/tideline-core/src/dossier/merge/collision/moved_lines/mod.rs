@@ -34,7 +34,7 @@ use std::{
 pub(super) use settling::Settlement;
 pub(super) use stale::Stale;
 
-use super::{Trail, trail::NOTE_STEPS};
+use super::{Trail, moves::is_insertion, trail::NOTE_STEPS};
 use crate::{
     Char, Dossier, Edit, Key, Move, Op, Recorder, dossier::formatting::Layers, graph::Effect,
     limits,
@@ -165,8 +165,43 @@ impl Note {
     fn is_crossed_by(&self, dossier: &Dossier, edit: Op) -> bool {
         match self.is_excluded {
             true => dossier.had_seen(edit, self.op),
-            false => dossier.are_concurrent([edit, self.moved.cut]),
+            false => {
+                dossier.are_concurrent([edit, self.moved.cut]) || self.is_overtaken(dossier, edit)
+            }
         }
+    }
+
+    /// Whether the mover replaced some words of those lines after cutting them, as only the import of an older file does.
+    fn is_overtaken(&self, dossier: &Dossier, edit: Op) -> bool {
+        let (graph, Move { first, last, cut, copy }) = (&dossier.graph, &self.moved);
+        // Whoever restores an excluded change deletes again too, and names that change in a mark at the copy.
+        let has_restored_change = || {
+            let marks = dossier.collision_index.marks.at(copy.clone());
+            let counted =
+                marks.filter(|it| dossier.verdicts.counts(graph, it.1)).take(limits::SIDES);
+            let mut sides = counted.filter_map(|it| dossier.sides_of(it.1)).flatten();
+            sides.any(|&it| !dossier.verdicts.counts(graph, it))
+        };
+        let cuts_again = |op: Op| {
+            let Effect::Edit(Edit::Delete { ranges }) = graph.piece(op).effect() else {
+                return false;
+            };
+            let Some(again) = ranges.first() else { return false };
+            let [first, start, last] =
+                [*first, again.start, *last].map(|it| dossier.text.address(it));
+            // Whoever restores a version deletes its hidden text once more, and notes that as moved.
+            op != *cut
+                && first < start
+                && start <= last
+                && again.len() < copy.len()
+                && graph.piece(*cut).chars().any(|it| it.contains(&again.start))
+                && dossier.notes_of_cut(op).next().is_none()
+                && !has_restored_change()
+        };
+        edit != *cut
+            && graph.reaches(edit, *cut)
+            && (cuts_again(edit)
+                || is_insertion(&graph.piece(edit)) && graph.prev(edit).is_some_and(cuts_again))
     }
 }
 

@@ -159,14 +159,19 @@ impl Author<'_> {
     fn lines_cut_by(&self, cut: &Piece, steps: &mut usize) -> Option<Vec<Line>> {
         let (dossier, text, op) = (self.dossier(), &self.dossier().text, cut.first());
         let mut deletions_of = dossier.counted_deletions_of();
+        let was_unseen = |edit: Op| {
+            edit < self.start()
+                && op >= self.start()
+                && self.recorder.was_planned_without(dossier, edit)
+        };
         let mut first_shown_then = |chars: &mut dyn Iterator<Item = Char>| {
             for char in chars {
                 *steps = steps.checked_sub(1)?;
                 let was_shown = dossier.graph.origin(char).0 < op
                     && dossier.counts_char(char)
-                    // An import cuts a line as its file had it, without what colleagues have typed there since.
-                    && dossier.had_seen(op, dossier.graph.origin(char).0)
-                    && deletions_of(char).is_some_and(|all| all.iter().all(|&it| it >= op));
+                    // An import cuts a line as its file had it, without what colleagues have done there since.
+                    && !was_unseen(dossier.graph.origin(char).0)
+                    && deletions_of(char).is_some_and(|all| all.iter().all(|&it| it >= op || was_unseen(it)));
                 if was_shown || !dossier.graph.is_text(char) {
                     return Some(Some(char));
                 }
