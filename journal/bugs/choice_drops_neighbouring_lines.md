@@ -14,7 +14,7 @@
 
 ## Checking a wording by its outcome
 
-That left 93 of the check's 1,500 dense stories ending with a clause lost, doubled or garbled. The causes were many: two people moving one line, a new line taken for a rewording, and a
+That left 83 of the check's 1,500 dense stories ending with a clause lost, doubled or garbled. The causes were many: two people moving one line, a new line taken for a rewording, and a
 restorer's own reading of the merged text. Each rule that was tried for one of them cured some seeds and left others.
 
 **Fix.** `written_lines.rs` works out which line each letter was written in, from how each author left it. A restorer vouches for nothing. `vetting.rs` then checks what a wording would leave,
