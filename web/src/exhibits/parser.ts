@@ -45,10 +45,7 @@ async function parse(job: Job): Promise<Parsed> {
 }
 
 function paragraphsOf(text: string): string[] {
-  return text
-    .replace(REPEATED_QUOTING, "")
-    .split(/\n[ \t\r]*\n/)
-    .filter((it) => it.trim());
+  return text.split(/\n[ \t\r]*\n/).filter((it) => it.trim());
 }
 
 async function readMailbox(file: Blob): Promise<Parsed> {
@@ -86,7 +83,7 @@ async function readMail(bytes: ArrayBuffer): Promise<{ parts: string[]; attachme
         .decode(bytes)
         .split(/\n\r?\n/, 1)
         .map(decodeWords);
-  const parts = [...head, ...paragraphsOf(mail.text ?? "")];
+  const parts = [...head, ...paragraphsOf(mail.text?.replace(REPEATED_QUOTING, "") ?? "")];
   // The two forms of a message need not say the same.
   const plain = new Set(parts.map(squeezed));
   const others = paragraphsOf(wordsOfPage(mail.html ?? "")).filter(
