@@ -1,9 +1,13 @@
-# A barred new key that syncs by a hub is never told
+# A barred new key that synced by a hub was never told
 
-**How it showed.** Dee's laptop is stolen. Ann removes its key while Ben replaces it, so the new key is barred. Dee's new laptop gets no new text from the hub, but each
-`sync` says that it has collected what was waiting, and `status` has no warning. Before that bar, she got the text.
-An independent test of the fixes found it.
+**Found by** an independent test of the fixes.
 
-**Cause.** In tideline-mailbox posting.rs, the barred are left only what an outsider is owed, which does not show a new key the removal of its old one.
+**How it showed.** Ann removed Dee's stolen key while Ben replaced it, so the new key was barred. It got no new text from the hub, but each `sync` said that all was well.
 
-**Not fixed.** The story is `wrong/barred_new_key_is_not_told_at_a_hub`.
+**Cause.** An outsider was shown only what decided the standing of her own key.
+
+**Fix.** A barred key is also sent what decides that of the keys which it replaced. At a hub those operations go whole, as in a session, if she has been left all that they refer to. Her own laptop then shows the bar.
+
+**Cost.** None. If the removal refers to text that she lacks, she has only its notice, which `status` names as awaited.
+
+**Test.** The story of this name.

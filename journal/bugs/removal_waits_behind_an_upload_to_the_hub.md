@@ -1,8 +1,13 @@
-# A removal waits behind an upload to the hub
+# A removal waited behind an upload to the hub
 
-**How it showed.** Ann was leaving an import at 400 kbit/s. She removed Mal, waited ten seconds and quit in order. The removal was not at the hub, and Mal collected a colleague's next text.
-The same was seen once beside a download at 500 kbit/s that had already begun. An independent test of the core found it.
+**Found by** an independent test of the core.
 
-**Cause.** A visit has one request under way at a time, so nothing overtakes a long one.
+**How it showed.** Ann was leaving an import at 400 kbit/s. She removed Mal, waited ten seconds and quit in order. The removal was not at the hub, and Mal collected a colleague's next text. The same was seen beside a download that had already begun.
 
-**Not fixed.** The story is `access/removal_waits_behind_an_upload_to_the_hub`.
+**Cause.** A visit has one request under way at a time, and all of a laptop's dossiers took turns on one connection.
+
+**Fix.** When the user changes permissions, a fetch or a post of work has half a second to end. It is then dropped, and the visit begins again with the removal. If another dossier holds the connection, the short requests take a second one.
+
+**Cost.** The dropped request, of up to a few megabytes, is made again.
+
+**Test.** The story of this name. `removal_waits_behind_another_dossiers_upload` has two dossiers.

@@ -1,9 +1,13 @@
-# A removed man's expired parcel opens a gap
+# A removed man's expired parcel opened a gap
 
-**How it showed.** Ann removes Mal, and she and Ben read all that is at the hub. Mal then syncs once. After a quiet month Ann is told that she may lack work, though no
-member has left any. Until Ben answers, that now also fails each `revoke --everywhere`.
-An independent test of the fixes found it.
+**Found by** an independent test of the fixes.
 
-**Cause.** In tideline-hub mailbox/listing.rs and losses.rs, the marks of who lost what expire with the parcel keys, and the whole mailbox's mark is then given.
+**How it showed.** Mal synced once after his removal. After a quiet month Ann was told that she might lack work, though no member had left any. That failed her backups and `revoke --everywhere`.
 
-**Not fixed.** The story is `wrong/removed_mans_expired_parcel_opens_a_gap`.
+**Cause.** The hub's marks of who lost what expired with the parcel keys, and the whole mailbox's mark was then given.
+
+**Fix.** Each mailbox remembers the posters of its last lost parcels (`last_lost.rs`), and a visit names those who are finally removed.
+
+**Cost.** Eight bytes in each request for each of those. Only four posters are remembered, so late parcels from five outsiders still open a gap.
+
+**Test.** The story of this name.

@@ -69,6 +69,10 @@ pub const DISK_RESERVE_BYTES: u64 = 6 << 20;
 pub const RESERVE_POST_BYTES: usize = 256 << 10;
 /// What even such a post leaves free, which is just enough to remove the largest parcel.
 pub const DISK_LAST_RESERVE_BYTES: u64 = tideline_mailbox::limits::BODY_BYTES as u64 + (192 << 10);
+/// What is kept in a file for such posts, when less than that is free: about a hundred removals.
+pub const BALLAST_BYTES: u64 = 1 << 20;
+/// What a short post takes in the log besides its own bytes, for the pages of its tables and indexes.
+pub const POST_LOG_BYTES: u64 = 256 << 10;
 /// With less than this free, the log is emptied before each post, so that what is free can be believed.
 pub const DISK_LOW_BYTES: u64 = 128 << 20;
 /// A parcel is removed after thirty days.
@@ -79,6 +83,8 @@ pub const PARCEL_TENURE_S: u32 = 24 * 3600;
 pub const EMPTIED_MAILBOXES: u64 = 16_384;
 /// A small hub remembers one for each so many bytes of its capacity, which is about a hundredth of it.
 pub const BYTES_FOR_AN_EMPTIED_MAILBOX: u64 = 16 << 10;
+/// Of how many posters a mailbox remembers that theirs were the last parcels to be lost.
+pub const LAST_LOST_POSTERS: u32 = 4;
 /// How often expired parcels are looked for.
 pub const EXPIRY_PERIOD: Duration = Duration::from_secs(3600);
 /// What a parcel is charged besides its label and body, for its row and its indexes.

@@ -252,7 +252,7 @@ impl<D: Disk> Collector<'_, D> {
     fn credit(&mut self, poster: Key, serial: Serial, contents: &Unsealed) {
         let Unsealed { label, grounds, audience, .. } = contents;
         let (me, is_member) = (self.replica.owner(), self.is_member(poster));
-        let Permissions { graph, roster, .. } = self.replica.dossier().permissions();
+        let Permissions { graph, ledger, roster, .. } = self.replica.dossier().permissions();
         let (served, ends, told) = match label {
             Label::Notices { served, removals } => (served, &[][..], Some(removals)),
             Label::Pack { served, ends, .. } => (served, &ends[..], None),
@@ -276,7 +276,10 @@ impl<D: Disk> Collector<'_, D> {
         // The user's own parcels always count, or a repair would be posted for ever.
         if (is_member || poster == me) && coverage.is_standing(serial, grounds) {
             let reached = Vec::from_iter(grounds.reached.keys(audience));
-            for key in served.keys(audience).filter(is_other) {
+            for key in served
+                .keys(audience)
+                .filter(|&key| is_other(&key) || key != me && ledger.names(key))
+            {
                 let recipient = coverage.recipients.entry(key).or_default();
                 let is_doubted = poster != me && recipient.doubts.contains(&poster);
                 if is_doubted || grounds.read_through < recipient.reported_at {

@@ -21,7 +21,7 @@ use crate::{
 const WHAT: &str = "a mailbox's gap";
 
 /// What a laptop has missed in one mailbox.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct Gap {
     /// Whether a whole copy has ever read the mailbox, or the hub is otherwise known to have been in use.
     pub has_begun: bool,
@@ -34,7 +34,7 @@ pub(crate) struct Gap {
 }
 
 /// Why colleagues may have left the hub unnoticed.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 struct Doubt {
     /// Whether parcels are gone that were never read.
     has_lost: bool,

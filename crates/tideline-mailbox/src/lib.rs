@@ -37,6 +37,7 @@ mod strangers;
 mod testimony;
 mod uncollected;
 mod visit;
+mod wipe;
 pub mod wire;
 
 pub use mailbox::{Bookmark, Mailbox};

@@ -118,6 +118,8 @@ pub(crate) const REPORT_PERIOD_LONGEST_S: u32 = 7 * 24 * 3600;
 pub(crate) const UNPAUSED_SIZE: u64 = 16 * KIB as u64;
 /// What a visit found is believed for this long. The hub may lose parcels meanwhile.
 pub const VISIT_BELIEVED_S: u32 = 24 * 3600;
+/// The longest that text waits for a silent hub because the other has lost its disk.
+pub(crate) const WIPE_DOUBTED_S: u32 = 3600;
 /// A hub that is no longer listed is tried for the last time after this long, which is a parcel's lifetime.
 pub const FORMER_HUB_S: u32 = 30 * 24 * 3600;
 

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use tideline_core::{
     Digest, Key, Malformed, OpId, Role,
     codec::{Put, Reader},
+    rule::{Removal, Standing},
 };
 use tideline_sync::{Access, Disk, Replica};
 
@@ -22,6 +23,7 @@ use crate::{
     strangers::Strangers,
     testimony::Testimony,
     uncollected::Awaited,
+    wipe::Wipe,
     wire::{
         Alarm, Audience, Collect, Cursor, KeyId, MailboxId, Page, PosterHint, Reply, Request,
         Serial, poster_hint,
@@ -29,6 +31,8 @@ use crate::{
 };
 
 const WHAT: &str = "a mailbox's record";
+/// The reasons for holding back a post, in the order of their numbers in a record.
+const HELD_BACK: [Shortfall; 3] = [Shortfall::Rationed, Shortfall::Paused, Shortfall::Wiped];
 const RECORD_VERSION: &[u8; 8] = b"mailbox5";
 /// A record of this version has, in place of the gap, a judgement by the clock and a flag at its end.
 const CLOCKED_RECORD_VERSION: &[u8; 8] = b"mailbox4";
@@ -58,6 +62,7 @@ pub struct Mailbox {
     pub(crate) visited_at_s: u32,
     pub(crate) gap: Gap,
     pub(crate) testimony: Testimony,
+    pub(crate) wipe: Option<Wipe>,
     /// Counts the times that the user's parcel keys were replaced because someone doubted them.
     pub(crate) generation: u32,
     /// The user's latest parcel keys that the hub was seen to hold.
@@ -207,6 +212,7 @@ impl Mailbox {
     /// Forgets all that was believed to be at the hub, which has lost some of it.
     fn forget_contents(&mut self) {
         self.coverage.forget();
+        self.wipe = Some(Wipe::default());
         self.testimony.note_lost_disk();
         (self.cursor, self.furthest) = Default::default();
         self.strangers = Strangers::default();
@@ -259,10 +265,18 @@ impl Mailbox {
 
     /// The parcel to go back to, if a member's pack may build on [some that were not taken](crate::spared).
     pub(crate) fn take_first_spared<D: Disk>(&mut self, replica: &Replica<D>) -> Option<Serial> {
-        let unasked =
-            void_guests(replica).filter(|it| self.asked.posters.binary_search(it).is_err());
+        let unasked = void_guests(replica)
+            .map(poster_hint)
+            .filter(|it| self.asked.posters.binary_search(it).is_err());
         let guests = self.spared.wants_disowned().then(|| self.strangers.first_of(unasked));
         self.spared.take_wanted().into_iter().chain(guests.flatten()).min()
+    }
+
+    /// Some of those who have posted here under a grant that fell with its author's seat, and so are owed word of it.
+    pub(crate) fn void_posters<D: Disk>(&self, replica: &Replica<D>) -> Vec<Key> {
+        let has_posted =
+            |&key: &Key| self.strangers.first_of([poster_hint(key)].into_iter()).is_some();
+        void_guests(replica).filter(has_posted).take(limits::SKIPPED_POSTERS).collect()
     }
 
     /// Whom a request would name now.
@@ -273,7 +287,7 @@ impl Mailbox {
             let shunned = self.repair.doubts.iter().filter(|&&key| self.shuns(replica, key));
             let room = limits::RECIPIENTS - posters.len();
             posters
-                .extend(shunned.copied().map(poster_hint).chain(void_guests(replica)).take(room));
+                .extend(shunned.copied().chain(void_guests(replica)).map(poster_hint).take(room));
         }
         Asked { posters: posters.into_iter().collect(), members }
     }
@@ -295,7 +309,8 @@ impl Mailbox {
         self.coverage.encode(replica.dossier().graph(), out);
         self.repair.encode(out);
         self.losses.encode(out);
-        out.put_option(self.held_back, |why, out| out.put_byte((why == Shortfall::Paused).into()));
+        let held_back = HELD_BACK.iter().position(|&it| Some(it) == self.held_back);
+        out.put_option(held_back, |why, out| out.put_byte(why as u8));
         out.put_number(self.exposed);
         out.put_number(self.visited_at_s);
         out.put_number(self.generation);
@@ -310,13 +325,13 @@ impl Mailbox {
         self.awaited.encode(replica, out);
         self.spared.encode(out);
         self.testimony.encode(out);
+        out.put_option(self.wipe.as_ref(), Wipe::encode);
         bytes
     }
 
     fn decode<D: Disk>(saved: &[u8], replica: &Replica<D>) -> Result<Self, Malformed> {
         let from = &mut Reader::new(saved);
         let Bookmark { cursor, alarm, asked, settled, .. } = Bookmark::read(from)?;
-        let held_back = |is_paused| if is_paused { Shortfall::Paused } else { Shortfall::Rationed };
         let mut mailbox = Self {
             cursor,
             alarm,
@@ -326,7 +341,9 @@ impl Mailbox {
             coverage: Coverage::decode(replica.dossier().graph(), from)?,
             repair: Repair::decode(from)?,
             losses: Backoff::decode(from)?,
-            held_back: from.option(Reader::flag)?.map(held_back),
+            held_back: from
+                .option(Reader::byte)?
+                .and_then(|it| HELD_BACK.get(usize::from(it)).copied()),
             exposed: from.number()?,
             visited_at_s: from.number()?,
             generation: from.number()?,
@@ -350,6 +367,7 @@ impl Mailbox {
             mailbox.gap = Gap::decode(from)?;
             (mailbox.awaited, mailbox.spared) = (Awaited::decode(from)?, Spared::decode(from)?);
             mailbox.testimony = Testimony::decode(from)?;
+            mailbox.wipe = if from.rest().is_empty() { None } else { from.option(Wipe::decode)? };
         }
         Ok(mailbox)
     }
@@ -377,14 +395,17 @@ pub(crate) fn colleagues<D: Disk>(replica: &Replica<D>) -> impl Iterator<Item = 
     members.filter(|&key| key != replica.owner() && replica.access(key) == Access::Member)
 }
 
+/// As many of the finally removed as a request can name.
+pub(crate) fn finally_removed<D: Disk>(replica: &Replica<D>) -> Vec<PosterHint> {
+    let people = replica.dossier().permissions().roster.people();
+    let removed = people.filter(|(_, standing)| *standing == Standing::Removed(Removal::Final));
+    removed.map(|(key, _)| poster_hint(key)).take(limits::RECIPIENTS).collect()
+}
+
 /// Those who were let in only by grants that fell with their author's seat, and so have no standing.
-fn void_guests<D: Disk>(replica: &Replica<D>) -> impl Iterator<Item = PosterHint> {
+fn void_guests<D: Disk>(replica: &Replica<D>) -> impl Iterator<Item = Key> {
     let permissions = replica.dossier().permissions();
-    permissions
-        .ledger
-        .named()
-        .filter(move |&key| permissions.roster.standing(key).is_none())
-        .map(poster_hint)
+    permissions.ledger.named().filter(move |&key| permissions.roster.standing(key).is_none())
 }
 
 /// Whom text is sealed for: the other members, and the user, who may come back with an empty disk.

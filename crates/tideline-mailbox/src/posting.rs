@@ -105,6 +105,20 @@ impl<'a, D: Disk> Post<'a, D> {
         post.parcels
     }
 
+    /// The next post while a [wipe](crate::wipe) holds up text: word of removals, and then the user's report.
+    pub fn without_text(mailbox: &mut Mailbox, replica: &'a Replica<D>, now_s: u32) -> Self {
+        let mut post = Self::empty(mailbox, replica, false, now_s);
+        mailbox.held_back = Some(Shortfall::Wiped);
+        if mailbox.wipe.as_ref().is_some_and(|it| it.announced != post.announcements.latest()) {
+            post.parcels = Self::early_word(mailbox, replica, now_s);
+            post.is_urgent = !post.parcels.is_empty();
+        }
+        if !post.is_urgent && mailbox.report_due_at_s(replica) <= now_s {
+            post.add_report(mailbox);
+        }
+        post
+    }
+
     fn empty(
         mailbox: &mut Mailbox,
         replica: &'a Replica<D>,
@@ -411,8 +425,9 @@ impl<'a, D: Disk> Post<'a, D> {
         let replica = self.replica;
         // An agreement to show a motion is a decision too, though it is not in the ledger.
         let showings = replica.showings().map_or(0, |it| it.count());
+        let guests = mailbox.void_posters(replica).len();
         let (ledger_size, before) =
-            (replica.dossier().permissions().ledger.len() + showings, self.parcels.len());
+            (replica.dossier().permissions().ledger.len() + showings + guests, self.parcels.len());
         if mailbox.outsiders_served_at == Some(ledger_size) || !replica.answers_to_outsiders() {
             return;
         }
@@ -442,7 +457,11 @@ impl<'a, D: Disk> Post<'a, D> {
     /// Adds what one former member is owed and has not been left. Says whether there was any.
     fn add_outsider(&mut self, key: Key, recipient: &Recipient, has_room_for_past: bool) -> bool {
         let (graph, before) = (self.graph(), self.parcels.len());
-        let mut owed = self.replica.owed_to_outsider(key);
+        // Someone who is only barred has no readable past from which to apply what bars them.
+        let mut owed = match self.permissions().roster.role(key) {
+            Some(_) => self.replica.owed_to_holder(key, recipient.addressed.operations.clone()),
+            None => self.replica.owed_to_outsider(key),
+        };
         let audience = Audience::new([key, self.replica.owner()]);
         let mut latest = removals::latest_among(self.permissions(), &owed.notices);
         latest.truncate(limits::REMOVALS);
@@ -556,7 +575,8 @@ fn outsiders<D: Disk>(mailbox: &Mailbox, replica: &Replica<D>) -> BTreeSet<Key> 
         ledger.entries().rev().filter(|&it| ledger.is_revocation(it) && roster.stands(it));
     let latest = standing.filter_map(|it| ledger.get(it).who()).filter(is_outsider);
     let known = mailbox.coverage.recipients.keys().copied().filter(is_outsider);
-    latest.take(limits::LATEST_REMOVED).chain(known).collect()
+    let guests = mailbox.void_posters(replica).into_iter().filter(is_outsider);
+    latest.take(limits::LATEST_REMOVED).chain(known).chain(guests).collect()
 }
 
 /// `have`, and the earliest of the `essentials` that it lacks, with their past. Finding a past takes

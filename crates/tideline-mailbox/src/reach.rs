@@ -52,6 +52,11 @@ pub enum Shortfall {
     /// The hub has lost it several times running.
     #[error("the hub keeps losing it, so it will be posted again after a pause")]
     Paused,
+    /// The hub has lost its disk, and a removal may be waiting at another that is silent.
+    #[error(
+        "this hub has lost its parcels, and a removal may be waiting at another that does not answer; your work waits for that hub or for the admins, but at most an hour"
+    )]
+    Wiped,
     /// The hub's room for notices from this network is full.
     #[error("the hub has no room to keep your change of permissions safe from being pushed out")]
     Exposed,

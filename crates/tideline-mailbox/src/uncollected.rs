@@ -9,7 +9,7 @@ use tideline_core::{
 };
 use tideline_sync::{Access, Disk, Replica};
 
-use crate::{Mailbox, limits};
+use crate::{Mailbox, gap::Answer, limits, mailbox::colleagues, wire::Serial};
 
 /// Why work that was left at a hub is not here. The gravest comes last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -86,6 +86,21 @@ impl Mailbox {
         signs.extend(missed.map(|serial| (Uncollected::Missed, serial.to_le_bytes().into())));
         signs.extend(self.is_partly_read.then_some((Uncollected::Unread, Vec::new())));
         signs
+    }
+
+    /// Takes each colleague who is connected and in sync as having answered for missed parcels, since all
+    /// that they hold is here. Says whether that is news.
+    pub fn note_direct_answers<D: Disk>(&mut self, replica: &Replica<D>) -> bool {
+        if !self.gap.may_lack_work(|key| replica.access(key) == Access::Member) {
+            return false;
+        }
+        let before = self.gap.clone();
+        let is_in_sync = |&key: &Key| replica.progress(key).is_some_and(|it| it.is_in_sync);
+        for poster in colleagues(replica).filter(is_in_sync) {
+            self.gap.note_answer(Answer { poster, read_through: Serial::MAX, is_gapless: false });
+        }
+        self.gap.end_if_answered_by(colleagues(replica));
+        self.gap != before
     }
 
     /// Whether the user is to ask colleagues for an answer.

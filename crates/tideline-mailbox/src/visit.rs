@@ -11,7 +11,7 @@ use crate::{
     collecting::Collector,
     disowned::Disowned,
     limits,
-    mailbox::{Asked, audience},
+    mailbox::{Asked, audience, finally_removed},
     posting::{Outgoing, Post},
     sealer::{Body, Contents, Drafted, Received, Unsealed},
     wire::{Alarm, Collect, Cursor, Refusal, Serial},
@@ -106,6 +106,8 @@ pub struct Visit {
     has_new_loss: bool,
     /// Whether the host has been told to wait for the dossier's other hubs, since the last post.
     has_awaited_hubs: bool,
+    /// Whether one of those has stayed silent.
+    is_other_hub_silent: bool,
     /// When the latest page began to be taken.
     listed_at: Option<Millis>,
     /// How often the mailbox has been listed again since the last post, because that was too long ago.
@@ -149,6 +151,17 @@ impl Visit {
     /// A visit that collects everything, and ends as [`Outcome::Unfinished`] where it would begin to post.
     pub fn collecting() -> Self {
         Self { is_only_collecting: true, ..Self::default() }
+    }
+
+    /// A fresh visit of the same kind, for a host that has dropped the last request.
+    pub fn begun_again(self) -> Self {
+        let Self { is_volunteer, is_only_collecting, rounds, .. } = self;
+        Self { is_volunteer, is_only_collecting, rounds, ..Self::default() }
+    }
+
+    /// Says how [`Step::AwaitOtherHubs`] has ended.
+    pub fn note_other_hubs(&mut self, are_all_heard: bool) {
+        self.is_other_hub_silent = !are_all_heard;
     }
 
     /// Whether every removal that was waiting at the start is enforced. That is usually so as soon as
@@ -243,9 +256,16 @@ impl Visit {
         self.asked = mailbox.to_ask(replica);
         let (members, posters) = (audience(replica), self.asked.posters.clone());
         let (cursor, furthest) = (mailbox.cursor, mailbox.furthest);
+        let removed = finally_removed(replica);
         let known_alarm = (!self.has_heard && replica.is_complete()).then_some(mailbox.alarm);
-        let collect =
-            Collect { cursor, furthest, posters, known_audience: members.id(), known_alarm };
+        let collect = Collect {
+            cursor,
+            furthest,
+            posters,
+            removed,
+            known_audience: members.id(),
+            known_alarm,
+        };
         let (generation, posted_keys) = (mailbox.generation, mailbox.posted_keys.clone());
         self.send(Drafted::Exchange {
             parcels,
@@ -273,7 +293,12 @@ impl Visit {
         is_stale: bool,
         now_s: u32,
     ) -> Step {
-        let post = Post::choose(mailbox, replica, self.room_bytes, self.is_volunteer, now_s);
+        mailbox.wipe.take_if(|_| self.has_awaited_hubs && !self.is_other_hub_silent);
+        let wipe = mailbox.wipe.as_mut().filter(|_| self.is_other_hub_silent);
+        let post = match wipe.is_some_and(|it| it.holds_up_text(replica, now_s)) {
+            true => Post::without_text(mailbox, replica, now_s),
+            false => Post::choose(mailbox, replica, self.room_bytes, self.is_volunteer, now_s),
+        };
         if post.parcels.is_empty() {
             // Until the hub hears of a new member, that member's removals would raise no alarm.
             if mailbox.asked.members != mailbox.to_ask(replica).members {
@@ -285,6 +310,7 @@ impl Visit {
                 Some(Shortfall::Paused) => {
                     Outcome::Paused(mailbox.losses.left_s(limits::PROMPT_REPOSTS, now_s))
                 }
+                Some(Shortfall::Wiped) => Outcome::Paused(limits::ANSWER_PAUSE_S),
                 _ if self.has_asked => Outcome::Paused(limits::ANSWER_PAUSE_S),
                 _ => Outcome::Settled,
             };
@@ -366,6 +392,7 @@ impl Visit {
         self.has_whole_copy |= collector.take(&parcel)?;
         self.awaits_receipt &= !parcel.is_receipt();
         collector.mailbox.testimony.note_parcel(&parcel);
+        collector.mailbox.wipe.iter_mut().for_each(|it| it.note_parcel(&parcel));
         self.account_for(&mut collector, &parcel, was_needed);
         let is_pending = parcel.holds_notices() && collector.lacks_removals(&parcel);
         if is_pending && self.notices.len() < limits::RETRIED_NOTICES {

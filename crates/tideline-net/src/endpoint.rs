@@ -211,6 +211,11 @@ impl Endpoint {
         self.shared.hubs.states()
     }
 
+    /// Whether a hub's machine accepts connections for it, as it does even while the hub is paused or overloaded.
+    pub fn is_hub_there(&self, hub: &Hub) -> bool {
+        self.shared.hubs.is_accepting(hub)
+    }
+
     /// Begins afresh with each hub that could not be reached, since there is reason to think that it can.
     pub fn retry_hubs(&self) {
         self.shared.hubs.retry();

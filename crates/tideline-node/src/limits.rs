@@ -238,7 +238,8 @@ pub const MAIL_FAREWELL: Duration = Duration::from_secs(3);
 /// Peers and posts wait this long for a hub that does not answer a dial. That is a round trip of the
 /// field link, with time to spare for a lost packet.
 pub const MAIL_ANSWER_PATIENCE: Duration = Duration::from_millis(1500);
-/// Peers wait this long if the hub's relay is connected, which shows that the hub is there.
+/// Peers wait this long if the hub's port accepts connections, which shows that the hub is there. Two
+/// peers that wait in turn must still agree within ten seconds.
 pub const MAIL_LINKED_HUB_PATIENCE: Duration = Duration::from_secs(4);
 /// A post waits only this long for a hub that has been silent since an earlier dial.
 pub const MAIL_DEAD_HUB_PATIENCE: Duration = Duration::from_millis(500);
@@ -261,6 +262,10 @@ pub const MAIL_ROUND: Duration = Duration::from_millis(100);
 /// Once a `sync` has settled with one hub, the others are left when nothing long has moved to or from
 /// them for this long, or for as long again as that took.
 pub const MAIL_STRAGGLER_PATIENCE: Duration = Duration::from_secs(5);
+/// A long request is given this long to finish before it makes way for a change of permissions.
+pub const MAIL_OVERTAKING_DELAY: Duration = Duration::from_millis(500);
+/// A hub whose port accepts no connection is plainly down once four packets of a dial have gone unanswered.
+pub const MAIL_DOWN_HUB_PATIENCE: Duration = Duration::from_millis(2500);
 /// How often those who wait look whether a hub has turned out to be down, or their patience has run out.
 pub const MAIL_REVIEW: Duration = Duration::from_millis(20);
 /// How long a request to a mailbox, or its reply, may stand still, as it does in a busy hub's queue.

@@ -99,7 +99,12 @@ impl<D: Disk> Replica<D> {
 
     /// What to leave for someone who is no member. Working it out walks the whole history.
     pub fn owed_to_outsider(&self, who: Key) -> Owed {
-        let (notices, operations) = outsider_entitlement(self.local(0), who);
+        self.owed_to_holder(who, Cut::default())
+    }
+
+    /// The same for one who holds `held`, and so can apply the deciding operations that build on it.
+    pub fn owed_to_holder(&self, who: Key, held: Cut) -> Owed {
+        let (notices, operations) = outsider_entitlement(self.local(0), who, held);
         Owed { notices, operations, segment_start: Op(0) }
     }
 

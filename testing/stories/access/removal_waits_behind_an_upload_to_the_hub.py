@@ -7,8 +7,6 @@ Promise: 114 (removals overtake large imports).
 Right result: the removal is at the hub within seconds, and Mal gets nothing.
 Cause: a visit has one request under way at a time, and holds the route's sealer (node mail/visiting.rs `take_turns`), so nothing overtakes a long one.
 Needs: root, unshare, nsenter, ip, nft
-Fails with: it was not at the hub, and Mal collected
-Known issue: Removals at a hub
 Plays alone: the upload must begin within three seconds.
 """
 from wires import *

@@ -4,8 +4,6 @@ Ben's `sync` gives up on it, and leaves his new text for Mal at the first. With 
 Promise: 118 (hubs are asked for removals before anyone is served).
 Right result: Mal does not get Ben's text.
 Cause: a hub that has not answered a dial within 1.5 s is taken for dead (journal/gate.md).
-Fails with: Mal's removal was at a hub that stalled, and at the other he collects
-Known issue: Removals at a hub
 """
 import signal
 from office import *

@@ -3,7 +3,7 @@ It gives up on the hub, and hands Mal the new text. With CONTROL=1 the hub does 
 
 Promise: 118 (on a new network, hubs are asked for removals before anyone is served).
 Right result: Mal does not get Ben's text.
-Cause: a hub that has not answered a dial within 1.5 s is taken for dead (journal/gate.md).
+Cause: a hub that has not answered a dial within 4 s is taken for dead (journal/bugs/stalled_hub_opens_the_gate_to_the_removed.md).
 Fails with: Mal's removal was at a hub that stalled, and Ben gave him
 Known issue: Removals at a hub
 """

@@ -4,8 +4,6 @@ With CONTROL=1 the dropped hub does not freeze.
 Promises: 31, 115.
 Right result: `approve` waits once for the dropped hub, and ends within ten seconds.
 Cause: it makes four rounds of visits, and gives the dropped hub its 5 s in each (journal/bugs/dropped_hub_goes_on_stalling.md).
-Fails with: `approve` had not ended after ten seconds
-Known issue: Networks
 """
 import signal
 from office import *

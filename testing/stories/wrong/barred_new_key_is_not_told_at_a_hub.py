@@ -7,8 +7,6 @@ With CONTROL=1 Ann removes nothing.
 Promises: 18 (a removed peer is told or warned), 21.
 Right result: she gets the text, or is warned.
 Cause: tideline-mailbox posting.rs, the barred are left only what an outsider is owed, which does not show a new key the removal of its old one.
-Fails with: Dee is cut off, and is told nothing
-Known issue: Notices
 """
 from office import *
 from hubs import *

@@ -8,8 +8,6 @@ Promise: 18 (a removed peer learns that it was removed, or is warned), 22, 19.
 Right result: Eve's visit tells her that she is out, as `sync --with` any member does.
 Cause: the holder of a grant that never passed has no standing. So mailbox collecting.rs `credit` (`is_other`) makes no recipient of her,
 posting.rs `outsiders` leaves her no word, and mailbox.rs `posters` never asks for her parcels. Her own laptop goes by Bob's old labels.
-Fails with: after three rounds of visits Eve still takes herself for an editor
-Known issue: Removals at a hub
 """
 from office import *
 from hubs import *

@@ -7,8 +7,6 @@ With CONTROL=1 Mal stays away.
 Promises: 15, 117 (only members' parcels open a gap).
 Right result: she lacks nothing, and is not told that she may.
 Cause: tideline-hub mailbox/listing.rs and losses.rs, the marks of who lost what expire with the parcel keys, and the whole mailbox's mark is then given.
-Fails with: is told that she may lack work
-Known issue: Reports about hubs
 """
 from office import *
 from hubs import *

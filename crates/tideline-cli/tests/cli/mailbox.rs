@@ -444,3 +444,27 @@ fn a_running_peer_follows_a_hub_that_has_moved_to_another_address() -> Result<()
     assert!(began.elapsed().as_secs() < 20, "the edit waited for a poll");
     Ok(())
 }
+
+mod timed {
+    use super::*;
+
+    #[test]
+    fn a_removal_is_heard_from_a_hub_that_stands_still_for_two_seconds() -> Result<()> {
+        let sandbox = Sandbox::new()?;
+        let hub = HubProcess::start(&sandbox, "hub")?;
+        let [ann, mut ben, mut cy] = office(&sandbox, &hub, ["editor", "editor"])?;
+        cy.up()?;
+        ann.run("revoke d Cy --yes")?;
+        visit(&[&ann])?;
+        write(&ben, "Secret. ")?;
+
+        hub.pause()?;
+        ben.up_with(|as_usual| as_usual)?;
+        let mut asking = cy.command(&format!("sync d --with {}", ben.address()?))?.spawn()?;
+        sleep(Duration::from_secs(2));
+        hub.resume()?;
+        asking.wait()?;
+        assert_eq!(cy.run("cat d notes")?, "The tide");
+        Ok(())
+    }
+}

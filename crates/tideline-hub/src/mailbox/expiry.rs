@@ -1,14 +1,23 @@
 //! Removing what has been kept for its thirty days.
 
 use rusqlite::{Connection, Result, params};
+use tideline_core::Key;
 
-use super::{losses, shares};
+use super::{last_lost, losses, shares};
 
 /// The rows of up to `?2` parcels that were posted before `?1`, the oldest first.
 const EXPIRED: &str = "SELECT row FROM parcels WHERE posted_at_s < ?1 ORDER BY row LIMIT ?2";
 
 /// Removes at most `count` of the parcels that were posted before this time, and says how many.
 pub(super) fn remove_parcels(database: &Connection, before_s: u32, count: u32) -> Result<usize> {
+    let mut by_poster = database.prepare(&format!(
+        "SELECT parcels.mailbox, poster, max(serial) FROM parcels JOIN keys ON keys.row = parcels.key
+         WHERE parcels.row IN ({EXPIRED}) GROUP BY parcels.mailbox, poster"
+    ))?;
+    for loss in by_poster.query_map([before_s, count], |row| row.try_into())? {
+        let (mailbox, poster, serial) = loss?;
+        last_lost::note(database, mailbox, Key(poster), serial)?;
+    }
     let mut lost = database.prepare(&format!(
         "SELECT mailbox, max(serial) FROM parcels WHERE row IN ({EXPIRED}) GROUP BY mailbox"
     ))?;

@@ -15,7 +15,7 @@ use tideline_mailbox::{
     },
 };
 
-use super::{losses, shelter};
+use super::{last_lost, losses, shelter};
 use crate::limits;
 
 /// The next page for `caller`, who has this much room to post.
@@ -41,10 +41,12 @@ pub(super) fn page(
     let (posted_through, lost_through) =
         losses::of_members(database, mailbox, caller, collect.known_audience)?
             .unwrap_or((lost_through, lost_through));
+    let has_lost = serial < posted_through
+        && last_lost::of_members(database, mailbox, collect)?.is_none_or(|it| serial < it);
     let page = Page {
         cursor,
         is_restart,
-        has_lost: serial < posted_through,
+        has_lost,
         has_lost_any,
         lost_through,
         exposed: shelter::exposed(database, id, caller)?,

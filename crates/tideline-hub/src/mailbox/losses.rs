@@ -11,6 +11,7 @@ use rusqlite::{Connection, OptionalExtension, Result, params};
 use tideline_core::Key;
 use tideline_mailbox::wire::Serial;
 
+use super::last_lost;
 use crate::limits;
 
 /// Gives a new key the mark of its audience, or if that has none, the mailbox's.
@@ -32,6 +33,7 @@ pub(super) fn note(
     poster: Option<Key>,
     serial: Serial,
 ) -> Result<()> {
+    poster.map(|poster| last_lost::note(database, mailbox, poster, serial)).transpose()?;
     database
         .prepare_cached("UPDATE mailboxes SET lost_through = max(lost_through, ?) WHERE row = ?")?
         .execute(params![serial, mailbox])?;

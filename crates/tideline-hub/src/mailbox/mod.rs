@@ -2,7 +2,9 @@
 //! is shown to the keys that its poster wrapped it for.
 
 mod alarms;
+mod ballast;
 mod expiry;
+mod last_lost;
 mod line;
 mod listing;
 mod losses;

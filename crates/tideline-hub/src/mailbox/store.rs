@@ -12,7 +12,9 @@ use rusqlite::{Connection, ErrorCode, Transaction};
 use tideline_core::Key;
 use tideline_mailbox::wire::{Alarms, Page, Refusal, Reply, Request};
 
-use super::{Caller, alarms, expiry, listing, posting::Post, shares, slots, soundness};
+use super::{
+    Caller, alarms, ballast::Ballast, expiry, listing, posting::Post, shares, slots, soundness,
+};
 use crate::limits;
 
 const SCHEMA: &str = "
@@ -54,6 +56,9 @@ const SCHEMA: &str = "
         is_sheltered INTEGER NOT NULL);
     CREATE TABLE IF NOT EXISTS losses (
         key INTEGER PRIMARY KEY REFERENCES keys ON DELETE CASCADE, through INTEGER NOT NULL);
+    CREATE TABLE IF NOT EXISTS last_lost (
+        mailbox INTEGER NOT NULL REFERENCES mailboxes ON DELETE CASCADE, poster BLOB NOT NULL,
+        through INTEGER NOT NULL, PRIMARY KEY (mailbox, poster)) WITHOUT ROWID;
     CREATE INDEX IF NOT EXISTS listeners_by_key ON listeners (key);
     CREATE INDEX IF NOT EXISTS urgent_by_poster ON urgent (poster, is_sheltered);
     CREATE INDEX IF NOT EXISTS keys_by_audience ON keys (mailbox, audience);
@@ -91,16 +96,42 @@ impl Store {
             Err(error) if is_damage(&error) || is_new && is_full(&error) => begin_afresh(path)?,
             connected => connected?,
         };
+        path.map(Ballast::beside).inspect(|it| it.fill_leaving(limits::DISK_LAST_RESERVE_BYTES));
         Ok(Self { database, path: path.map(Path::to_owned), run: rand::random(), capacity_bytes })
     }
 
     /// Answers a request from `caller`, at this time in Unix seconds.
     pub fn answer(&mut self, caller: impl Into<Caller>, request: &Request, now_s: u32) -> Reply {
-        if !self.has_room_for(request) {
-            tracing::warn!("a post was refused, because the disk is nearly full");
-            return Reply::Refused(Refusal::NoSpace);
+        if self.has_room_for(request) {
+            return self.serve(caller.into(), request, now_s);
         }
-        let (caller, run, capacity_bytes) = (caller.into(), self.run, self.capacity_bytes);
+        self.serve_from_ballast(caller.into(), request, now_s).unwrap_or_else(|| {
+            tracing::warn!("a post was refused, because the disk is nearly full");
+            Reply::Refused(Refusal::NoSpace)
+        })
+    }
+
+    /// Takes a post that may be a removal at the ballast's expense, so that as much is free as before.
+    fn serve_from_ballast(
+        &mut self,
+        caller: Caller,
+        request: &Request,
+        now_s: u32,
+    ) -> Option<Reply> {
+        let path = self.path.as_deref().filter(|_| may_be_removal(request))?;
+        let (ballast, free_bytes) = (Ballast::beside(path), fs4::available_space(path).ok()?);
+        let bytes = 2 * post_bytes(request) as u64;
+        (ballast.size_bytes() >= bytes)
+            .then(|| ballast.release(bytes + limits::POST_LOG_BYTES))?
+            .ok()?;
+        let reply = self.serve(caller, request, now_s);
+        self.empty_log();
+        ballast.fill_leaving(free_bytes);
+        Some(reply)
+    }
+
+    fn serve(&mut self, caller: Caller, request: &Request, now_s: u32) -> Reply {
+        let (run, capacity_bytes) = (self.run, self.capacity_bytes);
         let answered = self.transact(|database| match request {
             Request::Slot { slot, note } => {
                 let spared = Some(caller.key);
@@ -168,6 +199,8 @@ impl Store {
             self.empty_log();
         }
         _ = self.transact(|it| expiry::remove_the_rest(it, before_s, capacity_bytes).map(Ok));
+        let ballast = self.path.as_deref().map(Ballast::beside);
+        ballast.inspect(|it| it.fill_leaving(limits::DISK_LAST_RESERVE_BYTES));
     }
 
     /// Throws the file away if it has damage that no request would show.
@@ -177,19 +210,17 @@ impl Store {
 
     /// Whether the disk can take a post, in the log and again in the file, and keep the room that expiry needs.
     fn has_room_for(&self, request: &Request) -> bool {
-        let Request::Exchange { keys, parcels, is_urgent, .. } = request else { return true };
+        let Request::Exchange { .. } = request else { return true };
         let free_bytes = || fs4::available_space(self.path.as_ref()?).ok();
         if !request.is_adding() || free_bytes().is_none_or(|it| it >= limits::DISK_LOW_BYTES) {
             return true;
         }
         self.empty_log();
-        let of_keys = keys.iter().map(|key| shares::key_bytes(key.wraps.len()));
-        let bytes: usize = parcels.iter().map(shares::parcel_bytes).chain(of_keys).sum();
-        let reserve_bytes = match *is_urgent && bytes <= limits::RESERVE_POST_BYTES {
+        let reserve_bytes = match may_be_removal(request) {
             true => limits::DISK_LAST_RESERVE_BYTES,
             false => limits::DISK_RESERVE_BYTES,
         };
-        free_bytes() >= Some(2 * bytes as u64 + reserve_bytes)
+        free_bytes() >= Some(2 * post_bytes(request) as u64 + reserve_bytes)
     }
 
     /// Moves what the write-ahead log holds into the file, and gives its room back to the disk.
@@ -233,6 +264,18 @@ impl Store {
         self.database = begin_afresh(self.path.as_deref())?;
         Ok(())
     }
+}
+
+/// What a request's keys and parcels take of the file.
+fn post_bytes(request: &Request) -> usize {
+    let Request::Exchange { keys, parcels, .. } = request else { return 0 };
+    let of_keys = keys.iter().map(|key| shares::key_bytes(key.wraps.len()));
+    parcels.iter().map(shares::parcel_bytes).chain(of_keys).sum()
+}
+
+fn may_be_removal(request: &Request) -> bool {
+    matches!(request, Request::Exchange { is_urgent: true, .. })
+        && post_bytes(request) <= limits::RESERVE_POST_BYTES
 }
 
 fn connect(path: Option<&Path>) -> rusqlite::Result<Connection> {

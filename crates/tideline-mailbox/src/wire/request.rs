@@ -49,6 +49,8 @@ pub struct Collect {
     pub furthest: Cursor,
     /// Only those from these posters, unless this is empty.
     pub posters: Vec<PosterHint>,
+    /// Those of them who are finally removed. The loss of their parcels is no loss of work.
+    pub removed: Vec<PosterHint>,
     /// The id of the audience of the members whom the caller knows. The page need not spell it out,
     /// and from now on only those members' posts change the caller's alarm.
     pub known_audience: [u8; 32],
@@ -118,6 +120,7 @@ impl Request {
                 collect.cursor.encode(out);
                 collect.furthest.encode(out);
                 out.put_list(&collect.posters, |hint, out| out.put(hint));
+                out.put_list(&collect.removed, |hint, out| out.put(hint));
                 out.put(&collect.known_audience);
                 out.put_option(collect.known_alarm, |alarm, out| out.put(&alarm));
             }
@@ -149,6 +152,7 @@ impl Request {
                     cursor: Cursor::decode(from)?,
                     furthest: Cursor::decode(from)?,
                     posters: from.list(limits::RECIPIENTS, "a list of posters", Reader::array)?,
+                    removed: from.list(limits::RECIPIENTS, "a list of posters", Reader::array)?,
                     known_audience: from.array()?,
                     known_alarm: from.option(Reader::array)?,
                 },

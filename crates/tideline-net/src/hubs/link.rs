@@ -78,6 +78,8 @@ struct Roll {
     state: HubState,
     /// As the latest connection measured it when it was made.
     round_trip: Duration,
+    /// Whether the latest TCP connection was accepted.
+    is_accepting: bool,
     sought: BTreeSet<Key>,
     /// Those of the sought who have been heard, and have not left since.
     present: BTreeSet<Key>,
@@ -121,6 +123,11 @@ impl Link {
 
     pub fn state(&self) -> HubState {
         self.roll().state.clone()
+    }
+
+    pub fn is_accepting(&self) -> bool {
+        let roll = self.roll();
+        roll.is_accepting || roll.state == HubState::Connected
     }
 
     pub fn round_trip(&self) -> Duration {
@@ -220,13 +227,16 @@ impl Link {
 
     async fn reach(&self, segments: Segments) -> Result<FirstHop, Cause> {
         let mut reaching = pin!(self.hub.reach(segments));
-        match timeout(limits::HUB_DOUBTED, &mut reaching).await {
+        let outcome = match timeout(limits::HUB_DOUBTED, &mut reaching).await {
             Ok(outcome) => outcome,
             Err(elapsed) => {
                 self.enter(HubState::Unreachable(io::Error::from(elapsed).to_string()));
+                self.roll().is_accepting = false;
                 reaching.await
             }
-        }
+        };
+        self.roll().is_accepting = outcome.as_ref().is_ok_and(FirstHop::is_last);
+        outcome
     }
 
     fn enter(&self, state: HubState) {

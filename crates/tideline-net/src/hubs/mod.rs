@@ -191,6 +191,10 @@ impl Hubs {
         self.links.borrow().values().map(|link| (link.hub.clone(), link.state())).collect()
     }
 
+    pub fn is_accepting(&self, hub: &Hub) -> bool {
+        self.links.borrow().values().any(|link| link.hub == *hub && link.is_accepting())
+    }
+
     pub fn seeks(&self, key: &Key) -> bool {
         self.links.borrow().values().any(|link| link.seeks(key))
     }

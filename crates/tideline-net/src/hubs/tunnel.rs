@@ -53,6 +53,11 @@ impl FirstHop {
         Ok(Self { stream, proxy, round_trip })
     }
 
+    /// Whether it leads to the relay itself.
+    pub fn is_last(&self) -> bool {
+        self.proxy.is_none()
+    }
+
     /// Goes through the proxy, if there is one.
     pub async fn lead_to(self, to: &Url, tls: &TlsConnector) -> Result<Tunnel, Cause> {
         let mut tunnel: Tunnel = Box::new(self.stream);

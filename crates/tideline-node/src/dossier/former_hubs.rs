@@ -122,6 +122,20 @@ impl HubsInUse {
         self.0.iter().filter(is_former).filter_map(|hub| hub.address.parse().ok())
     }
 
+    /// Has a damaged copy go on with the hubs that it was using, and that its `view` does not list. Those
+    /// whose listing it has lost are returned, and any that it takes for dropped count as former ones.
+    pub fn recall(&mut self, view: &View) -> Vec<Hub> {
+        let mut forgotten = Vec::new();
+        let listed = self.0.iter_mut().filter(|it| it.dropped_at_s.is_none());
+        for hub in listed.filter(|hub| view.hubs().all(|it| it != hub.address)) {
+            match view.setting_of_hub(&hub.address) {
+                Some(_) => hub.dropped_at_s = Some(0),
+                None => forgotten.extend(hub.address.parse::<Hub>()),
+            }
+        }
+        forgotten
+    }
+
     fn encode(&self) -> Vec<u8> {
         let mut out = Vec::new();
         out.put_list(&self.0, |hub, out| {

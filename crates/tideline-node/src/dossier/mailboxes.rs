@@ -229,6 +229,23 @@ impl OpenDossier {
         }
     }
 
+    /// Has the colleagues who are in sync answer for parcels that were missed at a hub.
+    pub(super) fn review_gaps(&mut self) {
+        if !self.replica.is_complete() || self.replica.holdings().next().is_none() {
+            return;
+        }
+        let hubs = self.peer.state().mailbox_hubs(self.dossier().id());
+        for (key, _) in hubs {
+            if self
+                .mailboxes
+                .get(key, &self.records(), &self.replica)
+                .note_direct_answers(&self.replica)
+            {
+                self.save_mailbox(key);
+            }
+        }
+    }
+
     /// Leaves each former hub whose drop all colleagues have confirmed holding, if they are all connected.
     pub(super) fn review_former_hubs(&self) {
         let Some(summary) = self.summary_with_former_hubs() else { return };

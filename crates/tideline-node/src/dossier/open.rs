@@ -280,7 +280,7 @@ impl OpenDossier {
         self.peer.note_signed(self.dossier().id());
         self.peer.post_soon(self.dossier().id());
         if has_permissions {
-            self.peer.retry_failed_hubs(self.dossier().id());
+            self.peer.post_urgently(self.dossier().id());
         }
         Ok(signed?)
     }
@@ -508,6 +508,10 @@ impl OpenDossier {
         let mut summary = Summary::of(&self.replica, self.peer.key(), self.footing(), introduction);
         summary.moved_from = self.moved_from().or(summary.moved_from);
         summary.hubs_in_use = self.review_hubs_in_use(|_| false);
+        if self.replica.is_damaged() {
+            summary.hubs.extend(summary.hubs_in_use.recall(&self.dossier().now()));
+            summary.hubs.truncate(crate::limits::HUBS);
+        }
         // No file may follow the pointer of an admin who is barred.
         let pointer = self.dossier().now().sound_pointer();
         if pointer.is_some_and(|it| self.bars(self.dossier().graph().author(it.op))) {

@@ -319,6 +319,7 @@ impl OpenDossier {
         self.replica.handle_timeout(self.peer.now());
         self.review_room();
         self.review_former_hubs();
+        self.review_gaps();
         if self.damage_records.due().is_some_and(|due| due <= self.peer.now()) {
             self.keep_notices();
             self.damage_records.save_inventory(&mut self.replica);

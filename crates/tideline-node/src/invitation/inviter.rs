@@ -242,15 +242,21 @@ impl Peer {
     ) -> Vec<Shown> {
         let note = answer.map(|_| Note::sign(self.signer(), &secret, answer));
         let mut exchanges = self.exchange_notes(hubs, secret, &note.unwrap_or_default());
-        let mut heard = Vec::new();
+        let (mut heard, began) = (Vec::<Shown>::new(), std::time::Instant::now());
         while heard.is_empty()
             && let Some(notes) = exchanges.join_next().await
         {
             heard.extend(notes.ok().flatten());
         }
         let stragglers = async {
-            while let Some(notes) = exchanges.join_next().await {
-                heard.extend(notes.ok().flatten());
+            loop {
+                let is_unheard = |hub: &&Hub| heard.iter().all(|it| it.hub.as_ref() != Some(hub));
+                let unheard = hubs.iter().filter(|hub| hub.key().is_some()).filter(is_unheard);
+                let unheard = Vec::from_iter(unheard.cloned());
+                match self.unless_given_up(&unheard, began, exchanges.join_next()).await.flatten() {
+                    Some(notes) => heard.extend(notes.ok().flatten()),
+                    None => break,
+                }
             }
         };
         _ = timeout(limits::MAIL_STRAGGLER_PATIENCE, stragglers).await;

@@ -40,6 +40,8 @@ pub enum MailError {
 pub(super) struct Client {
     /// Requests take turns, as the hub answers one caller's in order.
     idle: Mutex<Option<Connection>>,
+    /// A second connection, for the short requests that must not wait for another dossier's long one.
+    express: Mutex<Option<Connection>>,
     /// Held by the one request among those that nobody [waits for](Route::ask) whose turn is next.
     pub unhurried: Mutex<()>,
     /// When the latest dial that succeeded began, and the alarms that the hub answered it with.
@@ -80,8 +82,8 @@ impl SignsOfLife {
 
 impl Client {
     pub fn new(heard: Arc<Notify>) -> Self {
-        let (unhurried, greeting, motion, signs) = Default::default();
-        Self { idle: Mutex::default(), unhurried, greeting, heard, motion, signs }
+        let (express, unhurried, greeting, motion, signs) = Default::default();
+        Self { idle: Mutex::default(), express, unhurried, greeting, heard, motion, signs }
     }
 
     /// Whether the hub has sent anything from `since` on, and since it was last dialled.
@@ -121,7 +123,23 @@ impl Client {
         hub: &Hub,
         request: &Request,
     ) -> Result<Reply, MailError> {
-        let (frame, mut idle) = (request.encode(), self.idle.lock().await);
+        self.ask_or_overtake(endpoint, hub, request, std::future::pending()).await
+    }
+
+    /// As [`Client::ask`], but the request stops waiting for its turn once it `is_pressing`.
+    pub async fn ask_or_overtake(
+        &self,
+        endpoint: &Endpoint,
+        hub: &Hub,
+        request: &Request,
+        is_pressing: impl Future<Output = ()>,
+    ) -> Result<Reply, MailError> {
+        let frame = request.encode();
+        let mut idle = tokio::select! {
+            biased;
+            idle = self.idle.lock() => idle,
+            express = async { is_pressing.await; self.express.lock().await } => express,
+        };
         // A request that is abandoned takes its connection with it. One that was left idle may have
         // been closed by now, so a failure on it is not final.
         if let Some(connection) = idle.take()
@@ -171,11 +189,10 @@ impl Client {
         asked_at
     }
 
-    /// Closes the connection, unless a request is using it.
+    /// Closes the connections that no request is using.
     pub fn hang_up(&self) {
-        if let Some(connection) = self.idle.try_lock().ok().and_then(|mut idle| idle.take()) {
-            connection.close("no longer needed");
-        }
+        let unused = [&self.idle, &self.express].map(|it| it.try_lock().ok()?.take());
+        unused.iter().flatten().for_each(|connection| connection.close("no longer needed"));
     }
 
     async fn dial(&self, endpoint: &Endpoint, hub: &Hub) -> Result<Connection, DialError> {

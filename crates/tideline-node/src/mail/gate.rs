@@ -97,14 +97,14 @@ impl Peer {
 
     /// Waits until no removal that was left before `since` can be waiting at any of these hubs that
     /// answers. The caller has heard one of the dossier's hubs already. The time that each takes
-    /// comes out of the patience that is `left` for it.
+    /// comes out of the patience that is `left` for it. Says whether all that are listed were heard.
     pub(super) async fn await_round(
         &self,
         endpoint: &Endpoint,
         routes: &[Arc<Route>],
         since: Instant,
         left: &mut PatienceLeft,
-    ) {
+    ) -> bool {
         let mut hearings =
             Vec::from_iter(routes.iter().map(|it| (it, Hearing::new(self, it, since))));
         loop {
@@ -122,7 +122,7 @@ impl Peer {
                 }
             }
             if !is_awaited {
-                return;
+                return routes.iter().all(|it| it.is_heard_since(since) || !self.is_listed(it));
             }
             let paused = Instant::now();
             _ = timeout(limits::MAIL_REVIEW, news).await;
@@ -182,10 +182,10 @@ impl Peer {
     }
 
     fn is_awaited_by_peers(&self, route: &Route, word: Word) -> bool {
-        let is_linked = || self.hubs().contains(&(route.hub.clone(), HubState::Connected));
+        let is_there = || self.0.endpoint.get().is_some_and(|it| it.is_hub_there(&route.hub));
         match word {
             Word::Heard | Word::Failed => false,
-            Word::Silent(waited) if is_linked() => waited < limits::MAIL_LINKED_HUB_PATIENCE,
+            Word::Silent(waited) if is_there() => waited < limits::MAIL_LINKED_HUB_PATIENCE,
             Word::Silent(waited) => waited < limits::MAIL_ANSWER_PATIENCE,
             Word::Pending(waited) => {
                 waited < self.patience_with(route) || self.is_replying(route, waited)

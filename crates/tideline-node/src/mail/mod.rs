@@ -6,6 +6,7 @@ mod gate;
 mod hearing;
 mod route;
 mod schedule;
+mod silence;
 mod visiting;
 
 pub use client::MailError;

@@ -42,6 +42,15 @@ pub(super) fn has_listed(failure: Option<MailError>) -> bool {
     }
 }
 
+/// Whether a request is a fetch or a post of work, which can take minutes on a thin line.
+pub(super) fn may_be_long(request: &Request) -> bool {
+    match request {
+        Request::Exchange { is_urgent, .. } => request.is_adding() && !is_urgent,
+        Request::Fetch { .. } => true,
+        Request::Slot { .. } => false,
+    }
+}
+
 /// Every route that has been used, and the clients that they share.
 #[derive(Default)]
 pub(crate) struct Mail {
@@ -55,6 +64,11 @@ impl Mail {
         for route in self.routes.values().filter(|route| route.dossier == id) {
             route.progress.send_modify(|it| (it.alarm, it.outdated) = (None, Some(Instant::now())));
         }
+    }
+
+    /// When a hub was first dialled after the last thing that it sent, if it has been.
+    pub(super) fn silent_since(&self, hub: &Hub) -> Option<Instant> {
+        self.clients.get(hub)?.silent_since()
     }
 
     /// Closes every idle connection to a mailbox.
@@ -95,9 +109,16 @@ pub(super) struct Progress {
     pub outdated: Option<Instant>,
     /// A visit to another hub is waiting for one to this hub that began no earlier than this.
     pub awaited: Option<Instant>,
+    /// When the user last signed a change of permissions.
+    pub pressed: Option<Instant>,
 }
 
 impl Progress {
+    /// Whether such a change may still have to be posted.
+    fn is_pressing(&self) -> bool {
+        self.pressed > self.last.filter(|it| it.failure.is_none()).map(|it| it.began)
+    }
+
     /// Whether the last visit can still be believed, unless nothing has happened since this peer started.
     fn is_current(&self) -> Option<bool> {
         let Some(LastVisit { began, failure }) = self.last else {
@@ -146,13 +167,15 @@ impl Route {
     /// other dossiers' requests. Each of those takes a round trip, and a laptop that returns has dozens.
     pub async fn ask(&self, endpoint: &Endpoint, request: &Request) -> Result<Reply, MailError> {
         let is_removal = matches!(request, Request::Exchange { is_urgent: true, .. });
+        let is_pressing = |it: &Progress| !may_be_long(request) && it.is_pressing();
         let mut progress = self.progress.subscribe();
         let _turn = tokio::select! {
             biased;
-            _ = progress.wait_for(|it| is_removal || it.awaited > it.heard) => None,
+            _ = progress.wait_for(|it| is_removal || is_pressing(it) || it.awaited > it.heard) => None,
             turn = self.client.unhurried.lock() => Some(turn),
         };
-        self.client.ask(endpoint, &self.hub, request).await
+        let pressure = async { _ = progress.wait_for(is_pressing).await };
+        self.client.ask_or_overtake(endpoint, &self.hub, request, pressure).await
     }
 
     /// Asks for a visit at once.

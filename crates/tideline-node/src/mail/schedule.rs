@@ -53,10 +53,11 @@ pub(crate) async fn keep_routes(peer: Peer, endpoint: Endpoint) {
 
 async fn keep_visiting(peer: Peer, route: Arc<Route>) {
     let (mut pause, mut volunteer_at) = (limits::MAIL_PAUSE, None::<Instant>);
+    let mut copying = None;
     // A visit to a former hub may be the last.
     while peer.routes(route.dossier).iter().any(|it| it.hub == route.hub) {
         let is_volunteer = volunteer_at.is_some_and(|at| at <= Instant::now());
-        let outcome = match peer.is_copying_from_a_peer(route.dossier) {
+        let outcome = match peer.is_copying_from_a_peer(route.dossier, &mut copying) {
             true => Ok(Outcome::Unfinished),
             false => peer.visit(&route, is_volunteer).await,
         };
@@ -135,9 +136,14 @@ impl Peer {
         }
     }
 
-    /// Ends the pauses that follow failed visits, for the sake of news that cannot wait, such as a removal.
-    pub(crate) fn retry_failed_hubs(&self, id: OpId) {
-        self.routes(id).iter().filter(|route| has_failed(route)).for_each(|route| route.summon());
+    /// The user has changed permissions. That overtakes long requests, and ends the pauses after failed visits.
+    pub(crate) fn post_urgently(&self, id: OpId) {
+        for route in self.routes(id) {
+            route.progress.send_modify(|progress| progress.pressed = Some(Instant::now()));
+            if has_failed(&route) {
+                route.summon();
+            }
+        }
     }
 
     /// Someone else's work has come. Its author has probably left it at the hubs already.
@@ -182,9 +188,21 @@ impl Peer {
         ids.into_iter().flat_map(|id| self.routes(id)).collect()
     }
 
-    fn is_copying_from_a_peer(&self, id: OpId) -> bool {
-        let state = self.state();
-        let is_partial = state.summary(id).is_some_and(|summary| !summary.complete);
-        is_partial && state.dossiers.get(&id).is_some_and(|slot| !slot.streams.is_empty())
+    /// Whether a first copy is coming from peers, so that a hub's would only share the line with it. They may
+    /// have no more to give, so `last` holds the bytes that had come from them when those last grew, and the time.
+    fn is_copying_from_a_peer(&self, id: OpId, last: &mut Option<(u64, Instant)>) -> bool {
+        let peers = {
+            let state = self.state();
+            let is_partial = state.summary(id).is_some_and(|summary| !summary.complete);
+            let slot = state.dossiers.get(&id).filter(|_| is_partial);
+            Vec::from_iter(slot.into_iter().flat_map(|it| it.streams.keys().copied()))
+        };
+        if peers.is_empty() {
+            return false;
+        }
+        let traffic = self.traffic();
+        let bytes = peers.iter().filter_map(|it| Some(traffic.get(it)?.received_bytes)).sum();
+        last.take_if(|(before, _)| before.abs_diff(bytes) >= limits::MAIL_REPLY_STEP_BYTES as u64);
+        last.get_or_insert((bytes, Instant::now())).1.elapsed() < limits::MAIL_REPLY_STEP
     }
 }

@@ -7,18 +7,18 @@ use std::{
 };
 
 use tideline_core::{Key, OpId};
-use tideline_mailbox::{Bookmark, Opened, Outcome, Sealer, Step, Visit};
-use tideline_net::{Endpoint, Motion};
+use tideline_mailbox::{Bookmark, Opened, Outcome, Reply, Request, Sealer, Step, Visit};
+use tideline_net::{Endpoint, Hub, Motion};
 use tokio::{
     sync::{OwnedMutexGuard, oneshot},
     task::{JoinSet, spawn_blocking},
-    time::timeout,
+    time::{sleep, timeout},
 };
 
 use super::{
     LastVisit, MailError,
     gate::PatienceLeft,
-    route::{Route, has_listed},
+    route::{Route, has_listed, may_be_long},
 };
 use crate::{
     Error, OpenDossier, Peer, Ticket,
@@ -28,7 +28,7 @@ use crate::{
 };
 
 /// The visits of one round, each to one hub.
-type Visits = JoinSet<Result<(), Error>>;
+type Visits = JoinSet<(Hub, Result<(), Error>)>;
 
 impl Peer {
     /// Collects what is waiting for a dossier at each of its hubs, and leaves there what its other
@@ -39,9 +39,11 @@ impl Peer {
         self.with(id, |_| ()).await?;
         let (routes, began) = (self.routes(id), Instant::now());
         let (mut visits, mut outcome) = (self.visit_each(routes.clone()), None);
+        let mut stragglers = Vec::from_iter(routes.iter().map(|it| it.hub.clone()));
         while outcome.as_ref().is_none_or(Result::is_err)
-            && let Some(Ok(visited)) = visits.join_next().await
+            && let Some(Ok((hub, visited))) = visits.join_next().await
         {
+            stragglers.retain(|it| *it != hub);
             outcome = outcome.into_iter().chain([visited]).reduce(Result::or);
         }
         // If a hub has yet to be heard, the time so far may have gone on waiting for that very hub.
@@ -49,8 +51,15 @@ impl Peer {
         let as_long_again = if are_heard { began.elapsed() } else { Duration::ZERO };
         let patience = as_long_again.max(limits::MAIL_STRAGGLER_PATIENCE);
         let motions = Vec::from_iter(routes.iter().map(|route| &route.client.motion));
-        let rest = async { while visits.join_next().await.is_some() {} };
-        if Motion::unless_all_stalled(&motions, patience, rest).await.is_none() {
+        let rest = async {
+            while let Some(ended) =
+                self.unless_given_up(&stragglers, began, visits.join_next()).await?
+            {
+                stragglers.retain(|it| !ended.as_ref().is_ok_and(|(hub, _)| hub == it));
+            }
+            Some(())
+        };
+        if Motion::unless_all_stalled(&motions, patience, rest).await.flatten().is_none() {
             self.leave_stragglers(visits, &routes, began).await;
         }
         outcome.unwrap_or(Err(Error::NoMailbox))
@@ -92,7 +101,7 @@ impl Peer {
         };
         let was_complete = self.with(id, prepare).await?;
         let (mut visits, mut outcome) = (self.visit_each(routes), Err(Error::NoMailbox));
-        while let Some(Ok(visited)) = visits.join_next().await {
+        while let Some(Ok((_, visited))) = visits.join_next().await {
             // Someone who has a copy, and joins again to find their colleagues, needs a visit to succeed.
             if (visited.is_ok() || !was_complete)
                 && self.with(id, |open| open.is_complete()).await?
@@ -120,7 +129,8 @@ impl Peer {
                         outcome = peer.visit_in_round(&route, true, &mut patience).await;
                     }
                 }
-                outcome.map(drop).map_err(|why| Error::Mailbox { hub: route.hub.place(), why })
+                let failure = |why| Error::Mailbox { hub: route.hub.place(), why };
+                (route.hub.clone(), outcome.map(drop).map_err(failure))
             });
         }
         visits
@@ -206,13 +216,15 @@ impl Trip<'_> {
 
     /// [Awaits](Peer::await_round) the other hubs. It gives `None` as soon as another visit needs a
     /// newer word from this hub, since two visits must not wait for each other.
-    async fn await_other_hubs(&self, since: Instant, patience: &mut PatienceLeft) -> Option<()> {
+    async fn await_other_hubs(&self, since: Instant, patience: &mut PatienceLeft) -> Option<bool> {
         let mut others = self.peer.routes_to_hear(self.route.dossier);
         others.retain(|other| other.hub != self.route.hub || other.dossier != self.route.dossier);
         let mut progress = self.route.progress.subscribe();
         tokio::select! {
             biased;
-            () = self.peer.await_round(self.endpoint, &others, since, patience) => Some(()),
+            are_heard = self.peer.await_round(self.endpoint, &others, since, patience) => {
+                Some(are_heard)
+            }
             _ = progress.wait_for(|it| it.awaited > Some(self.began)) => None,
         }
     }
@@ -243,6 +255,24 @@ impl Trip<'_> {
         outcome
     }
 
+    /// Makes a request that was chosen at this time. A fetch or a post of work can take minutes, so it
+    /// is dropped, and gives `None`, if the user changes permissions meanwhile.
+    async fn ask_unless_overtaken(
+        &self,
+        request: &Request,
+        chosen_at: Instant,
+    ) -> Result<Option<Reply>, MailError> {
+        let (progress, is_long) = (&self.route.progress, may_be_long(request));
+        let overtaken = async {
+            _ = progress.subscribe().wait_for(|it| is_long && it.pressed > Some(chosen_at)).await;
+            sleep(limits::MAIL_OVERTAKING_DELAY).await;
+        };
+        tokio::select! {
+            reply = self.route.ask(self.endpoint, request) => reply.map(Some),
+            () = overtaken => Ok(None),
+        }
+    }
+
     async fn take_turns(
         &self,
         worker: &Worker,
@@ -252,6 +282,7 @@ impl Trip<'_> {
     ) -> Result<Outcome, MailError> {
         let (mut reply, mut wrapping, mut awaited) = (None, None, None);
         loop {
+            let chosen_at = Instant::now();
             let step;
             (visit, step) = advance(worker, self.route.hub_key, visit, reply.take()).await?;
             if visit.has_heard_removals() {
@@ -267,10 +298,11 @@ impl Trip<'_> {
                 }
                 Step::AwaitOtherHubs => {
                     let since = self.word_needed_since();
-                    if awaited.replace(since) != Some(since)
-                        && self.await_other_hubs(since, patience).await.is_none()
-                    {
-                        return Ok(Outcome::Unfinished);
+                    if awaited.replace(since) != Some(since) {
+                        match self.await_other_hubs(since, patience).await {
+                            Some(are_heard) => visit.note_other_hubs(are_heard),
+                            None => return Ok(Outcome::Unfinished),
+                        }
                     }
                     continue;
                 }
@@ -282,7 +314,10 @@ impl Trip<'_> {
             }
             let (request, opened);
             (sealer, request) = aside(sealer, |it| it.seal(draft, &rand::random())).await?;
-            let answer = self.route.ask(self.endpoint, &request).await?;
+            let Some(answer) = self.ask_unless_overtaken(&request, chosen_at).await? else {
+                (visit, awaited) = (visit.begun_again(), None);
+                continue;
+            };
             (sealer, opened) = aside(sealer, |it| it.open(answer)).await?;
             reply = Some(opened);
         }

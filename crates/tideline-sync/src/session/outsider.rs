@@ -348,13 +348,24 @@ fn standing_of_both(local: Local, peer: Key, introducer: Option<Key>) -> Vec<Ent
     let mut entries = deciding(permissions, &essentials.cut, local.me);
     entries.retain(|&entry| may_be_member || could_clear_someone(permissions, entry));
     entries.extend(deciding(permissions, &essentials.cut, peer));
+    // A key that has a role may be barred for the removal of one whose place it took.
+    let ledger = permissions.ledger;
+    let mut heirs = Vec::from_iter(permissions.roster.role(peer).map(|_| peer));
+    let mut keys = BTreeSet::from([peer]);
+    while let Some(heir) = heirs.pop() {
+        let replaced =
+            ledger.seats_of(heir).iter().filter_map(|it| ledger.key_replaced_by(it.grant));
+        for old in replaced.filter(|&it| keys.insert(it)) {
+            entries.extend(deciding(permissions, &essentials.cut, old));
+            heirs.push(old);
+        }
+    }
     entries
 }
 
-/// The notices and the operations that an outsider is to be sent, before they have shown anything.
-pub(crate) fn outsider_entitlement(local: Local, peer: Key) -> (Vec<Notice>, Cut) {
-    let (mut outsider, permissions) =
-        (Outsider::new(peer, None, Cut::default()), local.permissions);
+/// The notices and the operations that an outsider is to be sent, who is known to hold `shown`.
+pub(crate) fn outsider_entitlement(local: Local, peer: Key, shown: Cut) -> (Vec<Notice>, Cut) {
+    let (mut outsider, permissions) = (Outsider::new(peer, None, shown), local.permissions);
     let Entitlement { notices, operations } = outsider.entitlement(local);
     let notice = |&id| permissions.notice(permissions.ledger.find(id)?);
     (notices.iter().filter_map(notice).collect(), operations.clone())

@@ -133,6 +133,7 @@ async fn catch_up(
     let is_heard = tokio::select! {
         outcome = visit => matches!(outcome, Ok(Ok(()))),
         () = stall => false,
+        () = service.peer.hubs_are_down(id) => false,
     };
     if is_heard {
         visited.notify_waiters();
