@@ -40,7 +40,7 @@ async fn probe_until_idle(quic: &WeakQuic, detours: &Detours) -> Option<()> {
         let quic = quic.upgrade()?;
         let now = Packets::of(&quic);
         match quic.direct_progress() {
-            Some(Progress::Stuck) => detours.give_up(&quic),
+            Some(Progress::Stuck) if detours.can_replace(&quic) => detours.give_up(&quic),
             None | Some(Progress::Settled) if now == before => return None,
             _ if now.received == before.received => quic.send_probe()?,
             _ => {}

@@ -11,7 +11,9 @@ use std::{
 };
 
 use iroh::endpoint::ConnectionError;
+use tokio::sync::watch;
 
+use super::transport::Links;
 use crate::{
     Key, limits,
     quic::{Quic, WeakQuic},
@@ -21,8 +23,11 @@ use crate::{
 const STUCK: &str = "data does not pass on this path";
 
 /// The peers whose direct paths have failed. Clones are the same.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct Detours(Arc<Mutex<State>>);
+#[derive(Clone, Debug)]
+pub(crate) struct Detours {
+    state: Arc<Mutex<State>>,
+    links: watch::Receiver<Links>,
+}
 
 #[derive(Debug, Default)]
 struct State {
@@ -33,6 +38,17 @@ struct State {
 }
 
 impl Detours {
+    pub(super) fn new(links: watch::Receiver<Links>) -> Self {
+        Self { state: Arc::default(), links }
+    }
+
+    /// Whether a hub could carry a connection instead. Otherwise a path that works one way is better than none.
+    /// A stranger is never known to be present, but a mailbox's callers can all use its relay.
+    pub fn can_replace(&self, connection: &Quic) -> bool {
+        let (peer, is_stranger) = (connection.remote_key(), connection.as_tracked().is_none());
+        self.links.borrow().values().any(|link| is_stranger || link.is_present(&peer))
+    }
+
     pub fn applies_to(&self, peer: &Key) -> bool {
         self.state().since.get(peer).is_some_and(|at| at.elapsed() < limits::DETOUR_KEPT)
     }
@@ -91,7 +107,7 @@ impl Detours {
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 

@@ -87,7 +87,7 @@ impl Hubs {
         let (arrivals, unread) = mpsc::channel(limits::HUB_QUEUE);
         let (links, connected) = (watch::Sender::default(), watch::Sender::default());
         let (leaving, holding) = (Leaving::default(), Holding::default());
-        let echoes = Echoes::default();
+        let (echoes, detours) = (Echoes::default(), Detours::new(links.subscribe()));
         let transport = transport::new(
             links.subscribe(),
             leaving.clone(),
@@ -108,7 +108,7 @@ impl Hubs {
             links,
             tasks,
             connected,
-            detours: Detours::default(),
+            detours,
             echoes,
             leaving,
             holding,
