@@ -11,3 +11,5 @@
 **Cost.** About 8,000 short hashes when a copy is damaged. A file with more damage cannot be told from a ruined twin, which must not stop a hub, and is still replaced.
 
 **Test.** The story `stops/hub_overwrites_a_restored_key_with_one_wrong_bit`.
+
+**Open.** The story `stops/hub_overwrites_a_restored_key_with_two_wrong_bytes` is expected to fail.

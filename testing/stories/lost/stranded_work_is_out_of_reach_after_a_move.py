@@ -28,6 +28,9 @@ def story():
         yield "`restore` is wrong about the exhibit"
     if ann.cat("lease") != "Rent is 900." or ann.show("restore", "d", "--all").returncode == 0:
         yield "the lease is not restored just once"
+    ann.ask("move", "d")
+    if ann.show("restore", "d", "--all").returncode == 0:
+        yield "the lease is restored again after another move"
     if not nightly(ann)[1]:
         yield "the new dossier cannot be backed up whole"
 

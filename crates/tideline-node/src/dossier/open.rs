@@ -337,7 +337,7 @@ impl OpenDossier {
         if recorded.is_empty() { self.tips_of_colleagues() } else { recorded }
     }
 
-    fn tips_of_colleagues(&self) -> Vec<Name> {
+    pub(super) fn tips_of_colleagues(&self) -> Vec<Name> {
         let (graph, me) = (self.dossier().graph(), self.peer.key());
         let tips = graph.whole().tips(graph).into_iter().filter(|&tip| graph.author(tip) != me);
         tips.map(|tip| graph.name(tip)).collect()

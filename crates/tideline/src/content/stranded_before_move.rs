@@ -50,12 +50,18 @@ impl Service {
             open.inheritance()?.source().filter(|it| it.is_mover_trusted).map(|it| it.dossier)
         };
         let (mut found, mut later) = (StrandedBeforeMove::default(), self.find(dossier).await?);
-        let mut seen = BTreeSet::from([later]);
+        let (mut seen, mut between) = (BTreeSet::from([later]), Vec::<String>::new());
         // An old dossier that cannot be read must not hide the new one's excluded work.
         while let Ok(Some(old)) = self.peer.with(later, source).await
             && seen.insert(old)
-            && let Ok((passages, others)) = self.unrestored(&old.to_string(), by.clone()).await
+            && let Ok((mut passages, others)) = self.unrestored(&old.to_string(), by.clone()).await
         {
+            for dossier in &between {
+                let (copy, records) = (self.copy(dossier).await?, self.records(dossier).await?);
+                let sift = move || Recovery::unrestored(&copy, &records, passages);
+                passages = self.aside(sift).await?;
+            }
+            between.push(old.to_string());
             found.passages.extend((!passages.is_empty()).then_some((old, passages)));
             found.others = found.others.or(others);
             later = old;

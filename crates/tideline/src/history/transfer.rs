@@ -176,7 +176,8 @@ pub async fn read_bundle(
     if is_whole && extent == Extent::Behind {
         service.peer.with(id, move |open| open.await_as_backup_did(awaited)).await??;
     }
-    let brings_rest = added > 0 && extent == Extent::Whole;
+    let brings_rest = extent == Extent::Whole
+        && (added > 0 || service.peer.with(id, |open| open.has_outgrown_backup()).await?);
     let awaits_it =
         move |open: &mut OpenDossier| open.is_half_copy() || brings_rest && open.is_short_backup();
     if is_whole && service.peer.with(id, awaits_it).await? {
