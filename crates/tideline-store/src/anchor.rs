@@ -13,8 +13,10 @@ use std::{fs::Metadata, os::unix::fs::MetadataExt, path::PathBuf, time::UNIX_EPO
 use crate::{DossierId, Durability, Error, Home, Records, error::At, files};
 
 const ANCHOR: &str = "anchor";
-/// They take turns, so that a crash always leaves the one that the anchor names.
-const WITNESSES: [&str; 2] = ["witness-0", "witness-1"];
+/// The first two take turns, so that a crash always leaves the one that the anchor names.
+const WITNESSES: [&str; 3] = ["witness-0", "witness-1", REUSED_WITNESS];
+/// One that was renewed in place. Under its former name, a backup that was copied over it would get its identity back.
+const REUSED_WITNESS: &str = "witness-2";
 /// A file that holds the [birth] of the folder in which a home's records were first kept.
 const FIRST_FOLDER: &str = "first-folder";
 
@@ -61,7 +63,7 @@ impl Records {
     /// can be known.
     pub fn anchor_at(&self, serial: u32) -> Result<(), Error> {
         let old = self.witness().unwrap_or(1);
-        let new = WITNESSES[1 - old];
+        let new = WITNESSES[usize::from(old == 0)];
         let renewed = self.disown_links(new).and_then(|()| {
             self.put(new, &serial.to_le_bytes(), Durability::Durable)?;
             let both = |it| [change_time(&it), identity(&it).unwrap_or_default()].concat();
@@ -87,9 +89,11 @@ impl Records {
     /// Renews the anchor on a disk that has no room for another witness. A crash midway leaves the records
     /// looking like a copy, which errs on the safe side.
     fn anchor_in_place(&self, witness: usize, serial: u32) -> Result<(), Error> {
-        self.overwrite(WITNESSES[witness], &serial.to_le_bytes())?;
+        let name = WITNESSES[witness];
+        let name = self.hand_over(name, REUSED_WITNESS).map_or(name, |()| REUSED_WITNESS);
+        self.overwrite(name, &serial.to_le_bytes())?;
         // Its identity is left out, since a tool that restores in place would bring that back.
-        let file = self.metadata(WITNESSES[witness])?;
+        let file = self.metadata(name)?;
         self.overwrite(ANCHOR, &file.as_ref().map(change_time).unwrap_or_default())
     }
 

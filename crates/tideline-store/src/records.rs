@@ -82,6 +82,13 @@ impl Records {
         files::if_present(path.metadata()).at(&path)
     }
 
+    /// Gives a record's file to another name, under which it must then be overwritten. This takes no room.
+    pub(crate) fn hand_over(&self, from: &str, to: &str) -> Result<(), Error> {
+        let path = self.directory.join(self.file_name(to)?);
+        fs::rename(self.directory.join(self.file_name(from)?), &path).at(&path)?;
+        files::sync_parent(&path).at(&path)
+    }
+
     /// Forgets `name` durably, whether or not it was set. This works on a full disk.
     pub fn remove(&self, name: &str) -> Result<(), Error> {
         let path = self.directory.join(self.file_name(name)?);

@@ -21,7 +21,7 @@ import { startWorker } from "./workers";
 const DEEPEST = 3;
 const HEAD_BYTES = 64 << 10;
 /** A saved e-mail may begin with a byte order mark, blank lines, or the length that Apple Mail notes. */
-const BEFORE_MAIL = /^(\xef\xbb\xbf)?\s*(\d+ *\r?\n)?/;
+const BEFORE_MAIL = /^(\xef\xbb\xbf)?\s*(\d+ +\n)?/;
 /** How the files of Office 97 to 2003 and of Outlook begin, and any that Office has locked. */
 const COMPOUND_FILE = [0xd0, 0xcf, 0x11, 0xe0].join();
 /** What a PDF gives for letters whose font does not say which they are. One alone may be a bullet. */

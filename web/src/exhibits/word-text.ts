@@ -45,11 +45,23 @@ export async function readWord(file: Blob): Promise<Parsed> {
   const texts = [
     ...roots.map(readWithout(DELETED)),
     ...paragraphs.map((it) => guidesOf(it).map(readWithout(DELETED)).join("")),
-    ...paragraphs.filter((it) => it.find(...DELETED).some(hasContent)).map(readWithout(INSERTED)),
+    ...paragraphs
+      .filter((it) => it.find(...DELETED).some(hasContent))
+      .map(readWithout(INSERTED))
+      .map(struckWordsOf),
   ];
   const parts = texts.flatMap((it) => it.split("\n\n")).filter((it) => it.trim());
   const hasOthers = roots.some((root) => root.find(...EMBEDDED).length > 0);
   return { parts, gap: hasOthers ? "has pictures, charts or other files in it" : undefined };
+}
+
+/** Each stretch of words with struck letters, by itself. Without their insertions, the others may say the opposite. */
+function struckWordsOf(text: string): string {
+  const words = text
+    .trim()
+    .split(/\s+/)
+    .map((word) => (word.includes(STROKE) ? word : "\n\n"));
+  return words.join(" ").replace(/ ?\n\n ?/g, "\n\n");
 }
 
 function hasContent({ children }: Element): boolean {
