@@ -2,10 +2,12 @@
 
 **Found by** an independent test of the fixes to restored homes, Search and versions.
 
-**How it shows.** A text file has its reference number on the first line, above From and To. Search does not find that number, and reports no gap.
+**How it showed.** A text file has its reference number on the first line, above From and To. Search does not find that number, and reports no gap.
 With CONTROL=1 the line begins with "No.".
 The program from before those fixes does not do this.
 
 **Cause.** web/src/exhibits/reading.ts `BEFORE_MAIL` takes any number there for the length that Apple Mail notes.
 
-**Open.** The story is `wrong/search_drops_the_number_above_a_memo`.
+**Fix.** A number is passed over only if it is padded as Apple Mail pads it.
+
+**Test.** The story `wrong/search_drops_the_number_above_a_memo`, which failed before.

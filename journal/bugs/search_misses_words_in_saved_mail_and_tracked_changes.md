@@ -6,6 +6,6 @@
 
 **Cause.** web/src/exhibits/reading.ts `isMail` wants a field first, so the first two are searched undecoded. parser.ts keeps each line's ">", and reads a deletion apart from the words around it.
 
-**Fix.** What a saved e-mail has before its first field is passed over, and so is the quoting of each further line. A paragraph with a tracked deletion is also read as it was, so its other words are found twice.
+**Fix.** What a saved e-mail has before its first field is passed over, and so is the quoting of each further line. Each word that a tracked deletion touches is also read as it was.
 
 **Test.** The story `wrong/search_misses_words_in_saved_mail_and_tracked_changes`, which failed before.

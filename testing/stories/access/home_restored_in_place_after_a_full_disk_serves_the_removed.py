@@ -5,8 +5,6 @@ With CONTROL=1 the disk was never full.
 Promises: 29, 91.
 Right result: it sends nothing until it has heard a second member.
 Cause: store anchor.rs `anchor_in_place` keeps the witness's inode, so the identity in the backup's anchor fits again once `cp -a` has put its time of writing back.
-Fails with: Mal reads what Ben wrote
-Known issue: Restored homes
 """
 from office import *
 from disks import admit, fill, meet, offline_founder, peer_on_disk

@@ -4,8 +4,6 @@
 // Promises: 55, 56.
 // Right result: the number is found.
 // Cause: web/src/exhibits/reading.ts `BEFORE_MAIL` takes any number there for the length that Apple Mail notes.
-// Fails with: the number is not found
-// Known issue: Search
 import { desk, verdict, FAULT } from "../lib/desk.mjs";
 import { attach, search } from "../lib/papers.mjs";
 verdict(await desk(async (ann) => {

@@ -4,8 +4,6 @@
 // Promises: 55, 56.
 // Right result: the clause is quoted with its "not", or is marked as a former wording.
 // Cause: web/src/exhibits/word-text.ts `readWord` reads such a paragraph again without its insertions, and only the deleted letters are marked.
-// Fails with: without its "not"
-// Known issue: Search
 import { desk, docx, para, run, verdict, FAULT } from "../lib/desk.mjs";
 import { attach, search } from "../lib/papers.mjs";
 const NOT = `<w:ins w:id="1" w:author="Ben">${run("not ")}</w:ins>`;
