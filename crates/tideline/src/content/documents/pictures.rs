@@ -25,9 +25,16 @@ pub(super) fn without_unseen(
         let (start, end) = (at as usize, (at + delete) as usize);
         let lines = Vec::from_iter(letters[start..end].split(|&it| it == '\n'));
         // Words may have been changed on either side of the gap, but no line of them has gone.
-        let mut inner = lines.iter().skip(1).rev().skip(1).copied().flatten();
+        let before = letters[..start].rsplit(|&it| it == '\n').next().unwrap_or_default();
+        let after = letters[end..].split(|&it| it == '\n').next().unwrap_or_default();
+        let lines_of_words = |middle: &str| {
+            let text = String::from_iter(before) + middle + &String::from_iter(after);
+            text.lines().filter(|it| !it.trim().is_empty()).count()
+        };
+        let keeps_lines =
+            || lines_of_words(&insert) >= lines_of_words(&String::from_iter(&letters[start..end]));
         let gap = (start..end).find(|&it| letters[it] == '\n');
-        let Some(gap) = gap.filter(|_| inner.all(|it| it.is_whitespace())) else { continue };
+        let Some(gap) = gap.filter(|_| keeps_lines()) else { continue };
         let around =
             (0..gap).rev().take_while(is_space).chain((gap..letters.len()).take_while(is_space));
         let bare = around
