@@ -17,3 +17,5 @@ and until then an honest escape reaches nobody.
 **Test.** In `moving_origin`: `a_barred_mover_and_his_puppet_cannot_lift_their_bars_by_removing_each_other`, `moving_ties::a_mover_whose_new_dossier_names_no_origin_is_barred_by_those_who_followed`, and for the fourth way `a_mover_who_removes_her_remover_from_the_new_dossier_is_served_again_under_an_alert`.
 
 **Attack.** A third engineer found [a fifth way](barred_admin_removes_the_witness.md), and that voiding the waivers of the barred [voided honest ones too](waiver_by_a_cleared_admin_does_nothing.md). A fourth found two more: [naming a decoy as the origin](decoy_origin_hides_the_movers_removal.md), and [forking the edit that names it](forked_first_edit_sheds_the_origin.md).
+
+**An experiment** kept the bar on a mover who removes her remover. The test of the fourth way, which is also the honest escape, then failed: she was not served.

@@ -16,3 +16,6 @@ Her later edits follow it in her log, so they cannot arrive without it.
 **Cost.** A new setting in format 7. The bar of someone who is no admin still binds only her laptop. Someone who was removed twice, and brings back the first lost removal, ends it at her colleagues.
 
 **Test.** `soundness::colleagues_keep_the_bar_of_an_admin_who_has_accepted_the_loss_of_a_removal`.
+
+**An editor's bar** had no proof. Each laptop now keeps the signed notices of removals in a record apart from the log, at most 256 KiB, and one whose user is no admin announces them again after `accept-loss` (`dossier/removal_proofs.rs`).
+The stories `access/colleague_passes_an_editors_text_to_a_man_whom_she_bars` and `access/unaware_repetition_of_a_lost_removal_frees_a_puppet` failed before. If that record is lost too, nothing is left that a colleague could believe.

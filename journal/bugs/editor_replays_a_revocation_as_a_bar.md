@@ -11,3 +11,6 @@
 **Test.** In `moving_bars`, `an_editor_cannot_bar_the_mover_by_a_removal_that_was_undone_before_the_move` and `an_editor_cannot_pass_off_a_demotion_that_missed_the_move_as_a_removal`. Each failed before its fix.
 
 **Attack.** Another engineer found, by reading, no way for an editor to undo what the move recorded. Where a flood left it nothing to record, [an old revocation could still be turned on a colleague](flood_blames_the_mover_for_a_removal.md).
+
+**An experiment** read only admins' records, so that no editor could bar anyone. A colleague who had an honest editor's records then served the man who was removed, as she does not otherwise. That leak is worse.
+Nor can a demotion's revocation name its grant, since the grant must name the revocation.

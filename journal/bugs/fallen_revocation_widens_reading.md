@@ -16,3 +16,5 @@ the narrower bound.
 **Test.** `fallen::` in the tests of the sync crate. Only the story was seen to fail before the fix.
 
 **Attack.** A second engineer read the fix, and ran [a wider random test](longer_fork.md), which found no leak.
+
+**A former admin's junk** no longer narrows it, if each remover had seen him removed and had not seen the junk. `fallen::a_revocation_that_a_former_admin_backdates_takes_nothing_from_what_is_owed` fails without that.

@@ -57,3 +57,12 @@ A sixth found that the new admin [can reach back further than was said](new_admi
 with 1,000 damaged packs, and compressed beyond its ratio. It was applied whole or not at all (`frames::`).
 
 **A tester's attack.** It held. After 300 kB of backlog and an appointment, in seven orders, a removal was sent over a line that died after 40 kB. In over 30 runs in which the cut took, it was never stranded; in 3 no word came at all. The reach-back itself needs an altered program, and was only read.
+
+**The hearer who was told in haste** now signs that pack himself when he passes the word on. `lost_disk::nor_if_he_then_passes_the_word_on_and_loses_his_disk_too` fails without that.
+
+**Two experiments failed.**
+
+| Tried | Result |
+|---|---|
+| A `keep` that leaves out long work | The removal is no longer stranded, but only because it then excludes work that its author had accepted. |
+| Linking the backlog, so that a contest keeps it | `wrong/contest_excludes_a_backlog_that_came_before_the_removal` still fails, since the senior holds only the notice and cannot name what she lacks. Two tests of `lost_disk` were stranded again. Her preview says that what she has not received will be excluded. |

@@ -19,3 +19,5 @@ A grant by an admin who has seen the removal ends the bar, and so does the trust
 
 **The same mistake elsewhere.** A replacement also passed for the repetition of a removal that had missed a move, or been lost. Unless its signer knew of that removal, the bar now follows to the new key:
 `moving_bars::a_missed_removal_follows_its_subject_to_a_new_key_unless_the_replacer_knew_of_it`.
+
+**Word is enough.** By reading, a removal that was only a notice barred nobody. It now does, and a grant lists it to show that its signer knew: `replaced_keys::word_of_a_removal_bars_a_new_key_until_an_admin_who_has_that_word_keeps_it`.

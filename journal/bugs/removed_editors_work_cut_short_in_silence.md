@@ -14,3 +14,8 @@ editor shows the alert, but not yet the warning beside *Restore*. A third peer c
 **Test.** `excluded_work_that_is_cut_short_is_reported_on_both_sides_and_not_restored_as_whole`. Only the story was seen to fail before the fix.
 
 **Attack.** A second engineer found that work which came by a mailbox was still cut short in silence. It is now noted wherever a pack is declined: `a_removed_editors_work_that_is_cut_short_in_a_mailbox_is_reported_too`, which was not run without the fix. That tells the receiver, and not the author.
+
+**By a hub, and at a third peer.** The author is now told whenever her excluded work exceeds the allowance. Anyone who holds it to within one pack of the allowance is warned that it may be a part, needlessly if it happens to end there.
+The stories `wrong/removed_author_is_not_told_that_the_mailbox_cut_her_work_short` and `wrong/work_cut_between_two_saves_is_offered_as_whole` failed before.
+
+A tester found the opposite, in `wrong/whole_excluded_work_is_called_a_part_after_a_visit`. A declined pack that goes no further than what is set aside now raises no alert.

@@ -14,3 +14,6 @@ To infer it from the order of the remover's own records would be wrong when he f
 **Cost.** A colleague who hears the old dossier first bars the new key until the waiver comes. If the laptop dies between the two, the bar stays under its alert.
 
 **Test.** The story `stops/removing_a_stolen_key_everywhere_bars_its_successor`, which failed before, and `replaced_keys::whoever_has_seen_a_new_key_let_in_removes_only_the_old_one_from_before_a_move`.
+
+**A tester broke it twice.** A waiver for one new key freed another that the remover had not seen (`access/sparing_one_new_key_frees_another`), so each must now be waived.
+And a key that came after the preview was waived (`access/removal_spares_a_key_that_came_after_its_preview`), so the outline now holds a digest of those that were named.

@@ -14,3 +14,5 @@ Where a replacement does end a bar, because it repeats a removal that was lost o
 **Cost.** To keep the new key takes a grant.
 
 **Test.** `replaced_keys::replacing_a_barred_key_or_its_guests_passes_the_bar_on_and_says_so`, and the story `access/replacing_a_barred_key_again_ends_its_bar`, which failed before.
+
+**A tester** found that vouching then went by the order of arrival, in `wrong/bar_on_a_guests_new_key_depends_on_the_order_of_arrival`. A grant to an old key now reaches its new ones whenever it comes.

@@ -13,3 +13,5 @@ To remove those keys unasked would throw out the owner whenever a stolen key is 
 **Cost.** Clearing away a stolen key that has been replaced in some dossiers needs `--keep` to end without an error.
 
 **Test.** `replaced_keys::a_removal_everywhere_fails_while_its_subject_has_a_place_by_another_key`, and the story `access/revoke_everywhere_passes_over_a_replaced_key`, which failed before.
+
+**A tester** found that another key which can still contest was passed over, in `access/revoke_everywhere_passes_over_an_old_key_that_can_contest`. It is now named too.

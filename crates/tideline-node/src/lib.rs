@@ -115,6 +115,6 @@ pub use tideline_mailbox::{Shortfall, Uncollected};
 pub use tideline_net::{BadHub, Hub, HubState, Traffic};
 pub use tideline_store::{Home, LockedHome};
 pub use tideline_sync::{
-    Access, Damage, Decline, Flaw, LeftBehind, Obstacle, Outcome, Progress, QuotaUse,
+    Access, AllowanceUse, Damage, Decline, Flaw, LeftBehind, Obstacle, Outcome, Progress, QuotaUse,
     set_aside::Manifest,
 };

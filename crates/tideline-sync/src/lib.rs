@@ -57,7 +57,7 @@ mod tree;
 pub use access::{
     Access, Showings, clearing_notices, credentials, is_genuine_chain, latest_grants,
 };
-pub use admission::QuotaUse;
+pub use admission::{AllowanceUse, QuotaUse};
 pub use bare::Bare;
 pub use blocks::{BranchEnds, Disk, Position};
 pub use damage::Damage;

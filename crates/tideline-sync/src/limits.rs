@@ -127,6 +127,8 @@ pub(crate) fn room_to_set_aside(bytes: u64) -> u64 {
 pub(crate) const TRIFLE_BYTES: u64 = 256 << 10;
 /// The excluded edits kept for someone who may not edit: about 350,000 keystrokes.
 pub const ALLOWANCE_BYTES: u64 = 16 * MIB;
+/// The most of an allowance that one pack can take. A keystroke has the greatest size for its work.
+pub(crate) const LARGEST_PACK_SIZE: u64 = PACK_WORK * 6 / 5;
 /// The branches with nothing but excluded work that are kept for one account, in each log.
 pub const ALLOWANCE_BRANCHES: usize = 128;
 /// The edits kept for all of one person's puppets together.

@@ -425,7 +425,9 @@ impl<D: Disk> Replica<D> {
                 free_bytes: self.disk.free_bytes().unwrap_or(u64::MAX),
             };
             let checked = offer.check(&self.quotas);
-            if matches!(checked, Err(Decline::Allowance(who)) if who == sender) {
+            if matches!(checked, Err(Decline::Allowance(who)) if who == sender)
+                && !self.set_aside.manifest.reaches_as_far_as(&batch)
+            {
                 self.events.push_back(Event::WorkLeftBehind(sender));
             }
             charges = checked.map_err(NotTaken::Declined)?;

@@ -215,7 +215,7 @@ fn survey(
     alerts.extend(describe.of_showings(&report));
     alerts.extend(describe.of_own_bars(dossier.id()));
     alerts.extend(waivers::alerts(dossier, me, || Dismissed::load(&records)));
-    alerts.extend(cut_short::alerts(&view, me, &records));
+    alerts.extend(cut_short::alerts(dossier, me, &records));
     alerts.extend(quotas::alerts(dossier, me, &report));
     alerts.extend(exhibits::damage::alert(dossier, &peer, me));
     let network = Reachability { peer: &peer, view: &view, deposits: &deposits, is_online: online };

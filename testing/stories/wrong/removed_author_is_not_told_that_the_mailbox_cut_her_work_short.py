@@ -4,8 +4,6 @@ The rest is on Dee's laptop alone, and she is never told. With CONTROL=1 the two
 Promises: 1, 19.
 Right result: Dee is told that her work was cut short.
 Cause: only a session tells an author that a pack was declined (journal/bugs/removed_editors_work_cut_short_in_silence.md).
-Fails with: Ann kept only a part of Dee's work, and Dee is not told
-Known issue: Restoring excluded work
 """
 from office import *
 from hubs import *

@@ -4,8 +4,6 @@ His `excluded` offers it with no word that it is a part. With CONTROL=1 Dee save
 Promises: 1, 19, 85.
 Right result: Ben is told that this may be only part of what Dee wrote.
 Cause: a third peer sees a cut only in the middle of a large change (journal/bugs/removed_editors_work_cut_short_in_silence.md).
-Fails with: Dee's work was cut short, and Ben is offered it as whole
-Known issue: Restoring excluded work
 """
 from office import *
 from clients import ask

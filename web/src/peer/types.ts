@@ -1726,6 +1726,8 @@ export interface components {
         Acted: components["schemas"]["Signed"] & {
             /** @description If it is a removal that was not previewed, what the signer should still see to, in sentences. */
             cautions?: string[];
+            /** @description Whether that removal, though final, lapses if a senior removes its author before hearing of it. */
+            may_lapse?: boolean;
             /** @description What it changed, in sentences, if its subject signed more after the preview. */
             meanwhile?: string[];
             /** @description Whose steps are still missing, in sentences. */
@@ -3223,6 +3225,8 @@ export interface components {
             is_trustee: boolean;
             /** @description Whether this is their peer. */
             is_you: boolean;
+            /** @description Whether their removal, though final, lapses if a senior removes its author before hearing of it. */
+            may_lapse?: boolean;
             /** @description Who. */
             person: components["schemas"]["Person"];
             /** @description Their role, or their removal. */

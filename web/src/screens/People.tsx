@@ -85,7 +85,7 @@ export function People({ dossier }: Within) {
 
 /** The admins come first, from senior to junior. */
 function Row({ dossier, profile, rank }: Within & { profile: Profile; rank: number }) {
-  const { person, fingerprint, standing, is_trustee, is_you } = profile;
+  const { person, fingerprint, standing, may_lapse, is_trustee, is_you } = profile;
   const isMember = !isOut(standing);
   const [isAdmin, name] = [dossier.isAdmin.value, nameOf(person)];
   const governs = isAdmin && !is_you;
@@ -109,6 +109,7 @@ function Row({ dossier, profile, rank }: Within & { profile: Profile; rank: numb
         {is_you && " (you)"}
         <small>
           {STANDINGS[standing]}
+          {may_lapse && ", unless a senior removes its author unawares"}
           {standing === "admin" && (rank === 1 ? ", most senior" : `, no. ${rank} in seniority`)}
           {is_trustee && " · Trustee"}
         </small>

@@ -8,7 +8,10 @@ use tideline_api::{
 };
 use tideline_core::Key;
 
-use super::{Context, Outcome, consequences::describe};
+use super::{
+    Context, Outcome,
+    consequences::{MAY_LAPSE, describe},
+};
 use crate::{
     arguments::{Consent, Grant, Motions, Revoke, Signing},
     client::within,
@@ -183,9 +186,14 @@ pub fn saved(signed: &Signed) -> String {
     format!("Signed and saved as {:.12}.{caveat}", signed.op)
 }
 
-fn outcome(Acted { signed, removal, meanwhile, .. }: &Acted) -> Vec<String> {
+fn outcome(Acted { signed, removal, may_lapse, meanwhile, .. }: &Acted) -> Vec<String> {
     let standing = removal.map(|removal| format!(" They are {}.", Standing::Removed(removal)));
-    meanwhile.iter().cloned().chain([saved(signed) + &standing.unwrap_or_default()]).collect()
+    meanwhile
+        .iter()
+        .cloned()
+        .chain([saved(signed) + &standing.unwrap_or_default()])
+        .chain(may_lapse.then(|| MAY_LAPSE.into()))
+        .collect()
 }
 
 /// Where the peer takes an act, and the body of that request.

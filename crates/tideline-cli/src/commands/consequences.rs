@@ -8,6 +8,10 @@ use tideline_api::{
     Stint, Work, count, list,
 };
 
+/// What "final" leaves open, where a removal has only a junior's authority.
+pub const MAY_LAPSE: &str = "They cannot undo that. But until the trustees confirm it, it lapses if \
+    a more senior admin removes its author before hearing of it.";
+
 /// What is true now, what saying yes will do, whose step is next, and what follows from that step.
 pub fn describe(consequences: &Consequences) -> Vec<String> {
     let Consequences {
@@ -51,7 +55,7 @@ fn present_state(
         let who = if *is_you { "You are".into() } else { format!("{} is", person.plain()) };
         Some(match (*before)? {
             Standing::Member(role) => format!("{who} a member, as {role}."),
-            Standing::Removed(Removal::Final) => format!("{who} removed for good."),
+            Standing::Removed(Removal::Final) => format!("{who} removed, and cannot contest that."),
             Standing::Removed(Removal::Announced) => {
                 format!("{who} sent nothing new, but only word of the removal has come.")
             }

@@ -2,7 +2,10 @@
 
 use tideline_api::{IdentityCheck, Members, Naming, People, Profile, count};
 
-use super::{Context, Outcome, consequences::identify};
+use super::{
+    Context, Outcome,
+    consequences::{MAY_LAPSE, identify},
+};
 use crate::{arguments::Consent, client::within, console::table};
 
 impl Context {
@@ -12,11 +15,11 @@ impl Context {
             return self.console.report(&members, |_| Vec::new());
         }
         let People { people, quorum } = self.client.get(&within(dossier, "people")).await?;
-        let row = |Profile { person, standing, is_trustee, is_you, .. }: &Profile| {
+        let row = |Profile { person, standing, may_lapse, is_trustee, is_you, .. }: &Profile| {
             let mark = |is: bool, word: &str| if is { word } else { "" }.to_owned();
             [
                 person.to_string(),
-                standing.to_string(),
+                standing.to_string() + &mark(*may_lapse, "*"),
                 mark(*is_trustee, "trustee"),
                 mark(*is_you, "you"),
             ]
@@ -24,6 +27,7 @@ impl Context {
         for (row, profile) in table(people.iter().map(row).collect()).into_iter().zip(&people) {
             self.console.say([row, format!("    {}", profile.fingerprint)])?;
         }
+        self.console.say(people.iter().any(|it| it.may_lapse).then(|| format!("* {MAY_LAPSE}")))?;
         let quorum = count(quorum, "trustee");
         self.console.say([
             format!("Admins are listed senior first. The quorum is {quorum}."),

@@ -447,3 +447,20 @@ fn the_preview_of_a_removal_says_what_could_still_be_lost() -> Result<()> {
     assert!(!ann.run("revoke d Cat --yes")?.contains("lapses"));
     Ok(())
 }
+
+#[test]
+fn a_removal_that_can_lapse_is_not_called_final_without_saying_so() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    colleague(&sandbox, &ann, "Mal", "editor")?;
+    colleague(&sandbox, &ann, "Dee", "editor")?;
+    let ben = colleague(&sandbox, &ann, "Ben", "admin")?;
+    assert_eq!(ben.json("revoke d Mal")?["may_lapse"], true);
+    assert!(ann.json("revoke d Dee")?["may_lapse"].is_null());
+    assert!(!ann.run("members d")?.contains("lapses"));
+    ann.receive("d", &ben)?;
+    assert!(ann.run("members d")?.contains("lapses"));
+    ann.run("confirm d Mal --yes")?;
+    assert!(!ann.run("members d")?.contains("lapses"));
+    Ok(())
+}

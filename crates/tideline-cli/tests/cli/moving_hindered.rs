@@ -245,19 +245,23 @@ fn late_work_is_copied_again_whenever_its_formatting_changes_and_only_then() -> 
 }
 
 #[test]
-#[should_panic(expected = "Ben gets nothing")] // Known bug.
-fn nor_does_an_unreadable_one_that_was_itself_made_by_a_move() {
-    let story = || -> Result<bool> {
+fn an_unreadable_dossier_between_two_moves_stops_only_what_its_bars_would() -> Result<()> {
+    for is_mal_removed in [false, true] {
         let sandbox = Sandbox::new()?;
         let mut ann = founder(&sandbox)?;
         let ben = colleague(&sandbox, &ann, "Ben", "editor")?;
+        let (mal, first) = (colleague(&sandbox, &ann, "Mal", "editor")?, id_of(&ann)?);
         let log = log_of(&ann, &ann.field("move d", "dossier")?)?;
         let third = ann.field("move d", "dossier")?;
         fs::remove_file(&log).and_then(|()| fs::create_dir(&log))?;
+        if is_mal_removed {
+            ann.run(&format!("revoke {first} Mal --yes"))?;
+        }
         ann.up()?;
-        gets(&ben, &ann, &third, "tide")
-    };
-    assert!(story().expect("the story is played"), "Ben gets nothing");
+        assert!(gets_news(&ben, &ann, &third)?, "Ben gets nothing");
+        assert_eq!(gets_news(&mal, &ann, &third)?, !is_mal_removed);
+    }
+    Ok(())
 }
 
 #[test]

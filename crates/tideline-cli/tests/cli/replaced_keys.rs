@@ -1,10 +1,11 @@
 //! A removal follows its subject to a new key, through further replacements, moves and other dossiers.
 
 use anyhow::Result;
+use tideline_api::bundle::{Bundle, Extent};
 use tideline_harness::{Laptop, Sandbox};
 
 use crate::{
-    colleague, founder,
+    colleague, copy_of, founder,
     moving_steps::{concerns, gets_news, id_of},
     refusal,
 };
@@ -116,6 +117,41 @@ fn a_removal_everywhere_fails_while_its_subject_has_a_place_by_another_key() -> 
         ann.run(&invite)?;
         ann.run(&format!("grant d {} --role editor --yes", second.key))?;
         ann.run(&format!("revoke --everywhere {} --keep {} --yes", mal.key, second.key))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn word_of_a_removal_bars_a_new_key_until_an_admin_who_has_that_word_keeps_it() -> Result<()> {
+    for has_heard in [false, true] {
+        let sandbox = Sandbox::new()?;
+        let ann = founder(&sandbox)?;
+        let mal = colleague(&sandbox, &ann, "Mal", "editor")?;
+        let mut ben = colleague(&sandbox, &ann, "Ben", "admin")?;
+        let earlier = copy_of(&sandbox, &ann)?;
+        ann.run("revoke d Mal --yes")?;
+        let copy = copy_of(&sandbox, &ann)?;
+        let removal = copy.graph().ledger().revocations_of(mal.key.parse()?)[0];
+        let packs = earlier.graph().packs(&mut Default::default(), &earlier.graph().whole())?;
+        let (packs, notices) = (
+            packs.iter().map(Vec::as_slice).collect(),
+            Vec::from_iter(copy.permissions().notice(removal)),
+        );
+        let word = Bundle { dossier: copy.id(), extent: Extent::Whole, packs, notices };
+        std::fs::write(sandbox.path().join("word"), word.encode())?;
+
+        has_heard.then(|| ben.run("bundle read word")).transpose()?;
+        let (new, _) = replace(&sandbox, &ben, "d", &mal)?;
+        ben.run("bundle read word")?;
+        ben.up()?;
+        assert_eq!(gets_news(&new, &ben, "d")?, has_heard);
+        if !has_heard {
+            let said = ben.run(&format!("grant d {} --role editor --yes", new.key))?;
+            assert!(!said.contains("will be excluded") && gets_news(&new, &ben, "d")?, "{said}");
+        }
+        new.run("edit d notes --at 0 --insert Mine")?;
+        ben.receive("d", &ann)?;
+        assert!(gets_news(&new, &ben, "d")? && ben.run("cat d notes")?.contains("Mine"));
     }
     Ok(())
 }

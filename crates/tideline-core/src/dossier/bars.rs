@@ -141,19 +141,27 @@ impl View<'_> {
 
     /// Whether none of the `repetitions` is by someone who knew of the missed removal. A laptop records
     /// that as soon as it bars the subject. Whoever makes the very same change of key need not have known,
-    /// nor whoever gave a new key for which the remover has waived it.
+    /// nor whoever gave a new key, if the remover has waived it for all of those.
     fn are_unaware(&self, missed: &MissedRemoval, repetitions: &[Entry]) -> bool {
-        let is_spared = |new| self.waived_by(new, missed.revocation).any(|it| it == missed.author);
+        let is_spared = self.spares_every_new_key(missed);
         let is_aware = |&repetition: &Entry| {
             let author = self.permissions().ledger.get(repetition).author;
             let mut own = self.records_of(missed).filter(|&op| self.graph().author(op) == author);
             let successor = self.permissions().ledger.successor_given_with(repetition);
             author == missed.author
                 || successor.is_some() && successor == missed.successor
-                || successor.is_some_and(is_spared)
+                || successor.is_some() && is_spared
                 || own.any(|op| !self.is_recorded_after(op, repetition))
         };
         !repetitions.iter().any(is_aware)
+    }
+
+    /// Whether the author of a missed removal has waived it for each key that has replaced its subject's.
+    fn spares_every_new_key(&self, missed: &MissedRemoval) -> bool {
+        let Permissions { ledger, roster, .. } = self.permissions();
+        let is_spared = |new| self.waived_by(new, missed.revocation).any(|it| it == missed.author);
+        let standing = ledger.revocations_of(missed.who).iter().filter(|&&it| roster.stands(it));
+        standing.filter_map(|&it| ledger.successor_given_with(it)).all(is_spared)
     }
 
     /// The members whom only the subject of a missed removal has let in, if he was removed here too by

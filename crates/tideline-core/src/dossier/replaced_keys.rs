@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Act, ActError, Deed, View, vouching::Judgement};
 use crate::{
-    Key, OpId, Role,
+    Key, OpId, Role, limits,
     rule::{Entry, Ledger, Roster, Seat},
 };
 
@@ -70,9 +70,20 @@ impl Ledger {
         keys
     }
 
-    /// The ids of the revocations that a grant waives.
+    /// The ids of the revocations that a grant waives, but for those that are known to be of another key.
     pub fn revocations_waived_by(&self, grant: Entry) -> impl Iterator<Item = OpId> {
-        self.get(grant).waived().iter().copied().filter(|id| !self.names(Key(id.0)))
+        let is_of_another =
+            move |id| self.find(id).is_some_and(|it| self.get(it).who() != self.get(grant).who());
+        self.get(grant)
+            .waived()
+            .iter()
+            .copied()
+            .filter(move |&id| !self.names(Key(id.0)) && !is_of_another(id))
+    }
+
+    /// Whether the signer of a grant had a revocation, or word of it.
+    fn was_known_to(&self, grant: Entry, revocation: Entry) -> bool {
+        self.in_past(revocation, grant) || self.get(grant).waived().contains(&self.id(revocation))
     }
 }
 
@@ -81,19 +92,33 @@ impl View<'_> {
     pub fn plan_successor(&self, by: Key, old: Key, new: Key, role: Role) -> Result<Act, ActError> {
         let (mut act, mut waives) =
             (self.plan_grant(by, new, role)?, BTreeSet::from([OpId(old.0)]));
-        if let Some(Deed::WaivingGrant(.., revocations)) = act.deeds.pop() {
-            waives.extend(revocations);
-        }
+        let own = match act.deeds.pop() {
+            Some(Deed::WaivingGrant(.., revocations)) => revocations,
+            _ => BTreeSet::new(),
+        };
+        let known = self.announced_among(self.judgement().removals_of_owner(old, role).into_iter());
+        waives.extend(own.into_iter().chain(known).take(limits::LINKS - 1));
         act.deeds.push(Deed::WaivingGrant(new, role, waives));
         Ok(act)
     }
 
     /// The replacements that crossed a removal, and that nobody who knew of it has kept.
     pub fn crossed_replacements(&self) -> Vec<CrossedReplacement> {
-        // Only an applied revocation can be in the past of the grant that would end its bar.
+        self.judgement().crossed_replacements(&|_| true)
+    }
+
+    /// The removals that bar the key `new`, and of which only word has come. A grant cannot link those,
+    /// so to keep the key it lists them among what it waives.
+    pub(super) fn announced_crossings(&self, new: Key) -> impl Iterator<Item = OpId> {
+        let crossed = self.crossed_replacements().into_iter().filter(move |it| it.new == new);
+        self.announced_among(crossed.map(|it| it.revocation))
+    }
+
+    fn announced_among(&self, entries: impl Iterator<Item = Entry>) -> impl Iterator<Item = OpId> {
         let permissions = self.permissions();
-        let is_heeded = |it| permissions.ledger.is_grant(it) || permissions.op_of(it).is_some();
-        self.judgement().crossed_replacements(&is_heeded)
+        entries
+            .filter(move |&it| permissions.op_of(it).is_none())
+            .map(|it| permissions.ledger.id(it))
     }
 }
 
@@ -145,7 +170,7 @@ impl Judgement<'_> {
             let inherited =
                 inherited.map(|&it| CrossedReplacement { old, new, is_inherited: true, ..it });
             let removals = self.removals_of_owner(old, seat.role).into_iter();
-            let unknown = removals.filter(|&it| is_heeded(it) && !ledger.in_past(it, grant));
+            let unknown = removals.filter(|&it| is_heeded(it) && !ledger.was_known_to(grant, it));
             let own = unknown.map(|revocation| CrossedReplacement {
                 old,
                 new,
@@ -174,7 +199,7 @@ impl Judgement<'_> {
             && !ledger.seats_of(crossed.new).iter().any(is_earlier);
         !passes_it_on
             && (ledger.get(grant).author == crossed.remover
-                || ledger.in_past(crossed.revocation, grant))
+                || ledger.was_known_to(grant, crossed.revocation))
     }
 
     /// The revocations that leave the owner of `old` with less than `role`. One that only replaces that

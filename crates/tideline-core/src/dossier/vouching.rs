@@ -52,20 +52,27 @@ impl Judgement<'_> {
         suspects: &BTreeSet<Key>,
     ) -> BTreeMap<Key, Role> {
         let Self { ledger, roster } = self;
-        let mut trusted = trusted.clone();
+        let (mut trusted, mut heirs) = (trusted.clone(), BTreeMap::<Key, Vec<(Key, Role)>>::new());
         trusted.retain(|who, _| !suspects.contains(who));
         for entry in ledger.entries().filter(|&entry| roster.stands(entry)) {
             if let Action::Grant { who, role, .. } = ledger.get(entry).action
                 && trusted.get(&ledger.get(entry).author) == Some(&Role::Admin)
                 && !suspects.contains(&who)
                 && !ledger.prev_chain(entry).nth(1).is_some_and(|it| self.demotes(it, who, role))
-                && let Some(role) = match self.unsuspected_predecessor(entry, suspects) {
-                    Some(old) => trusted.get(&old).map(|&vouched| vouched.min(role)),
-                    None => Some(role),
-                }
             {
-                let highest = trusted.entry(who).or_insert(role);
-                *highest = role.max(*highest);
+                let mut raises = vec![(who, role)];
+                if let Some(old) = self.unsuspected_predecessor(entry, suspects) {
+                    heirs.entry(old).or_default().append(&mut raises);
+                    raises.extend(trusted.get(&old).map(|&vouched| (who, vouched.min(role))));
+                }
+                // What is said for an old key holds for its new ones, whichever grant arrived first.
+                while let Some((who, role)) = raises.pop() {
+                    if trusted.get(&who) < Some(&role) {
+                        trusted.insert(who, role);
+                        let heirs = heirs.get(&who).into_iter().flatten();
+                        raises.extend(heirs.map(|&(new, given)| (new, role.min(given))));
+                    }
+                }
             }
         }
         trusted

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tideline_core::{Digest, Key, OpId, codec::Put};
-use tideline_store::Durability;
+use tideline_store::{Durability, Records};
 
 use crate::{OpenDossier, Peer};
 
@@ -24,6 +24,11 @@ pub(super) struct Heeded {
     pub footings: Option<Footings>,
     /// What the record holds.
     pub recorded: Option<Digest>,
+}
+
+/// Whether a moved dossier barred nobody for the sake of the earlier ones, when it was last open.
+pub(super) fn inherited_no_bar(records: &Records) -> bool {
+    records.get(RECORD).is_ok_and(|it| it.is_some())
 }
 
 impl OpenDossier {

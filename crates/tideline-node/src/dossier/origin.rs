@@ -12,7 +12,10 @@ use std::{
 
 use tideline_core::{Author, Dossier, Inheritance, Key, LostRemovals, OpId, OwnBars, Role};
 
-use super::{damage::latest_inventory, footing::Footings};
+use super::{
+    damage::latest_inventory,
+    footing::{self, Footings},
+};
 use crate::{OpenDossier, Peer, peer::Slot, unix_seconds};
 
 /// An empty record, which says that a dossier was moved while it was restored and had yet to listen.
@@ -199,19 +202,27 @@ impl OpenDossier {
             return;
         };
         self.heeded.footings = Some(Footings::new());
-        match self.peer.consult_origin(self.replica.dossier().id(), inheritance.ancestors()) {
-            Some(Ok(old)) => _ = self.inherit(&old),
-            Some(Err(dossier)) => {
-                // The inventory lists the removals in that log, but not those that it records of a still older one.
-                let inventory = latest_inventory(&self.peer.home().dossier_records(&dossier.0));
-                let carried = inheritance.origin.carried.keys().copied();
-                let is_clear = inheritance.ancestors() == [dossier]
-                    && inventory.is_some_and(|it| it.clears(carried));
-                let loss =
-                    LostRemovals { dossier, is_awaited: !is_clear, subjects: BTreeSet::new() };
-                inheritance.losses.insert(dossier, loss);
+        let (id, ancestors) = (self.replica.dossier().id(), inheritance.ancestors());
+        let mut unasked = &ancestors[..];
+        while let Some(answer) = self.peer.consult_origin(id, unasked) {
+            let dossier = match answer {
+                Ok(old) => {
+                    self.inherit(&old);
+                    break;
+                }
+                Err(dossier) => dossier,
+            };
+            unasked = unasked.rsplit(|&it| it == dossier).next().unwrap_or_default();
+            // The inventory lists the removals in that log, but not those that it records of a still older one.
+            let records = self.peer.home().dossier_records(&dossier.0);
+            let carried = inheritance.origin.carried.keys().copied();
+            let is_clear = (unasked.is_empty() || footing::inherited_no_bar(&records))
+                && latest_inventory(&records).is_some_and(|it| it.clears(carried));
+            let loss = LostRemovals { dossier, is_awaited: !is_clear, subjects: BTreeSet::new() };
+            inheritance.losses.insert(dossier, loss);
+            if !is_clear {
+                break;
             }
-            None => {}
         }
         self.review_bars();
     }
@@ -316,8 +327,9 @@ impl Peer {
     /// A copy of the first of the `ancestors` that is here, or its id if it cannot be read. Dossiers that
     /// claim to come from each other in a circle must not wait for each other, so then the answer comes
     /// later, as a job for `new`.
-    fn consult_origin(&self, new: OpId, ancestors: Vec<OpId>) -> Option<Result<Predecessor, OpId>> {
-        let old = ancestors.into_iter().find(|&it| it != new && self.home().has_dossier(&it.0))?;
+    fn consult_origin(&self, new: OpId, ancestors: &[OpId]) -> Option<Result<Predecessor, OpId>> {
+        let old =
+            ancestors.iter().copied().find(|&it| it != new && self.home().has_dossier(&it.0))?;
         self.state().dossiers.get_mut(&new)?.consulted = Some(old);
         let may_wait = !self.is_own_ancestor(new);
         let (answer, answered) = mpsc::channel();

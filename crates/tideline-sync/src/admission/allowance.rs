@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use tideline_core::{
-    Dossier, Load, Log,
+    Dossier, Key, Load, Log,
     graph::{BranchId, Graph},
     rule::Roster,
 };
@@ -18,6 +18,44 @@ pub(crate) fn allowance_bytes(account: Account, log: Log) -> u64 {
         (Account::Own(_), Log::Edits) => limits::ALLOWANCE_BYTES,
         (Account::PuppetsOf(_), Log::Edits) => limits::PUPPET_ALLOWANCE_BYTES,
         (_, Log::Permissions) => limits::PERMISSION_ALLOWANCE_BYTES,
+    }
+}
+
+/// How the excluded edits that a copy holds of someone's account compare with its allowance.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AllowanceUse {
+    /// Any further pack would have fitted.
+    Partial,
+    /// A further pack might not have, so this may be where a colleague declined the rest.
+    Full,
+    /// No colleague takes all of them unasked.
+    Exceeded,
+}
+
+impl AllowanceUse {
+    /// That of each of these `people`, by the work that is loaded.
+    pub fn of(dossier: &Dossier, people: impl Iterator<Item = Key>) -> BTreeMap<Key, Self> {
+        let (roster, growth) = (dossier.roster(), &BTreeMap::new());
+        let (totals, mut known) = (Totals { dossier, roster, growth }, BTreeMap::new());
+        let accounts = accounts_of(dossier.graph().ledger(), roster, people).into_iter();
+        accounts
+            .map(|(who, it)| {
+                (who, *known.entry(it).or_insert_with(|| Self::of_account(&totals, it)))
+            })
+            .collect()
+    }
+
+    fn of_account(totals: &Totals, account: Account) -> Self {
+        let (bytes, forks) = totals.excluded_edits(account);
+        let allowed = allowance_bytes(account, Log::Edits);
+        if bytes > allowed || forks > limits::ALLOWANCE_BRANCHES {
+            Self::Exceeded
+        } else if bytes + limits::LARGEST_PACK_SIZE > allowed || forks == limits::ALLOWANCE_BRANCHES
+        {
+            Self::Full
+        } else {
+            Self::Partial
+        }
     }
 }
 
@@ -49,21 +87,27 @@ impl Totals<'_> {
 
     /// Whether what an account has in a log that it may not write is within its allowance.
     pub fn fits_allowance(&self, account: Account, log: Log) -> bool {
-        let branches = self.branches_of(account, log);
         match log {
             Log::Edits => {
-                let loads = Vec::from_iter(branches.iter().map(|&branch| self.load(branch)));
-                let excluded: u64 = loads.iter().map(|load| load.total - load.counted).sum();
-                let forks = loads.iter().filter(|load| load.counted == 0).count();
+                let (excluded, forks) = self.excluded_edits(account);
                 forks <= limits::ALLOWANCE_BRANCHES && excluded <= allowance_bytes(account, log)
             }
             Log::Permissions => {
-                let unkept = branches.iter().map(|&branch| self.unkept_bytes(branch));
+                let unkept =
+                    self.branches_of(account, log).into_iter().map(|it| self.unkept_bytes(it));
                 let unkept = Vec::from_iter(unkept.filter(|&bytes| bytes > 0));
                 unkept.len() <= limits::ALLOWANCE_BRANCHES
                     && unkept.iter().sum::<u64>() <= allowance_bytes(account, log)
             }
         }
+    }
+
+    /// The size of an account's edits that do not count, and how many of its branches have no others.
+    fn excluded_edits(&self, account: Account) -> (u64, usize) {
+        let loads = self.branches_of(account, Log::Edits).into_iter().map(|it| self.load(it));
+        loads.fold((0, 0), |(bytes, forks), load| {
+            (bytes + load.total - load.counted, forks + usize::from(load.counted == 0))
+        })
     }
 
     /// The bytes at the end of a branch of permission operations that the latest removal of its

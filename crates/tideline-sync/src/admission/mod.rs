@@ -15,6 +15,7 @@ mod quota;
 use std::collections::{BTreeMap, BTreeSet};
 
 pub(crate) use account::{Account, accounts_of, sponsor_of};
+pub use allowance::AllowanceUse;
 use allowance::Totals;
 pub(crate) use allowance::allowance_bytes;
 pub use quota::QuotaUse;

@@ -35,11 +35,16 @@ pub(crate) enum Hearer<'a> {
 pub(crate) fn word(local: Local, notices: Vec<Notice>, hearer: Hearer, held: &Cut) -> Message {
     let ledger = local.permissions.ledger;
     let ids = BTreeSet::from_iter(notices.iter().map(|it| it.permission.id(ledger.dossier())));
-    let waiting = local.bare.iter().filter_map(|it| it.to_pass_on(ledger));
-    let passed_on = waiting
-        .filter(|it| hearer.is_passed(it) && it.goes_with().iter().any(|id| ids.contains(id)));
-    let passed_on =
-        passed_on.filter(|it| may_send_edits(local) || !it.has_edits() || it.is_envelope());
+    let is_due = |it: &&Bare| {
+        hearer.is_passed(it)
+            && it.goes_with().iter().any(|id| ids.contains(id))
+            && (may_send_edits(local) || !it.has_edits() || it.is_envelope())
+    };
+    let passed_on = local.bare.iter().filter_map(|it| it.to_pass_on(ledger)).filter(is_due);
+    // The signed form may never come. The operations bear their author's signatures, so a member's will do.
+    let hasty = local.bare.iter().filter_map(|it| it.to_vouch_for(ledger)).filter(is_due);
+    let vouched_for = hasty.map(|it| Bare { author: local.me, ..it.clone() }.signed_by(local));
+    let passed_on = passed_on.cloned().chain(vouched_for);
     let mut bytes = 0;
     let fits = |bare: &Bare| {
         bytes += bare.size_bytes();
@@ -50,8 +55,7 @@ pub(crate) fn word(local: Local, notices: Vec<Notice>, hearer: Hearer, held: &Cu
     if let (Some(own), Hearer::InHaste) = (&mut own, hearer) {
         own.blank_ids(ledger.dossier(), &notices);
     }
-    let all =
-        own.into_iter().chain(passed_on.cloned()).chain(relayed(local, applied, hearer, held));
+    let all = own.into_iter().chain(passed_on).chain(relayed(local, applied, hearer, held));
     let bare = Vec::from_iter(all.take_while(fits).take(limits::BARE_A_FRAME));
     if bare.is_empty() {
         Message::Notices(notices)

@@ -31,6 +31,11 @@ impl WaitingBare {
         (self.bare.is_signed() && self.is_heeded(ledger)).then_some(&self.bare)
     }
 
+    /// The same of one that came in haste, and whose signed form has yet to follow.
+    pub(super) fn to_vouch_for(&self, ledger: &Ledger) -> Option<&Bare> {
+        (!self.bare.is_signed() && self.is_heeded(ledger)).then_some(&self.bare)
+    }
+
     /// Whether it is passed on with the notice of `id`.
     pub(crate) fn goes_with(&self, id: OpId) -> bool {
         self.bare.goes_with().contains(&id)

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::collections::BTreeMap;
 
 use tideline_core::{
-    Dossier, Key, Log, Malformed, Op, OpId, View,
+    Batch, Dossier, Key, Log, Malformed, Op, OpId, View,
     codec::{Put, Reader},
     graph::{Graph, Name},
     rule::{Ledger, Roster},
@@ -143,6 +143,19 @@ impl Manifest {
     /// The size of the work of `sponsor` and their puppets that `graph` does not hold.
     pub(crate) fn absent_bytes_of(&self, sponsor: Key, graph: &Graph) -> u64 {
         self.absent(graph).filter(|part| part.sponsor == sponsor).map(|part| part.bytes).sum()
+    }
+
+    /// Whether a batch goes no further along any log than this work does, and so may only repeat it.
+    pub(crate) fn reaches_as_far_as(&self, batch: &Batch) -> bool {
+        let (graph, mut furthest) = (batch.graph(), BTreeMap::new());
+        for Part { author, tip, .. } in &self.parts {
+            let seq = furthest.entry((*author, tip.log)).or_insert(tip.seq);
+            *seq = tip.seq.max(*seq);
+        }
+        graph.pieces(batch.added()).all(|piece| {
+            let branch = graph.branch(piece.branch());
+            furthest.get(&(branch.author, branch.log)) >= Some(&(piece.seqs().end - 1))
+        })
     }
 
     /// The last operation of each part.

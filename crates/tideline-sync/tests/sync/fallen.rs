@@ -140,3 +140,19 @@ fn a_readmission_that_the_remover_had_seen_does_earn_the_text() -> Result<()> {
     assert!(reads_the_secret(&mut office, "eve")?);
     Ok(())
 }
+
+#[test]
+fn a_revocation_that_a_former_admin_backdates_takes_nothing_from_what_is_owed() -> Result<()> {
+    let mut office = Office::with(&[("ben", Role::Admin), ("dee", Role::Editor)])?;
+    office.remove("ann", "ben")?;
+    office.write("ann", "owed")?;
+    office.remove("ann", "dee")?;
+    office.write("ann", "secret")?;
+    office.remove("ben", "dee")?;
+    office.sync("ben", "ann")?;
+    assert_eq!(office.peer("ann").dossier().graph().ledger().revocations_of(key("dee")).len(), 2);
+    assert!(!reads_the_secret(&mut office, "dee")?);
+    assert!(office.text("dee").contains("owed"));
+    assert_eq!(office.peer("dee").dossier().roster().role(key("dee")), None);
+    Ok(())
+}

@@ -368,6 +368,13 @@ fn nobody_is_stranded_when_the_disk_is_lost_just_behind_the_notice() -> Result<(
 
 /// Cy is connected to Bob as she signs, and her disk is lost so long after he has word.
 fn lose_disk_while_connected(delay: Millis) -> Result<Office> {
+    let mut office = tell_bob_in_haste(delay)?;
+    office.sync("dee", "bob")?;
+    Ok(office)
+}
+
+/// The same, but Dee has yet to bring the work that her removal keeps.
+fn tell_bob_in_haste(delay: Millis) -> Result<Office> {
     let mut office =
         Office::with(&[("cy", Role::Admin), ("bob", Role::Editor), ("dee", Role::Editor)])?;
     office.type_keys("dee", 'a', 400_000)?;
@@ -385,7 +392,6 @@ fn lose_disk_while_connected(delay: Millis) -> Result<Office> {
     }
     office.fleet.run(delay)?;
     office.fleet.stop(key("cy"));
-    office.sync("dee", "bob")?;
     Ok(office)
 }
 
@@ -398,6 +404,16 @@ fn nobody_is_stranded_half_a_second_after_a_connected_colleague_has_word() -> Re
 #[test]
 fn nobody_is_stranded_in_the_instant_in_which_a_connected_colleague_has_word() -> Result<()> {
     assert_is_out(&lose_disk_while_connected(0)?, "dee");
+    Ok(())
+}
+
+#[test]
+fn nor_if_he_then_passes_the_word_on_and_loses_his_disk_too() -> Result<()> {
+    let mut office = tell_bob_in_haste(0)?;
+    office.sync("bob", "ann")?;
+    office.fleet.stop(key("bob"));
+    office.sync("dee", "ann")?;
+    assert_eq!(office.peer("ann").dossier().roster().role(key("dee")), None);
     Ok(())
 }
 

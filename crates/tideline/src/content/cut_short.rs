@@ -1,18 +1,23 @@
 //! Excluded work of which only a part is here, because there was more than colleagues keep unasked.
 //! Both sides are told, and that part is never listed or restored as if it were the whole.
+//!
+//! Only the two ends of a stream see a pack declined. Everyone else goes by the size of what they hold.
 
 use std::collections::BTreeSet;
 
-use tideline_core::{Edit, Key, Role, Setting, View, graph::Effect};
-use tideline_node::work_left_behind;
+use tideline_core::{Dossier, Edit, Key, Role, Setting, View, graph::Effect};
+use tideline_node::{AllowanceUse, work_left_behind};
 use tideline_store::Records;
 
 use super::dismissed::Dismissed;
 use crate::{Alert, Concern, Person, permissions::alerts::Alerts};
 
 /// One alert for each such person, until it is dismissed. Anyone can claim to have more.
-pub(crate) fn alerts(view: &View, me: Key, records: &Records) -> Vec<Alert> {
-    let mut people = work_left_behind(records);
+pub(crate) fn alerts(dossier: &Dossier, me: Key, records: &Records) -> Vec<Alert> {
+    let (view, mut people) = (&dossier.now(), BTreeSet::from_iter(work_left_behind(records)));
+    let writer = view.ledger().names(me).then_some(me);
+    let own = AllowanceUse::of(dossier, writer.into_iter()).remove(&me);
+    people.extend(writer.filter(|_| own == Some(AllowanceUse::Exceeded)));
     people.retain(|&who| {
         view.roster().role(who) < Some(Role::Editor)
             && !Dismissed::load(records).contains_rest_of(who)
@@ -40,17 +45,19 @@ pub(crate) fn alerts(view: &View, me: Key, records: &Records) -> Vec<Alert> {
 
 /// A warning about those of `authors` whose excluded work is cut short here, if there are any.
 pub(super) fn caveat(
-    view: &View,
+    dossier: &Dossier,
     me: Key,
     records: &Records,
     authors: impl IntoIterator<Item = Key>,
 ) -> Option<String> {
     let (declined, dismissed) = (work_left_behind(records), Dismissed::load(records));
+    let (view, authors) = (&dossier.now(), BTreeSet::from_iter(authors));
+    let uses = AllowanceUse::of(dossier, authors.iter().copied());
     let is_cut_short = |&who: &Key| {
-        who != me && declined.contains(&who) && !dismissed.contains_rest_of(who)
-            || ends_unfinished(view, who)
+        let may_lack_rest = declined.contains(&who) || uses.get(&who) == Some(&AllowanceUse::Full);
+        who != me && may_lack_rest && !dismissed.contains_rest_of(who) || ends_unfinished(view, who)
     };
-    let cut_short = BTreeSet::from_iter(authors).into_iter().filter(is_cut_short);
+    let cut_short = authors.into_iter().filter(is_cut_short);
     let names = Vec::from_iter(cut_short.map(|who| Person::of(view, who).plain()));
     (!names.is_empty()).then(|| {
         format!(

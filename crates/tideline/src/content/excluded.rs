@@ -236,7 +236,7 @@ pub async fn restore(
             exhibits: exhibits.len(),
             documents: recovery.names(),
             new_dossier,
-            caveat: both(cut_short::caveat(&dossier.now(), me, &records, authors), unrestored),
+            caveat: both(cut_short::caveat(dossier, me, &records, authors), unrestored),
         };
         let listings = exhibits::excluded::plan_restoration(dossier, exhibits);
         // Someone who only formatted excluded text has no passage to show for it.
@@ -401,7 +401,7 @@ impl Listing {
             left_out: authors.left_out.iter().map(|&key| Person::of(&view, key)).collect(),
             others: others.into_iter().map(|op| why::explain(dossier, &view, op)).collect(),
             stranded: Vec::new(),
-            caveat: cut_short::caveat(&view, me, records, authors.read),
+            caveat: cut_short::caveat(dossier, me, records, authors.read),
         })
     }
 }

@@ -10,7 +10,7 @@ mod company;
 mod contents;
 mod cut;
 mod making;
-mod new_keys;
+pub(crate) mod new_keys;
 mod pointer;
 pub(crate) mod settling;
 

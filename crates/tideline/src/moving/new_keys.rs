@@ -9,27 +9,44 @@ use tideline_core::{Key, OpId, Role, Setting, limits};
 
 use crate::{Person, Service, list, service::Desk};
 
+/// The keys by which someone stays in a later dossier.
+pub(crate) struct NewKeys {
+    dossier: OpId,
+    keys: BTreeSet<Key>,
+    /// What the remover is told of them.
+    pub caution: String,
+}
+
+impl NewKeys {
+    /// Stands for `all` in a preview's outline, so that a yes spares no key that came after it.
+    pub fn digest(all: &[Self]) -> String {
+        let pairs = all.iter().flat_map(|it| it.keys.iter().flat_map(|key| [it.dossier.0, key.0]));
+        blake3::hash(Vec::from_iter(pairs).as_flattened()).to_string()
+    }
+}
+
 impl Service {
-    /// Says where the owner of `key` would stay by a new key, if the user removed that one from `old`.
-    pub(crate) async fn new_keys_left_in(&self, old: OpId, key: Key) -> Vec<String> {
+    /// Where the owner of `key` would stay by a new key, if the user removed that one from `old`.
+    pub(crate) async fn new_keys_left_in(&self, old: OpId, key: Key) -> Vec<NewKeys> {
         let describe = move |desk: &mut Desk| {
-            let (keys, view) = (new_keys(desk, old, key), desk.dossier().now());
-            let members = keys.into_iter().filter(|&it| view.roster().role(it).is_some());
-            let people = Vec::from_iter(members.map(|it| Person::of(&view, it)));
+            let (keys, view, dossier) =
+                (new_keys(desk, old, key), desk.dossier().now(), desk.dossier().id());
+            let members = keys.iter().filter(|&&it| view.roster().role(it).is_some());
+            let people = Vec::from_iter(members.map(|&it| Person::of(&view, it)));
             Ok((!people.is_empty()).then(|| {
-                format!(
-                    "The work has moved to {:.12}, where that key was replaced, and {} stays. If the \
-                     person is to be out, remove them there too.",
-                    desk.dossier().id(),
+                let caution = format!(
+                    "The work has moved to {dossier:.12}, where that key was replaced, and {} stays. If \
+                     the person is to be out, remove them there too.",
                     list(&people, "and")
-                )
+                );
+                NewKeys { dossier, keys, caution }
             }))
         };
-        let mut cautions = Vec::new();
+        let mut all = Vec::new();
         for later in self.moved_without(old, key).await {
-            cautions.extend(self.with(&later, describe).await.ok().flatten());
+            all.extend(self.with(&later, describe).await.ok().flatten());
         }
-        cautions
+        all
     }
 
     /// Whether that would be said of the key `new` in the dossier `later`, for any of the `old` ones.
@@ -48,20 +65,17 @@ impl Service {
         self.with(later, check).await.unwrap_or(false)
     }
 
-    /// Waives for those keys the user's `revocation` of `key`. Where that fails they are barred, under an alert.
-    pub(crate) async fn spare_new_keys(&self, old: OpId, key: Key, revocation: OpId) {
-        let waive = move |desk: &mut Desk| {
-            let (keys, view) = (new_keys(desk, old, key), desk.dossier().now());
-            let edits = Vec::from_iter(
-                keys.into_iter().map(|it| view.set(Setting::Waived(it, revocation))),
-            );
-            if edits.is_empty() {
-                return Ok(());
-            }
-            desk.sign(|author| edits.iter().try_for_each(|edit| author.edit(edit).map(drop)))
-        };
-        for later in self.moved_without(old, key).await {
-            _ = self.with(&later, waive).await;
+    /// Waives the user's `revocation` for `all` those keys. Where that fails they are barred, under an alert.
+    pub(crate) async fn spare_new_keys(&self, all: Vec<NewKeys>, revocation: OpId) {
+        for NewKeys { dossier, keys, .. } in all {
+            let waive = move |desk: &mut Desk| {
+                let view = desk.dossier().now();
+                let edits = Vec::from_iter(
+                    keys.iter().map(|&it| view.set(Setting::Waived(it, revocation))),
+                );
+                desk.sign(|author| edits.iter().try_for_each(|edit| author.edit(edit).map(drop)))
+            };
+            _ = self.with(&dossier.to_string(), waive).await;
         }
     }
 

@@ -16,7 +16,10 @@ use super::{
     risks::Risks,
     showing,
 };
-use crate::{Kind, Problem, Removal, Service, Signed, service::Desk};
+use crate::{Kind, Problem, Removal, Service, Signed, moving::new_keys::NewKeys, service::Desk};
+
+/// In an outline, comes before the digest of the new keys that its preview named.
+const NEW_KEYS: char = '~';
 
 /// What the person agreed to, if they were asked.
 #[derive(Default, Deserialize, IntoParams)]
@@ -46,6 +49,9 @@ pub struct Acted {
     /// Whether the person whom it removes, or whose removal it confirms, can still undo that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub removal: Option<Removal>,
+    /// Whether that removal, though final, lapses if a senior removes its author before hearing of it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_lapse: bool,
     /// If it is a removal, everyone else whose role it changed.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub others: Vec<Change>,
@@ -223,6 +229,11 @@ impl Service {
         if let Some(departure) = departure {
             consequences.cautions.extend(departure.cautions(self).await);
             consequences.notes.extend(departure.only_here());
+            let new_keys = departure.new_keys(self).await;
+            if !new_keys.is_empty() {
+                consequences.outline += &format!("{NEW_KEYS}{}", NewKeys::digest(&new_keys));
+                consequences.cautions.extend(new_keys.into_iter().map(|it| it.caution));
+            }
         }
         Ok(consequences)
     }
@@ -236,7 +247,10 @@ impl Service {
         agreement: Agreement,
         risks: Risks,
     ) -> Result<Acted, Problem> {
-        let outline = agreement.shown.as_deref().map(Outline::parse).transpose()?;
+        let parts =
+            agreement.shown.as_deref().map(|it| it.split_once(NEW_KEYS).unwrap_or((it, "")));
+        let (outline, new_keys_shown) = parts.unzip();
+        let outline = outline.map(Outline::parse).transpose()?;
         let peer = self.peer.clone();
         let carry_out = move |desk: &mut Desk| {
             let basis = Basis::of(desk)?;
@@ -258,6 +272,7 @@ impl Service {
             let acted = Acted {
                 signed: desk.signed(plan.principal()),
                 removal: plan.removed.and_then(|who| finality::removal(&view, who)),
+                may_lapse: plan.removed.is_some_and(finality::may_lapse(&view)),
                 others: plan.others_affected(),
                 missing_steps: plan.missing_steps(),
                 meanwhile: Vec::new(),
@@ -268,7 +283,13 @@ impl Service {
         };
         let (mut acted, departure, shown) = self.with(dossier, carry_out).await?;
         if let Some(departure) = &departure {
-            departure.spare_new_keys(self).await;
+            let new_keys = departure.new_keys(self).await;
+            if new_keys_shown.is_none() {
+                acted.cautions.extend(new_keys.iter().map(|it| it.caution.clone()));
+            }
+            if new_keys_shown.is_none_or(|it| it == NewKeys::digest(&new_keys)) {
+                departure.spare(self, new_keys).await;
+            }
         }
         if let Some((outline, before)) = shown {
             acted.meanwhile = self.meanwhile(outline, before).await;

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use tideline_core::{Key, rule::Roster};
 
 use super::{charters::motions_in_words, finality, plan::Plan};
-use crate::{Person, Removal, list};
+use crate::{Person, list};
 
 /// The risks of a plan. `outcome` is the roster once every vote that it asks for has been cast.
 pub(crate) fn cautions(plan: &Plan, outcome: &Roster) -> Vec<String> {
@@ -40,23 +40,12 @@ fn contests(plan: &Plan) -> impl Iterator<Item = String> {
     })
 }
 
-/// A removal that the trustees have not carried falls if a senior removes its author without keeping it.
+/// What "final" leaves open, if the plan's removal could still lapse.
 fn lapse(plan: &Plan) -> Option<String> {
-    let (view, who) = (plan.after.now(), plan.removed?);
-    let (ledger, roster) = (view.ledger(), view.roster());
-    let best_rank = |admin| {
-        let seats = ledger.seats_of(admin).iter().filter(|seat| roster.can_revoke(ledger, seat));
-        seats.map(|seat| seat.rank).min()
-    };
-    let own = best_rank(plan.me())?;
-    let has_senior = roster.people().any(|(it, _)| best_rank(it).is_some_and(|rank| rank < own));
-    let may_lapse = has_senior
-        && plan.before.roster().role(who).is_some()
-        && finality::removal(&view, who) == Some(Removal::Final)
-        && !ledger.revocations_of(who).iter().any(|&it| roster.is_carried(it));
     let note = "They cannot undo this. But it lapses if a more senior admin removes you before \
         hearing of it, unless the trustees have confirmed it.";
-    may_lapse.then(|| note.into())
+    let subject = plan.removed.filter(|&who| plan.opposes(who))?;
+    finality::may_lapse(&plan.after.now())(subject).then(|| note.into())
 }
 
 fn lost_quorum(plan: &Plan) -> Option<String> {

@@ -103,7 +103,7 @@ pub async fn preview_dismissal(
 }
 
 /// Whether `who` is a member, or could contest their removal and be one again.
-fn has_foothold(desk: &Desk, who: Key) -> bool {
+pub(super) fn has_foothold(desk: &Desk, who: Key) -> bool {
     let Permissions { roster, applied_roster, .. } = desk.dossier().permissions();
     let mut standings = [roster, applied_roster].into_iter().filter_map(|it| it.standing(who));
     standings.any(|it| it != Standing::Removed(Removal::Final))

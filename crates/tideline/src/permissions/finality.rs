@@ -2,7 +2,7 @@
 
 use tideline_core::{
     Ballot, Dispute, Key, Obstacle, Op, Permissions, Proposal, Role, View,
-    rule::{Entry, Rank, Roster, Seat},
+    rule::{Authority, Entry, Rank, Roster, Seat},
 };
 
 use super::{remedies::Remedies, replacement::replacement_in};
@@ -224,4 +224,24 @@ pub(crate) fn people(view: &View, me: Key, keys: &[Key], conjunction: &str) -> S
     let you = keys.contains(&me).then(|| "you".to_owned());
     let others = keys.iter().filter(|&&key| key != me).map(|&key| Person::of(view, key).plain());
     list(&Vec::from_iter(you.into_iter().chain(others)), conjunction)
+}
+
+/// Says of each person whether their removal, though final, would fall if a senior removed its author
+/// without keeping it. One that the trustees have carried would not.
+pub(crate) fn may_lapse<'a>(view: &'a View) -> impl Fn(Key) -> bool + 'a {
+    let Permissions { ledger, roster, .. } = view.permissions();
+    let seats = roster.people().flat_map(|(who, _)| ledger.seats_of(who));
+    let first = seats.filter(|seat| roster.can_revoke(ledger, seat)).map(|seat| seat.rank).min();
+    let rank = |revocation| match roster.authority(revocation)? {
+        Authority::Seat { rank, .. } => Some(rank),
+        _ => None,
+    };
+    move |who| {
+        let has_only_juniors_against_it = |seat| {
+            let best = roster.behind_closure(ledger, seat).into_iter().map(rank).min().flatten();
+            first.is_some() && best > first
+        };
+        removal(view, who) == Some(Removal::Final)
+            && ledger.seats_of(who).last().is_some_and(has_only_juniors_against_it)
+    }
 }

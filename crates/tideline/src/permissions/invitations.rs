@@ -298,6 +298,7 @@ impl Service {
             let op = permissions.roster.role(who).and(own).and_then(|it| permissions.op_of(it));
             let (removal, missing_steps, meanwhile) = Default::default();
             Ok(op.map(|op| Acted {
+                may_lapse: false,
                 signed: desk.signed(op),
                 removal,
                 others: Vec::new(),

@@ -7,10 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tideline_core::{Key, OpId, Permissions};
 
-use super::dismissal::Prospect;
+use super::dismissal::{Prospect, has_foothold};
 use crate::{Kind, Person, Risks, Service, Summary, service::Desk};
 
-/// A dossier, and a member of it whose key is linked to the one that is being removed.
+/// A dossier, and someone with a foothold in it whose key is linked to the one that is being removed.
 pub(super) struct Place {
     dossier: Summary,
     key: Key,
@@ -26,11 +26,12 @@ pub(super) async fn places(
 ) -> Vec<Place> {
     let mut replacements = Vec::new();
     for dossier in dossiers {
-        let list = |desk: &mut Desk| {
-            let Permissions { ledger, roster, .. } = desk.dossier().permissions();
-            Ok(Vec::from_iter(ledger.replacements(roster)))
+        let Ok(copy) = service.copy(&dossier.id).await else { continue };
+        let list = move || {
+            let Permissions { ledger, roster, .. } = copy.permissions();
+            Vec::from_iter(ledger.replacements(roster))
         };
-        replacements.extend(service.with(&dossier.id, list).await.unwrap_or_default());
+        replacements.extend(service.aside(list).await.unwrap_or_default());
     }
     let mut others = linked(key, &replacements);
     others.retain(|&it| {
@@ -41,10 +42,11 @@ pub(super) async fn places(
         let (others, summary) = (others.clone(), dossier.clone());
         let find = move |desk: &mut Desk| {
             let view = desk.dossier().now();
-            let members = view.permissions().roster.members().map(|(who, _)| who);
             let place =
                 |key| Place { dossier: summary.clone(), key, person: Person::of(&view, key) };
-            Ok(Vec::from_iter(members.filter(|it| others.contains(it)).map(place)))
+            Ok(Vec::from_iter(
+                others.iter().copied().filter(|&it| has_foothold(desk, it)).map(place),
+            ))
         };
         places.extend(service.with(&dossier.id, find).await.unwrap_or_default());
     }
@@ -65,7 +67,9 @@ pub(super) async fn report(
         if service.is_new_key_left_in(&dossier.id, previewed.clone(), key, other).await {
             continue;
         }
-        let cause = format!("the same person is a member there by another key, as {person}");
+        let cause = format!(
+            "the same person is a member there, or could contest their removal, by another key, as {person}"
+        );
         let hint = format!(
             "if the person is to be out, remove that key too; if it is to stay, add --keep {other}"
         );

@@ -36,6 +36,9 @@ pub struct Profile {
     pub fingerprint: String,
     /// Their role, or their removal.
     pub standing: Standing,
+    /// Whether their removal, though final, lapses if a senior removes its author before hearing of it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_lapse: bool,
     /// Whether their endorsements are votes.
     pub is_trustee: bool,
     /// Whether this is their peer.
@@ -101,10 +104,12 @@ fn profiles(view: &View, me: Key) -> People {
         let best = seats.filter(|seat| Some(seat.role) == role && roster.is_open(ledger, seat));
         (std::cmp::Reverse(role), best.map(|seat| seat.rank).min())
     });
+    let may_lapse = super::finality::may_lapse(view);
     let describe = |(who, standing): (_, tideline_core::rule::Standing)| Profile {
         person: Person::of(view, who),
         fingerprint: fingerprint(who),
         standing: Standing::of(view.permissions(), me, who).unwrap_or(standing.into()),
+        may_lapse: may_lapse(who),
         is_trustee: roster.trustees().contains(&who),
         is_you: who == me,
     };

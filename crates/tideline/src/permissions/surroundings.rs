@@ -3,7 +3,7 @@
 use tideline_core::{Dossier, Exhibit, Key, OpId};
 
 use super::plan::Plan;
-use crate::{Person, Service, count, list};
+use crate::{Person, Service, count, list, moving::new_keys::NewKeys};
 
 /// How many dossiers or exhibits are named in one sentence.
 const NAMED: usize = 10;
@@ -50,17 +50,21 @@ impl Departure {
     /// What else the signer should see to, in sentences.
     pub async fn cautions(&self, service: &Service) -> Vec<String> {
         let cautions = [self.other_dossiers(service).await, self.last_copies(service).await];
-        let mut cautions = Vec::from_iter(cautions.into_iter().flatten());
-        if self.plain_revocation().is_some() {
-            cautions.extend(service.new_keys_left_in(self.after.id(), self.who).await);
-        }
-        cautions
+        cautions.into_iter().flatten().collect()
     }
 
-    /// Once it is signed: keeps it from following its subject to the new keys of which the cautions told.
-    pub async fn spare_new_keys(&self, service: &Service) {
+    /// The keys by which its subject stays in the dossiers to which the work has moved.
+    pub async fn new_keys(&self, service: &Service) -> Vec<NewKeys> {
+        match self.plain_revocation() {
+            Some(_) => service.new_keys_left_in(self.after.id(), self.who).await,
+            None => Vec::new(),
+        }
+    }
+
+    /// Once it is signed: keeps it from following its subject to these keys.
+    pub async fn spare(&self, service: &Service, new_keys: Vec<NewKeys>) {
         if let Some(revocation) = self.plain_revocation() {
-            service.spare_new_keys(self.after.id(), self.who, revocation).await;
+            service.spare_new_keys(new_keys, revocation).await;
         }
     }
 

@@ -8,7 +8,7 @@ use crate::{Alert, Concern, Person, content::dismissed::Dismissed, count};
 
 /// The warning to an admin who is about to sign a waiver.
 pub(super) fn caution(plan: &Plan) -> Option<String> {
-    let ledger = plan.after.graph().ledger();
+    let ledger = plan.after.permissions().ledger;
     let waiver =
         plan.entries().find(|&entry| ledger.revocations_waived_by(entry).next().is_some())?;
     let who = Person::of(&plan.before.now(), ledger.get(waiver).who()?).plain();

@@ -26,7 +26,7 @@ impl View<'_> {
         }
         let is_waived = |&&it: &&Entry| roster.stands(it) && !applied_roster.stands(it);
         let waived = ledger.revocations_of(who).iter().filter(is_waived).take(limits::LINKS);
-        let waived = BTreeSet::from_iter(waived.map(|&revocation| ledger.id(revocation)));
+        let mut waived = BTreeSet::from_iter(waived.map(|&revocation| ledger.id(revocation)));
         let mut deeds = Vec::new();
         if demotes || by != who && !waived.is_empty() {
             let mut keep = self.kept_by_removal(who, None);
@@ -36,6 +36,7 @@ impl View<'_> {
             // Only a second grant tells a readmission from a demotion.
             deeds.push(Deed::Grant(who, role));
         }
+        waived.extend(self.announced_crossings(who).take(limits::LINKS - waived.len()));
         deeds.push(match waived.is_empty() {
             true => Deed::Grant(who, role),
             false => Deed::WaivingGrant(who, role, waived),
