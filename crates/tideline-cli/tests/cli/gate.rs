@@ -125,7 +125,7 @@ impl<'a> Office<'a> {
     }
 
     /// Whether Mal gets the secret, and whether Pup does. Any of their requests may be refused.
-    fn delivers(mut self, way: Way) -> Result<Vec<bool>> {
+    fn delivers(mut self, state: State, way: Way) -> Result<Vec<bool>> {
         let Self { sandbox, id, ben, cy, outcasts, .. } = &mut self;
         match way {
             Way::Answer => ben.up()?,
@@ -140,6 +140,7 @@ impl<'a> Office<'a> {
         let gets_secret = |outcast: &Laptop| {
             _ = match way {
                 Way::Answer => outcast.sync(id, ben),
+                Way::Call if state != State::Restored => ben.sync(id, outcast),
                 Way::Call => ben.run(&format!("sync {id} --with {}", outcast.address()?)),
                 Way::Bundle => outcast.sync(id, cy),
                 Way::Parcel => {
@@ -180,7 +181,7 @@ fn check(state: State, ways: &[Way]) -> Result<()> {
     for &way in ways {
         let sandbox = Sandbox::new()?;
         let played =
-            Office::new(&sandbox, state, way).and_then(|it| it.enter(state)?.delivers(way));
+            Office::new(&sandbox, state, way).and_then(|it| it.enter(state)?.delivers(state, way));
         let delivered = played.with_context(|| format!("{way:?}"))?;
         wrong.extend((delivered != [state == State::Open; 2]).then_some((way, delivered)));
     }

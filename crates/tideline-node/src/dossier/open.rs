@@ -281,7 +281,11 @@ impl OpenDossier {
         }
         self.peer.note_signed(self.dossier().id());
         self.peer.post_soon(self.dossier().id());
-        if has_permissions {
+        let ledger = self.dossier().graph().ledger();
+        // A grant cannot be posted ahead of the work that it follows.
+        if has_permissions
+            && ledger.entries().skip(permissions_before).any(|it| !ledger.is_grant(it))
+        {
             self.peer.post_urgently(self.dossier().id());
         }
         Ok(signed?)

@@ -61,8 +61,11 @@ fn losing_every_record_of_notices_is_damage_that_ends_when_the_removal_comes() -
         assert_eq!(bob.json("status d")?["damage"]["barred"][0]["key"], eve.key);
         assert!(!reads_news_at(&eve, &bob)? && !reads_news_at(&ann, &bob)?);
         ann.run("revoke d Eve --yes")?;
-        ann.sync("d", &bob)?;
+        ann.up()?;
+        bob.sync("d", &ann)?;
+        ann.down()?;
         assert!(bob.json("status d")?["damage"].is_null() && reads_news_at(&ann, &bob)?);
+        assert!(!reads_news_at(&eve, &bob)?);
     }
     Ok(())
 }
@@ -239,7 +242,7 @@ fn a_vote_that_a_removal_needs_is_missed_though_the_revocation_is_held() -> Resu
     // First the inventory must say so, and then a mark alone.
     for is_full in [false, true] {
         let sandbox = Sandbox::new()?;
-        let ann = founder(&sandbox)?;
+        let mut ann = founder(&sandbox)?;
         let eve = colleague(&sandbox, &ann, "Eve", "admin")?;
         let cat = colleague(&sandbox, &ann, "Cat", "admin")?;
         let mut bob = colleague(&sandbox, &ann, "Bob", "editor")?;
@@ -283,7 +286,7 @@ fn a_vote_that_a_removal_needs_is_missed_though_the_revocation_is_held() -> Resu
 fn a_copy_whose_records_of_a_notice_are_all_lost_or_old_listens_before_it_sends() -> Result<()> {
     for are_lost in [true, false] {
         let sandbox = Sandbox::new()?;
-        let [ann, mut bob, eve] = office(&sandbox)?;
+        let [mut ann, mut bob, eve] = office(&sandbox)?;
         let paths = [records(&bob, ".notices")?, records(&bob, ".inventory")?].concat();
         let older = paths.iter().map(fs::read).collect::<Result<Vec<_>, _>>()?;
         bob.up()?;
@@ -298,6 +301,11 @@ fn a_copy_whose_records_of_a_notice_are_all_lost_or_old_listens_before_it_sends(
         }
         bob.up()?;
         ann.sync("d", &bob)?;
+        // Not even the only trustee is believed on her own word, until Bob calls her.
+        assert!(bob.run("status d")?.contains("sends nothing until it has heard"));
+        ann.up()?;
+        bob.sync("d", &ann)?;
+        ann.down()?;
         assert!(reads_news_at(&ann, &bob)?);
         bob.down()?;
         assert!(!bob.run("status d")?.contains("sends nothing until it has heard"));
