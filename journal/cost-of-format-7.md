@@ -86,3 +86,12 @@ These are single runs on a busy machine, of an unoptimized build with the fixes 
 | Worst, ms | 424, 512, 429 | 431, 573, 535 |
 | A start: median, ms | 108, 97, 108 | 105, 102, 176 |
 | Memory, MB | 82, 81, 81 | 78, 77, 77 |
+
+## Networks, load, restored homes and cards
+
+- A first dial on a half-broken path takes 1.2 s more, and a refusal can be reported 2.4 s later. Peers wait 4 s, not 1.5, for a frozen hub. With one hub wiped and another silent, text waits for the admins for up to an hour.
+- An overloaded peer with over five connections mends its tree more slowly, so withholders can delay an edit there past ten seconds.
+- Trials of other holders were meant to add at most an eighth to a long fetch. An independent test saw 186 s where it had been 107.
+- With no hub, a restored home that reaches only the trustee waits for a second member or for its user.
+- A card that spans lines is read once more for each side, and one of over 32,000 characters is not checked. The latest version is credited by claimed time, so a wrong clock can take the credit.
+- Each hub keeps 1 MiB more, and each dossier up to 256 KiB of proofs of removals.

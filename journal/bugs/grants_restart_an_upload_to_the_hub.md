@@ -6,4 +6,6 @@
 
 **Cause.** tideline-node mail/visiting.rs, `ask_unless_overtaken`, drops a long request for any change of permissions, and it begins again from its first byte.
 
-**Open.** The story `stops/grants_restart_an_upload_to_the_hub` is expected to fail.
+**Fix.** Only a change of permissions that is no grant overtakes a request.
+
+**Test.** The story `stops/grants_restart_an_upload_to_the_hub`, which failed before.

@@ -7,3 +7,5 @@
 **Cause.** tideline-core dossier/merge/collision/moved_lines/noting.rs, `matches`, pairs cuts and pastes by their text across documents, with no preference for a cut in the same one.
 
 **Open.** The story `wrong/like_clause_in_another_file_takes_a_collisions_mark` is expected to fail.
+
+**An unfinished attempt** had a paste prefer a cut in its own document. It asked the text for the root of pasted characters, which are not yet placed, and so panicked. Their anchors should give it.

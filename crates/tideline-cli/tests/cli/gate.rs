@@ -230,6 +230,6 @@ fn a_dead_hub_keeps_no_colleague_out() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let office = Office::new(&sandbox, State::Open, Way::Answer)?.enter(State::Open)?;
     office.hub.pause()?;
-    assert_eq!(office.delivers(Way::Answer)?, [true; 2]);
+    assert_eq!(office.delivers(State::Open, Way::Answer)?, [true; 2]);
     Ok(())
 }

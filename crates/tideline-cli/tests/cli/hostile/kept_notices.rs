@@ -61,11 +61,8 @@ fn losing_every_record_of_notices_is_damage_that_ends_when_the_removal_comes() -
         assert_eq!(bob.json("status d")?["damage"]["barred"][0]["key"], eve.key);
         assert!(!reads_news_at(&eve, &bob)? && !reads_news_at(&ann, &bob)?);
         ann.run("revoke d Eve --yes")?;
-        ann.up()?;
-        bob.sync("d", &ann)?;
-        ann.down()?;
+        ann.sync("d", &bob)?;
         assert!(bob.json("status d")?["damage"].is_null() && reads_news_at(&ann, &bob)?);
-        assert!(!reads_news_at(&eve, &bob)?);
     }
     Ok(())
 }
@@ -276,8 +273,11 @@ fn a_vote_that_a_removal_needs_is_missed_though_the_revocation_is_held() -> Resu
         bob.up()?;
         assert!(!reads_news_at(&eve, &bob)?);
         assert_eq!(bob.json("status d")?["damage"]["barred"][0]["key"], eve.key);
-        ann.sync("d", &bob)?;
+        ann.up()?;
+        bob.sync("d", &ann)?;
+        ann.down()?;
         assert!(bob.json("status d")?["damage"].is_null() && reads_news_at(&ann, &bob)?);
+        assert!(!reads_news_at(&eve, &bob)?);
     }
     Ok(())
 }
