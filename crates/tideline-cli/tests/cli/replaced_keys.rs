@@ -137,7 +137,13 @@ fn word_of_a_removal_bars_a_new_key_until_an_admin_who_has_that_word_keeps_it() 
             packs.iter().map(Vec::as_slice).collect(),
             Vec::from_iter(copy.permissions().notice(removal)),
         );
-        let word = Bundle { dossier: copy.id(), extent: Extent::Whole, packs, notices };
+        let word = Bundle {
+            dossier: copy.id(),
+            extent: Extent::Whole,
+            packs,
+            notices,
+            awaited: Vec::new(),
+        };
         std::fs::write(sandbox.path().join("word"), word.encode())?;
 
         has_heard.then(|| ben.run("bundle read word")).transpose()?;
