@@ -94,4 +94,4 @@ These are single runs on a busy machine, of an unoptimized build with the fixes 
 - Trials of other holders were meant to add at most an eighth to a long fetch. An independent test saw 186 s where it had been 107.
 - With no hub, a restored home that reaches only the trustee waits for a second member or for its user.
 - A card that spans lines is read once more for each side, and one of over 32,000 characters is not checked. The latest version is credited by claimed time, so a wrong clock can take the credit.
-- Each hub keeps 1 MiB more, and each dossier up to 256 KiB of proofs of removals.
+- Each hub keeps 1 MiB more.

@@ -17,5 +17,5 @@ Her later edits follow it in her log, so they cannot arrive without it.
 
 **Test.** `soundness::colleagues_keep_the_bar_of_an_admin_who_has_accepted_the_loss_of_a_removal`.
 
-**An editor's bar** had no proof. Each laptop now keeps the signed notices of removals in a record apart from the log, at most 256 KiB, and one whose user is no admin announces them again after `accept-loss` (`dossier/removal_proofs.rs`).
-The stories `access/colleague_passes_an_editors_text_to_a_man_whom_she_bars` and `access/unaware_repetition_of_a_lost_removal_frees_a_puppet` failed before. If that record is lost too, nothing is left that a colleague could believe.
+**An attempt at an editor's bar** is in `bb1f2c4d`, as `removal_proofs.rs`. Each laptop kept the signed notices of removals apart from its log, and one whose user is no admin announced them again after `accept-loss`.
+Both open stories held, but eight tests of lost removals failed, in `lost_files`, `hostile::kept_notices` and `hostile::repeated_removals`. In the last, a barred person read new text. So it was undone.

@@ -6,4 +6,6 @@
 
 **Cause.** tideline history/transfer.rs, `brings_rest`, wants a bundle that adds operations, and no answer at a hub ends the wait.
 
-**Open.** The story `stops/restored_short_backup_waits_for_work_that_has_come` is expected to fail.
+**Fix.** A later whole bundle ends the wait, even if it adds nothing. A hub alone still does not.
+
+**Test.** The story `stops/restored_short_backup_waits_for_work_that_has_come`, which failed before.

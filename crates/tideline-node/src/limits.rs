@@ -18,8 +18,6 @@ pub const SNAPSHOT_PAUSE: Duration = Duration::from_secs(2);
 pub const LONGEST_SNAPSHOT_LAG: u32 = 250_000;
 /// The room that each record of a dossier's notices keeps, so that about a hundred fit on a full disk.
 pub const NOTICES_RESERVE_BYTES: usize = 32 << 10;
-/// The word of removals that is kept apart from a log: about a thousand permission operations.
-pub(crate) const REMOVAL_PROOFS_BYTES: usize = 256 << 10;
 /// How far an inventory can grow on a full disk, which is by about thirty removals.
 pub const INVENTORY_RESERVE_BYTES: usize = 2 << 10;
 /// How many people the name of a file can hint at.

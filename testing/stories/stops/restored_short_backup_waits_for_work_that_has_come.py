@@ -4,8 +4,6 @@ The hub then brings the work, and the archive reads Ann's whole bundle too. Its 
 Promise: 27, and OPERATING.md: it "waits for a direct sync or a later whole bundle".
 Right: they pass. In the control its disk is not lost.
 Cause: tideline history/transfer.rs, `brings_rest`, wants a bundle that adds operations, and no answer at a hub ends the wait.
-Fails with: backups still fail
-Known issue: Backups
 """
 from office import *
 from disks import carry

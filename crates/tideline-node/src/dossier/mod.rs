@@ -18,7 +18,6 @@ mod notice_mark;
 mod notices;
 pub(crate) mod open;
 pub(crate) mod origin;
-mod removal_proofs;
 mod room;
 pub(crate) mod sending;
 pub(crate) mod set_aside;

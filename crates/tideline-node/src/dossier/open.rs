@@ -241,8 +241,6 @@ impl OpenDossier {
             // What may be sent is settled before anything more is signed.
             open.damage_records.save_inventory(&mut open.replica);
         }
-        open.check_removal_proofs();
-        open.announce_lost_removals();
         open.review_bars();
         open.peer.take_stock_of_blobs(id);
         tracing::debug!(%id, snapshot_covers, took = ?start.elapsed(), "a dossier was loaded");
@@ -431,7 +429,6 @@ impl OpenDossier {
     /// Stops waiting for what the disk has lost. Whoever is barred stays so, unless told to `readmit`.
     pub fn accept_loss(&mut self, readmit: bool) -> Result<(), Error> {
         let accepted = self.damage_records.accept_loss(&mut self.replica, readmit, self.peer.now());
-        self.announce_lost_removals();
         self.notice_records.outdate(self.peer.now());
         self.keep_notices();
         self.peer.post_soon(self.dossier().id());
@@ -617,9 +614,6 @@ impl OpenDossier {
                 has_news = true;
             }
         }
-        if has_permissions && self.announce_lost_removals() {
-            self.publish();
-        }
         if is_outdated {
             self.review_bars();
             self.peer.set_summary(self.summary());
@@ -679,7 +673,6 @@ impl OpenDossier {
     /// Makes sure that any backup taken until now is known for one if it is restored.
     fn renew_anchor(&mut self) {
         self.damage_records.take_new_removals();
-        self.keep_removal_proofs();
         // The old anchor may be all that says that this copy is itself restored.
         self.damage_records.save_inventory(&mut self.replica);
         let (id, serial) = (self.dossier().id(), self.damage_records.serial());
