@@ -50,8 +50,8 @@ pub async fn preview_dismissal(
     risks: Risks,
     Subject { who, .. }: Subject,
 ) -> Result<Dismissal, Problem> {
-    let key = identify(service, &who).await?;
     let summaries = service.summaries().await?;
+    let key = identify(service, &summaries, &who).await?;
     if !service.activity.is_online() {
         // Going online to ask the hubs must not give them a last sync.
         service.peer.turn_away(Some(key));
@@ -59,11 +59,29 @@ pub async fn preview_dismissal(
     let visited = Notify::new();
     let news = join_all(summaries.iter().map(|it| catch_up(service, &it.id, key, &visited))).await;
     let (mut dossiers, mut doubts) = (Vec::new(), Vec::new());
-    let places = other_keys::places(service, &summaries, key, &risks).await;
-    for (mut dossier, caught_up) in summaries.into_iter().zip(news) {
+    let (mut replacements, mut footholds) = (Vec::new(), Vec::new());
+    for dossier in &summaries {
+        let look = move |desk: &mut Desk| {
+            let Permissions { ledger, roster, .. } = desk.dossier().permissions();
+            let replaced = Vec::from_iter(ledger.replacements(roster));
+            let foothold = if has_foothold(desk, key) {
+                Ok(true)
+            } else {
+                knows_its_members(desk).map(|_| false)
+            };
+            Ok((replaced, foothold))
+        };
         // A dossier that cannot be opened must not leave the person in all the others.
-        if service.with(&dossier.id, move |desk| Ok(has_foothold(desk, key))).await.unwrap_or(false)
-        {
+        let (replaced, foothold) = service
+            .with(&dossier.id, look)
+            .await
+            .unwrap_or_else(|problem| (Vec::new(), Err(problem)));
+        replacements.extend(replaced);
+        footholds.push(foothold);
+    }
+    let places = other_keys::places(service, &summaries, &replacements, key, &risks).await;
+    for ((mut dossier, caught_up), foothold) in summaries.into_iter().zip(news).zip(footholds) {
+        if matches!(foothold, Ok(true)) {
             let peer = service.peer.clone();
             let observe = move |desk: &mut Desk| {
                 let report = desk.open.report();
@@ -79,7 +97,7 @@ pub async fn preview_dismissal(
             let (consequences, problem) = (outcome.clone().ok(), outcome.err());
             dossiers.push(Prospect { dossier, peers, consequences, problem });
         } else {
-            match service.with(&dossier.id, knows_its_members).await.and(caught_up) {
+            match foothold.and(caught_up) {
                 Ok(doubt) => doubts.extend(doubt.map(|cause| {
                     format!(
                         "{dossier} is passed over. They are no member in your copy, but {cause}."
@@ -186,9 +204,9 @@ fn knows_its_members(desk: &mut Desk) -> Result<(), Problem> {
 }
 
 /// A name must mean the same person in every dossier that has it.
-async fn identify(service: &Service, who: &str) -> Result<Key, Problem> {
+async fn identify(service: &Service, dossiers: &[Summary], who: &str) -> Result<Key, Problem> {
     let mut keys = BTreeSet::new();
-    for dossier in service.summaries().await?.iter().filter(|it| it.unreadable.is_none()) {
+    for dossier in dossiers.iter().filter(|it| it.unreadable.is_none()) {
         let who = who.to_owned();
         let copy = service.copy(&dossier.id).await?;
         match service.aside(move || lookup::person(&copy.now(), &who)).await? {

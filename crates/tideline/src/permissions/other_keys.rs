@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tideline_core::{Key, OpId, Permissions};
+use tideline_core::{Key, OpId};
 
 use super::dismissal::{Prospect, has_foothold};
 use crate::{Kind, Person, Risks, Service, Summary, service::Desk};
@@ -17,23 +17,15 @@ pub(super) struct Place {
     person: Person,
 }
 
-/// The places of the other keys that replacements in any of the `dossiers` link to `key`, unless they are kept.
+/// The places of the other keys that `replacements` link to `key`, unless they are kept.
 pub(super) async fn places(
     service: &Service,
     dossiers: &[Summary],
+    replacements: &[(Key, Key)],
     key: Key,
     risks: &Risks,
 ) -> Vec<Place> {
-    let mut replacements = Vec::new();
-    for dossier in dossiers {
-        let Ok(copy) = service.copy(&dossier.id).await else { continue };
-        let list = move || {
-            let Permissions { ledger, roster, .. } = copy.permissions();
-            Vec::from_iter(ledger.replacements(roster))
-        };
-        replacements.extend(service.aside(list).await.unwrap_or_default());
-    }
-    let mut others = linked(key, &replacements);
+    let mut others = linked(key, replacements);
     others.retain(|&it| {
         it != key && !risks.keep.split(',').any(|kept| kept.parse().ok() == Some(it))
     });

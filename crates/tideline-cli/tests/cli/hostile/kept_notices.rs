@@ -273,6 +273,9 @@ fn a_vote_that_a_removal_needs_is_missed_though_the_revocation_is_held() -> Resu
         bob.up()?;
         assert!(!reads_news_at(&eve, &bob)?);
         assert_eq!(bob.json("status d")?["damage"]["barred"][0]["key"], eve.key);
+        // Her call mends the damage, though a copy that is listening sends her nothing yet.
+        _ = ann.sync("d", &bob);
+        assert!(bob.json("status d")?["damage"].is_null());
         ann.up()?;
         bob.sync("d", &ann)?;
         ann.down()?;
