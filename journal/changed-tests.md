@@ -405,3 +405,21 @@ A reader who wrote none of these changes judged them from the diff, and built no
 Two new stories depended on a quiet machine, and now play alone with the same limits. `search_stalls_on_a_scan_with_recognised_text` allows eight seconds,
 and `removal_waits_behind_an_upload_to_the_hub` needs an upload to begin within three.
 Sixty-three new stories that need no browser were each played eight times or more on a busy machine, and none varied.
+
+## Changed in and after `5affa905`
+
+A reader who wrote none of these changes judged them from the diff, and built nothing. No limit, timing or seed was eased, and no test was deleted.
+
+| Test | Change | As strict? |
+|---|---|---|
+| `Way::Call`, in `gate.rs` | It runs without `--json`, and a restored home tries it too | Stricter for that home, but **looser** in five other states, which no longer try a call that vouches. They should keep the old call. |
+| The simulator's `name_only_colleague` | A restored home's user vouches for a sole trustee too | **Looser,** as the cost of a fix: that pair need not converge unaided. The old rule demanded [a leak](restored-homes.md), which a new test forbids. |
+| The audit's `has_lost_permissions` | A colleague's lost removal also justifies `accept-loss` | **Looser.** It does not prove that the laptop had heard of the removal, and the record of [the storm that failed](bugs/storm_leaves_a_laptop_barring_every_admin.md) is gone, so nothing shows that the audit was at fault. The proof is the one that already excused withholding, four lies bound it, and every exhibit must still come. |
+| "typing that a program keeps outrunning" | It is expected to fail, since its fix was undone, and the program's errors are ignored | **Looser.** The assertions stand, but any failure now passes, even one in setting up. |
+| `a_command_does_not_wait_for_a_slow_system…` | It floods the commands' new lobby, and must pass | Yes, with the same flood and deadline. It does not show that commands use that lobby. |
+| `a_home_that_is_wrongly_taken_for_a_copy…` | `touch` replaces `chmod`, which no longer misleads | Yes. It still asserts that the home is taken for a copy. |
+| `join_forged`, `a_restored_sole_admin_who_meets_an_absentee…` | Their setting up says `--yes` | Yes. That does what the plain command did. |
+| `nor_does_an_unreadable_one…`, now `an_unreadable_dossier_between_two_moves…` | It must pass, with new text, and checks for a leak | Stricter |
+| Stories of fixed bugs, and `make story-laptop` | They must hold, with the same steps | Stricter |
+| The cost fuzzer | It also asks for all permissions at once | Stricter |
+| `play_all`, `lose_disk_while_connected`, the tests of the proxy and the queue, and literals of `Bundle` | Plumbing | Yes |
