@@ -412,7 +412,10 @@ A reader who wrote none of these changes judged them from the diff, and built no
 
 | Test | Change | As strict? |
 |---|---|---|
-| `Way::Call`, in `gate.rs` | It runs without `--json`, and a restored home tries it too | Stricter for that home, but **looser** in five other states, which no longer try a call that vouches. They should keep the old call. |
+| `Way::Call`, in `gate.rs` | It runs without `--json`, and a restored home tries it too | Stricter. Five other states had lost the call that vouches, and that was put back. |
+| `removal_waits_behind_another_dossiers_upload` | It failed about one run in ten, and is now a known bug that CI does not play | **Looser.** Its steps and limit stand, but CI would not notice if it always failed. |
+| `a_vote_that_a_removal_needs_is_missed…` | Bob calls Ann, where she called him, and Eve must still get nothing | Stricter for Eve, but **looser** for Bob: nothing shows that Ann's call alone mends the damage. That call and assertion should come first. |
+| `a_copy_whose_records_of_a_notice_are_all_lost…` | It must still listen after the sole trustee's call, until its user calls her | Yes, for a changed behaviour |
 | The simulator's `name_only_colleague` | A restored home's user vouches for a sole trustee too | **Looser,** as the cost of a fix: that pair need not converge unaided. The old rule demanded [a leak](restored-homes.md), which a new test forbids. |
 | The audit's `has_lost_permissions` | A colleague's lost removal also justifies `accept-loss` | **Looser.** It does not prove that the laptop had heard of the removal, and the record of [the storm that failed](bugs/storm_leaves_a_laptop_barring_every_admin.md) is gone, so nothing shows that the audit was at fault. The proof is the one that already excused withholding, four lies bound it, and every exhibit must still come. |
 | "typing that a program keeps outrunning" | It is expected to fail, since its fix was undone, and the program's errors are ignored | **Looser.** The assertions stand, but any failure now passes, even one in setting up. |

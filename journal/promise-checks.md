@@ -408,3 +408,8 @@ It still does not play evidence files, folders or gaps at a hub. The audit now d
 
 Someone who wrote none of the code ran the outside check on 6bd7e694, which lacks the last mends: each of its 16 profiles once, with seed 115093. Fifteen kept every promise. In `mailbox`, the only hub was wiped,
 and seven seconds later a laptop started on an old disk. Only one colleague visited, so it waited for a second, and left its work after 13 s. Nothing was lost or leaked. That wait is open.
+
+## At fe68118f
+
+Someone who wrote none of the code ran each of the 16 profiles once, with seed 172301, on unoptimized programs. They ran side by side on 16 shared cores.
+**Fifteen kept every promise**, and their members agreed within 4.6 s. **`large` did not finish.** The tester's limit of six minutes stopped it in its last survey of versions, while the laptops were still answering. It was not run again.
