@@ -81,7 +81,7 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 |---|---|
 | [Workload](workload.md) | Two million keystrokes are made up in one graph, with a view for each author |
 | [Benchmarks for the work on speed](benchmarks.md) | The whole laptop, views, a quiet crowd and a loaded hub: how each is built, and why |
-| [What the fixes of 0.2.0 cost](what-the-fixes-cost.md) | Catch-ups and replays against the release before, in turns |
+| What the fixes of [0.1.0](cost-of-the-first-fixes.md) and [0.2.0](what-the-fixes-cost.md) cost | Catch-ups and replays against the release before, in turns |
 | [Timing a catch-up](timing-a-catch-up.md) | What the main benchmark counts, and when its clock stops |
 | [Getting online](getting-online.md) | Real routers in namespaces; a laptop must notice what its system does not tell it |
 | [Earlier builds](earlier-builds.md), [the first fleets](first-fleets.md) | Timings that no longer describe the program |
@@ -108,7 +108,7 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [The audit](audit.md) | The promises are checked from outside, from a record of what clients saw |
 | [The audit's errands](audit-errands.md) | Evidence files, folders and gaps at a hub are checked after each storm, by whole texts |
 | [Changed tests](changed-tests.md) | Whether each test that was changed is as strict as it was, and what must be put back |
-| [Hostile reviews](hostile-reviews.md) | What readers of the source broke while every test passed, and what remains |
+| [Hostile reviews](hostile-reviews.md), [the first defects](first-defects.md) | What readers of the source broke while every test passed, and what remains |
 | [One history, one document](one-history-one-document.md) | All that a user can observe is compared on every path to it |
 | [The main job at full size](main-job-at-full-size.md) | One story plays a return to two million operations, and compares every view |
 | [CI](ci.md) | It names what failed, and no test depends on luck |

@@ -103,7 +103,7 @@ had made the lobby take the caller for a stranger.
 ## The original attacks, on the new program
 
 Most fixes had been tested in the engine or the simulator, and nobody had run the scripts that found the defects against them. We
-ran each on a release build, and ported the hostile clients as their author would have. [The results](../docs/DEFECTS.md) are a table.
+ran each on a release build, and ported the hostile clients as their author would have. [The results](first-defects.md) are a table.
 
 A literal port proves little, because most of the old packs are now malformed and are refused at their first record. So each
 attack was also tried with the nearest thing that is well formed: the attacker's own key, a former editor's, or an admin's puppets.

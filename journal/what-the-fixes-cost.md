@@ -36,3 +36,15 @@ They are few, and not the same trials for both builds. A save's times are only i
 | Bytes on the office link: first trial; later ones | 104; 143–144 kB | 104–105; 142–145 kB |
 
 Of the trials of the laptop's own work on the office link, the lines show two of `0035fbc6`, at 140 and 141 kB, and one of `fdd9d7f9`, at **209 kB**. We do not know whether that one is chance.
+
+## In brief
+
+| Three alternating runs on a quiet machine, medians | `0035fbc6` | `fdd9d7f9` |
+|---|---|---|
+| The standard catch-up on loopback | 66 ms | 64 ms |
+| On the office link | 237 ms | 235 ms |
+| Its bytes there, with typing | 143 kB | 144 kB |
+| Replaying the editing trace `json-crdt-patch` | 5.4 s | 5.5 s |
+| The first 40,000 transactions of `automerge-paper` | 4.9 s | 4.5 s |
+
+The catch-ups are 6 to 15 trials from runs that were cut short, and a save was not timed.

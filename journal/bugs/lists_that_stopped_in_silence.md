@@ -47,7 +47,7 @@ the power 1.2 to 2 of the history, and its save by up to 4. That was not looked 
 
 ## The full list of permissions
 
-The cost fuzzer now also asks for that list with its limit raised, and so showed the power 1.56 again (K72). To explain each act, every revocation of its author was tried, and the strongest that dropped it was taken.
+The cost fuzzer now also asks for that list with its limit raised, and so showed the power 1.56 again. To explain each act, every revocation of its author was tried, and the strongest that dropped it was taken.
 They are now sorted once for each seat, and the first that drops it ends the search. The corpus passes, and no reason changes.
 
 ## Still open

@@ -6,7 +6,7 @@
 
 **Fix.** Only a connection whose owner has been asked for stays longer, and the lobby pushes out whichever is due first. It looks again while it waits, so a quick run ends the longer stays at once (`lobby.rs`).
 
-While every run was slow, a flood in which every connection asks still delayed a command by up to two runs for each 48 in the queue (K84). Commands now go to the API's second port, which has a lobby of its own where nobody is asked about.
+While every run was slow, a flood in which every connection asks still delayed a command by up to two runs for each 48 in the queue. Commands now go to the API's second port, which has a lobby of its own where nobody is asked about.
 A socket in the home was not used, since some programs cannot copy a folder that holds one.
 
 **Cost.** Up to 96 connections without the token can be open, where it was 48. Such a flood still delays the owner's browser, which cannot be told from it until the run ends.

@@ -2,7 +2,7 @@
 
 Ann removes Bob while offline. Bob, who has not heard, invites Eve, who types four words. Ben corrects those, writes a report, is told that all is
 left, and goes away. Ann then cannot take his report, though it counts, and all that it builds on is at the hub and sealed for her.
-K77 needs over 4 MiB of a removed poster's parcels; this needs one word. With CONTROL=1 Bob types the words himself.
+One word is enough. With CONTROL=1 Bob types the words himself.
 
 Promise: 22 ("left at a hub" means that every other member can collect it), 23.
 Right result: Ann has Ben's report.
