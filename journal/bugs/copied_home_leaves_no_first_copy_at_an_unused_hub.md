@@ -6,4 +6,8 @@ An independent test of the fixes found it.
 
 **Cause.** In tideline-mailbox testimony.rs, `conclude` takes an unused mailbox for a lost disk, though nobody else has ever held the dossier.
 
-**Not fixed.** The story is `stops/copied_home_leaves_no_first_copy_at_an_unused_hub`.
+**Fix.** An unused hub is doubted only if the list of hubs has changed since the backup.
+
+**Cost.** A hub that the backup listed, and that nobody has used, counts as heard.
+
+**Test.** The story `stops/copied_home_leaves_no_first_copy_at_an_unused_hub`.

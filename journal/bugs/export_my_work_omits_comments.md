@@ -10,4 +10,4 @@
 
 **Cost.** None known.
 
-**Test.** The story `wrong/export_my_work_omits_comments`.
+**Test.** The stories `wrong/export_my_work_omits_comments` and `wrong/export_my_work_stops_in_silence`.

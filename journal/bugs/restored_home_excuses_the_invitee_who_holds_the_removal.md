@@ -6,4 +6,8 @@ An independent test of the fixes found it.
 
 **Cause.** In tideline-sync listening.rs, `excuse_absentees` judges by the backup whether an invitee ever joined, and so leaves the removed as the only witness.
 
-**Not fixed.** The story is `access/restored_home_excuses_the_invitee_who_holds_the_removal`.
+**Fix.** The excusing was undone.
+
+**Cost.** A restored home again [waits for someone who never joined](restored_home_waits_for_someone_who_never_joined.md).
+
+**Test.** The story `access/restored_home_excuses_the_invitee_who_holds_the_removal`.

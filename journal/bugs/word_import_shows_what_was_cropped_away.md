@@ -11,4 +11,4 @@ Stretching hides nothing, and is only reported. Storing the crop as a style woul
 
 **Cost.** A cropped or turned picture is encoded again, and loses its metadata. One whose brightness or colour was changed in Word must be pasted as a screenshot.
 
-**Test.** `word-pictures.test.ts` and `picture-conversion.test.ts`. Word itself was not at hand.
+**Test.** `word-pictures.test.ts` and `picture-conversion.test.ts`, and the story `wrong/word_import_turns_a_picture_back`. Word itself was not at hand.
