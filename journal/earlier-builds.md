@@ -32,3 +32,29 @@ Release builds of both also took three turns on a machine of 32 cores, with thes
 
 The raw results of [`2ba3e0e`](../docs/performance/2ba3e0e.jsonl), of [`ddd628a`](../docs/performance/catch-up.jsonl) with [their plot](../docs/performance/catch-up.svg), and of getting online
 [before](../docs/performance/get-online.jsonl) and [just after](../docs/performance/get-online-mailbox.jsonl) mailboxes came, are kept as a record.
+
+## Before and after the tree
+
+These are [200 peers on four cores](../docs/SCALE.md#four-cores), one run each. The old design never recovered, so its last rows are of a collapse and not of rest.
+Earlier builds of the tree, which shared their cores with the driver, gave 6 to 12 s for the first row at the lower rate.
+
+| | `--rate 200`: before | [now](../docs/scale/four-cores-200.jsonl) | Target | `--rate 600`: before | [now](../docs/scale/four-cores-600.jsonl) | Target |
+|---|---|---|---|---|---|---|
+| Peak: an edit reaches all, p99, from when it was due | 88 s | **5.0 s** | 1.5 | 171 s | **18.1 s** | 5 |
+| The same, from when it was saved | 87 s | 4.7 s | | 169 s | 17.5 s | |
+| Outage, which has the peak's traffic and no adversary | 61 s | 3.0 s | | 133 s | 6.0 s | |
+| Rush | 60 s | 8.6 s | | 64 s | **28.3 s** | 10 |
+| The slowest catch-up: peak; rush | 155; 63 s | 5.3; **11.2 s** | 10 | 169; 64 s | **17.2; 31.4 s** | 10 |
+| Processor time for a delivery, at the peak | 2.05 ms | **2.0 ms** | 0.8 | 0.70 ms | **0.69 ms** | 0.4 |
+| Copies of an edit: peak; rush | 2.2; 2.2 | **1.8; 2.1** | 1.3; 2 | 2.0; 2.3 | **1.6; 2.0** | 1.3; 2 |
+| A peer while nobody types: of a core; packets a second | 2.0%; 55 | **0.5%**; 9 | 0.2% | 2.0%; 74 | **0.7%**; 12 | 0.2% |
+| Dossiers with one digest at the end | 1 of 16 | all | all | 1 of 16 | all | all |
+
+These are [300 peers on eight](../docs/SCALE.md#three-hundred-at-once). The second column is of an easier test, which has been withdrawn: the emulated network ran at a higher priority than the peers.
+Three more runs of the duel then took 4.2 to 7.5 s.
+
+| After | Before | With a favoured emulator | Received by each | Target |
+|---|---|---|---|---|
+| A duel | not in 30 s | 5.3 s | **186 kB** | 10 s, 50 kB |
+| A different fork shown to each | not run | **23 s, and 29 s** | 700 kB | 10 s |
+| 1,500 revocations and re-grants that four have heard of | not run | **not in 30 s** | 5.3 MB by then | 10 s |
