@@ -4,8 +4,6 @@
 // Promises: 27, 63.
 // Right result: backups pass as before, or the user is told that the exhibit comes back.
 // Cause: tideline editor/versions.rs `plan_undeleting_pictures` does not ask whether anybody holds the picture.
-// Fails with: backups fail
-// Known issue: Backups
 import { desk, verdict, FAULT } from "../lib/desk.mjs";
 import { addPicture, ask, choose, replace, textOf, until } from "../lib/albums.mjs";
 verdict(await desk(async (ann) => {

@@ -120,7 +120,8 @@ export function RestoreVersion({ dossier, document, version, latest }: Restoring
     <Form action="Restore" submit={restore} cancel={closeDialog}>
       <p>
         This document will read as it did then, for everyone. Whatever comes back is signed by you,
-        even if it was excluded since. Later versions stay in the history.
+        even if it was excluded since. Its deleted pictures come back too, unless nobody is known to
+        hold them. Later versions stay in the history.
       </p>
       <Failure message={failure} />
       {news && news.hunks.length + news.reformatted.length > 0 && (

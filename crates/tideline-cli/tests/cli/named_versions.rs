@@ -141,6 +141,41 @@ fn a_document_is_not_restored_to_a_version_from_before_it_existed() -> Result<()
 }
 
 #[test]
+fn restoring_lists_again_only_the_pictures_that_somebody_holds() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let mut ben = colleague(&sandbox, &ann, "Ben", "editor")?;
+    let (mut values, mut spans) = (Vec::new(), Vec::new());
+    for (nth, (by, file)) in [(&ann, "here"), (&ann, "gone"), (&ben, "there")].iter().enumerate() {
+        fs::write(sandbox.path().join(file), file)?;
+        values.push(format!("picture {}", by.field(&format!("attach d {file}"), "exhibit")?));
+        spans.push(
+            json!({ "attribute": "paragraph", "from": 2 * nth, "to": 2 * nth + 1, "value": nth }),
+        );
+    }
+    ann.up()?;
+    ben.up()?;
+    ann.sync("d", &ben)?;
+    let api = ann.process()?.api();
+    let formats = json!({ "values": values, "spans": spans });
+    let make = json!({ "make": { "name": "survey", "text": "a\nb\nc", "formats": formats } });
+    let document = api.post::<Value>("/dossiers/d/filing", &make)?["op"].clone();
+    let version = name(&ann, "As filed")?;
+    for file in ["here", "gone", "there"] {
+        ann.run(&format!("exhibits d --delete {file}"))?;
+    }
+    ann.run("exhibits d --destroy-for-ever gone")?;
+
+    let restore = json!({ "restore": { "document": document, "version": version } });
+    api.post::<Value>("/dossiers/d/versions", &restore)?;
+    let all: Value = api.get("/dossiers/d/exhibits")?;
+    let listed =
+        all["exhibits"].as_array().into_iter().flatten().filter(|it| it["deleted"] == false);
+    assert_eq!(Vec::from_iter(listed.map(|it| &it["name"])), ["here", "there"]);
+    Ok(())
+}
+
+#[test]
 fn a_version_is_not_named_if_it_would_hold_anything_later_than_was_shown() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let (mut ann, ben) = (founder(&sandbox)?, Laptop::new(&sandbox, "Ben")?);

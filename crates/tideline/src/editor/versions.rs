@@ -6,8 +6,8 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use tideline_core::{
-    Author, Char, Document, Dossier, Edit, Key, Naming, Op, Refusal, Revision, Revival, Rewrite,
-    Setting, Styling, View,
+    Attachment, Author, Char, Document, Dossier, Edit, Exhibit, Key, Naming, Op, Refusal, Revision,
+    Revival, Rewrite, Setting, Styling, View,
     appearance::is_same_name,
     graph::{Cut, Effect, Piece},
 };
@@ -103,7 +103,13 @@ pub async fn change(
     let (me, versions) = (service.peer.key(), request.versions());
     let seek = move |past: &Timeline| versions.iter().try_for_each(|it| past.find(it).map(drop));
     let order = service.load_past(dossier, seek).await?;
-    let plan = move |dossier: &Dossier| request.plan(&Timeline::new(dossier, &order), me);
+    let lost = match &request {
+        Versioning::Restore { document, version, .. } => {
+            lost_pictures(service, dossier, document.clone(), version.clone()).await?
+        }
+        _ => Vec::new(),
+    };
+    let plan = move |dossier: &Dossier| request.plan(&Timeline::new(dossier, &order), me, &lost);
     service.plan_and_sign(dossier, plan, sign).await
 }
 
@@ -133,7 +139,7 @@ impl Versioning {
         }
     }
 
-    fn plan(self, timeline: &Timeline, me: Key) -> Result<Plan, Problem> {
+    fn plan(self, timeline: &Timeline, me: Key, lost: &[Attachment]) -> Result<Plan, Problem> {
         let (dossier, view) = (timeline.dossier, timeline.dossier.now());
         match self {
             Self::Name(name) => plan_naming(timeline, me, name, dossier.graph().whole()),
@@ -158,7 +164,7 @@ impl Versioning {
                 let changes = changes_between(&view.text(root), &then.text(root));
                 let formats = dossier.plan_formatting(root, &changes, &then.spans(root));
                 let rewrite = dossier.plan_rewrite(root, &changes, &formats, Styling::Exact)?;
-                let pictures = plan_undeleting_pictures(&then, &view, root);
+                let pictures = plan_undeleting_pictures(&then, &view, root, lost);
                 if rewrite.is_empty() && pictures.is_empty() {
                     return Err(
                         Kind::Invalid.because("it reads so already", "choose another version")
@@ -171,12 +177,43 @@ impl Versioning {
     }
 }
 
-fn plan_undeleting_pictures(then: &View, now: &View, root: Char) -> Vec<Edit> {
+/// The pictures that a document showed `then`, and that have been taken off the list of exhibits since.
+fn deleted_pictures(then: &View, now: &View, root: Char) -> Vec<Exhibit> {
     let mut shown = BTreeSet::from_iter(pictures_of(then, root).into_iter().map(|it| it.0));
     shown.retain(|&id| then.exhibit(id).is_some_and(|it| !it.is_deleted));
-    let deleted = shown.into_iter().filter_map(|id| now.exhibit(id)).filter(|it| it.is_deleted);
+    shown.into_iter().filter_map(|id| now.exhibit(id)).filter(|it| it.is_deleted).collect()
+}
+
+/// Those of a version's [`deleted_pictures`] that nobody is known to hold. To list one again would
+/// show nothing, and fail every backup.
+async fn lost_pictures(
+    service: &Service,
+    dossier: &str,
+    document: String,
+    version: String,
+) -> Result<Vec<Attachment>, Problem> {
+    let list = move |timeline: &Timeline| {
+        let (then, now) = (timeline.view(timeline.find(&version)?), timeline.dossier.now());
+        let root = find_in_any(&[&then, &now], &document)?.root;
+        Ok(Vec::from_iter(deleted_pictures(&then, &now, root).iter().map(|it| it.attachment)))
+    };
+    let (id, mut lost) =
+        (service.find(dossier).await?, service.view_past(dossier, list).await?.value);
+    let mut found = service.peer.availability(id, lost.clone()).await?.into_iter();
+    lost.retain(|_| !found.next().is_some_and(|it| it.is_here()));
+    if !lost.is_empty() {
+        service.peer.survey_holders(id, &lost).await;
+        let mut found = service.peer.availability(id, lost.clone()).await?.into_iter();
+        lost.retain(|_| found.next().is_none_or(|it| it.holders.is_empty()));
+    }
+    Ok(lost)
+}
+
+fn plan_undeleting_pictures(then: &View, now: &View, root: Char, lost: &[Attachment]) -> Vec<Edit> {
+    let held =
+        deleted_pictures(then, now, root).into_iter().filter(|it| !lost.contains(&it.attachment));
     let mut names = TakenNames::of_exhibits(now);
-    deleted.flat_map(|it| now.plan_exhibit(it.attachment, &names.take(&it.name), false)).collect()
+    held.flat_map(|it| now.plan_exhibit(it.attachment, &names.take(&it.name), false)).collect()
 }
 
 /// An edit whose history is the version that was `shown`. It follows its author's own edits and the
@@ -256,8 +293,11 @@ mod tests {
 
             let [mut anns, bens] = [&signers[0], &signers[1]].map(|signer| {
                 let (document, version) = (lease.id.to_string(), filed.0.to_string());
-                let plan = Versioning::Restore { document, version, seen: None }
-                    .plan(&Timeline::new(&dossier, &Default::default()), signer.key());
+                let plan = Versioning::Restore { document, version, seen: None }.plan(
+                    &Timeline::new(&dossier, &Default::default()),
+                    signer.key(),
+                    &[],
+                );
                 let mut own = dossier.clone();
                 sign(&mut own, signer, |author| plan.unwrap().sign(author));
                 assert_eq!(
