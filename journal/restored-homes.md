@@ -10,7 +10,7 @@ of one kind had made a case of the other. [The gate](gate.md#restored-homes) had
 **Nobody's own word shows that they are still a member.** It takes a second member, a hub that has lost nothing, or the user, who is asked. Only where there is nobody
 else to ask is one member enough. Until then no text or exhibit goes to anybody, since an honest colleague who lacks the removal would pass it on.
 
-It binds every copy whose owner may have known more: one from a backup, and a first copy by any route for a key that has had another home.
+It binds every copy whose owner may have known more: one from a backup, and a first copy by any route for a key that has had another home, unless [the dossier is newer than this one](bugs/once_copied_home_waits_in_a_new_dossier.md).
 
 ## What no rule can tell apart
 

@@ -9,4 +9,6 @@ The program from before those fixes does not do this.
 
 **Cause.** store anchor.rs writes `first-folder` only once, so `is_copy` holds for ever, and every first copy counts as having forgotten votes.
 
-**Open.** The story is `stops/once_copied_home_cannot_vote_in_a_new_dossier`.
+**Fix.** That of [its sibling](once_copied_home_waits_in_a_new_dossier.md), with the same cost and limit.
+
+**Test.** The story `stops/once_copied_home_cannot_vote_in_a_new_dossier`, which failed before.

@@ -110,7 +110,7 @@ pub use network::{
     request::Forced,
     ticket::{BadTicket, Ticket, Whereabouts},
 };
-pub use peer::{Peer, unix_seconds};
+pub use peer::{Peer, unix_millis, unix_seconds};
 pub use tideline_mailbox::{Shortfall, Uncollected};
 pub use tideline_net::{BadHub, Hub, HubState, Traffic};
 pub use tideline_store::{Home, LockedHome};

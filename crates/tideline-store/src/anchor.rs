@@ -17,8 +17,6 @@ const ANCHOR: &str = "anchor";
 const WITNESSES: [&str; 3] = ["witness-0", "witness-1", REUSED_WITNESS];
 /// One that was renewed in place. Under its former name, a backup that was copied over it would get its identity back.
 const REUSED_WITNESS: &str = "witness-2";
-/// A file that holds the [birth] of the folder in which a home's records were first kept.
-const FIRST_FOLDER: &str = "first-folder";
 
 /// When a file was last touched in any way.
 fn change_time(file: &Metadata) -> Vec<u8> {
@@ -26,7 +24,7 @@ fn change_time(file: &Metadata) -> Vec<u8> {
 }
 
 /// A file's inode, and when that was made if the file system says.
-fn birth(file: &Metadata) -> Vec<u8> {
+pub(crate) fn birth(file: &Metadata) -> Vec<u8> {
     let made = file.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
     [file.ino().into(), made.unwrap_or_default().as_nanos()].map(u128::to_le_bytes).concat()
 }
@@ -120,24 +118,6 @@ impl Records {
 }
 
 impl Home {
-    /// Records which folder holds the records, unless that has been done. A home with no room tries again later.
-    pub(crate) fn note_first_folder(&self) {
-        let path = self.path().join(FIRST_FOLDER);
-        if let (Ok(false), Some(folder)) = (path.try_exists(), self.present_folder()) {
-            _ = files::write_checked(&path, FIRST_FOLDER, &folder, Durability::Durable);
-        }
-    }
-
-    /// Whether it is a copy of another home, which may have had dossiers that this one knows nothing of.
-    pub fn is_copy(&self) -> bool {
-        let first = files::read_checked(&self.path().join(FIRST_FOLDER), FIRST_FOLDER);
-        first.is_ok_and(|it| it.is_some() && it != self.present_folder())
-    }
-
-    fn present_folder(&self) -> Option<Vec<u8>> {
-        self.records().directory.metadata().ok().as_ref().map(birth)
-    }
-
     /// [Anchors](Records::anchor_at) a dossier's records, and says so in an empty file beside its log.
     pub fn anchor(&self, dossier: &DossierId, serial: u32) -> Result<(), Error> {
         self.dossier_records(dossier).anchor_at(serial)?;

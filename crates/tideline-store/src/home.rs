@@ -29,7 +29,6 @@ pub(crate) const RECORDS: &str = "records";
 pub(crate) const KEY_CHECK_RECORD: &str = "key-check";
 /// The extension of the file that says how far a log has been acknowledged.
 const MARK: &str = "mark";
-const RECOVERED_RECORD: &str = "recovered";
 const LOCK_RETRY: Duration = Duration::from_millis(5);
 
 /// What any process may do with a home, even while another has it locked.
@@ -60,7 +59,7 @@ impl Home {
             files::make_private_directory(&path.join(name)).at(&path)?;
         }
         let home = Self { keyring: Keyring::new(path.clone()), path };
-        home.note_first_folder();
+        home.note_folder();
         Ok(home)
     }
 
@@ -147,7 +146,7 @@ impl Home {
         if has_lost_records {
             // Logs that were rescued alone have lost the notices which were kept beside them.
             self.dossiers()?.iter().try_for_each(|id| self.dossier_records(id).note_copied())?;
-            self.records().put(RECOVERED_RECORD, &[], Durability::Durable)?;
+            self.records().put(crate::succession::RECOVERED_RECORD, &[], Durability::Durable)?;
         }
         Ok(replaced)
     }
@@ -164,11 +163,6 @@ impl Home {
             }
         }
         Ok(homes)
-    }
-
-    /// Whether its key had another home before it was [recovered](Home::recover) into this one.
-    pub fn is_recovered(&self) -> bool {
-        self.records().contains(RECOVERED_RECORD).unwrap_or(true)
     }
 
     /// The records of the home as a whole.

@@ -46,6 +46,7 @@ mod ownership;
 mod passphrase;
 mod records;
 mod replaced;
+mod succession;
 
 pub use anchor::Provenance;
 pub use error::{Damage, Error};

@@ -30,6 +30,9 @@ pub(crate) struct Rollback {
 pub struct EarlierCopies {
     /// Whether the key was recovered, or its home is a copy. Work that it has signed shows an earlier copy too.
     pub has_had_other_home: bool,
+    /// If so: when this home took over, and the present, in Unix milliseconds. The other was in no dossier
+    /// that was founded between the two.
+    pub in_this_home_ms: Option<(u64, u64)>,
     /// Whether the last was in this home, whose inventory still lists its removals.
     pub is_inventoried: bool,
 }
@@ -45,16 +48,26 @@ impl<D: Disk> Replica<D> {
     pub fn complete_from_source(&mut self, now: Millis) {
         let (graph, me) = (self.dossier.graph(), self.owner());
         let has_signed = |log| !graph.branches_of(me, log).is_empty();
-        if let Some(EarlierCopies { has_had_other_home, is_inventoried }) = self.earlier_copies
+        if let Some(earlier) = self.earlier_copies
             && !self.is_complete
-            && !graph.ledger().is_empty()
-            && (has_had_other_home || has_signed(Log::Edits) || has_signed(Log::Permissions))
+            && let Some(founding) = graph.ledger().founding()
         {
-            if is_inventoried {
+            let is_newer = earlier
+                .in_this_home_ms
+                .is_some_and(|(from, to)| (from + 1..=to).contains(&founding.date_ms()));
+            let may_have_had_copy = earlier.has_had_other_home && !is_newer
+                || has_signed(Log::Edits)
+                || has_signed(Log::Permissions);
+            // A move carries along whoever was removed from the old dossier without the mover's knowledge.
+            let may_have_had_origin =
+                earlier.has_had_other_home && self.dossier.now().moved_from().is_some();
+            if may_have_had_copy && earlier.is_inventoried {
                 self.complete();
                 self.note_forgotten_votes();
-            } else {
+            } else if may_have_had_copy {
                 self.note_restored(now);
+            } else if may_have_had_origin && !earlier.is_inventoried {
+                self.listen_first(now);
             }
         }
         self.complete();
@@ -64,6 +77,13 @@ impl<D: Disk> Replica<D> {
     pub fn note_restored(&mut self, now: Millis) {
         (self.rollback.must_listen, self.rollback.listening) = (true, None);
         self.note_forgotten_votes();
+        self.review_access(now);
+    }
+
+    /// Notes that the user may have known of a removal, though they have cast no vote here.
+    fn listen_first(&mut self, now: Millis) {
+        (self.rollback.must_listen, self.rollback.listening) = (true, None);
+        self.events.push_back(Event::InventoryChanged);
         self.review_access(now);
     }
 

@@ -205,6 +205,7 @@ impl NewDossier {
         let by_default = Vec::from_iter(self.trustees.is_empty().then_some(me));
         let trustees = self.trustees.iter().try_fold(by_default, add)?;
         let quorum = self.quorum.unwrap_or(trustees.len() as u32 / 2 + 1);
-        Ok(Founding { salt: random_bytes()?, admins, trustees, quorum })
+        let salt = Founding::dated_salt(random_bytes()?, tideline_node::unix_millis());
+        Ok(Founding { salt, admins, trustees, quorum })
     }
 }

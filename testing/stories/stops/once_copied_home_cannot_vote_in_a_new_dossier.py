@@ -5,8 +5,6 @@ With CONTROL=1 his home was never copied.
 Promises: 29 (restoring is safe), and that a quorum can vote a trustee out.
 Right result: Cy is voted out.
 Cause: store anchor.rs writes `first-folder` only once, so `is_copy` holds for ever, and every first copy counts as having forgotten votes.
-Fails with: Ben cannot vote
-Known issue: Waiting for a person
 """
 from office import *
 from disks import back_up, restore

@@ -5,8 +5,6 @@ With CONTROL=1 his home was never copied.
 Promises: 8.
 Right result: the two agree, since Ben has never had another copy of this dossier.
 Cause: store anchor.rs writes `first-folder` only once, so `is_copy` holds for ever, and sync rollback.rs `complete_from_source` takes every first copy for a restored one.
-Fails with: keeps his work from Cy
-Known issue: Waiting for a person
 """
 from office import *
 from disks import back_up, restore

@@ -54,7 +54,7 @@ impl FromStr for Role {
 /// What a create says. It is also the first charter.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Founding {
-    /// Random bytes, so that no two dossiers share an id.
+    /// Random bytes, so that no two dossiers share an id. They may be [dated](Founding::dated_salt).
     pub salt: [u8; 32],
     /// The founding admins, most senior first, starting with the author.
     pub admins: Vec<Key>,
@@ -68,6 +68,18 @@ impl Founding {
     /// A founding whose one admin is its one trustee.
     pub fn sole(founder: Key, salt: [u8; 32]) -> Self {
         Self { salt, admins: vec![founder], trustees: vec![founder], quorum: 1 }
+    }
+
+    /// A salt that ends in the time of founding, in Unix milliseconds. Unlike a claimed time that is part of the
+    /// dossier's id, so nobody can alter it. It decides no verdict.
+    pub fn dated_salt(mut random: [u8; 32], unix_ms: u64) -> [u8; 32] {
+        random[24..].copy_from_slice(&unix_ms.to_le_bytes());
+        random
+    }
+
+    /// That time. A salt that was not dated gives a random one.
+    pub fn date_ms(&self) -> u64 {
+        self.salt.last_chunk().copied().map_or(0, u64::from_le_bytes)
     }
 
     /// The create that makes a dossier under this founding.

@@ -160,6 +160,7 @@ impl OpenDossier {
         replica.share_notice_budget(peer.0.notice_budget.clone());
         replica.mind(EarlierCopies {
             has_had_other_home: peer.home().is_recovered() || peer.home().is_copy(),
+            in_this_home_ms: peer.home().taken_over_at_ms().map(|it| (it, crate::unix_millis())),
             is_inventoried: is_complete && !damage_records.inventory().is_empty()
                 || earlier_inventory(&records).is_some_and(|it| !it.is_empty()),
         });

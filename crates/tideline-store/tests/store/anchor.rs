@@ -37,3 +37,23 @@ fn only_a_home_that_was_put_back_is_taken_for_a_copy() {
         assert!(home.is_copy() || !restore.starts_with("rm"), "{restore}");
     }
 }
+
+#[test]
+fn a_copy_takes_over_when_it_is_first_opened_in_its_place() {
+    let root = tempdir().unwrap();
+    let taken_over = |name| Home::open(root.path().join(name)).unwrap().taken_over_at_ms();
+    assert_eq!(taken_over("home"), None);
+
+    run(root.path(), "cp -pR home backup");
+    let checked = taken_over("backup").unwrap();
+    run(root.path(), "sleep 0.02");
+    assert_eq!(taken_over("backup"), Some(checked));
+
+    run(root.path(), "rm -r home && mv backup home");
+    let moved = taken_over("home").unwrap();
+    run(
+        root.path(),
+        "sleep 0.02 && cp -al home backup && sleep 0.02 && rm -r home && mv backup home",
+    );
+    assert!(checked < moved && moved < taken_over("home").unwrap());
+}

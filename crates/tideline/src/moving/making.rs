@@ -191,7 +191,9 @@ impl Prepared {
             return Ok(Self { attempt, founded: None, outdated });
         }
         let contents = Contents::of(copy, &surveys.places(copy));
-        let founded = peer.found(company.founding(random_bytes()?), |author| {
+        let salt =
+            tideline_core::Founding::dated_salt(random_bytes()?, tideline_node::unix_millis());
+        let founded = peer.found(company.founding(salt), |author| {
             company.admit(author, copy).and_then(|()| contents.write(author))
         })?;
         let (dossier, operations) = (founded.id.0, founded.operations);

@@ -1,0 +1,81 @@
+//! Whether a home has taken over from another of the same key, and when. The other may have had dossiers
+//! that this one knows nothing of.
+//!
+//! The moment is the change time of a file. No tool can set that back, so a copy never claims an earlier one.
+
+use std::{
+    fs::Metadata,
+    os::unix::{ffi::OsStringExt, fs::MetadataExt},
+};
+
+use crate::{Durability, Home, anchor::birth, files};
+
+/// A file that holds the [birth] of the folder in which a home's records were first kept.
+const FIRST_FOLDER: &str = "first-folder";
+/// A file that a copy writes when it is first opened in a place. It holds that of its own folder, and the path.
+const PRESENT_FOLDER: &str = "present-folder";
+pub(crate) const RECOVERED_RECORD: &str = "recovered";
+
+fn changed_at_ms(file: &Metadata) -> Option<u64> {
+    u64::try_from(file.ctime().checked_mul(1000)? + file.ctime_nsec() / 1_000_000).ok()
+}
+
+impl Home {
+    /// Records which folder holds the records, unless that has been done. A home with no room tries again later.
+    pub(crate) fn note_folder(&self) {
+        let write = |name, value: Option<Vec<u8>>| {
+            let path = self.path().join(name);
+            _ = value.map(|it| files::write_checked(&path, name, &it, Durability::Durable));
+        };
+        if let Ok(false) = self.path().join(FIRST_FOLDER).try_exists() {
+            write(FIRST_FOLDER, self.present_folder());
+        } else if self.is_copy() && self.first_opened_at_ms().is_none() {
+            write(PRESENT_FOLDER, self.present_place());
+        }
+    }
+
+    /// Whether it is a copy of another home.
+    pub fn is_copy(&self) -> bool {
+        self.noted(FIRST_FOLDER).is_some_and(|it| Some(it) != self.present_folder())
+    }
+
+    /// Whether its key had another home before it was [recovered](Home::recover) into this one.
+    pub fn is_recovered(&self) -> bool {
+        self.records().contains(RECOVERED_RECORD).unwrap_or(true)
+    }
+
+    /// A time in Unix milliseconds by which a copy had been opened, or a key recovered, if one is known.
+    pub fn taken_over_at_ms(&self) -> Option<u64> {
+        match self.is_copy() {
+            true => Some(self.first_opened_at_ms()?.max(self.recovered_at_ms().unwrap_or(0))),
+            false => self.recovered_at_ms(),
+        }
+    }
+
+    fn recovered_at_ms(&self) -> Option<u64> {
+        changed_at_ms(&self.records().metadata(RECOVERED_RECORD).ok()??)
+    }
+
+    /// When this copy was first opened where it is now. A time before the original was made is that of
+    /// a new computer whose clock had yet to be set.
+    fn first_opened_at_ms(&self) -> Option<u64> {
+        let made_ms = u128::from_le_bytes(*self.noted(FIRST_FOLDER)?.last_chunk()?) / 1_000_000;
+        let opened_ms = changed_at_ms(&self.path().join(PRESENT_FOLDER).metadata().ok()?)?;
+        let is_here = self.noted(PRESENT_FOLDER)? == self.present_place()?;
+        (is_here && made_ms <= opened_ms.into()).then_some(opened_ms)
+    }
+
+    fn noted(&self, name: &str) -> Option<Vec<u8>> {
+        files::read_checked(&self.path().join(name), name).ok()?
+    }
+
+    fn present_folder(&self) -> Option<Vec<u8>> {
+        self.records().directory.metadata().ok().as_ref().map(birth)
+    }
+
+    /// A backup may be opened to check it, and only much later be moved into the original's place.
+    fn present_place(&self) -> Option<Vec<u8>> {
+        let path = self.path().canonicalize().ok()?.into_os_string().into_vec();
+        Some([self.present_folder()?, path].concat())
+    }
+}
