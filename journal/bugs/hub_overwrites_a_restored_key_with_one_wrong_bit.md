@@ -8,8 +8,8 @@
 
 **Fix.** A damaged copy is first asked which key it is by its own checksum, allowing one wrong byte in the key and eight in the checksum. If that is not the other copy's key, it is mended, and then treated as any restored key is.
 
-**Cost.** About 8,000 short hashes when a copy is damaged. A file with more damage cannot be told from a ruined twin, which must not stop a hub, and is still replaced.
+**Cost.** About 8,000 short hashes when a copy is damaged.
 
 **Test.** The story `stops/hub_overwrites_a_restored_key_with_one_wrong_bit`.
 
-**Open.** The story `stops/hub_overwrites_a_restored_key_with_two_wrong_bytes` is expected to fail.
+A file with more damage [is refused](hub_overwrites_a_restored_key_with_two_wrong_bytes.md).

@@ -23,6 +23,9 @@ pub enum Error {
     /// Both copies of the key are unreadable. A new one would be another person, so none is made.
     #[error("both copies of the key in {0} are damaged or missing")]
     KeyDamaged(PathBuf),
+    /// A key that was put back is beyond mending, and another lies beside it. Nothing was changed.
+    #[error("{0} is damaged, and is not the key in the file key.copy beside it")]
+    DamagedRivalKey(PathBuf),
     /// The key is under a passphrase, which has not been given.
     #[error("{0} is sealed, and needs its passphrase")]
     Sealed(PathBuf),

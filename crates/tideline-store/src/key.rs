@@ -8,6 +8,7 @@
 //! copy. It is [moved aside](crate::replaced) when its name is needed, or the home is sealed.
 
 use std::{
+    collections::BTreeSet,
     fs::{self, File},
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
@@ -28,6 +29,10 @@ const LABEL: &str = "tideline key, format 1";
 const MOST_DOUBTFUL_BYTES: usize = 12;
 /// So many bytes of a damaged checksum still leave no doubt about a seed.
 const CONVINCING_BYTES: usize = 24;
+/// The files of two keys never agree in so many places.
+const TWINS_BYTES: usize = 8;
+/// The file of a key has at least so many different bytes, and one that was wiped or filled has not.
+const VARIED_BYTES: usize = 24;
 
 /// The seed kept in `home`. If there has never been one it is `fresh`, and without that it is lost.
 pub(crate) fn read_or_create(home: &Path, fresh: Option<Seed>) -> Result<Seed, Error> {
@@ -41,6 +46,9 @@ pub(crate) fn read_or_create(home: &Path, fresh: Option<Seed>) -> Result<Seed, E
     }
     let _turn = take_turn(home)?;
     mend_lone_copies(home)?;
+    if is_damaged_rival(home)? {
+        return Err(Error::DamagedRivalKey(home.join(COPIES[0])));
+    }
     if let [Some(restored), Some(other)] = read_copies(home)?
         && restored != other
         && !ownership::has_logs(home)
@@ -83,8 +91,7 @@ fn own_seed(home: &Path, copies: [Option<Seed>; 2]) -> Option<Seed> {
     let seeds = || copies.into_iter().flatten();
     if !ownership::has_logs(home) {
         // No start makes a key beside another, so whichever came here later is the restored one.
-        let arrival =
-            |name| home.join(name).metadata().ok().map(|it| (it.ctime(), it.ctime_nsec()));
+        let arrival = |name| arrival(home, name);
         let is_outdone = |seed: &Seed| {
             SEALED_COPIES.map(arrival).iter().max() > COPIES.map(arrival).iter().max()
                 && has_other_sealed(home, seed)
@@ -96,6 +103,26 @@ fn own_seed(home: &Path, copies: [Option<Seed>; 2]) -> Option<Seed> {
         let proven = unrivalled().find(|seed| ownership::opens_a_record(home, seed));
         proven.or_else(|| unrivalled().find(|seed| !ownership::is_refuted(home, seed)))
     })
+}
+
+/// When a file was put in the home. Rot leaves that as it was.
+fn arrival(home: &Path, name: &str) -> Option<(i64, i64)> {
+    home.join(name).metadata().ok().map(|it| (it.ctime(), it.ctime_nsec()))
+}
+
+/// Whether the first copy is beyond mending, and seems to be another key that was put back in a home
+/// with no dossier. Had it been sound, it would have taken the place of the second.
+fn is_damaged_rival(home: &Path) -> Result<bool, Error> {
+    let [first, second] = COPIES;
+    if !matches!(read_copies(home)?, [None, Some(_)])
+        || ownership::has_logs(home)
+        || arrival(home, first) <= arrival(home, second)
+    {
+        return Ok(false);
+    }
+    let [damaged, sound] = COPIES.map(|name| fs::read(home.join(name)).unwrap_or_default());
+    let agreeing = damaged.iter().zip(&sound).filter(|(one, other)| one == other).count();
+    Ok(agreeing < TWINS_BYTES && BTreeSet::from_iter(damaged).len() >= VARIED_BYTES)
 }
 
 /// Whether the home's own `seed` has a sealed rival, and no log tells them apart.

@@ -154,9 +154,9 @@ impl From<Unprovable> for Problem {
 impl From<tideline_store::Error> for Problem {
     fn from(error: tideline_store::Error) -> Self {
         use tideline_store::Error::{
-            BlobDamaged, Damaged, DiskFull, FileTooLarge, ForeignLog, InUse, Input, Io, KeyDamaged,
-            NewerFormat, OlderFormat, OtherKey, Sealed, TooManyOpenFiles, Undecided, WrongBlobKey,
-            WrongKey, WrongPassphrase,
+            BlobDamaged, Damaged, DamagedRivalKey, DiskFull, FileTooLarge, ForeignLog, InUse,
+            Input, Io, KeyDamaged, NewerFormat, OlderFormat, OtherKey, Sealed, TooManyOpenFiles,
+            Undecided, WrongBlobKey, WrongKey, WrongPassphrase,
         };
         let (kind, hint) = match error {
             DiskFull(_) => (Kind::DiskFull, "free some space and try again; nothing saved is lost"),
@@ -169,6 +169,10 @@ impl From<tideline_store::Error> for Problem {
             KeyDamaged(_) => {
                 (Kind::Failed, "put back the key's files from a backup, or run `tideline recover`")
             }
+            DamagedRivalKey(_) => (
+                Kind::Failed,
+                "put back a sound copy of it, or move it away to go on under the other key",
+            ),
             Sealed(_) => (
                 Kind::Sealed,
                 "give it with --passphrase-file; if it is forgotten, run `tideline recover`",

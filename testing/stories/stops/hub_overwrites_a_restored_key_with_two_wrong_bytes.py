@@ -4,8 +4,6 @@ without a word, and comes up as another.
 Promise: 88 and 115. One wrong byte is repaired, and worse is reported.
 Right: it has its old address, or refuses to start.
 Cause: store key.rs cannot tell such a file from a ruined twin of `key.copy`, which must not stop a hub.
-Fails with: came up as another
-Known issue: Networks
 """
 from office import *
 from hubs import *

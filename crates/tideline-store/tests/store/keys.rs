@@ -107,6 +107,30 @@ fn so_does_one_that_has_a_wrong_byte() {
 }
 
 #[test]
+fn one_that_is_beyond_mending_is_refused_and_left_but_a_ruined_twin_is_mended() {
+    let (backup, new) = (home_of(OWN), home_of(FIRST));
+    let path = new.path().join("key");
+    let [own, twin] = [&backup, &new].map(|it| fs::read(it.path().join("key")).unwrap());
+    let spoilt = |bytes: &[u8], count| [&vec![0x55; count], &bytes[count..]].concat();
+    // Files' times are coarse.
+    std::thread::sleep(std::time::Duration::from_millis(20));
+    for ruin in [spoilt(&twin, 2), spoilt(&twin, 48), vec![0; 64], Vec::new()] {
+        fs::write(&path, ruin).unwrap();
+        assert_eq!(opened(new.path(), None).seed().unwrap(), FIRST);
+        assert_eq!(fs::read(&path).unwrap(), twin);
+    }
+    for bytes in [2, 3, 32].map(|count| spoilt(&own, count)) {
+        fs::write(&path, &bytes).unwrap();
+        let refusal = Home::open(new.path()).unwrap().seed();
+        assert!(matches!(refusal, Err(tideline_store::Error::DamagedRivalKey(_))));
+        assert_eq!(fs::read(&path).unwrap(), bytes);
+    }
+    lock(new.path()).recover(OWN, None).unwrap();
+    assert_eq!(opened(new.path(), None).seed().unwrap(), OWN);
+    assert!(holds(&new.path().join("replaced-key-1"), &FIRST));
+}
+
+#[test]
 fn a_key_that_is_put_back_after_a_sealed_first_start_moves_the_sealed_one_aside() {
     let (backup, new) = (home_of(OWN), home_of(FIRST));
     lock(new.path()).seal(PASSPHRASES[0]).unwrap();
