@@ -6,4 +6,9 @@
 
 **Cause.** tideline-node dossier/open.rs calls `note_rest_of_backup` as soon as any one peer is in sync.
 
-**Open.** The story `wrong/restored_short_backup_passes_after_any_sync` is expected to fail.
+**Fix.** The wait ends as the original's gap would have (`dossier/short_backup.rs`): once every colleague who can write has been in sync, or colleagues have answered at a listed hub and nothing is missed at any.
+Those who have answered are kept in a record, so they need not be online together.
+
+**Cost.** With no hub, such a copy's backups fail until every editor has synced with it, a later whole bundle is read, or `accept-loss` is run.
+
+**Test.** The stories `wrong/restored_short_backup_passes_after_any_sync` and `stops/restored_short_backup_waits_though_it_is_answered`, which failed before.

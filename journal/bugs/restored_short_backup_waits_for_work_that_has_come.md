@@ -6,6 +6,6 @@
 
 **Cause.** tideline history/transfer.rs, `brings_rest`, wants a bundle that adds operations, and no answer at a hub ends the wait.
 
-**Fix.** A later whole bundle ends the wait, even if it adds nothing. A hub alone still does not.
+**Fix.** A later whole bundle ends the wait, even if it adds nothing. So does [an answer at a hub](restored_short_backup_passes_after_any_sync.md).
 
 **Test.** The story `stops/restored_short_backup_waits_for_work_that_has_come`, which failed before.

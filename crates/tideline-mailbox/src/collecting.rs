@@ -156,6 +156,7 @@ impl<D: Disk> Collector<'_, D> {
                     is_whole = is_for_user;
                     let answer = Answer { poster, read_through, is_gapless: *is_gapless };
                     self.mailbox.gap.note_answer(answer);
+                    self.mailbox.is_answered |= *is_gapless;
                     self.mailbox.awaited.forget(poster);
                 } else if is_for_user && !lacking.is_empty() {
                     self.note_failure(poster, lacking);

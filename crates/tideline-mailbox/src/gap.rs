@@ -123,8 +123,9 @@ impl Gap {
     }
 
     /// Ends the doubt if all of the `colleagues` have answered, since between them they hold all there is.
-    pub fn end_if_answered_by(&mut self, mut colleagues: impl Iterator<Item = Key>) {
-        self.doubt.take_if(|it| colleagues.all(|key| it.answered.contains(&key)));
+    /// Says whether it did.
+    pub fn end_if_answered_by(&mut self, mut colleagues: impl Iterator<Item = Key>) -> bool {
+        self.doubt.take_if(|it| colleagues.all(|key| it.answered.contains(&key))).is_some()
     }
 
     pub fn encode(&self, out: &mut Vec<u8>) {

@@ -79,6 +79,8 @@ pub struct Mailbox {
     pub(crate) awaited: Awaited,
     /// Whether a page has been begun since everything was last collected. It is not saved.
     pub(crate) is_partly_read: bool,
+    /// Whether colleagues have said here that all their work is held, and that they have missed none. It is not saved.
+    pub(crate) is_answered: bool,
     /// The size of the ledger when no former member was owed anything. It is not saved.
     pub(crate) outsiders_served_at: Option<usize>,
     /// The digest of the replica's tips when a visit last found nothing to post.
@@ -204,7 +206,7 @@ impl Mailbox {
     pub(crate) fn note_collected<D: Disk>(&mut self, replica: &Replica<D>, now_s: u32) {
         if replica.is_complete() {
             self.judge_first_visit(replica);
-            self.gap.end_if_answered_by(colleagues(replica));
+            self.is_answered |= self.gap.end_if_answered_by(colleagues(replica));
         }
         (self.visited_at_s, self.is_partly_read) = (now_s, false);
     }

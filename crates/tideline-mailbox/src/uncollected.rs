@@ -103,6 +103,16 @@ impl Mailbox {
         self.gap != before
     }
 
+    /// Whether it has been read to its end, and nothing is known to have been missed.
+    pub fn is_read_whole<D: Disk>(&self, replica: &Replica<D>) -> bool {
+        self.visited_at_s != 0 && self.is_gapless(replica)
+    }
+
+    /// Whether, besides, colleagues have answered here for all that it may once have held.
+    pub fn is_answered_for<D: Disk>(&self, replica: &Replica<D>) -> bool {
+        self.is_answered && self.is_read_whole(replica)
+    }
+
     /// Whether the user is to ask colleagues for an answer.
     pub(crate) fn has_gap<D: Disk>(&self, replica: &Replica<D>) -> bool {
         self.gap.is_open(|key| replica.access(key) == Access::Member)

@@ -4,8 +4,6 @@ It syncs with Ben, who lacks the work too, and its next backup passes for whole.
 Promise: 27 and 76.
 Right: backups fail until the work has come. In the control its disk is not lost.
 Cause: tideline-node dossier/open.rs calls `note_rest_of_backup` as soon as any one peer is in sync.
-Fails with: the backup passes for whole
-Known issue: Backups
 """
 from office import *
 from disks import meet

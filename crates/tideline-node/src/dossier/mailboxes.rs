@@ -39,7 +39,12 @@ pub struct Deposit {
 pub(crate) struct Mailboxes(BTreeMap<Key, Mailbox>);
 
 impl Mailboxes {
-    fn get(&mut self, hub: Key, records: &Records, replica: &Replica<LogDisk>) -> &mut Mailbox {
+    pub(super) fn get(
+        &mut self,
+        hub: Key,
+        records: &Records,
+        replica: &Replica<LogDisk>,
+    ) -> &mut Mailbox {
         self.0.entry(hub).or_insert_with(|| Mailbox::restore(&saved_mailbox(records, hub), replica))
     }
 
@@ -207,6 +212,7 @@ impl OpenDossier {
             self.mailboxes.get(hub, &self.records(), &self.replica).note_unheard();
         }
         self.save_mailbox(hub);
+        self.review_short_backup_after_visit(hub);
         if self.summary_with_former_hubs().is_some() {
             self.leave_if_overdue(hub, has_listed);
             let mailbox = self.mailboxes.get(hub, &self.records(), &self.replica);

@@ -29,6 +29,7 @@ use super::{
     notices::NoticeRecords,
     sending::Sender,
     set_aside::{SNAPSHOT, SetAsideWork},
+    short_backup::ShortBackup,
 };
 use crate::{Error, Peer, Summary, UnsettledMove, limits, network::send_queues::SendQueues};
 
@@ -116,7 +117,7 @@ pub struct OpenDossier {
     /// Whether permissions have changed since it was last asked if a second endorsement is due.
     may_owe_endorsement: bool,
     is_half_copy: bool,
-    pub(super) is_short_backup: bool,
+    pub(super) short_backup: Option<ShortBackup>,
     pub(super) notice_records: NoticeRecords,
     /// When the user last signed anything in it, by this computer's clock.
     signed_at_s: u32,
@@ -234,7 +235,7 @@ impl OpenDossier {
             ledger_facts: RefCell::default(),
             may_owe_endorsement: true,
             is_half_copy,
-            is_short_backup: records.contains(super::short_backup::SHORT_BACKUP)?,
+            short_backup: ShortBackup::read(&records)?,
         };
         open.damage_records.follow(&mut open.replica, true, open.peer.now());
         open.damage_records.catch_up(&mut open.replica);
@@ -589,12 +590,10 @@ impl OpenDossier {
             _ = self.events.send(event);
         }
         self.replica.list_changes(self.events.receiver_count() > 0);
-        if (self.is_half_copy || self.is_short_backup)
-            && self.report().peers.iter().any(|it| it.is_in_sync)
-        {
+        if self.is_half_copy && self.report().peers.iter().any(|it| it.is_in_sync) {
             self.note_rest_of_copy();
-            self.note_rest_of_backup();
         }
+        self.review_short_backup();
         if has_permissions || is_inventory_due {
             // The inventory must not list a notice that a crash could still lose.
             self.keep_notices();

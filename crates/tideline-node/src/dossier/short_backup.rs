@@ -1,13 +1,37 @@
 //! A copy that is restored from a backup which awaited work goes on waiting for it.
+//!
+//! Work that has no name may be anyone's. So the wait ends as one for a gap at a hub does: when all who can
+//! have written it have synced directly, or when colleagues have answered for it at a hub.
 
-use tideline_core::{Key, graph::Name};
-use tideline_store::Durability;
+use std::collections::BTreeSet;
+
+use tideline_core::{Key, Role, graph::Name};
+use tideline_store::{Durability, Records};
+use tideline_sync::Access;
 
 use crate::{Error, OpenDossier};
 
 /// A record that exists while a copy lacks work that its backup awaited, and could not name.
 /// It holds the tips of colleagues' work that the copy then had.
-pub(super) const SHORT_BACKUP: &str = "short-backup";
+const SHORT_BACKUP: &str = "short-backup";
+/// The record of [`ShortBackup::answered`].
+const ANSWERED: &str = "short-backup-answers";
+
+/// How far the wait has got.
+#[derive(Default)]
+pub(super) struct ShortBackup {
+    /// The colleagues with whom the copy has been in sync, and the hubs at which colleagues have answered.
+    answered: BTreeSet<Key>,
+}
+
+impl ShortBackup {
+    pub fn read(records: &Records) -> Result<Option<Self>, Error> {
+        Ok(records.contains(SHORT_BACKUP)?.then(|| {
+            let bytes = records.get(ANSWERED).ok().flatten().unwrap_or_default();
+            Self { answered: bytes.as_chunks().0.iter().copied().map(Key).collect() }
+        }))
+    }
+}
 
 impl OpenDossier {
     /// Takes over the waiting of a bundle's maker, who had been `shown` this work, if the bundle is
@@ -18,20 +42,21 @@ impl OpenDossier {
             self.adopt_awaited(shown);
         }
         if is_first && !is_named && !super::lack::shows_in(self.dossier()) {
+            self.records().remove(ANSWERED)?;
             self.records().put(SHORT_BACKUP, &self.encoded_tips(), Durability::Durable)?;
-            self.is_short_backup = true;
+            self.short_backup = Some(ShortBackup::default());
         }
         Ok(())
     }
 
     /// Whether this copy lacks work that its backup awaited, and could not name.
     pub fn is_short_backup(&self) -> bool {
-        self.is_short_backup
+        self.short_backup.is_some()
     }
 
     /// Whether it is such a copy, and colleagues' work has come since, by any route.
     pub fn has_outgrown_backup(&self) -> bool {
-        self.is_short_backup
+        self.is_short_backup()
             && self.records().get(SHORT_BACKUP).ok().flatten() != Some(self.encoded_tips())
     }
 
@@ -42,8 +67,62 @@ impl OpenDossier {
         bytes
     }
 
-    /// Notes that a colleague or a later backup has made up for that.
+    /// Ends the wait if every colleague who can write has been in sync. If there is none, it takes all the others.
+    pub(super) fn review_short_backup(&mut self) {
+        if !self.is_short_backup() {
+            return;
+        }
+        let peers = self.report().peers.into_iter();
+        let answered = self.note_answers(peers.filter(|it| it.is_in_sync).map(|it| it.peer));
+        let is_colleague =
+            |key| key != self.peer.key() && self.replica.access(key) == Access::Member;
+        let members = self.dossier().permissions().roster.members();
+        let (readers, writers): (Vec<_>, Vec<_>) =
+            members.filter(|it| is_colleague(it.0)).partition(|it| it.1 == Role::Reader);
+        let awaited = if writers.is_empty() { readers } else { writers };
+        if !answered.is_empty() && awaited.iter().all(|it| answered.contains(&it.0)) {
+            self.note_rest_of_backup();
+        }
+    }
+
+    /// Ends the wait if colleagues have answered at one listed hub, and nothing is missed at any.
+    pub(super) fn review_short_backup_after_visit(&mut self, hub: Key) {
+        if !self.is_short_backup() {
+            return;
+        }
+        let (listed, records) =
+            (self.peer.state().mailbox_hubs(self.dossier().id()), self.records());
+        let is_answered =
+            self.mailboxes.get(hub, &records, &self.replica).is_answered_for(&self.replica);
+        let answered = self.note_answers(is_answered.then_some(hub));
+        let mut hubs = listed.iter().map(|it| it.0);
+        if hubs.clone().any(|it| answered.contains(&it))
+            && hubs.all(|it| {
+                self.mailboxes.get(it, &records, &self.replica).is_read_whole(&self.replica)
+            })
+        {
+            self.note_rest_of_backup();
+        }
+    }
+
+    /// Adds to those who have answered, and gives them all. If they cannot be saved, a restart asks them again.
+    fn note_answers(&mut self, keys: impl IntoIterator<Item = Key>) -> BTreeSet<Key> {
+        let records = self.records();
+        let Some(ShortBackup { answered }) = &mut self.short_backup else { return BTreeSet::new() };
+        let before = answered.len();
+        answered.extend(keys);
+        if answered.len() > before {
+            let bytes = Vec::from_iter(answered.iter().flat_map(|it| it.0));
+            _ = records.put(ANSWERED, &bytes, Durability::Cache);
+        }
+        answered.clone()
+    }
+
+    /// Notes that colleagues or a later backup have made up for what the backup awaited.
     pub fn note_rest_of_backup(&mut self) {
-        self.is_short_backup = self.is_short_backup && self.records().remove(SHORT_BACKUP).is_err();
+        if self.is_short_backup() && self.records().remove(SHORT_BACKUP).is_ok() {
+            self.short_backup = None;
+            _ = self.records().remove(ANSWERED);
+        }
     }
 }
