@@ -3,9 +3,7 @@ The second then reads "held by Smith.28" with no mark, and his figure is offered
 
 Promise: 34 and 61.
 Right: the collision is marked in the second lease. In the control she leaves the first alone.
-Cause: tideline-core dossier/merge/collision/moved_lines/noting.rs, `matches`, pairs cuts and pastes by their text across documents, with no preference for a cut in the same one.
-Fails with: has no mark
-Known issue: Moved clauses
+Cause: tideline-core dossier/merge/collision/moved_lines/noting.rs, `matches`, paired cuts and pastes by their text across documents, with no preference for a cut in the same one.
 """
 from office import *
 from texts import *

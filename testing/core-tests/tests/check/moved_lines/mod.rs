@@ -1,5 +1,6 @@
 //! Whole lines that one person moves while another changes them.
 
+mod documents;
 mod intents;
 mod oracle;
 mod quoting;

@@ -39,6 +39,7 @@ mod earlier_copies;
 mod elsewhere;
 mod excerpt;
 mod halves;
+mod homes;
 mod inquiry;
 mod list;
 mod loss;

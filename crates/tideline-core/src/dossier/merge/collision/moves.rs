@@ -13,6 +13,7 @@ use std::{
 
 use super::{
     cuts::{is_cut, is_rubbing, room_for},
+    homes::Homes,
     list::sentences_and_items,
     past_cuts::PastCuts,
     replacement::parts,
@@ -67,8 +68,9 @@ impl Author<'_> {
             true => Vec::new(),
             false => self.untraced_cuts(edits.clone()),
         };
+        let homes = Homes::of(self, first);
         for part in searchable_parts(self.graph(), edits) {
-            notes.extend(self.moves_completed(part, &past_cuts));
+            notes.extend(self.moves_completed(part, &past_cuts, &homes));
         }
         notes.into_iter().try_for_each(|it| self.edit(&Edit::Moved(it)).map(drop))
     }
@@ -93,7 +95,7 @@ impl Author<'_> {
                 && (dossier.graph.origin(copy.start).0 > *cut || is_beside())
     }
 
-    fn moves_completed(&self, edits: Range<Op>, past_cuts: &PastCuts) -> Vec<Move> {
+    fn moves_completed(&self, edits: Range<Op>, past_cuts: &PastCuts, homes: &Homes) -> Vec<Move> {
         let (graph, first) = (self.graph(), edits.start);
         let (branch, last) = graph.position(Op(edits.end.0 - 1));
         let start = graph.position(first).1.saturating_sub(limits::MOVE_EDITS);
@@ -124,9 +126,9 @@ impl Author<'_> {
         // Text can be pasted many times, and has moved only to the first of those places.
         let was_pasted = |cut: &Clipping| past_cuts.was_pasted(self.dossier(), cut);
         let (mut moves, mut unpasted, pastes) =
-            pasted_moves(graph, &cuts, &pastes, first, was_pasted);
+            pasted_moves(graph, &cuts, &pastes, first, homes, was_pasted);
         unpasted.retain(|it| !was_pasted(it));
-        moves.extend(self.rewrites(&recent, &unpasted, &typed, pastes, first));
+        moves.extend(self.rewrites(&recent, &unpasted, &typed, pastes, first, homes));
         moves.retain(|it| self.is_plausible(it));
         // The source of a move may be only the start or the end of a cut.
         let ends = BTreeSet::from_iter(moves.iter().flat_map(|it| [it.first, it.last]));
@@ -155,6 +157,7 @@ impl Author<'_> {
         typed: &[(Clipping, bool)],
         pastes: Vec<&Clipping>,
         first: Op,
+        homes: &Homes,
     ) -> Vec<Move> {
         let noted = recent.iter().filter_map(|it| self.dossier().move_of(it.first()));
         let noted = BTreeSet::from_iter(noted.map(|it| (it.first, it.copy.start)));
@@ -163,7 +166,8 @@ impl Author<'_> {
             return Vec::new();
         }
         let rewrite = |sentence: &Clipping, is_finished, length: usize| {
-            let (cut, start) = (concordance.original_of(sentence, is_finished)?, sentence.chars[0]);
+            let (cut, start) =
+                (concordance.original_of(sentence, is_finished, homes)?, sentence.chars[0]);
             let (source, last) = (cut.chars[0], *cut.chars.last()?);
             let is_new = sentence.op > self.graph().origin(last).0
                 && !noted.contains(&(source, start))
@@ -236,14 +240,23 @@ fn pasted_moves<'a>(
     cuts: &'a [Clipping],
     pastes: &'a [Clipping],
     first: Op,
+    homes: &Homes,
     was_pasted: impl Fn(&Clipping) -> bool,
 ) -> (Vec<Move>, Vec<&'a Clipping>, Vec<&'a Clipping>) {
     let shelved = if pastes.is_empty() { &[] } else { cuts };
     let mut shelves = [false, true].map(|is_backward| Shelf::of(shelved, is_backward));
     let (mut moves, mut moved) = (Vec::new(), BTreeSet::new());
+    let mut by_home = BTreeMap::new();
+    for (index, cut) in shelved.iter().enumerate().rev() {
+        by_home.extend(homes.root(cut.op).map(|root| ((root, &cut.letters), index)));
+    }
+    let twin_beside = |paste: &Clipping, like: &'a Clipping| {
+        by_home.get(&(homes.root(paste.op)?, &like.letters)).copied()
+    };
     let mut is_move = |paste: &Clipping| {
         let matches = shelves.iter().filter_map(|it| Some((it.closest(paste)?, it.is_backward)));
         let Some(((shared, index), is_backward)) = matches.max() else { return false };
+        let index = twin_beside(paste, &cuts[index]).unwrap_or(index);
         let cut = &cuts[index];
         // A sentence that is all there but for its stop has moved, however much has been added to it.
         let is_lengthened =
@@ -273,7 +286,9 @@ fn pasted_moves<'a>(
         }));
         true
     };
-    let pastes = pastes.iter().filter(|it| !is_move(it)).collect();
+    let (at_home, others): (Vec<_>, Vec<_>) =
+        pastes.iter().partition(|it| twin_beside(it, it).is_some());
+    let pastes = at_home.into_iter().chain(others).filter(|it| !is_move(it)).collect();
     let cuts = cuts.iter().enumerate().filter(|it| !moved.contains(&it.0)).map(|it| it.1);
     (moves, cuts.collect(), pastes)
 }

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::moves::Clipping;
+use super::{homes::Homes, moves::Clipping};
 use crate::limits;
 
 /// A cut of fewer words is a mere correction, unless it ends as a sentence does.
@@ -48,8 +48,14 @@ impl<'a> Concordance<'a> {
 
     /// The cut that a sentence is most like, if the words that they share are over half of each. Many
     /// clauses begin alike, so of one that is still being typed they must be three quarters.
-    pub fn original_of(&self, sentence: &Clipping, is_finished: bool) -> Option<&'a Clipping> {
-        let (percent, cut) = self.compared_with(sentence).max_by_key(|it| it.0)?;
+    pub fn original_of(
+        &self,
+        sentence: &Clipping,
+        is_finished: bool,
+        homes: &Homes,
+    ) -> Option<&'a Clipping> {
+        let likeness = |it: &(usize, &Clipping)| (it.0, homes.are_one(it.1.op, sentence.op));
+        let (percent, cut) = self.compared_with(sentence).max_by_key(likeness)?;
         (percent > if is_finished { 50 } else { 75 }).then_some(cut)
     }
 

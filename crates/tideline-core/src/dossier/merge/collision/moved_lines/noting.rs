@@ -11,7 +11,7 @@ use std::{
 
 use crate::{
     Author, Char, Dossier, Edit, Move, Op, Refusal,
-    dossier::merge::collision::Trail,
+    dossier::merge::collision::{Trail, homes::Homes},
     graph::{Effect, Piece},
     limits,
     ranges::union,
@@ -102,35 +102,63 @@ impl Author<'_> {
 
     /// The longest runs of lines that were both cut and pasted. No character that is `copied` is a copy again.
     fn matches(&self, cut: &[Line], pasted: &[Line], mut copied: Copies, first: Op) -> Vec<Move> {
-        let mut by_text = BTreeMap::<&str, Vec<usize>>::new();
-        for (index, line) in pasted.iter().enumerate().filter(|it| it.1.has_words()) {
-            by_text.entry(&line.text).or_default().push(index);
-        }
-        let (mut moves, mut trail, mut next) = (Vec::new(), Trail::new(self.dossier()), 0);
-        while let Some(line) = cut.get(next) {
-            let alike = by_text.get(line.text.as_str()).into_iter().flatten();
-            let runs = alike.take(limits::MOVES_FOLLOWED).filter_map(|&index| {
-                let count = self.lines_in_common(&cut[next..], &pasted[index..], &copied);
-                let (last, copy) = (&cut[next + count.checked_sub(1)?], &pasted[index..][..count]);
-                let copy = copy[0].chars[0]..copy[count - 1].chars.last()? + 1;
-                let moved =
-                    Move { first: line.head, last: *last.chars.last()?, cut: line.op, copy };
-                // A short line may well be like one that was there before, by chance.
-                let is_telling =
-                    pasted[index].op >= first || moved.copy.len() >= limits::MOVED_CHARS;
-                let is_new = line.op.max(pasted[index].op) >= first;
-                (is_new && is_telling && self.is_plausible(&moved)).then_some((count, moved))
-            });
-            let found = runs.min_by_key(|it| Reverse(it.0)).filter(|_| {
-                // Text can be pasted many times, and has moved only to the first of those places.
-                let destination = trail.follow(line.chars[0]).filter(|_| line.op < self.start());
-                destination.is_none_or(|it| !self.dossier().text.shown().contains(it))
-            });
-            next += found.as_ref().map_or(1, |it| it.0);
-            copied.extend(found.iter().map(|it| (it.1.copy.start, it.1.copy.end)));
-            moves.extend(found.map(|it| it.1));
+        let (homes, mut moves, mut left) = (Homes::of(self, first), Vec::new(), vec![cut]);
+        let mut trail = Trail::new(self.dossier());
+        // Pastes are sought first in the document of each cut, and then anywhere.
+        for is_at_home in [true, false].into_iter().filter(|&it| !it || homes.are_several()) {
+            let home = |line: &Line| homes.root(line.op).filter(|_| is_at_home);
+            let mut by_text = BTreeMap::<_, Vec<usize>>::new();
+            for (index, line) in pasted.iter().enumerate().filter(|it| it.1.has_words()) {
+                if !is_at_home || home(line).is_some() {
+                    by_text.entry((home(line), line.text.as_str())).or_default().push(index);
+                }
+            }
+            for mut cut in std::mem::take(&mut left) {
+                let mut next = 0;
+                while let Some(line) = cut.get(next) {
+                    let alike = by_text.get(&(home(line), line.text.as_str()));
+                    let pastes = alike.into_iter().flatten().map(|&index| &pasted[index..]);
+                    let found = self.longest_run(&cut[next..], pastes, &copied, first, &mut trail);
+                    let Some((count, moved)) = found else {
+                        next += 1;
+                        continue;
+                    };
+                    copied.insert(moved.copy.start, moved.copy.end);
+                    moves.push(moved);
+                    left.push(&cut[..next]);
+                    (cut, next) = (&cut[next + count..], 0);
+                }
+                left.push(cut);
+            }
         }
         moves
+    }
+
+    /// The move of the most lines from the start of `cut` to the start of one of some `pastes`, after their number.
+    fn longest_run<'a>(
+        &self,
+        cut: &[Line],
+        pastes: impl Iterator<Item = &'a [Line]>,
+        copied: &Copies,
+        first: Op,
+        trail: &mut Trail,
+    ) -> Option<(usize, Move)> {
+        let line = &cut[0];
+        let runs = pastes.take(limits::MOVES_FOLLOWED).filter_map(|pasted| {
+            let count = self.lines_in_common(cut, pasted, copied);
+            let (last, copy) = (&cut[count.checked_sub(1)?], &pasted[..count]);
+            let copy = copy[0].chars[0]..copy[count - 1].chars.last()? + 1;
+            let moved = Move { first: line.head, last: *last.chars.last()?, cut: line.op, copy };
+            // A short line may well be like one that was there before, by chance.
+            let is_telling = pasted[0].op >= first || moved.copy.len() >= limits::MOVED_CHARS;
+            let is_new = line.op.max(pasted[0].op) >= first;
+            (is_new && is_telling && self.is_plausible(&moved)).then_some((count, moved))
+        });
+        runs.min_by_key(|it| Reverse(it.0)).filter(|_| {
+            // Text can be pasted many times, and has moved only to the first of those places.
+            let destination = trail.follow(line.chars[0]).filter(|_| line.op < self.start());
+            destination.is_none_or(|it| !self.dossier().text.shown().contains(it))
+        })
     }
 
     /// How many lines from the start of each list one note can tie together. The last of them has words.
