@@ -100,6 +100,13 @@ pub enum Error {
     },
 }
 
+impl Error {
+    /// Whether this user has no right to a file.
+    pub fn is_forbidden(&self) -> bool {
+        matches!(self, Self::Io { source, .. } if source.kind() == io::ErrorKind::PermissionDenied)
+    }
+}
+
 /// A log's file did not hold what was written to it. Some blocks may be lost.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{symptom}")]

@@ -184,7 +184,8 @@ fn move_others_aside(
     seed: &Seed,
     is_unread_foreign: bool,
 ) -> Result<Option<PathBuf>, Error> {
-    let copies = read_copies(home).unwrap_or_default();
+    let copies =
+        read_copies(home).or_else(|it| if it.is_forbidden() { Err(it) } else { Ok([None; 2]) })?;
     let unread = SEALED_COPIES.into_iter().chain([replaced::ESCROW]).map(|name| (name, None));
     let files = COPIES.into_iter().zip(copies).chain(unread);
     let foreign = files.filter(|(_, held)| held.map_or(is_unread_foreign, |it| it != *seed));
@@ -256,9 +257,11 @@ fn read_copies(home: &Path) -> Result<[Option<Seed>; 2], Error> {
     Ok(read_pair(home, COPIES, LABEL)?.map(|bytes| Seed::try_from(bytes?).ok()))
 }
 
-/// Reads two copies. One that the disk cannot read counts as damaged, if the other is good.
+/// Reads two copies. One that the disk cannot read counts as damaged, if the other is good. One that this
+/// user may not read can be sound, and so must not be mended.
 fn read_pair(home: &Path, names: [&str; 2], label: &str) -> Result<[Option<Vec<u8>>; 2], Error> {
     match names.map(|name| files::read_checked(&home.join(name), label)) {
+        [Err(error), _] | [_, Err(error)] if error.is_forbidden() => Err(error),
         [Ok(Some(first)), Err(_)] => Ok([Some(first), None]),
         [Err(_), Ok(Some(second))] => Ok([None, Some(second)]),
         [first, second] => Ok([first?, second?]),

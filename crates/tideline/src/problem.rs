@@ -200,6 +200,9 @@ impl From<tideline_store::Error> for Problem {
                 "nothing in it was changed: `export` its documents with the older version, and \
                  `import` them into a new home, given by --home",
             ),
+            Io { .. } if error.is_forbidden() => {
+                (Kind::Failed, "check that it is this user's, and that you may write to the home")
+            }
             Io { .. } => (Kind::Failed, "check the disk, and that you may write to the home"),
             Input(_) => (Kind::Invalid, "nothing was attached; try again"),
             FileTooLarge { .. } => (Kind::Invalid, "nothing was attached; split it into parts"),
