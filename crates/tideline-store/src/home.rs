@@ -4,7 +4,7 @@ use std::{
     collections::BTreeSet,
     fs::{self, File, Permissions, TryLockError},
     ops::Deref,
-    os::unix::fs::PermissionsExt,
+    os::unix::fs::{MetadataExt, PermissionsExt},
     path::{Path, PathBuf},
     sync::Arc,
     thread,
@@ -217,7 +217,12 @@ impl Home {
     /// in the previous format is upgraded.
     pub fn lock(&self, patience: Duration) -> Result<LockedHome, Error> {
         let path = self.path.join("lock");
-        let file = files::private_file().open(&path).at(&path)?;
+        let is_anothers = self.is_anothers();
+        // Another user may still learn that the home is in use, and have its peer do the work.
+        let file = match files::private_file().create(!is_anothers).open(&path) {
+            Err(_) if is_anothers => return Err(Error::OtherUser(self.path.clone())),
+            opened => opened.at(&path)?,
+        };
         // The file is what earlier versions lock. But if it were deleted, a second process would get in.
         let lock = Lock([file, File::open(self.path.join(DOSSIERS)).at(&self.path)?]);
         let started = Instant::now();
@@ -228,11 +233,24 @@ impl Home {
                 TryLockError::WouldBlock => thread::sleep(LOCK_RETRY),
             }
         }
+        if is_anothers {
+            return Err(Error::OtherUser(self.path.clone()));
+        }
         format::upgrade(&self.path)?;
         for name in [RECORDS, DOSSIERS] {
             files::sweep_drafts(&self.path.join(name)).at(&self.path)?;
         }
         Ok(LockedHome { home: self.clone(), lock: Arc::new(lock) })
+    }
+
+    /// Whether the files that this process wrote here would be closed to the home's owner, as when root runs it.
+    /// Some file systems give every file to one user, whoever makes it, so a draft is tried.
+    pub(crate) fn is_anothers(&self) -> bool {
+        let records = self.path.join(RECORDS);
+        let Ok(owner) = records.metadata().map(|it| it.uid()) else { return false };
+        owner != rustix::process::geteuid().as_raw()
+            && files::Draft::beside(&records.join("owner"))
+                .is_ok_and(|draft| draft.file().metadata().is_ok_and(|it| it.uid() != owner))
     }
 
     /// Upgrades a home in the previous format, for a process that will not keep it locked.

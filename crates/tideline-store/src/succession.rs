@@ -25,7 +25,9 @@ impl Home {
     pub(crate) fn note_folder(&self) {
         let write = |name, value: Option<Vec<u8>>| {
             let path = self.path().join(name);
-            _ = value.map(|it| files::write_checked(&path, name, &it, Durability::Durable));
+            _ = value
+                .filter(|_| !self.is_anothers())
+                .map(|it| files::write_checked(&path, name, &it, Durability::Durable));
         };
         if let Ok(false) = self.path().join(FIRST_FOLDER).try_exists() {
             write(FIRST_FOLDER, self.present_folder());

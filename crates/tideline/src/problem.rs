@@ -155,8 +155,8 @@ impl From<tideline_store::Error> for Problem {
     fn from(error: tideline_store::Error) -> Self {
         use tideline_store::Error::{
             BlobDamaged, Damaged, DamagedRivalKey, DiskFull, FileTooLarge, ForeignLog, InUse,
-            Input, Io, KeyDamaged, NewerFormat, OlderFormat, OtherKey, Sealed, TooManyOpenFiles,
-            Undecided, WrongBlobKey, WrongKey, WrongPassphrase,
+            Input, Io, KeyDamaged, NewerFormat, OlderFormat, OtherKey, OtherUser, Sealed,
+            TooManyOpenFiles, Undecided, WrongBlobKey, WrongKey, WrongPassphrase,
         };
         let (kind, hint) = match error {
             DiskFull(_) => (Kind::DiskFull, "free some space and try again; nothing saved is lost"),
@@ -166,6 +166,10 @@ impl From<tideline_store::Error> for Problem {
                  each dossier, and start tideline again; nothing saved is lost",
             ),
             InUse(_) => (Kind::Conflict, "wait for that process to end, or stop it"),
+            OtherUser(_) => (
+                Kind::Forbidden,
+                "run this as that user, with `sudo -u`; if the home is yours now, take it with `chown -R`",
+            ),
             KeyDamaged(_) => {
                 (Kind::Failed, "put back the key's files from a backup, or run `tideline recover`")
             }
