@@ -52,6 +52,7 @@ pub fn open(path: Option<PathBuf>) -> Result<Home, Problem> {
 /// Unlocks a sealed home by the keychain, with the passphrase that was given, or else with one typed
 /// now. Nothing is asked if a running peer can do the work.
 pub async fn unlock(home: &Home, given: Option<&str>, console: Console) -> Result<(), Problem> {
+    mend_seal(home, given, console).await?;
     if given.is_some() && !home.is_sealed()? {
         let warning = "this home has no passphrase, so whoever takes its disk can read it";
         console.alarm(warning, "`tideline seal` gives it one");
@@ -68,6 +69,29 @@ pub async fn unlock(home: &Home, given: Option<&str>, console: Console) -> Resul
             home.unlock(&passphrase::ask("Passphrase")?)?;
         }
         None => {}
+    }
+    Ok(())
+}
+
+/// Seals a home again whose key has come to lie in the clear, if its passphrase is `given` or in the keychain.
+/// Otherwise it stays open, since a backup may have been put back because that is forgotten.
+pub async fn mend_seal(home: &Home, given: Option<&str>, console: Console) -> Result<(), Problem> {
+    // A running peer would lose the key that it reads.
+    if home.has_broken_seal()?
+        && let Turn::Ours(locked) = take_turn(home).await?
+    {
+        let given = given.map(String::from);
+        let mend = move || {
+            if !keychain::unlock(&locked).unwrap_or(false) {
+                _ = given.map(|it| locked.unlock(&it));
+            }
+        };
+        spawn_blocking(mend).await.map_err(Problem::unexpected)?;
+    }
+    if home.has_broken_seal()? {
+        let warning =
+            "this home was sealed, but its key lies in the clear again, as in an earlier backup";
+        console.alarm(warning, "`tideline seal` puts it under a passphrase");
     }
     Ok(())
 }

@@ -94,8 +94,19 @@ impl Home {
         Ok(!self.keyring.is_unlocked() && self.is_sealed()?)
     }
 
+    /// Whether it was sealed, but its key lies in the clear too. [Unlocking](Home::unlock) seals it again.
+    pub fn has_broken_seal(&self) -> Result<bool, Error> {
+        Ok(key::exposed(&self.path)?.is_some())
+    }
+
     /// Opens a sealed home for this value and its clones. It takes most of a second.
     pub fn unlock(&self, passphrase: &str) -> Result<(), Error> {
+        if let Some(exposed) = key::exposed(&self.path)? {
+            return match key::unseal(&self.path, passphrase)?.0 == exposed {
+                true => self.seal(passphrase),
+                false => Err(Error::WrongPassphrase),
+            };
+        }
         self.keyring.unlock(passphrase)?;
         if self.is_sealed()? && !matches!(self.records().get(KEY_CHECK_RECORD), Ok(Some(_))) {
             // Mending it can wait for a day when there is room.

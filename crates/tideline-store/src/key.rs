@@ -85,6 +85,15 @@ pub(crate) fn is_sealed(home: &Path) -> Result<bool, Error> {
     Ok(has_any(home, SEALED_COPIES) && own_seed(home, read_copies(home)?).is_none())
 }
 
+/// The home's own key, if it was sealed and lies in the clear all the same: after a crash while
+/// sealing, or once an earlier backup has been unpacked there.
+pub(crate) fn exposed(home: &Path) -> Result<Option<Seed>, Error> {
+    if !has_any(home, SEALED_COPIES) {
+        return Ok(None);
+    }
+    Ok(own_seed(home, read_copies(home)?).filter(|seed| !has_other_sealed(home, seed)))
+}
+
 /// The first of `copies` that may be the key of what the home holds. Logs outrank records, since a
 /// single start makes a key and a few records, and a backup may then be put on top of them.
 fn own_seed(home: &Path, copies: [Option<Seed>; 2]) -> Option<Seed> {

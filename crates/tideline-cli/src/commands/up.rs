@@ -46,6 +46,7 @@ pub async fn run(home: &Home, passphrase: Option<&str>, up: Up, console: Console
     let is_watched = !console.json && (up.is_launched || io::stdout().is_terminal());
     let asks_in_browser = passphrase.is_none() && (shows_editor || !console.is_attended());
     if asks_in_browser {
+        home::mend_seal(home, None, console).await?;
         match home::unlock_by_keychain(home, None).await {
             // At login a service can start before the keychain does.
             Err(problem) if !is_watched && keychain::is_absent(&problem) => {
