@@ -3852,13 +3852,15 @@ export interface components {
             versions: components["schemas"]["HeldVersion"][];
         };
         Version: {
-            /** @description Who signed its last operation. */
+            /** @description Who signed one of its last operations: those that no other in it is known to have followed. */
             author: components["schemas"]["Person"];
             /**
              * Format: int32
              * @description A time that they claim it is no later than.
              */
             claimed_at_s?: number | null;
+            /** @description Who signed the others, by key. Nothing that is signed says which of them all was the very last. */
+            coauthors: components["schemas"]["Person"][];
             /** @description Some or all of the documents that this version lists and whose making has been excluded since. */
             excluded_since: components["schemas"]["PastDocument"][];
             /** @description Whether the document had been made by then. */

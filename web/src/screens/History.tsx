@@ -17,11 +17,13 @@ import { Menu } from "../parts/Menu";
 import type { Dossier } from "../peer/dossier";
 import type { Collisions, Comparison, Position, Version } from "../peer/types";
 import { difference, textOf } from "../text/units";
-import { claimedTime, count, nameOf } from "../words";
+import { claimedTime, count, listOf, nameOf } from "../words";
 import { Evidence } from "./Evidence";
 import { Hunks } from "./Hunks";
 import type { Within } from "./Shell";
 import { type Choice, NameVersion, RestoreVersion, UnnameVersion, VersionChoice } from "./Versions";
+
+const AUTHORS_NAMED = 4;
 
 interface Of extends Within {
   document: string;
@@ -210,6 +212,14 @@ function thoseIn(text: string, collisions: Collisions): Collisions {
   };
 }
 
+/** Whose work a version ends with. Of people who wrote side by side, none is known to have been last. */
+function lastWork({ author, coauthors }: Version): string {
+  const names = [author, ...coauthors].map(nameOf);
+  const unnamed = names.splice(AUTHORS_NAMED).length;
+  if (unnamed) names.push(count(unnamed, "other"));
+  return `${coauthors.length ? "edits" : "an edit"} by ${listOf(names)}`;
+}
+
 function Past({ dossier, document, answer, name, open }: ShowingPast) {
   const [{ failure, isStale }, value] = [answer, answer.value?.past];
   const [sheet, view] = [useRef<HTMLDivElement>(null), useRef<EditorView>(null)];
@@ -270,7 +280,7 @@ function Past({ dossier, document, answer, name, open }: ShowingPast) {
       <footer class="truth">
         <p>
           {value &&
-            `As this computer showed it after an edit by ${nameOf(value.author)}, dated ${claimedTime(value.claimed_at_s)} or earlier.`}
+            `As this computer showed it after ${lastWork(value)}, dated ${claimedTime(value.claimed_at_s)} or earlier.`}
         </p>
       </footer>
     </>

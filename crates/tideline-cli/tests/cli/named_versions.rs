@@ -176,6 +176,42 @@ fn restoring_lists_again_only_the_pictures_that_somebody_holds() -> Result<()> {
 }
 
 #[test]
+fn a_past_version_is_credited_alike_whichever_signatures_a_laptop_has_kept() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let mut ben = colleague(&sandbox, &ann, "Ben", "editor")?;
+    ann.run("edit d hers --at 0 --insert Claim")?;
+    ben.run("edit d his --at 0 --insert Reply")?;
+    ann.receive("d", &ben)?;
+    ben.receive("d", &ann)?;
+    let version = count(&ann, "operations")?;
+    ann.up()?;
+    ben.up()?;
+    let document = ann.process()?.api().get::<Value>("/dossiers/d/documents")?[0]["id"].clone();
+    let history = format!("/dossiers/d/history/{}", document.as_str().context("no id")?);
+    let credits = |laptop: &Laptop| -> Result<_> {
+        let past: Value = laptop.process()?.api().get(&format!("{history}/{version}"))?;
+        let all = past["coauthors"].as_array().into_iter().flatten().chain([&past["author"]]);
+        Ok(Vec::from_iter(all.map(|it| it["key"].clone())))
+    };
+    let at_first = credits(&ann)?;
+    assert_eq!(at_first.len(), 2);
+
+    // So much typing makes each let go of their own signature, and date that edit by a later one.
+    for (laptop, document) in [(&ann, "hers"), (&ben, "his")].repeat(300) {
+        let keystroke = json!({ "document": document, "at": 0, "insert": "x" });
+        laptop.process()?.api().post::<Value>("/dossiers/d/edit", &keystroke)?;
+    }
+    assert_eq!([credits(&ann)?, credits(&ben)?], [at_first.clone(), at_first]);
+
+    let named = name(&ben, "As served")?;
+    ann.receive("d", &ben)?;
+    let past: Value = ann.process()?.api().get(&format!("{history}/{named}"))?;
+    assert_eq!((&past["author"]["name"], &past["coauthors"]), (&json!("Ben"), &json!([])));
+    Ok(())
+}
+
+#[test]
 fn a_version_is_not_named_if_it_would_hold_anything_later_than_was_shown() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let (mut ann, ben) = (founder(&sandbox)?, Laptop::new(&sandbox, "Ben")?);

@@ -1,7 +1,9 @@
 //! Reading and comparing earlier [versions](super::versions).
 
+use std::{cmp::Reverse, collections::BTreeSet};
+
 use serde::Serialize;
-use tideline_core::{Document, Dossier, Op, View, limits};
+use tideline_core::{Document, Dossier, Op, View, graph::Cut};
 use utoipa::ToSchema;
 
 use super::{
@@ -14,6 +16,8 @@ use crate::{Person, Position, Problem, Service, Viewed, sharing::share_out, time
 
 /// A page offers no more documents than a person would look through.
 const LISTED_DOCUMENTS: usize = 100;
+/// Among more last operations than this, nobody looks for which had seen which, since each pair costs a search.
+const COMPARED_TIPS: usize = 64;
 
 #[derive(Serialize, ToSchema)]
 pub struct Version {
@@ -29,8 +33,10 @@ pub struct Version {
     pictures: Vec<PastPicture>,
     /// Some or all of the documents that this version lists and whose making has been excluded since.
     excluded_since: Vec<PastDocument>,
-    /// Who signed its last operation.
+    /// Who signed one of its last operations: those that no other in it is known to have followed.
     author: Person,
+    /// Who signed the others, by key. Nothing that is signed says which of them all was the very last.
+    coauthors: Vec<Person>,
     /// A time that they claim it is no later than.
     claimed_at_s: Option<u32>,
 }
@@ -69,10 +75,10 @@ pub async fn version(
     let read = move |timeline: &Timeline| {
         let (dossier, version) = (timeline.dossier, timeline.find(&version)?);
         let (graph, times) = (dossier.graph(), ClaimedTimes::in_graph(dossier.graph()));
-        let last = last_of(dossier, version.tips(graph), &times);
         let (view, now) = (timeline.view(version), dossier.now());
         let Document { op, id, root, name } = find_in_any(&[&view, &now], &document)?;
-        let (exists, last) = (view.document_with_id(id).is_some(), last.unwrap_or(op));
+        let (exists, last) = (view.document_with_id(id).is_some(), last_of(dossier, &view));
+        let mut authors = BTreeSet::from_iter(last.iter().map(|&it| graph.author(it)));
         let spans = view.spans(root);
         Ok(Version {
             exists,
@@ -82,25 +88,28 @@ pub async fn version(
             pictures: pictures(&view, &now, spans.iter().map(|(.., value)| value)),
             excluded_since: excluded_since(&view, &now),
             formats: spans.into(),
-            author: Person::of(&now, graph.author(last)),
-            claimed_at_s: times.of(last),
+            author: Person::of(&now, authors.pop_first().unwrap_or(graph.author(op))),
+            coauthors: authors.into_iter().map(|it| Person::of(&now, it)).collect(),
+            claimed_at_s: last.iter().filter_map(|&it| times.of(it)).max(),
         })
     };
     service.view_past(dossier, read).await
 }
 
-/// The last of a version's tips by the times that they claim, then by how many of the others each had seen, and then
-/// by id. The order in which they arrived differs from laptop to laptop, so it has no say.
-fn last_of(dossier: &Dossier, mut tips: Vec<Op>, times: &ClaimedTimes) -> Option<Op> {
-    let graph = dossier.graph();
-    tips.sort_by_cached_key(|&it| (times.of(it), graph.id(it)));
-    let latest = &tips[tips.len().saturating_sub(limits::RIVALS)..];
-    latest.iter().copied().max_by_key(|&tip| {
-        let past = graph.history([tip]);
-        let seen =
-            latest.iter().filter(|&&it| past.contains(graph, it) || dossier.had_seen(tip, it));
-        (times.of(tip), seen.count())
-    })
+/// The operations of a version that no other is known to have followed. Order of arrival, claimed times
+/// and excluded work differ from laptop to laptop, so they have no say.
+fn last_of(dossier: &Dossier, version: &View) -> Vec<Op> {
+    let (graph, mut past) = (dossier.graph(), Cut::default());
+    let mut tips = version.essentials().tips(graph);
+    tips.sort_unstable_by_key(|&it| Reverse(it));
+    tips.retain(|&tip| {
+        let is_last = !past.contains(graph, tip);
+        graph.add_history(&mut past, [tip]);
+        is_last
+    });
+    let witnesses = if tips.len() <= COMPARED_TIPS { tips.clone() } else { Vec::new() };
+    tips.retain(|&tip| !witnesses.iter().any(|&it| it != tip && dossier.had_seen(it, tip)));
+    tips
 }
 
 /// The pictures that some values of formats show in an earlier version.
