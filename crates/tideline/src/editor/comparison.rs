@@ -39,7 +39,7 @@ pub struct Comparison {
     /// The changes of formatting, with new text that is formatted unlike what it follows or replaces.
     reformatted: Vec<Reformatted>,
     /// Whether there are more changes than those.
-    is_cut_short: bool,
+    pub(super) is_cut_short: bool,
 }
 
 #[derive(Serialize, ToSchema)]

@@ -122,9 +122,11 @@ pub async fn unread_changes(
         let root = find_in_any(&[&dossier.now(), &known], &document)?.root;
         let read = bookmarks.of(&document).read(dossier.graph());
         let mut comparison = Comparison::default();
-        for [from, to] in stages(dossier, me, root, read, &until) {
+        let (stages, needs_more) = stages(dossier, me, root, read, &until);
+        for [from, to] in stages {
             comparison.add(dossier, &dossier.at(from), &timeline.view(to), root);
         }
+        comparison.is_cut_short |= needs_more;
         Ok(comparison)
     };
     service.view_past(dossier, read).await

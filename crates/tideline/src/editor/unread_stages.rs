@@ -18,25 +18,30 @@ const NEAR_CHARS: usize = 20;
 /// Each stage compares the whole document. The last takes all that is left.
 const MOST_STAGES: usize = 64;
 
-/// The first and last version of each stage, from what has been `read` up to `until`.
+/// The first and last version of each stage, from what has been `read` up to `until`, and whether more
+/// stages were needed. The last then runs from one version that somebody had to another, so it shows the
+/// reader's own changes too, and lacks any word that both came and went.
 pub(super) fn stages(
     dossier: &Dossier,
     reader: Key,
     root: Char,
     mut read: Cut,
     until: &Cut,
-) -> Vec<[Cut; 2]> {
+) -> (Vec<[Cut; 2]>, bool) {
     let graph = dossier.graph();
     read.intersect(until);
-    let crossings = crossings(dossier, reader, root, &read, until);
+    let mut crossings = crossings(dossier, reader, root, &read, until);
+    let needs_more = crossings.len() == MOST_STAGES;
+    crossings.truncate(MOST_STAGES - 1);
     let ends = crossings.into_iter().map(|op| graph.before(op)).chain([until.clone()]);
-    let stage = |mut end: Cut| {
+    let stage = |(index, mut end): (usize, Cut)| {
         end.intersect(until);
         end.merge(&read);
         let start = std::mem::replace(&mut read, end.clone());
-        [with_own_edits(start, reader, graph, &end), end]
+        let has_crossings = needs_more && index + 1 == MOST_STAGES;
+        [if has_crossings { start } else { with_own_edits(start, reader, graph, &end) }, end]
     };
-    ends.map(stage).collect()
+    (ends.enumerate().map(stage).collect(), needs_more)
 }
 
 /// The reader's edits that begin a stage: each is beside a colleague's from the stage before.
@@ -58,7 +63,7 @@ fn crossings(dossier: &Dossier, reader: Key, root: Char, read: &Cut, until: &Cut
             found.push(piece.first());
             is_near.fill(false);
         }
-        if found.len() + 1 == MOST_STAGES {
+        if found.len() == MOST_STAGES {
             break;
         }
     }
@@ -78,4 +83,39 @@ fn places(
         let [one, other] = [chars.start, chars.end - 1].map(|it| dossier.position_of(it) as usize);
         one.min(other)..=one.max(other)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use tideline_core::{Founding, Revision, Signer};
+
+    use super::*;
+
+    #[test]
+    fn no_stage_begins_or_ends_with_a_figure_that_never_was_however_many_turns_are_unread() {
+        let signers = [1, 2].map(|seed| Signer::from_seed([seed; 32]));
+        let mut founding = Founding::sole(signers[0].key(), [7; 32]);
+        founding.admins.push(signers[1].key());
+        let mut dossier = Dossier::create(founding, &signers[0], 0).unwrap();
+        let mut author = dossier.author(&signers[0], 0);
+        author.revise(&[Revision::Make { name: "offer".into(), text: "Pay 400.".into() }]).unwrap();
+        author.seal().unwrap().commit();
+        let (root, read) = (dossier.now().document("offer").unwrap().root, dossier.graph().whole());
+        for turn in 1..=2 * MOST_STAGES + 6 {
+            let splice = dossier.splice(root, 4, 3).unwrap();
+            let mut author = dossier.author(&signers[1 - turn % 2], 0);
+            author.replace(&splice, &(400 + turn).to_string()).unwrap();
+            author.seal().unwrap().commit();
+            if turn + 6 < 2 * MOST_STAGES {
+                continue;
+            }
+            let (whole, reader) = (dossier.graph().whole(), signers[1].key());
+            let (stages, needs_more) = stages(&dossier, reader, root, read.clone(), &whole);
+            for version in stages.into_iter().flatten() {
+                let text = dossier.at(version).text(root);
+                assert_eq!(text.len(), "Pay 400.".len(), "{text} after {turn} turns");
+            }
+            assert_eq!(needs_more, turn >= 2 * MOST_STAGES);
+        }
+    }
 }
