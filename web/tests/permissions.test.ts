@@ -243,7 +243,7 @@ test("a removal that would no longer do what was shown is not signed", async ({ 
   const [ann, ben, dee] = await office.found("Text.", { Ben: "admin", Dee: "editor" });
   const page = await office.open(ben);
   await manage(page, "Dee", "Remove…");
-  await expect(dialog(page)).toContainText("removes Dee for good");
+  await expect(dialog(page)).toContainText("removes Dee, who cannot undo that");
   // Just as the button is pressed, news comes that Dee is now senior to Ben.
   await page.route("**/sign", async (route) => {
     await office.ask(ann, "grant", { who: dee.key, role: "admin" });
@@ -361,6 +361,15 @@ test("an editor whose work is beyond the quota is told so, and an admin can end 
   await expect
     .poll(async () => (await office.ask(ann, "status")).alerts)
     .toMatchObject([{ concern: "work_cut_short", person: { key: dee.key } }]);
+});
+
+test("a removal that can still lapse is not said to be for good", async ({ office }) => {
+  const [, ben] = await office.found("Text.", { Ben: "admin", Dee: "editor" });
+  const page = await office.open(ben);
+  await manage(page, "Dee", "Remove…");
+  await expect(dialog(page)).toContainText("This removes Dee, who cannot undo that");
+  await expect(dialog(page)).toContainText("it lapses if a more senior admin removes you");
+  expect(await dialog(page).textContent()).not.toContain("for good");
 });
 
 test("a removal keeps nothing that its subject signs while the preview is read", async ({

@@ -1827,6 +1827,8 @@ export interface components {
             before?: components["schemas"]["Standing"] | null;
             /** @description Whether this is their peer. */
             is_you: boolean;
+            /** @description In a preview, whether that is a final removal which lapses if a senior removes its author unawares. */
+            may_lapse?: boolean;
             /** @description Who. */
             person: components["schemas"]["Person"];
         };

@@ -12,7 +12,7 @@ import type {
   Work,
 } from "../peer/types";
 import { reopened, tooManyToName } from "../trustees/forecast";
-import { sentence, type Voice, WHAT_A_CHARTER_IS } from "../trustees/sentences";
+import { sentence, UNLESS_IT_LAPSES, type Voice, WHAT_A_CHARTER_IS } from "../trustees/sentences";
 import { claimedTime, count } from "../words";
 
 const OUTCOMES: Record<Standing, string> = {
@@ -145,10 +145,15 @@ export function Terms({ voice, charter }: { voice: Voice; charter: Charter }) {
 function Changes({ people, restored }: Effects) {
   return (
     <>
-      {people.map(({ person, is_you, before, after }) => (
+      {people.map(({ person, is_you, before, after, may_lapse }) => (
         <li>
           <Name person={person} />
-          {is_you && " (you)"} {after ? OUTCOMES[after] : "will not be a member"}
+          {is_you && " (you)"}{" "}
+          {may_lapse
+            ? `will be out by a removal that holds ${UNLESS_IT_LAPSES}`
+            : after
+              ? OUTCOMES[after]
+              : "will not be a member"}
           {before === after && ", as now"}.
         </li>
       ))}

@@ -7,7 +7,7 @@ import { Fingerprint, HowToCompare } from "../parts/Fingerprint";
 import { Menu } from "../parts/Menu";
 import { Avatar, Name } from "../parts/Name";
 import type { Profile, Role } from "../peer/types";
-import { isOut } from "../trustees/sentences";
+import { isOut, UNLESS_IT_LAPSES } from "../trustees/sentences";
 import { contains, nameOf, STANDINGS } from "../words";
 import { Attention } from "./Attention";
 import { ChangeRole, Invite, showInvitation } from "./Invite";
@@ -109,7 +109,7 @@ function Row({ dossier, profile, rank }: Within & { profile: Profile; rank: numb
         {is_you && " (you)"}
         <small>
           {STANDINGS[standing]}
-          {may_lapse && ", unless a senior removes its author unawares"}
+          {may_lapse && `, ${UNLESS_IT_LAPSES}`}
           {standing === "admin" && (rank === 1 ? ", most senior" : `, no. ${rank} in seniority`)}
           {is_trustee && " · Trustee"}
         </small>

@@ -129,13 +129,14 @@ function vote(voice: Voice, foreseen: Consequences): string[] {
   return unsettled ? [`adds your backing to the removal of ${voice.name(unsettled.person)}`] : [];
 }
 
-function effect(voice: Voice, { person, before, after }: Change): string {
+function effect(voice: Voice, { person, before, after, may_lapse }: Change): string {
   const who = voice.name(person);
   if (!after) return `cancels the invitation of ${who}`;
   if (!isOut(after))
     return isOut(before)
       ? `lets ${who} back in as ${asNoun(after)}`
       : `makes ${who} ${asNoun(after)}`;
+  if (may_lapse) return `removes ${who}, who cannot undo that`;
   if (after === "final")
     return isOut(before) ? `makes the removal of ${who} final` : `removes ${who} for good`;
   return isOut(before) ? `reopens the removal of ${who}` : `locks ${who} out at once`;

@@ -127,7 +127,8 @@ export class Voice {
     const person = this.dossier.person(key);
     const profile = this.dossier.people.value.people.find((it) => it.person.key === key);
     if (!profile) return `${this.is(person)} not in this dossier`;
-    const { standing, is_trustee } = profile;
+    const { standing, may_lapse, is_trustee } = profile;
+    if (may_lapse) return `${this.is(person)} out by a removal that holds ${UNLESS_IT_LAPSES}`;
     if (standing === "final") return `${this.is(person)} removed for good`;
     if (standing === "announced")
       return `${this.is(person)} sent nothing new, but only word of the removal has come`;
@@ -136,6 +137,9 @@ export class Voice {
     return `${this.is(person)} ${asNoun(standing)}${is_trustee ? " and a trustee" : ""}`;
   }
 }
+
+/** What a final removal leaves open, until the trustees have confirmed it. */
+export const UNLESS_IT_LAPSES = "unless a senior removes its author unawares";
 
 export function isOut(
   standing?: Standing | null,

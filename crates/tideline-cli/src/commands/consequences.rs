@@ -123,7 +123,7 @@ pub fn identify(
     lines
 }
 
-fn change(Change { person, is_you, before, after }: &Change) -> String {
+fn change(Change { person, is_you, before, after, .. }: &Change) -> String {
     let who = if *is_you { "You".into() } else { person.plain() };
     let verb = if before == after { "stay" } else { "be" };
     match after {

@@ -88,6 +88,9 @@ pub struct Change {
     pub before: Option<Standing>,
     /// Their standing afterwards.
     pub after: Option<Standing>,
+    /// In a preview, whether that is a final removal which lapses if a senior removes its author unawares.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_lapse: bool,
 }
 
 /// Some of one person's edits.
@@ -147,9 +150,13 @@ impl Consequences {
         let (view, after, me) = (plan.before.now(), plan.after.now(), plan.me());
         let (preview, with_quorum) = plan.previews()?;
         let subjects = plan.subjects();
-        let at_once = Effects::of(&view, me, &subjects, &preview);
+        let mut at_once = Effects::of(&view, me, &subjects, &preview);
         let after_votes = with_quorum.as_ref().map(|it| Effects::of(&view, me, &subjects, it));
         let after_votes = after_votes.and_then(|effects| effects.beyond(&at_once));
+        let may_lapse = super::finality::may_lapse(&after);
+        for change in &mut at_once.people {
+            change.may_lapse = change.person.key.parse().is_ok_and(&may_lapse);
+        }
         let charter = plan.charter().map(|charter| Charter::of(&after, charter));
 
         let revocations = plan.entries().filter(|&entry| after.ledger().is_revocation(entry));
@@ -186,6 +193,7 @@ impl Change {
             is_you: who == me,
             before: Standing::of(view.permissions(), me, who),
             after: Standing::of(after, me, who),
+            may_lapse: false,
         }
     }
 }
