@@ -70,8 +70,8 @@ layout, painting and CodeMirror. Skipping the parse for edits off screen made no
 ## Known limits
 
 - While the peer answers, an edit goes to the browser's disk only once it has waited 100 ms. If both crash within that time, it is lost.
-- An edit that crosses with one of the same person's in that document is sent back and tried again. It stays
-  [unsaved while that goes on](bugs/typing_is_outrun_by_a_program.md).
+- An edit that crosses with one of the same person's in that document is sent back and tried again. The third try
+  [is moved past it](bugs/typing_is_outrun_by_a_program.md).
 - If the home is put back from a backup under unsaved text, the text is [shown as unsaved](kept-typing.md).
 - Cursors come only from the peers that one is connected to. An admin who is not among them is known to have seen an
   edit only once they sign something after it, so in a large dossier edits look provisional for longer than they are.

@@ -206,7 +206,6 @@ for (const isHeard of [true, false])
   test(`typing that a program keeps outrunning is saved once, ${isHeard ? "and" : "though not"} confirmed`, async ({
     office,
   }) => {
-    test.fail(); // Known bug.
     const [ann] = await office.found("Log:\nPay 40");
     const page = await office.open(ann);
     await page.routeWebSocket(/\/live\//, (socket) => {
@@ -226,6 +225,45 @@ for (const isHeard of [true, false])
     await expect.poll(() => office.text(ann)).toMatch(/Pay 405$/);
     await expect(truth(page)).toHaveText(/^Saved/);
     expect(await office.text(ann)).toMatch(/^Log:\.+\nPay 405$/);
+  });
+
+for (const interruption of ["the line drops", "the peer is killed", "the page is reloaded"])
+  test(`so is what follows such typing, if ${interruption} before it is confirmed`, async ({
+    office,
+  }) => {
+    const [ann] = await office.found("Log:\nPay 40\nEnd:");
+    const page = await office.open(ann);
+    let [isSaved, isOver] = [false, false];
+    await page.routeWebSocket(/\/live\//, (socket) => {
+      if (isSaved && !isOver) return socket.close();
+      const peer = socket.connectToServer();
+      socket.onMessage(async (it) => {
+        if (it.includes('"edit"') && !isOver) await office.insert(ann, 4, ".");
+        peer.send(it);
+      });
+      peer.onMessage((it) => {
+        isSaved ||= it.includes('"type":"saved"');
+        if (isSaved && !isOver) void socket.close();
+        // The last try hears of nothing that it crossed with.
+        else if (it.includes('"type":"steps"') && !isOver) unheard.push(it);
+        else for (const message of [...unheard.splice(0), it]) socket.send(message);
+      });
+      const unheard: (string | Buffer)[] = [];
+    });
+    await page.reload();
+    await expect(truth(page)).toHaveText(/^Saved/);
+    await keys(page, "Control+Home", "ArrowDown", "End", "5");
+    await expect.poll(() => isSaved).toBe(true);
+    await keys(page, "6", "Control+End", "7");
+    await expect(truth(page)).toContainText("3 edits not saved, but kept");
+    await office.insert(ann, 0, "My ");
+    if (interruption === "the peer is killed") await ann.kill().then(() => ann.up());
+    if (interruption === "the page is reloaded") await page.reload();
+    isOver = true;
+    await expect.poll(() => office.text(ann)).toMatch(/^My Log:\.+\nPay 4056\nEnd:7$/);
+    await expect(truth(page)).toHaveText(/^Saved/);
+    expect(await shown(page)).toBe(await office.text(ann));
+    await expect(page.locator(".stranded")).toHaveCount(0);
   });
 
 test("typing that an older release kept under the name localhost is shown", async ({ office }) => {

@@ -69,7 +69,7 @@ export class Writer {
   /** Whether some edits have been sent on this connection, and not answered. */
   private isInFlight = false;
   /** Why the peer has been asked to open the document afresh, if it has. Nothing else is heard until then. */
-  private reopening?: "undercut" | "apart";
+  private reopening?: "undercut" | "cut out" | "apart";
   /** How many times the peer has been asked to open the document. */
   private greetings = 0;
   private hasEnded = false;
@@ -136,9 +136,9 @@ export class Writer {
     this.inbox = this.inbox.then(() => (this.hasEnded ? undefined : work())).catch(reportError);
   }
 
-  private greet(reopening?: "undercut") {
+  private greet(reopening?: "undercut" | "cut out") {
     [this.reopening, this.isLive] = [reopening, false];
-    this.isReturning ||= !reopening;
+    this.isReturning ||= reopening !== "undercut";
     this.greetings++;
     const kept = this.queue ? this.unconfirmed(this.queue) : this.outbox.read();
     // An edit that was never sent could be mistaken for one just like it from another window.
@@ -171,7 +171,7 @@ export class Writer {
       case "opened":
         return this.resume(reply);
       case "steps":
-        await this.makeWayFor(reply);
+        if (!(await this.makeWayFor(reply))) return this.greet("cut out");
         return this.isUndercutBy(reply) ? this.greet("undercut") : this.catchUp(reply);
       case "formats":
         return this.correct(reply.ranges, reply.formats);
@@ -265,8 +265,11 @@ export class Writer {
     this.line.send({ type: "apart", ...typed, replaces });
   }
 
-  /** Strands the typing that some news overturns, and lets an input method finish a word that it would disturb. */
-  private async makeWayFor({ steps, changes_verdicts, is_own }: News) {
+  /**
+   * Strands the typing that some news overturns, and lets an input method finish a word that it would disturb.
+   * Says whether it could, as it cannot while the peer may be saving a part of that typing.
+   */
+  private async makeWayFor({ steps, changes_verdicts, is_own }: News): Promise<boolean> {
     const queue = this.queue!;
     const theirs = () => compose(queue.confirmed, steps);
     // The typing may be the rest of a figure whose start has just been excluded, and nothing would mark it,
@@ -279,8 +282,11 @@ export class Writer {
     // Typing cannot be signed as made apart from its author's own later edits, so it would land at the cut's
     // edge. That is right for keys that only crossed with the cut, since the cursor goes there too.
     const hasWaited = this.isReturning || wasComposed;
-    if (hasWaited && is_own && !changes_verdicts && queue.length)
-      this.strandSome(theirs(), isCutOut);
+    if (!hasWaited || !is_own || changes_verdicts || !queue.length) return true;
+    const cut = theirs();
+    if (this.isInFlight && queue.passages.some((it) => isCutOut(it, cut))) return false;
+    this.strandSome(cut, isCutOut);
+    return true;
   }
 
   /** Says whether it had to wait. */

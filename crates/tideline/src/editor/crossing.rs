@@ -2,7 +2,7 @@
 //!
 //! An edit that none of those steps touched is moved along and saved, for the editor is sure to
 //! have moved it in the same way. Any other is sent back, so the two sides need agree on no rule for
-//! overlaps.
+//! overlaps. So is one that crossed with its own author's, unless it is [overtaking](super::overtaking).
 
 use std::{collections::VecDeque, ops::Range};
 
@@ -19,6 +19,8 @@ pub(super) struct Sent {
     version: Option<u32>,
     /// Each step with the version that its message followed. A message with no steps has an empty entry.
     steps: VecDeque<(u32, Option<Shift>)>,
+    /// The last version whose steps had an edit by the editor's own user.
+    own_version: u32,
 }
 
 #[derive(Clone, Copy)]
@@ -26,6 +28,25 @@ struct Shift {
     at: u32,
     delete: u32,
     insert: u32,
+}
+
+impl From<&Step> for Shift {
+    fn from(&Step { at, delete, ref insert }: &Step) -> Self {
+        Self { at, delete, insert: insert.chars().count() as u32 }
+    }
+}
+
+/// Moves successive edits of one text past some steps of it, up to the first edit that those touch. If
+/// none is touched, the steps are left as they are after the edits.
+pub(super) fn exchange(edits: &[Vec<Step>], theirs: &mut [Step]) -> Vec<Vec<Step>> {
+    let carry = |steps: &Vec<Step>| {
+        let mut steps = steps.clone();
+        for step in theirs.iter_mut() {
+            step.at = Shift::from(&*step).cross(&mut steps, &mut Spans::default(), true)?.at;
+        }
+        Some(steps)
+    };
+    edits.iter().map_while(carry).collect()
 }
 
 impl Sent {
@@ -44,15 +65,23 @@ impl Sent {
 
     pub fn add(&mut self, steps: &[Step], version: u32) {
         let Some(base) = self.version.replace(version) else { return };
-        self.steps.extend(steps.iter().map(|&Step { at, delete, ref insert }| {
-            (base, Some(Shift { at, delete, insert: insert.chars().count() as u32 }))
-        }));
+        self.steps.extend(steps.iter().map(|step| (base, Some(step.into()))));
         self.steps.extend(steps.is_empty().then_some((base, None)));
         while let Some(&(oldest, _)) =
             self.steps.front().filter(|_| self.steps.len() > REMEMBERED_STEPS)
         {
             self.steps.drain(..self.steps.partition_point(|&(base, _)| base == oldest));
         }
+    }
+
+    /// Notes that the last steps had an edit by the editor's own user.
+    pub fn note_own(&mut self) {
+        self.own_version = self.version.unwrap_or(0);
+    }
+
+    /// Whether any steps since version `base` had.
+    pub fn has_own_since(&self, base: u32) -> bool {
+        base < self.own_version
     }
 
     /// Successive edits of version `base` as edits of the last, up to the first that something has
@@ -63,9 +92,11 @@ impl Sent {
         edits: impl IntoIterator<Item = (Vec<Step>, Spans)>,
     ) -> Vec<(Vec<Step>, Spans)> {
         let Some(mut shifts) = self.since(base).map(Vec::from_iter) else { return Vec::new() };
+        // The editor may put its user's other typing on either side of its own.
+        let wins_ties = !self.has_own_since(base);
         let carry = |(mut steps, mut formats): (Vec<Step>, Spans)| {
             for shift in &mut shifts {
-                *shift = shift.cross(&mut steps, &mut formats)?;
+                *shift = shift.cross(&mut steps, &mut formats, wins_ties)?;
             }
             Some((steps, formats))
         };
@@ -86,12 +117,13 @@ impl Sent {
 
 impl Shift {
     /// Moves an edit past this, unless they touch, and returns this as it is after that edit.
-    fn cross(self, edit: &mut [Step], formats: &mut Spans) -> Option<Self> {
+    fn cross(self, edit: &mut [Step], formats: &mut Spans, wins_ties: bool) -> Option<Self> {
         let mut after_ours = self;
         for ours in edit {
             // Of two insertions at one place, the editor puts its own first. But how lines are signed
             // depends on what follows them, and after a crash they are looked for as the editor had them.
-            let is_tie = ours.at == self.at
+            let is_tie = wins_ties
+                && ours.at == self.at
                 && (ours.delete, self.delete) == (0, 0)
                 && !ours.insert.contains('\n');
             let is_before = ours.at.checked_add(ours.delete)? < self.at;

@@ -22,6 +22,7 @@ mod news;
 mod outdated_copies;
 mod overtaken_rows;
 mod overtaken_sentences;
+mod overtaking;
 mod own_work;
 mod presence;
 mod protocol;

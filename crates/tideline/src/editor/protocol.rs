@@ -8,7 +8,8 @@
 //!    the peer [finds in the graph](super::resume) how many of them were saved. If the browser's
 //!    disk could not note that they were sent, [the peer has](super::outdated_copies).
 //! 4. So that it can, an edit is moved only past other people's edits: never past a change of
-//!    permissions, nor past what the same person typed in another window.
+//!    permissions, nor past what the same person typed in another window, unless that has
+//!    [outrun it again and again](super::overtaking).
 //! 5. Formatting travels with the edit that it belongs to, and both are saved or neither. The peer
 //!    [corrects](super::formats) the editor's formatting before it says anything more about the text.
 //! 6. Typing that is not saved yet is never moved past an exclusion in its own sentence, nor put on a

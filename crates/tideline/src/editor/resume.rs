@@ -142,7 +142,7 @@ fn take_edit(strokes: &mut &[Stroke], text: &str, mut to_delete: usize) -> Optio
 }
 
 /// A text after the steps of one edit.
-fn applied(text: &str, steps: &[Step]) -> String {
+pub(super) fn applied(text: &str, steps: &[Step]) -> String {
     let (mut letters, mut result, mut done) = (text.chars(), String::new(), 0);
     for step in steps {
         result.extend(letters.by_ref().take(step.at.saturating_sub(done) as usize));

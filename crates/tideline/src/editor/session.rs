@@ -28,6 +28,7 @@ use super::{
     outdated_copies::{OutdatedCopies, Saved},
     overtaken_rows,
     overtaken_sentences::{Interruptions, Overtaken},
+    overtaking::{self, Fate, Overtaking, Overtook},
     presence::Company,
     protocol::{Moment, Reply, Request, Step, Typed, steps_between},
     queue_history::{QueueHistory, next_seq},
@@ -93,6 +94,8 @@ pub(super) struct Session {
     events: Receiver<Event>,
     news: News,
     sent: Sent,
+    /// How many messages of edits in a row have been sent back.
+    vain_tries: u32,
     /// The earlier text that the editor was given on opening, for as long as it may be edited.
     departure: Option<Departure>,
     /// There is none until the editor has been sent the text.
@@ -130,6 +133,7 @@ impl Session {
             events: desk.open.watch(),
             news: News::after(desk.dossier()),
             sent: Sent::default(),
+            vain_tries: 0,
             departure: None,
             told: None,
             window: None,
@@ -226,17 +230,20 @@ impl Session {
         let changes_verdicts = news.changes_verdicts(dossier);
         let is_own = resume::has_typed(dossier, own, news.since);
         self.departure.iter_mut().for_each(|it| it.is_overtaken |= changes_verdicts || is_own);
-        if changes_verdicts || news.may_change_permissions() || is_own {
+        if changes_verdicts || news.may_change_permissions() {
             let version = self.start_afresh(dossier);
             return Some(Reply::Steps { version, steps, changes_verdicts, is_own });
         }
         // New formats make a version too, so that an edit can say whether it was made in sight of them.
         let is_reformatted = !self.sent.is_last(dossier.graph().end().0)
             && self.told.as_mut().is_some_and(|told| told.may_be_wrong(dossier));
-        if steps.is_empty() && !is_reformatted {
+        if steps.is_empty() && !is_reformatted && !is_own {
             return None;
         }
         self.sent.add(&steps, dossier.graph().end().0);
+        if is_own {
+            self.sent.note_own();
+        }
         self.has_new_text = true;
         Some(Reply::Steps { version: Moment::now(dossier), steps, changes_verdicts, is_own })
     }
@@ -265,10 +272,24 @@ impl Session {
         let locate = |it: &Moment| {
             it.locate(graph, self.set_aside).or_else(|| it.locate_without(dossier, &self.manifest))
         };
-        let (saved, then) = match (self.fate.take(), from.as_ref().and_then(locate)) {
+        let (fate, since) = (self.fate.take(), from.as_ref().and_then(locate));
+        let overtaking = since.filter(|_| fate.is_none()).and_then(|since| {
+            let queue = (&self.records, self.queue.as_str());
+            overtaking::fate(dossier, queue, (self.me, root), since, &unconfirmed)
+        });
+        let (mut own_text, mut own_steps) = (None, Vec::new());
+        let (saved, then) = match (fate, since, overtaking) {
+            (.., Some(Fate::InDoubt)) => (None, None),
+            (_, Some(since), Some(Fate::Saved(Overtook { saved, text, steps, version }))) => {
+                let mut own = resume::own_ops(dossier, self.me, since);
+                let unseen = own.find(|&op| !version.contains(graph, op));
+                self.interruptions.from = Some(unseen.unwrap_or(graph.end()));
+                (own_text, own_steps) = (Some(text), steps);
+                (Some(saved), Some(dossier.at(version)))
+            }
             // A home that was put back from a backup may have the record and lack the edits.
-            (Some(saved), since) => (since.and(saved), None),
-            (None, Some(since)) if since < graph.end() => {
+            (Some(saved), since, _) => (since.and(saved), None),
+            (None, Some(since), _) if since < graph.end() => {
                 let queues = QueueHistory::load(&self.records);
                 let may_be_ours = |op| queues.may_be_from(&self.queue, graph, op);
                 let (saved, version) =
@@ -296,7 +317,7 @@ impl Session {
                     (Some(saved), Some(dossier.at(version)))
                 }
             }
-            (None, present) => (present.map(|_| 0), None),
+            (None, present, _) => (present.map(|_| 0), None),
         };
         self.known_since = self.interruptions.from.unwrap_or(Op(0));
         self.has_ended_stretch = false;
@@ -304,14 +325,16 @@ impl Session {
         let changes_verdicts = then.as_ref().is_some_and(|then| verdicts_differ(dossier, then));
         let (told, formats) = Told::everything(dossier, root);
         self.told = Some(told);
+        let is_own =
+            own_text.is_some() || self.departure.as_ref().is_some_and(|it| it.is_overtaken);
         Reply::Opened {
-            text: then.unwrap_or_else(|| dossier.now()).text(root),
+            text: own_text.unwrap_or_else(|| then.unwrap_or_else(|| dossier.now()).text(root)),
             saved,
             version: self.start_afresh(dossier),
-            steps: steps.unwrap_or_default(),
+            steps: [own_steps, steps.unwrap_or_default()].concat(),
             formats,
             changes_verdicts,
-            is_own: self.departure.as_ref().is_some_and(|it| it.is_overtaken),
+            is_own,
         }
     }
 
@@ -334,9 +357,22 @@ impl Session {
         self.departure = None;
         let (edits, typed_on): (Vec<_>, Vec<_>) =
             edits.map(|it| ((it.steps, it.formats.into()), it.typed_on.unwrap_or(base))).unzip();
-        let carried = self.sent.carry_edits(base, edits).into_iter().zip(typed_on);
+        let (carried, overtakes) =
+            (self.sent.carry_edits(base, edits), self.sent.has_own_since(base));
+        if carried.is_empty() || overtakes && self.vain_tries < overtaking::TRIES {
+            self.vain_tries = self.vain_tries.saturating_add(1);
+            return Some(Reply::Stale);
+        }
+        self.vain_tries = 0;
+        if overtakes {
+            let (queue, seq) = (self.queue.clone(), next_seq(desk.dossier().graph(), self.me));
+            let overtaking = Overtaking { queue, seq, edits: carried.len() };
+            if let Err(problem) = overtaking.record(&self.records) {
+                return Some(Reply::Refused { problem });
+            }
+        }
         let mut answer = Reply::Stale;
-        for (index, ((steps, formats), typed_on)) in carried.enumerate() {
+        for (index, ((steps, formats), typed_on)) in carried.into_iter().zip(typed_on).enumerate() {
             match self.save(desk, &steps, formats, typed_on) {
                 Ok(version) => answer = Reply::Saved { version, count: index + 1 },
                 Err(problem) if index == 0 => return Some(Reply::Refused { problem }),
