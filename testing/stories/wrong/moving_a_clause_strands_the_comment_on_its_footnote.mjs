@@ -2,9 +2,7 @@
 // Alt+Up takes a clause past another, and the editor puts their footnotes in order. If the moved note is as short as "At 12.", a comment on its words then says "The text is gone", though they show.
 // Promise: 52 (comments follow moved text).
 // Right result: the comment still quotes its words.
-// Cause: web/src/editor/footnotes.ts `orderingOf` deletes and retypes the note in the same edit as the clause. The peer must guess that this is a move, and does so only for a longer note; the threshold was not traced.
-// Fails with: The deposit is held in trust
-// Known issue: Moved clauses
+// Cause: web/src/editor/footnotes.ts `orderingOf` deletes and retypes the note in the same edit as the clause. The note is pasted with no newline of its own, and the peer took so few letters for keystrokes.
 import { desk, sleep, verdict, FAULT } from "../lib/desk.mjs";
 import { open } from "../lib/papers.mjs";
 verdict(await desk(async (it) => {

@@ -10,7 +10,7 @@ use std::{
 };
 
 use crate::{
-    Author, Char, Dossier, Edit, Move, Op, Refusal,
+    Anchor, Author, Char, Dossier, Edit, Move, Op, Refusal, Side,
     dossier::merge::collision::{Trail, homes::Homes},
     graph::{Effect, Piece},
     limits,
@@ -58,7 +58,15 @@ impl Author<'_> {
             (limits::MOVE_SEARCH_CHARS + clipped, Vec::new(), Vec::new());
         let mut copied = Copies::new();
         for piece in Vec::from_iter(recent).into_iter().rev() {
-            let chars = dossier.clipped_lines_chars(&piece);
+            let chars = match piece.effect() {
+                // A line that takes the place of another brings no newline, and may be short.
+                Effect::Pasted { anchor, chars }
+                    if piece.first() >= first && self.begins_line(anchor) =>
+                {
+                    chars.len()
+                }
+                _ => dossier.clipped_lines_chars(&piece),
+            };
             match (piece.effect(), room.checked_sub(chars).filter(|_| chars > 0)) {
                 (Effect::Edit(Edit::MovedLines(moved)), _) => {
                     _ = copied.insert(moved.copy.start, moved.copy.end)
@@ -98,6 +106,16 @@ impl Author<'_> {
         let mut steps = SEARCHED_CHARS;
         let cut = Vec::from_iter(cuts.map_while(|it| self.lines_cut_by(it, &mut steps)).flatten());
         if cut.is_empty() { Vec::new() } else { self.matches(&cut, &pasted, copied, first) }
+    }
+
+    fn begins_line(&self, Anchor { char, side, .. }: Anchor) -> bool {
+        let dossier = self.dossier();
+        match side {
+            Side::After => dossier.letter(char) == '\n',
+            Side::Before => {
+                self.is_placed(char) && dossier.letter(dossier.text.previous(char)) == '\n'
+            }
+        }
     }
 
     /// The longest runs of lines that were both cut and pasted. No character that is `copied` is a copy again.
