@@ -60,13 +60,16 @@ impl Extent {
         let (me, lacks, open) = (desk.me(), desk.open.lacks(), &desk.open);
         let (is_damaged, is_complete, has_lost) =
             (open.damage().is_some(), open.is_complete(), open.given_up() > 0);
+        let is_barred = open.bars(me);
         move |dossier| {
             let (lacks, permissions) = (lacks(dossier), dossier.permissions());
             if is_damaged {
                 Self::Damaged
             } else if !is_complete || lacks.awaited.contains(&Lack::RestOfFirstCopy) {
                 Self::Half
-            } else if permissions.roster.role(me).is_none() && permissions.ledger.names(me) {
+            } else if is_barred
+                || permissions.roster.role(me).is_none() && permissions.ledger.names(me)
+            {
                 Self::Stopped
             } else if !lacks.awaited.is_empty() {
                 Self::Behind
