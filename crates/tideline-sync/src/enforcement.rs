@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tideline_core::{
-    Key, Notice,
+    Action, Key, Notice, Role, VerifiedPack,
     codec::{Put, Reader},
     rule::{Removal, Standing},
 };
@@ -96,6 +96,32 @@ impl<D: Disk> Replica<D> {
             self.review_access(now);
         }
         are_genuine
+    }
+
+    /// Takes the removals in a member's pack for which the disk has no room as notices. A short pack has
+    /// no preface for what it brings, and its sender may leave before the lane has told that.
+    pub(crate) fn overhear_pack(&mut self, pack: &VerifiedPack, now: Millis) {
+        let known = self.dossier.graph().ledger().len();
+        if pack.size_bytes() as u64 > limits::OWN_REMOVALS_SIZE
+            || pack.permission_ids().next().is_none()
+        {
+            return;
+        }
+        let Ok(batch) = self.dossier.stage(pack) else { return };
+        let (graph, ledger) = (batch.graph(), batch.graph().ledger());
+        // A demotion is a revocation and then a grant.
+        let is_urgent = |&entry: &_| match ledger.get(entry).action {
+            Action::Create(_) | Action::Grant { role: Role::Admin, .. } => false,
+            Action::Grant { who, .. } => !ledger.revocations_of(who).is_empty(),
+            _ => true,
+        };
+        let new = || ledger.entries().skip(known);
+        let urgent = ledger.heads(new().filter(is_urgent));
+        let is_needed =
+            |&entry: &_| urgent.iter().any(|&it| it == entry || ledger.in_past(entry, it));
+        let notices = new().filter(is_needed).filter_map(|it| Notice::of(graph, it)).collect();
+        drop(batch);
+        self.overhear_notices(notices, now);
     }
 
     /// Takes notices that came on no stream, from someone unknown, unless a signature is bad. Like a

@@ -377,6 +377,9 @@ impl<D: Disk> Replica<D> {
         if let Some(session) = session.filter(|it| it.timing_of_pack(epoch) == Timing::InPhase) {
             session.decline(spare, why);
         }
+        if matches!(why, Decline::Disk | Decline::Space(_)) && self.access(peer) == Access::Member {
+            self.overhear_pack(pack, now);
+        }
         Ok(Handled::NoNews)
     }
 

@@ -6,7 +6,7 @@ use tideline_sim::{
     disk::Health,
     laptop::{Home, Laptop},
 };
-use tideline_sync::{Decline, Obstacle, Outcome};
+use tideline_sync::{Decline, Message, Obstacle, Opening, Outcome};
 
 use crate::office::{Office, key};
 
@@ -410,5 +410,32 @@ fn nor_is_a_readmission_believed_that_had_fallen_by_a_removal_which_is_lost() ->
     office.sync("dee", "ann")?;
     assert!(office.peer("ann").dossier().roster().role(key("dee")).is_some());
     assert_eq!(office.text("dee"), "");
+    Ok(())
+}
+
+#[test]
+fn a_removal_in_a_pack_for_which_there_is_no_room_cuts_its_subject_off() -> Result<()> {
+    for demotes in [false, true] {
+        let mut office = Office::of_editors(&["bob", "mal"])?;
+        let mut known = office.peer("ann").dossier().graph().whole();
+        office.remove("ann", "mal")?;
+        if demotes {
+            office.grant("ann", "mal", Role::Reader)?;
+        }
+        office.grant("ann", "bob", Role::Admin)?;
+        office.peer("bob").replica.disk().set_health(Health::Full);
+        office.dial_by_hand("ann", "bob", Opening::Accepted)?;
+        let anns = office.copy("ann");
+        for bytes in anns.graph().packs(&mut known, &anns.graph().whole())? {
+            office.say("ann", "bob", &Message::Pack { epoch: 0, spare: None, bytes })?;
+        }
+        let roster = office.peer("bob").dossier().permissions().roster;
+        assert_eq!(roster.role(key("mal")), demotes.then_some(Role::Reader));
+        assert_eq!(roster.role(key("bob")), Some(Role::Editor));
+
+        office.peer("bob").replica.disk().set_health(Health::Sound);
+        office.connect("ann", "bob")?;
+        assert!(office.converge(&["ann", "bob"], 2000)?.is_some());
+    }
     Ok(())
 }
