@@ -1,11 +1,9 @@
 """Cat fetches 25 MB from Ann, who sends 2 Mbit/s. Ben comes online with 1.2 Mbit/s, is given a trial, and keeps the fetch, which takes over half as long again.
 With CONTROL=1 his line has 0.5 Mbit/s, and the fetch goes back.
 
-Promises: THREAT_MODEL.md (others are tried for ten seconds each, and one who is twice as quick takes over).
+Promises: THREAT_MODEL.md (others are tried for ten seconds each, and the quickest keeps the fetch).
 Right result: the fetch goes back to Ann after the trial.
-Cause: node exhibits/paces.rs `quicker` gives the margin of two to whoever is on trial, and not to the holder before them.
-Fails with: stays with the slower
-Known issue: Networks
+Cause: node exhibits/paces.rs `quicker` gave the margin of two to whoever is on trial, and not to the holder before them.
 """
 from wires import *
 from office import *
