@@ -1,4 +1,4 @@
-# A copy that the removed person mends serves her at once, without hearing its hub (open)
+# A copy that the removed person mends serves her at once, without hearing its hub
 
 **Found by** an independent test of sync, hubs and disk damage.
 
@@ -6,8 +6,11 @@
 calls and mends it. In that same session it sends her the notes. The hub takes 0.8 s to answer, which is within its time.
 It holds if nothing is spoilt.
 
-**Cause.** In `tideline-node/src/mail/gate.rs`, `clear` lets half a copy through since it sends nothing, and that clearance outlasts its completion.
+**Cause.** In `tideline-node/src/mail/gate.rs`, `clear` let half a copy through since it sends nothing, and that clearance outlasted its completion.
 
-**Fix.** Open.
+**Fix.** A clearance says whether it was given to half a copy. A session that has only that one sends nothing from the moment at which the copy is
+complete, until the gate has been passed again. The half cannot wait for its hubs beforehand, since their listing may be in the part that it lacks.
 
-**Test.** The story `access/copy_mended_by_the_removed_serves_her_at_once`, which is expected to fail.
+**Cost.** A direct `join` ends only when the dossier's hubs have been heard: a few round trips, or 1.5 s if one is dead.
+
+**Test.** The story `access/copy_mended_by_the_removed_serves_her_at_once`.

@@ -48,7 +48,7 @@ pub(crate) struct Shared {
     pub partners_changed: Notify,
     /// Says that the mailboxes which are to be visited may have changed.
     pub routes_changed: Notify,
-    /// Says that a hub may have ruled out a removal, or that one has been enforced.
+    /// Says that a hub may have ruled out a removal, that one has been enforced, or that a first copy is complete.
     pub mail_heard: Arc<Notify>,
     /// Wakes the dials that began on an earlier network.
     pub network_changed: Notify,
@@ -492,6 +492,9 @@ impl Peer {
                 .is_some_and(|old| summary.members.iter().any(|&it| !old.is_member(it)))
             {
                 mail.note_new_member(summary.id);
+            }
+            if summary.complete && known.as_ref().is_none_or(|old| !old.complete) {
+                self.0.mail_heard.notify_waiters();
             }
             if let Some(old) = known {
                 summary.introduction.clearing.succeed(&old.introduction.clearing);

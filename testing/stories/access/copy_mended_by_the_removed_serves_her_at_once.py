@@ -6,10 +6,7 @@ With CONTROL=1 nothing is spoilt.
 
 Promises: 118 (hubs are asked for removals before anyone is served), 89.
 Right result: he hears the hub first, and Dee gets nothing new.
-Cause: node mail/gate.rs, `clear` lets half a copy through since it sends nothing, and that clearance outlasts its completion.
-
-Fails with: Dee reads
-Known issue: Removals at a hub
+Cause: node mail/gate.rs, `clear` let half a copy through since it sends nothing, and that clearance outlasted its completion.
 """
 from office import *
 import signal, threading

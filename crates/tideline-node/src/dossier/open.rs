@@ -95,7 +95,7 @@ pub struct OpenDossier {
     pub(crate) peer: Peer,
     pub(crate) replica: Replica<LogDisk>,
     pub(crate) send_queues: BTreeMap<Key, SendQueues>,
-    pub(super) sender: Sender,
+    pub(crate) sender: Sender,
     pub(crate) events: broadcast::Sender<Event>,
     /// How many operations the saved snapshot holds.
     snapshot_covers: u32,

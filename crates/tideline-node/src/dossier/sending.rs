@@ -3,7 +3,7 @@
 //! *background*, and is served one pack at a time, when nobody else needs the thread.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     time::{Duration, Instant},
 };
 
@@ -18,6 +18,8 @@ use crate::{OpenDossier, limits};
 pub(crate) struct Sender {
     /// Whose frame, which brought nothing new, has been handled since sessions were last polled.
     pub just_heard: Option<Key>,
+    /// Whose sessions began while the copy was a half. Once it is complete, they wait for its hubs to be heard.
+    pub cleared_for_half_copy: BTreeSet<Key>,
     transfers: BTreeMap<Key, Transfer>,
     /// When a background transfer that has been passed over is to be looked at again.
     review_at: Option<Instant>,
@@ -70,6 +72,7 @@ impl OpenDossier {
     /// on only while the thread `is_free`.
     pub(super) fn send(&mut self, is_free: impl Fn() -> bool, is_user_waiting: impl Fn() -> bool) {
         self.sender.transfers.retain(|peer, _| self.send_queues.contains_key(peer));
+        self.sender.cleared_for_half_copy.retain(|peer| self.send_queues.contains_key(peer));
         loop {
             self.fill_lanes();
             if self.sender.gives_way(is_user_waiting()) {
@@ -99,7 +102,11 @@ impl OpenDossier {
 
     fn peers_with_room(&self) -> Vec<Key> {
         let with_room = self.send_queues.iter().filter(|(_, queues)| queues.main.has_room());
-        with_room.map(|(&peer, _)| peer).collect()
+        with_room.map(|(&peer, _)| peer).filter(|&peer| self.is_cleared(peer)).collect()
+    }
+
+    fn is_cleared(&self, peer: Key) -> bool {
+        !self.is_complete() || !self.sender.cleared_for_half_copy.contains(&peer)
     }
 
     /// Whether a member has only just begun a short catch-up. Each of its several steps would
@@ -116,6 +123,7 @@ impl OpenDossier {
     fn fill_lanes(&mut self) {
         for (&peer, queues) in &self.send_queues {
             while queues.lane.has_room()
+                && self.is_cleared(peer)
                 && let Some(message) = self.replica.poll_lane(peer, self.peer.now())
             {
                 queues.lane.send(message);

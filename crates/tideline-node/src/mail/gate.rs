@@ -23,7 +23,12 @@ use crate::{OpenDossier, Peer, limits, network::send_queues::SendQueues, peer::S
 
 /// Proof that a dossier's hubs have been heard on this network, or have had their time to answer.
 #[derive(Clone, Copy)]
-pub(crate) struct Clearance(OpId);
+pub(crate) struct Clearance {
+    dossier: OpId,
+    /// Half a first copy has no work to send, may not know its hubs, and must not be kept from the
+    /// other half. So it is cleared without them, but only for as long as it stays a half.
+    is_for_half_copy: bool,
+}
 
 impl Clearance {
     /// Begins a session with `remote`, in place of any other, whose frames go to `queues`.
@@ -35,22 +40,44 @@ impl Clearance {
         opening: Opening,
         round_trip: Millis,
     ) {
-        debug_assert_eq!(self.0, open.dossier().id());
+        self.apply_to_session(open, remote);
         if let Some(replaced) = open.send_queues.insert(remote, queues) {
             replaced.close();
         }
         open.replica.attach(remote, opening, round_trip, open.peer.now());
     }
 
+    /// Has the session with `remote` send under this clearance from now on.
+    pub fn apply_to_session(self, open: &mut OpenDossier, remote: Key) {
+        debug_assert_eq!(self.dossier, open.dossier().id());
+        match self.is_for_half_copy {
+            true => open.sender.cleared_for_half_copy.insert(remote),
+            false => open.sender.cleared_for_half_copy.remove(&remote),
+        };
+    }
+
+    /// Waits for the clearance that must follow this one when the copy is complete, if one must.
+    pub async fn successor(self, peer: &Peer) -> Option<Self> {
+        self.is_for_half_copy.then_some(())?;
+        loop {
+            let completion = peer.0.mail_heard.notified();
+            match peer.clear(self.dossier).await? {
+                Self { is_for_half_copy: true, .. } => completion.await,
+                whole => return Some(whole),
+            }
+        }
+    }
+
     /// What to tell someone who is dialling, ahead of any session.
     pub fn preview(self, open: &OpenDossier, caller: Key) -> Option<Preview> {
-        debug_assert_eq!(self.0, open.dossier().id());
-        open.replica.preview_for(caller)
+        debug_assert_eq!(self.dossier, open.dossier().id());
+        open.replica.preview_for(caller).filter(|_| !self.is_for_half_copy)
     }
 
     /// Whether `remote` may be told of the dossier's exhibits, or sent one, at this moment.
     pub fn lets_exhibits_reach(self, peer: &Peer, remote: Key) -> bool {
-        peer.state().summary(self.0).is_some_and(|it| !it.is_withholding && it.is_member(remote))
+        let summary = peer.state().summary(self.dossier).filter(|_| !self.is_for_half_copy);
+        summary.is_some_and(|it| !it.is_withholding && it.is_member(remote))
     }
 }
 
@@ -84,15 +111,14 @@ impl Peer {
         if self.state().summary(id).is_none() {
             self.with(id, |_| ()).await.ok()?;
         }
-        // Half a first copy sends nothing, and must not be kept from the other half.
         while self.state().summary(id)?.complete {
             let news = self.0.mail_heard.notified();
             if !self.holds_peers_back(endpoint, id) {
-                break;
+                return Some(Clearance { dossier: id, is_for_half_copy: false });
             }
             _ = timeout(limits::MAIL_REVIEW, news).await;
         }
-        Some(Clearance(id))
+        Some(Clearance { dossier: id, is_for_half_copy: true })
     }
 
     /// Waits until no removal that was left before `since` can be waiting at any of these hubs that

@@ -295,12 +295,18 @@ impl Task {
                 worker.post(|_| {});
             }
         };
+        let peer = self.peer.clone();
+        let clearing = async {
+            if let Some(whole) = clearance.successor(&peer).await {
+                worker.post(move |open| whole.apply_to_session(open, remote));
+            }
+        };
         let relaying_lane = lane.relay(self.relay(Route::Lane, &worker));
         tokio::select! {
             ending = relaying_lane => ending,
             ending = self.relay_frames(&worker, unhandled) => ending,
             () = worker.clone().stopped() => None,
-            (never, _) = async { tokio::join!(refilling, previewing) } => never,
+            (never, ..) = async { tokio::join!(refilling, previewing, clearing) } => never,
         }
     }
 
