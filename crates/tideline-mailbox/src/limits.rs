@@ -60,9 +60,9 @@ pub(crate) const RESERVED_BYTES: u64 = QUOTA_BYTES / 2;
 pub const RESERVED_FROM_FIRST_COPIES_BYTES: u64 = QUOTA_BYTES / 8;
 /// Word to a former member is short, and goes on after those have stopped.
 pub(crate) const RESERVED_FROM_WORD_BYTES: u64 = QUOTA_BYTES / 16;
-/// Excluded work that a colleague has lost stops sooner than any of these, so that it crowds out no repair.
+/// Excluded work that is long, or that a colleague has lost, stops sooner than any of these, so that it crowds out no repair.
 pub(crate) const RESERVED_FROM_LOST_WORK_BYTES: u64 = QUOTA_BYTES / 4 * 3;
-/// The most, by size, that is posted of what nobody may need, such as someone else's excluded work.
+/// The most, by size, of what nobody may need, such as someone else's excluded work, that is posted with what is needed.
 pub(crate) const OPTIONAL_SIZE: u64 = MIB as u64;
 /// How many of the latest people to be removed are told so, though they have never used the mailbox.
 pub(crate) const LATEST_REMOVED: usize = 8;

@@ -229,6 +229,33 @@ impl<'a, D: Disk> Post<'a, D> {
         if self.parcels.is_empty() && !self.has_deferred {
             self.add_lost_work(mailbox, room_bytes);
         }
+        if self.parcels.is_empty() && !self.has_deferred {
+            self.add_long_excluded_work(room_bytes);
+        }
+    }
+
+    /// Adds others' excluded work that was too long to go with the rest. Beyond what stays loaded,
+    /// colleagues would set it aside, and their reports would then ask for it again and again.
+    fn add_long_excluded_work(&mut self, room_bytes: u64) {
+        let least = common(self.covered.values().map(|it| &it.operations));
+        let has_room = !self.is_paused && room_bytes > limits::RESERVED_FROM_LOST_WORK_BYTES;
+        let Some(mut have) = least.filter(|it| has_room && it.covers(self.replica.essentials()))
+        else {
+            return;
+        };
+        for tips in tips_beyond(self.graph(), &have).into_values() {
+            let mut want = have.clone();
+            self.graph().add_provable_history(&mut want, tips);
+            let lacking = self.graph().pieces_between(&have, &want);
+            if have.covers(&want) || !fits(lacking, tideline_sync::limits::LOADED_EXCLUDED_BYTES) {
+                continue;
+            }
+            self.has_deferred = !self.is_volunteer;
+            if self.has_deferred || self.is_full() {
+                return;
+            }
+            self.add_packs(&mut have, &want, &self.removals.clone(), false);
+        }
     }
 
     /// Adds the excluded work that members say they have [lost](lost_work), each for that member alone.
@@ -329,11 +356,7 @@ impl<'a, D: Disk> Post<'a, D> {
             }
         }
 
-        let mut spare = BTreeMap::<Key, Vec<Op>>::new();
-        for (_, branch) in graph.branches().filter(|(id, it)| have.end(*id) < it.seqs.end) {
-            spare.entry(branch.author).or_default().push(branch.tip());
-        }
-        for (author, tips) in spare {
+        for (author, tips) in tips_beyond(graph, &have) {
             if self.is_full() {
                 return;
             }
@@ -549,6 +572,15 @@ impl<'a, D: Disk> Post<'a, D> {
 
 fn has_bare_edits(word: &Message) -> bool {
     word.bare().iter().any(Bare::has_edits)
+}
+
+/// Each author's tips that are not in `have`.
+fn tips_beyond(graph: &Graph, have: &Cut) -> BTreeMap<Key, Vec<Op>> {
+    let mut tips = BTreeMap::<Key, Vec<Op>>::new();
+    for (_, branch) in graph.branches().filter(|(id, it)| have.end(*id) < it.seqs.end) {
+        tips.entry(branch.author).or_default().push(branch.tip());
+    }
+    tips
 }
 
 /// The one of some cuts that is in the middle by size, if there are any.

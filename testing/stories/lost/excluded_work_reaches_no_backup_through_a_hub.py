@@ -6,10 +6,7 @@ With CONTROL=1 the report has 300 kB.
 
 Promises: 19 (excluded work is kept), 23, 27.
 Right result: the report reaches the archive, or its backup does not pass for whole.
-Cause: mailbox posting.rs, `add_packs_beyond` leaves out another's excluded work beyond `OPTIONAL_SIZE`, and nothing counts that as lacking.
-
-Fails with: passes for whole
-Known issue: Restoring excluded work
+Cause: mailbox posting.rs, `add_packs_beyond` left out another's excluded work beyond `OPTIONAL_SIZE`, and nothing counted that as lacking.
 """
 from office import *
 from disks import meet

@@ -142,3 +142,18 @@ fn a_chain_of_a_shunned_posters_parcels_is_fetched_again_as_far_as_it_is_needed(
     ensure!(!office.holds("cy", &unneeded), "Cy has taken what nobody needs");
     Ok(())
 }
+
+#[test]
+fn long_excluded_work_is_passed_on_once() -> Result<()> {
+    let mut office = Office::of_editors(&["ben", "cy", "dee"])?;
+    office.write("dee", &noise(2_000_000))?;
+    let report = office.essentials("dee");
+    office.remove("ann", "dee")?;
+    office.hand_over("dee", "ann")?;
+    office.visits(&["ann", "ben"])?;
+    ensure!(office.holds("ben", &report), "Ben lacks the excluded work");
+    let last = office.hub.last_serial();
+    office.visits(&["ann", "ben"])?;
+    assert_eq!(office.hub.last_serial(), last, "it is posted again");
+    Ok(())
+}
