@@ -116,12 +116,6 @@ stories: build
 known-bug-crowd: build
 	testing/stories/run stops/crowd_jams_its_hubs_line; test $$? = 1
 
-.PHONY: known-bug-upload
-known-bug-upload: build
-	for try in $$(seq 50); do \
-		testing/stories/run access/removal_waits_behind_another_dossiers_upload || exit $$(($$? != 1)); \
-	done; exit 1
-
 known-bug-floods: build
 	testing/stories/run stops/floods_delay_agreement_on_a_removal; test $$? = 1
 

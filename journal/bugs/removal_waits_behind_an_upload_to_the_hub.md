@@ -12,4 +12,4 @@
 
 **Test.** The story of this name. `removal_waits_behind_another_dossiers_upload` has two dossiers.
 
-**Still open.** `access/removal_waits_behind_another_dossiers_upload` failed one run of ten after the fix, with ten stories at once on four cores. The cause is not known. CI can expect neither outcome, so it does not play that story.
+That one still failed now and then, for [another cause](removal_is_starved_by_another_dossiers_upload.md).

@@ -264,6 +264,12 @@ pub const MAIL_ROUND: Duration = Duration::from_millis(100);
 pub const MAIL_STRAGGLER_PATIENCE: Duration = Duration::from_secs(5);
 /// A long request is given this long to finish before it makes way for a change of permissions.
 pub const MAIL_OVERTAKING_DELAY: Duration = Duration::from_millis(500);
+/// If a request on the way to posting that change is unanswered for this long, other dossiers' are dropped too.
+pub const MAIL_CLAIM_DELAY: Duration = Duration::from_millis(1500);
+/// They begin again once no such request has been waiting for this long,
+pub const MAIL_CLAIM_KEPT: Duration = Duration::from_millis(500);
+/// or this long after the change, since a hub may never take it.
+pub const MAIL_CLAIM_LONGEST: Duration = Duration::from_secs(10);
 /// A hub whose port accepts no connection is plainly down once four packets of a dial have gone unanswered.
 pub const MAIL_DOWN_HUB_PATIENCE: Duration = Duration::from_millis(2500);
 /// How often those who wait look whether a hub has turned out to be down, or their patience has run out.

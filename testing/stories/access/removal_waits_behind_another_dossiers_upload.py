@@ -4,12 +4,8 @@ With CONTROL=1 there is no import.
 
 Promise: 114 (removals overtake large imports).
 Right result: the removal is at the hub within ten seconds.
-Cause: all of a laptop's dossiers took turns on one connection to the hub.
+Cause: all of a laptop's dossiers took turns on one connection to the hub. On a second, the removal lost its packets at a queue that the upload kept full.
 Needs: root, unshare, nsenter, ip, nft
-
-Fails with: it was not at the hub
-Known issue: Removals at a hub
-Played by: `make known-bug-upload`, since only about one run in ten fails, on a busy machine.
 """
 from collections.abc import Iterator
 from wires import *

@@ -14,7 +14,7 @@ use tokio::{
     time::timeout,
 };
 
-use super::route::Route;
+use super::{claim::Claim, route::Route};
 use crate::limits;
 
 /// Why a visit to a mailbox failed.
@@ -44,6 +44,7 @@ pub(super) struct Client {
     express: Mutex<Option<Connection>>,
     /// Held by the one request among those that nobody [waits for](Route::ask) whose turn is next.
     pub unhurried: Mutex<()>,
+    pub claim: Claim,
     /// When the latest dial that succeeded began, and the alarms that the hub answered it with.
     greeting: watch::Sender<Option<(Instant, Option<Alarms>)>>,
     /// Told when alarms have come.
@@ -82,8 +83,8 @@ impl SignsOfLife {
 
 impl Client {
     pub fn new(heard: Arc<Notify>) -> Self {
-        let (express, unhurried, greeting, motion, signs) = Default::default();
-        Self { idle: Mutex::default(), express, unhurried, greeting, heard, motion, signs }
+        let (express, unhurried, claim, greeting, motion, signs) = Default::default();
+        Self { idle: Mutex::default(), express, unhurried, claim, greeting, heard, motion, signs }
     }
 
     /// Whether the hub has sent anything from `since` on, and since it was last dialled.

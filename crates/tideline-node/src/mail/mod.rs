@@ -1,6 +1,7 @@
 //! Visiting the mailboxes of a dossier's hubs. `tideline-mailbox` decides what is said, and this
 //! decides when, and carries it.
 
+mod claim;
 mod client;
 mod gate;
 mod hearing;

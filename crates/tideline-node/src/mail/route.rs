@@ -175,7 +175,15 @@ impl Route {
             turn = self.client.unhurried.lock() => Some(turn),
         };
         let pressure = async { _ = progress.wait_for(is_pressing).await };
-        self.client.ask_or_overtake(endpoint, &self.hub, request, pressure).await
+        let claiming = async {
+            let pressed = self.progress.subscribe().wait_for(is_pressing).await.ok()?.pressed?;
+            self.client.claim.press(pressed.into()).await;
+            None
+        };
+        tokio::select! {
+            reply = self.client.ask_or_overtake(endpoint, &self.hub, request, pressure) => reply,
+            Some(never) = claiming => never,
+        }
     }
 
     /// Asks for a visit at once.

@@ -256,7 +256,8 @@ impl Trip<'_> {
     }
 
     /// Makes a request that was chosen at this time. A fetch or a post of work can take minutes, so it
-    /// is dropped, and gives `None`, if the user changes permissions meanwhile.
+    /// is dropped, and gives `None`, if the user changes permissions meanwhile, or such a change in another
+    /// dossier [claims the line](super::claim).
     async fn ask_unless_overtaken(
         &self,
         request: &Request,
@@ -267,8 +268,12 @@ impl Trip<'_> {
             _ = progress.subscribe().wait_for(|it| is_long && it.pressed > Some(chosen_at)).await;
             sleep(limits::MAIL_OVERTAKING_DELAY).await;
         };
+        let asking = async {
+            let reply = self.route.ask(self.endpoint, request);
+            if is_long { self.route.client.claim.give_way(reply).await } else { Some(reply.await) }
+        };
         tokio::select! {
-            reply = self.route.ask(self.endpoint, request) => reply.map(Some),
+            reply = asking => reply.transpose(),
             () = overtaken => Ok(None),
         }
     }
