@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use tideline_core::{
-    Key, Malformed,
+    Key, Malformed, Role,
     codec::{Put, Reader},
     graph::Name,
 };
@@ -59,10 +59,12 @@ impl OpenDossier {
     pub(super) fn note_catching_up(&mut self, peer: Key) {
         let mut names = self.replica.unreceived(peer);
         names.retain(|name| self.is_missing(name));
-        let mut noted = self.awaited.underway.get(&peer).into_iter().flatten();
-        let is_noted = noted.any(|name| self.is_missing(name));
-        if is_noted == names.is_empty() && self.has_log() {
-            self.awaited.underway.insert(peer, names);
+        // Finding an operation may take its id, so what has come is not sought again.
+        let mut noted = self.awaited.underway.remove(&peer).unwrap_or_default();
+        while noted.pop_if(|name| !self.is_missing(name)).is_some() {}
+        let is_outdated = noted.is_empty() != names.is_empty() && self.has_log();
+        self.awaited.underway.insert(peer, if is_outdated { names } else { noted });
+        if is_outdated {
             self.save_awaited();
         }
     }
@@ -133,7 +135,13 @@ impl OpenDossier {
     }
 
     fn is_missing(&self, name: &Name) -> bool {
-        self.dossier().graph().longest_log_like(name) <= name.seq
-            && !self.replica.manifest().reaches(name)
+        self.dossier().graph().locate(name).is_none() && !self.is_set_aside(name)
+    }
+
+    /// Of work that is set aside, only the tips are known. What lies short of one is taken to be among it,
+    /// unless its author may edit, and so may have begun a new branch.
+    fn is_set_aside(&self, name: &Name) -> bool {
+        let roster = self.dossier().permissions().roster;
+        self.replica.manifest().reaches(name, |author| roster.role(author) >= Some(Role::Editor))
     }
 }

@@ -124,9 +124,11 @@ impl Manifest {
         graph.locate(name).is_none() && self.absent(graph).any(|it| it.is_in_log_of(name))
     }
 
-    /// Whether this work goes as far along an operation's log as that operation.
-    pub fn reaches(&self, name: &Name) -> bool {
-        self.parts.iter().any(|it| it.is_in_log_of(name) && it.tip.seq >= name.seq)
+    /// Whether this work goes as far along an operation's log as that operation. If its author
+    /// `may_have_forked`, the work must end in that very one.
+    pub fn reaches(&self, name: &Name, may_have_forked: impl Fn(Key) -> bool) -> bool {
+        let passes = |it: &Part| it.is_in_log_of(name) && it.tip.seq >= name.seq;
+        self.parts.iter().any(|it| it.tip == *name || passes(it) && !may_have_forked(it.author))
     }
 
     /// Forgets what `graph` lacks though all the packs have been added to it, since that is lost.
