@@ -4,6 +4,11 @@
 
 **How it shows.** Here that is another hub.
 
-**Cause.** net hubs/tunnel.rs, `dial` takes the first address that accepts, and every attempt begins with the same one, though its TLS has failed.
+**Cause.** net hubs/tunnel.rs, `dial` took the first address that accepts, and every attempt began with the same one, though its TLS had failed.
 
-**Open.** The story is `stops/stranger_at_a_hubs_first_address_hides_its_second`.
+**Fix.** A link remembers the addresses whose handshakes have failed on this network. They are tried last, the longest ago first, and a second after the one before.
+They are not left out, since the failure may have been the hub's own, and its other address silent.
+
+**Cost.** In that case the next attempt takes a second longer.
+
+**Test.** `each_address_has_its_turn_while_handshakes_fail`, and the story `stops/stranger_at_a_hubs_first_address_hides_its_second`.

@@ -197,6 +197,8 @@ pub(crate) fn hub_ping_patience_after_pause(round_trip: Duration) -> Duration {
 /// The time between the starts of the tries at each of a hub's addresses. All are tried twice at that
 /// pace, since the kernel repeats an unanswered try only after a second.
 pub(crate) const RELAY_ADDRESS_STAGGER: Duration = Duration::from_millis(250);
+/// The head start that the others have over an address whose handshakes have failed: more than a round trip of the field link.
+pub(crate) const RELAY_SUSPECT_STAGGER: Duration = Duration::from_secs(1);
 /// Further tries begin this far apart, while the earlier ones go on. The kernel's own pauses double.
 pub(crate) const RELAY_RETRY_STAGGER: Duration = Duration::from_millis(750);
 /// The longest frame that is read from a relay: its largest batch of packets, with room to spare.

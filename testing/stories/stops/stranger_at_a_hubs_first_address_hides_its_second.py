@@ -4,10 +4,8 @@ Here that is another hub. With CONTROL=1 nothing listens there, and the laptop c
 
 Promises: 40 (laptops find each other through routers), 120 (IPv6 works).
 Right result: the laptop connects to the relay.
-Cause: net hubs/tunnel.rs, `dial` takes the first address that accepts, and every attempt begins with the same one, though its TLS has failed.
+Cause: net hubs/tunnel.rs, `dial` took the first address that accepts, and every attempt began with the same one, though its TLS had failed.
 
-Fails with: has not reached the relay
-Known issue: Networks
 Needs: root, unshare, nsenter, ip, nft
 """
 from wires import *

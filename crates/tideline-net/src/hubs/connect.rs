@@ -12,7 +12,7 @@ use super::{
     Hub, StandIn,
     address::Kind,
     proxy, relay_protocol,
-    tunnel::{self, FirstHop, Segments},
+    tunnel::{self, FirstHop, Lessons},
 };
 use crate::{Cause, limits};
 
@@ -36,17 +36,17 @@ impl Hub {
     /// Connects as the holder of `secret`, with nothing but the relay's protocol on top. Peers leave
     /// this to their [`Endpoint`](crate::Endpoint); it is public for those who test or load a hub.
     pub async fn connect(&self, secret: &SecretKey) -> Result<RelayClient, Cause> {
-        self.enter(self.reach(Segments::Full).await?, secret).await
+        self.enter(self.reach(&Lessons::default()).await?, secret).await
     }
 
     /// The first half of connecting.
-    pub(super) async fn reach(&self, segments: Segments) -> Result<FirstHop, Cause> {
+    pub(super) async fn reach(&self, lessons: &Lessons) -> Result<FirstHop, Cause> {
         let sockets = match &self.0 {
             Kind::Tideline { sockets, .. } => &sockets[..],
             Kind::Relay(_) => &[],
         };
         let url = self.url()?;
-        let opening = FirstHop::open(&url, sockets, proxy::from_environment(&url)?, segments);
+        let opening = FirstHop::open(&url, sockets, proxy::from_environment(&url)?, lessons);
         timeout(limits::HUB_CONNECT_TIMEOUT, opening).await.map_err(io::Error::from)?
     }
 

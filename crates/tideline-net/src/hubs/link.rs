@@ -29,7 +29,7 @@ use super::{
     introducing::Introducing,
     screening::{Screen, could_be_quic},
     transport::{Arrival, HubId},
-    tunnel::{FirstHop, Segments},
+    tunnel::{FirstHop, Lessons, Segments},
 };
 use crate::{Cause, Change, Key, discovery::introduction::is_introduction, limits};
 
@@ -180,11 +180,11 @@ impl Link {
     }
 
     async fn stay_connected(self: Arc<Self>, mut outgoing: mpsc::Receiver<ClientToRelayMsg>) {
-        let (mut pause, mut segments) = (limits::HUB_RETRY_SHORTEST, Segments::Full);
+        let (mut pause, mut lessons) = (limits::HUB_RETRY_SHORTEST, Lessons::default());
         loop {
             let attempt = async {
                 let began = Instant::now();
-                let Err(error) = self.attempt(&mut segments, &mut outgoing).await;
+                let Err(error) = self.attempt(&mut lessons, &mut outgoing).await;
                 self.enter(HubState::Unreachable(root_cause(&*error)));
                 // The pause counts from the start, so a link that had lasted is made again at once.
                 // Peers that lost a hub together must not all come back together.
@@ -195,7 +195,7 @@ impl Link {
                 has_lasted = attempt => has_lasted,
                 () = self.has_moved.notified() => {
                     self.enter(HubState::Connecting);
-                    segments = Segments::Full;
+                    lessons = Lessons::default();
                     true
                 }
             };
@@ -207,26 +207,30 @@ impl Link {
     }
 
     /// Makes one connection and uses it until it fails. If it stalls, its path may be dropping large packets,
-    /// so the next has small `segments`. A hub that noticed the stall first has reset the connection.
+    /// so the next has small segments. A hub that noticed the stall first has reset the connection.
     async fn attempt(
         &self,
-        segments: &mut Segments,
+        lessons: &mut Lessons,
         outgoing: &mut mpsc::Receiver<ClientToRelayMsg>,
     ) -> Result<Infallible, Cause> {
-        let hop = self.reach(std::mem::replace(segments, Segments::Full)).await?;
+        let reached = self.reach(lessons).await;
+        lessons.segments = Segments::Full;
+        let hop = reached?;
         self.roll().round_trip = hop.round_trip;
-        let Err(error) = match self.hub.enter(hop, &self.secret).await {
+        let (address, entered) = (hop.address, self.hub.enter(hop, &self.secret).await);
+        lessons.note_handshakes(address, entered.is_err());
+        let Err(error) = match entered {
             Ok(client) => self.converse(client, outgoing).await,
             Err(error) => Err(error),
         };
         if causes(&*error).filter_map(|it| it.downcast_ref::<io::Error>()).any(is_stall) {
-            *segments = Segments::Small;
+            lessons.segments = Segments::Small;
         }
         Err(error)
     }
 
-    async fn reach(&self, segments: Segments) -> Result<FirstHop, Cause> {
-        let mut reaching = pin!(self.hub.reach(segments));
+    async fn reach(&self, lessons: &Lessons) -> Result<FirstHop, Cause> {
+        let mut reaching = pin!(self.hub.reach(lessons));
         let outcome = match timeout(limits::HUB_DOUBTED, &mut reaching).await {
             Ok(outcome) => outcome,
             Err(elapsed) => {

@@ -21,17 +21,41 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> Duplex for T {}
 pub(super) type Tunnel = Box<dyn Duplex>;
 
 /// How large the packets of a TCP connection are, in both directions.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) enum Segments {
+    #[default]
     Full,
     /// For a path that may drop large packets without a word, on which TCP would send them for ever.
     Small,
+}
+
+/// What earlier attempts on this network have taught.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Lessons {
+    pub segments: Segments,
+    /// The addresses that accepted a connection and then failed its handshakes, the latest last.
+    suspects: Vec<SocketAddr>,
+}
+
+impl Lessons {
+    /// Notes how the handshakes at an address went. Something other than the relay may be listening there.
+    pub fn note_handshakes(&mut self, address: SocketAddr, have_failed: bool) {
+        self.suspects.retain(|&it| it != address);
+        self.suspects.extend(have_failed.then_some(address));
+        self.suspects.drain(..self.suspects.len().saturating_sub(limits::HUB_SOCKETS));
+    }
+
+    /// `None` for an address that is not suspected, which sorts first.
+    fn suspicion(&self, address: SocketAddr) -> Option<usize> {
+        self.suspects.iter().position(|&it| it == address)
+    }
 }
 
 /// A TCP connection to a relay, or to the proxy that leads there.
 pub(super) struct FirstHop {
     stream: TcpStream,
     proxy: Option<Url>,
+    pub address: SocketAddr,
     /// How long it took to be accepted.
     pub round_trip: Duration,
 }
@@ -42,15 +66,15 @@ impl FirstHop {
         to: &Url,
         sockets: &[SocketAddr],
         proxy: Option<Url>,
-        segments: Segments,
+        lessons: &Lessons,
     ) -> Result<Self, Cause> {
         let addresses = match &proxy {
             None if !sockets.is_empty() => sockets.to_vec(),
             _ => lookup_host(host_and_port(proxy.as_ref().unwrap_or(to))?).await?.collect(),
         };
-        let (stream, round_trip) = dial(&addresses, segments).await?;
+        let (address, (stream, round_trip)) = dial(addresses, lessons).await?;
         stream.set_nodelay(true)?;
-        Ok(Self { stream, proxy, round_trip })
+        Ok(Self { stream, proxy, address, round_trip })
     }
 
     /// Whether it leads to the relay itself.
@@ -70,21 +94,26 @@ impl FirstHop {
 }
 
 /// Tries the addresses in turn, a moment apart, so that one which is silent does not hold up the rest.
-/// It fails once every one of them has refused.
+/// Those that are suspected come last, and later. It fails once every one of them has refused.
 async fn dial(
-    addresses: &[SocketAddr],
-    segments: Segments,
-) -> Result<(TcpStream, Duration), Cause> {
+    mut addresses: Vec<SocketAddr>,
+    lessons: &Lessons,
+) -> Result<(SocketAddr, (TcpStream, Duration)), Cause> {
     addresses.first().ok_or("its name has no address")?;
-    let (mut hopeful, mut tries) = (addresses.to_vec(), FuturesUnordered::new());
+    addresses.sort_by_key(|&it| lessons.suspicion(it));
+    let is_suspect = |&address: &SocketAddr| lessons.suspicion(address).is_some();
+    let (mut hopeful, mut tries) = (addresses.clone(), FuturesUnordered::new());
     let (mut begun, mut next_at) = (0, Instant::now());
     loop {
         if next_at <= Instant::now() {
             let address = addresses[begun % addresses.len()];
-            tries.push(async move { (address, connect(address, segments).await) });
+            tries.push(async move { (address, connect(address, lessons.segments).await) });
             begun += 1;
             next_at = Instant::now()
                 + match begun < 2 * addresses.len() {
+                    _ if addresses.get(begun).is_some_and(is_suspect) => {
+                        limits::RELAY_SUSPECT_STAGGER
+                    }
                     true => limits::RELAY_ADDRESS_STAGGER,
                     false => limits::RELAY_RETRY_STAGGER,
                 };
@@ -94,7 +123,7 @@ async fn dial(
             Some((address, outcome)) = tries.next() => {
                 hopeful.retain(|&it| it != address);
                 if outcome.is_ok() || hopeful.is_empty() {
-                    return Ok(outcome?);
+                    return Ok((address, outcome?));
                 }
                 if begun < addresses.len() {
                     next_at = Instant::now();
@@ -154,6 +183,19 @@ mod tests {
     use crate::Hub;
 
     #[tokio::test]
+    async fn each_address_has_its_turn_while_handshakes_fail() -> Result<(), Cause> {
+        let listeners = [(); 3].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+        let sockets = listeners.each_ref().map(|it| it.local_addr().unwrap());
+        let (to, mut lessons) = ("https://relay.invalid/".parse()?, Lessons::default());
+        for expected in sockets.repeat(2) {
+            let hop = FirstHop::open(&to, &sockets, None, &lessons).await?;
+            assert_eq!(hop.address, expected);
+            lessons.note_handshakes(hop.address, true);
+        }
+        Ok(())
+    }
+
+    #[tokio::test]
     async fn a_proxy_is_shown_its_password_and_asked_for_the_relay() -> Result<(), Cause> {
         let listener = TcpListener::bind("127.0.0.1:0").await?;
         let proxy = format!("http://ana:secret@{}", listener.local_addr()?).parse()?;
@@ -167,7 +209,7 @@ mod tests {
             Ok::<_, Cause>(request)
         };
         let open = async {
-            let hop = FirstHop::open(&to, &[], Some(proxy), Segments::Full).await?;
+            let hop = FirstHop::open(&to, &[], Some(proxy), &Lessons::default()).await?;
             hop.lead_to(&to, &std::sync::Arc::new(tls).into()).await
         };
         let (request, mut tunnel) = tokio::try_join!(serve, open)?;
