@@ -5,7 +5,13 @@ import type { RichText, Span } from "../src/format/formatting";
 import { paragraphsIn, saved, spell } from "./support/formatted";
 import { sheet, test } from "./support/office";
 
-const STYLES: Record<string, string> = { "@": "picture aa", "%": "picture bb", "#": "heading 1" };
+const STYLES: Record<string, string> = {
+  "@": "picture aa",
+  "%": "picture bb",
+  "#": "heading 1",
+  "^": "note a",
+  "=": "row",
+};
 
 /** Lines with a bar between them. One that begins with a sign of `STYLES` has that style. */
 function richOf(sketch: string): RichText {
@@ -31,6 +37,10 @@ const CASES: [name: string, before: string, keys: string, after: string][] = [
   ["Delete in an empty caption", "a|@|c", `${SECOND_LINE} Delete`, "a|@c"],
   ["Delete between two pictures", "a|@|%", `${SECOND_LINE} Delete x`, "a|@x|%"],
   ["Backspace below an empty caption", "a|@|c", `${SECOND_LINE} ArrowRight Backspace`, "a|@c"],
+  ["Backspace in a footnote below", "a|@|^c", "Control+End Home Backspace x", "a|@|^xc"],
+  ["Backspace in an empty footnote below", "a|@|^", "Control+End Backspace x", "a|@x"],
+  ["Delete above a footnote", "a|@|^c", `${SECOND_LINE} Delete x`, "a|@x|^c"],
+  ["Delete above a table", "a|@|=c\td", `${SECOND_LINE} Delete x`, "a|@x|=c\td"],
   ["deleting the clause above", "a|b|@", `${SECOND_LINE} ${SELECT_TWO} Delete`, "a|@"],
   [
     "undoing the deletion of the clause above",

@@ -10,6 +10,11 @@ function hasPicture(state: EditorState, line: Line): boolean {
   return styleOf(state, line).kind === "picture";
 }
 
+/** Whether a line is a footnote or a row, whose words must not become a caption. */
+function standsApart(state: EditorState, line: Line): boolean {
+  return line.length > 0 && ["note", "row"].includes(styleOf(state, line).kind);
+}
+
 /**
  * What a range does to a picture at whose caption it ends. Whole lines above a picture leave it out,
  * unless the whole document is selected.
@@ -34,6 +39,7 @@ export const keepingPictures = EditorState.transactionFilter.of((edit) => {
     const [line, last] = [state.doc.lineAt(from), state.doc.lineAt(to)];
     const joins = isKey && state.selection.main.empty && from === line.to && to > from;
     if (joins && hasPicture(state, last) && (line.length || hasPicture(state, line))) result = [];
+    else if (joins && hasPicture(state, line) && standsApart(state, last)) result = [];
     else if (joins && hasPicture(state, line)) keep(line, start - line.length);
     else if (pictureAtEnd(state, from, to) === "left") {
       // What was pasted may itself end in a picture with no caption.
