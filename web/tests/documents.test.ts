@@ -235,3 +235,31 @@ test("a comparison says who deleted, and tells that from an exclusion", async ({
     "Sadly. by Dee, excludedThe pier was solddeleted by Benlentwritten by Ben.",
   );
 });
+
+test("a comment's card follows its words, without a request for each key", async ({ office }) => {
+  const [ann] = await office.found("The rent is 400 a month.");
+  const [[{ id: document }], { operations }] = [
+    await office.ask(ann, "documents"),
+    await office.ask(ann, "status"),
+  ];
+  await office.ask(ann, "comments", {
+    comment: { document, operations, from: 4, to: 17, text: "Agreed?" },
+  });
+  const page = await office.open(ann);
+  const quote = page.locator("article.thread .quote");
+  await press(page, /^Comments/);
+  await expect(quote).toHaveText("rent is 400 a");
+  await office.insert(ann, 12, "1,");
+  await expect(quote).toHaveText("rent is 1,400 a");
+  let requests = 0;
+  page.on("request", (it) => (requests += Number(it.url().includes("/comments"))));
+  const started = performance.now();
+  await sheet(page).press("Control+Home");
+  for (let step = 0; step < 9; step++) await page.keyboard.press("ArrowRight");
+  await page.keyboard.type("for the whole house ", { delay: 30 });
+  await expect(quote).toHaveText("rent for the whole house is 1,400 a");
+  expect(requests).toBeLessThanOrEqual(2 + (performance.now() - started) / 500);
+  await page.keyboard.press("Control+a");
+  await page.keyboard.press("Delete");
+  await expect(quote).toHaveText("(The text is gone.)");
+});

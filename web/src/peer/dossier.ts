@@ -1,6 +1,6 @@
 // The dossier on screen, apart from its text: kept up to date as the peer tells of changes.
 
-import { batch, computed, signal } from "@preact/signals";
+import { batch, computed, effect, signal, untracked } from "@preact/signals";
 import { link, type Page, type Route } from "../route";
 import { dealTints, naturally } from "../words";
 import { coalesce, Line, Problem, request } from "./client";
@@ -32,6 +32,8 @@ import type {
 const STATUS_PAUSE_MS = 400;
 /** Finding what waits for review reads all the excluded work, so it is done less often. */
 const REVIEW_PAUSE_MS = 1000;
+/** Typing can change what any comment quotes, and they are all read together. */
+const QUOTES_PAUSE_MS = 500;
 
 /** A flood of documents or comments must not freeze the page. The peer shares these among authors. */
 const LISTED_AT_FIRST = 3000;
@@ -121,7 +123,12 @@ export class Dossier {
   private readonly byKey = computed(
     () => new Map(this.people.value.people.map(({ person }) => [person.key, person])),
   );
+  /** It changes whenever a comment's quotation may have. */
+  private readonly quotedAt = computed(
+    () => this.threads.value.length > 0 && this.status.value?.operations,
+  );
   private readings = 0;
+  private readonly threadReadings = { begun: 0, shown: 0 };
   private readonly line: Line<Full<"changes">>;
 
   constructor(
@@ -194,6 +201,21 @@ export class Dossier {
       this.documents.value = listed.sort(byName);
       this.deleted.value = deleted.sort(byName);
     });
+  }
+
+  /** Keeps the comments' quotations and places up with the text, until the returned function is called. */
+  followThreads(): () => void {
+    return effect(() => void (this.quotedAt.value && untracked(this.refreshThreads)));
+  }
+
+  /** A reading never takes the place of one that began later. */
+  private async readThreads() {
+    const reading = ++this.threadReadings.begun;
+    const threads = await this.get("comments", { limit: this.limit.peek() });
+    if (reading < this.threadReadings.shown) return;
+    this.threadReadings.shown = reading;
+    if (JSON.stringify(threads) !== JSON.stringify(this.threads.peek()))
+      this.threads.value = threads;
   }
 
   /** The version after so many operations had reached this computer. By default, the present one. */
@@ -277,6 +299,8 @@ export class Dossier {
 
   private readonly refreshReview = this.refreshing(() => this.readReview(), REVIEW_PAUSE_MS);
 
+  private readonly refreshThreads = this.refreshing(() => this.readThreads(), QUOTES_PAUSE_MS);
+
   private readonly refreshCatalogue = this.refreshing(async () => {
     // The people come first, so that no document is drawn before their colours are dealt.
     const [before, now] = [this.people.value, await this.get("people")];
@@ -285,7 +309,7 @@ export class Dossier {
     await this.readDocuments();
     // Changes of name are in the permission history.
     if (JSON.stringify(before) !== JSON.stringify(now)) this.refreshPermissions();
-    this.threads.value = await this.get("comments", { limit: this.limit.value });
+    await this.readThreads();
     this.versions.value = await this.get("versions", { limit: this.limit.value });
   });
 

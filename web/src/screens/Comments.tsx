@@ -13,6 +13,7 @@ import { MentionChoices, WithMentions } from "./Mentions";
 import type { Within } from "./Shell";
 
 export function Comments({ dossier, editor, document }: AtDesk & { document: string }) {
+  useEffect(() => dossier.followThreads(), [dossier]);
   const threads = dossier.threads.value
     .filter((thread) => thread.document === document)
     .sort((one, other) => one.at - other.at);

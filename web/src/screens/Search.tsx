@@ -40,6 +40,7 @@ export function Search({ dossier }: Within) {
   );
   const exhibits = useExhibitSearch(dossier, terms);
   const titles = dossier.everyDocument.value.filter(({ name }) => hasAll(name, terms));
+  useEffect(() => dossier.followThreads(), [dossier]);
   const remarks = dossier.threads.value.flatMap((thread) =>
     thread.remarks
       .filter(({ text }) => hasAll(text, terms))
