@@ -157,3 +157,32 @@ test("an exhibit that takes too long to read is passed over", async ({ office })
   await expect(page.getByText("slow.txt took more than 20 seconds to read")).toBeVisible();
   await ended;
 });
+
+test("a mail or a page is quoted with its striking and its raised figures", async ({ office }) => {
+  const [ann] = await office.found("Text.");
+  const terms =
+    "<p>Rent <s>400</s>900, deposit 500<sup>1</sup>, <b class=old>no </b>pets<i hidden> or deposit</i>.";
+  const html = `<html><title>Offer</title><style>.old { text-decoration: line-through }</style>${terms}`;
+  const mail = [
+    "From: clerk@example.org\r\nContent-Type: multipart/alternative; boundary=b\r\n",
+    "--b\r\nContent-Type: text/plain\r\n\r\nRent 400900, deposit 5001,\r\n*no *pets.\r\n\r\nA deposit is due.",
+    `--b\r\nContent-Type: text/html\r\n\r\n${html}\r\n--b--\r\n`,
+  ];
+  const files = {
+    "mail.eml": mail.join("\r\n"),
+    "page.html": html,
+    "ruled.html": "<html><style>p > b { text-decoration: line-through }</style><p><b>Void</b>",
+  };
+  for (const [name, text] of Object.entries(files))
+    await office.ask(ann, `attach?name=${name}`, new Blob([text]));
+  const page = await office.open(ann);
+  await visit(page, "Search");
+  await page.getByRole("searchbox").fill("deposit");
+  const both = [
+    /Rent 4\u03360\u03360\u0336900, deposit 500¹, n\u0336o\u0336 pets\.$/,
+    /\[hidden\] or deposit$/,
+  ];
+  await expect(hits(page)).toHaveText([/^mail.*is due/, ...both, ...both]);
+  await page.getByText(/: 1 exhibit/).click();
+  await expect(page.getByText("ruled.html has styles that may strike out words")).toBeVisible();
+});

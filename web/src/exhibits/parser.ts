@@ -1,9 +1,10 @@
 // The worker that finds the words in a Word file, an e-mail or a text. A colleague's file can take any
 // time to parse, so that is done here, where the page can end it.
 
-import { Parser } from "htmlparser2";
 import PostalMime, { decodeWords } from "postal-mime";
 import { DAMAGED, MISREAD, withinLimits } from "./limits";
+import { readPage } from "./page-text";
+import { paragraphsOf, STROKE } from "./quoting";
 import { readWord } from "./word-text";
 
 const MOST_ATTACHMENTS = 100;
@@ -14,11 +15,12 @@ const USUAL_FIELD =
 const NEXT_MESSAGE = /(?<=\n)(?=From \S+ .*\d\d:\d\d.*\r?\n[\w-]+:)/;
 /** A reply has these before every line that it quotes, where they would part a phrase. */
 const REPEATED_QUOTING = /(?<=^>.*[^>\s] *\r?\n)(> ?)+/gm;
+/** What the plain form of a message adds for line breaks, emphasis and quoting. */
+const LAYOUT = /[\s*_>^~]/g;
+const STRUCK_OR_SHIFTED = /[\u0336¹²³\u2070-\u208e]/;
 /** A saved page may have comments or a declaration before its first tag. */
 const PREAMBLE = /\s*(<!--.*?-->|<\?xml.*?>)/gsy;
 const PAGE = /^\s*<(!doctype html|html|head|body|meta|title|div|p|table|h1)[\s>]/i;
-const BLOCK =
-  /^(p|div|li|tr|h[\dr]|title|blockquote|d[dt]|pre|section|article|aside|nav|main|header|footer|address|(fig)?caption|summary|center)$/;
 
 export type Job = { word: Blob } | { mail: Blob } | { text: string };
 
@@ -41,11 +43,7 @@ async function parse(job: Job): Promise<Parsed> {
   if ("word" in job) return readWord(job.word);
   if ("mail" in job) return readMailbox(job.mail);
   const isPage = PAGE.test(job.text.replace(PREAMBLE, ""));
-  return { parts: paragraphsOf(isPage ? wordsOfPage(job.text) : job.text) };
-}
-
-function paragraphsOf(text: string): string[] {
-  return text.split(/\n[ \t\r]*\n/).filter((it) => it.trim());
+  return isPage ? readPage(job.text) : { parts: paragraphsOf(job.text) };
 }
 
 async function readMailbox(file: Blob): Promise<Parsed> {
@@ -63,11 +61,11 @@ async function readMailbox(file: Blob): Promise<Parsed> {
   return {
     parts,
     attachments,
-    gap: parts.some((it) => it.includes("\ufffd")) ? MISREAD : undefined,
+    gap: parts.some((it) => it.includes("\ufffd")) ? MISREAD : messages.find((it) => it.gap)?.gap,
   };
 }
 
-async function readMail(bytes: ArrayBuffer): Promise<{ parts: string[]; attachments: File[] }> {
+async function readMail(bytes: ArrayBuffer): Promise<Parsed & { attachments: File[] }> {
   const mail = await PostalMime.parse(bytes);
   const people = [mail.from, mail.to, mail.cc, mail.bcc]
     .flat()
@@ -83,35 +81,28 @@ async function readMail(bytes: ArrayBuffer): Promise<{ parts: string[]; attachme
         .decode(bytes)
         .split(/\n\r?\n/, 1)
         .map(decodeWords);
-  const parts = [...head, ...paragraphsOf(mail.text?.replace(REPEATED_QUOTING, "") ?? "")];
+  const page = readPage(mail.html ?? "");
+  const body = paragraphsOf(mail.text?.replace(REPEATED_QUOTING, "") ?? "");
+  const parts = [...head, ...withoutFlattened(body, page.parts)];
   // The two forms of a message need not say the same.
   const plain = new Set(parts.map(squeezed));
-  const others = paragraphsOf(wordsOfPage(mail.html ?? "")).filter(
-    (it) => !plain.has(squeezed(it)),
-  );
+  const others = page.parts.filter((it) => !plain.has(squeezed(it)));
   const attachments = mail.attachments.map(
     ({ content, filename }) => new File([content as BlobPart], filename ?? ""),
   );
-  return { parts: parts.concat(others), attachments };
+  return { parts: parts.concat(others), attachments, gap: page.gap };
+}
+
+/** Leaves out each plain paragraph that only repeats the page, without its striking or its raised figures. */
+function withoutFlattened(plain: string[], page: string[]): string[] {
+  const bare = (text: string) => text.replace(LAYOUT, "");
+  const flat = (text: string) => text.replaceAll(STROKE, "").normalize("NFKC");
+  const drawn = bare(page.join(""));
+  if (!STRUCK_OR_SHIFTED.test(drawn)) return plain;
+  const flattened = flat(drawn);
+  return plain.filter((it) => drawn.includes(bare(it)) || !flattened.includes(flat(bare(it))));
 }
 
 function squeezed(text: string): string {
   return text.replace(/\s+/g, " ").trim();
-}
-
-/** The page is only parsed: nothing in it is run or fetched. */
-function wordsOfPage(html: string): string {
-  let [words, guides, isCode, isGuide] = ["", "", false, false];
-  const mark = (name: string, isOpening: boolean) => {
-    if (["script", "style"].includes(name)) isCode = isOpening;
-    if (["rt", "rp"].includes(name)) isGuide = isOpening;
-    if (BLOCK.test(name)) words += "\n\n";
-    else if (/^(br|td|th|option|button)$/.test(name)) words += " ";
-  };
-  new Parser({
-    onopentag: (name) => mark(name, true),
-    onclosetag: (name) => mark(name, false),
-    ontext: (text) => void (isGuide ? (guides += text) : (words += isCode ? "" : text)),
-  }).end(html);
-  return `${words}\n\n${guides}`;
 }

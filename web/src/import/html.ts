@@ -4,7 +4,6 @@
 // only the few values that a document knows come out.
 
 import { Parser } from "htmlparser2";
-import { type Emphasis, ON } from "../format/formatting";
 import {
   exhibitAt,
   indented,
@@ -13,7 +12,6 @@ import {
   NOTE_SIGN,
   newNoteLabel,
   PLAIN,
-  safeAddress,
   type Style,
 } from "../format/styles";
 import { Builder, type Imported, type Values } from "./builder";
@@ -38,6 +36,7 @@ import { BLACK_ON_WHITE, isLegible, type Look, lookOf, mayCover } from "./html-l
 import { List } from "./html-lists";
 import { Sheet } from "./html-sheet";
 import { Grid } from "./html-tables";
+import { scriptOf, valuesOf } from "./html-values";
 import { TRACKED_CHANGES } from "./losses";
 import { inScript, type Script } from "./scripts";
 import { bulletLabel, inFont, isSymbolic, UNKNOWN_SYMBOL } from "./symbols";
@@ -45,8 +44,6 @@ import { bulletLabel, inFont, isSymbolic, UNKNOWN_SYMBOL } from "./symbols";
 const words = (list: string) => new Set(list.split(" "));
 const UNSEEN = words("head title script style template noscript xml datalist rp");
 const HIDING_CSS = /(^|;)(display:none|mso-hide:all)/;
-/** Word moves text up or down by its offset from the top. Less than this does not read as raised. */
-const SHIFT_POINTS = 2;
 /** What a reader of the page sees and a document cannot hold. */
 const FOREIGN = new Map([
   ["math", "an equation"],
@@ -61,13 +58,6 @@ const BLOCKS = words(
   "p div li ul ol dl dt dd h1 h2 h3 h4 h5 h6 blockquote pre table caption tr td th section article header footer aside nav main figure figcaption address hr center details summary form fieldset legend",
 );
 const BLOCK_CSS = /display:\s*(block|flex|grid|list-item|table)/;
-const EMPHASIS_TAGS: Record<Emphasis, string[]> = {
-  bold: ["b", "strong", "th"],
-  italic: ["i", "em", "cite"],
-  underline: ["u", "ins"],
-  strike: ["s", "strike", "del"],
-  code: ["code", "pre", "kbd", "tt"],
-};
 
 /** What an element passes on to those inside it. */
 interface Context {
@@ -378,32 +368,4 @@ class Reader {
 function coloursOf(tag: string, { color, bgcolor }: Attributes): string {
   const ink = tag === "font" && color ? `color:${color};` : "";
   return (ink + (bgcolor ? `background:${bgcolor};` : "")).toLowerCase();
-}
-
-function scriptOf(tag: string, css: string): Script | undefined {
-  const named = /vertical-align:\s*(sup|sub)/.exec(css)?.[1] ?? tag;
-  if (named === "sup" || named === "sub") return named;
-  const isMoved = tag === "span" && /position:\s*relative/.test(css);
-  const down = isMoved ? Number(/(-?[\d.]+)pt/.exec(declared("top", css) ?? "")?.[1]) : 0;
-  return down <= -SHIFT_POINTS ? "sup" : down >= SHIFT_POINTS ? "sub" : undefined;
-}
-
-function valuesOf(tag: string, attributes: Attributes, css: string, outer: Values): Values {
-  const values = { ...outer };
-  for (const [emphasis, tags] of Object.entries(EMPHASIS_TAGS))
-    if (tags.includes(tag)) values[emphasis as Emphasis] = ON;
-  const [weight, slant, lines] = ["font-weight", "font-style", "text-decoration(?:-line)?"].map(
-    (it) => declared(it, css),
-  );
-  if (weight) values.bold = /bold|[6-9]00/.test(weight) ? ON : "";
-  if (slant) values.italic = /italic|oblique/.test(slant) ? ON : "";
-  if (tag === "a") {
-    const address = attributes.href ?? "";
-    values.link = exhibitAt(address) ? address : safeAddress(address);
-  }
-  if (lines?.includes("underline") && !values.link) values.underline = ON;
-  // A style can take back the line of its own element, but a deletion stays one however it is drawn.
-  if (lines && tag !== "del" && !outer.strike) delete values.strike;
-  if (lines?.includes("line-through")) values.strike = ON;
-  return values;
 }
