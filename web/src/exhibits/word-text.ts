@@ -1,25 +1,33 @@
 // The words of a Word file. Unlike an import, this takes in headers, comments and what tracked changes
 // have deleted.
 
+import { choiceOf } from "../import/docx-fields";
 import { Part } from "../import/docx-package";
 import { type Look, scriptOf, Styles } from "../import/docx-styles";
 import { type Element, NOTHING, parseXml } from "../import/docx-xml";
-import { shiftedDigits } from "../import/scripts";
 import { inFont } from "../import/symbols";
 import type { Parsed } from "./parser";
+import { asHidden, quoted, STROKE } from "./quoting";
 
 /** What has words that are not read. */
 const EMBEDDED = ["a:blip", "v:imagedata", "w:object", "w:altChunk", "c:chart", "dgm:relIds"];
 const DELETED = ["w:del", "w:moveFrom"];
 const INSERTED = ["w:ins", "w:moveTo"];
-/** It strikes through the letter before it, and a search passes over it as over an accent. */
-const STROKE = "\u0336";
+/** A text box, a paragraph of a shape, and lettering such as a watermark. */
+const BOXES = ["w:txbxContent", "a:p", "v:textpath"];
+
+/** What is read after the paragraph that it is in. */
+interface Apart {
+  boxes: string[];
+  hidden: string;
+}
 
 interface Context {
   styles: Styles;
   /** The tracked changes that this reading leaves out. */
   without: string[];
   paragraph: Element;
+  apart: Apart;
   look?: Look;
   isDeleted?: boolean;
 }
@@ -40,7 +48,7 @@ export async function readWord(file: Blob): Promise<Parsed> {
   ];
   const styles = new Styles(main.related("styles").root);
   const readWithout = (without: string[]) => (element: Element) =>
-    wordsOf(element, { styles, without, paragraph: NOTHING });
+    passagesOf(element, { styles, without, paragraph: NOTHING });
   const paragraphs = roots.flatMap((root) => root.find("w:p"));
   const texts = [
     ...roots.map(readWithout(DELETED)),
@@ -70,7 +78,19 @@ function hasContent({ children }: Element): boolean {
 
 /** The guides to pronunciation that stand above a paragraph's letters. */
 function guidesOf(paragraph: Element): Element[] {
-  return paragraph.find("w:rt").flatMap(({ children }) => children);
+  return paragraph.find("w:rt");
+}
+
+/** An element's words, and then those that are tied to it and are no part of its sentences. */
+function passagesOf(element: Element, outer: Omit<Context, "apart">): string {
+  const apart: Apart = { boxes: [], hidden: "" };
+  const context = {
+    ...outer,
+    apart,
+    paragraph: element.name === "w:p" ? element : outer.paragraph,
+  };
+  const own = element.children.map((it) => wordsOf(it, context)).join("");
+  return [own, ...apart.boxes, ...asHidden(apart.hidden)].join("\n\n");
 }
 
 function wordsOf(element: Element, context: Context): string {
@@ -81,21 +101,28 @@ function wordsOf(element: Element, context: Context): string {
     const char = String.fromCharCode(parseInt(attributes["w:char"] ?? "", 16) || 0xf000);
     return drawn(inFont(char, attributes["w:font"]), context);
   }
+  if (name === "w:ffData") return drawn(choiceOf(element) ?? "", context);
   if (name === "w:rt" || context.without.includes(name)) return "";
-  if (["w:tab", "w:ptab", "w:br", "w:cr"].includes(name)) return " ";
-  if (name === "w:noBreakHyphen") return "-";
+  if (["w:tab", "w:ptab", "w:br", "w:cr"].includes(name)) return drawn(" ", context);
+  if (name === "w:noBreakHyphen") return drawn("-", context);
+  if (name === "w:p") return `${passagesOf(element, context)}\n\n`;
+  if (BOXES.includes(name)) {
+    context.apart.boxes.push(attributes.string ?? passagesOf(element, context));
+    return "";
+  }
   const inner = contextIn(element, context);
-  return children.map((it) => wordsOf(it, inner)).join("") + (name === "w:p" ? "\n\n" : "");
+  return children.map((it) => wordsOf(it, inner)).join("");
 }
 
 function contextIn(element: Element, outer: Context): Context {
-  if (element.name === "w:p") return { ...outer, paragraph: element };
   if (element.name === "w:r")
     return { ...outer, look: outer.styles.look(element.child("w:rPr"), outer) };
   return DELETED.includes(element.name) ? { ...outer, isDeleted: true } : outer;
 }
 
-function drawn(text: string, { look, isDeleted }: Context): string {
-  const shifted = shiftedDigits(text, look && scriptOf(look));
-  return isDeleted || look?.values.strike ? shifted.replace(/\S\p{M}*/gu, `$&${STROKE}`) : shifted;
+/** What a reader sees of some text. What is hidden is put apart. */
+function drawn(text: string, { look, isDeleted, apart }: Context): string {
+  const words = quoted(text, look && scriptOf(look), !!(isDeleted || look?.values.strike));
+  apart.hidden += look?.isHidden ? words : words.trim() ? "\n\n" : words;
+  return look?.isHidden ? "" : words;
 }

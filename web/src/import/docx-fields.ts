@@ -77,10 +77,8 @@ export class Fields {
   end(): string {
     const field = this.open.pop();
     if (!field || this.isInInstruction) return "";
-    const [box, choices] = [field.form.child("w:checkBox"), field.form.child("w:ddList")];
-    if (box) return (box.flag("w:checked") ?? box.flag("w:default")) ? "☒" : "☐";
-    const chosen = Number(choices?.value("w:result") ?? choices?.value("w:default") ?? 0);
-    if (choices) return choices.all("w:listEntry")[chosen]?.value() ?? "";
+    const choice = choiceOf(field.form);
+    if (choice !== undefined) return choice;
     const { name, subject, switches } = parse(field.instruction);
     const isOwed = NEVER_EMPTY.test(name) && field.begunAt === this.builder.progress;
     if ((field.hasResult && !isOwed) || SILENT.test(name)) return "";
@@ -95,6 +93,14 @@ export class Fields {
     if (this.isInInstruction) this.builder.omit("all the text after a damaged field");
     this.open.length = 0;
   }
+}
+
+/** What a form's field shows, if it is a box to tick or a list to choose from. */
+export function choiceOf(form: Element): string | undefined {
+  const [box, choices] = [form.child("w:checkBox"), form.child("w:ddList")];
+  if (box) return (box.flag("w:checked") ?? box.flag("w:default")) ? "☒" : "☐";
+  const chosen = Number(choices?.value("w:result") ?? choices?.value("w:default") ?? 0);
+  return choices && (choices.all("w:listEntry")[chosen]?.value() ?? "");
 }
 
 /** The address of a link to a place in some page or file. The builder is told if it cannot be kept. */
