@@ -147,3 +147,33 @@ test("a hidden character cannot make a figure read backwards", async ({ office }
   expect(await sheet(page).textContent()).not.toContain("\u202e");
   expect(String(await office.text(ann))).toContain("\u202e009");
 });
+
+test("an import tells of each file, though one among them is refused", async ({ office }) => {
+  const [ann] = await office.found("Text.");
+  await office.ask(ann, "filing", { make: { name: "M\u00fcller", text: "" } });
+  const page = await office.open(ann);
+  const files = {
+    "old.txt": "caf\u00e9",
+    [`${"n".repeat(2000)}.txt`]: "a",
+    "Mu\u0308ller.txt": "b",
+  };
+  await press(page, "Import");
+  await dialog(page)
+    .locator("input[type=file]")
+    .setInputFiles(
+      Object.entries(files).map(([name, text]) => ({
+        name,
+        mimeType: "text/plain",
+        buffer: Buffer.from(text, "latin1"),
+      })),
+    );
+  await dialog(page).getByRole("button", { name: "Import", exact: true }).click();
+  await expect(page.getByText(/n\.txt” could not be added\..*old\.txt/)).toBeVisible();
+  const listed: { name: string }[] = await office.ask(ann, "documents");
+  expect(listed.map(({ name }) => name.normalize()).sort()).toEqual([
+    "Harbour story",
+    "M\u00fcller",
+    "M\u00fcller (2)",
+    "old",
+  ]);
+});

@@ -39,15 +39,23 @@ export function importDocuments(dossier: Dossier) {
   let files: File[] = [];
   async function bringIn({ markdown }: Fields) {
     const texts = await readDocuments(dossier, files, !!markdown);
+    const taken = new Set(dossier.documents.value?.map(({ name }) => name.normalize()));
+    const [cautions, refusals]: string[][] = [[], []];
     let last: string | undefined;
-    for (const [index, { text, spans }] of texts.entries()) {
-      const [name, formats] = [
-        freeName(dossier, files[index].name),
-        toFormats(textOf(text), spans),
-      ];
-      last = await file(dossier, { make: { name, text, formats } });
+    // Those that are saved stay so whatever becomes of the others, and the user must hear of both.
+    for (const [index, { text, spans, cautions: own }] of texts.entries()) {
+      const [name, formats] = [freeName(taken, files[index].name), toFormats(textOf(text), spans)];
+      try {
+        last = (await dossier.post("filing", { make: { name, text, formats } })).op;
+        taken.add(name.normalize());
+        cautions.push(...own);
+      } catch (problem) {
+        refusals.push(`“${files[index].name}” could not be added. ${(problem as Error).message}`);
+      }
     }
-    dossier.notices.message.value = texts.flatMap(({ cautions }) => cautions).join(" ");
+    if (!last) throw new Error(refusals.join(" "));
+    dossier.notices.message.value = [...refusals, ...cautions].join(" ");
+    await dossier.readDocuments();
     show(dossier, last);
   }
   openDialog(
@@ -76,11 +84,11 @@ export function importDocuments(dossier: Dossier) {
   );
 }
 
-function freeName(dossier: Dossier, fileName: string): string {
-  const taken = new Set(dossier.documents.value?.map(({ name }) => name));
+/** To the peer, names are the same however their accents are composed. */
+function freeName(taken: Set<string>, fileName: string): string {
   const stem = fileName.replace(/(?<=.)\.(docx|md|markdown|txt)$/i, "");
   let name = stem;
-  for (let number = 2; taken.has(name); number++) name = `${stem} (${number})`;
+  for (let number = 2; taken.has(name.normalize()); number++) name = `${stem} (${number})`;
   return name;
 }
 
