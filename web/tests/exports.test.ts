@@ -3,6 +3,7 @@
 import { expect } from "@playwright/test";
 import { strFromU8, unzipSync } from "fflate";
 import mammoth from "mammoth";
+import type { Span } from "../src/format/formatting";
 import { fromHtml } from "../src/import/html";
 import { downloaded, press, test } from "./support/office";
 
@@ -46,4 +47,19 @@ test("a footnote whose reference was deleted is left out, and the user is told",
     await expect(page.getByText("the footnote “See section 25”")).toBeVisible();
     await press(page, "Dismiss");
   }
+});
+
+test("paper numbers a footnote of two paragraphs once", async ({ office }) => {
+  const spans: Span[] = [
+    { attribute: "note", from: 2, to: 3, value: "a" },
+    { attribute: "note", from: 4, to: 5, value: "b" },
+    { attribute: "paragraph", from: 5, to: 6, value: "note a" },
+    { attribute: "paragraph", from: 7, to: 8, value: "note a" },
+    { attribute: "paragraph", from: 9, to: 10, value: "note b" },
+  ];
+  const [ann] = await office.found({ text: "A†B†\nx\ny\nz", spans });
+  const page = await office.open(ann);
+  await page.evaluate(() => dispatchEvent(new Event("beforeprint")));
+  await expect(page.locator("#printed .footnote")).toHaveText(["x", "y", "z"]);
+  await expect(page.locator("#printed [data-label]")).toHaveText(["x", "z"]);
 });

@@ -18,7 +18,7 @@ export function toElements(
   paragraphs: Paragraph[],
   draw?: (exhibit: string) => ComponentChild,
 ): ComponentChild[] {
-  return blocksOf(paragraphs).map((block) => {
+  return blocksOf(paragraphs).map((block, index, blocks) => {
     const [{ style, number, runs }] = block;
     if ("depth" in style) return lists(block, 0);
     if (style.kind === "row") return table(block);
@@ -40,7 +40,12 @@ export function toElements(
         </p>
       );
     }
-    const note = style.kind === "note" && { "data-style": spellStyle(style), "data-label": number };
+    // Only the first paragraph of a footnote has its number.
+    const goesOn = index > 0 && spellStyle(blocks[index - 1][0].style) === spellStyle(style);
+    const note = style.kind === "note" && {
+      "data-style": spellStyle(style),
+      "data-label": goesOn ? undefined : number,
+    };
     return (
       <p dir="auto" class={note ? "footnote" : undefined} {...note}>
         {content}
