@@ -12,6 +12,8 @@ use tideline_store::{Durability, Records};
 use crate::{Problem, lookup, service::spell, timeline::Timeline};
 
 const RECORD: &str = "bookmarks";
+/// A member can make and delete any number of documents.
+const MOST_NEVER_SHOWN: usize = 4096;
 
 /// A version, by the names of its tips, which stay good when a log is rewritten or fetched again.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -24,6 +26,9 @@ pub(super) struct Bookmarks {
     latest: Bookmark,
     /// Earlier bookmarks, each with the ids of the documents that have been unread ever since.
     earlier: Vec<(Bookmark, BTreeSet<String>)>,
+    /// The documents that came and went with nothing said of them. One that comes back is all unread.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    never_shown: BTreeSet<String>,
 }
 
 impl Bookmark {
@@ -78,7 +83,17 @@ impl Bookmarks {
     /// be read only means that everything is unread again.
     pub fn load(records: &Records, timeline: &Timeline) -> Result<Self, Problem> {
         let bytes = records.get(RECORD).ok().flatten().unwrap_or_default();
-        let bookmarks: Self = serde_json::from_slice(&bytes).unwrap_or_default();
+        let mut bookmarks: Self = serde_json::from_slice(&bytes).unwrap_or_default();
+        let now = timeline.dossier.now();
+        let is_listed = |id: &String| {
+            let document = id.parse().ok().and_then(|id| now.document_with_id(id));
+            document.is_some_and(|it| now.lists(it.op))
+        };
+        let back;
+        (back, bookmarks.never_shown) = bookmarks.never_shown.into_iter().partition(is_listed);
+        if !BTreeSet::is_empty(&back) {
+            bookmarks.earlier.insert(0, (Bookmark::default(), back));
+        }
         for bookmark in bookmarks.all().filter(|it| it.tips().any(|tip| timeline.is_aside(&tip))) {
             timeline.require_all_that_counted(&bookmark.read(timeline.dossier.graph()))?;
         }
@@ -112,6 +127,13 @@ impl Bookmarks {
             earlier[self.index_of(&document)].1.insert(document);
         }
         earlier.retain(|(_, documents)| !documents.is_empty());
-        Self { latest, earlier }
+        Self { latest, earlier, never_shown: self.never_shown.clone() }
+    }
+
+    /// Notes some documents that are not listed, and that the reader never knew.
+    pub fn with_never_shown(mut self, documents: Vec<String>) -> Self {
+        let room = MOST_NEVER_SHOWN.saturating_sub(self.never_shown.len());
+        self.never_shown.extend(documents.into_iter().take(room));
+        self
     }
 }

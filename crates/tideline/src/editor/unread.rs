@@ -99,7 +99,7 @@ pub async fn unread(service: &Service, dossier: &str) -> Result<Viewed<Unread>, 
         let [exhibits, others] = unread_events::survey(dossier, me, &bookmarks, &now, &whole);
         Ok(Unread {
             version: timeline.position(u32::MAX)?.version,
-            documents: survey(dossier, me, &bookmarks, &now, &whole),
+            documents: survey(dossier, me, &bookmarks, &now, &whole).0,
             exhibits,
             others,
         })
@@ -142,27 +142,32 @@ pub async fn mark_read(
     let mark = move |timeline: &Timeline| {
         let (dossier, read) = (timeline.dossier, timeline.find(&version)?);
         let (bookmarks, now) = (Bookmarks::load(&records, timeline)?, timeline.view(read.clone()));
-        let unread = survey(dossier, me, &bookmarks, &now, &read).into_iter().map(|it| it.id);
+        let (unread, never_shown) = survey(dossier, me, &bookmarks, &now, &read);
+        let unread = unread.into_iter().map(|it| it.id);
         let events = unread_events::survey(dossier, me, &bookmarks, &now, &read);
         let lists = unread_events::LISTS.into_iter().zip(events).filter(|(_, it)| it.total > 0);
         let unread = unread.chain(lists.map(|(name, _)| name.to_owned()));
         let still_unread = unread.filter(|id| document.as_ref().is_some_and(|read| read != id));
-        bookmarks.advance(Bookmark::at(&now, &read), still_unread).save(&records)
+        bookmarks
+            .advance(Bookmark::at(&now, &read), still_unread)
+            .with_never_shown(never_shown)
+            .save(&records)
     };
     service.view_past(dossier, mark).await
 }
 
-/// The documents that are unread in a `version`, which `now` shows.
+/// The documents that are unread in a `version`, which `now` shows; and the ids of those that have come and
+/// gone, of which there is nothing to say.
 fn survey(
     dossier: &Dossier,
     me: Key,
     bookmarks: &Bookmarks,
     now: &View,
     version: &Cut,
-) -> Vec<UnreadDocument> {
-    let (graph, mut unread) = (dossier.graph(), Vec::new());
+) -> (Vec<UnreadDocument>, Vec<String>) {
+    let (graph, mut unread, mut never_shown) = (dossier.graph(), Vec::new(), Vec::new());
     if graph.end() == Op(0) {
-        return unread;
+        return (unread, never_shown);
     }
     let worked_on = LazyCell::new(|| documents_worked_on(dossier, me, now));
     for (index, bookmark) in bookmarks.all().enumerate() {
@@ -173,12 +178,19 @@ fn survey(
             let was_known = then.lists(made)
                 || is_recovered([&then, now], made)
                 || !then.holds(made) && worked_on.contains(&root);
-            let document = describe(dossier, me, [&then, now], root, was_known, activity);
-            unread.extend(document.filter(|it| bookmarks.index_of(&it.id) == index));
+            let id = graph.id(made).to_string();
+            if bookmarks.index_of(&id) != index {
+                continue;
+            }
+            if was_known || now.lists(made) {
+                unread.push(describe(dossier, me, [&then, now], root, was_known, activity));
+            } else if !then.holds(made) {
+                never_shown.push(id);
+            }
         }
     }
     unread.sort_by(|one, other| one.name.cmp(&other.name));
-    unread
+    (unread, never_shown)
 }
 
 /// Whether the document that `made` made was deleted `then`, and is listed `now`.
@@ -243,7 +255,6 @@ fn chars_touched(graph: &Graph, piece: &Piece) -> Vec<Char> {
     }
 }
 
-/// There is nothing to say of a document that the reader did not know, and that is not listed.
 fn describe(
     dossier: &Dossier,
     me: Key,
@@ -251,13 +262,10 @@ fn describe(
     root: Char,
     was_known: bool,
     activity: Activity,
-) -> Option<UnreadDocument> {
+) -> UnreadDocument {
     let graph = dossier.graph();
     let made = graph.origin(root).0;
     let [was_listed, is_listed] = [then, now].map(|view| view.lists(made));
-    if !was_known && !is_listed {
-        return None;
-    }
     let (name, former_name) = (now.document_name(root), then.document_name(root));
     let people = |keys: BTreeSet<Key>| keys.into_iter().map(|key| Person::of(now, key)).collect();
     let names = Vec::from_iter(dossier.roster().members().filter_map(|it| now.person_name(it.0)));
@@ -279,7 +287,7 @@ fn describe(
         at: dossier.position_of(first),
         mentions_you: !is_for_others,
     };
-    Some(UnreadDocument {
+    UnreadDocument {
         id: graph.id(made).to_string(),
         name: name.into(),
         is_new: !was_known,
@@ -291,5 +299,5 @@ fn describe(
         excluded: people(activity.excluded),
         unlisted_remarks: remarks.len().saturating_sub(LISTED_REMARKS),
         remarks: remarks.into_iter().take(LISTED_REMARKS).map(listed).collect(),
-    })
+    }
 }
