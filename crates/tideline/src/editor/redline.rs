@@ -44,9 +44,16 @@ pub(super) fn changes(old: &[char], new: &[char], differences: &[Difference]) ->
             budget.checked_sub(passage.old.len() + passage.new.len()).filter(|_| could_cancel);
         budget = left.unwrap_or(budget);
         // Spelling alone cannot tell which of two like words was edited, so it has to be shorter to win.
+        // Nor may it take words that went to another cell for cells that were added and removed around them.
+        let tabs = |changes: &[Change]| {
+            let letters = changes
+                .iter()
+                .flat_map(|it| old[it.old.clone()].iter().chain(&new[it.new.clone()]));
+            letters.filter(|&&it| it == '\t').count()
+        };
         let respelt = left
             .map(|_| passage.in_whole_words(&passage.respelt()))
-            .filter(|it| size(it) < size(&edited));
+            .filter(|it| size(it) < size(&edited) && tabs(it) <= tabs(&edited));
         changes.extend(respelt.unwrap_or(edited));
     }
     changes
@@ -190,6 +197,11 @@ mod tests {
             [["4", "5"]]
         );
         assert_eq!(redline("A 400400 fee, 12", "  ---+++      -+"), [["1", "2"]]);
+    }
+
+    #[test]
+    fn a_figure_that_goes_to_the_next_cell_is_a_change() {
+        assert_eq!(redline("Rent\t900\t900", "     --- +++"), [["900", ""], ["", "900"]]);
     }
 
     #[test]
