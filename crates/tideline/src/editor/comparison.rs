@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    ops::Range,
+    ops::{Range, RangeInclusive},
 };
 
 use serde::Serialize;
@@ -135,6 +135,7 @@ impl Comparison {
             self.push(after.context_after(end));
         }
         self.add_removed_pictures(&before, old, root);
+        self.add_moved_pictures([&before, &after], &changes, root);
         let replaced = |Change { old, new }: &Change| Replaced {
             at: old.start as u32,
             deleted: old.len() as u32,
@@ -175,6 +176,34 @@ impl Comparison {
         }
     }
 
+    /// Names each picture that both versions have in different places, at each of those.
+    fn add_moved_pictures(&mut self, sides: [&Side; 2], changes: &[Change], root: Char) {
+        let [old, new] = [sides[1].other, sides[0].other];
+        let [mut places, new_places] = [old, new].map(|view| {
+            let mut places = BTreeMap::<_, Vec<usize>>::new();
+            for (exhibit, at) in pictures_of(view, root) {
+                places.entry(exhibit).or_default().push(at);
+            }
+            places
+        });
+        places
+            .retain(|exhibit, all| new_places.get(exhibit).is_some_and(|it| it.len() == all.len()));
+        let pairs = places.iter().flat_map(|(&exhibit, all)| {
+            all.iter().zip(&new_places[&exhibit]).map(move |(&from, &to)| (exhibit, [from, to]))
+        });
+        let mut moved = pairs.filter(|&(_, [from, to])| !places_after(changes, from).contains(&to));
+        for (exhibit, places) in moved.by_ref().take(LISTED_RUNS) {
+            for (side, at) in sides.into_iter().zip(places) {
+                let picture = Some(old.exhibit(exhibit).map(|it| it.name).unwrap_or_default());
+                let opening = side.run(at.saturating_sub(1)..at);
+                let run = Run { text: String::new(), struck: Vec::new(), picture, ..opening };
+                let context = Some(side.context_before(at)).filter(|it| !it.text.is_empty());
+                self.hunks.push(context.into_iter().chain([run]).collect());
+            }
+        }
+        self.is_cut_short |= moved.next().is_some();
+    }
+
     /// Adds the unchanged text up to `at`, starting a new hunk if there is much of it.
     fn bridge(&mut self, side: &Side, last_end: Option<usize>, at: usize) {
         if let Some(end) = last_end {
@@ -193,6 +222,20 @@ impl Comparison {
             hunk.push(run);
         }
     }
+}
+
+/// Where the start of a line of the old text may be in the new, if the line has not moved. Of several line
+/// endings in a row, any may be the one that is said to have changed.
+fn places_after(changes: &[Change], at: usize) -> RangeInclusive<usize> {
+    let first = changes.partition_point(|it| it.old.end + 1 < at);
+    let end = changes.partition_point(|it| it.old.start <= at + 1);
+    let shifted = |count: usize| match changes[..count].last() {
+        Some(last) => (at + last.new.end).saturating_sub(last.old.end),
+        None => at,
+    };
+    let near = changes[first..end].iter().flat_map(|it| [it.new.start, it.new.end + 1]);
+    let places = Vec::from_iter(near.chain([shifted(first), shifted(end)]));
+    places.iter().copied().min().unwrap_or(at)..=places.iter().copied().max().unwrap_or(at)
 }
 
 impl<'a> Side<'a> {
