@@ -13,6 +13,7 @@ use super::{
     cut_short,
     dismissed::Dismissed,
     recovery::{self, Recovery},
+    restored_filing,
     stranded::{Stranded, StrandedPassage},
     surroundings::surroundings,
 };
@@ -231,6 +232,9 @@ pub async fn restore(
         let exhibits = exhibits.into_iter().map(|it| (it.attachment, it.name));
         let exhibits = Vec::from_iter(exhibits.chain(recovery.exhibits.drain(..)));
         let authors = passages.iter().map(|passage| passage.author);
+        // A passage that is asked for by itself is wanted where it can be read.
+        let (filings, deleted) = restored_filing::plan(dossier, &passages, filter.ops.is_empty());
+        let unrestored = both(unrestored, deleted);
         let restored = Restored {
             passages: passages.len() + recovery.passages(),
             exhibits: exhibits.len(),
@@ -238,7 +242,7 @@ pub async fn restore(
             new_dossier,
             caveat: both(cut_short::caveat(dossier, me, &records, authors), unrestored),
         };
-        let listings = exhibits::excluded::plan_restoration(dossier, exhibits);
+        let listings = [exhibits::excluded::plan_restoration(dossier, exhibits), filings].concat();
         // Someone who only formatted excluded text has no passage to show for it.
         let is_all = filter.ops.is_empty() && filter.by.is_none();
         let others = if is_all { Authors::of(dossier, None).read } else { Vec::new() };

@@ -11,6 +11,7 @@ pub(crate) mod excluded;
 pub(crate) mod misplaced;
 mod recovery;
 pub(crate) mod repeats;
+mod restored_filing;
 pub(crate) mod rival_formats;
 pub(crate) mod stranded;
 mod stranded_before_move;
