@@ -3139,6 +3139,8 @@ export interface components {
             is_dismissed: boolean;
             /** @description The edit responsible for its start, by which it can be restored. */
             op: string;
+            /** @description Where each struck part of that starts and ends. */
+            struck?: number[][];
             /** @description What they wrote. It may be empty. */
             text: string;
         };

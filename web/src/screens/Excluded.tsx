@@ -5,6 +5,7 @@ import { Abridged } from "../parts/Abridged";
 import { Failure } from "../parts/Form";
 import { useAction, useAnswer } from "../parts/hooks";
 import { Name } from "../parts/Name";
+import { withStriking } from "../parts/striking";
 import type { ExcludedExhibit, Ground, Passage } from "../peer/types";
 import { count, fromWholeWord, toWholeWord } from "../words";
 import type { Within } from "./Shell";
@@ -143,7 +144,7 @@ function Card({ dossier, passage, act, isBusy }: CardProps) {
       <blockquote class="excerpt" dir="auto">
         {[...before].length < at ? fromWholeWord(before) : before}
         {deleted && <del>{deleted}</del>}
-        {text && <mark>{text}</mark>}
+        {text && <mark>{withStriking(text, passage.struck)}</mark>}
         {formatted && <mark>{formatted.text}</mark>}
         {isCutShort ? toWholeWord(after) : after}
       </blockquote>

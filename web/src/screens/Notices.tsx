@@ -6,6 +6,7 @@ import { Failure } from "../parts/Form";
 import { useAction } from "../parts/hooks";
 import { Name, withoutKeys } from "../parts/Name";
 import { Unsettled } from "../parts/Unsettled";
+import { labelStriking } from "../parts/striking";
 import type { Dossier } from "../peer/dossier";
 import type { Notice } from "../peer/notices";
 import { withoutMarks } from "../text/direction";
@@ -174,7 +175,10 @@ async function ownWork(dossier: Dossier): Promise<string> {
   }
   const sections: [title: string, passages: string[]][] = passages
     .filter((passage) => passage.text)
-    .map(({ document, text }) => [`Excluded from ${document}`, [text]]);
+    .map(({ document, text, struck }) => [
+      `Excluded from ${document}`,
+      [labelStriking(text, struck)],
+    ]);
   sections.push([
     "Excluded comments",
     others.flatMap(({ author, text }) => (author.key === dossier.me && text ? [text] : [])),

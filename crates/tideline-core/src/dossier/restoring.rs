@@ -54,7 +54,22 @@ impl Dossier {
         self.plan_restoration_with_formats_of(passages, &[])
     }
 
-    /// The same, where the restored text also gets the excluded formats that some `others` gave it.
+    /// The places among what each of some passages wrote that would be struck through if it were restored.
+    pub fn struck_in(&self, passages: &[&Passage]) -> Vec<Vec<Range<u32>>> {
+        let mut formatting =
+            CopyFormatting::restoring(self, passages.iter().map(|it| it.author).collect());
+        let mut struck = |passage: &&Passage| {
+            let spans = formatting.of(passage.root, &passage.inserted);
+            let struck = spans.iter().filter(|it| it.0 == Attribute::STRIKE && !it.2.is_empty());
+            struck.map(|it| it.1.start - 1..it.1.end - 1).collect()
+        };
+        passages
+            .iter()
+            .map(|it| if it.inserted.is_empty() { Vec::new() } else { struck(it) })
+            .collect()
+    }
+
+    /// The same as [`Dossier::plan_restoration`], where the restored text also gets the excluded formats that some `others` gave it.
     pub fn plan_restoration_with_formats_of(
         &self,
         passages: &[Passage],

@@ -88,6 +88,9 @@ pub struct Passage {
     pub deleted: String,
     /// What they wrote. It may be empty.
     pub text: String,
+    /// Where each struck part of that starts and ends.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub struck: Vec<[u32; 2]>,
     /// How they formatted text that still shows, if that is what they did.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub formatted: Option<Formatted>,
@@ -379,7 +382,12 @@ impl Listing {
             authors.passages(dossier).partition(|passage| dismissed.contains(dossier, passage));
         let all = waiting.iter().map(|it| (it, false)).chain(read.iter().map(|it| (it, true)));
         let mut rest = all.skip(self.skip.unwrap_or(0));
-        let listed = rest.by_ref().take(PASSAGES_LISTED);
+        let listed = Vec::from_iter(rest.by_ref().take(PASSAGES_LISTED));
+        let struck = dossier.struck_in(&Vec::from_iter(listed.iter().map(|it| it.0)));
+        let listed = listed.into_iter().zip(struck).map(|((it, is_read), struck)| Passage {
+            struck: struck.into_iter().map(|it| [it.start, it.end]).collect(),
+            ..in_context(dossier, &view, it, is_read)
+        });
         let (unread, put_aside): (Vec<_>, Vec<_>) = exhibits::excluded::select(dossier, by, &[])
             .into_iter()
             .partition(|it| is_waiting(it, &dismissed));
@@ -396,7 +404,7 @@ impl Listing {
         Ok(Excluded {
             unlisted,
             operations: view.excluded_count(),
-            passages: listed.map(|(it, is_read)| in_context(dossier, &view, it, is_read)).collect(),
+            passages: listed.collect(),
             more: rest.count(),
             waiting: waiting.len() + unread.len(),
             exhibits: (unread.into_iter().chain(put_aside).take(PASSAGES_LISTED))
@@ -438,6 +446,7 @@ fn in_context(
         before,
         deleted: dossier.deleted_text(passage),
         text: dossier.spell(&passage.inserted),
+        struck: Vec::new(),
         formatted: passage.reformatting.as_ref().map(|it| Formatted {
             text: dossier.text_at(passage.root, at..end.min(at + FORMATTED_CHARS)),
             change: describe(it),

@@ -23,16 +23,19 @@ pub async fn own_work(
             !by.is_empty() && !by.contains(&me)
         };
         let [mut shown, mut deleted] = <[Passages; 2]>::default();
-        for char in view.all_chars(find_document(&view, &document)?.root).flatten() {
+        let root = find_document(&view, &document)?.root;
+        let striking = dossier.striking(root);
+        let is_struck = |char| striking.as_ref().is_some_and(|it| it(char));
+        for char in view.all_chars(root).flatten() {
             let (op, is_shown) = (graph.origin(char).0, view.shows(char));
             let is_own = graph.author(op) == me;
             if is_shown || !is_own {
                 deleted.end();
             } else if view.counts(op) && is_deleted_by_others(char) {
-                deleted.last.extend(graph.chars(char..char + 1));
+                deleted.add(graph.chars(char..char + 1), is_struck(char));
             }
             if is_shown && is_own {
-                shown.last.extend(graph.chars(char..char + 1));
+                shown.add(graph.chars(char..char + 1), is_struck(char));
             } else if is_shown {
                 shown.end();
             }
@@ -47,10 +50,20 @@ pub async fn own_work(
 struct Passages {
     ended: Vec<String>,
     last: String,
+    /// Whether that ends in struck words, which stand under a label of their own.
+    is_struck: bool,
 }
 
 impl Passages {
+    fn add(&mut self, letters: impl IntoIterator<Item = char>, is_struck: bool) {
+        if std::mem::replace(&mut self.is_struck, is_struck) != is_struck {
+            self.last += if is_struck { "[Struck out: " } else { "]" };
+        }
+        self.last.extend(letters);
+    }
+
     fn end(&mut self) {
+        self.add([], false);
         if !self.last.is_empty() {
             self.ended.push(take(&mut self.last));
         }
