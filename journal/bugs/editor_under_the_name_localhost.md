@@ -6,7 +6,10 @@
 
 **Fix.** The front page leads from that name to the peer's own address (`guard.rs`).
 
-**Cost.** Typing that an earlier release left unsaved under that name is not found.
+**Older typing.** What an earlier release left unsaved under that name was then never found. Only a page from there can read it, so a window now gets a small page that shows it, and with none goes straight on
+(`by_name.html`; "typing that an older release kept under the name localhost is shown"). To hand it to the editor in the address would leave it in the browser's history, and let any site plant some.
+
+**Cost.** It is shown only to someone who opens that name again, and must be copied by hand.
 
 **Test.** "the editor is never served under the name localhost", in `web/tests/squatter.test.ts`, which failed before the fix.
 

@@ -278,9 +278,14 @@ test("typing that an older release kept under the name localhost is shown", asyn
     [`unsaved/${id}/1`, kept],
   );
   await page.goto(address.replace(ann.origin, byName));
-  await expect(sheet(page)).toContainText("Pay 40");
-  test.fail(); // Known bug.
-  expect(await page.locator(".stranded").count()).toBe(1);
+  await expect(page.locator(".stranded blockquote")).toHaveText(["5"]);
+  await page.getByRole("link", { name: "Go on to Tideline" }).click();
+  await expect(sheet(page)).toHaveText("Pay 40");
+  await page.goto(address.replace(ann.origin, byName));
+  await page.getByRole("button", { name: "Discard" }).click();
+  await page.reload();
+  await expect(sheet(page)).toHaveText("Pay 40");
+  expect(page.url()).toBe(address);
 });
 
 test("a window asks before it closes on typing that is still on its way to the disk", async ({

@@ -6,7 +6,7 @@ use axum::{
     extract::{ConnectInfo, Request, State},
     http::{HeaderValue, header},
     middleware::Next,
-    response::{IntoResponse, Redirect, Response},
+    response::{Html, IntoResponse, Redirect, Response},
 };
 use subtle::ConstantTimeEq;
 
@@ -44,7 +44,8 @@ pub(crate) async fn refuse_foreigners(
     let is_by_name =
         headers.get(header::HOST).is_some_and(|it| *it == format!("localhost:{}", address.port()));
     if is_by_name && request.uri().path() == "/" {
-        return Ok(Redirect::temporary(&format!("http://{address}/")).into_response());
+        let is_window = headers.get("sec-fetch-dest").is_some_and(|it| it == "document");
+        return Ok(lead_on(&format!("http://{address}/"), is_window));
     }
     if headers.get(header::HOST).is_some_and(|host| is_own(host, ""))
         && headers.get(header::ORIGIN).is_none_or(|origin| is_own(origin, "http://"))
@@ -53,6 +54,21 @@ pub(crate) async fn refuse_foreigners(
     }
     let hint = format!("use http://{address} and nothing else");
     Err(Kind::Forbidden.because("the request's Host or Origin is not this peer", hint).into())
+}
+
+/// A window is first shown any typing that an earlier release kept under that name, which only a page
+/// from there can read. That page holds no secret, and can ask the peer nothing.
+fn lead_on(editor: &str, is_window: bool) -> Response {
+    if !is_window {
+        return Redirect::temporary(editor).into_response();
+    }
+    let policy = "default-src 'none'; script-src 'unsafe-inline'; frame-ancestors 'none'";
+    let headers = [
+        (header::CONTENT_SECURITY_POLICY, policy),
+        (header::CACHE_CONTROL, "no-cache"),
+        (header::REFERRER_POLICY, "no-referrer"),
+    ];
+    (headers, Html(include_str!("by_name.html").replace("{editor}", editor))).into_response()
 }
 
 pub(crate) async fn require_token(
