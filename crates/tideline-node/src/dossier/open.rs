@@ -684,6 +684,11 @@ impl OpenDossier {
         self.urgent_anchor = self.is_anchor_due.then_some(retry);
     }
 
+    /// Has the anchor renewed, because of a removal that is in another dossier's records.
+    pub(super) fn anchor_soon(&mut self) {
+        (self.is_anchor_due, self.urgent_anchor) = (true, Some(0));
+    }
+
     /// When [`OpenDossier::anchor_if_urgent`] should next be called. A log that has not begun has no anchor.
     pub(super) fn urgent_anchor_due(&self) -> Option<Millis> {
         self.urgent_anchor.filter(|_| self.dossier().graph().end().0 > 0)

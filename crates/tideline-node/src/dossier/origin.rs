@@ -170,8 +170,12 @@ impl OpenDossier {
             }
             self.record_footings(&refused);
         }
+        let has_inherited_bar = !refused.is_empty();
         refused.extend(self.own_bars.everyone.iter().filter(|&&who| who != self.peer.key()));
         let is_change = self.replica.bar(refused, self.peer.now());
+        if is_change && has_inherited_bar {
+            self.anchor_soon();
+        }
         // A copy that lacks anything might fork, so it signs only when its user does.
         let is_sound = self.replica.flaw().is_none() && self.replica.sendable().is_none();
         if is_sound && self.record_bars() || is_change {
