@@ -121,6 +121,10 @@ impl Home {
     /// [Anchors](Records::anchor_at) a dossier's records, and says so in an empty file beside its log.
     pub fn anchor(&self, dossier: &DossierId, serial: u32) -> Result<(), Error> {
         self.dossier_records(dossier).anchor_at(serial)?;
+        if !self.was_anchored(dossier) {
+            // A disk with no room for this must not keep the dossier's own anchor from counting.
+            _ = self.note_new_dossier();
+        }
         let path = self.anchored_path(dossier);
         files::private_file().open(&path).map(drop).at(&path)
     }

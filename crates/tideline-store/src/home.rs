@@ -59,7 +59,7 @@ impl Home {
             files::make_private_directory(&path.join(name)).at(&path)?;
         }
         let home = Self { keyring: Keyring::new(path.clone()), path };
-        home.note_folder();
+        _ = home.note_folder();
         Ok(home)
     }
 

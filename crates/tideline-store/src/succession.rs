@@ -4,16 +4,20 @@
 //! The moment is the change time of a file. No tool can set that back, so a copy never claims an earlier one.
 
 use std::{
-    fs::Metadata,
+    fs::{File, Metadata},
+    io::{Read, Write},
     os::unix::{ffi::OsStringExt, fs::MetadataExt},
 };
 
-use crate::{Durability, Home, anchor::birth, files};
+use crate::{Durability, Error, Home, anchor::birth, error::At, files};
 
 /// A file that holds the [birth] of the folder in which a home's records were first kept.
 const FIRST_FOLDER: &str = "first-folder";
 /// A file that a copy writes when it is first opened in a place. It holds that of its own folder, and the path.
 const PRESENT_FOLDER: &str = "present-folder";
+/// A file that holds its own [birth], and is made afresh for each new dossier. A tool that restores in place
+/// keeps the folder, but cannot bring back the file of a backup that lacks a dossier.
+const WITNESS: &str = "witness";
 pub(crate) const RECOVERED_RECORD: &str = "recovered";
 
 fn changed_at_ms(file: &Metadata) -> Option<u64> {
@@ -22,23 +26,57 @@ fn changed_at_ms(file: &Metadata) -> Option<u64> {
 
 impl Home {
     /// Records which folder holds the records, unless that has been done. A home with no room tries again later.
-    pub(crate) fn note_folder(&self) {
+    pub(crate) fn note_folder(&self) -> Result<(), Error> {
         let write = |name, value: Option<Vec<u8>>| {
             let path = self.path().join(name);
-            _ = value
-                .filter(|_| !self.is_anothers())
-                .map(|it| files::write_checked(&path, name, &it, Durability::Durable));
+            value.map_or(Ok(()), |it| files::write_checked(&path, name, &it, Durability::Durable))
         };
-        if let Ok(false) = self.path().join(FIRST_FOLDER).try_exists() {
-            write(FIRST_FOLDER, self.present_folder());
-        } else if self.is_copy() && self.first_opened_at_ms().is_none() {
-            write(PRESENT_FOLDER, self.present_place());
+        if self.is_anothers() {
+            return Ok(());
+        } else if let Ok(false) = self.path().join(FIRST_FOLDER).try_exists() {
+            write(FIRST_FOLDER, self.present_folder())?;
         }
+        let is_witness_original = self.is_witness_original();
+        if is_witness_original == Some(false) {
+            // No folder has the inode 0, so it goes on being a copy under a new witness.
+            let mut first = self.noted(FIRST_FOLDER).unwrap_or_else(|| vec![0; 32]);
+            first.iter_mut().take(size_of::<u128>()).for_each(|byte| *byte = 0);
+            write(FIRST_FOLDER, Some(first))?;
+            write(PRESENT_FOLDER, self.present_place())?;
+        } else if self.is_copy() && self.first_opened_at_ms().is_none() {
+            write(PRESENT_FOLDER, self.present_place())?;
+        }
+        if is_witness_original == Some(true) { Ok(()) } else { self.renew_witness() }
     }
 
-    /// Whether it is a copy of another home.
+    /// Makes sure that a backup which lacks a new dossier is known for a copy, even if it is put back in place.
+    pub(crate) fn note_new_dossier(&self) -> Result<(), Error> {
+        self.note_folder().and_then(|()| self.renew_witness())
+    }
+
+    fn renew_witness(&self) -> Result<(), Error> {
+        let path = self.path().join(WITNESS);
+        // A draft is swept from there, and is out of the way of sealing.
+        let draft = files::Draft::beside(&self.records().directory.join(WITNESS))?;
+        let own = birth(&draft.file().metadata().at(&path)?);
+        let bytes = [&own[..], files::checksum(WITNESS, &own).as_bytes()].concat();
+        draft.file().write_all(&bytes).at(&path)?;
+        draft.publish(&path, Durability::Durable).at(&path)
+    }
+
+    /// Whether the witness is the file that was written. One that is absent or damaged says nothing.
+    fn is_witness_original(&self) -> Option<bool> {
+        let (mut file, mut bytes) = (File::open(self.path().join(WITNESS)).ok()?, Vec::new());
+        file.read_to_end(&mut bytes).ok()?;
+        let (noted, sum) = bytes.split_last_chunk()?;
+        let own = birth(&file.metadata().ok()?);
+        (files::checksum(WITNESS, noted) == *sum).then(|| noted == own)
+    }
+
+    /// Whether it is a copy of another home, or of an earlier state of itself that had fewer dossiers.
     pub fn is_copy(&self) -> bool {
         self.noted(FIRST_FOLDER).is_some_and(|it| Some(it) != self.present_folder())
+            || self.is_witness_original() == Some(false)
     }
 
     /// Whether its key had another home before it was [recovered](Home::recover) into this one.
@@ -63,7 +101,8 @@ impl Home {
     fn first_opened_at_ms(&self) -> Option<u64> {
         let made_ms = u128::from_le_bytes(*self.noted(FIRST_FOLDER)?.last_chunk()?) / 1_000_000;
         let opened_ms = changed_at_ms(&self.path().join(PRESENT_FOLDER).metadata().ok()?)?;
-        let is_here = self.noted(PRESENT_FOLDER)? == self.present_place()?;
+        let is_here = self.noted(PRESENT_FOLDER)? == self.present_place()?
+            && self.is_witness_original() != Some(false);
         (is_here && made_ms <= opened_ms.into()).then_some(opened_ms)
     }
 

@@ -57,3 +57,20 @@ fn a_copy_takes_over_when_it_is_first_opened_in_its_place() {
     );
     assert!(checked < moved && moved < taken_over("home").unwrap());
 }
+
+#[test]
+fn a_backup_that_lacks_a_dossier_is_a_copy_however_it_is_put_back() {
+    for [back_up, restore] in TOOLS {
+        let root = tempdir().unwrap();
+        let open = || Home::open(root.path().join("home")).unwrap();
+        let mut taken_over = open().taken_over_at_ms();
+        for dossier in [[1; 32], [2; 32]] {
+            run(root.path(), &format!("sleep 0.02 && rm -rf backup && {back_up}"));
+            open().anchor(&dossier, 1).unwrap();
+            assert_eq!(open().is_copy(), taken_over.is_some(), "{back_up}");
+            run(root.path(), restore);
+            let before = std::mem::replace(&mut taken_over, open().taken_over_at_ms());
+            assert!(open().is_copy() && before < taken_over, "{restore}");
+        }
+    }
+}
