@@ -82,11 +82,13 @@ impl Session {
         }
     }
 
-    /// What the peer has named, and this catch-up has yet to bring.
+    /// What the peer has named, and this catch-up has yet to bring, or the peer has kept back.
     pub fn unreceived(&self) -> Vec<Name> {
         let holdings = self.known_holdings();
         let all = holdings.offered.iter().chain(&holdings.asked).copied();
-        all.filter(|_| self.conversation.phase() != Phase::CAUGHT_UP).collect()
+        let is_kept_back =
+            matches!(&self.treatment, Treatment::Member(it) if it.is_work_kept_back());
+        all.filter(|_| is_kept_back || self.conversation.phase() != Phase::CAUGHT_UP).collect()
     }
 
     fn outcome(&self, local: Local) -> Outcome {

@@ -128,6 +128,11 @@ impl Agreement {
         self.theirs == Some(local.digest())
     }
 
+    /// Whether the last catch-up found the peer's copy to be one that does not send all that it has.
+    pub fn is_work_kept_back(&self) -> bool {
+        matches!(self.last_doubt, Some(Doubt::TheirDamage | Doubt::TheirCopyIsBehind(_)))
+    }
+
     /// What the last catch-up found in the way, unless that has passed.
     pub fn obstacle(&self, local: Local) -> Option<Obstacle> {
         match self.last_doubt? {

@@ -802,4 +802,8 @@ impl Member {
     pub fn obstacle(&self, local: Local) -> Option<Obstacle> {
         self.agreement.obstacle(local)
     }
+
+    pub fn is_work_kept_back(&self) -> bool {
+        self.agreement.is_work_kept_back()
+    }
 }
