@@ -17,7 +17,7 @@ pub(crate) struct Shortage {
     /// The first of them.
     pub serial: Serial,
     /// An operation that the latest would have brought.
-    awaited: Name,
+    pub awaited: Name,
     /// What was free when that was declined.
     free_bytes: u32,
 }

@@ -103,6 +103,11 @@ impl Mailbox {
         self.gap != before
     }
 
+    /// An operation for which the disk had no room, and still has none.
+    pub fn turned_away<D: Disk>(&self, replica: &Replica<D>) -> Option<Name> {
+        self.shortage.filter(|it| !it.is_over(replica)).map(|it| it.awaited)
+    }
+
     /// Whether it has been read to its end, and nothing is known to have been missed.
     pub fn is_read_whole<D: Disk>(&self, replica: &Replica<D>) -> bool {
         self.visited_at_s != 0 && self.is_gapless(replica)

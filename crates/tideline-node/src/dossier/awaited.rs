@@ -14,13 +14,17 @@ use tideline_sync::Outcome;
 use super::open::OpenDossier;
 
 const RECORD: &str = "awaited";
+/// A record of a fixed size, which a full disk lets be overwritten. It names some of what the other could not take.
+const RESERVE: &str = "awaited-reserve";
+const RESERVE_NAMES: usize = 8;
+const RESERVE_BYTES: usize = 1024;
 /// Any one name shows that work is missing, so the record need not have them all.
 const MOST_NAMES: usize = 1024;
 
 /// A colleague, and an operation that they had.
 type Shown = (Key, Name);
 
-/// What colleagues have shown. It is kept in memory too, since a full disk takes no record.
+/// What colleagues have shown. It is kept in memory too, since a full disk takes only a little.
 pub(super) struct Awaited {
     /// By the sessions that have ended.
     broken_off: Vec<Shown>,
@@ -28,16 +32,30 @@ pub(super) struct Awaited {
     underway: BTreeMap<Key, Vec<Name>>,
     /// What the record holds.
     saved: Vec<Shown>,
+    /// What the reserve holds, if there is one.
+    reserved: Option<Vec<Shown>>,
+}
+
+fn read(records: &Records, record: &str) -> Option<Vec<Shown>> {
+    let bytes = records.get(record).ok()??;
+    let read = |from: &mut Reader| Ok::<_, Malformed>((Key(from.array()?), Name::decode(from)?));
+    Reader::new(&bytes).list(MOST_NAMES, "the awaited work", read).ok()
+}
+
+fn encode(shown: &[Shown]) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    bytes.put_list(shown, |(by, name), out| {
+        out.put(&by.0);
+        name.encode(out);
+    });
+    bytes
 }
 
 impl Awaited {
     pub fn read(records: &Records) -> Self {
-        let bytes = records.get(RECORD).ok().flatten().unwrap_or_default();
-        let read =
-            |from: &mut Reader| Ok::<_, Malformed>((Key(from.array()?), Name::decode(from)?));
-        let saved =
-            Reader::new(&bytes).list(MOST_NAMES, "the awaited work", read).unwrap_or_default();
-        Self { broken_off: saved.clone(), underway: BTreeMap::new(), saved }
+        let (saved, reserved) = (read(records, RECORD).unwrap_or_default(), read(records, RESERVE));
+        let broken_off = saved.iter().chain(reserved.iter().flatten()).copied().collect();
+        Self { broken_off, underway: BTreeMap::new(), saved, reserved }
     }
 }
 
@@ -91,23 +109,52 @@ impl OpenDossier {
 
     /// Brings the record up to date. It may go on naming work that has come.
     pub(super) fn save_awaited(&mut self) {
-        let Awaited { broken_off, underway, saved } = &self.awaited;
+        let Awaited { broken_off, underway, saved, .. } = &self.awaited;
         let underway =
             underway.iter().flat_map(|(&by, names)| names.iter().map(move |&it| (by, it)));
         let all = broken_off.iter().copied().chain(underway);
         let shown = Vec::from_iter(all.filter(|it| self.is_missing(&it.1)).take(MOST_NAMES));
-        if !self.has_log() || saved.iter().filter(|it| self.is_missing(&it.1)).eq(&shown) {
+        if !self.has_log() {
             return;
         }
-        let mut bytes = Vec::new();
-        bytes.put_list(&shown, |(by, name), out| {
-            out.put(&by.0);
-            name.encode(out);
-        });
-        match self.records().put(RECORD, &bytes, Durability::Cache) {
-            Ok(()) => self.awaited.saved = shown,
-            Err(error) => tracing::debug!(%error, "that some work is awaited could not be saved"),
+        if saved.iter().filter(|it| self.is_missing(&it.1)).eq(&shown) {
+            return self.reserve_awaited(Vec::new());
         }
+        match self.records().put(RECORD, &encode(&shown), Durability::Cache) {
+            Ok(()) => {
+                self.awaited.saved = shown;
+                self.reserve_awaited(Vec::new());
+            }
+            Err(error) => {
+                tracing::debug!(%error, "not all the work that is awaited could be saved");
+                let unsaved = shown.into_iter().rev().filter(|it| !saved.contains(it));
+                self.reserve_awaited(unsaved.take(RESERVE_NAMES).collect());
+            }
+        }
+    }
+
+    /// Makes the reserve hold these. With none, it keeps room for the day when the disk is full.
+    fn reserve_awaited(&mut self, unsaved: Vec<Shown>) {
+        if self.awaited.reserved.as_ref() == Some(&unsaved) {
+            return;
+        }
+        let (mut bytes, records) = (encode(&unsaved), self.records());
+        bytes.resize(RESERVE_BYTES, 0);
+        let written = match self.awaited.reserved {
+            Some(_) => records.overwrite(RESERVE, &bytes),
+            None => records.put(RESERVE, &bytes, Durability::Cache),
+        };
+        if written.is_ok() {
+            self.awaited.reserved = Some(unsaved);
+        }
+    }
+
+    /// Waits for an operation that was turned away at a hub, since the mailbox's own record has no reserve.
+    pub(super) fn await_turned_away(&mut self, name: Option<Name>) {
+        let ledger = self.dossier().permissions().ledger;
+        let by_its_author =
+            |name: Name| Some((ledger.named().find(|it| it.0.starts_with(&name.author))?, name));
+        self.adopt_awaited(Vec::from_iter(name.and_then(by_its_author)));
     }
 
     /// A catch-up that is over has brought all of that peer's work that is wanted here.

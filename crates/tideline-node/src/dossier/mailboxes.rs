@@ -212,6 +212,11 @@ impl OpenDossier {
             self.mailboxes.get(hub, &self.records(), &self.replica).note_unheard();
         }
         self.save_mailbox(hub);
+        let records = self.records();
+        let mailbox = self.mailboxes.get(hub, &records, &self.replica);
+        let is_unsaved = |_: &_| saved_mailbox(&records, hub) != mailbox.encode(&self.replica);
+        let turned_away = mailbox.turned_away(&self.replica).filter(is_unsaved);
+        self.await_turned_away(turned_away);
         self.review_short_backup_after_visit(hub);
         if self.summary_with_former_hubs().is_some() {
             self.leave_if_overdue(hub, has_listed);

@@ -244,6 +244,7 @@ impl OpenDossier {
             open.damage_records.save_inventory(&mut open.replica);
         }
         open.review_bars();
+        open.save_awaited();
         open.peer.take_stock_of_blobs(id);
         tracing::debug!(%id, snapshot_covers, took = ?start.elapsed(), "a dossier was loaded");
         Ok(open)
