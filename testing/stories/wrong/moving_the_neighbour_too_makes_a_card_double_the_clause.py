@@ -4,11 +4,9 @@ The first card says that Ben had the clause twice, with both figures, and the st
 
 Promises: 61 (one mark, and one choice), 60 (a choice changes nothing else), 34.
 Right result: the clause is there once with Ben's figure, and the neighbour has no digits.
-Cause (likely): the second move copies Ben's stray digits as part of the neighbour, so they are no longer among the `remains` of
-tideline-core dossier/merge/collision/moved_lines/stale.rs. The neighbour's card offers his whole old clause along with them.
+Cause: the second move copies Ben's stray digits as part of the neighbour, so they were no longer among the `remains` of
+tideline-core dossier/merge/collision/moved_lines/stale.rs. The neighbour's card offered his whole old clause along with them.
 CONTROL=1: she puts the order back after the choice.
-Fails with: the lease has the clause twice
-Known issue: Moved clauses
 """
 from office import *
 from texts import *

@@ -2,6 +2,7 @@
 
 mod documents;
 mod intents;
+mod neighbours;
 mod oracle;
 mod quoting;
 mod stories;

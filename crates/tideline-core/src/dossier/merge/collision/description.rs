@@ -226,7 +226,8 @@ impl Parties {
         let is_merged = !inquiry.is_plain() && !inquiry.reads_as_someone_left_it();
         self.is_merged |= is_merged && !inquiry.text.is_empty();
         self.is_local |= rivals.is_empty() || is_merged;
-        self.causes.extend(rivals.iter().map(|it| it.source));
+        let cause = |it: &Rival| it.strays_from.filter(|_| !it.is_unheard).unwrap_or(it.source);
+        self.causes.extend(rivals.iter().map(cause));
         self.rivals.extend(rivals);
         let losses = inquiry.losses(reader);
         self.causes.extend(losses.places.iter().map(|&cell| inquiry.stretch.chars[cell]));

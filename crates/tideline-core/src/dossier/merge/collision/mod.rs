@@ -62,6 +62,7 @@ mod sentence;
 mod sentence_edits;
 mod sides;
 mod sightings;
+mod strays;
 mod stretch;
 mod survey;
 mod trail;

@@ -44,6 +44,8 @@ pub(super) struct Rival {
     pub source: Char,
     /// What they had there, without the space around it.
     pub chars: Vec<Char>,
+    /// If the copy has [stray letters](super::strays), a character of the lines that those belong to.
+    pub strays_from: Option<Char>,
 }
 
 impl Origins {
@@ -97,8 +99,13 @@ impl Inquiry<'_> {
             edits.extend(named.filter(|&&it| it != moved.cut && open.contains(&it)));
             edits.sort_by_cached_key(|edit| (offered.contains(edit), dossier.graph.id(*edit)));
             edits.dedup();
+            let strays = if edits.is_empty() { None } else { source.strays(moved) };
             for edit in edits.into_iter().take(limits::RIVALS - origins.rivals.len()) {
-                let mut chars = source.trimmed(&source.sight(edit).reading());
+                let reading = source.sight(edit).reading();
+                let mut chars = match &strays {
+                    Some(strays) => source.without(strays, &reading),
+                    None => source.trimmed(&reading),
+                };
                 // Whoever moved it too has none of it here, whatever else they saw in its place.
                 let mut others = source.notes.iter().filter_map(|it| dossier.move_of(it.1));
                 if others.any(|it| (it.cut, it.first) == (edit, moved.first))
@@ -111,7 +118,8 @@ impl Inquiry<'_> {
                     && !dossier.spell(&chars).chars().eq(dossier.graph.chars(moved.copy.clone()))
                     && !source.has_withdrawn_move(edit, moved.cut);
                 let (copy, source) = (copy.clone(), moved.first);
-                origins.rivals.push(Rival { edit, is_unheard, copy, source, chars });
+                let strays_from = strays.as_ref().map(|it| it.origin);
+                origins.rivals.push(Rival { edit, is_unheard, copy, source, chars, strays_from });
             }
             let is_cut = |it: &Change| it.manner == Manner::AtOnce && it.op == moved.cut;
             let earlier = source.arrivals(source.rows_in(&all).filter(is_cut));
@@ -149,6 +157,7 @@ impl Inquiry<'_> {
                 copy: part.copy.clone(),
                 source: part.first,
                 chars: Vec::new(),
+                strays_from: None,
             }));
         }
         rivals
@@ -218,7 +227,8 @@ impl Inquiry<'_> {
     /// nothing else is amiss has none of an item that the rival deleted.
     pub fn holds_remains_of(&self, rival: &Rival) -> bool {
         let is_remains = |cell| !rival.copy.contains(&self.stretch.chars[cell]);
-        self.stretch.chars[self.with_gaps.clone()].contains(&rival.source)
+        (rival.is_unheard || rival.strays_from.is_none())
+            && self.stretch.chars[self.with_gaps.clone()].contains(&rival.source)
             && self.shown_cells().any(is_remains)
             && !(rival.chars.is_empty()
                 && self.text.contains(&'\n')

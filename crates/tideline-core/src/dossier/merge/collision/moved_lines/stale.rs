@@ -9,6 +9,7 @@ use std::{
 use super::{
     Inquest, Note,
     merging::{Hunk, Line, Word},
+    source::Letter,
 };
 use crate::{
     Char, Collision, Dossier, Key, Op, Ruling, Wording, dossier::merge::collision::sentences,
@@ -25,7 +26,7 @@ pub(in crate::dossier::merge::collision) struct Stale {
     /// The notes of lines that an earlier choice carried along, whose changes are offered here too.
     pub(super) inner_notes: Vec<Op>,
     pub(super) hunks: Recipes,
-    /// What colleagues typed that still shows at the old place, in reading order.
+    /// What colleagues typed that still shows at the old place, or has been moved on with the line there, in reading order.
     pub(super) remains: Vec<Char>,
     /// Each character of the source that has a copy, after the slot of that.
     pub(super) originals: Vec<(u32, Char)>,
@@ -61,6 +62,29 @@ impl OldPlaces {
     }
 }
 
+/// The cuts and pastes of some moves of lines, and the changes that those crossed.
+struct Parties {
+    moves: BTreeSet<Op>,
+    changes: BTreeSet<Op>,
+}
+
+impl Parties {
+    fn of(dossier: &Dossier, moves: &[Collision]) -> Self {
+        let notes = moves.iter().filter_map(|it| Some(&it.lines.as_ref()?.note.moved));
+        Self {
+            moves: notes.flat_map(|it| [it.cut, dossier.graph.origin(it.copy.start).0]).collect(),
+            changes: moves.iter().flat_map(|it| &it.sides).copied().collect(),
+        }
+    }
+
+    /// Whether a mark is about nothing but those moves. Whoever edits beside their stray letters signs such a one.
+    fn are_sides_of(&self, dossier: &Dossier, mark: Op) -> bool {
+        let sides = dossier.sides_of(mark).unwrap_or_default();
+        sides.iter().any(|it| self.moves.contains(it))
+            && sides.iter().all(|it| self.moves.contains(it) || self.changes.contains(it))
+    }
+}
+
 impl Dossier {
     /// The moved lines that lack a colleague's changes, given the [places](crate::Survey::places) that a
     /// survey of this version found. It removes the places that those lines stand for.
@@ -73,6 +97,7 @@ impl Dossier {
             places.iter().map(|&it| ((self.root_of(it), self.position_of(it)), it)),
         );
         let old_places = OldPlaces::of(self, moves.iter().filter_map(|it| it.lines.as_deref()));
+        let parties = Parties::of(self, &moves);
         let (mut left, mut covered) = (all.clone(), BTreeMap::new());
         for Collision { root, positions, lines, .. } in &mut moves {
             let Some(stale) = lines else { continue };
@@ -86,7 +111,11 @@ impl Dossier {
             let beside = all.range(..from).next_back().into_iter().chain(all.range(to..).next());
             let beside = beside.filter(|it| it.0.0 == old_root);
             let (own, mut done) = (OldPlaces::of(self, std::iter::once(&**stale)), None);
-            for (&place, &first) in BTreeMap::from_iter(within.chain(beside)) {
+            let moved_on = own.remains.iter().filter(|&&it| !own.include(self.text.address(it)));
+            let around = moved_on.filter_map(|&it| {
+                all.range((old_root, 0)..=(old_root, self.position_of(it))).next_back()
+            });
+            for (&place, &first) in BTreeMap::from_iter(within.chain(beside).chain(around)) {
                 if done.is_some_and(|end| place < end) {
                     continue;
                 }
@@ -94,7 +123,7 @@ impl Dossier {
                     let (_, it) = self.collisions_at([first].into_iter()).next()?;
                     let chars = self.text.chars_at(it.root, it.positions.clone());
                     let chars = Vec::from_iter(chars.flatten());
-                    self.is_covered(&it, &chars, &old_places).then_some((it, chars))
+                    self.is_covered(&it, &chars, &old_places, &parties).then_some((it, chars))
                 };
                 let Some((it, chars)) = covered.entry(first).or_insert_with(describe) else {
                     continue;
@@ -141,7 +170,13 @@ impl Dossier {
     }
 
     /// Whether a sentence, which has these characters, is marked only for what was done to lines that were moved.
-    fn is_covered(&self, sentence: &Collision, chars: &[Char], old: &OldPlaces) -> bool {
+    fn is_covered(
+        &self,
+        sentence: &Collision,
+        chars: &[Char],
+        old: &OldPlaces,
+        parties: &Parties,
+    ) -> bool {
         let rest = Vec::from_iter(chars.iter().copied().filter(|it| !old.remains.contains(it)));
         if !sentence.causes.iter().all(|&it| old.include(self.text.address(it))) {
             return false;
@@ -149,7 +184,15 @@ impl Dossier {
         if rest.len() == chars.len() {
             return !sentence.causes.is_empty()
                 && !sentence.is_merged
-                && sentence.open_marks.iter().all(|&it| self.is_doubt(it));
+                && sentence
+                    .open_marks
+                    .iter()
+                    .all(|&it| self.is_doubt(it) || parties.are_sides_of(self, it));
+        }
+        let has_moved_on =
+            |it: &Char| old.remains.contains(it) && !old.include(self.text.address(*it));
+        if sentence.is_merged && chars.iter().any(has_moved_on) {
+            return false;
         }
         // The merge has run the remains into their neighbours, each of which must read as someone had it.
         let written =
@@ -209,8 +252,10 @@ impl Inquest<'_, '_> {
             .iter()
             .flat_map(|it| &it.0.letters)
             .filter(|it| it.typing.is_some() && it.is_kept());
-        let mut remains =
-            Vec::from_iter(typed.map(|it| it.char).filter(|&it| dossier.text.shown().contains(it)));
+        let mut remains = Vec::new();
+        for letter in typed {
+            remains.extend(self.where_left(letter)?);
+        }
         remains.sort_by_cached_key(|&it| dossier.text.address(it));
         // If the lines were put back where they had been, the remains stand in them.
         let slot_of =
@@ -259,6 +304,26 @@ impl Inquest<'_, '_> {
             lines: Some(stale.into()),
             ..Collision::default()
         })
+    }
+
+    /// Where a colleague's letter shows, if it does: where they typed it, or in a copy of the line that it was left in.
+    fn where_left(&mut self, letter: &Letter) -> Option<Option<Char>> {
+        let (dossier, Letter { char, typing, .. }) = (self.dossier, letter);
+        if dossier.text.shown().contains(*char) {
+            return Some(Some(*char));
+        }
+        if typing.is_some_and(|it| self.hearings.have_heard(it)) {
+            return Some(None);
+        }
+        let copies = self.trail.copies_of(*char)?;
+        let (&copy, is_of_line) =
+            (copies.last()?, |&it: &Char| dossier.note_of_lines_at(it).is_some());
+        // Whoever takes a choice back types again what it cleared.
+        let is_retyped = || !self.hearings.undoers.is_empty() && copies[1..].iter().any(is_of_line);
+        let is_left = dossier.text.shown().contains(copy)
+            && dossier.root_of(copy) == dossier.root_of(*char)
+            && (is_of_line(&copy) || is_retyped());
+        Some(is_left.then_some(copy))
     }
 
     /// The copy with everyone's changes; or if several changed one word, once for each of them. With those
