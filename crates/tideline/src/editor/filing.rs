@@ -1,7 +1,7 @@
 //! Making, renaming and deleting documents.
 
 use serde::Deserialize;
-use tideline_core::{Anchor, Dossier, Op, Role, Setting, Spans, View};
+use tideline_core::{Anchor, Dossier, Edit, Op, Role, Setting, Spans, View};
 use utoipa::ToSchema;
 
 use super::{find_document, formats::Formats};
@@ -83,20 +83,18 @@ impl Filing {
     }
 }
 
-/// It is given another name if a listed document has taken its own.
 fn recover(desk: &mut Desk, document: Op) -> Result<Op, Problem> {
-    let view = desk.dossier().now();
-    let name = view.document_name(desk.dossier().graph().chars_of(document).start);
+    let edits = plan_recovery(&desk.dossier().now(), document);
+    desk.sign(|author| edits.iter().try_fold(document, |_, edit| author.edit(edit)))
+}
+
+/// What lists a deleted document again. It is given another name if a listed document has taken its own.
+pub(super) fn plan_recovery(view: &View, document: Op) -> Vec<Edit> {
+    let name = view.document_name(view.graph().chars_of(document).start);
     let renaming = (!view.lists(document) && view.document(name).is_some()).then(|| {
-        view.set(Setting::DocumentName(document, TakenNames::of_documents(&view).take(name)))
+        view.set(Setting::DocumentName(document, TakenNames::of_documents(view).take(name)))
     });
-    let recovery = view.set(Setting::DocumentDeleted(document, false));
-    desk.sign(|author| {
-        if let Some(renaming) = &renaming {
-            author.edit(renaming)?;
-        }
-        author.edit(&recovery)
-    })
+    renaming.into_iter().chain([view.set(Setting::DocumentDeleted(document, false))]).collect()
 }
 
 fn make(desk: &mut Desk, name: &str, text: &str, formats: &Spans) -> Result<Op, Problem> {

@@ -38,6 +38,7 @@ mod unread_events;
 mod unread_stages;
 mod versions;
 mod watching;
+mod way_back;
 
 pub use self::{
     comments::{Commentary, Thread, remark, threads},

@@ -13,10 +13,13 @@ use tideline_core::{
 };
 use utoipa::ToSchema;
 
-use super::{claimed_times::ClaimedTimes, formats::pictures_of, history::find_in_any};
+use super::{
+    claimed_times::ClaimedTimes, filing::plan_recovery, formats::pictures_of, history::find_in_any,
+    way_back,
+};
 use crate::{
-    Kind, Person, Problem, Service, Signed, Viewed, content::diff::changes_between, lookup,
-    service::Desk, sharing::Limit, taken_names::TakenNames, timeline::Timeline,
+    Kind, Person, Problem, Service, Signed, Viewed, lookup, service::Desk, sharing::Limit,
+    taken_names::TakenNames, timeline::Timeline,
 };
 
 /// A version of the whole dossier, as the person who named it saw it.
@@ -59,7 +62,7 @@ pub enum Versioning {
 enum Plan {
     Name(Naming),
     Unname(Edit),
-    /// With the edits that put its pictures back among the exhibits.
+    /// With the edits that list it and its pictures again.
     Restore(Rewrite, Revival, Vec<Edit>),
 }
 
@@ -118,10 +121,10 @@ impl Plan {
         match self {
             Self::Name(naming) => author.name_version(&naming).map(drop),
             Self::Unname(edit) => author.edit(&edit).map(drop),
-            Self::Restore(rewrite, revival, pictures) => {
+            Self::Restore(rewrite, revival, listings) => {
                 author.revise(&[Revision::Rewrite(rewrite)])?;
                 author.note_revival(&revival)?;
-                pictures.iter().try_for_each(|edit| author.edit(edit).map(drop))
+                listings.iter().try_for_each(|edit| author.edit(edit).map(drop))
             }
         }
     }
@@ -149,7 +152,7 @@ impl Versioning {
             Self::Unname(typed) => plan_unnaming(&view, &typed),
             Self::Restore { document, version, seen } => {
                 let then = timeline.view(timeline.find(&version)?);
-                let Document { id, root, .. } = find_in_any(&[&then, &view], &document)?;
+                let Document { op, id, root, .. } = find_in_any(&[&then, &view], &document)?;
                 if let Some(seen) = seen {
                     let seen = timeline.view(timeline.find(&seen)?);
                     if (seen.text(root), seen.spans(root)) != (view.text(root), view.spans(root)) {
@@ -161,17 +164,20 @@ impl Versioning {
                     let cause = "this document did not exist in that version";
                     return Err(Kind::Invalid.because(cause, "choose a later version"));
                 }
-                let changes = changes_between(&view.text(root), &then.text(root));
+                let changes = way_back::changes([&view, &then], root);
                 let formats = dossier.plan_formatting(root, &changes, &then.spans(root));
                 let rewrite = dossier.plan_rewrite(root, &changes, &formats, Styling::Exact)?;
-                let pictures = plan_undeleting_pictures(&then, &view, root, lost);
-                if rewrite.is_empty() && pictures.is_empty() {
+                let mut listings = plan_undeleting_pictures(&then, &view, root, lost);
+                if then.lists(op) && !view.lists(op) && view.document_with_id(id).is_some() {
+                    listings.extend(plan_recovery(&view, op));
+                }
+                if rewrite.is_empty() && listings.is_empty() {
                     return Err(
                         Kind::Invalid.because("it reads so already", "choose another version")
                     );
                 }
                 let revival = dossier.plan_revival(&then, &rewrite);
-                Ok(Plan::Restore(rewrite, revival, pictures))
+                Ok(Plan::Restore(rewrite, revival, listings))
             }
         }
     }
