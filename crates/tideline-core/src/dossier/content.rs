@@ -158,18 +158,24 @@ impl<'a> View<'a> {
         self.shown().contains(char)
     }
 
-    /// The comments of which anything counts, by id. In the present, one whose text has been moved is on the copy.
+    /// The comments of which anything counts, by id. In the present, one whose text has been moved or restored is on the copy.
     pub fn threads(&self) -> Vec<Thread<'a>> {
         let comments = self.dossier.catalogue.comments.iter();
         let mut threads = Vec::from_iter(comments.filter_map(|&op| self.thread(op)));
         threads.sort_by_cached_key(|thread| self.graph().id(thread.op));
         // Each author has a trail of their own, so that nobody's comments can use up another's steps.
         let mut trails = BTreeMap::new();
+        let ends = threads.iter().filter(|_| self.is_present()).flat_map(|it| [it.first, it.last]);
+        let restored = self.dossier.restored_copies(ends);
         for thread in threads.iter_mut().filter(|_| self.is_present()) {
             let trail = trails.entry(self.graph().author(thread.op));
             let trail = trail.or_insert_with(|| Trail::new(self.dossier));
-            [thread.first, thread.last] =
-                trail.follow_comment(thread.op, [thread.first, thread.last]);
+            let mut ends = trail.follow_comment(thread.op, [thread.first, thread.last]);
+            let copies = ends.map(|it| restored.get(&it).copied().unwrap_or(it));
+            if copies != ends && copies.map(|it| self.dossier.text.address(it)).is_sorted() {
+                ends = trail.follow_comment(thread.op, copies);
+            }
+            [thread.first, thread.last] = ends;
             thread.document = self.graph().origin(self.dossier.root_of(thread.first)).0;
         }
         threads

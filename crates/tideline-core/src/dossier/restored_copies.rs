@@ -50,6 +50,17 @@ impl Dossier {
         carried.collect()
     }
 
+    /// For each of some characters that is excluded and has been restored, one copy: a shown one, if there is any.
+    pub(super) fn restored_copies(
+        &self,
+        chars: impl Iterator<Item = Char>,
+    ) -> BTreeMap<Char, Char> {
+        let mut all =
+            self.stand_ins(chars.filter(|&it| self.graph.is_text(it)).map(|it| it..it + 1));
+        all.sort_by_key(|it| self.text.shown().contains(it.counted));
+        all.into_iter().map(|it| (it.original, it.counted)).collect()
+    }
+
     /// What stands for those of some characters that are excluded and have been restored.
     pub(super) fn stand_ins(&self, chars: impl Iterator<Item = Range<Char>>) -> Vec<StandIn> {
         let retired = chars.flat_map(masks).flat_map(|(word, mask)| {

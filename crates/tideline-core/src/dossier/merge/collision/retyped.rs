@@ -30,20 +30,37 @@ fn copy_of(dossier: &Dossier, trail: &mut Trail, char: Char) -> Option<Char> {
             return None;
         }
         trail.spend(copy.len())?;
-        let letters = Vec::from_iter(graph.chars(copy.clone()));
-        let offset_in = |original: &[Char]| {
-            let is_alike =
-                original.iter().map(|&it| dossier.letter(it)).eq(letters.iter().copied());
-            is_alike.then(|| original.iter().position(|&it| it == char)).flatten()
+        let (copy, deleted) = (Vec::from_iter(copy), trail.deleted_by(cut)?);
+        let copy_in = |original: &[Char], copy: &[Char]| {
+            let is_alike = original.len() == copy.len()
+                && original
+                    .iter()
+                    .zip(copy)
+                    .all(|it| dossier.letter(*it.0) == dossier.letter(*it.1));
+            is_alike.then(|| Some(copy[original.iter().position(|&it| it == char)?])).flatten()
         };
-        let deleted = trail.deleted_by(cut)?;
-        // Each press of a key is a deletion of its own.
-        let offset = match deleted.len() {
-            1 => deleted_around(dossier, char, copy.len()).windows(copy.len()).find_map(offset_in),
-            _ => offset_in(&deleted),
-        };
-        Some(copy.start + offset? as u32)
+        if deleted.len() > LONGEST_COPY {
+            return None;
+        }
+        // A line or a cell may come back with the space after it, though it went with the one before.
+        let found = copy_in(&deleted, &copy)
+            .or_else(|| copy_in(trimmed(dossier, &deleted), trimmed(dossier, &copy)));
+        // Each press of a key is a deletion of its own, and one undo types several again.
+        found.or_else(|| {
+            let around = deleted_around(dossier, char, copy.len());
+            let index = |end: Option<&Char>| around.iter().position(|it| Some(it) == end);
+            let (first, last) = (index(deleted.first())?, index(deleted.last())?);
+            let mut starts = (last + 1).saturating_sub(copy.len())..=first;
+            starts.find_map(|start| copy_in(around.get(start..start + copy.len())?, &copy))
+        })
     })
+}
+
+/// Some characters without the space around them.
+fn trimmed<'a>(dossier: &Dossier, chars: &'a [Char]) -> &'a [Char] {
+    let is_letter = |&char: &Char| !dossier.is_blank(char);
+    let ends = chars.iter().position(is_letter).zip(chars.iter().rposition(is_letter));
+    ends.map_or(&[], |(first, last)| &chars[first..=last])
 }
 
 /// The deleted characters next to one, as far as `reach` on either side of it.
