@@ -3,14 +3,37 @@
 //! The characters that an import keeps do not keep the formatting right by themselves. A paragraph's style is
 //! on the line break before it, which may pass to another line, and a sentence that has moved is typed again.
 
-use std::{cmp::Reverse, collections::BTreeMap, iter, ops::Range};
+mod striking;
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    iter,
+    ops::Range,
+};
 
 use tideline_core::{Attribute, Change, Span, Spans, style_between};
+use unicode_normalization::UnicodeNormalization;
 
 use super::diff::{self, CLOSERS};
 
 /// How far into their replacement some formatted words are looked for.
 const SEARCHED_CHARS: usize = 1000;
+/// What stands for a footnote in the text.
+const DAGGER: char = '†';
+
+/// The style of a numbered item at each depth that carries on from the list before.
+const CARRYING_ON: [&str; 9] = [
+    "number 0 +",
+    "number 1 +",
+    "number 2 +",
+    "number 3 +",
+    "number 4 +",
+    "number 5 +",
+    "number 6 +",
+    "number 7 +",
+    "number 8 +",
+];
 
 /// Two texts, and where the characters of the new one come from.
 struct Lineage {
@@ -91,7 +114,7 @@ impl Lineage {
     }
 
     /// The value in each new slot of an attribute of words, given that in each old one. New text has the
-    /// value of all that it replaces, or else of both its neighbours; but it is never a footnote's dagger.
+    /// value of all that it replaces, or else of both its neighbours; but it is a footnote's dagger only if that has moved.
     fn values<'a>(&self, attribute: Attribute, old: &[&'a str]) -> Vec<&'a str> {
         let mut values = vec![""; self.new.len() + 1];
         values[0] = old[0];
@@ -108,7 +131,29 @@ impl Lineage {
         for (value, source) in values[1..].iter_mut().zip(&self.sources) {
             *value = source.map_or(*value, |it| old[it + 1]);
         }
+        if attribute == Attribute::NOTE {
+            self.follow_daggers(old, &mut values);
+        } else if attribute == Attribute::STRIKE {
+            self.mend_striking(&old[1..], &mut values[1..]);
+        }
         values
+    }
+
+    /// Gives the new daggers of each line the notes of those that have left that line, if they are as many.
+    fn follow_daggers<'a>(&self, old: &[&'a str], values: &mut [&'a str]) {
+        let kept = BTreeSet::from_iter(values.iter().copied().filter(|it| !it.is_empty()));
+        for (line, origin) in iter::zip(lines(&self.new), self.origins_of_lines()) {
+            let Some(start) = origin else { continue };
+            let former = (start..self.old.len()).take_while(|&it| self.old[it] != '\n');
+            let notes = former.filter(|&it| self.old[it] == DAGGER).map(|it| old[it + 1]);
+            let lost = Vec::from_iter(notes.filter(|it| !it.is_empty() && !kept.contains(it)));
+            let added = Vec::from_iter(
+                line.filter(|&it| self.new[it] == DAGGER && self.sources[it].is_none()),
+            );
+            if lost.len() == added.len() {
+                iter::zip(added, lost).for_each(|(at, note)| values[at + 1] = note);
+            }
+        }
     }
 
     /// The same for the styles of paragraphs. Each line has that of the old line which it comes from.
@@ -126,7 +171,28 @@ impl Lineage {
             above = origins[index].map_or_else(of_new, |slot| old[slot]);
             styles[line.start] = above;
         }
+        self.count_on(&origins, old, &mut styles);
         styles
+    }
+
+    /// Has a numbered item carry on from the one that was just above it, if plain lines have come between them.
+    fn count_on<'a>(&self, origins: &[Option<usize>], old: &[&'a str], styles: &mut [&'a str]) {
+        // Where the old line below the last item starts, and whether a plain line has been added since that item.
+        let (mut below_item, mut is_parted) = (None, false);
+        for (line, &origin) in iter::zip(lines(&self.new), origins) {
+            let Some(start) = origin else {
+                is_parted |= styles[line.start].is_empty();
+                continue;
+            };
+            if is_parted && below_item == origin {
+                let carrying_on =
+                    CARRYING_ON.iter().find(|it| it.strip_suffix(" +") == Some(old[start]));
+                styles[line.start] = carrying_on.copied().unwrap_or(old[start]);
+            }
+            let length = self.old[start..].iter().take_while(|&&it| it != '\n').count();
+            below_item = old[start].starts_with("number ").then_some(start + length + 1);
+            is_parted = false;
+        }
     }
 
     /// For each new line, the start of the old line that most of it comes from, unless another has more of that.
@@ -164,7 +230,7 @@ fn shared<'a>(values: &[&'a str]) -> Option<&'a str> {
 }
 
 /// Sets the `values` of a `new` text from the `model`, which has one for each character that it replaces.
-/// If those differ, each run of them passes to the same words, in capitals or not.
+/// If those differ, each run of them passes to the same words, in capitals or not, and however their accents are composed.
 fn inherit<'a>([old, new]: [&[char]; 2], model: &[&'a str], values: &mut [&'a str]) {
     if let Some(value) = shared(model) {
         return values.fill(value);
@@ -176,19 +242,28 @@ fn inherit<'a>([old, new]: [&[char]; 2], model: &[&'a str], values: &mut [&'a st
     for run in model.chunk_by(|one, next| one == next) {
         let start = end;
         end += run.len();
-        let is_at = |&at: &usize| {
+        if run[0].is_empty() {
+            continue;
+        }
+        let is_at = |words: &[char], at: usize| {
             let is_same =
                 |(one, other): (&char, &char)| one.to_lowercase().eq(other.to_lowercase());
-            iter::zip(&old[start..end], &new[at..]).all(is_same)
+            iter::zip(words, &new[at..]).all(is_same)
                 && (cuts_word(old, start) || !cuts_word(new, at))
-                && (cuts_word(old, end) || !cuts_word(new, at + run.len()))
+                && (cuts_word(old, end) || !cuts_word(new, at + words.len()))
         };
-        let places = searched..(new.len() + 1).saturating_sub(run.len());
-        if !run[0].is_empty()
-            && let Some(at) = places.take(SEARCHED_CHARS).find(is_at)
-        {
-            searched = at + run.len();
-            values[at..searched].fill(run[0]);
+        let words = || old[start..end].iter().copied();
+        let mut spellings: Vec<Vec<char>> =
+            vec![words().nfd().collect(), words().collect(), words().nfc().collect()];
+        spellings.dedup();
+        let find = |words: &Vec<char>| {
+            let places = searched..(new.len() + 1).saturating_sub(words.len());
+            let at = places.take(SEARCHED_CHARS).find(|&at| is_at(words, at))?;
+            Some(at..at + words.len())
+        };
+        if let Some(found) = spellings.iter().filter_map(find).min_by_key(|it| it.start) {
+            searched = found.end;
+            values[found].fill(run[0]);
         }
     }
 }
