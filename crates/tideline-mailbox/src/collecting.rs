@@ -193,6 +193,9 @@ impl<D: Disk> Collector<'_, D> {
             let shortage = Shortage::after(self.mailbox.shortage, serial, end, self.replica);
             self.mailbox.shortage = Some(shortage);
         }
+        if outcome == Err(Rejection::Declined) && is_needed && is_relied_on {
+            self.mailbox.put_off.note(serial, self.now_s);
+        }
         if matches!(outcome, Err(Rejection::MissingAncestor)) && is_needed && is_relied_on {
             self.mailbox.spared.is_wanted = true;
             self.replica.seek_ancestor_aside(poster);

@@ -27,6 +27,7 @@ pub mod limits;
 mod lost_work;
 mod mailbox;
 mod posting;
+mod put_off;
 mod reach;
 mod removals;
 mod repair;

@@ -130,5 +130,7 @@ pub const SLOT_NOTES: usize = 16;
 
 /// The wait between visits while the disk has no space for a parcel. Room may be made at any moment.
 pub const ROOM_PAUSE_S: u32 = 4;
+/// The wait before going back for parcels that a quota has declined. All that builds on them is fetched again each time.
+pub(crate) const QUOTA_PAUSE_S: u32 = 6 * 3600;
 /// The wait for a second visit after asking about a gap. A colleague who has just listed the hub answers sooner.
 pub(crate) const ANSWER_PAUSE_S: u32 = 3;

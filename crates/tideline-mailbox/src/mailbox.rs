@@ -17,6 +17,7 @@ use crate::{
     label::encode_keys,
     limits,
     lost_work::LostWork,
+    put_off::PutOff,
     repair::Repair,
     shortage::Shortage,
     spared::Spared,
@@ -76,6 +77,7 @@ pub struct Mailbox {
     reported_listing: Option<Digest>,
     /// The parcels for which the disk had no space.
     pub(crate) shortage: Option<Shortage>,
+    pub(crate) put_off: PutOff,
     pub(crate) awaited: Awaited,
     /// Whether a page has been begun since everything was last collected. It is not saved.
     pub(crate) is_partly_read: bool,
@@ -220,6 +222,7 @@ impl Mailbox {
         self.strangers = Strangers::default();
         self.posted_keys.clear();
         self.spared.forget();
+        self.put_off = PutOff::default();
         self.outsiders_served_at = None;
         self.repair.forget_reports();
         // A restored colleague can now hear the user here only if the user posts something.
@@ -265,6 +268,17 @@ impl Mailbox {
         true
     }
 
+    /// Goes back to the parcels that a quota has declined, if it is time, and their work has not come since.
+    /// Says whether it did.
+    pub(crate) fn retry_put_off<D: Disk>(&mut self, replica: &Replica<D>, now_s: u32) -> bool {
+        let first = self.put_off.take_due(now_s);
+        let Some(first) = first.filter(|_| self.awaited.lacking(replica).next().is_some()) else {
+            return false;
+        };
+        self.cursor.serial = self.cursor.serial.min(first.saturating_sub(1));
+        true
+    }
+
     /// The parcel to go back to, if a member's pack may build on [some that were not taken](crate::spared).
     pub(crate) fn take_first_spared<D: Disk>(&mut self, replica: &Replica<D>) -> Option<Serial> {
         let unasked = void_guests(replica)
@@ -305,7 +319,7 @@ impl Mailbox {
             out.put_list(hints, |hint, out| out.put(hint));
         }
         out.put_option(self.settled, |digest, out| out.put(&digest.0));
-        out.put_number(self.report_due_at_s(replica));
+        out.put_number(self.report_due_at_s(replica).min(self.put_off.due_at_s()));
         out.put_number(self.coverage.lost_through);
         self.strangers.encode(out);
         self.coverage.encode(replica.dossier().graph(), out);
@@ -328,6 +342,7 @@ impl Mailbox {
         self.spared.encode(out);
         self.testimony.encode(out);
         out.put_option(self.wipe.as_ref(), Wipe::encode);
+        self.put_off.encode(out);
         bytes
     }
 
@@ -370,6 +385,7 @@ impl Mailbox {
             (mailbox.awaited, mailbox.spared) = (Awaited::decode(from)?, Spared::decode(from)?);
             mailbox.testimony = Testimony::decode(from)?;
             mailbox.wipe = if from.rest().is_empty() { None } else { from.option(Wipe::decode)? };
+            mailbox.put_off = PutOff::decode(from)?;
         }
         Ok(mailbox)
     }
@@ -432,7 +448,8 @@ pub struct Bookmark {
     pub alarm: Alarm,
     asked: Asked,
     settled: Option<Digest>,
-    report_due_at_s: u32,
+    /// When a visit is due though neither side has news.
+    due_at_s: u32,
     lost_through: Serial,
 }
 
@@ -452,7 +469,7 @@ impl Bookmark {
             alarm: from.array()?,
             asked: Asked { posters: hints(from)?, members: hints(from)? },
             settled: from.option(|from| from.array().map(Digest))?,
-            report_due_at_s: from.number()?,
+            due_at_s: from.number()?,
             lost_through: from.number()?,
         })
     }
@@ -472,8 +489,13 @@ impl Bookmark {
             ..Collect::default()
         };
         let (mailbox, keys, parcels) = (MailboxId::of(dossier), Vec::new(), Vec::new());
-        (self.settled == Some(digest) && now_s < self.report_due_at_s)
-            .then_some(Request::Exchange { mailbox, keys, parcels, is_urgent: false, collect })
+        (self.settled == Some(digest) && now_s < self.due_at_s).then_some(Request::Exchange {
+            mailbox,
+            keys,
+            parcels,
+            is_urgent: false,
+            collect,
+        })
     }
 
     /// Whether the reply to a peek shows that a visit would change nothing.

@@ -41,7 +41,7 @@ impl Awaited {
     }
 
     /// A member can name work that does not exist, so their word counts only until they are removed.
-    fn lacking<D: Disk>(&self, replica: &Replica<D>) -> impl Iterator<Item = &(Key, Name)> {
+    pub fn lacking<D: Disk>(&self, replica: &Replica<D>) -> impl Iterator<Item = &(Key, Name)> {
         self.0.iter().filter(|(poster, name)| {
             replica.dossier().graph().locate(name).is_none()
                 && replica.access(*poster) == Access::Member

@@ -225,6 +225,13 @@ impl Visit {
         mailbox.repair.note_time(now_s);
         mailbox.settled = None;
         let listed_at = *self.listed_at.get_or_insert(now);
+        // What a visit is waited for to hear must not come behind a second fetch of a backlog.
+        if matches!(self.phase, Phase::Posting)
+            && !self.is_only_collecting
+            && mailbox.retry_put_off(replica, now_s)
+        {
+            self.phase = Phase::Listing;
+        }
         if std::mem::take(&mut self.has_new_loss) {
             mailbox.losses.note(now_s);
         }
