@@ -157,6 +157,9 @@ impl<D: Disk> Collector<'_, D> {
                     let answer = Answer { poster, read_through, is_gapless: *is_gapless };
                     self.mailbox.gap.note_answer(answer);
                     self.mailbox.is_answered |= *is_gapless;
+                    if *is_gapless {
+                        self.mailbox.unvouched_through = 0;
+                    }
                     self.mailbox.awaited.forget(poster);
                 } else if is_for_user && !lacking.is_empty() {
                     self.note_failure(poster, lacking);
@@ -228,9 +231,13 @@ impl<D: Disk> Collector<'_, D> {
     fn take_report(&mut self, parcel: &Received, report: &Report) {
         let (me, poster, lacking) =
             (self.replica.owner(), parcel.poster, self.lacking(&report.tips));
+        let can_vouch = self.is_member(poster) && !report.has_gap;
         let mailbox = &mut *self.mailbox;
         if report.is_complete && lacking.is_empty() && poster != me {
             mailbox.awaited.forget(poster);
+            if can_vouch {
+                mailbox.unvouched_through = 0;
+            }
         }
         if poster == me && parcel.is_receipt() {
             mailbox.repair.note_reported(self.now_s);

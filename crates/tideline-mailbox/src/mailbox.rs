@@ -62,6 +62,9 @@ pub struct Mailbox {
     /// When everything was last collected, in Unix seconds.
     pub(crate) visited_at_s: u32,
     pub(crate) gap: Gap,
+    /// The parcels up to this one were there before the user's first visit, and so may not be sealed for her. It is 0
+    /// once a colleague who missed none has shown that she holds their work.
+    pub(crate) unvouched_through: Serial,
     pub(crate) testimony: Testimony,
     pub(crate) wipe: Option<Wipe>,
     /// Counts the times that the user's parcel keys were replaced because someone doubted them.
@@ -160,8 +163,11 @@ impl Mailbox {
     /// Notes what a page says besides its parcels, and says whether any that was relied on is lost.
     pub(crate) fn begin_page(&mut self, page: &Page, asked: Asked) -> bool {
         let had_parcels = self.coverage.rests_on.is_some();
+        let is_first = self.furthest == Cursor::default();
         if page.is_restart {
             self.forget_contents();
+        } else if is_first && !page.has_lost {
+            self.unvouched_through = page.cursor.serial;
         }
         let serial = page.cursor.serial.max(self.furthest.serial);
         self.furthest = Cursor { serial, ..page.cursor };
@@ -170,6 +176,10 @@ impl Mailbox {
         let is_behind = self.cursor.serial < page.lost_through;
         if is_behind && page.has_lost {
             self.gap.note_lost(page.lost_through);
+        }
+        if !is_first && page.lost_through > self.coverage.lost_through && self.unvouched_through > 0
+        {
+            self.gap.note_lost(std::mem::take(&mut self.unvouched_through));
         }
         if page.has_lost_any && !page.has_lost {
             self.strangers.note_lost_after(self.cursor.serial);
@@ -222,7 +232,7 @@ impl Mailbox {
         self.strangers = Strangers::default();
         self.posted_keys.clear();
         self.spared.forget();
-        self.put_off = PutOff::default();
+        (self.put_off, self.unvouched_through) = Default::default();
         self.outsiders_served_at = None;
         self.repair.forget_reports();
         // A restored colleague can now hear the user here only if the user posts something.
@@ -343,6 +353,7 @@ impl Mailbox {
         self.testimony.encode(out);
         out.put_option(self.wipe.as_ref(), Wipe::encode);
         self.put_off.encode(out);
+        out.put_number(self.unvouched_through);
         bytes
     }
 
@@ -386,6 +397,7 @@ impl Mailbox {
             mailbox.testimony = Testimony::decode(from)?;
             mailbox.wipe = if from.rest().is_empty() { None } else { from.option(Wipe::decode)? };
             mailbox.put_off = PutOff::decode(from)?;
+            mailbox.unvouched_through = if from.rest().is_empty() { 0 } else { from.number()? };
         }
         Ok(mailbox)
     }

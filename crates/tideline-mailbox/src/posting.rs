@@ -225,7 +225,8 @@ impl<'a, D: Disk> Post<'a, D> {
         if rationed.iter().any(|&key| !self.is_covered(key, self.replica.essentials())) {
             self.held_back.get_or_insert(Shortfall::Rationed);
         }
-        self.add_copy(mailbox.is_gapless(self.replica), may_repair);
+        let is_gapless = mailbox.is_gapless(self.replica) && mailbox.unvouched_through == 0;
+        self.add_copy(is_gapless, may_repair);
         if self.parcels.is_empty() && !self.has_deferred {
             self.add_lost_work(mailbox, room_bytes);
         }
