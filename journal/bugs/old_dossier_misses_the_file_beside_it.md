@@ -12,4 +12,4 @@
 
 **Attack.** In homes that three earlier versions had moved, the old dossier's folder was deleted and the file came back. One that had been destroyed there on purpose did not, and the new dossier kept its own. Nothing was found. That was before a colleague's question made the holder look.
 
-**A tester's attack.** The folder vanished under a running holder, a colleague freed his copy, and the file was destroyed on purpose. It held. A copy cut to no bytes was not mended from the new dossier when a colleague asked (one run).
+**A tester's attack.** The folder vanished under a running holder, a colleague freed his copy, and the file was destroyed on purpose. It held. A copy cut to no bytes was not mended from the new dossier when a colleague asked, [and now is](old_dossier_misses_a_file_that_is_cut_short.md).

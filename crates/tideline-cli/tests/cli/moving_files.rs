@@ -91,6 +91,21 @@ fn a_colleague_can_fetch_a_file_in_the_old_dossier_that_its_holder_has_only_in_t
 }
 
 #[test]
+fn so_he_can_if_the_old_dossiers_file_is_cut_short() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ([mut ann, mut ben], [old, _]) = moved_with_a_scan(&sandbox)?;
+    for file in fs::read_dir(ann.home().join("blobs").join(&old))?.collect::<Result<Vec<_>, _>>()? {
+        // The two dossiers share the file.
+        fs::remove_file(file.path())?;
+        fs::write(file.path(), [])?;
+    }
+    ann.up()?;
+    ben.up()?;
+    ben.sync(&old, &ann)?;
+    ben.run(&format!("fetch {old} scan fetched")).map(drop)
+}
+
+#[test]
 fn a_file_that_vanishes_from_the_old_dossier_is_taken_back_from_the_new() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let ([ann, _], [old, _]) = moved_with_a_scan(&sandbox)?;

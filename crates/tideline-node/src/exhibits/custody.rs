@@ -41,6 +41,8 @@ impl Peer {
             self.successors(dossier).into_iter().try_for_each(|it| self.share(it, dossier, id))?;
             if blobs.condition(id) == Condition::Absent { blobs.mark_lost(id) } else { Ok(()) }
         };
+        // Failing that, the damage is found when the file is read.
+        _ = blobs.mark_if_cut(id);
         if !blobs.contains(id)
             && let Err(error) = recover()
         {

@@ -148,6 +148,15 @@ impl Blobs {
         files::private_file().open(&path).map(drop).at(&path)
     }
 
+    /// Has a blob count as damaged if its file is too short to hold it.
+    pub fn mark_if_cut(&self, id: BlobId) -> Result<(), Error> {
+        let path = self.path(id);
+        if path.metadata().is_ok_and(|it| it.len() < id.tree().size()) {
+            files::if_present(fs::rename(&path, file::damaged_path(&path))).at(&path)?;
+        }
+        Ok(())
+    }
+
     /// Has this folder share what `other` has of a blob, if that is more than is here.
     pub fn share(&self, id: BlobId, other: &Self) -> Result<(), Error> {
         let places = self.places(id).into_iter().zip(other.places(id));
