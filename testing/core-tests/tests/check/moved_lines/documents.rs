@@ -1,7 +1,7 @@
-//! One save that cuts the same clause in several documents.
+//! One save that cuts and pastes in several documents.
 
 use anyhow::Result;
-use tideline_core::{Change, Char, Revision, Spans, Styling};
+use tideline_core::{Change, Char, Revision, Ruling, Spans, Styling};
 
 use crate::writer::Writer;
 
@@ -60,6 +60,33 @@ fn a_change_to_a_clause_is_marked_in_its_own_document_whatever_an_import_did_to_
             [[a, b][changed]],
             "Bob changed {name}, and the fates were {one} and {other}"
         );
+    }
+    Ok(())
+}
+
+#[test]
+fn a_clause_that_is_moved_to_another_document_leaves_no_stray_digits_unmarked() -> Result<()> {
+    for starts_at_old_place in [false, true] {
+        let [mut ann, mut bob] = Writer::pair([0; 32])?;
+        let texts = [("a", [FIRST, NOTICE, LAST].concat()), ("b", LAST.into())];
+        ann.save(&texts.map(|(name, text)| Revision::Make { name: name.into(), text }))?;
+        bob.hear(&ann)?;
+        let root = |of: &Writer, name| of.dossier.now().document(name).unwrap().root;
+        bob.import(&[(root(&bob, "a"), vec![change(FIRST.len() + "Notice of ".len(), 2, "28")])])?;
+        let [a, b] = ["a", "b"].map(|it| root(&ann, it));
+        let cut = change(FIRST.len(), NOTICE.len(), "");
+        ann.import(&[(a, vec![cut]), (b, vec![change(LAST.len(), 0, NOTICE)])])?;
+        ann.hear(&bob)?;
+        for root in [a, b].into_iter().skip(usize::from(!starts_at_old_place)) {
+            let cards = ann.dossier.collisions();
+            assert!(starts_at_old_place || cards.iter().any(|it| it.root == a));
+            let card = cards.iter().find(|it| it.root == root).unwrap();
+            assert_eq!(card.wordings.len(), 1, "{card:?}");
+            ann.rule(card, Ruling::Wording(&card.wordings[0]))?;
+        }
+        let right = [[FIRST, LAST].concat(), [LAST, &NOTICE.replace("14", "28")].concat()];
+        assert_eq!([a, b].map(|it| ann.dossier.now().text(it)), right);
+        assert_eq!(ann.dossier.collisions(), []);
     }
     Ok(())
 }
