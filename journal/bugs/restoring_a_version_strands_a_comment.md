@@ -13,3 +13,6 @@ A document that the version listed is listed again, under another name if its ow
 **Cost.** Planning reads the characters of both versions once more.
 
 **Tests.** The stories `wrong/restoring_a_version_strands_a_comment_on_untouched_words` and `wrong/restoring_a_version_leaves_its_document_deleted`. Their finder saw both fail without the fix.
+
+**Still open.** Forty lists had their items moved and deleted at random, and were restored. Every text and style was right. One of 280 comments was left with no text, on an item of four characters, where six were before the fix.
+Seeking a copy at the place that such an item was moved from did not cure it, and was undone. Its cause is not known.
