@@ -8,6 +8,8 @@
 
 **Fix.** A document that comes back gets the name that those authors last gave it. If they had deleted it, it is deleted again, and the answer says so; unless a passage of it was asked for by itself.
 
+**Attack.** A tester showed that this overwrote a colleague's later name, and undid her recovery of the document (`lost/restore_all_overwrites_a_colleagues_later_name`). Whatever counts is now left alone.
+
 **Cost.** An excluded renaming or deletion of a document that still counts is only listed, as before.
 
 **Test.** The story `wrong/restore_all_revives_an_excluded_authors_deleted_draft`, which failed before.

@@ -8,6 +8,7 @@ use crate::list;
 
 /// The edits that give each document which some passages bring back the name that their authors last gave it.
 /// If `heeds_deletions`, one that they deleted is deleted again, and the sentence that follows says so.
+/// A name, deletion or recovery that counts is left as it is.
 pub(super) fn plan(
     dossier: &Dossier,
     passages: &[Passage],
@@ -31,9 +32,11 @@ pub(super) fn plan(
         }
     }
     let (mut settings, mut gone) = (Vec::new(), Vec::new());
+    let is_unset = |it: Setting| matches!(view.set(it), Edit::Set { replaces: None, .. });
     for op in returning {
-        let name = names.remove(&op);
-        if heeds_deletions && deleted.get(&op) == Some(&true) {
+        let name = names.remove(&op).filter(|it| is_unset(Setting::DocumentName(op, it.clone())));
+        let was_deleted = deleted.get(&op) == Some(&true);
+        if heeds_deletions && was_deleted && is_unset(Setting::DocumentDeleted(op, true)) {
             let first_name = view.document_name(graph.chars_of(op).start);
             gone.push(format!("{:?}", name.as_deref().unwrap_or(first_name)));
             settings.push(Setting::DocumentDeleted(op, true));
