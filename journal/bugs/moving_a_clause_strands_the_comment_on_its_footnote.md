@@ -6,8 +6,9 @@
 
 **Cause.** The note went where the clause had been, and took over that line's newline. A paste of under eight characters with no newline was taken for keystrokes, so no move was noted.
 
-**Fix.** In a save that cuts or pastes lines, a paste that begins a line is compared with the cut lines, however short it is.
+**Fix.** A paste that goes where the same save has moved a line from is compared with the cut lines, however short it is.
 
-**Cost.** A short line that one save deletes here and writes again there, as an import may, is taken for moved.
+**A wrong turn.** At first any paste that began a line was. A tester's import deleted the line "400" and changed another line's 300 to 400, and that was taken for a move
+(`wrong/import_takes_a_changed_figure_for_a_moved_line`).
 
 **Test.** The story `wrong/moving_a_clause_strands_the_comment_on_its_footnote`, which failed before.

@@ -4,13 +4,14 @@
 //! came from the editor, from commands or from an import.
 
 use std::{
+    cell::LazyCell,
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     ops::Range,
 };
 
 use crate::{
-    Anchor, Author, Char, Dossier, Edit, Move, Op, Refusal, Side,
+    Author, Char, Dossier, Edit, Move, Op, Refusal,
     dossier::merge::collision::{Trail, homes::Homes},
     graph::{Effect, Piece},
     limits,
@@ -56,12 +57,14 @@ impl Author<'_> {
         let recent = graph.pieces_on(branch, start.max(graph.branch(branch).seqs.start)..last + 1);
         let (mut room, mut cuts, mut pasted) =
             (limits::MOVE_SEARCH_CHARS + clipped, Vec::new(), Vec::new());
-        let mut copied = Copies::new();
+        let (mut copied, vacated) = (Copies::new(), LazyCell::new(|| self.vacated_lines(first)));
         for piece in Vec::from_iter(recent).into_iter().rev() {
             let chars = match piece.effect() {
-                // A line that takes the place of another brings no newline, and may be short.
+                // A line that goes where another has moved from brings no newline, and may be short.
                 Effect::Pasted { anchor, chars }
-                    if piece.first() >= first && self.begins_line(anchor) =>
+                    if piece.first() >= first
+                        && chars.len() < limits::MOVED_CHARS
+                        && vacated.contains(&anchor.char) =>
                 {
                     chars.len()
                 }
@@ -108,14 +111,20 @@ impl Author<'_> {
         if cut.is_empty() { Vec::new() } else { self.matches(&cut, &pasted, copied, first) }
     }
 
-    fn begins_line(&self, Anchor { char, side, .. }: Anchor) -> bool {
-        let dossier = self.dossier();
-        match side {
-            Side::After => dossier.letter(char) == '\n',
-            Side::Before => {
-                self.is_placed(char) && dossier.letter(dossier.text.previous(char)) == '\n'
-            }
-        }
+    /// The first character of each line that the edits from `first` on have both cut by itself and pasted.
+    fn vacated_lines(&self, first: Op) -> BTreeSet<Char> {
+        let (dossier, graph) = (self.dossier(), self.graph());
+        let clipped =
+            graph.pieces(first..graph.end()).filter(|it| dossier.clipped_lines_chars(it) > 0);
+        let (pastes, cuts): (Vec<_>, Vec<_>) =
+            clipped.partition(|it| matches!(it.effect(), Effect::Pasted { .. }));
+        let pastes = Vec::from_iter(pastes.iter().map(|it| graph.spell(it.chars())));
+        let lines = BTreeSet::from_iter(pastes.iter().flat_map(|it| it.split('\n')));
+        let moved = cuts.iter().filter(|it| lines.contains(graph.spell(it.chars()).as_str()));
+        let starts = moved.flat_map(|it| it.chars()).map(|it| it.start);
+        starts
+            .filter(|&it| self.is_placed(it) && dossier.letter(dossier.text.previous(it)) == '\n')
+            .collect()
     }
 
     /// The longest runs of lines that were both cut and pasted. No character that is `copied` is a copy again.
