@@ -8,10 +8,18 @@
 
 A new address for each run was the other way. It would lose bookmarks, and the typing that is kept under the old address.
 
-**What remains.** His page can still read or delete unsaved typing, and ask for the passphrase: a page that he serves can do whatever ours could do while the peer is stopped, so no fix removes that. A browser checks no hash of a worker, so those that read exhibits are started only once the peer has proved itself, and from an address that no cache can hold ("nor is one given an exhibit to read").
+**What remains.** His page can still read or delete unsaved typing, and ask for the passphrase: see below. A browser checks no hash of a worker, so those that read exhibits are started only once the peer has proved itself, and from an address that no cache can hold ("nor is one given an exhibit to read").
 
 **Cost.** Three more requests on loopback at each load, and a small library for hashing. A page that asks for a code or a passphrase must be reloaded after a restart. Another user's browser cannot be let in, unless that is root's or is given the token. Typing that an earlier release kept is shown, and not saved.
 
 **Test.** `web/tests/squatter.test.ts`, whose tests all failed before the fix. A program that ran as another user was given no stamp, and its good code was refused.
 
 **Attack.** Another engineer asked for the page as the owner, as root, from a sandbox with a user namespace, as another user, and from outside the system. The last [was locked out](owner_outside_the_system_is_locked_out.md), and another user was told to reload without end. A system with no table of sockets lets the owner in, by its unit test. No real ssh, macOS or other browser was tried. A third found that [his page could still read the stamp](his_page_keeps_a_hold_on_the_editor.md), even in Chromium, and closed [the gap on other systems](another_user_is_unknown_off_linux.md).
+
+**Deleting and asking cannot be prevented.** The browser gives his page the address, and so the storage, of ours, and it can draw whatever ours can. No code of ours runs then. A name that he cannot have
+would need a certificate that the browser trusts, or a port that the system keeps for one user.
+
+**An attempt on the reading, undone.** Kept typing was encrypted with AES-GCM, under a key from the secret that only a page which is let in holds. The browser's disk then showed no words.
+But the secret is a record of the home. With a home put back from a backup older than the browser's first visit, the typing could not be read by its owner either, and nothing showed that there had been any,
+where now it is shown as unsaved. Typing that his page had altered vanished likewise. That trades a leak to a hostile user of the same computer for a loss in an ordinary fault.
+A key from the home's identity might outlast such a backup, and was not tried. Windows also tell each other of their typing on a channel that his page could join, which the attempt left in the clear.
