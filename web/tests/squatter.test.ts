@@ -226,6 +226,18 @@ for (const [how, answer] of Object.entries({
   });
 }
 
+test("a page at the same address cannot read the typing that is kept", async ({ office }) => {
+  const [ann] = await office.found("Pay");
+  const page = await office.open(ann);
+  await ann.kill();
+  await page.keyboard.insertText(" in secret");
+  await expect(truth(page)).toContainText("not saved, but kept");
+  const kept = await keptIn(page);
+  expect(kept).toHaveLength(1);
+  test.fail(); // Known bug.
+  expect(kept[0][1]).not.toContain("in secret");
+});
+
 test("the editor is never served under the name localhost, at whose other address he can listen", async ({
   office,
 }) => {
