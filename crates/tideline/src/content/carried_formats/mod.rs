@@ -139,19 +139,38 @@ impl Lineage {
         values
     }
 
-    /// Gives the new daggers of each line the notes of those that have left that line, if they are as many.
+    /// Gives a new dagger the note that has left the sentence whose words it follows, if there is just one of each.
     fn follow_daggers<'a>(&self, old: &[&'a str], values: &mut [&'a str]) {
         let kept = BTreeSet::from_iter(values.iter().copied().filter(|it| !it.is_empty()));
-        for (line, origin) in iter::zip(lines(&self.new), self.origins_of_lines()) {
-            let Some(start) = origin else { continue };
-            let former = (start..self.old.len()).take_while(|&it| self.old[it] != '\n');
-            let notes = former.filter(|&it| self.old[it] == DAGGER).map(|it| old[it + 1]);
-            let lost = Vec::from_iter(notes.filter(|it| !it.is_empty() && !kept.contains(it)));
-            let added = Vec::from_iter(
-                line.filter(|&it| self.new[it] == DAGGER && self.sources[it].is_none()),
-            );
-            if lost.len() == added.len() {
-                iter::zip(added, lost).for_each(|(at, note)| values[at + 1] = note);
+        let (mut starts, mut follows_stop) = (vec![0], false);
+        for (at, &char) in self.old.iter().enumerate() {
+            starts.extend((char == '\n' || follows_stop && char.is_whitespace()).then_some(at));
+            follows_stop =
+                ".!?".contains(char) || follows_stop && (char == DAGGER || CLOSERS.contains(char));
+        }
+        let sentence_of = |at: usize| starts.partition_point(|&it| it <= at);
+        // For each old sentence: the notes that have left it, and the positions of its new daggers.
+        let mut sentences = BTreeMap::<usize, (Vec<&str>, Vec<usize>)>::new();
+        for at in (0..self.old.len()).filter(|&it| self.old[it] == DAGGER) {
+            if !old[at + 1].is_empty() && !kept.contains(old[at + 1]) {
+                sentences.entry(sentence_of(at)).or_default().0.push(old[at + 1]);
+            }
+        }
+        let mut last_letter = None;
+        for (at, &char) in self.new.iter().enumerate() {
+            if char.is_alphanumeric() || char == '\n' {
+                last_letter = self.sources[at].filter(|_| char != '\n');
+            } else if char == DAGGER
+                && self.sources[at].is_none()
+                && !self.new.get(at + 1).is_some_and(|it| it.is_alphanumeric())
+                && let Some(source) = last_letter
+            {
+                sentences.entry(sentence_of(source)).or_default().1.push(at);
+            }
+        }
+        for (notes, daggers) in sentences.into_values() {
+            if let ([note], [at]) = (&notes[..], &daggers[..]) {
+                values[at + 1] = note;
             }
         }
     }

@@ -1,12 +1,15 @@
 //! Striking, which decides what a text says although a plain file cannot show it.
 //!
-//! So a new line is not struck by its neighbours, and a struck phrase or cell stays so wherever in its line it goes.
+//! So a new line is not struck by its neighbours, and a struck phrase or cell stays so in a line that is only put in another order.
 
 use std::{collections::BTreeSet, iter, ops::Range};
 
 use unicode_normalization::UnicodeNormalization;
 
 use super::{Lineage, SEARCHED_CHARS, lines};
+
+/// A line of fewer words may have had them all respelt.
+const FEWEST_NEW_WORDS: usize = 4;
 
 impl Lineage {
     /// Corrects the striking that each new character has been given, from that of each `old` one.
@@ -16,14 +19,29 @@ impl Lineage {
         let struck =
             |at: usize| if is_lost[at] && !old[at].is_empty() { self.old[at] } else { ' ' };
         let lost = BTreeSet::from_iter(words((0..self.old.len()).map(struck)));
+        let mut replaces_struck = vec![false; self.new.len()];
+        for [from, to] in &self.replaced {
+            replaces_struck[to.clone()].fill(from.clone().any(|it| struck(it).is_alphanumeric()));
+        }
         let mut vacated = vec![false; self.old.len()];
         let mut moved = Vec::new();
         for (line, origin) in iter::zip(lines(&self.new), self.origins_of_lines()) {
-            if self.is_fresh(line.clone(), &lost) {
+            if self.is_fresh(line.clone(), &lost, replaces_struck[line.clone()].contains(&true)) {
                 values[line.clone()].fill("");
             }
             let Some(start) = origin else { continue };
             let end = start + self.old[start..].iter().take_while(|&&it| it != '\n').count();
+            // Where any word is new or has gone, a like phrase may be one that its writer means.
+            let sorted = |text: &[char]| {
+                let mut words = words(text.iter().copied());
+                words.sort_unstable();
+                words
+            };
+            if !is_lost[start..end].contains(&true)
+                || sorted(&self.old[start..end]) != sorted(&self.new[line.clone()])
+            {
+                continue;
+            }
             let added = line.filter(|&it| self.sources[it].is_none());
             let added = Vec::from_iter(added.take(SEARCHED_CHARS));
             for phrase in self.phrases(start..end, old).filter(|it| is_lost[it.start]) {
@@ -43,12 +61,13 @@ impl Lineage {
     }
 
     /// Whether a new line keeps no letter, and most of its words are none of the struck ones that are `lost`.
-    fn is_fresh(&self, line: Range<usize>, lost: &BTreeSet<String>) -> bool {
+    fn is_fresh(&self, line: Range<usize>, lost: &BTreeSet<String>, replaces_struck: bool) -> bool {
         if line.clone().any(|it| self.sources[it].is_some() && self.new[it].is_alphanumeric()) {
             return false;
         }
         let words = words(self.new[line].iter().copied());
-        2 * words.iter().filter(|&it| lost.contains(it)).count() < words.len()
+        (!replaces_struck || words.len() >= FEWEST_NEW_WORDS)
+            && 2 * words.iter().filter(|&it| lost.contains(it)).count() < words.len()
     }
 
     /// The struck runs of an old line, without the signs around them. A single word may be written again by
