@@ -132,9 +132,7 @@ impl Dossier {
                     || chars.iter().any(|it| own.remains.contains(it))
                 {
                     let end = (it.root, it.positions.end.max(place.1 + 1));
-                    // Whoever reads only the document that the lines have left must see a mark there too.
-                    let marked = all.range((it.root, it.positions.start)..end);
-                    for (settled, _) in marked.filter(|_| it.root == *root) {
+                    for (settled, _) in all.range((it.root, it.positions.start)..end) {
                         left.remove(settled);
                     }
                     stale.covered.push(it.clone());
