@@ -187,6 +187,8 @@ pub(crate) const LIVE_OPERATIONS: usize = 256;
 /// The most size of one of those, with what it reaches by `prev` that the peer lacks. Anything
 /// larger is a bulk.
 pub(crate) const LIVE_SIZE: u64 = 64 << 10;
+/// How long before its founding an operation may claim to be signed, and the dossier's date still be believed.
+pub(crate) const CLOCKS_APART_MS: u64 = 30 * 60 * 1000;
 /// The most size of the user's own removals, with what they need, that goes ahead of everything. A
 /// revocation among 300 authors is 77 KiB by itself.
 pub(crate) const OWN_REMOVALS_SIZE: u64 = 120 << 10;

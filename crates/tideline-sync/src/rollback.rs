@@ -8,11 +8,11 @@
 use std::collections::BTreeSet;
 
 use tideline_core::{
-    Key, Log,
+    Key, Log, Op,
     rule::{Removal, Standing},
 };
 
-use crate::{CopyState, Disk, Event, Millis, Replica, listening::Listening};
+use crate::{CopyState, Disk, Event, Millis, Replica, limits, listening::Listening};
 
 /// What a replica has yet to hear because its disk went back in time. The default is nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -52,9 +52,13 @@ impl<D: Disk> Replica<D> {
             && !self.is_complete
             && let Some(founding) = graph.ledger().founding()
         {
-            let is_newer = earlier
-                .in_this_home_ms
-                .is_some_and(|(from, to)| (from + 1..=to).contains(&founding.date_ms()));
+            let is_newer = earlier.in_this_home_ms.is_some_and(|(from, to)| {
+                // The founder's clock may have been fast, so anyone's claim of an earlier time outweighs it.
+                let mut proofs = (0..graph.end().0).filter_map(|op| graph.proof(Op(op)));
+                let earliest = founding.date_ms().saturating_sub(limits::CLOCKS_APART_MS).max(from);
+                (from + 1..=to).contains(&founding.date_ms())
+                    && proofs.all(|it| u64::from(it.claimed_at_s) >= earliest / 1000)
+            });
             let may_have_had_copy = earlier.has_had_other_home && !is_newer
                 || has_signed(Log::Edits)
                 || has_signed(Log::Permissions);

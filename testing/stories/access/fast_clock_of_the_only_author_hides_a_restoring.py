@@ -1,0 +1,36 @@
+"""Ann's clock is a day fast when she founds a dossier, and only she signs anything. Ben hears of Mal's removal there, and restores an earlier backup that day.
+Two days later he reads the dossier from a bundle. It passes for newer than the restoring, and sends his new text to Mal.
+
+Promises: 13, 29, 91.
+Right result: Mal gets nothing new.
+Cause: sync rollback.rs has no other clock by which to date the dossier.
+Fails with: reads Ben's new text
+Known issue: Restored homes
+"""
+from office import *
+from disks import admit, back_up, carry, meet, offline_founder, restore
+from hubs import days_pass
+
+
+def story():
+    ben, cy, mal = Peer("Ben"), Peer("Cy"), Peer("Mal")
+    backup = back_up(ben)
+    days_pass(1 if FAULT else 0)
+    ann = offline_founder("Ann")
+    admit(ann, ben, cy, mal)
+    ben.ask("bundle", "write", "d", PLACE / "nightly.bundle")
+    assert ann.ask("revoke", "d", mal.key)["removal"] == "final"
+    carry(ann, ben)
+    os.environ["DAYS_AHEAD"] = "0"
+
+    restore(ben, backup)
+    ben.ask("id")
+    days_pass(2)
+    ben.ask("bundle", "read", PLACE / "nightly.bundle")
+    ben.type("SECRET ")
+    meet(mal, ben)
+    if "SECRET" in mal.cat():
+        yield "Mal, whose removal he had heard of, reads Ben's new text"
+
+
+tell(story)
