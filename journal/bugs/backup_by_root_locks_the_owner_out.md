@@ -11,4 +11,6 @@ Giving each new file to the owner was weighed, and not built: files are made in 
 
 **Cost.** Root's backup fails on a night when the peer is down. Root must take over a home that was unpacked with another owner before using it.
 
-**Test.** The story `stops/backup_by_root_locks_the_owner_out`, which failed before.
+**Attack.** `hub` takes no lock, so root's trial of one left a `key.copy` that stopped the service. It is now refused too.
+
+**Test.** The stories `stops/backup_by_root_locks_the_owner_out` and `stops/roots_trial_of_a_hub_locks_its_user_out`, which failed before.

@@ -21,7 +21,7 @@ pub enum Error {
     #[error("tideline has reached the system's limit on open files, so it could not open {0}")]
     TooManyOpenFiles(PathBuf),
     /// The home is another user's, who could not read what this one wrote there. Nothing was changed.
-    #[error("{0} belongs to another user, and no peer of theirs is running")]
+    #[error("{0} belongs to another user, who could not read what this one wrote there")]
     OtherUser(PathBuf),
     /// Both copies of the key are unreadable. A new one would be another person, so none is made.
     #[error("both copies of the key in {0} are damaged or missing")]

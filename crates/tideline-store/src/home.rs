@@ -256,7 +256,7 @@ impl Home {
 
     /// Whether the files that this process wrote here would be closed to the home's owner, as when root runs it.
     /// Some file systems give every file to one user, whoever makes it, so a draft is tried.
-    pub(crate) fn is_anothers(&self) -> bool {
+    pub fn is_anothers(&self) -> bool {
         let records = self.path.join(RECORDS);
         let Ok(owner) = records.metadata().map(|it| it.uid()) else { return false };
         owner != rustix::process::geteuid().as_raw()

@@ -63,6 +63,10 @@ pub async fn run(arguments: Arguments, console: Console) -> Outcome {
         ),
         Command::Hub(options) => {
             let home = home::open(home)?;
+            // A hub writes in its home without locking it.
+            if home.is_anothers() {
+                return Err(tideline_store::Error::OtherUser(home.path().into()).into());
+            }
             home::unlock(&home, passphrase.as_deref(), console).await?;
             hub::run(&home, options, console).await
         }
