@@ -107,7 +107,7 @@ impl OpenDossier {
         self.save_awaited();
     }
 
-    /// Brings the record up to date. It may go on naming work that has come.
+    /// Brings the record up to date. Work that has come must leave it, or it would seem to be missing once it is set aside.
     pub(super) fn save_awaited(&mut self) {
         let Awaited { broken_off, underway, saved, .. } = &self.awaited;
         let underway =
@@ -117,7 +117,7 @@ impl OpenDossier {
         if !self.has_log() {
             return;
         }
-        if saved.iter().filter(|it| self.is_missing(&it.1)).eq(&shown) {
+        if *saved == shown {
             return self.reserve_awaited(Vec::new());
         }
         match self.records().put(RECORD, &encode(&shown), Durability::Cache) {
