@@ -11,4 +11,6 @@ Those who have answered are kept in a record, so they need not be online togethe
 
 **Cost.** With no hub, such a copy's backups fail until every editor has synced with it, a later whole bundle is read, or `accept-loss` is run.
 
-**Test.** The stories `wrong/restored_short_backup_passes_after_any_sync` and `stops/restored_short_backup_waits_though_it_is_answered`, which failed before.
+**Attack.** An admin dropped the hub that had the gap, and his answer at the other ended the wait. A dropped hub now counts for as long as it is visited. A copy that was never restored still forgets such a gap.
+
+**Test.** The stories `wrong/restored_short_backup_passes_after_any_sync`, `wrong/restored_short_backup_passes_once_its_hub_is_dropped` and `stops/restored_short_backup_waits_though_it_is_answered`, which failed before.

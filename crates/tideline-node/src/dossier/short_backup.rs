@@ -85,7 +85,7 @@ impl OpenDossier {
         }
     }
 
-    /// Ends the wait if colleagues have answered at one listed hub, and nothing is missed at any.
+    /// Ends the wait if colleagues have answered at one listed hub, and nothing is missed at any in use, even a dropped one.
     pub(super) fn review_short_backup_after_visit(&mut self, hub: Key) {
         if !self.is_short_backup() {
             return;
@@ -95,8 +95,9 @@ impl OpenDossier {
         let is_answered =
             self.mailboxes.get(hub, &records, &self.replica).is_answered_for(&self.replica);
         let answered = self.note_answers(is_answered.then_some(hub));
-        let mut hubs = listed.iter().map(|it| it.0);
-        if hubs.clone().any(|it| answered.contains(&it))
+        let visited = self.peer.visited_hubs(self.dossier().id());
+        let mut hubs = visited.iter().filter_map(tideline_net::Hub::key).map(Key);
+        if listed.iter().any(|it| answered.contains(&it.0))
             && hubs.all(|it| {
                 self.mailboxes.get(it, &records, &self.replica).is_read_whole(&self.replica)
             })
