@@ -95,3 +95,31 @@ These are single runs on a busy machine, of an unoptimized build with the fixes 
 - With no hub, a restored home that reaches only the trustee waits for a second member or for its user.
 - A card that spans lines is read once more for each side, and one of over 32,000 characters is not checked. The latest version is credited by claimed time, so a wrong clock can take the credit.
 - Each hub keeps 1 MiB more.
+
+### Getting online
+
+`tideline-lab bench get-online`, alternately, by builds without link-time optimization.
+
+| Three runs, ms | `b38d5bc3` | `ffdee29e` |
+|---|---|---|
+| Median | 992, 1042, 973 | 983, 964, 894 |
+| Worst | 1291, 1572, 1256 | 1206, 1227, 1186 |
+| A hub dies or returns: worst | 3130, 3022, 3049 | 2750, 3161, 3163 |
+
+### Release builds on every link
+
+`tideline-lab bench catch-up --flood --typing 20 --prose /usr/share/common-licenses/GPL-3`, alternately, with four cases side by side on eight cores each. Each run drew its own history. A figure is the worse of the two sources.
+
+| Three runs, ms: medians; worst | Trials of each source in a run | `b38d5bc3` | `ffdee29e` |
+|---|---|---|---|
+| Loopback | 12 | 62, 63, 48; 173, 169, 122 | 69, 73, 66; 135, 146, 128 |
+| Office | 12 | 228, 240, 228; 261, 292, 238 | 227, 234, 240; 267, 316, 268 |
+| Office, `--cold` | 6 | 393, 452, 301; 424, 515, 358 | 482, 404, 418; 505, 486, 491 |
+| Office, `--shape forked-long-ago` | 3 | 371, 376, 366; 378, 801, 394 | 383, 373, 381; 443, 399, 382 |
+| Hotel | 12 | 461, 457, 490; 565, 566, 702 | 482, 468, 458; 673, 624, 586 |
+| Field | 4 | 2778, 3154, 4475; 3734, 6236, 5859 | 3472, 4457, 4175; 5562, 6323, 6417 |
+| A keystroke during the cold catch-up | | 9, 14, 10; 196, 259, 150 | 20, 31, 30; 253, 241, 258 |
+| A keystroke on the office link | | 2.6, 3.4, 2.7; 23, 65, 39 | 3.1, 3.5, 3.3; 109, 99, 76 |
+
+Three differences stand outside the spread of the runs. The median on loopback is about 10 ms longer. A keystroke just after a start takes two to three times as long, and the worst keystroke on the office link about twice as long. None has been traced to a fix.
+Both builds are slower here than [`95f388b` was](earlier-builds.md#once-connected-at-95f388b) on a machine to itself.

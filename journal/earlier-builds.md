@@ -58,3 +58,32 @@ Three more runs of the duel then took 4.2 to 7.5 s.
 | A duel | not in 30 s | 5.3 s | **186 kB** | 10 s, 50 kB |
 | A different fork shown to each | not run | **23 s, and 29 s** | 700 kB | 10 s |
 | 1,500 revocations and re-grants that four have heard of | not run | **not in 30 s** | 5.3 MB by then | 10 s |
+
+## Once connected, at 95f388b
+
+These are of `catch-up --flood --typing 20`: both users type, and a member floods both with junk. The laptop's side is timed as its user's own work and as having come from a colleague.
+The floor is two round trips, the packs on the wire, one hash an operation and one fsync.
+
+| Link | Trials of each | Own work: median, p99 | A colleague's | Target | Floor | Keystroke to durable: median, p99 |
+|---|---|---|---|---|---|---|
+| Loopback | 50 | 50, 70 ms | 48, 76 ms | twice the median | 3 ms | 5.1, **22 ms** |
+| Office | 100 | 204, **233 ms** | 204, **219 ms** | 200 ms | 168 ms | 3.8, **17 ms** |
+| Office, just started (`--cold`) | 50 | 238, 261 ms | 240, 268 ms | 280 ms | 168 ms | 5.9, **103 ms** |
+| Hotel | 100 | 377, 525 ms | 378, **628 ms**; 914 at worst | 0.55 s | 365 ms | 3.5, **12 ms** |
+| Hotel, just started | 30 | 397, 411 ms | 399, 416 ms | 0.65 s | 365 ms | 3.6, **95 ms** |
+| Field | 20 | 2.4, 3.6 s | 2.4, 3.3 s | 5 s at worst | 2.2 s | 3.1, **6.3 ms** |
+
+- **Office** is two round trips and the peers' own work, so it follows the machine.
+- **Hotel.** About one trial in fifteen [loses a packet](lost-packets.md), which costs a round trip. The flood's first burst on each new connection can add a queue or a second loss.
+  The 60 trials just after starting were probably lucky: the worst of 80 at `8c15cb4` took 596 ms.
+- **Field.** The target is not assured by so few trials. A second run, which we stopped after 27, had a worst of 3.7 s. Of 80 trials at `8c15cb4` on a history of 200,000, three took **5.2 to 5.9 s**.
+- **A keystroke's** target is one fsync and 3 ms. Just after starting, it waits for the dossier to load.
+
+The targets are meant for the worst shape of ordinary typing, and the rows above are of the standard one. These are the others on the office link, with ten trials of each source, and the worse of the two.
+
+| `--shape` | `chain` | `one-spot` | `wide` | `pastes` | `forked-long-ago`, which takes two rounds |
+|---|---|---|---|---|---|
+| Median | 198 ms | 207 ms | 214 ms | 292 ms | 384 ms |
+| Worst (target: 200 ms) | **211 ms** | **228 ms** | **237 ms** | **471 ms** | **480 ms** |
+
+The other shapes were not timed on the slower links, or just after starting, so the targets that are met there are met only in the standard shape.
