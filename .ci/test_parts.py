@@ -61,6 +61,15 @@ class Planted(unittest.TestCase):
             self.assertIn(line, ending)
         self.assertNotIn("lost/expected", ending)
 
+    def test_stories_that_end_together_are_each_named(self):
+        self.plant("README.md", "")
+        for n in range(64):
+            story = f"testing/stories/{['lost', 'access', 'wrong', 'stops'][n % 4]}/planted_{n}.py"
+            self.plant(story, "print('BUG: the rent', 'x' * 90000, sep='\\n', end=''); exit(1)")
+        ending = self.ending("JOBS=64 " + shutil.copy(PROJECT / "testing/stories/run", self.place / "testing/stories"))
+        for n in range(64):
+            self.assertIn(f"/planted_{n}: the rent", ending)
+
     def test_no_failure_hides_another(self):
         self.plant("Makefile", "one:\n\t@echo 'FAILED lost/planted: first'; false\ntwo:\n\t@echo second; false\n")
         ending = self.ending("MAKEFLAGS= make -k one two", "echo third; false")
