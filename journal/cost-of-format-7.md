@@ -123,3 +123,14 @@ These are single runs on a busy machine, of an unoptimized build with the fixes 
 
 Three differences stand outside the spread of the runs. The median on loopback is about 10 ms longer. A keystroke just after a start takes two to three times as long, and the worst keystroke on the office link about twice as long. None has been traced to a fix.
 Both builds are slower here than [`95f388b` was](earlier-builds.md#once-connected-at-95f388b) on a machine to itself.
+
+### Getting online, with the last fixes
+
+`tideline-lab bench get-online`, alternately, by builds without link-time optimization, with three cases side by side. A third case, of five networks, was given too little time by either build.
+
+| Three runs, ms: medians; worst | Trials in a run | `b38d5bc3` | `c59bc770` |
+|---|---|---|---|
+| `--online 30 --network home,hotel --absence lid` | 2 | 800, 814, 800; 989, 888, 1097 | 818, 870, 783; 992, 1151, 1191 |
+| `--hubs 2 --absence hub-dies,hub-returns --history 50000` | 6 | 1244, 1382, 1110; 3028, 3197, 3064 | 1695, 1676, 1405; 3779, 3191, 3005 |
+
+The second case's median is about 0.4 s longer. To keep the packaged program under 30 MB, `tideline-net` and `tideline-sync` are now built for size in it, as the node already was. These timings are of release builds, so what that costs is unmeasured.

@@ -942,7 +942,7 @@ fn nobody_is_stranded_by_a_lost_removal_that_stands_though_its_author_is_out() -
 
 /// Dee has given her report to Cy alone, and gives it to nobody else. No `keep` may leave it out.
 #[test]
-#[should_panic(expected = "dee is neither in nor out")] // A limit, which the README states.
+#[should_panic(expected = "dee is neither in nor out")] // Known bug.
 fn nobody_is_stranded_by_a_lost_removal_that_keeps_work_which_nobody_else_supplies() {
     let story = || -> Result<Office> {
         let mut office = with_a_report("dee")?;

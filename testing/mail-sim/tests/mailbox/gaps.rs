@@ -162,7 +162,7 @@ fn an_absentees_first_visit_does_not_vouch_for_a_hub_that_was_dropped_and_wiped(
 
 /// Ann's clock jumps by a month, so her visit is her last. Ben has been away for only a day.
 #[test]
-#[should_panic(expected = "Ben is told that his work is left")] // A limit, which the README states.
+#[should_panic(expected = "Ben is told that his work is left")] // Known bug.
 fn a_dropped_hub_that_was_left_early_and_then_wiped_is_not_trusted() {
     let mut office = Office::of_editors(&["ben"]).unwrap();
     office.write("ann", "This stands for the drop. ").unwrap();
