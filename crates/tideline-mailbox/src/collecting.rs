@@ -48,8 +48,15 @@ impl<D: Disk> Collector<'_, D> {
         if wasted_bytes > limits::REMOVED_POSTER_BYTES
             && roster.standing(poster) == Some(Standing::Removed(Removal::Final))
         {
-            self.mailbox.repair.doubt(poster);
+            self.pass_over(poster);
         }
+    }
+
+    /// Doubts a poster whose work is not wanted now. A change of permissions may make it count, and then calls for a report.
+    fn pass_over(&mut self, poster: Key) {
+        let ledger = self.replica.dossier().permissions().ledger;
+        self.mailbox.passed_over_at.get_or_insert(ledger.len() as u32);
+        self.mailbox.repair.doubt(poster);
     }
 
     /// Whether a parcel is a pack that brings anything new, and is not passed over.
@@ -217,9 +224,7 @@ impl<D: Disk> Collector<'_, D> {
             _ if is_needed || matches!(body, Body::Bad) => self.note_failure(poster, lacking),
             // Only the poster says that it is not needed, so the next report doubts them all the same.
             _ => {
-                let ledger = self.replica.dossier().permissions().ledger;
-                self.mailbox.passed_over_at.get_or_insert(ledger.len() as u32);
-                self.mailbox.repair.doubt(poster);
+                self.pass_over(poster);
                 if is_relied_on {
                     self.mailbox.spared.note(serial);
                 }
@@ -328,10 +333,12 @@ impl<D: Disk> Collector<'_, D> {
     /// A parcel did not bring these operations, as it should have. The fault may be the hub's, but a
     /// doubt costs an honest poster nothing.
     fn note_failure(&mut self, poster: Key, lacking: Vec<Name>) {
-        self.mailbox.repair.doubt(poster);
         if self.replica.is_worth_dialling(poster) {
+            self.mailbox.repair.doubt(poster);
             self.mailbox.awaited.note(poster, &lacking);
             self.mailbox.repair.note_missing(lacking);
+        } else {
+            self.pass_over(poster);
         }
     }
 
