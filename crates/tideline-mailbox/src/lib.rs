@@ -24,6 +24,7 @@ mod gap;
 mod key;
 mod label;
 pub mod limits;
+mod long_work;
 mod lost_work;
 mod mailbox;
 mod posting;

@@ -16,6 +16,7 @@ use crate::{
     gap::Gap,
     label::encode_keys,
     limits,
+    long_work::LongWork,
     lost_work::LostWork,
     put_off::PutOff,
     repair::Repair,
@@ -81,6 +82,9 @@ pub struct Mailbox {
     /// The parcels for which the disk had no space.
     pub(crate) shortage: Option<Shortage>,
     pub(crate) put_off: PutOff,
+    pub(crate) long_work: LongWork,
+    /// Whether the last page said that the hub has little room. It is not saved.
+    pub(crate) is_crowded: bool,
     pub(crate) awaited: Awaited,
     /// Whether a page has been begun since everything was last collected. It is not saved.
     pub(crate) is_partly_read: bool,
@@ -171,7 +175,7 @@ impl Mailbox {
         }
         let serial = page.cursor.serial.max(self.furthest.serial);
         self.furthest = Cursor { serial, ..page.cursor };
-        self.exposed = page.exposed;
+        (self.exposed, self.is_crowded) = (page.exposed, page.is_crowded);
         self.gap.note_page(page);
         let is_behind = self.cursor.serial < page.lost_through;
         if is_behind && page.has_lost {
@@ -232,7 +236,7 @@ impl Mailbox {
         self.strangers = Strangers::default();
         self.posted_keys.clear();
         self.spared.forget();
-        (self.put_off, self.unvouched_through) = Default::default();
+        (self.put_off, self.long_work, self.unvouched_through) = Default::default();
         self.outsiders_served_at = None;
         self.repair.forget_reports();
         // A restored colleague can now hear the user here only if the user posts something.
@@ -354,6 +358,7 @@ impl Mailbox {
         out.put_option(self.wipe.as_ref(), Wipe::encode);
         self.put_off.encode(out);
         out.put_number(self.unvouched_through);
+        self.long_work.encode(out);
         bytes
     }
 
@@ -398,6 +403,7 @@ impl Mailbox {
             mailbox.wipe = if from.rest().is_empty() { None } else { from.option(Wipe::decode)? };
             mailbox.put_off = PutOff::decode(from)?;
             mailbox.unvouched_through = if from.rest().is_empty() { 0 } else { from.number()? };
+            mailbox.long_work = LongWork::decode(from)?;
         }
         Ok(mailbox)
     }

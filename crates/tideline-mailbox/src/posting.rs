@@ -75,7 +75,7 @@ impl<'a, D: Disk> Post<'a, D> {
             if post.is_urgent {
                 return post;
             }
-            post.add_work(mailbox, room_bytes);
+            post.add_work(mailbox, room_bytes, now_s);
         }
         mailbox.held_back = post.held_back;
         if !post.is_full() && mailbox.report_due_at_s(replica) <= now_s {
@@ -203,7 +203,7 @@ impl<'a, D: Disk> Post<'a, D> {
         self.replica.dossier().permissions()
     }
 
-    fn add_work(&mut self, mailbox: &mut Mailbox, room_bytes: u64) {
+    fn add_work(&mut self, mailbox: &mut Mailbox, room_bytes: u64, now_s: u32) {
         if self.replica.sendable().is_some() {
             return;
         }
@@ -231,31 +231,42 @@ impl<'a, D: Disk> Post<'a, D> {
             self.add_lost_work(mailbox, room_bytes);
         }
         if self.parcels.is_empty() && !self.has_deferred {
-            self.add_long_excluded_work(room_bytes);
+            self.add_long_excluded_work(mailbox, room_bytes, now_s);
         }
     }
 
-    /// Adds others' excluded work that was too long to go with the rest. Beyond what stays loaded,
-    /// colleagues would set it aside, and their reports would then ask for it again and again.
-    fn add_long_excluded_work(&mut self, room_bytes: u64) {
+    /// Adds others' excluded work that was too long to go with the rest, [once](crate::long_work), up to
+    /// the size that stays loaded.
+    fn add_long_excluded_work(&mut self, mailbox: &mut Mailbox, room_bytes: u64, now_s: u32) {
+        let (graph, essentials) = (self.graph(), self.replica.essentials());
         let least = common(self.covered.values().map(|it| &it.operations));
-        let has_room = !self.is_paused && room_bytes > limits::RESERVED_FROM_LOST_WORK_BYTES;
-        let Some(mut have) = least.filter(|it| has_room && it.covers(self.replica.essentials()))
-        else {
-            return;
-        };
-        for tips in tips_beyond(self.graph(), &have).into_values() {
+        let has_room = !(self.is_paused || mailbox.is_crowded)
+            && room_bytes > limits::RESERVED_FROM_LOST_WORK_BYTES;
+        let Some(mut have) = least.filter(|it| has_room && it.covers(essentials)) else { return };
+        let mut what = None;
+        for tips in tips_beyond(graph, &have).into_values() {
             let mut want = have.clone();
-            self.graph().add_provable_history(&mut want, tips);
-            let lacking = self.graph().pieces_between(&have, &want);
+            graph.add_provable_history(&mut want, tips);
+            let lacking = graph.pieces_between(&have, &want);
             if have.covers(&want) || !fits(lacking, tideline_sync::limits::LOADED_EXCLUDED_BYTES) {
                 continue;
             }
-            self.has_deferred = !self.is_volunteer;
-            if self.has_deferred || self.is_full() {
+            let what = *what.get_or_insert_with(|| {
+                let tips = tips_beyond(graph, essentials).into_values().flatten();
+                let members = self.members.keys().iter().map(|key| OpId(key.0));
+                Digest::of_set(tips.map(|tip| graph.id(tip)).chain(members))
+            });
+            if mailbox.long_work.is_left(what, now_s) || self.is_full() {
+                return;
+            } else if !self.is_volunteer {
+                self.has_deferred = true;
                 return;
             }
+            mailbox.long_work.note_post(what, now_s);
             self.add_packs(&mut have, &want, &self.removals.clone(), false);
+        }
+        if self.parcels.is_empty() {
+            mailbox.long_work.end();
         }
     }
 

@@ -190,6 +190,7 @@ impl Visit {
             (Contents::Refused(refusal), _) => {
                 // Excluded work for which the hub has no room must not fail every later visit.
                 mailbox.lost_work.tips.clear();
+                mailbox.long_work.end();
                 return Err(VisitError::Refused(refusal));
             }
             (Contents::Page(page, parcels), Phase::Listing | Phase::Posting) => {

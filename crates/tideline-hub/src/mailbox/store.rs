@@ -172,6 +172,7 @@ impl Store {
             let alarm =
                 self.transact(|it| alarms::listen(it, *mailbox, caller.key, audience).map(Ok));
             page.alarm = alarm.unwrap_or_else(|_| rand::random());
+            page.is_crowded = self.is_crowded();
             if collect.known_alarm.is_some_and(|known| known != page.alarm) {
                 listing::keep_shortest_bodies(page);
             }
@@ -206,6 +207,13 @@ impl Store {
     /// Throws the file away if it has damage that no request would show.
     pub fn check(&mut self) {
         _ = self.transact(|database| soundness::check_all(database).map(Ok));
+    }
+
+    /// Whether the mailboxes have less than an eighth of their capacity left, or the disk is low.
+    fn is_crowded(&self) -> bool {
+        let free_bytes = self.path.as_ref().and_then(|path| fs4::available_space(path).ok());
+        self.size_bytes() > self.capacity_bytes / 8 * 7
+            || free_bytes.is_some_and(|it| it < limits::DISK_LOW_BYTES)
     }
 
     /// Whether the disk can take a post, in the log and again in the file, and keep the room that expiry needs.

@@ -64,6 +64,8 @@ pub struct Page {
     pub alarm: Alarm,
     /// How many more bytes the caller may post.
     pub room_bytes: u32,
+    /// The hub is nearly full, so what nobody needs should not be posted.
+    pub is_crowded: bool,
     /// The posters who were not asked for, each with their first parcel that was passed over.
     pub skipped: Vec<(PosterHint, Serial)>,
     /// The audiences of `keys`, but for the one that the caller knows.
@@ -148,6 +150,7 @@ impl Page {
         out.put_number(self.now_s);
         out.put(&self.alarm);
         out.put_number(self.room_bytes);
+        out.put_byte(self.is_crowded.into());
         out.put_list(&self.skipped, |(hint, serial), out| {
             out.put(hint);
             out.put_number(*serial);
@@ -190,6 +193,7 @@ impl Page {
             now_s: from.number()?,
             alarm: from.array()?,
             room_bytes: from.number()?,
+            is_crowded: from.flag()?,
             skipped: from.list(limits::SKIPPED_POSTERS, "a page", skipped)?,
             audiences: from.list(limits::PAGE_PARCELS, "a page", Audience::decode)?,
             keys: from.list(limits::PAGE_PARCELS, "a page", key)?,

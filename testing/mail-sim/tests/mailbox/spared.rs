@@ -157,3 +157,26 @@ fn long_excluded_work_is_passed_on_once() -> Result<()> {
     assert_eq!(office.hub.last_serial(), last, "it is posted again");
     Ok(())
 }
+
+/// Cy holds more of it than Ann, and so has set it all aside.
+#[test]
+fn long_excluded_work_is_not_posted_after_every_report() -> Result<()> {
+    let mut office = Office::of_editors(&["cy", "dee"])?;
+    office.write("dee", "Kept. ")?;
+    office.visits(&["dee", "ann", "cy"])?;
+    office.remove("ann", "dee")?;
+    office.visits(&["ann", "cy"])?;
+    for holder in ["ann", "cy"] {
+        office.write("dee", &noise(2_000_000))?;
+        office.hand_over("dee", holder)?;
+    }
+    set_aside_at_cys(&mut office)?;
+    office.visits(&["ann", "cy"])?;
+    let before = office.hub.store.size_bytes();
+    for _ in 0..3 {
+        office.days_pass(2);
+        office.visits(&["cy", "ann"])?;
+    }
+    ensure!(office.hub.store.size_bytes() < before + 200_000, "it is posted again");
+    Ok(())
+}
