@@ -20,3 +20,7 @@ fetch or post of work there is dropped, and begins again when the claim ends. No
 Uploads to other hubs and to peers do not give way.
 
 **Test.** `an_upload_gives_way_only_to_a_late_request_and_not_for_ever`, and the story `access/removal_waits_behind_another_dossiers_upload`, which held in 120 runs of 120, and is in CI again.
+
+**A tester's attack.** It broke. After `revoke --everywhere` in six dossiers on the field link, a typed word took 13 s to reach the hub, against 6 s before. The claim dropped
+even a tiny post, whose visit then listed the mailbox again, and so renewed the claim. Now a dossier stops claiming once its urgent post is answered, and posts of up to 16 KiB
+do not give way. The story is `stops/removals_keep_their_claim_on_the_line_for_ten_seconds`.

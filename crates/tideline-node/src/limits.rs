@@ -266,7 +266,9 @@ pub const MAIL_STRAGGLER_PATIENCE: Duration = Duration::from_secs(5);
 pub const MAIL_OVERTAKING_DELAY: Duration = Duration::from_millis(500);
 /// If a request on the way to posting that change is unanswered for this long, other dossiers' are dropped too.
 pub const MAIL_CLAIM_DELAY: Duration = Duration::from_millis(1500);
-/// They begin again once no such request has been waiting for this long,
+/// A post of at most this size fills no queue, and goes on.
+pub const MAIL_UNCLAIMED_POST_BYTES: usize = 16 * 1024;
+/// The others begin again once no such request has been waiting for this long,
 pub const MAIL_CLAIM_KEPT: Duration = Duration::from_millis(500);
 /// or this long after the change, since a hub may never take it.
 pub const MAIL_CLAIM_LONGEST: Duration = Duration::from_secs(10);

@@ -22,6 +22,7 @@ use super::{
 use crate::{
     Peer,
     dossier::mailboxes::{saved_mailbox, set_visit_doubted},
+    limits,
     peer::State,
 };
 
@@ -49,6 +50,13 @@ pub(super) fn may_be_long(request: &Request) -> bool {
         Request::Fetch { .. } => true,
         Request::Slot { .. } => false,
     }
+}
+
+/// Whether a request could keep a router's queue full.
+pub(super) fn may_fill_the_line(request: &Request) -> bool {
+    let is_small = matches!(request, Request::Exchange { parcels, .. }
+        if parcels.iter().map(|it| it.body.len()).sum::<usize>() <= limits::MAIL_UNCLAIMED_POST_BYTES);
+    may_be_long(request) && !is_small
 }
 
 /// Every route that has been used, and the clients that they share.
@@ -111,6 +119,8 @@ pub(super) struct Progress {
     pub awaited: Option<Instant>,
     /// When the user last signed a change of permissions.
     pub pressed: Option<Instant>,
+    /// When the latest urgent post began that the hub has answered.
+    pub announced: Option<Instant>,
 }
 
 impl Progress {
@@ -168,7 +178,7 @@ impl Route {
     pub async fn ask(&self, endpoint: &Endpoint, request: &Request) -> Result<Reply, MailError> {
         let is_removal = matches!(request, Request::Exchange { is_urgent: true, .. });
         let is_pressing = |it: &Progress| !may_be_long(request) && it.is_pressing();
-        let mut progress = self.progress.subscribe();
+        let (mut progress, began) = (self.progress.subscribe(), Instant::now());
         let _turn = tokio::select! {
             biased;
             _ = progress.wait_for(|it| is_removal || is_pressing(it) || it.awaited > it.heard) => None,
@@ -176,14 +186,19 @@ impl Route {
         };
         let pressure = async { _ = progress.wait_for(is_pressing).await };
         let claiming = async {
-            let pressed = self.progress.subscribe().wait_for(is_pressing).await.ok()?.pressed?;
+            let is_unannounced = |it: &Progress| is_pressing(it) && it.pressed > it.announced;
+            let pressed = self.progress.subscribe().wait_for(is_unannounced).await.ok()?.pressed?;
             self.client.claim.press(pressed.into()).await;
             None
         };
-        tokio::select! {
+        let reply = tokio::select! {
             reply = self.client.ask_or_overtake(endpoint, &self.hub, request, pressure) => reply,
             Some(never) = claiming => never,
+        };
+        if is_removal && reply.is_ok() {
+            self.progress.send_modify(|it| it.announced = Some(began));
         }
+        reply
     }
 
     /// Asks for a visit at once.

@@ -18,7 +18,7 @@ use tokio::{
 use super::{
     LastVisit, MailError,
     gate::PatienceLeft,
-    route::{Route, has_listed, may_be_long},
+    route::{Route, has_listed, may_be_long, may_fill_the_line},
 };
 use crate::{
     Error, OpenDossier, Peer, Ticket,
@@ -270,7 +270,10 @@ impl Trip<'_> {
         };
         let asking = async {
             let reply = self.route.ask(self.endpoint, request);
-            if is_long { self.route.client.claim.give_way(reply).await } else { Some(reply.await) }
+            match may_fill_the_line(request) {
+                true => self.route.client.claim.give_way(reply).await,
+                false => Some(reply.await),
+            }
         };
         tokio::select! {
             reply = asking => reply.transpose(),
