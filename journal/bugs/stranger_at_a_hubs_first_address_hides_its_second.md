@@ -12,3 +12,6 @@ They are not left out, since the failure may have been the hub's own, and its ot
 **Cost.** In that case the next attempt takes a second longer.
 
 **Test.** `each_address_has_its_turn_while_handshakes_fail`, and the story `stops/stranger_at_a_hubs_first_address_hides_its_second`.
+
+**A tester's attack.** It broke. On a path that drops large packets, with a stranger at the hub's second address, the small segments that a stall calls for were always spent on the stranger.
+That lesson is now kept for each address. The story is `stops/small_packets_are_tried_only_at_a_hubs_wrong_address`.

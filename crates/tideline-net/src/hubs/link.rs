@@ -29,7 +29,7 @@ use super::{
     introducing::Introducing,
     screening::{Screen, could_be_quic},
     transport::{Arrival, HubId},
-    tunnel::{FirstHop, Lessons, Segments},
+    tunnel::{FirstHop, Lessons},
 };
 use crate::{Cause, Change, Key, discovery::introduction::is_introduction, limits};
 
@@ -207,15 +207,13 @@ impl Link {
     }
 
     /// Makes one connection and uses it until it fails. If it stalls, its path may be dropping large packets,
-    /// so the next has small segments. A hub that noticed the stall first has reset the connection.
+    /// so the next to that address has small segments. A hub that noticed the stall first has reset the connection.
     async fn attempt(
         &self,
         lessons: &mut Lessons,
         outgoing: &mut mpsc::Receiver<ClientToRelayMsg>,
     ) -> Result<Infallible, Cause> {
-        let reached = self.reach(lessons).await;
-        lessons.segments = Segments::Full;
-        let hop = reached?;
+        let hop = self.reach(lessons).await.inspect_err(|_| lessons.note_outage())?;
         self.roll().round_trip = hop.round_trip;
         let (address, entered) = (hop.address, self.hub.enter(hop, &self.secret).await);
         lessons.note_handshakes(address, entered.is_err());
@@ -223,9 +221,9 @@ impl Link {
             Ok(client) => self.converse(client, outgoing).await,
             Err(error) => Err(error),
         };
-        if causes(&*error).filter_map(|it| it.downcast_ref::<io::Error>()).any(is_stall) {
-            lessons.segments = Segments::Small;
-        }
+        let has_stalled =
+            causes(&*error).filter_map(|it| it.downcast_ref::<io::Error>()).any(is_stall);
+        lessons.note_ending(address, has_stalled);
         Err(error)
     }
 

@@ -21,9 +21,8 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> Duplex for T {}
 pub(super) type Tunnel = Box<dyn Duplex>;
 
 /// How large the packets of a TCP connection are, in both directions.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) enum Segments {
-    #[default]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Segments {
     Full,
     /// For a path that may drop large packets without a word, on which TCP would send them for ever.
     Small,
@@ -32,7 +31,8 @@ pub(super) enum Segments {
 /// What earlier attempts on this network have taught.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Lessons {
-    pub segments: Segments,
+    /// The addresses whose last connection stalled, and whose next has small segments.
+    stalled: Vec<SocketAddr>,
     /// The addresses that accepted a connection and then failed its handshakes, the latest last.
     suspects: Vec<SocketAddr>,
 }
@@ -40,15 +40,34 @@ pub(super) struct Lessons {
 impl Lessons {
     /// Notes how the handshakes at an address went. Something other than the relay may be listening there.
     pub fn note_handshakes(&mut self, address: SocketAddr, have_failed: bool) {
-        self.suspects.retain(|&it| it != address);
-        self.suspects.extend(have_failed.then_some(address));
-        self.suspects.drain(..self.suspects.len().saturating_sub(limits::HUB_SOCKETS));
+        set_listed(&mut self.suspects, address, have_failed);
+    }
+
+    /// Notes how a connection to an address ended.
+    pub fn note_ending(&mut self, address: SocketAddr, has_stalled: bool) {
+        set_listed(&mut self.stalled, address, has_stalled);
+    }
+
+    /// Notes that no address accepts connections, which explains any stall.
+    pub fn note_outage(&mut self) {
+        self.stalled.clear();
+    }
+
+    fn segments(&self, address: SocketAddr) -> Segments {
+        if self.stalled.contains(&address) { Segments::Small } else { Segments::Full }
     }
 
     /// `None` for an address that is not suspected, which sorts first.
     fn suspicion(&self, address: SocketAddr) -> Option<usize> {
         self.suspects.iter().position(|&it| it == address)
     }
+}
+
+/// Puts an address at the end of a short list, or takes it out.
+fn set_listed(list: &mut Vec<SocketAddr>, address: SocketAddr, is_listed: bool) {
+    list.retain(|&it| it != address);
+    list.extend(is_listed.then_some(address));
+    list.drain(..list.len().saturating_sub(limits::HUB_SOCKETS));
 }
 
 /// A TCP connection to a relay, or to the proxy that leads there.
@@ -107,7 +126,7 @@ async fn dial(
     loop {
         if next_at <= Instant::now() {
             let address = addresses[begun % addresses.len()];
-            tries.push(async move { (address, connect(address, lessons.segments).await) });
+            tries.push(async move { (address, connect(address, lessons.segments(address)).await) });
             begun += 1;
             next_at = Instant::now()
                 + match begun < 2 * addresses.len() {
