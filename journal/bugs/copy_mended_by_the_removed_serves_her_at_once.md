@@ -14,3 +14,6 @@ complete, until the gate has been passed again. The half cannot wait for its hub
 **Cost.** A direct `join` ends only when the dossier's hubs have been heard: a few round trips, or 1.5 s if one is dead.
 
 **Test.** The story `access/copy_mended_by_the_removed_serves_her_at_once`.
+
+**Still open, and not attempted.** A tester showed that the fix is incomplete. If the hub's first copy has expired, the half copy visits, cannot use the removal, and still counts the hub as heard
+(`end_page` in `tideline-mailbox/src/visit.rs`). Once mended it serves her, and never goes back for that parcel. The story is `access/damaged_copy_reads_past_a_removal_at_the_hub`, which is expected to fail.
