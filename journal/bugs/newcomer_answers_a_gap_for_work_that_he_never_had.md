@@ -13,7 +13,10 @@ to have missed nothing. A first attempt lacked that, and failed: Ben read his ow
 
 **Cost.** Someone who joins away from the hub, and whom no colleague follows there before a parcel expires, is told that he may lack work until one does.
 
-**Still open, and not attempted.** The tester saw the same of someone who was let back in, whose first visit is long past. By reading, two newcomers can also vouch for each other.
-Both need the hub to say which members' parcels it has not shown.
+**Still open, and not attempted.** The tester saw the same of someone who was let back in, whose first visit is long past.
+That needs the hub to say which members' parcels it has not shown.
 
 **Test.** The story `wrong/newcomer_answers_a_gap_for_work_that_he_never_had`.
+
+**A tester's attack.** It broke. Ben's report asked for nothing, so Ann's next visit did not vouch for him, and a month later both had gaps for nothing. He now reports at once, and asks for an answer
+until he has had one. Whoever found the mailbox empty needs none, though the fix at first took her own first post for an earlier parcel. The story is `stops/newcomer_who_missed_nothing_cannot_end_a_gap`.

@@ -167,7 +167,7 @@ impl Mailbox {
     /// Notes what a page says besides its parcels, and says whether any that was relied on is lost.
     pub(crate) fn begin_page(&mut self, page: &Page, asked: Asked) -> bool {
         let had_parcels = self.coverage.rests_on.is_some();
-        let is_first = self.furthest == Cursor::default();
+        let is_first = self.furthest == Cursor::default() && self.visited_at_s == 0;
         if page.is_restart {
             self.forget_contents();
         } else if is_first && !page.has_lost {
@@ -251,7 +251,8 @@ impl Mailbox {
 
     /// When the user's tips are next to be reported, in Unix seconds.
     pub(crate) fn report_due_at_s<D: Disk>(&self, replica: &Replica<D>) -> u32 {
-        let awaits_copy = !replica.is_complete() && !self.repair.has_reported();
+        let lacks_copy = !replica.is_complete() || self.unvouched_through > 0;
+        let awaits_copy = lacks_copy && !self.repair.has_reported();
         self.repair
             .due_at_s(awaits_copy || self.needs_repair(replica), colleagues(replica).count() + 1)
     }

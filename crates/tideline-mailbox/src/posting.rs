@@ -537,7 +537,9 @@ impl<'a, D: Disk> Post<'a, D> {
             let mut doubts = mailbox.repair.doubts.clone();
             doubts.sort_by_key(|&key| self.members.position(key).is_none());
             doubts.truncate(limits::DOUBTS);
-            let (has_gap, lost) = (mailbox.has_gap(self.replica), self.replica.lost_tips());
+            // Someone for whom no colleague has vouched asks for an answer before any parcel expires.
+            let has_gap = mailbox.has_gap(self.replica) || mailbox.unvouched_through > 0;
+            let lost = self.replica.lost_tips();
             let report = Report { tips, is_complete, has_gap, doubts, lost };
             self.push(audience, Label::Report(report), None);
         }
