@@ -3,9 +3,7 @@
 // With CONTROL=1 she makes the rent 500.
 // Promise: 67, 34.
 // Right result: the rent is hers, and the deposit is marked.
-// Cause (likely): tideline content/diff can keep either the line "400" or the line "Deposit:", and keeps the figure, so the old deposit's digits become the rent's.
-// Fails with: his deposit has become the rent
-// Known issue: Imports
+// Cause: tideline content/diff can keep either the line "400" or the line "Deposit:", and keeps the figure, so the old deposit's digits become the rent's.
 import { desk, verdict, FAULT } from "../lib/desk.mjs";
 import { ask, colleague, replace, textOf } from "../lib/albums.mjs";
 import { importText } from "../lib/reimports.mjs";

@@ -3,6 +3,7 @@
 //! Whatever is left alone keeps its characters, and with them its authors, its comments and any
 //! edit that a colleague is making there meanwhile.
 
+mod anchors;
 mod moves;
 mod pairing;
 mod tokens;
@@ -173,9 +174,8 @@ fn align<'a, K: Eq + Hash>(
         ends.windows(2).filter_map(|it| Some((it[0]..it[1], key(&text[it[0]..it[1]])?))).unzip()
     };
     let ((olds, old_keys), (news, new_keys)) = (keyed(old, &within.old), keyed(new, &within.new));
-    let diff = diff_of(old_keys.iter(), new_keys.iter());
-    let kept = (0..).zip(olds).filter(|it| !diff.is_removed(it.0)).map(|it| it.1);
-    let shared = kept.zip((0..).zip(news).filter(|it| !diff.is_added(it.0)).map(|it| it.1));
+    let kept = anchors::kept(old, &olds, [&old_keys, &new_keys]).into_iter();
+    let shared = kept.map(|[from, to]| (olds[from].clone(), news[to].clone()));
     let end = (within.old.end..within.old.end, within.new.end..within.new.end);
     let mut done = (within.old.start, within.new.start);
     let parts = shared.chain([end]).flat_map(|(old, new)| {

@@ -24,10 +24,11 @@ pub(super) const PASSAGES: [Cutter; 3] =
     [tokens::paragraphs, tokens::unwrapped_lines, tokens::unwrapped_sentences];
 
 /// The index of an old passage, and that of a new one.
-type Pair = [usize; 2];
+pub(super) type Pair = [usize; 2];
 
 /// One side of a hunk, in passages.
 struct Side<'a> {
+    whole: &'a str,
     texts: Vec<&'a str>,
     /// Where each starts in the whole text, in bytes, and where the last ends.
     offsets: Vec<usize>,
@@ -65,6 +66,7 @@ impl<'a> Pairing<'a> {
             pairs.extend(clear_winners(&votes).filter(|&it| pairing.are_alike(it)));
             pairing.votes.extend(votes);
         }
+        pairs.retain(|&it| !pairing.changes_label(it));
         (pairing.stayed, pairing.moved) = pairing.split_by_order(pairs);
         pairing
     }
@@ -75,7 +77,7 @@ impl<'a> Pairing<'a> {
         let mut moved =
             Vec::from_iter(self.moved.iter().copied().filter(|it| !corrected.contains(&it[0])));
         if !moved.is_empty() {
-            moved.extend(self.moved_repeats());
+            moved.extend(self.moved_repeats().into_iter().filter(|&it| !self.changes_label(it)));
         }
         let [old, new] = &self.sides;
         let hunk = |[from, to]: Pair| Hunk { old: old.bytes(from), new: new.bytes(to) };
@@ -131,6 +133,12 @@ impl<'a> Pairing<'a> {
         let [old, new] = self.words(pair).map(HashSet::<&&str>::from_iter);
         let shared = old.intersection(&new).count();
         2 * shared >= old.len().max(new.len()) && old.len().min(new.len()) > 1
+    }
+
+    /// Whether two passages are amounts under different labels, and so read alike by chance.
+    fn changes_label(&self, pair: Pair) -> bool {
+        let labels = [0, 1].map(|side| self.sides[side].label_of_amount(pair[side]));
+        matches!(labels, [Some(old), Some(new)] if old != new)
     }
 
     /// The passages outside `pairs` that have been joined to others or split from them, each with the whole.
@@ -241,6 +249,7 @@ impl<'a> Side<'a> {
         let texts = cut(&text[bytes.clone()]);
         let key = |it: &&str| tokens::letters_of(it).filter(|_| tokens::has_several_words(it));
         Self {
+            whole: text,
             words: vec![OnceCell::new(); texts.len()],
             offsets: offsets(bytes.start, &texts),
             keys: texts.iter().map(key).collect(),
@@ -263,6 +272,20 @@ impl<'a> Side<'a> {
             tokens::words(text).into_iter().filter_map(tokens::if_worded).collect()
         };
         self.words.get(index).map_or(&[], |it| it.get_or_init(read))
+    }
+
+    /// The letters of the line above a passage that is a figure. If that has a unit, as "400 pounds" does, the
+    /// line must end in a colon.
+    fn label_of_amount(&self, index: usize) -> Option<String> {
+        let has_colon = |it: &str| it.trim_end().ends_with(tokens::COLONS);
+        let is_word = |it: &&str| it.contains(char::is_alphabetic);
+        let (before, text) = (&self.whole[..self.offsets[index]], self.texts[index]);
+        let units = text.split(|it: char| !it.is_alphanumeric()).filter(is_word).take(2).count();
+        if units > 1 || has_colon(text) || self.words(index).iter().all(is_word) {
+            return None;
+        }
+        let above = before.strip_suffix('\n')?.rsplit('\n').find_map(tokens::if_worded)?;
+        tokens::letters_of(above).filter(|_| has_colon(above) || units == 0 && is_word(&above))
     }
 
     /// The nearest passages with words before and after the start of one. An index beyond the end means none.

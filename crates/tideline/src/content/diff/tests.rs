@@ -222,3 +222,74 @@ fn a_reworded_passage_that_is_split_or_wrapped_anew_keeps_its_other_words() {
         assert!(changes.iter().all(|it| ["", "never"].contains(&it.1.trim())), "{changes:?}");
     }
 }
+
+/// Fails unless a form keeps every label when each answer becomes what the one below it was, and the other way.
+fn assert_labels_are_kept(labels: &[String], answers: &[String], [within, between]: [&str; 2]) {
+    let form = |answers: &[String]| {
+        let rows =
+            labels.iter().zip(answers).map(|it| format!("{}{within}{}{between}", it.0, it.1));
+        String::from_iter(rows) + "Signed today."
+    };
+    let (one, other) = (form(answers), form(&answers[1..]));
+    let labels = std::collections::HashSet::<&str>::from_iter(labels.iter().map(|it| words(it)[0]));
+    for (old, new) in [(&one, &other), (&other, &one)] {
+        assert!(apply(old, new) == *new);
+        let typed = changes(old, new).into_iter().flat_map(|it| words(it.1));
+        let typed = Vec::from_iter(typed.filter(|it| labels.contains(it)).take(3));
+        assert!(typed.is_empty(), "{typed:?} from {old:.200?} to {new:.200?}");
+    }
+}
+
+#[test]
+fn an_answer_stays_with_its_label_though_another_comes_to_read_as_it_did() {
+    let list = |all: &str| Vec::from_iter(all.split(',').map(String::from));
+    let labels = ["Rent:,Deposit:", "Rent,Deposit,Fee", "Q1,Q2,Q3", "Monthly rent:,Cash deposit:"];
+    let answers = ["300,400,None,20", "Yes,No,Yes,No", "£1.50,£12000.00,£3,£4"];
+    let joints = [["\n", "\n"], ["\n\n", "\n\n"], ["\t", "\t"], [" ", "\n"], ["\r\n", "\r\n"]];
+    for (labels, answers) in labels.iter().flat_map(|it| answers.map(|other| (it, other))) {
+        for joints in joints {
+            assert_labels_are_kept(&list(labels), &list(answers), joints);
+        }
+    }
+}
+
+#[test]
+fn so_does_each_of_a_long_form() {
+    let rows = COMPARED_BYTES / 12;
+    let labels = Vec::from_iter((0..rows).map(|it| format!("Item{it}:")));
+    let figures = Vec::from_iter((0..=rows).map(|it| it.to_string()));
+    let answers = Vec::from_iter((0..=rows).map(|it| ["Yes", "No"][it % 2].to_string()));
+    for answers in [figures, answers] {
+        assert_labels_are_kept(&labels, &answers, ["\n", "\n"]);
+    }
+}
+
+#[test]
+fn a_label_that_moves_past_a_column_of_figures_leaves_them_alone() {
+    let changed = changes("Total:\n10\n20\n30\nEnd", "10\n20\n30\nTotal:\nEnd");
+    assert_eq!(changed, [("Total:\n", ""), ("", "Total:\n")]);
+}
+
+#[test]
+fn an_amount_with_a_unit_moves_only_with_its_label() {
+    let old = "Monthly rent:\n300 pounds\nDeposit:\n400 pounds\nCleaning fee:\n20 pounds\n";
+    let new = "Monthly rent:\n400 pounds\nDeposit:\nNone\nCleaning fee:\n20 pounds\n";
+    assert_eq!(changes(old, new), [("300", "400"), ("400 pounds", "None")]);
+    let new = "Cleaning fee:\n20 pounds\nMonthly rent:\n300 pounds\nDeposit:\n400 pounds\n";
+    assert!(moves(old, new).iter().any(|it| &old[it.old.clone()] == "20 pounds\n"));
+}
+
+#[test]
+fn a_label_outweighs_an_amount_on_its_own_line() {
+    let old = "Rent: 300 pounds\nDeposit: 400 pounds\nEnd";
+    let new = "Rent: 400 pounds\nDeposit: None\nEnd";
+    assert_eq!(changes(old, new), [("300", "400"), ("400 pounds", "None")]);
+}
+
+#[test]
+#[should_panic(expected = "the label is typed again")] // Known bug.
+fn an_answer_of_several_words_stays_with_its_label() {
+    let changed =
+        changes("Pets:\nYes\nSmoking:\nNot allowed\n", "Pets:\nNot allowed\nSmoking:\nNo\n");
+    assert!(changed.iter().all(|it| !it.1.contains("Smoking")), "the label is typed again");
+}

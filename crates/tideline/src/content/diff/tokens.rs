@@ -4,6 +4,8 @@
 const LABEL_LETTERS: usize = 4;
 /// What may follow the stop that ends a sentence. The dagger stands for a footnote.
 pub(crate) const CLOSERS: &str = "†\"'”’»)]";
+/// What ends a label.
+pub(super) const COLONS: [char; 2] = [':', '：'];
 
 pub(super) fn if_worded(token: &str) -> Option<&str> {
     token.contains(char::is_alphanumeric).then_some(token)
