@@ -163,6 +163,8 @@ impl Peer {
     pub fn open(home: LockedHome) -> Result<Self, Error> {
         let seed = home.seed()?;
         damage::expect_inventoried_logs(&home)?;
+        // A full disk must not stop a start, and the next one tries again.
+        _ = home.heed_earlier_anchors();
         let slot =
             |id| (id, Slot { summary: Summary::load(&home, id).map(Arc::new), ..Slot::default() });
         let dossiers = home.dossiers()?.into_iter().map(OpId).map(slot).collect();

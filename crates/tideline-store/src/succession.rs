@@ -9,7 +9,7 @@ use std::{
     os::unix::{ffi::OsStringExt, fs::MetadataExt},
 };
 
-use crate::{Durability, Error, Home, anchor::birth, error::At, files};
+use crate::{Durability, Error, Home, Provenance, anchor::birth, error::At, files};
 
 /// A file that holds the [birth] of the folder in which a home's records were first kept.
 const FIRST_FOLDER: &str = "first-folder";
@@ -18,6 +18,7 @@ const PRESENT_FOLDER: &str = "present-folder";
 /// A file that holds its own [birth], and is made afresh for each new dossier. A tool that restores in place
 /// keeps the folder, but cannot bring back the file of a backup that lacks a dossier.
 const WITNESS: &str = "witness";
+const ANCHORS_HEEDED_RECORD: &str = "anchors-heeded";
 pub(crate) const RECOVERED_RECORD: &str = "recovered";
 
 fn changed_at_ms(file: &Metadata) -> Option<u64> {
@@ -38,15 +39,35 @@ impl Home {
         }
         let is_witness_original = self.is_witness_original();
         if is_witness_original == Some(false) {
-            // No folder has the inode 0, so it goes on being a copy under a new witness.
-            let mut first = self.noted(FIRST_FOLDER).unwrap_or_else(|| vec![0; 32]);
-            first.iter_mut().take(size_of::<u128>()).for_each(|byte| *byte = 0);
-            write(FIRST_FOLDER, Some(first))?;
-            write(PRESENT_FOLDER, self.present_place())?;
+            self.note_copy()?;
         } else if self.is_copy() && self.first_opened_at_ms().is_none() {
             write(PRESENT_FOLDER, self.present_place())?;
         }
         if is_witness_original == Some(true) { Ok(()) } else { self.renew_witness() }
+    }
+
+    /// Asks the dossiers' anchors, once, whether the home is a copy. An earlier version noted no folder, so only
+    /// they can tell, and only until they are renewed. This needs the key.
+    pub fn heed_earlier_anchors(&self) -> Result<(), Error> {
+        if self.records().contains(ANCHORS_HEEDED_RECORD)? {
+            return Ok(());
+        }
+        let is_copied = |id| self.dossier_records(id).provenance() == Provenance::Copied;
+        if !self.is_copy() && self.dossiers()?.iter().any(is_copied) {
+            self.note_copy()?;
+        }
+        self.records().put(ANCHORS_HEEDED_RECORD, &[], Durability::Cache)
+    }
+
+    /// Has the home count as a copy from now on, whatever its folder says.
+    fn note_copy(&self) -> Result<(), Error> {
+        // No folder has the inode 0.
+        let mut first = self.noted(FIRST_FOLDER).unwrap_or_else(|| vec![0; 32]);
+        first.iter_mut().take(size_of::<u128>()).for_each(|byte| *byte = 0);
+        let place = self.present_place().unwrap_or_default();
+        [(FIRST_FOLDER, first), (PRESENT_FOLDER, place)].iter().try_for_each(|(name, value)| {
+            files::write_checked(&self.path().join(name), name, value, Durability::Durable)
+        })
     }
 
     /// Makes sure that a backup which lacks a new dossier is known for a copy, even if it is put back in place.

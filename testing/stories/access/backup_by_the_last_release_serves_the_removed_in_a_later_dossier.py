@@ -5,8 +5,6 @@ With CONTROL=1 the backup is from after the upgrade.
 Promises: 13, 29 and 91. A dossier that a restored home joins counts as restored.
 Right: Mal gets nothing new.
 Cause: store succession.rs `note_folder` takes a home with no `first-folder` for an original, though its dossiers' anchors show a copy.
-Fails with: reads Ben's new text
-Known issue: Restored homes
 """
 from office import *
 from disks import admit, back_up, carry, meet, offline_founder, restore
