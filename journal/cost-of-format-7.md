@@ -134,3 +134,10 @@ Both builds are slower here than [`95f388b` was](earlier-builds.md#once-connecte
 | `--hubs 2 --absence hub-dies,hub-returns --history 50000` | 6 | 1244, 1382, 1110; 3028, 3197, 3064 | 1695, 1676, 1405; 3779, 3191, 3005 |
 
 The second case's median is about 0.4 s longer. To keep the packaged program under 30 MB, `tideline-net` and `tideline-sync` are now built for size in it, as the node already was. These timings are of release builds, so what that costs is unmeasured.
+
+The five networks were then timed side by side, on six cores each, with one trial of each of three absences.
+
+| Three runs of 15 trials, ms | `b38d5bc3` | `9201d66a` |
+|---|---|---|
+| Median | 925, 923, 992 | 931, 930, 934 |
+| Worst | 1225, 1242, 1237 | 1253, 1275, 1145 |

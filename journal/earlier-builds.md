@@ -87,3 +87,8 @@ The targets are meant for the worst shape of ordinary typing, and the rows above
 | Worst (target: 200 ms) | **211 ms** | **228 ms** | **237 ms** | **471 ms** | **480 ms** |
 
 The other shapes were not timed on the slower links, or just after starting, so the targets that are met there are met only in the standard shape.
+
+## Getting online, at 95f388b
+
+With `--favour-hubs`, 105 trials with one colleague online had a median of 0.90 s, a p99 of 1.13 and a worst of 1.18. Sixteen with 30 online had a median of 1.00 and a worst of 1.24.
+With 270 online, the benchmark as first written finished no trial within 30 s.
