@@ -92,3 +92,7 @@ The other shapes were not timed on the slower links, or just after starting, so 
 
 With `--favour-hubs`, 105 trials with one colleague online had a median of 0.90 s, a p99 of 1.13 and a worst of 1.18. Sixteen with 30 online had a median of 1.00 and a worst of 1.24.
 With 270 online, the benchmark as first written finished no trial within 30 s.
+
+## One hub, at 2ba3e0e
+
+Another machine carried 80,000 packets a second, and 60,000 beside 100 strangers, but that was [a different relay](hubs.md).
