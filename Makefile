@@ -111,7 +111,7 @@ lint-docs: editor
 # Plays the stories of bugs. Each must hold, or fail for its own reason if its bug is open.
 .PHONY: stories known-bug-crowd known-bug-floods story-laptop known-bug-overload
 stories: build
-	testing/stories/run
+	testing/stories/run $(STORY_OPTIONS)
 
 known-bug-crowd: build
 	testing/stories/run stops/crowd_jams_its_hubs_line; test $$? = 1

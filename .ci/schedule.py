@@ -46,8 +46,11 @@ def check(run: Run) -> None:
             Part("scripts", "make -k demo scripts-small", 600, (1, 1)),
         ],
         [Part("hub", "make alone-hub", 1000, (2, 2))],
-        [Part("storms", "make alone-storms", 1000, (3, 3))],
-        [Part("stories", "make stories", 1000, (4, 4))],
+        [
+            Part("storms", "make alone-storms", 1000, (3, 3)),
+            Part("access", "make stories STORY_OPTIONS='--only access'", 400, (3, 3)),
+        ],
+        [Part("stories", "make stories STORY_OPTIONS='--except access'", 1000, (4, 4))],
     )
 
     # The year of imports takes half an hour by itself, so only a plain `make test-attacks` plays it.
