@@ -1,0 +1,20 @@
+#!/usr/bin/env node
+// "Invoice 101" is listed under "Unpaid:", and "Invoice 103", which has a comment, under "Paid:". In an exported file, Ann swaps the two. The comment is then on Invoice 101, and nothing says so.
+// With CONTROL=1 she leaves them where they are, and changes the last line.
+// Promise: 67.
+// Right result: the comment stays on Invoice 103.
+// Cause: tideline content/diff/pairing.rs `changes_label` takes a word with a number for an amount, so neither line is followed, and each is corrected into the other.
+// Fails with: the comment is on
+// Known issue: Imports
+import { desk, verdict, FAULT } from "../lib/desk.mjs";
+import { ask } from "../lib/albums.mjs";
+import { importText } from "../lib/reimports.mjs";
+const list = (unpaid, paid) => `Unpaid:\nInvoice ${unpaid}\nPaid:\nInvoice ${paid}\nSigned today.`;
+const [TEXT, QUOTE] = [list(101, 103), "Invoice 103"];
+verdict(await desk(async (ann) => {
+  const { operations } = await ask(ann, "status"), from = TEXT.indexOf(QUOTE);
+  await ask(ann, "comments", { comment: { document: ann.first, operations, from, to: from + QUOTE.length, text: "The cheque bounced." } });
+  importText(ann, FAULT ? list(103, 101) : TEXT.replace("today", "on Monday"));
+  const [{ quote }] = await ask(ann, "comments");
+  return quote === QUOTE ? [] : [`the comment is on "${quote}"`];
+}, TEXT));

@@ -1,0 +1,16 @@
+#!/usr/bin/env node
+// A struck name ends the line "Coming:". In an exported file, Ann moves it to the start of the next line's list, "Absent:". The import makes it live, and says nothing.
+// With CONTROL=1 she leaves it there, and adds another name.
+// Promise: 68, 67.
+// Right result: it stays struck.
+// Cause: tideline content/diff/anchors.rs prefers a word with a colon to two words, so the name is typed again.
+// Fails with: the struck name is live again
+// Known issue: Imports
+import { desk, spansOf, verdict, FAULT } from "../lib/desk.mjs";
+import { reimport } from "../lib/reimports.mjs";
+verdict(await desk(async (ann) => {
+  const { lease, said } = await reimport(ann, "Coming: Ann, ~~Bob Ray~~\n\nAbsent: Cy\n\nSigned.",
+    (text) => FAULT ? text.replace(", Bob Ray", "").replace("Cy", "Bob Ray, Cy") : text.replace("Cy", "Dora, Cy"));
+  const isStruck = spansOf(lease, "strike").some(([words]) => words.includes("Bob Ray"));
+  return isStruck || /struck|strik/.test(said) ? [] : [`the struck name is live again, after "${said}"`];
+}));
