@@ -6,4 +6,6 @@
 
 **Cause.** tideline content/carried_formats/striking.rs `is_fresh` counts each group of digits as a word, and takes four for a new line.
 
-**Open.** The story is `wrong/import_revives_a_struck_figure_that_gains_commas`.
+**Fix.** Only words with a letter count towards the four. So a line of figures that replaces a struck one stays struck, as any short line does. No independent test has tried this.
+
+**Test.** The story is `wrong/import_revives_a_struck_figure_that_gains_commas`.

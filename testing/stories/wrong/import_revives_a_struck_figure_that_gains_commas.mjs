@@ -4,8 +4,6 @@
 // Promise: 68, 67.
 // Right result: it stays struck.
 // Cause: tideline content/carried_formats/striking.rs `is_fresh` counts each group of digits as a word, and takes four for a new line.
-// Fails with: the struck figure is live again
-// Known issue: Imports
 import { desk, spansOf, verdict, FAULT } from "../lib/desk.mjs";
 import { reimport } from "../lib/reimports.mjs";
 const FIGURE = FAULT ? "1,000,000.00" : "1,000,000";

@@ -66,7 +66,8 @@ impl Lineage {
             return false;
         }
         let words = words(self.new[line].iter().copied());
-        (!replaces_struck || words.len() >= FEWEST_NEW_WORDS)
+        let lettered = words.iter().filter(|it| it.contains(char::is_alphabetic));
+        (!replaces_struck || lettered.count() >= FEWEST_NEW_WORDS)
             && 2 * words.iter().filter(|&it| lost.contains(it)).count() < words.len()
     }
 
