@@ -426,3 +426,26 @@ A reader who wrote none of these changes judged them from the diff, and built no
 | Stories of fixed bugs, and `make story-laptop` | They must hold, with the same steps | Stricter |
 | The cost fuzzer | It also asks for all permissions at once | Stricter |
 | `play_all`, `lose_disk_while_connected`, the tests of the proxy and the queue, and literals of `Bundle` | Plumbing | Yes |
+
+## Changed after `ffdee29e`
+
+A checker who wrote none of these changes read the whole difference up to `832d5dd4`, and built nothing. No limit, timing, workload or seed was eased, and no test was deleted.
+
+| Test | Change | As strict? |
+|---|---|---|
+| "typing that a program keeps outrunning" | It must pass again | Stricter, but **still looser than before `5affa905`**: the program's errors are still ignored, so it passes if only one insertion lands. The three new tests beside it ignore none. Only an error after the last assertion should be excused. |
+| "typing that an older release kept under the name localhost" | It must pass, and looks for the words on the page under that name, not for a card in the editor | Yes, for a changed behaviour. It now demands the exact words and text, and that *Discard* lasts. |
+| "a removal that would no longer do what was shown" | It waits for "who cannot undo that", not "for good" | Yes. The refusal is judged as before, and three other tests still demand "for good". |
+| `a_fetch_goes_back_only_to_a_holder_who_was_much_quicker` | Each holder has two stints | Yes, for a changed behaviour. One stint pinned the bug, and a new test holds that case. |
+| `removal_waits_behind_another_dossiers_upload` | It must hold in CI, and its own target is gone | Stricter: the same line, upload and ten seconds |
+| `hub_destroys_a_restored_key_that_it_may_not_read` | Its finder's draft failed even on a refusal, which it meant to allow. The hub is now started again. | Yes, and the refusal must name the file. Played once each, it fails before the fix and holds after it. |
+| The other stories of fixed bugs | They must hold, with the same steps | Stricter |
+| `a_clause_that_is_moved_to_another_document_leaves_no_stray_digits_unmarked` | It is new, and expected to fail since its fix was undone | The same assertions. Only the missing mark counts as that failure. |
+| The stories' runner, the tests of the proxy and of restoring a version, and two comments on expected failures | Plumbing | Yes |
+
+The same checker read `.ci/run`, the Makefile and eight test files against `b38d5bc3`: the surveys of paragraphs, the audit's *convergence* and hubs, `old_formats`, `last_release`, `numbers`, `consent` and `editor_address`.
+The tables above miss two things.
+
+- **The audit's `must_withhold` is looser than they say.** A colleague's *unanswered* removal or confirmation excuses a bar even if that colleague's disk was never harmed. If nobody holds it then, it was never signed,
+  and no laptop can have heard of it. `has_lost_permissions` takes the same proof. The remedy is for `can_excuse` to demand a harmed disk for every request, as it does for a contest.
+- **The timed tests have an easier machine.** Those in `TIMED_TESTS` ran beside other tests, and now run one at a time on cores of their own. Their deadlines are the same, but CI no longer holds them under load.
