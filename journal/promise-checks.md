@@ -413,3 +413,11 @@ and seven seconds later a laptop started on an old disk. Only one colleague visi
 
 Someone who wrote none of the code ran each of the 16 profiles once, with seed 172301, on unoptimized programs. They ran side by side on 16 shared cores.
 **Fifteen kept every promise**, and their members agreed within 4.6 s. **`large` did not finish.** The tester's limit of six minutes stopped it in its last survey of versions, while the laptops were still answering. It was not run again.
+
+## At 832d5dd4
+
+A checker who wrote none of the code ran all 16 profiles on optimized programs, with seeds from 204901 to 204907, on 8 and then 16 shared cores. No seed was run twice.
+**Of 102 runs, 99 kept every promise, among them all four of `large`, and three breached *intact*.** The members agreed within 1.2 s. The time limit stopped the report of `exhibits` 204906, so its verdict was read from the file that its judge wrote 35 s later.
+
+The breaches are `paperwork` 204901, 204903 and 204907. In each, someone who had been removed wrote a bundle, and `verify --file` called it sound but no whole backup.
+That refusal is [documented](../docs/OPERATING.md#backups), and is newer than the check, which expects every `verify` to pass. Nothing else was breached in them. The check was not changed, and the verdicts stand.
