@@ -421,3 +421,8 @@ A checker who wrote none of the code ran all 16 profiles on optimized programs, 
 
 The breaches are `paperwork` 204901, 204903 and 204907. In each, someone who had been removed wrote a bundle, and `verify --file` called it sound but no whole backup.
 That refusal is [documented](../docs/OPERATING.md#backups), and is newer than the check, which expects every `verify` to pass. Nothing else was breached in them. The check was not changed, and the verdicts stand.
+
+## What CI leaves out, at ffdee29e
+
+`make test-networks` passed whole, on a busy machine: 189 trials, none over 2.6 s. `make audit` was stopped after 14 of its 36 seeds, because the machine was overloaded.
+None of the 14 broke a promise, but 12 left one untested, which the audit counts as a failure. One storm of an independent test, seed 91020, failed *told* once, when no members were left. That was not traced.
