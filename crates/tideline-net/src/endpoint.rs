@@ -33,7 +33,7 @@ use crate::{
 /// Names the protocol in the handshake. Its version covers the framing and the rule, since peers
 /// under different rules would show different text for the same operations. It covers the kinds of
 /// operation too, since a peer gets nothing that follows one which it cannot read.
-pub(crate) const PROTOCOL: &[u8] = b"tideline/8";
+pub(crate) const PROTOCOL: &[u8] = b"tideline/9";
 
 /// A test of a caller's key.
 pub type Knows = Arc<dyn Fn(Key) -> bool + Send + Sync>;

@@ -1,4 +1,4 @@
-//! The version of a home's format, the upgrade of the four before, and the refusal of any other.
+//! The version of a home's format, the upgrade of earlier ones, and the refusal of any other.
 //!
 //! The version is the name of an empty file, `format-N`, so no damage to a file's contents can make
 //! a home pass for another version. Homes of version 1 have no such file, and others may have lost it,
@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// The version of everything in a home: its layout, its logs, and the operations in them.
-pub const FORMAT_VERSION: u32 = 7;
+pub const FORMAT_VERSION: u32 = 8;
 /// The earliest version that is still read. Each later one only adds to it, so an upgrade rewrites
 /// nothing, and no crash can leave it half done.
 const OLDEST_READABLE_VERSION: u32 = 3;

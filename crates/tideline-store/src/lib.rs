@@ -2,7 +2,7 @@
 //! than it was given. Records and logs are always encrypted, under a key derived from the owner's.
 //!
 //! ```text
-//! format-7                the version of all the rest                  Home::open
+//! format-8                the version of all the rest                  Home::open
 //! key, key.copy           the identity, twice                          Home::seed
 //! key.sealed, and a copy  the same under a passphrase, instead         Home::seal
 //! lock                    held by the one process that may open logs   Home::lock

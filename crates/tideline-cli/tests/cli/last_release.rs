@@ -74,9 +74,9 @@ fn a_home_in_format_4_shows_what_it_did() -> Result<()> {
     let mut ann = with_stored_home(&sandbox, FORMAT_4, "closed")?;
     ann.up_with(|it| it.arg("--manual"))?;
     assert_shows_as(&sandbox, &ann, FORMAT_4, "closed")?;
-    assert!(ann.home().join("format-7").exists() && !ann.home().join("format-4").exists());
+    assert!(ann.home().join("format-8").exists() && !ann.home().join("format-4").exists());
     ann.run("bundle write d latest")?;
-    assert!(fs::read(sandbox.path().join("latest"))?.starts_with(b"tideline bundle 7\n"));
+    assert!(fs::read(sandbox.path().join("latest"))?.starts_with(b"tideline bundle 8\n"));
     Ok(())
 }
 

@@ -26,7 +26,7 @@ use crate::{
 
 /// To be raised whenever the bytes of anything [`Storable`] change, or what goes into them. Old
 /// snapshots are then ignored.
-const VERSION: u8 = 24;
+const VERSION: u8 = 25;
 
 const TRAILER_BYTES: usize = size_of::<u64>() + size_of::<OpId>() + 1;
 const ANOTHER_LOG: &str = "this snapshot is of another log";

@@ -1,8 +1,10 @@
 //! One dossier on this peer: its thread and its log while it is open, and its summary while not.
 
 mod addendum;
+mod anchoring;
 mod awaited;
 mod checking;
+mod completeness;
 pub(crate) mod damage;
 pub(crate) mod delivery;
 pub(crate) mod disk;
@@ -13,16 +15,20 @@ pub(crate) mod lack;
 pub(crate) mod lease;
 mod ledger_facts;
 pub(crate) mod left_behind;
+mod load;
 pub(crate) mod mailboxes;
 mod notice_mark;
 mod notices;
 pub(crate) mod open;
 pub(crate) mod origin;
+mod publish;
 mod room;
+mod save;
 pub(crate) mod sending;
 pub(crate) mod set_aside;
 mod short_backup;
 mod showings;
+mod soundness;
 pub(crate) mod summary;
 mod tie;
 pub(crate) mod worker;
