@@ -102,9 +102,9 @@ pub use dossier::{
 pub use error::{Malformed, Refusal, Unprovable};
 pub use graph::{After, Links, Salt};
 pub use operation::{
-    Action, Anchor, Attachment, Char, Charter, Digest, Edit, Fingerprint, Founding, Key, Log, Move,
-    NotHex, Op, OpId, Permission, Proof, Role, Setting, Side, Signature, Signer, Transcription,
-    verify, verify_all,
+    Action, Anchor, Attachment, Char, Charter, Claim, Digest, Edit, Fingerprint, Founding, Key,
+    Log, Move, NotHex, Op, OpId, Permission, Proof, Role, Setting, Side, Signature, Signer,
+    Transcription, verify, verify_all,
 };
 pub use operation::{Attribute, Format, Growth};
 pub use pack::{

@@ -4,6 +4,10 @@
 pub const INSERT_BYTES: usize = 256 << 10;
 /// The most ranges that one operation deletes. Larger deletions become several operations.
 pub const DELETE_RANGES: usize = 1024;
+/// The most ranges that one claim names. Larger claims become several operations.
+pub const CLAIMED_RANGES: usize = 1024;
+/// The most characters in all of them.
+pub const CLAIMED_CHARS: usize = 256 << 10;
 /// The most colleagues' edits that one record of what was seen names.
 pub const SEEN_LINKS: usize = 64;
 /// A record of what was seen lapses once its author has signed so many more.

@@ -93,7 +93,8 @@ pub(super) fn is_notable(effect: &Effect) -> bool {
             | Edit::Choose { .. }
             | Edit::Moved(_)
             | Edit::Restored(_)
-            | Edit::MovedLines(_) => false,
+            | Edit::MovedLines(_)
+            | Edit::Claim(_) => false,
         },
     }
 }

@@ -157,7 +157,7 @@ impl<'a> Piece<'a> {
     }
 
     /// Whether it is something that a peer signs unasked, and that changes no text: a record, a
-    /// mark, the note of a move or of a line's fate, or a choice that settles no mark.
+    /// mark, a claim, the note of a move or of a line's fate, or a choice that settles no mark.
     pub fn is_note(&self) -> bool {
         match self.effect() {
             Effect::Edit(
@@ -165,7 +165,8 @@ impl<'a> Piece<'a> {
                 | Edit::Mark { .. }
                 | Edit::Moved(_)
                 | Edit::Restored(_)
-                | Edit::MovedLines(_),
+                | Edit::MovedLines(_)
+                | Edit::Claim(_),
             ) => true,
             Effect::Edit(Edit::Choose { marks, .. }) => marks.is_empty(),
             _ => self.is_line_record(),

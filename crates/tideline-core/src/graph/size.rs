@@ -21,6 +21,8 @@ const FORMAT: u64 = 320;
 const PERMISSION: u64 = 1024;
 /// One range of a deletion.
 const DELETED_RANGE: u64 = 32;
+/// One range of a claim, before its characters are counted. It is indexed too.
+const CLAIMED_RANGE: u64 = 64;
 /// A link in an `after`, a `keep`, a record or a mark, which a block may have to spell out as a name.
 const LINK: u64 = 44;
 /// The salt that comes with the `after` of an edit.
@@ -48,6 +50,9 @@ impl Piece<'_> {
             }
             Effect::Edit(Edit::Mark { sides: ops, .. } | Edit::Choose { marks: ops, .. }) => {
                 CATALOGUE_EDIT + ops.len() as u64 * LINK
+            }
+            Effect::Edit(Edit::Claim(claim)) => {
+                CATALOGUE_EDIT + claim.ranges.len() as u64 * CLAIMED_RANGE + claim.length() as u64
             }
             Effect::Edit(Edit::Format(format)) => FORMAT + text_size(format.value.len()),
             Effect::Edit(Edit::Moved(_) | Edit::Restored(_) | Edit::MovedLines(_)) => {

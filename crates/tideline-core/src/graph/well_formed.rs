@@ -151,6 +151,13 @@ impl Graph {
                     "a deleted range must lie within one insertion",
                 )
             }
+            Edit::Claim(claim) => {
+                let whole = claim.ranges.iter().all(|range| self.is_within_one_insertion(range));
+                require(
+                    whole && !claim.ranges.is_empty(),
+                    "a claimed range must lie within one insertion",
+                )
+            }
             Edit::NewDocument { .. } => Ok(()),
             Edit::Comment { first, last, .. } => require(
                 self.is_text(*first) && self.is_text(*last),

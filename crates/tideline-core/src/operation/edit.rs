@@ -194,6 +194,24 @@ pub enum Edit {
     /// Says the same of whole lines, which were pasted letter for letter. Here the source's `first` is
     /// the newline before them, or their document's root, and is no part of the copy.
     MovedLines(Move),
+    /// Says that a change concerns more text than it inserts or deletes. It changes no text.
+    Claim(Claim),
+}
+
+/// Text in which a colleague's unseen change is to be marked, whether or not its claimant changed it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Claim {
+    /// Each lies within one insertion. They stand for the whole cells that they are in.
+    pub ranges: Vec<Range<Char>>,
+    /// Whether those cells are settled together, like the two places of a moved line, or each by itself.
+    pub is_one_change: bool,
+}
+
+impl Claim {
+    /// How many characters it names.
+    pub fn length(&self) -> usize {
+        self.ranges.iter().map(Range::len).fold(0, usize::saturating_add)
+    }
 }
 
 /// Where a sentence, or part of one, was moved from and to.
@@ -283,6 +301,11 @@ impl Edit {
                 out.put_byte(9);
                 format.encode(links, out);
             }
+            Self::Claim(Claim { ranges, is_one_change }) => {
+                out.put_byte(13);
+                out.put_list(ranges, |range, out| encode_range(range, links, out));
+                out.put_byte((*is_one_change).into());
+            }
         }
     }
 
@@ -329,6 +352,10 @@ impl Edit {
                 }
             }
             9 => Self::Format(Format::decode(links, from)?),
+            13 => Self::Claim(Claim {
+                ranges: from.list(limits::CLAIMED_RANGES, "a claim", |from| range(links, from))?,
+                is_one_change: from.flag()?,
+            }),
             _ => return Err(Malformed::Unknown("kind of edit").into()),
         })
     }
@@ -356,6 +383,7 @@ impl Edit {
             | Self::Moved(_)
             | Self::Restored(_)
             | Self::MovedLines(_)
+            | Self::Claim(_)
             | Self::Mark { .. }
             | Self::Choose { .. } => None,
         }
@@ -379,6 +407,10 @@ impl Edit {
             Self::Moved(moved) | Self::Restored(moved) | Self::MovedLines(moved) => {
                 (moved.copy.len(), limits::COPY_CHARS, "a move")
             }
+            Self::Claim(claim) if claim.ranges.len() > limits::CLAIMED_RANGES => {
+                (claim.ranges.len(), limits::CLAIMED_RANGES, "a claim")
+            }
+            Self::Claim(claim) => (claim.length(), limits::CLAIMED_CHARS, "a claim"),
             Self::Seen { tips, forgotten } => {
                 (tips.len() + forgotten.len(), limits::SEEN_LINKS, "a record")
             }

@@ -10,7 +10,7 @@
 use std::ops::Range;
 
 use crate::{
-    Edit, Op,
+    Claim, Edit, Op,
     graph::{Effect, Graph, Piece},
 };
 
@@ -22,7 +22,7 @@ pub(super) const KEYSTROKE: u64 = 40;
 const ERASURE: u64 = 320;
 /// Each byte of the [size](Piece::size) of any other operation.
 const SIZE_BYTE: u64 = 3;
-/// One range of a deletion, with the lane that it may need.
+/// One range of a deletion or a claim, with the lane that it may need.
 const RANGE: u64 = 256;
 /// One link of an edit, with the lane that it may need.
 const LINK: u64 = 128;
@@ -53,7 +53,7 @@ impl Piece<'_> {
         match self.effect() {
             Effect::Typed { .. } => of_typing(self.count(), links),
             Effect::Erased { .. } => of_erasing(self.count(), links),
-            Effect::Edit(Edit::Delete { ranges }) => {
+            Effect::Edit(Edit::Delete { ranges } | Edit::Claim(Claim { ranges, .. })) => {
                 RECORD + ranges.len() as u64 * RANGE + self.size() * SIZE_BYTE
             }
             // Its links are counted in its size, and the largest must still fit in a pack.

@@ -140,6 +140,9 @@ pub(crate) fn summary(dossier: &Dossier, op: Op) -> String {
         Effect::Edit(Edit::Moved(moved) | Edit::MovedLines(moved)) => {
             format!("moved {}", quote(moved.copy.clone()))
         }
+        Effect::Edit(Edit::Claim(claim)) => {
+            format!("noted which lines of {} a change concerns", document(claim.ranges[0].start))
+        }
         Effect::Edit(&Edit::Mark { at, .. }) => format!("marked a collision in {}", document(at)),
         Effect::Edit(&Edit::Choose { at, .. }) => {
             format!("settled a collision in {}", document(at))

@@ -28,6 +28,7 @@ mod answers;
 mod budget;
 mod change;
 mod choice;
+mod claim_record;
 mod contrary;
 mod crossing;
 mod cuts;
@@ -100,6 +101,7 @@ pub(in crate::dossier) struct Index {
     marks: marks::Marks,
     runs: runs::Runs,
     copies: trail::Copies,
+    claimed: claim_record::Claimed,
     /// For those who have written on this replica since it was opened.
     past_cuts: OrdMap<Key, past_cuts::PastCuts>,
     /// Shared with clones only. A dossier that is loaded or fetched again may number its characters
@@ -107,7 +109,7 @@ pub(in crate::dossier) struct Index {
     numbering: Arc<()>,
 }
 
-store_fields!(Index { deletions, sightings, marks, runs, copies; past_cuts, numbering });
+store_fields!(Index { deletions, sightings, marks, runs, copies, claimed; past_cuts, numbering });
 
 impl Index {
     /// Indexes the next piece to have arrived.
@@ -117,5 +119,6 @@ impl Index {
         self.marks.take_in(graph, piece.first(), effect);
         self.runs.take_in(graph, piece.first(), effect);
         self.copies.take_in(piece.first(), effect);
+        self.claimed.take_in(piece.first(), effect);
     }
 }

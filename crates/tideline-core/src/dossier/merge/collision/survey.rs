@@ -190,6 +190,7 @@ impl Survey {
                 Effect::Edit(Edit::Choose { marks, .. }) => {
                     changed.extend(marks.iter().copied().flat_map(place));
                 }
+                Effect::Edit(Edit::Claim(claim)) => changed.extend(claim.ranges.iter().cloned()),
                 _ => changed.extend(piece.chars()),
             }
             changed.extend(place(piece.first()));
