@@ -19,7 +19,7 @@ impl<D: Disk> Replica<D> {
         // With no roster there is nothing to give away. Any later, and damage would open the door.
         let is_believed = self.dossier.graph().ledger().is_empty();
         let is_member = is_believed || self.dossier.permissions().roster.role(peer).is_some();
-        let is_member = is_member && !self.barred_by_host.contains(&peer);
+        let is_member = is_member && !self.soundness.barred_by_host().contains(&peer);
         if is_member && !self.is_barred(peer) { Access::Member } else { Access::Outsider }
     }
 
@@ -27,9 +27,8 @@ impl<D: Disk> Replica<D> {
     /// dossier. They are still heard, and told their standing, but are sent no text even once they have
     /// been removed. Says whether that is a change.
     pub fn bar(&mut self, people: BTreeSet<Key>, now: Millis) -> bool {
-        let is_change = self.barred_by_host != people;
+        let is_change = self.soundness.set_barred_by_host(people);
         if is_change {
-            self.barred_by_host = people;
             self.review_access(now);
         }
         is_change

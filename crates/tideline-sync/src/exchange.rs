@@ -138,13 +138,13 @@ impl<D: Disk> Replica<D> {
             permissions: self.dossier.permissions(),
             copy: self.copy_state(),
             sendable: self.sendable(),
-            listening: self.rollback.listening.as_ref().filter(|_| !self.lacks_removal()),
+            listening: self.soundness.listening().filter(|_| !self.lacks_removal()),
             announced: &self.announced,
-            barred_by_host: &self.barred_by_host,
+            barred_by_host: self.soundness.barred_by_host(),
             showings: self.showings.as_ref(),
-            bars: &self.loss.lacking.bars,
+            bars: self.soundness.bars(),
             no_room_for: &self.no_room_for,
-            lost: self.loss.tips(),
+            lost: self.soundness.lost_tips(),
             set_aside: self.manifest(),
             partners: self.sessions.len(),
             is_receiving_bulk: self.is_receiving_bulk(now),
@@ -334,8 +334,10 @@ impl<D: Disk> Replica<D> {
         now: Millis,
     ) -> Result<Handled, Violation> {
         let Arrival { peer, epoch, spare, ref pack } = arrival;
-        let origin =
-            Origin::Peer { sender: peer, needed: spare.is_none_or(|it| self.loss.has_work_of(it)) };
+        let origin = Origin::Peer {
+            sender: peer,
+            needed: spare.is_none_or(|it| self.soundness.has_lost_work_of(it)),
+        };
         let view = self.with_session(peer, now, Session::view).flatten();
         let repairs_since = self.sessions.get(&peer).and_then(|it| it.fetch.repairs_since());
         let delivery = Delivery {

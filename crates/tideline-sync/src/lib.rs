@@ -23,29 +23,23 @@ mod admission;
 mod announced;
 mod backstop;
 mod bare;
-mod bars;
 mod blocks;
 mod bucket;
 mod clearances;
 mod compression;
-mod damage;
 mod enforcement;
 mod exchange;
 mod fair_share;
 mod incoming;
-mod inventory;
 pub mod limits;
-mod listening;
 mod load;
 mod loader;
-mod lost_notices;
 mod message;
 mod notice;
 mod preview;
 mod progress;
 mod quotas;
 mod replica;
-mod rollback;
 mod room;
 mod session;
 mod sessionless;
@@ -60,12 +54,9 @@ pub use access::{
 pub use admission::{AllowanceUse, QuotaUse};
 pub use bare::Bare;
 pub use blocks::{BranchEnds, Disk, Position};
-pub use damage::Damage;
 pub use exchange::{Handled, Violation};
 pub use incoming::Incoming;
-pub use inventory::Inventory;
 pub use loader::Loader;
-pub use lost_notices::Stub;
 pub use message::{
     CopyState, Decline, End, Hello, Message, Place, Query, Status, Tie, TipSummary, Tips,
 };
@@ -73,10 +64,9 @@ pub use notice::{NoticeBudget, SignatureCache};
 pub use preview::Preview;
 pub use progress::{LeftBehind, Obstacle, Outcome, Progress};
 pub use replica::{Event, Replica, SaveError};
-pub use rollback::EarlierCopies;
 pub use session::Opening;
 pub use sessionless::{Owed, Rejection};
-pub use soundness::Flaw;
+pub use soundness::{Damage, EarlierCopies, Flaw, Inventory, Stub};
 pub use tideline_core::Notice;
 
 /// Milliseconds on any clock that never goes back. It decides when things happen, never what counts.

@@ -5,15 +5,15 @@ use tideline_core::{Batch, Block, Dossier, Op, OpId, Refusal, Restore};
 use crate::{
     Inventory, Position,
     blocks::{BlockIndex, Stranded},
-    damage::Loss,
     set_aside::Manifest,
+    soundness::Soundness,
 };
 
 /// Takes the blocks of one dossier, for [`Replica::new`](crate::Replica::new).
 pub struct Loader {
     dossier: Dossier,
     index: BlockIndex,
-    loss: Loss,
+    soundness: Soundness,
     manifest: Manifest,
     /// The snapshot, while it is standing in for the blocks.
     restoring: Option<Restore>,
@@ -28,7 +28,7 @@ impl Loader {
         Self {
             dossier,
             index,
-            loss: Loss::default(),
+            soundness: Soundness::default(),
             manifest: Manifest::default(),
             restoring: None,
             restored: None,
@@ -55,7 +55,7 @@ impl Loader {
 
     /// Says what the blocks should hold, and that the host has lost none from `intact_from` on.
     pub fn expect(&mut self, inventory: Inventory, intact_from: Position) {
-        self.loss = Loss::new(inventory, intact_from);
+        self.soundness = Soundness::new(inventory, intact_from);
     }
 
     /// Says what is set aside.
@@ -100,8 +100,8 @@ impl Loader {
         }
     }
 
-    pub(crate) fn finish(mut self) -> (Dossier, BlockIndex, Loss, Manifest) {
-        self.loss.review(self.dossier.graph());
-        (self.dossier, self.index, self.loss, self.manifest)
+    pub(crate) fn finish(mut self) -> (Dossier, BlockIndex, Soundness, Manifest) {
+        self.soundness.note_held(self.dossier.graph());
+        (self.dossier, self.index, self.soundness, self.manifest)
     }
 }

@@ -15,15 +15,14 @@ use crate::{
     announced::Announced,
     bare::WaitingBare,
     blocks::BlockIndex,
-    damage::Loss,
     fair_share::Share,
     limits,
     load::Load,
     notice::{NoticeInbox, NoticePacer, NoticeShare},
-    rollback::Rollback,
     room::Shortage,
     session::{Essentials, Growth, Session, Source},
     set_aside::SetAside,
+    soundness::Soundness,
 };
 
 /// Something that the host should act on.
@@ -110,16 +109,7 @@ pub struct Replica<D> {
     pub(crate) dossier: Dossier,
     pub(crate) disk: D,
     pub(crate) index: BlockIndex,
-    pub(crate) loss: Loss,
-    pub(crate) rollback: Rollback,
-    /// See [`Replica::rely_on`].
-    pub(crate) relied_on: BTreeSet<Key>,
-    /// See [`Replica::mind`].
-    pub(crate) earlier_copies: Option<crate::EarlierCopies>,
-    /// See [`Replica::sendable`].
-    pub(crate) sendable: Option<Cut>,
-    /// The people whom the host bars, for a removal in another dossier.
-    pub(crate) barred_by_host: BTreeSet<Key>,
+    pub(crate) soundness: Soundness,
     /// See [`Replica::limit_showings`].
     pub(crate) showings: Option<crate::Showings>,
     pub(crate) set_aside: SetAside,
@@ -155,22 +145,17 @@ pub struct Replica<D> {
 impl<D: Disk> Replica<D> {
     /// Takes over a loaded dossier. `is_complete` is false until a first copy has been.
     pub fn new(signer: Signer, loaded: Loader, disk: D, is_complete: bool, now: Millis) -> Self {
-        let (dossier, index, mut loss, manifest) = loaded.finish();
+        let (dossier, index, soundness, manifest) = loaded.finish();
         let mut replica = Self {
             signer,
             is_complete: is_complete && !dossier.graph().ledger().is_empty(),
             lists_changes: false,
-            barred_by_host: BTreeSet::new(),
             showings: None,
             essentials: Essentials::new(dossier.now().essentials()),
             dossier,
             disk,
             index,
-            rollback: std::mem::take(&mut loss.lacking.rollback),
-            loss,
-            relied_on: BTreeSet::new(),
-            earlier_copies: None,
-            sendable: None,
+            soundness,
             notice_pacer: NoticePacer::default(),
             notice_share: NoticeShare::default(),
             overheard: NoticeInbox::default(),
@@ -231,7 +216,7 @@ impl<D: Disk> Replica<D> {
     pub fn copy_state(&self) -> CopyState {
         match self.is_complete {
             _ if self.stranded() > 0 => CopyState::Damaged,
-            true if self.sendable.is_none() => CopyState::Complete,
+            true if self.sendable().is_none() => CopyState::Complete,
             true if !self.must_listen() => CopyState::Damaged,
             _ => CopyState::Incomplete,
         }
@@ -253,7 +238,8 @@ impl<D: Disk> Replica<D> {
         let notices =
             permissions.needed_notices().into_iter().map(|it| permissions.ledger.id(it).0);
         let notices = Vec::from_iter(BTreeSet::from_iter(notices).into_iter().flatten());
-        let is_whole = self.copy_state() == CopyState::Complete && self.loss.tips().is_empty();
+        let is_whole =
+            self.copy_state() == CopyState::Complete && self.soundness.lost_tips().is_empty();
         let digest = is_whole.then(|| digest.and(&notices).and(&self.manifest().owed_tips(graph)));
         let credentials = credentials(&self.dossier, self.signer.key());
         Hello { dossier: self.dossier.id(), digest, dormant: false, credentials }
@@ -464,7 +450,7 @@ impl<D: Disk> Replica<D> {
     }
 
     pub(crate) fn updated(&mut self, update: Update, source: Source, now: Millis) {
-        self.loss.review(self.dossier.graph());
+        self.soundness.note_held(self.dossier.graph());
         let (view, graph) = (self.dossier.now(), self.dossier.graph());
         self.sessions.values_mut().for_each(|session| session.orphans.forget_arrived(graph));
         let pieces = || graph.pieces(update.added.clone());
@@ -487,7 +473,7 @@ impl<D: Disk> Replica<D> {
                 // The user has decided afresh about whomever these are about.
                 let entries = pieces().filter_map(|piece| graph.entry_of(piece.first()));
                 for who in entries.filter_map(|entry| graph.ledger().get(entry).who()) {
-                    self.loss.lacking.bars.given_up.remove(&who);
+                    self.soundness.note_decided(who);
                 }
             }
             self.review_allowances();

@@ -4,7 +4,7 @@
 //! what he is sent, so that word would be stranded if the only disks with its operations were then lost.
 //! They therefore go with it in an **envelope**: a [`Bare`] whose pack is a list of others, sealed for the members.
 //!
-//! A copy that is [listening](crate::listening) gives one to a member too, since it may send him no text. It
+//! A copy that is [listening](crate::Replica::must_listen) gives one to a member too, since it may send him no text. It
 //! seals each for the people whose word, with the carrier's, would end the listening. He passes it on only to those
 //! whom he takes for members, so whoever reads it has the word of two.
 //!

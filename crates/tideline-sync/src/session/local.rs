@@ -9,8 +9,12 @@ use tideline_core::{
 };
 
 use crate::{
-    CopyState, Millis, admission::accounts_of, announced::Announced, bare::WaitingBare, bars::Bars,
-    listening::Listening, set_aside::Manifest,
+    CopyState, Millis,
+    admission::accounts_of,
+    announced::Announced,
+    bare::WaitingBare,
+    set_aside::Manifest,
+    soundness::{Bars, Listening},
 };
 
 /// The local replica at one moment.

@@ -90,7 +90,7 @@ impl<D: Disk> Replica<D> {
         self.set_aside.waiting = verified(packs);
         self.release_set_aside(now);
         let graph = self.dossier.graph();
-        self.loss.add(self.set_aside.manifest.absent(graph).map(|part| part.tip));
+        self.soundness.note_lost(self.set_aside.manifest.absent(graph).map(|part| part.tip));
         self.set_aside.manifest.forget_absent(graph);
         self.review_allowances();
         self.set_aside.is_graph_ahead = true;
@@ -180,7 +180,7 @@ impl<D: Disk> Replica<D> {
         }
         let roster = self.dossier.permissions().roster;
         let is_gone = |who| roster.standing(who) == Some(Standing::Removed(Removal::Final));
-        let keeps_all = !self.barred_by_host.iter().copied().all(is_gone);
+        let keeps_all = !self.soundness.barred_by_host().iter().copied().all(is_gone);
         let SetAside { manifest, is_rewrite_due, examined, unstored, .. } = &mut self.set_aside;
         let is_required =
             std::mem::take(is_rewrite_due) || !manifest.is_still_excluded(&self.dossier);

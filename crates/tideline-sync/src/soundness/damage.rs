@@ -7,14 +7,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tideline_core::{
-    Digest, Key, Log, Pack, Role,
-    graph::{Graph, Name},
-};
+use tideline_core::{Digest, Key, Log, Pack, Role, graph::Name};
 
+use super::bars::Bars;
 use crate::{
-    Disk, Inventory, Millis, Position, Replica, bars::Bars, blocks::Stranded, limits,
-    replica::Origin,
+    Disk, Inventory, Millis, Position, Replica, blocks::Stranded, limits, replica::Origin,
 };
 
 /// What is wrong with a replica whose disk was damaged.
@@ -42,7 +39,7 @@ pub struct Damage {
 
 /// The part of an inventory that a replica still lacks.
 #[derive(Debug, Default)]
-pub(crate) struct Loss {
+pub(super) struct Loss {
     pub lacking: Inventory,
 }
 
@@ -56,24 +53,14 @@ impl Loss {
         Self { lacking: inventory }
     }
 
-    /// Adds tips that were lost from somewhere other than the log.
-    pub fn add(&mut self, tips: impl Iterator<Item = Name>) {
-        self.lacking.tips.extend(tips);
-    }
-
     /// The tips that are missing.
     pub fn tips(&self) -> &BTreeSet<Name> {
         &self.lacking.tips
     }
 
-    /// Whether any of them is this author's. Even excluded work of theirs is then needed.
+    /// Whether any of them is this author's.
     pub fn has_work_of(&self, author: Key) -> bool {
         self.lacking.tips.iter().any(|tip| author.0.starts_with(&tip.author))
-    }
-
-    /// Strikes off what `graph` holds.
-    pub fn review(&mut self, graph: &Graph) {
-        self.lacking.tips.retain(|tip| graph.locate(tip).is_none());
     }
 
     /// Whether the user has given up waiting for the block with this digest.
@@ -90,7 +77,7 @@ impl Loss {
 impl<D: Disk> Replica<D> {
     /// Whether something that was saved here is missing, or cannot be applied.
     pub fn is_damaged(&self) -> bool {
-        let lacking = &self.loss.lacking;
+        let lacking = &self.soundness.loss.lacking;
         lacking.has_unlisted_blocks
             || lacking.lacks_unnamed_removal()
             || !lacking.tips.is_empty()
@@ -101,7 +88,7 @@ impl<D: Disk> Replica<D> {
     /// What that is.
     pub fn damage(&self) -> Option<Damage> {
         self.is_damaged().then_some(())?;
-        let (graph, lacking) = (self.dossier.graph(), &self.loss.lacking);
+        let (graph, lacking) = (self.dossier.graph(), &self.soundness.loss.lacking);
         let gap = |tip: &Name| tip.seq.saturating_sub(graph.longest_log_like(tip)) as usize + 1;
         let stranded = self.awaited_blocks().flat_map(|block| &block.signed);
         let logs =
@@ -114,7 +101,7 @@ impl<D: Disk> Replica<D> {
         Some(Damage {
             missing: lacking.tips.iter().map(gap).sum::<usize>().max(self.stranded()),
             stranded: self.stranded(),
-            has_own_work: self.loss.has_work_of(self.owner()),
+            has_own_work: self.soundness.loss.has_work_of(self.owner()),
             has_permissions: logs.iter().any(|&(_, log)| log == Log::Permissions),
             has_unlisted_blocks: lacking.has_unlisted_blocks
                 || self.awaited_blocks().any(|block| block.signed.is_empty()),
@@ -127,19 +114,21 @@ impl<D: Disk> Replica<D> {
 
     /// As many of the tips that the disk has lost as a colleague is told of at once.
     pub fn lost_tips(&self) -> Vec<Name> {
-        self.loss.tips().iter().copied().take(limits::LOST_TIPS).collect()
+        self.soundness.loss.tips().iter().copied().take(limits::LOST_TIPS).collect()
     }
 
     /// Whether the disk has lost work by the author of any of `names`, which is then needed even if it is
     /// excluded.
     pub fn has_lost_work_like(&self, names: &[Name]) -> bool {
-        names.iter().any(|name| self.loss.tips().iter().any(|tip| tip.author == name.author))
+        names
+            .iter()
+            .any(|name| self.soundness.loss.tips().iter().any(|tip| tip.author == name.author))
     }
 
     /// Whether `peer` is sent nothing new whatever the roster says, because the disk has lost their
     /// removal or that of whoever let them in.
     pub fn is_barred(&self, peer: Key) -> bool {
-        self.loss.lacking.bars.bars(peer)
+        self.soundness.loss.lacking.bars.bars(peer)
     }
 
     /// The people whom the roster takes for members, and who are barred.
@@ -150,7 +139,7 @@ impl<D: Disk> Replica<D> {
 
     /// The members whom only the barred have promoted, each with their earlier role.
     pub fn promoted_by_the_barred(&self) -> &BTreeMap<Key, Role> {
-        &self.loss.lacking.bars.promoted
+        &self.soundness.loss.lacking.bars.promoted
     }
 
     /// Whether `saved` lists just the removals and bars that there are now. If not, the host should
@@ -163,13 +152,13 @@ impl<D: Disk> Replica<D> {
     }
 
     fn bars_to_keep(&self) -> Bars {
-        self.loss.lacking.bars.to_keep(self.dossier.permissions())
+        self.soundness.loss.lacking.bars.to_keep(self.dossier.permissions())
     }
 
     /// What the disk should hold, whose next block will be at `end`. It includes what is missing.
     pub fn inventory(&self, end: Position) -> Inventory {
         let (graph, set_aside) = (self.dossier.graph(), self.manifest().tips());
-        let lacking = &self.loss.lacking;
+        let lacking = &self.soundness.loss.lacking;
         // The part of a branch that counts stays in the log when the rest is set aside.
         let mut tips = graph.whole().tips(graph);
         // A partner may have sent the beginning of such work again, and the next division takes it out.
@@ -190,7 +179,7 @@ impl<D: Disk> Replica<D> {
             unsaved_notices: lacking.unsaved_notices.clone(),
             has_unlisted_removals: lacking.has_unlisted_removals,
             survivors: lacking.survivors.clone(),
-            rollback: self.rollback.clone(),
+            rollback: self.soundness.rollback.clone(),
             is_incomplete: !self.is_complete,
             has_unlisted_blocks: lacking.has_unlisted_blocks,
             given_up: lacking.given_up.clone(),
@@ -199,7 +188,7 @@ impl<D: Disk> Replica<D> {
 
     /// Notes that the host has lost something of which it cannot say what it was.
     pub fn note_unlisted_loss(&mut self) {
-        self.loss.lacking.has_unlisted_blocks = true;
+        self.soundness.loss.lacking.has_unlisted_blocks = true;
     }
 
     /// Stops waiting for what is missing. Whoever is barred stays so. Stranded blocks stay on the
@@ -210,16 +199,18 @@ impl<D: Disk> Replica<D> {
         }
         let mut given_up = Vec::from_iter(self.index.stranded.iter().map(|it| it.digest));
         given_up.sort_unstable();
-        let Inventory { mut bars, survivors, .. } = std::mem::take(&mut self.loss.lacking);
+        let Inventory { mut bars, survivors, .. } =
+            std::mem::take(&mut self.soundness.loss.lacking);
         bars.give_up();
-        self.loss = Loss::new(Inventory { given_up, bars, survivors, ..Inventory::default() }, 0);
+        self.soundness.loss =
+            Loss::new(Inventory { given_up, bars, survivors, ..Inventory::default() }, 0);
         self.give_up_set_aside();
         self.review_access(now);
     }
 
     /// Lifts the bars that have outlasted an accepted loss, so that the roster alone decides.
     pub fn lift_bars(&mut self, now: Millis) {
-        self.loss.lacking.bars.given_up.clear();
+        self.soundness.loss.lacking.bars.given_up.clear();
         self.review_access(now);
     }
 
@@ -255,6 +246,6 @@ impl<D: Disk> Replica<D> {
     }
 
     fn awaited_blocks(&self) -> impl Iterator<Item = &Stranded> {
-        self.index.stranded.iter().filter(|block| !self.loss.is_given_up(block.digest))
+        self.index.stranded.iter().filter(|block| !self.soundness.loss.is_given_up(block.digest))
     }
 }

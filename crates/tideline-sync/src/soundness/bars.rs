@@ -15,7 +15,7 @@ use tideline_core::{
     rule::{Entry, Ledger, Removal, Roster, Standing},
 };
 
-use crate::lost_notices::{is_held, is_stub, is_vote, is_voted_out, latest_votes};
+use super::lost_notices::{is_held, is_stub, is_vote, is_voted_out, latest_votes};
 
 /// Some people, each with the revocations of them that stood, and any notices of votes for those.
 pub(crate) type Removals = BTreeMap<Key, BTreeSet<OpId>>;

@@ -1,4 +1,4 @@
-//! When a copy that [may have forgotten a removal](crate::rollback) has heard enough to send again.
+//! When a copy that [may have forgotten a removal](super::rollback) has heard enough to send again.
 //!
 //! The first member to be heard out may be the very person whose removal is forgotten, whatever their rank.
 //! So nobody's own word shows that they are still a member, unless there is nobody else to ask. It takes a
@@ -69,7 +69,7 @@ impl Lines<'_> {
 impl<D: Disk> Replica<D> {
     /// Whether it sends nothing until it has heard its colleagues or a hub.
     pub fn must_listen(&self) -> bool {
-        self.rollback.must_listen
+        self.soundness.rollback.must_listen
     }
 
     /// Ends the listening, as when all has been read at a hub that has lost nothing.
@@ -83,7 +83,7 @@ impl<D: Disk> Replica<D> {
 
     /// Whether it is listening, and the list of hubs has changed since that began.
     pub fn has_other_hubs_than_backup(&self) -> bool {
-        self.rollback.listening.as_ref().is_some_and(|it| it.hubs != self.hash_of_hubs())
+        self.soundness.rollback.listening.as_ref().is_some_and(|it| it.hubs != self.hash_of_hubs())
     }
 
     fn hash_of_hubs(&self) -> [u8; 32] {
@@ -93,14 +93,14 @@ impl<D: Disk> Replica<D> {
     /// Notes that the user vouches for `peer`, whose word alone will then end the listening.
     pub fn rely_on(&mut self, peer: Key) {
         if self.must_listen() {
-            self.relied_on.insert(peer);
+            self.soundness.relied_on.insert(peer);
         }
     }
 
     /// The same for a `peer` who was asked for the first copy, and so may have been heard out already.
     pub fn rely_on_source(&mut self, peer: Key, now: Millis) {
         self.rely_on(peer);
-        if self.rollback.listening.as_ref().is_some_and(|it| it.heard.contains(&peer)) {
+        if self.soundness.rollback.listening.as_ref().is_some_and(|it| it.heard.contains(&peer)) {
             self.note_heard_out(peer, false, now);
         }
     }
@@ -112,14 +112,16 @@ impl<D: Disk> Replica<D> {
         // Someone who is out has now said all that could show their remover to be out too.
         if self.must_listen()
             && self.is_silenced(who)
-            && let Some(Listening { known, excused, .. }) = &mut self.rollback.listening
+            && let Some(Listening { known, excused, .. }) = &mut self.soundness.rollback.listening
             && known.contains(&who)
             && excused.insert(who)
         {
             self.events.push_back(Event::InventoryChanged);
             self.review_access(now);
         }
-        let Some(mut listening) = self.rollback.listening.clone().filter(|_| is_colleague) else {
+        let Some(mut listening) =
+            self.soundness.rollback.listening.clone().filter(|_| is_colleague)
+        else {
             return false;
         };
         // A newcomer who has come for her first copy is no witness.
@@ -128,8 +130,8 @@ impl<D: Disk> Replica<D> {
         {
             self.events.push_back(Event::InventoryChanged);
         }
-        let is_over = self.relied_on.contains(&who) || self.has_heard_enough(&listening);
-        self.rollback.listening = Some(listening);
+        let is_over = self.soundness.relied_on.contains(&who) || self.has_heard_enough(&listening);
+        self.soundness.rollback.listening = Some(listening);
         if is_over {
             self.note_listened(now);
         }
@@ -139,14 +141,14 @@ impl<D: Disk> Replica<D> {
     /// Notes who the members are as listening begins, and ends it if the user has since removed those who
     /// were still to be heard. Says whether it did.
     pub(crate) fn review_listening(&mut self) -> bool {
-        match &self.rollback.listening {
+        match &self.soundness.rollback.listening {
             Some(listening) if !listening.heard.is_empty() && self.has_heard_enough(listening) => {
                 self.stop_listening();
                 return true;
             }
             None if self.must_listen() => {
                 let known = self.other_members().collect();
-                self.rollback.listening =
+                self.soundness.rollback.listening =
                     Some(Listening { known, hubs: self.hash_of_hubs(), ..Listening::default() });
             }
             _ => {}
@@ -162,7 +164,7 @@ impl<D: Disk> Replica<D> {
 
     /// Once a copy that is listening has heard someone: the others who could speak.
     pub fn unheard_witnesses(&self) -> Vec<Key> {
-        let listening = self.rollback.listening.iter().filter(|it| !it.heard.is_empty());
+        let listening = self.soundness.rollback.listening.iter().filter(|it| !it.heard.is_empty());
         listening.flat_map(|it| self.unheard(it)).collect()
     }
 
@@ -195,8 +197,8 @@ impl<D: Disk> Replica<D> {
     }
 
     fn stop_listening(&mut self) {
-        (self.rollback.must_listen, self.rollback.listening) = (false, None);
-        self.relied_on.clear();
+        (self.soundness.rollback.must_listen, self.soundness.rollback.listening) = (false, None);
+        self.soundness.relied_on.clear();
         self.end_wait_for_trustees();
         self.events.push_back(Event::InventoryChanged);
     }

@@ -9,12 +9,12 @@ use tideline_core::{
     graph::{Graph, Name},
 };
 
-use crate::{
-    Position,
+use super::{
     bars::{Bars, Removals},
     listening::Listening,
     rollback::Rollback,
 };
+use crate::Position;
 
 const WHAT: &str = "an inventory";
 
@@ -22,25 +22,25 @@ const WHAT: &str = "an inventory";
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Inventory {
     /// It covers every block before this position.
-    pub(crate) end: Position,
-    pub(crate) tips: BTreeSet<Name>,
-    pub(crate) bars: Bars,
+    pub(super) end: Position,
+    pub(super) tips: BTreeSet<Name>,
+    pub(super) bars: Bars,
     /// The digest of each unapplied block that the user has given up waiting for.
-    pub(crate) given_up: Vec<Digest>,
+    pub(super) given_up: Vec<Digest>,
     /// Whether `bars` covers the removals that are only notices, as that of format 3 did not.
-    pub(crate) covers_notices: bool,
+    pub(super) covers_notices: bool,
     /// Whether word of removals may be lost, and nothing says whom they removed.
-    pub(crate) has_lost_notices: bool,
+    pub(super) has_lost_notices: bool,
     /// The stubs of notices that removed nobody knows whom, and are waited for.
-    pub(crate) unsaved_notices: BTreeSet<OpId>,
+    pub(super) unsaved_notices: BTreeSet<OpId>,
     /// Whether `bars` was lost, so that any permission operation which is missing may be a removal.
-    pub(crate) has_unlisted_removals: bool,
+    pub(super) has_unlisted_removals: bool,
     /// While a removal may be missing: the tips of what cannot have been written after it.
-    pub(crate) survivors: Option<Vec<Name>>,
-    pub(crate) rollback: Rollback,
-    pub(crate) is_incomplete: bool,
+    pub(super) survivors: Option<Vec<Name>>,
+    pub(super) rollback: Rollback,
+    pub(super) is_incomplete: bool,
     /// Whether blocks were lost that no inventory covers.
-    pub(crate) has_unlisted_blocks: bool,
+    pub(super) has_unlisted_blocks: bool,
 }
 
 impl Inventory {
@@ -71,7 +71,7 @@ impl Inventory {
     }
 
     /// Whether a removal may be missing of which nothing says whom it removed.
-    pub(crate) fn lacks_unnamed_removal(&self) -> bool {
+    pub(super) fn lacks_unnamed_removal(&self) -> bool {
         self.has_lost_notices || self.has_unlisted_removals || !self.unsaved_notices.is_empty()
     }
 

@@ -1,7 +1,7 @@
 //! Catching up after a disk has gone back in time, as when a home is restored from a backup.
 //!
 //! Such a copy is not damaged: its owner types, writes bundles and removes people. But it may have
-//! forgotten a removal, so it [listens](crate::listening) before it sends anything. And it may have
+//! forgotten a removal, so it [listens](super::listening) before it sends anything. And it may have
 //! forgotten its owner's votes, of which only the other trustees may know, so further votes wait
 //! until it has caught up with each of those.
 
@@ -12,11 +12,12 @@ use tideline_core::{
     rule::{Removal, Standing},
 };
 
-use crate::{CopyState, Disk, Event, Millis, Replica, limits, listening::Listening};
+use super::listening::Listening;
+use crate::{CopyState, Disk, Event, Millis, Replica, limits};
 
 /// What a replica has yet to hear because its disk went back in time. The default is nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Rollback {
+pub(super) struct Rollback {
     /// Whether it has yet to hear enough to send anything.
     pub must_listen: bool,
     /// Meanwhile: how far it has got.
@@ -40,7 +41,7 @@ pub struct EarlierCopies {
 impl<D: Disk> Replica<D> {
     /// Has a first copy count as a restored one if its owner may have lost a newer copy with another home.
     pub fn mind(&mut self, earlier: EarlierCopies) {
-        self.earlier_copies = Some(earlier);
+        self.soundness.earlier_copies = Some(earlier);
     }
 
     /// Declares the first copy complete on the word of its source: a colleague, a mailbox or a bundle. Any of
@@ -48,7 +49,7 @@ impl<D: Disk> Replica<D> {
     pub fn complete_from_source(&mut self, now: Millis) {
         let (graph, me) = (self.dossier.graph(), self.owner());
         let has_signed = |log| !graph.branches_of(me, log).is_empty();
-        if let Some(earlier) = self.earlier_copies
+        if let Some(earlier) = self.soundness.earlier_copies
             && !self.is_complete
             && let Some(founding) = graph.ledger().founding()
         {
@@ -79,14 +80,14 @@ impl<D: Disk> Replica<D> {
 
     /// Notes that the disk is a copy of an earlier one.
     pub fn note_restored(&mut self, now: Millis) {
-        (self.rollback.must_listen, self.rollback.listening) = (true, None);
+        (self.soundness.rollback.must_listen, self.soundness.rollback.listening) = (true, None);
         self.note_forgotten_votes();
         self.review_access(now);
     }
 
     /// Notes that the user may have known of a removal, though they have cast no vote here.
     fn listen_first(&mut self, now: Millis) {
-        (self.rollback.must_listen, self.rollback.listening) = (true, None);
+        (self.soundness.rollback.must_listen, self.soundness.rollback.listening) = (true, None);
         self.events.push_back(Event::InventoryChanged);
         self.review_access(now);
     }
@@ -100,14 +101,14 @@ impl<D: Disk> Replica<D> {
 
     /// Notes that the user may have cast votes of which this copy knows nothing.
     pub fn note_forgotten_votes(&mut self) {
-        self.rollback.heard_trustees = Some(BTreeSet::new());
+        self.soundness.rollback.heard_trustees = Some(BTreeSet::new());
         self.end_wait_for_trustees();
         self.events.push_back(Event::InventoryChanged);
     }
 
     /// The trustees who may hold a vote that the user has cast and this copy has forgotten.
     pub fn unheard_trustees(&self) -> Vec<Key> {
-        let Some(heard) = &self.rollback.heard_trustees else { return Vec::new() };
+        let Some(heard) = &self.soundness.rollback.heard_trustees else { return Vec::new() };
         let roster = self.dossier.permissions().roster;
         let is_gone = |who| roster.standing(who) == Some(Standing::Removed(Removal::Final));
         let is_unheard = |&who: &Key| who != self.owner() && !heard.contains(&who) && !is_gone(who);
@@ -131,7 +132,7 @@ impl<D: Disk> Replica<D> {
     pub(crate) fn hear_trustee(&mut self, peer: Key, have_sent_all: bool) {
         let is_in_sync = || self.progress(peer).is_some_and(|progress| progress.is_in_sync);
         if self.unheard_trustees().contains(&peer) && (have_sent_all || is_in_sync()) {
-            self.rollback.heard_trustees.get_or_insert_default().insert(peer);
+            self.soundness.rollback.heard_trustees.get_or_insert_default().insert(peer);
             self.end_wait_for_trustees();
             self.events.push_back(Event::InventoryChanged);
         }
@@ -140,7 +141,7 @@ impl<D: Disk> Replica<D> {
     /// An old copy may name too few trustees, so the wait goes on until some colleague is heard.
     pub(crate) fn end_wait_for_trustees(&mut self) {
         if self.is_complete && !self.must_listen() && self.unheard_trustees().is_empty() {
-            self.rollback.heard_trustees = None;
+            self.soundness.rollback.heard_trustees = None;
         }
     }
 }

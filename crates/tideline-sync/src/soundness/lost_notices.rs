@@ -65,7 +65,7 @@ impl<D: Disk> Replica<D> {
     ) {
         let stubs = if stubs.is_empty() { &[UNKNOWN] } else { stubs };
         let ids = Vec::from_iter(stubs.iter().copied().map(padded));
-        let (permissions, lacking) = (self.dossier.permissions(), &mut self.loss.lacking);
+        let (permissions, lacking) = (self.dossier.permissions(), &mut self.soundness.loss.lacking);
         // A removal that is still held may need the lost votes, unless it is final.
         let is_final =
             |who| permissions.roster.standing(who) == Some(Standing::Removed(Removal::Final));
@@ -81,20 +81,20 @@ impl<D: Disk> Replica<D> {
     /// Notes that the host cannot read the notices that it kept. The inventory says whom they removed,
     /// unless it is lost too.
     pub fn note_unreadable_notices(&mut self, now: Millis) {
-        if !self.loss.lacking.covers_notices {
+        if !self.soundness.loss.lacking.covers_notices {
             self.note_lost_removals(now);
         }
     }
 
     /// Notes that the host may have known of removals, and has nothing left that says which.
     pub fn note_lost_removals(&mut self, now: Millis) {
-        self.loss.lacking.has_lost_notices = true;
+        self.soundness.loss.lacking.has_lost_notices = true;
         self.note_lost_word(now);
     }
 
     fn note_lost_word(&mut self, now: Millis) {
         // Text that was written on notice of a removal does not link it, and so has survived.
-        self.loss.lacking.survivors = Some(Vec::new());
+        self.soundness.loss.lacking.survivors = Some(Vec::new());
         self.events.push_back(Event::InventoryChanged);
         self.review_access(now);
     }
