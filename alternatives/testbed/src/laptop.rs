@@ -9,12 +9,10 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use tideline_core::{Block, Dossier, OpId, Signer};
 use tideline_lab::bench::timed;
-use tideline_store::{Durability, Error, Home, Log};
+use tideline_store::{Error, Home, Log, record};
 use tideline_sync::{BranchEnds, Disk, Loader, Position, Replica};
 
 use crate::worked;
-
-const SNAPSHOT: &str = "snapshot";
 
 /// One side of a catch-up.
 pub type Laptop = Replica<Shelf>;
@@ -65,12 +63,12 @@ pub fn write_log(home: &Path, dossier: OpId, blocks: &[Block]) -> Result<u64> {
 pub fn write_snapshot(home: &Path) -> Result<()> {
     let laptop = load(home)?;
     let (id, snapshot) = (laptop.dossier().id(), laptop.dossier().snapshot());
-    Ok(Home::open(home)?.dossier_records(&id.0).put(SNAPSHOT, &snapshot, Durability::Cache)?)
+    Ok(Home::open(home)?.dossier_records(&id.0).put(record::SNAPSHOT, &snapshot)?)
 }
 
 /// That snapshot, or nothing if there is none.
 pub fn read_snapshot(home: &Home, dossier: OpId) -> Result<Vec<u8>> {
-    Ok(home.dossier_records(&dossier.0).get(SNAPSHOT)?.unwrap_or_default())
+    Ok(home.dossier_records(&dossier.0).get(record::SNAPSHOT)?.unwrap_or_default())
 }
 
 /// Opens the one dossier in a home, as a peer does.

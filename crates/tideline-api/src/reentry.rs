@@ -18,14 +18,10 @@ use axum::{
 use ring::hmac;
 use serde::{Deserialize, Serialize};
 use tideline::random_bytes;
-use tideline_store::{Durability, Home};
+use tideline_store::{Home, record};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::{Access, Answer, Kind, Problem, Service, entry::not_running, stamp::Stamp};
-
-const KEY_RECORD: &str = "browser-secret";
-/// Says that a browser was let in by a release which records the editor's address, whatever that is.
-const VISIT_RECORD: &str = "browser-visited";
 
 /// What a browser is given when it is let in.
 #[derive(Serialize, ToSchema)]
@@ -61,10 +57,10 @@ impl Pass {
     pub fn new(home: &Home, token: &str) -> Result<Self, Problem> {
         if kept_key(home).is_none() {
             // On a full disk it is not kept, and the browser will need a code after the next restart.
-            _ = home.records().put(KEY_RECORD, &random_bytes()?, Durability::Durable);
+            _ = home.records().put(record::BROWSER_SECRET, &random_bytes()?);
         }
-        if !home.records().contains(VISIT_RECORD).unwrap_or(true) {
-            _ = home.records().put(VISIT_RECORD, &[], Durability::Durable);
+        if !home.records().contains(record::BROWSER_VISITED).unwrap_or(true) {
+            _ = home.records().put(record::BROWSER_VISITED, &[]);
         }
         let (secret, key) =
             (hex::encode(secret(home, token)), hex::encode(stored_key(home, token)));
@@ -86,7 +82,9 @@ pub enum BrowserVisits {
 impl BrowserVisits {
     /// Those of a home. A sealed one need not be unlocked to say.
     pub fn of(home: &Home) -> Self {
-        match [VISIT_RECORD, KEY_RECORD].map(|it| home.records().contains(it).unwrap_or(true)) {
+        match [record::BROWSER_VISITED, record::BROWSER_SECRET]
+            .map(|it| home.records().contains(it).unwrap_or(true))
+        {
             [true, _] => Self::AtRecordedAddress,
             [false, true] => Self::UnderEarlierRelease,
             [false, false] => Self::None,
@@ -175,5 +173,5 @@ fn stored_key(home: &Home, token: &str) -> Vec<u8> {
 
 /// A record that cannot be read is as good as none, and is made again.
 fn kept_key(home: &Home) -> Option<Vec<u8>> {
-    home.records().get(KEY_RECORD).ok().flatten()
+    home.records().get(record::BROWSER_SECRET).ok().flatten()
 }

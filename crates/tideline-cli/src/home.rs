@@ -12,7 +12,7 @@ use std::{
 
 use indicatif::ProgressBar;
 use tideline_api::{Access, Kind, Problem, keychain};
-use tideline_store::{Error, Home, LockedHome};
+use tideline_store::{Error, Home, LockedHome, record};
 use tokio::{
     task::spawn_blocking,
     time::{sleep, timeout},
@@ -20,10 +20,7 @@ use tokio::{
 
 use crate::{client::Client, console::Console, passphrase};
 
-const ACCESS_RECORD: &str = "api";
 const ACCESS_RECORD_BYTES: usize = 512;
-/// Takes that record's place while the running peer cannot write it.
-const UNANNOUNCED_MARK: &str = "api-unannounced";
 const ANNOUNCE_RETRY: Duration = Duration::from_millis(250);
 /// How often a running peer checks that commands can still find it.
 const ANNOUNCE_CHECK: Duration = Duration::from_secs(1);
@@ -144,7 +141,7 @@ async fn await_turn(home: &Home) -> Result<Turn, Problem> {
             return Ok(Turn::Running(access));
         }
         if began.elapsed() > 8 * ANNOUNCE_RETRY
-            && home.public_records().contains(UNANNOUNCED_MARK)?
+            && home.public_records().contains(record::API_UNANNOUNCED)?
         {
             let cause =
                 "a peer is running on this home, but the disk is too full for it to say where";
@@ -186,8 +183,8 @@ pub fn announce(home: &Home, access: &Access) -> Result<(), Problem> {
     let (records, record) = (home.public_records(), serde_json::to_vec(access));
     let written = write_access(home, record.map_err(Problem::unexpected)?);
     match written {
-        Ok(()) => records.remove(UNANNOUNCED_MARK)?,
-        Err(_) => records.mark(UNANNOUNCED_MARK, ACCESS_RECORD)?,
+        Ok(()) => records.remove(record::API_UNANNOUNCED)?,
+        Err(_) => records.mark(record::API_UNANNOUNCED, record::API)?,
     }
     Ok(written?)
 }
@@ -207,26 +204,26 @@ pub async fn keep_announcing(home: &Home, access: &Access) -> Infallible {
 /// Undoes [`announce`], and keeps the room for the next one if there is any.
 pub fn withdraw(home: &Home) -> Result<(), Problem> {
     let records = home.public_records();
-    if records.contains(UNANNOUNCED_MARK)? {
-        records.remove(UNANNOUNCED_MARK)?;
+    if records.contains(record::API_UNANNOUNCED)? {
+        records.remove(record::API_UNANNOUNCED)?;
     }
-    let is_due = announced(home).is_some() || !records.contains(ACCESS_RECORD)?;
+    let is_due = announced(home).is_some() || !records.contains(record::API)?;
     if is_due && write_access(home, Vec::new()).is_err() {
-        records.remove(ACCESS_RECORD)?;
+        records.remove(record::API)?;
     }
     Ok(())
 }
 
 fn write_access(home: &Home, mut json: Vec<u8>) -> Result<(), Error> {
     json.resize(json.len().max(ACCESS_RECORD_BYTES), b' ');
-    if home.public_records().get(ACCESS_RECORD).is_err() {
+    if home.public_records().get(record::API).is_err() {
         // Writing in place would use the same bad sector.
-        home.public_records().remove(ACCESS_RECORD)?;
+        home.public_records().remove(record::API)?;
     }
-    home.public_records().overwrite(ACCESS_RECORD, &json)
+    home.public_records().overwrite(record::API, &json)
 }
 
 /// A record that the disk cannot read is as good as none.
 fn announced(home: &Home) -> Option<Access> {
-    serde_json::from_slice(&home.public_records().get(ACCESS_RECORD).ok()??).ok()
+    serde_json::from_slice(&home.public_records().get(record::API).ok()??).ok()
 }

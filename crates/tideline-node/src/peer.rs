@@ -9,7 +9,7 @@ use std::{
 
 use tideline_core::{Key, OpId, Signer};
 use tideline_net::Endpoint;
-use tideline_store::{Durability, LockedHome};
+use tideline_store::{LockedHome, record};
 use tideline_sync::{Millis, NoticeBudget};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot, watch};
 
@@ -26,9 +26,6 @@ use crate::{
     network::{addresses::AddressBook, connections::Contact, stream::Stream},
     strain::Strain,
 };
-
-const ADDRESSES: &str = "addresses";
-const FOCUS: &str = "focus";
 
 /// One person's Tideline on one device. Clones are the same peer.
 #[derive(Clone)]
@@ -170,7 +167,7 @@ impl Peer {
         let dossiers = home.dossiers()?.into_iter().map(OpId).map(slot).collect();
         let book = home
             .records()
-            .get(ADDRESSES)
+            .get(record::ADDRESSES)
             .ok()
             .flatten()
             .and_then(|it| AddressBook::decode(&it).ok());
@@ -380,14 +377,14 @@ impl Peer {
     pub fn focus(&self, id: OpId) -> Result<(), Error> {
         self.worker(id, ())?;
         if self.state().focus.replace(id) != Some(id) {
-            _ = self.home().records().put(FOCUS, &id.0, Durability::Cache);
+            _ = self.home().records().put(record::FOCUS, &id.0);
         }
         Ok(())
     }
 
     /// Starts loading the dossier that the user last looked at.
     pub fn resume(&self) {
-        let last = self.home().records().get(FOCUS).ok().flatten();
+        let last = self.home().records().get(record::FOCUS).ok().flatten();
         if let Some(id) = last.and_then(|bytes| bytes.try_into().ok()) {
             _ = self.worker(OpId(id), ());
         }
@@ -541,7 +538,7 @@ impl Peer {
             std::mem::take(&mut book.is_unsaved).then(|| book.encode())
         };
         if let Some(Err(error)) =
-            unsaved.map(|bytes| self.home().records().put(ADDRESSES, &bytes, Durability::Durable))
+            unsaved.map(|bytes| self.home().records().put(record::ADDRESSES, &bytes))
         {
             tracing::debug!(%error, "addresses could not be saved");
             self.state().book.is_unsaved = true;

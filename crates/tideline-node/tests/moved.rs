@@ -5,7 +5,7 @@ use std::{path::Path, sync::mpsc, time::Duration};
 
 use tideline_core::{Author, Deed, Edit, Founding, Inheritance, OpId, Role, Setting, Signer};
 use tideline_node::{Event, OpenDossier, Peer};
-use tideline_store::Home;
+use tideline_store::{Home, record};
 
 fn start(home: &Path) -> Peer {
     Peer::open(Home::open(home).unwrap().lock(Duration::from_secs(60)).unwrap()).unwrap()
@@ -55,7 +55,7 @@ async fn reopen(has_crashed: bool) {
     peer.with(new, |_| ()).await.unwrap();
     peer.shut_down().await;
     if has_crashed {
-        peer.home().dossier_records(&old.0).remove("summary").unwrap();
+        peer.home().dossier_records(&old.0).remove(record::SUMMARY).unwrap();
     }
     drop(peer);
     let peer = start(home.path());
@@ -130,7 +130,7 @@ async fn after_a_crash_the_record_of_a_bar_still_goes_ahead_of_the_next_edit() {
     peer.with(old, move |open| open.sign(flood)).await.unwrap().unwrap();
     peer.shut_down().await;
     peer.establish(&new).unwrap();
-    peer.home().dossier_records(&old.0).remove("summary").unwrap();
+    peer.home().dossier_records(&old.0).remove(record::SUMMARY).unwrap();
     drop(peer);
     let save = |open: &mut OpenDossier| {
         let title = Edit::Set { setting: Setting::Title("secret".into()), replaces: None };

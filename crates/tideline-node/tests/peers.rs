@@ -10,7 +10,7 @@ use tideline_core::{
 };
 use tideline_net::{Config, Endpoint};
 use tideline_node::{Error, Network, OpenDossier, Peer};
-use tideline_store::{Durability, Home};
+use tideline_store::{Home, record};
 use tideline_sync::{Hello, Message, limits::HELLO_BYTES};
 use tokio::time::{sleep, timeout};
 
@@ -261,7 +261,7 @@ async fn a_first_copy_cut_off_after_its_last_operation_is_completed_by_a_closed_
     let dee = laptops.remove(1).stop().await;
     let ann = laptops.remove(0).stop().await;
     let records = Home::open(&dee).unwrap().dossier_records(&id.0);
-    records.put("incomplete", &[], Durability::Durable).unwrap();
+    records.put(record::INCOMPLETE, &[]).unwrap();
 
     let ann = Laptop::start(ann, false).await;
     let dee = Laptop::start(dee, false).await;
@@ -295,7 +295,7 @@ async fn keys_that_an_admin_mints_in_secret_leave_nothing_behind() {
 
     assert!(ann.traffic().is_empty());
     ann.shut_down().await;
-    let book = ann.home().records().get("addresses").unwrap().unwrap_or_default();
+    let book = ann.home().records().get(record::ADDRESSES).unwrap().unwrap_or_default();
     assert!(!book.windows(32).any(|bytes| bytes == puppet.0));
 }
 
@@ -459,8 +459,8 @@ async fn half_a_first_copy_gives_nobody_the_addresses_of_others() {
     let dee = laptops.remove(1).stop().await;
     laptops.remove(0).stop().await;
     let records = Home::open(&dee).unwrap().dossier_records(&id.0);
-    records.put("incomplete", &[], Durability::Durable).unwrap();
-    records.remove("summary").unwrap();
+    records.put(record::INCOMPLETE, &[]).unwrap();
+    records.remove(record::SUMMARY).unwrap();
     let dee = Laptop::start(dee, true).await;
     assert!(!has_anns_address(&timeout(PATIENCE, ask(&dee.peer)).await.unwrap()));
 }
@@ -490,7 +490,11 @@ async fn a_dossier_that_is_never_left_alone_still_gets_a_snapshot() {
     };
     ann.peer.with(id, move |open| open.sign(type_at_length)).await.unwrap().unwrap();
     let keep_busy = async {
-        while !ann.peer.with(id, |open| open.records().contains("snapshot").unwrap()).await.unwrap()
+        while !ann
+            .peer
+            .with(id, |open| open.records().contains(record::SNAPSHOT).unwrap())
+            .await
+            .unwrap()
         {
             sleep(Duration::from_millis(10)).await;
         }

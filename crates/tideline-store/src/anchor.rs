@@ -10,13 +10,12 @@
 
 use std::{fs::Metadata, os::unix::fs::MetadataExt, path::PathBuf, time::UNIX_EPOCH};
 
-use crate::{DossierId, Durability, Error, Home, Records, error::At, files};
+use crate::{DossierId, Error, Home, Record, Records, error::At, files, record};
 
-const ANCHOR: &str = "anchor";
 /// The first two take turns, so that a crash always leaves the one that the anchor names.
-const WITNESSES: [&str; 3] = ["witness-0", "witness-1", REUSED_WITNESS];
+const WITNESSES: [Record; 3] = [record::WITNESS.of("0"), record::WITNESS.of("1"), REUSED_WITNESS];
 /// One that was renewed in place. Under its former name, a backup that was copied over it would get its identity back.
-const REUSED_WITNESS: &str = "witness-2";
+const REUSED_WITNESS: Record = record::WITNESS.of("2");
 
 /// When a file was last touched in any way.
 fn change_time(file: &Metadata) -> Vec<u8> {
@@ -49,7 +48,7 @@ pub enum Provenance {
 impl Records {
     /// Whether these records are the ones that were last [anchored](Records::anchor_at).
     pub fn provenance(&self) -> Provenance {
-        match self.contains(ANCHOR) {
+        match self.contains(record::ANCHOR) {
             Ok(false) => Provenance::Unknown,
             _ if self.witness().is_some() => Provenance::Original,
             _ => Provenance::Copied,
@@ -63,13 +62,9 @@ impl Records {
         let old = self.witness().unwrap_or(1);
         let new = WITNESSES[usize::from(old == 0)];
         let renewed = self.disown_links(new).and_then(|()| {
-            self.put(new, &serial.to_le_bytes(), Durability::Durable)?;
+            self.put(new, &serial.to_le_bytes())?;
             let both = |it| [change_time(&it), identity(&it).unwrap_or_default()].concat();
-            self.put(
-                ANCHOR,
-                &self.metadata(new)?.map(both).unwrap_or_default(),
-                Durability::Durable,
-            )
+            self.put(record::ANCHOR, &self.metadata(new)?.map(both).unwrap_or_default())
         });
         if let Err(error) = renewed {
             return self.witness().map_or(Err(error), |it| self.anchor_in_place(it, serial));
@@ -79,7 +74,7 @@ impl Records {
     }
 
     /// Changes the identity of a witness that has had its turn, if a backup of hard links shares the file.
-    fn disown_links(&self, witness: &str) -> Result<(), Error> {
+    fn disown_links(&self, witness: Record) -> Result<(), Error> {
         let is_shared = self.metadata(witness)?.is_some_and(|it| it.nlink() > 1);
         if is_shared { self.overwrite(witness, &[]) } else { Ok(()) }
     }
@@ -92,7 +87,7 @@ impl Records {
         self.overwrite(name, &serial.to_le_bytes())?;
         // Its identity is left out, since a tool that restores in place would bring that back.
         let file = self.metadata(name)?;
-        self.overwrite(ANCHOR, &file.as_ref().map(change_time).unwrap_or_default())
+        self.overwrite(record::ANCHOR, &file.as_ref().map(change_time).unwrap_or_default())
     }
 
     /// The serial number at which they were last [anchored](Records::anchor_at), or 0.
@@ -103,17 +98,17 @@ impl Records {
 
     /// Has these records taken for a copy until they are next anchored.
     pub(crate) fn note_copied(&self) -> Result<(), Error> {
-        self.put(ANCHOR, &[], Durability::Durable)
+        self.put(record::ANCHOR, &[])
     }
 
     /// Which of the witnesses agrees with the anchor.
     fn witness(&self) -> Option<usize> {
-        let anchor = self.get(ANCHOR).ok()??;
+        let anchor = self.get(record::ANCHOR).ok()??;
         let agrees = |file: Metadata| {
             anchor.starts_with(&change_time(&file))
                 || identity(&file).is_some_and(|it| anchor.ends_with(&it))
         };
-        WITNESSES.iter().position(|it| self.metadata(it).ok().flatten().is_some_and(agrees))
+        WITNESSES.iter().position(|&it| self.metadata(it).ok().flatten().is_some_and(agrees))
     }
 }
 

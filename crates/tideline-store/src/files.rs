@@ -14,7 +14,7 @@ const DRAFT_EXTENSION: &str = "draft";
 
 /// Whether a write waits for the disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Durability {
+pub(crate) enum Durability {
     /// The value survives a power cut once the call returns.
     Durable,
     /// After a power cut the value may be an older one, or absent.

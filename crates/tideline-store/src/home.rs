@@ -14,19 +14,17 @@ use std::{
 use hex::FromHex;
 
 use crate::{
-    DossierId, Durability, Log, Records, Seed,
+    DossierId, Log, Record, Records, Seed,
     blobs::Blobs,
     error::{At, Error},
     files, format, key,
     keyring::Keyring,
-    ownership, records, replaced,
+    ownership, record, records, replaced,
 };
 
 pub(crate) const DOSSIERS: &str = "dossiers";
 const BLOBS: &str = "blobs";
 pub(crate) const RECORDS: &str = "records";
-/// An empty record, by which a recovered key can be recognized in a sealed home that holds no other.
-pub(crate) const KEY_CHECK_RECORD: &str = "key-check";
 /// The extension of the file that says how far a log has been acknowledged.
 const MARK: &str = "mark";
 const LOCK_RETRY: Duration = Duration::from_millis(5);
@@ -108,9 +106,9 @@ impl Home {
             };
         }
         self.keyring.unlock(passphrase)?;
-        if self.is_sealed()? && !matches!(self.records().get(KEY_CHECK_RECORD), Ok(Some(_))) {
+        if self.is_sealed()? && !matches!(self.records().get(record::KEY_CHECK), Ok(Some(_))) {
             // Mending it can wait for a day when there is room.
-            _ = self.records().put(KEY_CHECK_RECORD, &[], Durability::Durable);
+            _ = self.records().put(record::KEY_CHECK, &[]);
         }
         Ok(())
     }
@@ -119,7 +117,7 @@ impl Home {
     pub fn seal(&self, passphrase: &str) -> Result<(), Error> {
         let seed = self.seed()?;
         self.keyring.make_way(&seed)?;
-        self.records().put(KEY_CHECK_RECORD, &[], Durability::Durable)?;
+        self.records().put(record::KEY_CHECK, &[])?;
         self.keyring.keep(seed, Some(passphrase))
     }
 
@@ -157,7 +155,7 @@ impl Home {
         if has_lost_records {
             // Logs that were rescued alone have lost the notices which were kept beside them.
             self.dossiers()?.iter().try_for_each(|id| self.dossier_records(id).note_copied())?;
-            self.records().put(crate::succession::RECOVERED_RECORD, &[], Durability::Durable)?;
+            self.records().put(record::RECOVERED, &[])?;
         }
         Ok(replaced)
     }
@@ -208,9 +206,9 @@ impl Home {
         self.has_had_log(&self.set_aside_path(dossier))
     }
 
-    /// The dossiers that have a record of this name.
-    pub fn dossiers_with_record(&self, name: &str) -> Result<BTreeSet<DossierId>, Error> {
-        self.dossiers_in(RECORDS, &format!(".{name}.record"))
+    /// The dossiers that have the first copy of this record.
+    pub fn dossiers_with_record(&self, record: Record) -> Result<BTreeSet<DossierId>, Error> {
+        self.dossiers_in(RECORDS, &format!(".{record}.record"))
     }
 
     /// The file of a dossier's log. Once the [`Log`] is dropped, with room on the disk, a copy of

@@ -50,11 +50,11 @@ mod succession;
 
 pub use anchor::Provenance;
 pub use error::{Damage, Error};
-pub use files::Durability;
+use files::Durability;
 pub use format::FORMAT_VERSION;
 pub use home::{Home, LockedHome};
 pub use log::{Block, Log, MAX_BLOCK_BYTES, Position, Replacement};
-pub use records::Records;
+pub use records::{Record, Records, list as record};
 
 /// The id of a dossier, which names its file and keeps its cipher apart from the others.
 pub type DossierId = [u8; 32];

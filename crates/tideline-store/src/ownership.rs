@@ -13,8 +13,8 @@ use hex::FromHex;
 use crate::{
     DossierId, Seed,
     cipher::Cipher,
-    home::{DOSSIERS, KEY_CHECK_RECORD, RECORDS},
-    log, records,
+    home::{DOSSIERS, RECORDS},
+    log, record, records,
 };
 
 /// Whether `seed` opens any log or record of the home.
@@ -42,7 +42,7 @@ pub(crate) fn opens_a_log(home: &Path, seed: &Seed) -> bool {
 /// Whether the home has the record that sealing writes, and `seed` does not open it. It is short,
 /// so `seed` is also tried on all that it could have been before one byte went wrong.
 pub(crate) fn was_sealed_by_another(home: &Path, seed: &Seed) -> bool {
-    let check = home.join(RECORDS).join(KEY_CHECK_RECORD).with_extension("record");
+    let check = home.join(RECORDS).join(record::KEY_CHECK.to_string()).with_extension("record");
     let cipher = Cipher::of_home(seed);
     records::is_under(&check, &cipher) == Some(false) && !records::is_spoilt_mark(&check, &cipher)
 }

@@ -9,7 +9,7 @@ use std::{
     os::unix::{ffi::OsStringExt, fs::MetadataExt},
 };
 
-use crate::{Durability, Error, Home, Provenance, anchor::birth, error::At, files};
+use crate::{Durability, Error, Home, Provenance, anchor::birth, error::At, files, record};
 
 /// A file that holds the [birth] of the folder in which a home's records were first kept.
 const FIRST_FOLDER: &str = "first-folder";
@@ -18,8 +18,6 @@ const PRESENT_FOLDER: &str = "present-folder";
 /// A file that holds its own [birth], and is made afresh for each new dossier. A tool that restores in place
 /// keeps the folder, but cannot bring back the file of a backup that lacks a dossier.
 const WITNESS: &str = "witness";
-const ANCHORS_HEEDED_RECORD: &str = "anchors-heeded";
-pub(crate) const RECOVERED_RECORD: &str = "recovered";
 
 fn changed_at_ms(file: &Metadata) -> Option<u64> {
     u64::try_from(file.ctime().checked_mul(1000)? + file.ctime_nsec() / 1_000_000).ok()
@@ -49,14 +47,14 @@ impl Home {
     /// Asks the dossiers' anchors, once, whether the home is a copy. An earlier version noted no folder, so only
     /// they can tell, and only until they are renewed. This needs the key.
     pub fn heed_earlier_anchors(&self) -> Result<(), Error> {
-        if self.records().contains(ANCHORS_HEEDED_RECORD)? {
+        if self.records().contains(record::ANCHORS_HEEDED)? {
             return Ok(());
         }
         let is_copied = |id| self.dossier_records(id).provenance() == Provenance::Copied;
         if !self.is_copy() && self.dossiers()?.iter().any(is_copied) {
             self.note_copy()?;
         }
-        self.records().put(ANCHORS_HEEDED_RECORD, &[], Durability::Cache)
+        self.records().put(record::ANCHORS_HEEDED, &[])
     }
 
     /// Has the home count as a copy from now on, whatever its folder says.
@@ -102,7 +100,7 @@ impl Home {
 
     /// Whether its key had another home before it was [recovered](Home::recover) into this one.
     pub fn is_recovered(&self) -> bool {
-        self.records().contains(RECOVERED_RECORD).unwrap_or(true)
+        self.records().contains(record::RECOVERED).unwrap_or(true)
     }
 
     /// A time in Unix milliseconds by which a copy had been opened, or a key recovered, if one is known.
@@ -114,7 +112,7 @@ impl Home {
     }
 
     fn recovered_at_ms(&self) -> Option<u64> {
-        changed_at_ms(&self.records().metadata(RECOVERED_RECORD).ok()??)
+        changed_at_ms(&self.records().metadata(record::RECOVERED).ok()??)
     }
 
     /// When this copy was first opened where it is now. A time before the original was made is that of

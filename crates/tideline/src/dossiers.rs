@@ -5,15 +5,13 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use tideline_core::{Founding, Key, Setting};
 use tideline_node::Unreadable;
-use tideline_store::Durability;
+use tideline_store::record;
 use utoipa::ToSchema;
 
 use crate::{
     ChangeHubs, Problem, Role, Service, fingerprint::fingerprint, history::extract::is_extract,
     lookup, service::random_bytes,
 };
-
-const NAME_RECORD: &str = "name";
 
 /// Whose peer this is.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -111,7 +109,7 @@ pub async fn rename_self(
 ) -> Result<Identity, Problem> {
     lookup::new_person_name(&name)?;
     let records = service.peer.home().records();
-    let save = move || records.put(NAME_RECORD, name.as_bytes(), Durability::Durable);
+    let save = move || records.put(record::NAME, name.as_bytes());
     tokio::task::spawn_blocking(save).await.map_err(Problem::unexpected)??;
     identity(service).await
 }
@@ -175,7 +173,7 @@ impl Service {
 
     /// A name that the disk cannot read is only forgotten. Commands find a peer by asking who it is.
     fn own_name(&self) -> Option<String> {
-        String::from_utf8(self.peer.home().records().get(NAME_RECORD).ok()??).ok()
+        String::from_utf8(self.peer.home().records().get(record::NAME).ok()??).ok()
     }
 }
 

@@ -7,13 +7,13 @@
 //! it, so their homes have the same records. Every call here may block.
 
 use keyring::Entry;
-use tideline_store::{Durability, Error, Home};
+use tideline_store::{Error, Home, Record, record};
 
 use crate::{Kind, Problem};
 
 const SERVICE: &str = "Tideline";
 const ABSENT: &str = "this computer has no keychain that answers";
-const ENTRY_RECORDS: [&str; 2] = ["keychain", "keychain-copy"];
+const ENTRY_RECORDS: [Record; 2] = record::KEYCHAIN.copies();
 
 /// An entry of the keychain.
 struct Kept {
@@ -57,7 +57,7 @@ pub(crate) fn seal(home: &Home) -> Result<(), Problem> {
 /// Stops using the keychain, once the home no longer needs its passphrase.
 pub fn forget(home: &Home) -> Result<(), Problem> {
     for home in home.replaced_homes()?.iter().chain([home]) {
-        ENTRY_RECORDS.iter().try_for_each(|record| home.public_records().remove(record))?;
+        home.public_records().remove(record::KEYCHAIN)?;
     }
     Ok(())
 }
@@ -79,9 +79,9 @@ fn make_entry() -> Result<Kept, Problem> {
 /// Makes both records name this entry.
 fn record(home: &Home, name: &[u8]) -> Result<(), Error> {
     let records = home.public_records();
-    let is_due = |record: &&str| records.get(record).ok().flatten().as_deref() != Some(name);
+    let is_due = |&record: &Record| records.get(record).ok().flatten().as_deref() != Some(name);
     let mut due = ENTRY_RECORDS.into_iter().filter(is_due);
-    due.try_for_each(|record| records.put(record, name, Durability::Durable))
+    due.try_for_each(|record| records.put(record, name))
 }
 
 /// The names in the records. One that the disk cannot read counts as damaged, if the other is good.

@@ -6,13 +6,13 @@
 use std::net::SocketAddr;
 
 use tideline_api::{BrowserVisits, Kind, Problem, Server};
-use tideline_store::{Durability, Home};
+use tideline_store::{Home, Record, record};
 
 use crate::console::Console;
 
 /// They are public, because the editor of a sealed home is served before that is unlocked. There are
 /// two, since nothing else says where the browser's typing waits.
-const RECORDS: [&str; 2] = ["editor", "editor-copy"];
+const RECORDS: [Record; 2] = record::EDITOR.copies();
 /// A peer that a program starts must give these warnings too, for whoever reads its log.
 const CONSOLE: Console = Console { json: false };
 
@@ -61,9 +61,9 @@ pub fn remember(home: &Home, address: SocketAddr) {
             "the editor has moved; any typing that the browser had not saved waits for `--api {old}`"
         ));
     }
-    for record in RECORDS.into_iter().filter(|record| read(home, record) != Some(address)) {
+    for record in RECORDS.into_iter().filter(|&record| read(home, record) != Some(address)) {
         // A full disk must not keep the peer from starting.
-        _ = home.public_records().put(record, address.to_string().as_bytes(), Durability::Durable);
+        _ = home.public_records().put(record, address.to_string().as_bytes());
     }
     if last(home) != Some(address) && address.port() != 0 {
         CONSOLE.warn(&format!(
@@ -85,6 +85,6 @@ fn last(home: &Home) -> Option<SocketAddr> {
     RECORDS.into_iter().find_map(|record| read(home, record))
 }
 
-fn read(home: &Home, record: &str) -> Option<SocketAddr> {
+fn read(home: &Home, record: Record) -> Option<SocketAddr> {
     String::from_utf8(home.public_records().get(record).ok()??).ok()?.parse().ok()
 }

@@ -9,7 +9,7 @@ use std::{
 use serde::Serialize;
 use tideline_api::{Kind, Problem};
 use tideline_hub::{Config, Server, StartError};
-use tideline_store::{Durability, Home};
+use tideline_store::{Home, record};
 
 use super::{Outcome, up::start_logging};
 use crate::{arguments::Hub, console::Console, signals::Stops};
@@ -17,8 +17,6 @@ use crate::{arguments::Hub, console::Console, signals::Stops};
 /// A hotel may pass nothing but the first. Only a privileged user can bind it, hence the second.
 const USUAL_PORTS: [u16; 2] = [443, 7443];
 const USUAL_METRICS_PORT: u16 = 7435;
-/// The port is part of the hub's address, so one that the hub chose itself is kept.
-const PORT_RECORD: &str = "hub-port";
 const MAILBOXES: &str = "mailboxes.db";
 
 #[derive(Serialize)]
@@ -58,7 +56,7 @@ async fn start(home: &Home, options: &Hub, console: Console) -> Result<Server, P
     // The earlier version must refuse this home before the mailboxes are upgraded.
     home.upgrade()?;
     let kept =
-        home.records().get(PORT_RECORD).ok().flatten().and_then(|bytes| bytes.try_into().ok());
+        home.records().get(record::HUB_PORT).ok().flatten().and_then(|bytes| bytes.try_into().ok());
     let mut failure = StartError::Advertise;
     for listen in sockets_to_try(options, kept.map(u16::from_be_bytes)) {
         let config = Config {
@@ -73,7 +71,7 @@ async fn start(home: &Home, options: &Hub, console: Console) -> Result<Server, P
                 let port = server.listen_address().port().to_be_bytes();
                 // A hub whose disk is full must still start, to relay and to hand out parcels.
                 if kept != Some(port)
-                    && let Err(error) = home.records().put(PORT_RECORD, &port, Durability::Durable)
+                    && let Err(error) = home.records().put(record::HUB_PORT, &port)
                 {
                     console.warn(&format!("{error}, so give this port to --listen next time."));
                 }

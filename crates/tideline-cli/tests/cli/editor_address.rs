@@ -4,7 +4,7 @@ use std::{fs, net::TcpListener, path::Path, process::Command};
 
 use anyhow::{Result, ensure};
 use tideline_harness::{Process, Sandbox, process};
-use tideline_store::{Durability, Home};
+use tideline_store::{Home, record};
 
 use crate::founder;
 
@@ -73,7 +73,7 @@ fn so_does_one_that_an_earlier_release_served_there_without_recording_it() -> Re
     let sandbox = Sandbox::new()?;
     let ann = founder(&sandbox)?;
     // The key of a browser that was let in is all that such a release left.
-    Home::open(ann.home())?.records().put("browser-secret", &[7; 32], Durability::Durable)?;
+    Home::open(ann.home())?.records().put(record::BROWSER_SECRET, &[7; 32])?;
     up(&sandbox, ann.home(), &[])?.shut_down()?;
     let log = fs::read_to_string(sandbox.path().join(LOG))?;
     ensure!(log.contains("an earlier release"), "it did not say that the editor may have moved");

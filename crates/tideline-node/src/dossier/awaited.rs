@@ -8,14 +8,11 @@ use tideline_core::{
     codec::{Put, Reader},
     graph::Name,
 };
-use tideline_store::{Durability, Records};
+use tideline_store::{Record, Records, record};
 use tideline_sync::Outcome;
 
 use super::open::OpenDossier;
 
-const RECORD: &str = "awaited";
-/// A record of a fixed size, which a full disk lets be overwritten. It names some of what the other could not take.
-const RESERVE: &str = "awaited-reserve";
 const RESERVE_NAMES: usize = 8;
 const RESERVE_BYTES: usize = 1024;
 /// Any one name shows that work is missing, so the record need not have them all.
@@ -36,7 +33,7 @@ pub(super) struct Awaited {
     reserved: Option<Vec<Shown>>,
 }
 
-fn read(records: &Records, record: &str) -> Option<Vec<Shown>> {
+fn read(records: &Records, record: Record) -> Option<Vec<Shown>> {
     let bytes = records.get(record).ok()??;
     let read = |from: &mut Reader| Ok::<_, Malformed>((Key(from.array()?), Name::decode(from)?));
     Reader::new(&bytes).list(MOST_NAMES, "the awaited work", read).ok()
@@ -53,7 +50,10 @@ fn encode(shown: &[Shown]) -> Vec<u8> {
 
 impl Awaited {
     pub fn read(records: &Records) -> Self {
-        let (saved, reserved) = (read(records, RECORD).unwrap_or_default(), read(records, RESERVE));
+        let (saved, reserved) = (
+            read(records, record::AWAITED).unwrap_or_default(),
+            read(records, record::AWAITED_RESERVE),
+        );
         let broken_off = saved.iter().chain(reserved.iter().flatten()).copied().collect();
         Self { broken_off, underway: BTreeMap::new(), saved, reserved }
     }
@@ -120,7 +120,7 @@ impl OpenDossier {
         if *saved == shown {
             return self.reserve_awaited(Vec::new());
         }
-        match self.records().put(RECORD, &encode(&shown), Durability::Cache) {
+        match self.records().put(record::AWAITED, &encode(&shown)) {
             Ok(()) => {
                 self.awaited.saved = shown;
                 self.reserve_awaited(Vec::new());
@@ -141,8 +141,8 @@ impl OpenDossier {
         let (mut bytes, records) = (encode(&unsaved), self.records());
         bytes.resize(RESERVE_BYTES, 0);
         let written = match self.awaited.reserved {
-            Some(_) => records.overwrite(RESERVE, &bytes),
-            None => records.put(RESERVE, &bytes, Durability::Cache),
+            Some(_) => records.overwrite(record::AWAITED_RESERVE, &bytes),
+            None => records.put(record::AWAITED_RESERVE, &bytes),
         };
         if written.is_ok() {
             self.awaited.reserved = Some(unsaved);

@@ -1,18 +1,10 @@
 //! Whether the first copy is all here, and working with half of one.
 
 use tideline_core::{codec::Reader, graph::Name};
-use tideline_store::Durability;
+use tideline_store::record;
 
 use super::open::OpenDossier;
 use crate::Error;
-
-/// A record that exists from before a dossier's first block is stored until its last is. If a
-/// complete copy has lost its first block and must begin again, it holds the inventory of that copy.
-pub(super) const INCOMPLETE: &str = "incomplete";
-
-/// A record that exists from when half a first copy is accepted until the rest is known to have come.
-/// It holds the names of that half's [tips](OpenDossier::tips_of_half_copy).
-pub(super) const HALF_COPY: &str = "half-copy";
 
 impl OpenDossier {
     /// Declares the first copy complete, because a whole bundle has been imported.
@@ -20,7 +12,7 @@ impl OpenDossier {
     /// It fails unless the disk says so too.
     pub fn complete_by_bundle(&mut self) -> Result<(), Error> {
         let is_news = !self.is_complete()
-            || self.records().contains(INCOMPLETE)?
+            || self.records().contains(record::INCOMPLETE)?
             || self.damage_records.inventory().is_incomplete();
         self.replica.complete_from_source(self.peer.now());
         self.publish();
@@ -39,7 +31,7 @@ impl OpenDossier {
     /// The last of colleagues' operations that half a copy held when it was accepted. If that is not
     /// on record, the last that it holds now.
     pub fn tips_of_half_copy(&self) -> Vec<Name> {
-        let bytes = self.records().get(HALF_COPY).ok().flatten().unwrap_or_default();
+        let bytes = self.records().get(record::HALF_COPY).ok().flatten().unwrap_or_default();
         let mut from = Reader::new(&bytes);
         let recorded = Vec::from_iter(std::iter::from_fn(|| Name::decode(&mut from).ok()));
         if recorded.is_empty() { self.tips_of_colleagues() } else { recorded }
@@ -54,7 +46,8 @@ impl OpenDossier {
     /// Notes that this copy holds all that some complete one does.
     pub fn note_rest_of_copy(&mut self) {
         let unmarked = self.peer.home().set_partial(&self.dossier().id().0, false);
-        self.is_half_copy &= unmarked.and_then(|()| self.records().remove(HALF_COPY)).is_err();
+        self.is_half_copy &=
+            unmarked.and_then(|()| self.records().remove(record::HALF_COPY)).is_err();
     }
 
     /// Declares the first copy complete, on the host's word that it lacks nothing that its owner signed.
@@ -65,12 +58,12 @@ impl OpenDossier {
 
     /// Stops waiting for the rest of a first copy, so that the user can sign with what is here.
     pub fn accept_half_copy(&mut self) -> Result<(), Error> {
-        self.records().mark(HALF_COPY, HALF_COPY)?;
+        self.records().mark(record::HALF_COPY, record::HALF_COPY)?;
         self.is_half_copy = true;
         let mut tips = Vec::new();
         self.tips_of_colleagues().iter().for_each(|it| it.encode(&mut tips));
         // Without them, more is asked of a bundle.
-        _ = self.records().put(HALF_COPY, &tips, Durability::Durable);
+        _ = self.records().put(record::HALF_COPY, &tips);
         // The disk must say that this copy listens first before it stops saying that it is a part.
         self.replica.note_restored(self.peer.now());
         self.damage_records.save_inventory_now(&mut self.replica)?;
@@ -88,6 +81,6 @@ impl OpenDossier {
 
     pub(crate) fn forget_incompleteness(&self) -> Result<(), tideline_store::Error> {
         self.peer.home().set_partial(&self.dossier().id().0, self.is_half_copy)?;
-        self.records().remove(INCOMPLETE)
+        self.records().remove(record::INCOMPLETE)
     }
 }

@@ -7,16 +7,14 @@ use tideline_core::{
     Op,
     codec::{Put, Reader},
 };
-use tideline_store::{Durability, Error, LockedHome, Log, Records};
+use tideline_store::{Error, LockedHome, Log, Record, Records, record};
 use tideline_sync::{Inventory, Loader, Millis, Position, Replica};
 
 use super::{addendum, disk::LogDisk};
 use crate::limits;
 
 /// The inventory is kept twice, since it is needed just when the disk has been unkind.
-const INVENTORIES: [&str; 2] = ["inventory", "inventory-copy"];
-/// An empty record that exists while the inventory is all that is left of some removal.
-const BARS: &str = "bars";
+const INVENTORIES: [Record; 2] = record::INVENTORY.copies();
 
 /// Has `home` miss the log of every dossier that has an inventory, which shows that it had one.
 pub(crate) fn expect_inventoried_logs(home: &LockedHome) -> Result<(), Error> {
@@ -41,7 +39,7 @@ pub(crate) struct DamageRecords {
     is_kept_twice: bool,
     /// Whether the removals that it lists have changed since that was last asked.
     has_new_removals: bool,
-    /// Whether the record [`BARS`] exists.
+    /// Whether the record [`record::BARS`] exists.
     is_barring: bool,
     /// Whether the load found no copy that is as new as the anchor.
     was_set_back: bool,
@@ -78,7 +76,7 @@ impl DamageRecords {
         let is_kept_twice = !addendum::apply(log, &mut saved, intact_from) && are_alike;
         loader.expect(saved.clone(), intact_from);
         let symptom = damage.map(|damage| damage.symptom);
-        let is_barring = records.contains(BARS)?;
+        let is_barring = records.contains(record::BARS)?;
         Ok(Self {
             records,
             symptom,
@@ -258,7 +256,7 @@ impl DamageRecords {
         if inventory.is_empty() {
             // With every block lost and given up, the old inventory must not stand.
             if !self.saved.is_empty() {
-                INVENTORIES.iter().try_for_each(|name| self.records.remove(name))?;
+                self.records.remove(record::INVENTORY)?;
             }
         } else if inventory != self.saved || !self.is_kept_twice {
             (self.serial, self.is_kept_twice) = (self.serial.saturating_add(1), false);
@@ -277,11 +275,11 @@ impl DamageRecords {
         Ok(())
     }
 
-    /// Makes or removes the record [`BARS`], which takes no room.
+    /// Makes or removes the record [`record::BARS`], which takes no room.
     fn note_bars(&mut self, is_barring: bool) -> Result<(), Error> {
         match (self.is_barring, is_barring) {
-            (false, true) => self.records.mark(BARS, BARS)?,
-            (true, false) => self.records.remove(BARS)?,
+            (false, true) => self.records.mark(record::BARS, record::BARS)?,
+            (true, false) => self.records.remove(record::BARS)?,
             _ => {}
         }
         self.is_barring = is_barring;
@@ -290,9 +288,9 @@ impl DamageRecords {
 }
 
 /// Saves one copy with room to grow, so that on a full disk the next can be written over it.
-fn write_inventory(records: &Records, name: &str, bytes: &[u8]) -> Result<(), Error> {
+fn write_inventory(records: &Records, name: Record, bytes: &[u8]) -> Result<(), Error> {
     let mut padded = [bytes, &[0; limits::INVENTORY_RESERVE_BYTES]].concat();
-    records.put(name, &padded, Durability::Durable).or_else(|error| {
+    records.put(name, &padded).or_else(|error| {
         let old = records.get(name).ok().flatten().filter(|old| old.len() >= bytes.len());
         padded.resize(old.ok_or(error)?.len(), 0);
         records.overwrite(name, &padded)

@@ -7,12 +7,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tideline_core::{Digest, Key, OpId, codec::Put};
-use tideline_store::{Durability, Records};
+use tideline_store::{Records, record};
 
 use crate::{OpenDossier, Peer};
-
-/// Losing it costs only time.
-const RECORD: &str = "heeded-footings";
 
 /// The footings of some dossiers.
 pub(super) type Footings = BTreeMap<OpId, Digest>;
@@ -28,7 +25,7 @@ pub(super) struct Heeded {
 
 /// Whether a moved dossier barred nobody for the sake of the earlier ones, when it was last open.
 pub(super) fn inherited_no_bar(records: &Records) -> bool {
-    records.get(RECORD).is_ok_and(|it| it.is_some())
+    records.get(record::HEEDED_FOOTINGS).is_ok_and(|it| it.is_some())
 }
 
 impl OpenDossier {
@@ -47,7 +44,7 @@ impl OpenDossier {
     }
 
     pub(super) fn recall_footings(&mut self) {
-        let bytes = self.records().get(RECORD).ok().flatten();
+        let bytes = self.records().get(record::HEEDED_FOOTINGS).ok().flatten();
         let recorded = bytes.and_then(|it| it.try_into().ok()).map(Digest);
         self.heeded = Heeded { footings: None, recorded };
     }
@@ -68,8 +65,8 @@ impl OpenDossier {
         let digest = self.all_clear(footings, refused);
         if std::mem::replace(&mut self.heeded.recorded, digest) != digest {
             _ = match digest {
-                Some(digest) => self.records().put(RECORD, &digest.0, Durability::Cache),
-                None => self.records().remove(RECORD),
+                Some(digest) => self.records().put(record::HEEDED_FOOTINGS, &digest.0),
+                None => self.records().remove(record::HEEDED_FOOTINGS),
             };
         }
     }

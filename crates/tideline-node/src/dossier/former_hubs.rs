@@ -16,11 +16,9 @@ use tideline_core::{
 };
 use tideline_mailbox::limits::FORMER_HUB_S;
 use tideline_net::Hub;
-use tideline_store::{Durability, Records};
+use tideline_store::{Records, record};
 
 use crate::limits;
-
-const RECORD: &str = "hubs-in-use";
 
 /// The hubs that this laptop uses for one dossier, in the order that it began to.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -43,7 +41,7 @@ impl InUse {
 impl HubsInUse {
     /// Those that were last saved.
     pub fn load(records: &Records) -> Self {
-        let bytes = records.get(RECORD).ok().flatten().unwrap_or_default();
+        let bytes = records.get(record::HUBS_IN_USE).ok().flatten().unwrap_or_default();
         let read = |from: &mut Reader| -> Result<_, Malformed> {
             let address = from.text(usize::MAX, "a hub")?.into();
             Ok(InUse { address, dropped_at_s: from.option(Reader::number)? })
@@ -54,14 +52,14 @@ impl HubsInUse {
     /// Saves those that a new copy `starts_from`, unless some have been saved. A removal that is later
     /// overruled may have taken them off the list that it came with.
     pub fn begin<'a>(records: &Records, starts_from: impl FnOnce() -> Vec<&'a str>) {
-        if !matches!(records.get(RECORD), Ok(None)) {
+        if !matches!(records.get(record::HUBS_IN_USE), Ok(None)) {
             return;
         }
         let in_use = |address: &str| InUse { address: address.into(), dropped_at_s: None };
         let hubs = Self(BTreeSet::from_iter(starts_from()).into_iter().map(in_use).collect());
         if !hubs.0.is_empty() {
             // If the disk is full, the next review tries again.
-            _ = records.put(RECORD, &hubs.encode(), Durability::Durable);
+            _ = records.put(record::HUBS_IN_USE, &hubs.encode());
         }
     }
 
@@ -102,7 +100,7 @@ impl HubsInUse {
         let reviewed = Self(hubs);
         if reviewed != saved {
             // If the disk is full, the next review comes to the same from what was saved before.
-            _ = records.put(RECORD, &reviewed.encode(), Durability::Durable);
+            _ = records.put(record::HUBS_IN_USE, &reviewed.encode());
         }
         reviewed
     }
@@ -113,7 +111,7 @@ impl HubsInUse {
         let has_key =
             |hub: &InUse| hub.address.parse().is_ok_and(|it: Hub| it.key() == Some(key.0));
         hubs.0.extract_if(.., |hub| hub.is_overdue(now_s) && has_key(hub)).count() > 0
-            && records.put(RECORD, &hubs.encode(), Durability::Durable).is_ok()
+            && records.put(record::HUBS_IN_USE, &hubs.encode()).is_ok()
     }
 
     /// Those that are no longer listed, and are still used.

@@ -7,12 +7,9 @@ use std::collections::BTreeSet;
 
 use tideline_core::{Dossier, Key, Log, Role};
 use tideline_mailbox::Uncollected;
-use tideline_store::Durability;
+use tideline_store::record;
 
 use crate::{Error, OpenDossier};
-
-/// The record of the signs that the user has given up.
-const GIVEN_UP: &str = "given-up";
 
 /// The hash of what shows that something is lacking.
 type Sign = [u8; 32];
@@ -50,7 +47,7 @@ impl OpenDossier {
         let (mut signs, records) = (self.signs_from_syncs(), self.records());
         move |dossier| {
             signs.add_those_in(dossier);
-            let record = records.get(GIVEN_UP).ok().flatten().unwrap_or_default();
+            let record = records.get(record::GIVEN_UP).ok().flatten().unwrap_or_default();
             let given_up = BTreeSet::<&Sign>::from_iter(record.as_chunks().0);
             let mut lacks = Lacks::default();
             for (lack, sign) in signs.0 {
@@ -68,7 +65,7 @@ impl OpenDossier {
         let mut signs = self.signs_from_syncs();
         signs.add_those_in(self.dossier());
         let record = Vec::from_iter(signs.0.into_iter().flat_map(|(_, sign)| sign));
-        Ok(self.records().put(GIVEN_UP, &record, Durability::Durable)?)
+        Ok(self.records().put(record::GIVEN_UP, &record)?)
     }
 
     fn signs_from_syncs(&mut self) -> Signs {

@@ -2,13 +2,11 @@
 //! stream on which it happened has ended.
 
 use tideline_core::Key;
-use tideline_store::{Durability, Records};
-
-const RECORD: &str = "left-behind";
+use tideline_store::{Records, record};
 
 /// The people of whose excluded work some is known to have stayed on their own laptop.
 pub fn work_left_behind(records: &Records) -> Vec<Key> {
-    let bytes = records.get(RECORD).ok().flatten().unwrap_or_default();
+    let bytes = records.get(record::LEFT_BEHIND).ok().flatten().unwrap_or_default();
     bytes.as_chunks().0.iter().copied().map(Key).collect()
 }
 
@@ -17,7 +15,7 @@ pub(super) fn note(records: &Records, who: Key) {
     let known = work_left_behind(records);
     if !known.contains(&who) {
         let bytes = Vec::from_iter(known.into_iter().chain([who]).flat_map(|key| key.0));
-        if let Err(error) = records.put(RECORD, &bytes, Durability::Durable) {
+        if let Err(error) = records.put(record::LEFT_BEHIND, &bytes) {
             tracing::warn!(%error, "that some work was left behind could not be saved");
         }
     }

@@ -3,22 +3,13 @@
 use std::{cell::RefCell, collections::BTreeMap, time::Instant};
 
 use tideline_core::{Dossier, OpId, codec::Reader};
-use tideline_store::{Durability, Provenance, Records};
+use tideline_store::{Provenance, Records, record};
 use tideline_sync::{EarlierCopies, Inventory, Loader, Replica};
 use tokio::sync::broadcast;
 
 use super::{
-    awaited::Awaited,
-    completeness::{HALF_COPY, INCOMPLETE},
-    damage::DamageRecords,
-    disk::LogDisk,
-    footing::Heeded,
-    mailboxes::Mailboxes,
-    notices::NoticeRecords,
-    open::OpenDossier,
-    save::QUOTAS,
-    sending::Sender,
-    set_aside::{SNAPSHOT, SetAsideWork},
+    awaited::Awaited, damage::DamageRecords, disk::LogDisk, footing::Heeded, mailboxes::Mailboxes,
+    notices::NoticeRecords, open::OpenDossier, sending::Sender, set_aside::SetAsideWork,
     short_backup::ShortBackup,
 };
 use crate::{Error, Peer, limits};
@@ -33,7 +24,7 @@ impl OpenDossier {
             let damage = log.load(|position, block| loader.block(position, block));
             damage.map(|damage| (loader, damage))
         };
-        let snapshot = records.get(SNAPSHOT).ok().flatten().unwrap_or_default();
+        let snapshot = records.get(record::SNAPSHOT).ok().flatten().unwrap_or_default();
         let loader = Loader::from_snapshot(id, snapshot);
         let (mut loader, mut damage) = read(loader)?;
         if loader.is_misled() {
@@ -45,9 +36,9 @@ impl OpenDossier {
         let (mut set_aside, manifest) = SetAsideWork::open(peer.home().clone(), id);
         loader.set_manifest(manifest);
         // A record that has vanished must not make half a copy whole, so the inventory and a mark beside the log say it too.
-        let is_half_copy = records.contains(HALF_COPY)?;
+        let is_half_copy = records.contains(record::HALF_COPY)?;
         let is_whole_by_records =
-            !records.contains(INCOMPLETE)? && !damage_records.inventory().is_incomplete();
+            !records.contains(record::INCOMPLETE)? && !damage_records.inventory().is_incomplete();
         let is_complete = is_whole_by_records && (is_half_copy || !peer.home().is_partial(&id.0));
         let mut replica =
             Replica::new(peer.signer().clone(), loader, LogDisk::new(log), is_complete, peer.now());
@@ -91,10 +82,10 @@ impl OpenDossier {
             super::mailboxes::doubt_all_visits(&records);
             replica.note_restored(peer.now());
         }
-        replica.recall_quotas(&records.get(QUOTAS).ok().flatten().unwrap_or_default());
+        replica.recall_quotas(&records.get(record::QUOTAS).ok().flatten().unwrap_or_default());
         replica.set_wall_clock(crate::peer::unix_seconds());
         if is_complete && !replica.is_complete() {
-            records.put(INCOMPLETE, &damage_records.inventory().encode(), Durability::Durable)?;
+            records.put(record::INCOMPLETE, &damage_records.inventory().encode())?;
         } else if !is_complete && is_complete_again(&records, replica.dossier()) {
             replica.complete_from_source(peer.now());
         }
@@ -151,5 +142,5 @@ fn is_complete_again(records: &Records, dossier: &Dossier) -> bool {
 
 /// The inventory that a copy had when it had to begin again.
 fn earlier_inventory(records: &Records) -> Option<Inventory> {
-    Inventory::decode(&mut Reader::new(&records.get(INCOMPLETE).ok()??)).ok()
+    Inventory::decode(&mut Reader::new(&records.get(record::INCOMPLETE).ok()??)).ok()
 }

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use tideline_core::{Key, Op, Role, graph::Cut};
 use tideline_mailbox::{Mailbox, Opened, Reach, Shortfall, Step, Uncollected, Visit, VisitError};
 use tideline_net::Hub;
-use tideline_store::{Durability, Records};
+use tideline_store::{Records, record};
 use tideline_sync::{Access, Replica};
 
 use super::{
@@ -14,10 +14,6 @@ use super::{
     known_hubs::{KnownHubs, Listing, VisitedHub, hubs_on_ticket, is_guest},
 };
 use crate::{OpenDossier, Summary, peer::unix_seconds};
-
-const RECORD_PREFIX: &str = "mailbox-";
-/// This and the name of a mailbox's record name the one which says whether its last visit is doubted.
-const DOUBT_PREFIX: &str = "doubted-";
 
 /// What is waiting for a dossier's other members at one hub, as of the last visit.
 #[derive(Clone, Debug)]
@@ -56,38 +52,34 @@ impl Mailboxes {
 
 /// The record of the mailbox at the hub with this key, or nothing.
 pub(crate) fn saved_mailbox(records: &Records, hub: Key) -> Vec<u8> {
-    records.get(&record_name(hub)).ok().flatten().unwrap_or_default()
+    records.get(record::MAILBOX.of(&suffix(hub))).ok().flatten().unwrap_or_default()
 }
 
-fn record_name(hub: Key) -> String {
-    format!("{RECORD_PREFIX}{hub:.16}")
+fn suffix(hub: Key) -> String {
+    format!("{hub:.16}")
 }
 
 /// Records whether a hub may have lost its disk since the visit that was last saved. This needs no open dossier.
 pub(crate) fn set_visit_doubted(records: &Records, hub: Key, is_doubted: bool) {
     if is_visit_doubted(records, hub) != is_doubted {
-        save_doubt(records, &record_name(hub), is_doubted);
+        save_doubt(records, &suffix(hub), is_doubted);
     }
 }
 
 /// Records that of every hub, since a restored home has forgotten whatever it saw after its backup.
 pub(super) fn doubt_all_visits(records: &Records) {
-    let names = records.names().unwrap_or_default();
-    names
-        .iter()
-        .filter(|it| it.starts_with(RECORD_PREFIX))
-        .for_each(|it| save_doubt(records, it, true));
+    let hubs = records.suffixes(record::MAILBOX).unwrap_or_default();
+    hubs.iter().for_each(|it| save_doubt(records, it, true));
 }
 
 fn save_doubt(records: &Records, mailbox: &str, is_doubted: bool) {
-    let name = format!("{DOUBT_PREFIX}{mailbox}");
-    if let Err(error) = records.put(&name, &[is_doubted.into()], Durability::Cache) {
+    if let Err(error) = records.put(record::DOUBTED_MAILBOX.of(mailbox), &[is_doubted.into()]) {
         tracing::debug!(%error, "a doubt of a hub could not be saved");
     }
 }
 
 fn is_visit_doubted(records: &Records, hub: Key) -> bool {
-    records.get(&format!("{DOUBT_PREFIX}{}", record_name(hub))).is_ok_and(|it| it == Some(vec![1]))
+    records.get(record::DOUBTED_MAILBOX.of(&suffix(hub))).is_ok_and(|it| it == Some(vec![1]))
 }
 
 impl OpenDossier {
@@ -314,7 +306,7 @@ impl OpenDossier {
         let bytes = self.mailboxes.get(hub, &records, &self.replica).encode(&self.replica);
         let has_log = self.dossier().graph().end().0 > 0;
         if has_log && !self.replica.disk().is_full && saved_mailbox(&records, hub) != bytes {
-            _ = records.put(&record_name(hub), &bytes, Durability::Cache);
+            _ = records.put(record::MAILBOX.of(&suffix(hub)), &bytes);
         }
     }
 }

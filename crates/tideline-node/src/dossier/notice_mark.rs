@@ -10,8 +10,6 @@ use tideline_sync::Stub;
 
 use crate::limits;
 
-const PREFIX: &str = "notices-unsaved-";
-
 /// The beginning of a keyed hash of someone's key.
 pub(super) type Hint = [u8; 4];
 
@@ -25,11 +23,10 @@ pub(super) struct NoticeMark {
 }
 
 impl NoticeMark {
-    /// Reads the name of a record, if it is that of a mark.
-    pub fn parse(name: &str) -> Option<Self> {
-        let lists = name.strip_prefix(PREFIX)?;
+    /// Reads the suffix of a mark's record.
+    pub fn parse(lists: &str) -> Self {
         let (hints, stubs) = lists.split_once('-').unwrap_or((lists, ""));
-        Some(Self { hints: parse_list(hints), stubs: parse_list(stubs) })
+        Self { hints: parse_list(hints), stubs: parse_list(stubs) }
     }
 
     /// Adds what an `earlier` mark said, but for the stubs of operations that are held again.
@@ -44,10 +41,10 @@ impl NoticeMark {
         }
     }
 
-    /// The name of the record that says this.
+    /// The suffix of the record that says this.
     pub fn name(&self) -> String {
         let hints = write_list(&self.hints, limits::MARK_HINTS);
-        format!("{PREFIX}{hints}-{}", write_list(&self.stubs, limits::MARK_STUBS))
+        format!("{hints}-{}", write_list(&self.stubs, limits::MARK_STUBS))
     }
 }
 

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 
 use tideline_core::Key;
-use tideline_store::{Error, Records};
+use tideline_store::{Error, Record, Records, record};
 use tideline_sync::{Millis, Replica};
 
 use super::{
@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{Summary, limits};
 
-const COPIES: [&str; 2] = ["notices", "notices-copy"];
+const COPIES: [Record; 2] = record::NOTICES.copies();
 
 /// What is on disk of the notices that a dossier holds.
 pub(crate) struct NoticeRecords {
@@ -27,7 +27,7 @@ pub(crate) struct NoticeRecords {
     hint_key: [u8; 32],
     /// What both copies are known to hold.
     saved: Option<Vec<u8>>,
-    /// The name of the mark, if there is one.
+    /// The suffix of the mark, if there is one.
     mark: Option<String>,
     /// When the notices are next to be saved, unless the disk is up to date.
     due: Option<Millis>,
@@ -61,18 +61,19 @@ impl NoticeRecords {
         };
         kept.recall(replica, now);
         if second.is_none() {
-            kept.mark =
-                kept.records.names()?.into_iter().find(|name| NoticeMark::parse(name).is_some());
+            kept.mark = kept.records.suffixes(record::NOTICES_UNSAVED)?.pop();
         }
         if !damage.has_begun(replica) {
             // Nothing was stored that could be given to someone whose removal is forgotten.
-            kept.mark.take().map_or(Ok(()), |mark| kept.records.remove(&mark))?;
-        } else if let Some(mark) = kept.mark.as_deref().and_then(NoticeMark::parse) {
+            kept.mark
+                .take()
+                .map_or(Ok(()), |mark| kept.records.remove(record::NOTICES_UNSAVED.of(&mark)))?;
+        } else if let Some(mark) = kept.mark.as_deref().map(NoticeMark::parse) {
             kept.report(mark, replica, now);
             kept.shows_loss = true;
         } else if was_complete
             && first.or(second).is_none()
-            && COPIES.iter().any(|name| kept.records.contains(name).unwrap_or(true))
+            && kept.records.contains(record::NOTICES).unwrap_or(true)
         {
             replica.note_unreadable_notices(now);
             kept.shows_loss = true;
@@ -83,7 +84,7 @@ impl NoticeRecords {
     /// Gives `replica` the notices of both copies, either of which may be the older.
     pub fn recall(&self, replica: &mut Replica<LogDisk>, now: Millis) {
         let copies = COPIES.iter().take(if self.saved.is_some() { 1 } else { 2 });
-        for kept in copies.filter_map(|name| self.records.get(name).ok()?) {
+        for kept in copies.filter_map(|&name| self.records.get(name).ok()?) {
             replica.recall_notices(&kept, now);
         }
     }
@@ -102,7 +103,7 @@ impl NoticeRecords {
 
     /// Reads the records again, so that the next save, which is due at once, mends any damage.
     pub fn check(&mut self, now: Millis) {
-        let differs = |name: &&str| self.records.get(name).ok().flatten() != self.saved;
+        let differs = |&name: &Record| self.records.get(name).ok().flatten() != self.saved;
         if COPIES.iter().any(differs) {
             self.saved = None;
             self.outdate(now);
@@ -170,7 +171,7 @@ impl NoticeRecords {
                 return if is_kept { Ok(()) } else { Err(error) };
             }
             if let Some(mark) = &self.mark {
-                self.records.mark(COPIES[1], mark)?;
+                self.records.mark(COPIES[1], record::NOTICES_UNSAVED.of(mark))?;
             }
             self.mark = None;
             // One copy is enough to go on with, and the next load makes the other.
@@ -188,13 +189,14 @@ impl NoticeRecords {
             hints: removed.iter().map(|&who| self.hint(who)).collect(),
             stubs: replica.stubs_of_removals(&removed).into_iter().collect(),
         };
-        if let Some(earlier) = self.mark.as_deref().and_then(NoticeMark::parse) {
+        if let Some(earlier) = self.mark.as_deref().map(NoticeMark::parse) {
             mark.add(earlier, |stub| replica.holds_stub(stub));
         }
         let name = mark.name();
         if self.mark.as_ref() != Some(&name) {
             Summary::forget(&self.records)?;
-            self.records.mark(&name, self.mark.as_deref().unwrap_or(COPIES[1]))?;
+            let spare = self.mark.as_deref().map_or(COPIES[1], |it| record::NOTICES_UNSAVED.of(it));
+            self.records.mark(record::NOTICES_UNSAVED.of(&name), spare)?;
             self.mark = Some(name);
         }
         Ok(())

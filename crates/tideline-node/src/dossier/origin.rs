@@ -11,15 +11,13 @@ use std::{
 };
 
 use tideline_core::{Author, Dossier, Inheritance, Key, LostRemovals, OpId, OwnBars, Role};
+use tideline_store::record;
 
 use super::{
     damage::latest_inventory,
     footing::{self, Footings},
 };
 use crate::{OpenDossier, Peer, peer::Slot, unix_seconds};
-
-/// An empty record, which says that a dossier was moved while it was restored and had yet to listen.
-const MOVED_UNHEARD: &str = "moved-unheard";
 
 /// The people who are sent nothing new, though no removal of them is applied.
 #[derive(Clone, Debug)]
@@ -54,9 +52,11 @@ pub(crate) struct Unheeded(Weak<Mutex<Option<Predecessor>>>);
 impl Predecessor {
     fn of(open: &mut OpenDossier) -> Self {
         open.require_origin();
-        if !open.replica.must_listen() && open.records().contains(MOVED_UNHEARD).unwrap_or(false) {
+        if !open.replica.must_listen()
+            && open.records().contains(record::MOVED_UNHEARD).unwrap_or(false)
+        {
             // It would hold the new dossier again after the next restoring.
-            _ = open.records().remove(MOVED_UNHEARD);
+            _ = open.records().remove(record::MOVED_UNHEARD);
         }
         let members = open.dossier().permissions().roster.members();
         let admins = members.filter(|&(who, role)| role == Role::Admin && !open.bars(who));
@@ -93,7 +93,7 @@ impl OpenDossier {
     /// would otherwise serve anyone whose removal a restored copy has forgotten.
     pub fn hold_successors_while_listening(&mut self) -> Result<(), crate::Error> {
         if self.replica.must_listen() {
-            self.records().put(MOVED_UNHEARD, &[], tideline_store::Durability::Durable)?;
+            self.records().put(record::MOVED_UNHEARD, &[])?;
             self.peer.set_summary(self.summary());
         }
         Ok(())
@@ -102,7 +102,8 @@ impl OpenDossier {
     /// Whether the dossiers that were moved from this one must wait for a removal that it may lack.
     pub(super) fn may_lack_removal(&self) -> bool {
         self.replica.lacks_removal()
-            || self.replica.must_listen() && self.records().contains(MOVED_UNHEARD).unwrap_or(true)
+            || self.replica.must_listen()
+                && self.records().contains(record::MOVED_UNHEARD).unwrap_or(true)
     }
 
     /// What it knows of that one. The first time, this may wait for that one to load.

@@ -1,12 +1,9 @@
 //! Noticing that a full disk has room again, so that all which waited for that goes on by itself.
 
-use tideline_store::Durability;
+use tideline_store::record;
 use tideline_sync::Millis;
 
 use crate::{Event, OpenDossier, limits};
-
-/// Only a write can tell: a quota may refuse one though the disk has space.
-const PROBE: &str = "probe";
 
 impl OpenDossier {
     /// Tries the disk, if it was full and that is due.
@@ -18,8 +15,8 @@ impl OpenDossier {
         } else if *self.room_review.get_or_insert(next) <= now {
             self.room_review = Some(next);
             let records = self.records();
-            let probe = records.put(PROBE, &vec![0; limits::ROOM_PROBE_BYTES], Durability::Cache);
-            if probe.and_then(|()| records.remove(PROBE)).is_ok() {
+            let probe = records.put(record::PROBE, &vec![0; limits::ROOM_PROBE_BYTES]);
+            if probe.and_then(|()| records.remove(record::PROBE)).is_ok() {
                 self.replica.disk_mut().is_full = false;
                 self.peer.post_soon(self.dossier().id());
                 _ = self.events.send(Event::Sync);

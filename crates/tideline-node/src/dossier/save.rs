@@ -5,13 +5,11 @@ use std::{
     time::Instant,
 };
 
-use tideline_store::Durability;
+use tideline_store::record;
 use tideline_sync::Millis;
 
-use super::{open::OpenDossier, set_aside::SNAPSHOT};
+use super::open::OpenDossier;
 use crate::limits;
-
-pub(super) const QUOTAS: &str = "quotas";
 
 impl OpenDossier {
     /// Makes sure that the access roster is the same after a crash.
@@ -33,7 +31,7 @@ impl OpenDossier {
     /// Saves the quotas. If that fails, a restart refills them sooner than it should.
     pub(super) fn save_quotas(&self) {
         let quotas = self.replica.quotas_to_keep();
-        if let Err(error) = self.records().put(QUOTAS, &quotas, Durability::Cache) {
+        if let Err(error) = self.records().put(record::QUOTAS, &quotas) {
             tracing::debug!(%error, "the quotas could not be saved");
         }
     }
@@ -73,7 +71,7 @@ impl OpenDossier {
         self.last_snapshot = Instant::now();
         let (records, copy) = (self.records(), self.dossier().clone());
         self.snapshot_writer = Some(thread::spawn(move || {
-            if let Err(error) = records.put(SNAPSHOT, &copy.snapshot(), Durability::Cache) {
+            if let Err(error) = records.put(record::SNAPSHOT, &copy.snapshot()) {
                 tracing::debug!(%error, "the next load will be slower");
             }
         }));

@@ -9,7 +9,7 @@ use std::{
 
 use tideline_core::{Block, Dossier, OpId};
 use tideline_store::{
-    Durability, Error as StoreError, LockedHome, Log, Position, Records, Replacement,
+    Error as StoreError, LockedHome, Log, Position, Records, Replacement, record,
 };
 use tideline_sync::{
     Millis, Replica,
@@ -18,10 +18,6 @@ use tideline_sync::{
 
 use super::{damage::DamageRecords, disk::LogDisk};
 use crate::{Error, limits};
-
-const MANIFEST: &str = "set-aside";
-/// The record of the snapshot, which a division replaces together with the log.
-pub(super) const SNAPSHOT: &str = "snapshot";
 
 /// The packs that are set aside, in a log of their own, and the record of their manifest.
 #[derive(Clone)]
@@ -53,7 +49,7 @@ impl Files {
     }
 
     fn read_manifest(&self) -> Option<Saved> {
-        let bytes = self.records().get(MANIFEST).ok()??;
+        let bytes = self.records().get(record::SET_ASIDE).ok()??;
         let (&end, manifest) = bytes.split_first_chunk()?;
         Some(Saved {
             manifest: Manifest::decode(manifest).ok()?,
@@ -75,7 +71,7 @@ impl Files {
 
     fn write_manifest(&self, manifest: &Manifest, end: Position) -> Result<(), Error> {
         let bytes = [&end.to_le_bytes()[..], &manifest.encode()].concat();
-        Ok(self.records().put(MANIFEST, &bytes, Durability::Durable)?)
+        Ok(self.records().put(record::SET_ASIDE, &bytes)?)
     }
 
     fn with_log<T>(&self, work: impl FnOnce(&mut Log) -> Result<T, Error>) -> Result<T, Error> {
@@ -410,7 +406,7 @@ impl SetAsideWork {
         tracing::info!(id = %self.files.id, "the log was rewritten, with excluded work set aside");
         let files = self.files.clone();
         self.clearing_up = Some(thread::spawn(move || {
-            _ = files.records().put(SNAPSHOT, &snapshot, Durability::Cache);
+            _ = files.records().put(record::SNAPSHOT, &snapshot);
             drop(old_log);
             if let Err(error) = files.remove_packs_before(packs.start) {
                 tracing::debug!(%error, "some excluded work is stored twice");

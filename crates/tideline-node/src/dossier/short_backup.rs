@@ -6,16 +6,10 @@
 use std::collections::BTreeSet;
 
 use tideline_core::{Key, Role, graph::Name};
-use tideline_store::{Durability, Records};
+use tideline_store::{Records, record};
 use tideline_sync::Access;
 
 use crate::{Error, OpenDossier};
-
-/// A record that exists while a copy lacks work that its backup awaited, and could not name.
-/// It holds the tips of colleagues' work that the copy then had.
-const SHORT_BACKUP: &str = "short-backup";
-/// The record of [`ShortBackup::answered`].
-const ANSWERED: &str = "short-backup-answers";
 
 /// How far the wait has got.
 #[derive(Default)]
@@ -26,8 +20,9 @@ pub(super) struct ShortBackup {
 
 impl ShortBackup {
     pub fn read(records: &Records) -> Result<Option<Self>, Error> {
-        Ok(records.contains(SHORT_BACKUP)?.then(|| {
-            let bytes = records.get(ANSWERED).ok().flatten().unwrap_or_default();
+        Ok(records.contains(record::SHORT_BACKUP)?.then(|| {
+            let bytes =
+                records.get(record::SHORT_BACKUP_ANSWERS).ok().flatten().unwrap_or_default();
             Self { answered: bytes.as_chunks().0.iter().copied().map(Key).collect() }
         }))
     }
@@ -42,8 +37,8 @@ impl OpenDossier {
             self.adopt_awaited(shown);
         }
         if is_first && !is_named && !super::lack::shows_in(self.dossier()) {
-            self.records().remove(ANSWERED)?;
-            self.records().put(SHORT_BACKUP, &self.encoded_tips(), Durability::Durable)?;
+            self.records().remove(record::SHORT_BACKUP_ANSWERS)?;
+            self.records().put(record::SHORT_BACKUP, &self.encoded_tips())?;
             self.short_backup = Some(ShortBackup::default());
         }
         Ok(())
@@ -57,7 +52,7 @@ impl OpenDossier {
     /// Whether it is such a copy, and colleagues' work has come since, by any route.
     pub fn has_outgrown_backup(&self) -> bool {
         self.is_short_backup()
-            && self.records().get(SHORT_BACKUP).ok().flatten() != Some(self.encoded_tips())
+            && self.records().get(record::SHORT_BACKUP).ok().flatten() != Some(self.encoded_tips())
     }
 
     fn encoded_tips(&self) -> Vec<u8> {
@@ -114,16 +109,16 @@ impl OpenDossier {
         answered.extend(keys);
         if answered.len() > before {
             let bytes = Vec::from_iter(answered.iter().flat_map(|it| it.0));
-            _ = records.put(ANSWERED, &bytes, Durability::Cache);
+            _ = records.put(record::SHORT_BACKUP_ANSWERS, &bytes);
         }
         answered.clone()
     }
 
     /// Notes that colleagues or a later backup have made up for what the backup awaited.
     pub fn note_rest_of_backup(&mut self) {
-        if self.is_short_backup() && self.records().remove(SHORT_BACKUP).is_ok() {
+        if self.is_short_backup() && self.records().remove(record::SHORT_BACKUP).is_ok() {
             self.short_backup = None;
-            _ = self.records().remove(ANSWERED);
+            _ = self.records().remove(record::SHORT_BACKUP_ANSWERS);
         }
     }
 }

@@ -1,15 +1,13 @@
 //! The record of what the user has agreed to show to removed trustees.
 
-use tideline_store::{Durability, Records};
+use tideline_store::{Records, record};
 use tideline_sync::Showings;
 
 use crate::{Error, OpenDossier};
 
-const RECORD: &str = "showings";
-
 /// What is recorded. If the record is lost then nothing is shown, and the user is asked again.
 pub(super) fn read(records: &Records) -> Showings {
-    Showings::decode(&records.get(RECORD).ok().flatten().unwrap_or_default())
+    Showings::decode(&records.get(record::SHOWINGS).ok().flatten().unwrap_or_default())
 }
 
 impl OpenDossier {
@@ -21,7 +19,7 @@ impl OpenDossier {
     /// Records durably what they now agree to show, and sends it.
     pub fn set_showings(&mut self, showings: Showings) -> Result<(), Error> {
         if showings != self.showings() {
-            self.records().put(RECORD, &showings.encode(), Durability::Durable)?;
+            self.records().put(record::SHOWINGS, &showings.encode())?;
             self.replica.limit_showings(showings);
             _ = self.events.send(crate::Event::Sync);
             self.peer.post_soon(self.dossier().id());

@@ -8,7 +8,7 @@ use tideline_core::{
     codec::{Put, Reader},
 };
 use tideline_net::Hub;
-use tideline_store::{Durability, Home, Provenance, Records};
+use tideline_store::{Home, Provenance, Records, record};
 use tideline_sync::{Access, Disk, Hello, Message, Replica};
 
 use super::former_hubs::HubsInUse;
@@ -20,7 +20,6 @@ use crate::{
     },
 };
 
-const RECORD: &str = "summary";
 /// Begins each stamp, so that a summary whose digest meant something else is taken for stale.
 const VERSION: u8 = 4;
 
@@ -184,12 +183,12 @@ impl Summary {
             out.put(&[to.0, by.0].concat())
         });
         out.put(&self.footing.0);
-        home.dossier_records(&self.id.0).put(RECORD, &out, Durability::Cache)
+        home.dossier_records(&self.id.0).put(record::SUMMARY, &out)
     }
 
     /// Removes the saved one, which has gone stale although the log has not been touched.
     pub(crate) fn forget(records: &Records) -> Result<(), tideline_store::Error> {
-        records.remove(RECORD)
+        records.remove(record::SUMMARY)
     }
 
     /// Reads it back, unless the log has been touched since: a stale digest could pass for being in
@@ -205,7 +204,7 @@ impl Summary {
     /// The name that a dossier had when it was last closed.
     pub(crate) fn last_title(home: &Home, id: OpId) -> Option<String> {
         // The summaries of earlier versions differ only in what follows the title.
-        let bytes = home.dossier_records(&id.0).get(RECORD).ok()??;
+        let bytes = home.dossier_records(&id.0).get(record::SUMMARY).ok()??;
         let from = &mut Reader::new(&bytes);
         from.bytes(usize::MAX, "a stamp").and_then(|_| from.bytes(usize::MAX, "a hello")).ok()?;
         from.option(|from| from.text(usize::MAX, "a title").map(String::from)).ok()?
@@ -213,7 +212,7 @@ impl Summary {
 
     /// The saved one, with the [`stamp`] that the log then had.
     fn read(home: &Home, id: OpId) -> Option<(Vec<u8>, Self)> {
-        let bytes = home.dossier_records(&id.0).get(RECORD).ok()??;
+        let bytes = home.dossier_records(&id.0).get(record::SUMMARY).ok()??;
         let from = &mut Reader::new(&bytes);
         Some((from.bytes(usize::MAX, "a stamp").ok()?.into(), Self::decode(id, from).ok()?))
     }

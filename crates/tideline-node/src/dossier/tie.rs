@@ -7,20 +7,9 @@
 use std::collections::BTreeSet;
 
 use tideline_core::{OpId, Role};
-use tideline_store::Durability;
+use tideline_store::{Record, record};
 
 use crate::{Error, OpenDossier, Peer};
-
-/// A record of a dossier's origin. It is kept twice, since nothing else may tie the two together.
-type Tie = [&'static str; 2];
-
-/// The dossier from which the user chose to follow the move.
-const FOLLOWED: Tie = ["followed-from", "followed-from-copy"];
-/// The dossier that the founder named, or in which he pointed at this one. The tie must outlast his
-/// removal, which can leave standing a fork that names none.
-const POINTED: Tie = ["pointed-from", "pointed-from-copy"];
-/// The home's record that the moves of earlier versions have been tied.
-const UPGRADED: &str = "moves-tied";
 
 impl OpenDossier {
     /// Notes that the user has chosen to follow the move from `old`, and so trusts the mover with what
@@ -31,23 +20,23 @@ impl OpenDossier {
         if let Some(other) = known.filter(|it| self.peer.home().has_dossier(&it.0)) {
             return Err(Error::OtherOrigin(other));
         } else if old != self.dossier().id() {
-            self.write_tie(FOLLOWED, old)?;
+            self.write_tie(record::FOLLOWED_FROM, old)?;
             self.change_origin();
         }
         Ok(())
     }
 
     pub(super) fn is_followed(&self) -> bool {
-        self.read_tie(FOLLOWED).is_some()
+        self.read_tie(record::FOLLOWED_FROM).is_some()
     }
 
     pub(super) fn find_origin(&self) -> Option<OpId> {
-        let tied = self.read_tie(POINTED);
+        let tied = self.read_tie(record::POINTED_FROM);
         let keep = |old| if tied == Some(old) { old } else { self.tie_to(old) };
         let named = || self.dossier().now().moved_from().map(keep);
         // No fork may displace an origin that is here, since that one's bars must not be lost.
         let held = tied.filter(|it| self.peer.home().has_dossier(&it.0));
-        let known = self.read_tie(FOLLOWED).or(held).or_else(named).or(tied);
+        let known = self.read_tie(record::FOLLOWED_FROM).or(held).or_else(named).or(tied);
         known.or_else(|| {
             // A sitting founder gains no power by barring people here, but one who is removed would.
             let old = self.pointed_from().filter(|_| self.is_founder_sitting())?;
@@ -73,18 +62,20 @@ impl OpenDossier {
 
     /// If the disk refuses the record, it is tried again at the next load.
     fn tie_to(&self, old: OpId) -> OpId {
-        if let Err(error) = self.write_tie(POINTED, old) {
+        if let Err(error) = self.write_tie(record::POINTED_FROM, old) {
             tracing::warn!(%error, "a dossier's origin could not be recorded");
         }
         old
     }
 
-    fn read_tie(&self, tie: Tie) -> Option<OpId> {
-        tie.iter().find_map(|it| self.records().get(it).ok()??.try_into().ok().map(OpId))
+    fn read_tie(&self, tie: Record) -> Option<OpId> {
+        tie.copies()
+            .into_iter()
+            .find_map(|it| self.records().get(it).ok()??.try_into().ok().map(OpId))
     }
 
-    fn write_tie(&self, tie: Tie, old: OpId) -> Result<(), tideline_store::Error> {
-        tie.iter().try_for_each(|it| self.records().put(it, &old.0, Durability::Durable))
+    fn write_tie(&self, tie: Record, old: OpId) -> Result<(), tideline_store::Error> {
+        self.records().put(tie, &old.0)
     }
 }
 
@@ -92,7 +83,7 @@ impl Peer {
     /// Ties each dossier that an earlier version moved to its origin, even if the mover has since been
     /// removed from it. Call this before any other use of a home. The first time, it loads every dossier.
     pub async fn tie_earlier_moves(&self) {
-        if self.home().records().contains(UPGRADED).unwrap_or(false) {
+        if self.home().records().contains(record::MOVES_TIED).unwrap_or(false) {
             return;
         }
         self.state().is_upgrading = true;
@@ -108,6 +99,6 @@ impl Peer {
         for new in BTreeSet::from_iter(pointers.map(|&(new, _)| new)) {
             _ = self.with(new, tie).await;
         }
-        _ = self.home().records().put(UPGRADED, &[], Durability::Cache);
+        _ = self.home().records().put(record::MOVES_TIED, &[]);
     }
 }

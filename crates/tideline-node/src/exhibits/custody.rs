@@ -1,12 +1,10 @@
 //! Which files this peer should have: those that it has been given and has not freed, and those of
 //! the dossier from which one was moved.
 
-use std::fmt::Display;
-
 use tideline_core::{Attachment, OpId};
 use tideline_store::{
-    Durability,
     blobs::{BlobId, Blobs, Condition},
+    record,
 };
 
 use super::blob::{blob_id, on_disk};
@@ -34,7 +32,7 @@ impl Peer {
             self.predecessors(dossier)
                 .into_iter()
                 .try_for_each(|it| self.share(it, dossier, id))?;
-            if !self.records(dossier).contains(&record(id))? {
+            if !self.records(dossier).contains(record::HOLDS.of(&id.to_string()))? {
                 return Ok(());
             }
             // This dossier has had the file, so it learns nothing by taking it back from a later one.
@@ -53,22 +51,23 @@ impl Peer {
 
     /// Does that for a blob that this dossier should have, so anyone may name it.
     pub(super) fn look_for_own(&self, dossier: OpId, id: BlobId) {
-        if self.records(dossier).contains(&record(id)).unwrap_or(false) {
+        if self.records(dossier).contains(record::HOLDS.of(&id.to_string())).unwrap_or(false) {
             self.look_for(dossier, id);
         }
     }
 
     /// Remembers that a blob is here whole. A failure means only that it could vanish unreported.
     pub(super) fn note_custody(&self, dossier: OpId, id: BlobId) {
-        _ = self.records(dossier).put(&record(id), &[], Durability::Cache);
+        _ = self.records(dossier).put(record::HOLDS.of(&id.to_string()), &[]);
     }
 
     /// Gives a record to each blob that is here without one, as those that an earlier version stored are.
     pub(crate) fn take_stock_of_blobs(&self, dossier: OpId) {
         let (_turn, records) = (self.0.transfers.lock_custody(), self.records(dossier));
-        for name in self.blobs(dossier).whole().into_iter().map(record) {
-            if records.contains(&name).is_ok_and(|is_recorded| !is_recorded) {
-                _ = records.put(&name, &[], Durability::Cache);
+        for id in self.blobs(dossier).whole() {
+            let name = record::HOLDS.of(&id);
+            if records.contains(name).is_ok_and(|is_recorded| !is_recorded) {
+                _ = records.put(name, &[]);
             }
         }
     }
@@ -76,7 +75,7 @@ impl Peer {
     /// Deletes a blob. Its record goes first, so that no crash makes this look like a loss.
     pub(super) fn give_up(&self, dossier: OpId, id: BlobId) -> Result<(), tideline_store::Error> {
         let _turn = self.0.transfers.lock_custody();
-        self.records(dossier).remove(&record(id))?;
+        self.records(dossier).remove(record::HOLDS.of(&id.to_string()))?;
         self.blobs(dossier).remove(id)
     }
 
@@ -93,9 +92,4 @@ impl Peer {
         }
         Ok(())
     }
-}
-
-/// The name of the record which says that a blob should be here.
-fn record(id: impl Display) -> String {
-    format!("holds-{id}")
 }

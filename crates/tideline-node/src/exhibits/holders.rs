@@ -7,8 +7,9 @@ use tideline_core::{
     codec::{Put, Reader},
 };
 use tideline_store::{
-    Durability, Records,
+    Records,
     blobs::{BlobId, Condition},
+    record,
 };
 
 use super::{
@@ -16,8 +17,6 @@ use super::{
     wire::{decode_blob, encode_blob},
 };
 use crate::{Error, Peer, limits};
-
-const RECORD: &str = "holders";
 
 /// Where an exhibit's bytes are.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -81,7 +80,7 @@ impl Peer {
             if holders == before {
                 return Ok(());
             }
-            records.put(RECORD, &holders.encode(), Durability::Cache)
+            records.put(record::HOLDERS, &holders.encode())
         })
         .await;
     }
@@ -106,11 +105,11 @@ impl Holders {
     }
 
     fn read(records: &Records) -> Self {
-        let bytes = records.get(RECORD).ok().flatten().unwrap_or_default();
+        let bytes = records.get(record::HOLDERS).ok().flatten().unwrap_or_default();
         let entry = |from: &mut Reader| {
-            Ok::<_, Malformed>((decode_blob(from)?, from.list(usize::MAX, RECORD, Key::decode)?))
+            Ok::<_, Malformed>((decode_blob(from)?, from.list(usize::MAX, "holders", Key::decode)?))
         };
-        let entries = Reader::new(&bytes).list(usize::MAX, RECORD, entry);
+        let entries = Reader::new(&bytes).list(usize::MAX, "holders", entry);
         Self(entries.unwrap_or_default().into_iter().collect())
     }
 

@@ -4,13 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rand::seq::SliceRandom;
 use tideline_core::{Digest, Exhibit, Key, OpId};
-use tideline_store::Durability;
+use tideline_store::record;
 use tokio::time::{Instant, timeout};
 
 use super::{blob::on_disk, fetching::Effort};
 use crate::{Error, Peer, limits};
-
-const RECORD: &str = "keeps-exhibits";
 
 /// A dossier's exhibits, as they were when it had so many operations. Listing them again would load
 /// a dossier that is closed.
@@ -53,15 +51,15 @@ impl Canvass {
 impl Peer {
     /// Whether every exhibit of a dossier is fetched as soon as a holder is at hand.
     pub fn keeps_exhibits(&self, dossier: OpId) -> bool {
-        self.records(dossier).contains(RECORD).unwrap_or(false)
+        self.records(dossier).contains(record::KEEPS_EXHIBITS).unwrap_or(false)
     }
 
     /// Changes that.
     pub async fn set_keeps_exhibits(&self, dossier: OpId, keeps: bool) -> Result<(), Error> {
         let records = self.records(dossier);
         on_disk(move || match keeps {
-            true => records.put(RECORD, &[], Durability::Durable),
-            false => records.remove(RECORD),
+            true => records.put(record::KEEPS_EXHIBITS, &[]),
+            false => records.remove(record::KEEPS_EXHIBITS),
         })
         .await?;
         self.0.transfers.keeping_changed.notify_one();

@@ -9,7 +9,7 @@ use tideline_core::{
 };
 use tideline_mailbox::limits::SLOT_NOTES;
 use tideline_net::{Endpoint, Hub};
-use tideline_store::{Durability, Provenance};
+use tideline_store::{Provenance, record};
 use tokio::{
     task::{JoinSet, spawn_blocking},
     time::{sleep, timeout},
@@ -25,8 +25,6 @@ use crate::{
     network::addresses::{decode_hub, encode_hub},
     peer::unix_seconds,
 };
-
-const RECORD: &str = "invitations";
 
 /// An invitation that has not expired.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -143,7 +141,8 @@ impl Peer {
 
     /// Whether a link to a dossier has yet to expire. Its holder knows only the hubs that it names.
     pub(crate) fn has_open_invitation(&self, dossier: OpId) -> bool {
-        let saved = self.home().records().get(RECORD).ok().flatten().unwrap_or_default();
+        let saved =
+            self.home().records().get(record::INVITATIONS).ok().flatten().unwrap_or_default();
         let all = Reader::new(&saved).list(usize::MAX, "invitations", Invitation::decode);
         let is_open = |it: &Invitation| it.dossier == dossier && unix_seconds() < it.expires_at_s;
         all.is_ok_and(|all| all.iter().any(is_open))
@@ -272,7 +271,7 @@ impl Peer {
         let revise = move || {
             let _turn = peer.0.revising_invitations.lock().unwrap_or_else(PoisonError::into_inner);
             let records = peer.home().records();
-            let saved = records.get(RECORD)?.unwrap_or_default();
+            let saved = records.get(record::INVITATIONS)?.unwrap_or_default();
             let from = &mut Reader::new(&saved);
             let mut before =
                 from.list(usize::MAX, "invitations", Invitation::decode).unwrap_or_default();
@@ -292,7 +291,7 @@ impl Peer {
                 serial = serial.max(anchored).saturating_add(1);
                 bytes.put_number(serial);
                 invitations.iter().for_each(|it| it.encode_rest(&mut bytes));
-                records.put(RECORD, &bytes, Durability::Durable)?;
+                records.put(record::INVITATIONS, &bytes)?;
             }
             if invitations != before || !before.is_empty() && provenance != Provenance::Original {
                 records.anchor_at(serial)?;

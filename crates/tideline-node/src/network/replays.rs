@@ -6,12 +6,9 @@ use std::{
 };
 
 use tideline_core::Key;
-use tideline_store::{Durability, Records};
+use tideline_store::{Records, record};
 
 use crate::limits;
-
-/// The record of the time, in Unix seconds, that no question heard so far is dated after.
-const HORIZON: &str = "questions";
 
 /// The times of the questions that have been heard.
 pub(super) struct Replays {
@@ -27,10 +24,10 @@ pub(super) struct Replays {
 impl Replays {
     /// Begins a run. If the record cannot be read, it may have said anything that a question can.
     pub fn recall(records: Records, now: SystemTime) -> Self {
-        let saved = records.get(HORIZON).ok().flatten().and_then(|bytes| {
+        let saved = records.get(record::QUESTIONS).ok().flatten().and_then(|bytes| {
             UNIX_EPOCH.checked_add(Duration::from_secs(u64::from_le_bytes(bytes.try_into().ok()?)))
         });
-        let is_damaged = saved.is_none() && records.contains(HORIZON).unwrap_or(true);
+        let is_damaged = saved.is_none() && records.contains(record::QUESTIONS).unwrap_or(true);
         let unknown = if is_damaged { now + tideline_net::QUESTION_LIFETIME } else { now };
         let earliest = saved.unwrap_or(unknown).max(now);
         Self { records, earliest, horizon: saved.unwrap_or(UNIX_EPOCH), latest: BTreeMap::new() }
@@ -48,8 +45,7 @@ impl Replays {
 
     fn save_horizon(&mut self, horizon: SystemTime) -> bool {
         let seconds = horizon.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
-        let is_saved =
-            self.records.put(HORIZON, &seconds.to_le_bytes(), Durability::Durable).is_ok();
+        let is_saved = self.records.put(record::QUESTIONS, &seconds.to_le_bytes()).is_ok();
         if is_saved {
             self.horizon = UNIX_EPOCH + Duration::from_secs(seconds);
         }
@@ -88,6 +84,6 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let records = Home::open(folder.path()).unwrap().records();
         assert!(Replays::recall(records.clone(), minute(0)).is_new(CALLER, minute(1), minute(2)));
-        assert!(!records.contains(HORIZON).unwrap());
+        assert!(!records.contains(record::QUESTIONS).unwrap());
     }
 }

@@ -6,7 +6,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tempfile::tempdir;
 use tideline_disk_faults::{Disk, copy_home};
-use tideline_store::{Durability, Home};
+use tideline_store::{Home, Record};
 
 use crate::fixture::*;
 
@@ -92,8 +92,8 @@ fn the_key_and_durable_records_survive_a_power_cut_and_cached_ones_need_not() {
     if let Some(home) = twin_home() {
         let home = Home::open(home).unwrap();
         home.seed_or([1; 32]).unwrap();
-        home.records().put("durable", b"value", Durability::Durable).unwrap();
-        home.records().put("cached", b"value", Durability::Cache).unwrap();
+        home.records().put(Record::durable("durable"), b"value").unwrap();
+        home.records().put(Record::cache("cached"), b"value").unwrap();
         return eprintln!("saved");
     }
     let root = tempdir().unwrap();
@@ -103,8 +103,8 @@ fn the_key_and_durable_records_survive_a_power_cut_and_cached_ones_need_not() {
     disk.cut_power().unwrap();
     let home = Home::open(path).unwrap();
     assert_eq!(home.seed().unwrap(), [1; 32]);
-    assert_eq!(home.records().get("durable").unwrap().unwrap(), b"value");
-    assert_eq!(home.records().get("cached").unwrap(), None);
+    assert_eq!(home.records().get(Record::durable("durable")).unwrap().unwrap(), b"value");
+    assert_eq!(home.records().get(Record::durable("cached")).unwrap(), None);
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use tempfile::tempdir;
 use tideline_disk_faults::Disk;
-use tideline_store::{Durability, Error, Log};
+use tideline_store::{Error, Log, Record};
 
 use crate::fixture::*;
 
@@ -84,13 +84,12 @@ fn a_damaged_log_loads_on_a_full_disk_and_is_mended_when_space_returns() {
 
 #[test]
 fn records_keep_their_values_and_no_new_dossier_is_half_made_on_a_full_disk() {
-    let prepare =
-        |home: &Path| lock(home).records().put("name", b"old", Durability::Cache).unwrap();
+    let prepare = |home: &Path| lock(home).records().put(Record::cache("name"), b"old").unwrap();
     with_full_disk(prepare, |home| {
         let home = lock(home);
-        let refusal = home.records().put("name", b"new", Durability::Durable);
+        let refusal = home.records().put(Record::durable("name"), b"new");
         assert!(matches!(refusal, Err(Error::DiskFull(_))));
-        assert_eq!(home.records().get("name").unwrap().unwrap(), b"old");
+        assert_eq!(home.records().get(Record::durable("name")).unwrap().unwrap(), b"old");
         let refusal = home.log(&[1; 32]).unwrap().append(&[Sample::keystroke(0).block()]);
         assert!(matches!(refusal, Err(Error::DiskFull(_))));
         assert_eq!(home.dossiers().unwrap(), [DOSSIER]);

@@ -9,7 +9,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tempfile::tempdir;
 use tideline_disk_faults::flip_bytes;
-use tideline_store::{Durability, Error, Home};
+use tideline_store::{Error, Home, Record};
 
 use crate::fixture::*;
 
@@ -18,7 +18,7 @@ fn everything_in_a_home_is_private() {
     let root = tempdir().unwrap();
     let home = lock(&root.path().join("new/home"));
     home.seed().unwrap();
-    home.records().put("name", b"value", Durability::Cache).unwrap();
+    home.records().put(Record::cache("name"), b"value").unwrap();
     let mut log = home.log(&DOSSIER).unwrap();
     append(&mut log, &[Sample::keystroke(0)]);
     let mut paths = vec![home.path().to_owned()];
@@ -127,14 +127,14 @@ fn records_are_kept_apart_by_name_and_dossier() {
     let home = Home::open(root.path()).unwrap();
     let shelves = [home.records(), home.dossier_records(&[1; 32]), home.dossier_records(&[2; 32])];
     for (value, records) in (0..).zip(&shelves) {
-        records.put("summary", b"older", Durability::Cache).unwrap();
-        records.put("summary", &[value], Durability::Durable).unwrap();
+        records.put(Record::cache("summary"), b"older").unwrap();
+        records.put(Record::durable("summary"), &[value]).unwrap();
     }
-    shelves[1].remove("summary").unwrap();
-    let values = shelves.each_ref().map(|records| records.get("summary").unwrap());
+    shelves[1].remove(Record::durable("summary")).unwrap();
+    let values = shelves.each_ref().map(|records| records.get(Record::durable("summary")).unwrap());
     assert_eq!(values, [Some(vec![0]), None, Some(vec![2])]);
-    assert_eq!(shelves[0].get("other").unwrap(), None);
-    assert!(matches!(shelves[0].get("../key"), Err(Error::BadRecordName(_))));
+    assert_eq!(shelves[0].get(Record::durable("other")).unwrap(), None);
+    assert!(matches!(shelves[0].get(Record::durable("../key")), Err(Error::BadRecordName(_))));
 }
 
 #[test]
@@ -142,9 +142,9 @@ fn a_damaged_record_reads_as_absent() {
     let root = tempdir().unwrap();
     let records = Home::open(root.path()).unwrap().records();
     for seed in 0..20 {
-        records.put("name", b"value", Durability::Cache).unwrap();
+        records.put(Record::cache("name"), b"value").unwrap();
         flip_bytes(&root.path().join("records"), 1, &mut ChaCha8Rng::seed_from_u64(seed)).unwrap();
-        assert_eq!(records.get("name").unwrap(), None);
+        assert_eq!(records.get(Record::durable("name")).unwrap(), None);
     }
 }
 

@@ -8,7 +8,7 @@ use std::{
 
 use tempfile::{TempDir, tempdir};
 use tideline_disk_faults::copy_home;
-use tideline_store::{Durability, Home, Seed};
+use tideline_store::{Home, Record, Seed};
 
 use crate::fixture::*;
 
@@ -22,7 +22,7 @@ fn home_of(seed: Seed) -> TempDir {
     let root = tempdir().unwrap();
     lock(root.path()).seed_or(seed).unwrap();
     let name = format!("name-{}", seed[0]);
-    lock(root.path()).records().put(&name, b"Ann", Durability::Cache).unwrap();
+    lock(root.path()).records().put(Record::cache(&name), b"Ann").unwrap();
     if seed == OWN {
         append(&mut open_log(root.path()), &[Sample::keystroke(0)]);
     }
@@ -49,7 +49,7 @@ fn assert_both_are_kept(path: &Path, passphrase: Option<&str>) {
     assert_eq!(opened(path, passphrase).seed().unwrap(), OWN);
     let replaced = opened(&path.join("replaced-key-1"), passphrase);
     assert_eq!(replaced.seed().unwrap(), FIRST);
-    assert_eq!(replaced.records().get("name-2").unwrap().unwrap(), b"Ann");
+    assert_eq!(replaced.records().get(Record::durable("name-2")).unwrap().unwrap(), b"Ann");
     assert_eq!([OWN, FIRST].map(|seed| holds(path, &seed)), [passphrase.is_none(); 2]);
 }
 

@@ -4,7 +4,7 @@ use std::{fs, path::Path};
 
 use tempfile::{TempDir, tempdir};
 use tideline_disk_faults::copy_home;
-use tideline_store::{Durability, Error, Home, Provenance};
+use tideline_store::{Error, Home, Provenance, Record, record};
 
 use crate::fixture::*;
 
@@ -14,7 +14,7 @@ const PASSPHRASE: &str = "four unrelated plain words";
 fn home_with_work() -> TempDir {
     let root = tempdir().unwrap();
     append(&mut open_log(root.path()), &[Sample::keystroke(0)]);
-    lock(root.path()).records().put("name", b"Ann", Durability::Cache).unwrap();
+    lock(root.path()).records().put(Record::cache("name"), b"Ann").unwrap();
     root
 }
 
@@ -106,7 +106,7 @@ fn a_recovered_key_never_replaces_one_that_has_work_of_its_own() {
     for is_sealed in [false, true] {
         let (dead, new) = (home_with_work(), tempdir().unwrap());
         append(&mut lock(new.path()).log(&[1; 32]).unwrap(), &[Sample::keystroke(1)]);
-        lock(new.path()).records().put("name", b"Ann", Durability::Cache).unwrap();
+        lock(new.path()).records().put(Record::cache("name"), b"Ann").unwrap();
         if is_sealed {
             lock(new.path()).seal(PASSPHRASE).unwrap();
         }
@@ -119,7 +119,7 @@ fn a_recovered_key_never_replaces_one_that_has_work_of_its_own() {
 #[test]
 fn a_key_that_was_made_on_the_new_laptop_before_the_logs_were_rescued_gives_way() {
     let (dead, new) = (home_with_work(), tempdir().unwrap());
-    lock(new.path()).records().put("name", b"Ann", Durability::Cache).unwrap();
+    lock(new.path()).records().put(Record::cache("name"), b"Ann").unwrap();
     fs::copy(log_path(dead.path()), log_path(new.path())).unwrap();
     lock(new.path()).recover(lock(dead.path()).seed().unwrap(), None).unwrap();
     assert_eq!(load_undamaged(&mut open_log(new.path())), [Sample::keystroke(0)]);
@@ -146,7 +146,9 @@ fn one_good_copy_of_a_sealed_key_opens_the_home_whatever_stands_in_for_the_other
 fn empty_records_do_not_speak_against_the_key_of_a_home_that_has_lost_the_rest() {
     let root = home_with_work();
     let records = lock(root.path()).dossier_records(&DOSSIER);
-    ["bars", "notices-unsaved-"].iter().for_each(|name| records.mark(name, name).unwrap());
+    [record::BARS, record::NOTICES_UNSAVED]
+        .into_iter()
+        .for_each(|name| records.mark(name, name).unwrap());
     for file in fs::read_dir(root.path().join("records")).unwrap().flatten() {
         if file.metadata().unwrap().len() > 0 {
             fs::remove_file(file.path()).unwrap();

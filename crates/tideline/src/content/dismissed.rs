@@ -6,11 +6,9 @@
 use std::collections::BTreeSet;
 
 use tideline_core::{Dossier, Exhibit, Key, Passage};
-use tideline_store::{Durability, Records};
+use tideline_store::{Records, record};
 
 use crate::Problem;
-
-const RECORD: &str = "dismissed";
 
 /// Stands for a passage as it was read. If more of it arrives, it is waiting again.
 type Fingerprint = [u8; 32];
@@ -20,7 +18,7 @@ pub(crate) struct Dismissed(BTreeSet<Fingerprint>);
 impl Dismissed {
     /// A record that cannot be read only means that the passages are offered again.
     pub fn load(records: &Records) -> Self {
-        let bytes = records.get(RECORD).ok().flatten().unwrap_or_default();
+        let bytes = records.get(record::DISMISSED).ok().flatten().unwrap_or_default();
         Self(bytes.as_chunks().0.iter().copied().collect())
     }
 
@@ -57,7 +55,7 @@ impl Dismissed {
     ) -> Result<(), Problem> {
         self.0.extend(passages.iter().map(|passage| fingerprint(dossier, passage)));
         let bytes = Vec::from_iter(self.0.into_iter().flatten());
-        Ok(records.put(RECORD, &bytes, Durability::Cache)?)
+        Ok(records.put(record::DISMISSED, &bytes)?)
     }
 }
 

@@ -13,7 +13,7 @@ use tideline_core::{
     Attachment, Author, Char, Dossier, Edit, Format, OpId, Refusal, Revision, Setting, Spans,
     graph::Graph, limits,
 };
-use tideline_store::{Durability, Records};
+use tideline_store::{Records, record};
 
 use super::stranded::{Change, Stranded, StrandedKind, StrandedPassage};
 use crate::{
@@ -27,10 +27,6 @@ use crate::{
 const HOMELESS: &str = "Stranded work";
 /// The room that is left in a name for saying that it is recovered.
 const SUFFIX_BYTES: usize = 32;
-/// The record of the [`Copies`] that have been made.
-const COPIES_RECORD: &str = "recovered-documents";
-/// The record that names the dossier which has taken the work of one that lost its founding.
-const REFUGE_RECORD: &str = "recovered-into";
 
 /// The hash of each stranded document's name and text, and then the id of a document that restored it.
 /// Likewise the hash of each change that was made again, and then the id of its document.
@@ -253,12 +249,12 @@ fn hash_of(graph: &Graph, change: &Change) -> [u8; 32] {
 pub(super) fn note_copies(records: &Records, copies: Copies) {
     if !copies.is_empty() {
         let all = [load_copies(records), copies].concat();
-        _ = records.put(COPIES_RECORD, all.as_flattened().as_flattened(), Durability::Durable);
+        _ = records.put(record::RECOVERED_DOCUMENTS, all.as_flattened().as_flattened());
     }
 }
 
 fn load_copies(records: &Records) -> Copies {
-    let bytes = records.get(COPIES_RECORD).ok().flatten().unwrap_or_default();
+    let bytes = records.get(record::RECOVERED_DOCUMENTS).ok().flatten().unwrap_or_default();
     bytes.as_chunks::<32>().0.as_chunks().0.to_vec()
 }
 
@@ -292,12 +288,13 @@ impl Service {
         if passages.is_empty() {
             return Ok(None);
         }
-        let recorded = records.get(REFUGE_RECORD)?.and_then(|it| it.try_into().ok()).map(OpId);
+        let recorded =
+            records.get(record::RECOVERED_INTO)?.and_then(|it| it.try_into().ok()).map(OpId);
         let new = match recorded.filter(|it| self.peer.dossiers().contains(it)) {
             Some(new) => new,
             None => self.make_refuge(old).await?,
         };
-        records.put(REFUGE_RECORD, &new.0, Durability::Durable)?;
+        records.put(record::RECOVERED_INTO, &new.0)?;
         let files = passages.iter().filter_map(|it| it.attachment).collect();
         self.peer.share_attachments(old, new, files).await?;
         Ok(Some((new, passages)))

@@ -7,11 +7,10 @@ use tideline_core::{
     Key, Log, Op, View,
     graph::{Cut, Graph, Name},
 };
-use tideline_store::{Durability, Records};
+use tideline_store::{Records, record};
 
 use crate::{Problem, lookup, service::spell, timeline::Timeline};
 
-const RECORD: &str = "bookmarks";
 /// A member can make and delete any number of documents.
 const MOST_NEVER_SHOWN: usize = 4096;
 
@@ -82,7 +81,7 @@ impl Bookmarks {
     /// It fails if the timeline lacks set-aside work that counted at one of them. A record that cannot
     /// be read only means that everything is unread again.
     pub fn load(records: &Records, timeline: &Timeline) -> Result<Self, Problem> {
-        let bytes = records.get(RECORD).ok().flatten().unwrap_or_default();
+        let bytes = records.get(record::BOOKMARKS).ok().flatten().unwrap_or_default();
         let mut bookmarks: Self = serde_json::from_slice(&bytes).unwrap_or_default();
         let now = timeline.dossier.now();
         let is_listed = |id: &String| {
@@ -102,7 +101,7 @@ impl Bookmarks {
 
     pub fn save(&self, records: &Records) -> Result<(), Problem> {
         let bytes = serde_json::to_vec(self).map_err(Problem::unexpected)?;
-        Ok(records.put(RECORD, &bytes, Durability::Durable)?)
+        Ok(records.put(record::BOOKMARKS, &bytes)?)
     }
 
     /// Every bookmark, in the order that [`Bookmarks::index_of`] counts them.

@@ -4,12 +4,11 @@
 //! the older copy there would have a later page send them again. So the peer keeps the note instead.
 
 use serde::{Deserialize, Serialize};
-use tideline_store::{Durability, Records};
+use tideline_store::{Records, record};
 
 use super::protocol::OutdatedCopy;
 use crate::Problem;
 
-const RECORD: &str = "outdated-copies";
 const REMEMBERED: usize = 256;
 
 /// From the oldest, the name of each copy and how many of its edits are saved, if that is known.
@@ -26,7 +25,7 @@ pub(super) enum Saved {
 impl OutdatedCopies {
     /// A record that cannot be read is taken for an empty one.
     pub fn load(records: &Records) -> Self {
-        let bytes = records.get(RECORD).ok().flatten().unwrap_or_default();
+        let bytes = records.get(record::OUTDATED_COPIES).ok().flatten().unwrap_or_default();
         serde_json::from_slice(&bytes).unwrap_or_default()
     }
 
@@ -70,6 +69,6 @@ impl OutdatedCopies {
         self.0.drain(..self.0.len().saturating_sub(REMEMBERED));
         self.0.extend(fate.map(|saved| (copy.into(), saved)));
         let bytes = serde_json::to_vec(self).map_err(Problem::unexpected)?;
-        Ok(records.put(RECORD, &bytes, Durability::Durable)?)
+        Ok(records.put(record::OUTDATED_COPIES, &bytes)?)
     }
 }

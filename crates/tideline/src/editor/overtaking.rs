@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 use tideline_core::{Char, Dossier, Key, Op, graph::Cut};
-use tideline_store::{Durability, Records};
+use tideline_store::{Records, record};
 
 use super::{
     crossing::exchange,
@@ -18,7 +18,6 @@ use crate::Problem;
 
 /// How many tries in a row are sent back first. That is cheaper for the disk, and mostly enough.
 pub(super) const TRIES: u32 = 2;
-const RECORD: &str = "overtaking";
 const REMEMBERED: usize = 256;
 
 /// The last edits of one queue that were moved so.
@@ -51,7 +50,7 @@ pub(super) struct Overtook {
 
 /// A record that cannot be read is taken for an empty one.
 fn load(records: &Records) -> Vec<Overtaking> {
-    let bytes = records.get(RECORD).ok().flatten().unwrap_or_default();
+    let bytes = records.get(record::OVERTAKING).ok().flatten().unwrap_or_default();
     serde_json::from_slice(&bytes).unwrap_or_default()
 }
 
@@ -63,7 +62,7 @@ impl Overtaking {
         all.drain(..all.len().saturating_sub(REMEMBERED));
         all.push(self);
         let bytes = serde_json::to_vec(&all).map_err(Problem::unexpected)?;
-        Ok(records.put(RECORD, &bytes, Durability::Durable)?)
+        Ok(records.put(record::OVERTAKING, &bytes)?)
     }
 }
 

@@ -5,11 +5,10 @@
 
 use serde::{Deserialize, Serialize};
 use tideline_core::{Key, Log, Op, graph::Graph};
-use tideline_store::{Durability, Records};
+use tideline_store::{Records, record};
 
 use crate::Problem;
 
-const RECORD: &str = "queues";
 /// Older stretches are forgotten, and typing that reads like their edits is then shown to its author.
 const REMEMBERED: usize = 256;
 
@@ -20,7 +19,7 @@ pub(super) struct QueueHistory(Vec<(u32, String)>);
 impl QueueHistory {
     /// A record that cannot be read is taken for an empty one.
     pub fn load(records: &Records) -> Self {
-        let bytes = records.get(RECORD).ok().flatten().unwrap_or_default();
+        let bytes = records.get(record::QUEUES).ok().flatten().unwrap_or_default();
         serde_json::from_slice(&bytes).unwrap_or_default()
     }
 
@@ -51,7 +50,7 @@ impl QueueHistory {
 
     fn store(self, records: &Records) -> Result<(), Problem> {
         let bytes = serde_json::to_vec(&self).map_err(Problem::unexpected)?;
-        Ok(records.put(RECORD, &bytes, Durability::Durable)?)
+        Ok(records.put(record::QUEUES, &bytes)?)
     }
 
     /// Whether one of this person's operations is not known to be another queue's.

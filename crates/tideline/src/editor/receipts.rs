@@ -16,11 +16,9 @@ use tideline_core::{
     codec::{Put, Reader},
     graph::{BranchId, Cut, Graph, Name},
 };
-use tideline_store::{Durability, Records};
+use tideline_store::{Records, record};
 use utoipa::ToSchema;
 
-/// What colleagues hold of this person's own edits, so that it is still known when they are away.
-const RECORD: &str = "receipts";
 const SAVE_PAUSE: Duration = Duration::from_secs(1);
 /// A first walk can be of the whole history, and the marks wait for it. The rest can come later.
 const WALK_TIME: Duration = Duration::from_millis(5);
@@ -64,7 +62,9 @@ impl Receipts {
     }
 
     fn load(&mut self, graph: &Graph) {
-        let bytes = self.record.insert(self.records.get(RECORD).ok().flatten().unwrap_or_default());
+        let bytes = self
+            .record
+            .insert(self.records.get(record::RECEIPTS).ok().flatten().unwrap_or_default());
         let from = &mut Reader::new(bytes);
         while let (Ok(key), Ok(name)) = (Key::decode(from), Name::decode(from)) {
             if let Some(op) = graph.locate(&name) {
@@ -117,7 +117,7 @@ impl Receipts {
     fn save(&mut self) {
         if let Some((_, record)) = self.unsaved_since.take().zip(self.record.as_ref()) {
             // Without it, edits merely look provisional for longer.
-            _ = self.records.put(RECORD, record, Durability::Cache);
+            _ = self.records.put(record::RECEIPTS, record);
         }
     }
 

@@ -6,11 +6,9 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use tideline_core::{Attachment, Digest, Dossier};
 use tideline_node::blob_id;
-use tideline_store::{Durability, LockedHome, Records, blobs::Condition};
+use tideline_store::{LockedHome, Records, blobs::Condition, record};
 
 use crate::Problem;
-
-const RECORD_PREFIX: &str = "attached-";
 
 #[derive(Serialize, Deserialize)]
 struct SpareKey {
@@ -24,7 +22,7 @@ struct SpareKey {
 pub(super) fn keep(records: &Records, file: Attachment, name: String) -> Result<(), Problem> {
     let spare = SpareKey { hash: file.hash.0, key: file.key, size_bytes: file.size_bytes, name };
     let bytes = serde_json::to_vec(&spare).map_err(Problem::unexpected)?;
-    Ok(records.put(&record_of(file), &bytes, Durability::Durable)?)
+    Ok(records.put(record::ATTACHED.of(&suffix(file)), &bytes)?)
 }
 
 /// The files that were attached here and are still here, though no edit names them, with their names.
@@ -34,20 +32,17 @@ pub(crate) fn unlisted(
     dossier: &Dossier,
 ) -> Result<Vec<(Attachment, String)>, Problem> {
     let (records, blobs) = (home.dossier_records(&dossier.id().0), home.blobs(&dossier.id().0));
-    let listed = BTreeSet::from_iter(dossier.attachments().map(record_of));
-    let read = |record: String| {
-        let bytes = records.get(&record).ok()??;
+    let listed = BTreeSet::from_iter(dossier.attachments().map(suffix));
+    let read = |suffix: String| {
+        let bytes = records.get(record::ATTACHED.of(&suffix)).ok()??;
         let SpareKey { hash, key, size_bytes, name } = serde_json::from_slice(&bytes).ok()?;
         let file = Attachment { hash: Digest(hash), key, size_bytes };
         (blobs.condition(blob_id(&file)) != Condition::Absent).then_some((file, name))
     };
-    let all = BTreeSet::from_iter(records.names()?).into_iter();
-    Ok(all
-        .filter(|it| it.starts_with(RECORD_PREFIX) && !listed.contains(it))
-        .filter_map(read)
-        .collect())
+    let all = BTreeSet::from_iter(records.suffixes(record::ATTACHED)?).into_iter();
+    Ok(all.filter(|it| !listed.contains(it)).filter_map(read).collect())
 }
 
-fn record_of(file: Attachment) -> String {
-    format!("{RECORD_PREFIX}{}", file.id())
+fn suffix(file: Attachment) -> String {
+    file.id().to_string()
 }

@@ -5,13 +5,11 @@ use std::collections::BTreeSet;
 use tideline_core::{
     Dossier, Doubt, Inheritance, Key, LostRemovals, MissedRemoval, OpId, Origin, Pointer, View,
 };
-use tideline_store::{Durability, Records};
+use tideline_store::{Records, record};
 
 use super::pointer::{Divergence, copied};
 use crate::{Alert, Concern, Person, Problem, Service, Work, count, list, service::Desk};
 
-/// The digests of the alerts that this person has dismissed.
-const DISMISSED: &str = "dismissed-move-alerts";
 /// How many pointers in doubt are listed. A removed admin can sign any number.
 const POINTERS_LISTED: usize = 10;
 
@@ -64,7 +62,7 @@ impl MoveAlerts {
     /// Stops showing the present alerts on this laptop, but for those about someone who is barred.
     pub(super) fn dismiss(&self, dossier: &Dossier) -> Result<(), Problem> {
         let digests = Vec::from_iter(self.all(dossier).iter().flat_map(digest));
-        Ok(self.own.records.put(DISMISSED, &digests, Durability::Durable)?)
+        Ok(self.own.records.put(record::DISMISSED_MOVE_ALERTS, &digests)?)
     }
 
     fn all(&self, dossier: &Dossier) -> Vec<Alert> {
@@ -101,7 +99,8 @@ impl Arrival {
 
     fn undismissed(&self, mut alerts: Vec<Alert>) -> Vec<Alert> {
         if !alerts.is_empty() {
-            let dismissed = self.records.get(DISMISSED).ok().flatten().unwrap_or_default();
+            let dismissed =
+                self.records.get(record::DISMISSED_MOVE_ALERTS).ok().flatten().unwrap_or_default();
             let dismissed = BTreeSet::from_iter(dismissed.as_chunks().0);
             let is_lasting =
                 |it: &Alert| matches!(it.concern, Concern::Barred | Concern::DamagedOrigin);

@@ -6,13 +6,10 @@
 
 use serde::{Deserialize, Serialize};
 use tideline_core::OpId;
-use tideline_store::{Durability, Records};
+use tideline_store::{Records, record};
 
 use super::cut::CopiedCut;
 use crate::Problem;
-
-/// The record, beside the old dossier's log. It exists only while a move is unfinished.
-const RECORD: &str = "move";
 
 /// One attempt at a move. An earlier version recorded only its dossier.
 #[derive(Clone, Serialize, Deserialize)]
@@ -36,16 +33,16 @@ impl Attempt {
 
 /// The attempts that are on record, the latest last.
 pub(super) fn read(records: &Records) -> Result<Vec<Attempt>, Problem> {
-    let recorded = records.get(RECORD)?.and_then(|bytes| serde_json::from_slice(&bytes).ok());
+    let recorded = records.get(record::MOVE)?.and_then(|bytes| serde_json::from_slice(&bytes).ok());
     Ok(recorded.unwrap_or_default())
 }
 
 pub(super) fn write(records: &Records, attempts: &[Attempt]) -> Result<(), Problem> {
     let bytes = serde_json::to_vec(attempts).map_err(Problem::unexpected)?;
-    Ok(records.put(RECORD, &bytes, Durability::Durable)?)
+    Ok(records.put(record::MOVE, &bytes)?)
 }
 
 /// Forgets the attempts, once the old dossier points at the last.
 pub(super) fn finish(records: &Records) -> Result<(), Problem> {
-    Ok(records.remove(RECORD)?)
+    Ok(records.remove(record::MOVE)?)
 }

@@ -6,13 +6,10 @@
 
 use serde::{Deserialize, Serialize};
 use tideline_core::Permissions;
-use tideline_store::Durability;
+use tideline_store::record;
 use utoipa::ToSchema;
 
 use crate::{Kind, Problem, Service, service::Desk};
-
-/// The ids of the revocations in spite of which the user chose to write.
-const RECORD: &str = "writing-anyway";
 
 /// The user's choice to go on writing.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -27,7 +24,7 @@ pub async fn write_anyway(service: &Service, dossier: &str) -> Result<WritingAny
         let Some(ids) = desk.announced_removal() else {
             return Ok(WritingAnyway { was_needed: false });
         };
-        desk.open.records().put(RECORD, ids.as_flattened(), Durability::Durable)?;
+        desk.open.records().put(record::WRITING_ANYWAY, ids.as_flattened())?;
         Ok(WritingAnyway { was_needed: true })
     };
     service.with(dossier, choose).await
@@ -37,7 +34,8 @@ impl Desk<'_> {
     /// Fails if the user's removal has been announced, and they have not chosen to write in spite of it.
     pub(crate) fn require_no_announced_removal(&self) -> Result<(), Problem> {
         let Some(ids) = self.announced_removal() else { return Ok(()) };
-        let chosen = self.open.records().get(RECORD).ok().flatten().unwrap_or_default();
+        let chosen =
+            self.open.records().get(record::WRITING_ANYWAY).ok().flatten().unwrap_or_default();
         if chosen.as_chunks().0.iter().any(|id| ids.contains(id)) {
             return Ok(());
         }

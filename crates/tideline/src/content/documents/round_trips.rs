@@ -5,12 +5,11 @@
 
 use serde::{Deserialize, Serialize};
 use tideline_core::{Op, graph::Graph};
-use tideline_store::{Durability, Records};
+use tideline_store::{Records, record};
 
 use super::basis::{Basis, FolderVersion, locate_stretch};
 use crate::{Problem, Service};
 
-const RECORD: &str = "round-trips";
 /// How many exports and imports are remembered. An import compares each changed file with them all.
 const REMEMBERED: usize = 16;
 /// For how many imports it is remembered which edits they signed.
@@ -41,7 +40,7 @@ pub(super) struct PastImport {
 impl RoundTrips {
     /// A record that cannot be read is empty, and an import then asks about what it would have known.
     pub fn load(records: &Records) -> Self {
-        let bytes = records.get(RECORD).ok().flatten().unwrap_or_default();
+        let bytes = records.get(record::ROUND_TRIPS).ok().flatten().unwrap_or_default();
         serde_json::from_slice(&bytes).unwrap_or_default()
     }
 
@@ -59,7 +58,7 @@ impl RoundTrips {
             let mut after = before.clone();
             change(&mut after);
             let bytes = serde_json::to_vec(&after).map_err(Problem::unexpected)?;
-            records.put(RECORD, &bytes, Durability::Durable)?;
+            records.put(record::ROUND_TRIPS, &bytes)?;
             Ok(before)
         };
         service.aside(save).await?

@@ -18,7 +18,7 @@ use tideline_core::{
     graph::{Cut, Name},
 };
 use tideline_harness::process;
-use tideline_store::{Durability, FORMAT_VERSION, Home, Seed};
+use tideline_store::{FORMAT_VERSION, Home, Record, Seed};
 
 use crate::run::stage::Case;
 
@@ -94,7 +94,7 @@ impl Bases {
         ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
         let (records, mut found) = (home.dossier_records(&dossier.0), Vec::new());
         for name in records.names()? {
-            found.extend(records.get(&name)?.map(|value| (name, value)));
+            found.extend(records.get(Record::durable(&name))?.map(|value| (name, value)));
         }
         fs::remove_dir_all(home.path())?;
         Ok(found)
@@ -139,7 +139,7 @@ pub fn write(path: &Path, secret: Seed, recipes: &[Recipe]) -> Result<()> {
             let records = home.dossier_records(&dossier.0);
             for (name, value) in &base.records {
                 // Unless it is synced now, the peer's first save waits for it while the clock runs.
-                records.put(name, value, Durability::Durable)?;
+                records.put(Record::durable(name), value)?;
             }
             // The records are copies, so the home would otherwise be taken for a restored one.
             home.anchor(&dossier.0, 0)?;

@@ -4,7 +4,7 @@ use std::{path::Path, time::Duration};
 
 use anyhow::Result;
 use tideline_core::{Block, OpId, graph::Cut};
-use tideline_store::{Durability, Home};
+use tideline_store::{Home, Record};
 
 use crate::world::World;
 
@@ -29,7 +29,7 @@ impl Template {
     pub fn take_records(&mut self, home: &Path) -> Result<()> {
         let records = Home::open(home)?.dossier_records(&self.dossier.0);
         for name in records.names()? {
-            self.records.extend(records.get(&name)?.map(|value| (name, value)));
+            self.records.extend(records.get(Record::durable(&name))?.map(|value| (name, value)));
         }
         Ok(())
     }
@@ -42,7 +42,7 @@ impl Template {
         home.lock(Duration::ZERO)?.log(&self.dossier.0)?.replace_all(&blocks)?;
         let records = home.dossier_records(&self.dossier.0);
         for (name, value) in &self.records {
-            records.put(name, value, Durability::Durable)?;
+            records.put(Record::durable(name), value)?;
         }
         // The records are copies, so the home would otherwise be taken for a restored one.
         Ok(home.anchor(&self.dossier.0, 0)?)

@@ -1,11 +1,17 @@
 //! Small named values, each a file of its own, so that reading one opens no database.
 
+pub mod list;
+mod record;
+
 use std::{
     fs::{self, File},
-    io::Write,
+    io::{self, Write},
     path::{Path, PathBuf},
 };
 
+use minicbor::{Decode, Encode};
+
+pub use self::record::Record;
 use crate::{
     cipher::{Cipher, Trailer},
     error::{At, Error},
@@ -29,30 +35,60 @@ pub struct Records {
 }
 
 impl Records {
-    /// The value last put under `name`. A damaged one reads as absent.
-    pub fn get(&self, name: &str) -> Result<Option<Vec<u8>>, Error> {
-        let file_name = self.file_name(name)?;
+    /// The value last put under `record`, from its first intact copy. A damaged one reads as absent.
+    pub fn get(&self, record: Record) -> Result<Option<Vec<u8>>, Error> {
+        let mut outcome = Ok(None);
+        for copy in record.files() {
+            match self.get_copy(copy) {
+                Ok(Some(value)) => return Ok(Some(value)),
+                failure => outcome = outcome.and(failure),
+            }
+        }
+        outcome
+    }
+
+    fn get_copy(&self, copy: Record) -> Result<Option<Vec<u8>>, Error> {
+        let file_name = self.file_name(copy)?;
         let path = self.directory.join(&file_name);
         let Some(bytes) = files::if_present(fs::read(&path)).at(&path)? else { return Ok(None) };
         Ok(self.cipher(&file_name)?.decrypt(bytes))
     }
 
-    /// Whether anything was put under `name`, even if it has been damaged since.
-    pub fn contains(&self, name: &str) -> Result<bool, Error> {
-        let path = self.directory.join(self.file_name(name)?);
-        path.try_exists().at(&path)
+    /// As [`Records::get`], for a value with numbered fields. Those that `T` does not know are skipped.
+    pub fn read<T: for<'b> Decode<'b, ()>>(&self, record: Record) -> Result<Option<T>, Error> {
+        Ok(self.get(record)?.and_then(|bytes| minicbor::decode(&bytes).ok()))
     }
 
-    /// Sets `name` to `value`. If this fails, the old value remains.
-    pub fn put(&self, name: &str, value: &[u8], durability: Durability) -> Result<(), Error> {
-        let file_name = self.file_name(name)?;
-        let path = self.directory.join(&file_name);
-        files::write(&path, &self.cipher(&file_name)?.encrypt(value).at(&path)?, durability)
+    /// Whether anything was put under `record`, even if it has been damaged since.
+    pub fn contains(&self, record: Record) -> Result<bool, Error> {
+        record.files().into_iter().try_fold(false, |is_found, copy| {
+            let path = self.directory.join(self.file_name(copy)?);
+            Ok(is_found || path.try_exists().at(&path)?)
+        })
     }
 
-    /// Sets `name` to `value` durably, in the room that its last value took if that is enough. So
+    /// Sets each copy of `record` to `value`. A copy for which this fails keeps its old value.
+    pub fn put(&self, record: Record, value: &[u8]) -> Result<(), Error> {
+        record.files().into_iter().try_for_each(|copy| {
+            let file_name = self.file_name(copy)?;
+            let path = self.directory.join(&file_name);
+            files::write(
+                &path,
+                &self.cipher(&file_name)?.encrypt(value).at(&path)?,
+                copy.durability,
+            )
+        })
+    }
+
+    /// As [`Records::put`], for a value with numbered fields.
+    pub fn write(&self, record: Record, value: &impl Encode<()>) -> Result<(), Error> {
+        let bytes = minicbor::to_vec(value).map_err(|it| io::Error::other(it.to_string()));
+        self.put(record, &bytes.at(&self.directory)?)
+    }
+
+    /// Sets one copy to `value` durably, in the room that its last value took if that is enough. So
     /// this can work on a full disk, but a failure or a power cut may leave the record damaged.
-    pub fn overwrite(&self, name: &str, value: &[u8]) -> Result<(), Error> {
+    pub fn overwrite(&self, name: Record, value: &[u8]) -> Result<(), Error> {
         let file_name = self.file_name(name)?;
         let path = self.directory.join(&file_name);
         let bytes = self.cipher(&file_name)?.encrypt(value).at(&path)?;
@@ -67,7 +103,7 @@ impl Records {
 
     /// Makes [`Records::contains`] true of `name` durably, though it has no value. This needs no room
     /// on the disk, since it gives up the record `spare` for that if there is one.
-    pub fn mark(&self, name: &str, spare: &str) -> Result<(), Error> {
+    pub fn mark(&self, name: Record, spare: Record) -> Result<(), Error> {
         let path = self.directory.join(self.file_name(name)?);
         let renamed = fs::rename(self.directory.join(self.file_name(spare)?), &path);
         if files::if_present(renamed).at(&path)?.is_none() {
@@ -77,23 +113,25 @@ impl Records {
     }
 
     /// What the file system says of the file of `name`.
-    pub(crate) fn metadata(&self, name: &str) -> Result<Option<fs::Metadata>, Error> {
+    pub(crate) fn metadata(&self, name: Record) -> Result<Option<fs::Metadata>, Error> {
         let path = self.directory.join(self.file_name(name)?);
         files::if_present(path.metadata()).at(&path)
     }
 
     /// Gives a record's file to another name, under which it must then be overwritten. This takes no room.
-    pub(crate) fn hand_over(&self, from: &str, to: &str) -> Result<(), Error> {
+    pub(crate) fn hand_over(&self, from: Record, to: Record) -> Result<(), Error> {
         let path = self.directory.join(self.file_name(to)?);
         fs::rename(self.directory.join(self.file_name(from)?), &path).at(&path)?;
         files::sync_parent(&path).at(&path)
     }
 
-    /// Forgets `name` durably, whether or not it was set. This works on a full disk.
-    pub fn remove(&self, name: &str) -> Result<(), Error> {
-        let path = self.directory.join(self.file_name(name)?);
-        files::if_present(fs::remove_file(&path)).at(&path)?;
-        files::sync_parent(&path).at(&path)
+    /// Forgets `record` durably, whether or not it was set. This works on a full disk.
+    pub fn remove(&self, record: Record) -> Result<(), Error> {
+        record.files().into_iter().try_for_each(|copy| {
+            let path = self.directory.join(self.file_name(copy)?);
+            files::if_present(fs::remove_file(&path)).at(&path)?;
+            files::sync_parent(&path).at(&path)
+        })
     }
 
     /// Every name under which something was put.
@@ -105,15 +143,21 @@ impl Records {
         Ok(files::files_in(&self.directory).at(&self.directory)?.iter().filter_map(name).collect())
     }
 
+    /// The suffix of each record of a `family`.
+    pub fn suffixes(&self, family: Record) -> Result<Vec<String>, Error> {
+        Ok(self.names()?.iter().filter_map(|it| family.suffix_of(it)).map(String::from).collect())
+    }
+
     fn cipher(&self, file_name: &str) -> Result<Cipher, Error> {
         let cipher = self.keyring.as_ref().map_or(Ok(Cipher::PUBLIC), Keyring::cipher)?;
         Ok(cipher.for_purpose(file_name.as_bytes()))
     }
 
-    fn file_name(&self, name: &str) -> Result<String, Error> {
+    fn file_name(&self, copy: Record) -> Result<String, Error> {
+        let name = copy.to_string();
         let is_plain = |byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-' | b'_');
         if name.is_empty() || !name.bytes().all(is_plain) {
-            return Err(Error::BadRecordName(name.to_owned()));
+            return Err(Error::BadRecordName(name));
         }
         Ok(format!("{}{name}.record", self.prefix))
     }

@@ -1,0 +1,254 @@
+//! Every record that a home keeps: what it holds, whether a write waits for the disk, whether it is kept
+//! twice, and what its loss means. A name that ends in `-` is that of a [family](Record::of).
+
+use super::Record;
+
+// The home's own, in `Home::records`.
+
+/// Where colleagues were last reached.
+/// If lost: they are learned again.
+pub const ADDRESSES: Record = Record::durable("addresses");
+
+/// Nothing. The dossiers' anchors have been asked whether an upgraded home is a copy.
+/// If lost: they are asked again.
+pub const ANCHORS_HEEDED: Record = Record::cache("anchors-heeded");
+
+/// The secret that lets a browser back in.
+/// If lost: `tideline open` lets it in again.
+pub const BROWSER_SECRET: Record = Record::durable("browser-secret");
+
+/// Nothing. A browser was let in at a recorded address.
+/// If lost: the next visit makes it again.
+pub const BROWSER_VISITED: Record = Record::durable("browser-visited");
+
+/// The dossier that was last worked in.
+/// If lost: it is not loaded ahead of need.
+pub const FOCUS: Record = Record::cache("focus");
+
+/// The port that a hub chose for itself, which is part of its address.
+/// If lost: it chooses another.
+pub const HUB_PORT: Record = Record::durable("hub-port");
+
+/// The invitations that are open.
+/// If lost: they must be made again.
+pub const INVITATIONS: Record = Record::durable("invitations");
+
+/// Nothing. A recovered key is recognized by it in a sealed home that holds no other record.
+/// If lost: the next unlocking makes it again.
+pub const KEY_CHECK: Record = Record::durable("key-check");
+
+/// Nothing. The moves of earlier versions have been looked for.
+/// If lost: the next command looks again.
+pub const MOVES_TIED: Record = Record::cache("moves-tied");
+
+/// The user's own name.
+/// If lost: it is given again.
+pub const NAME: Record = Record::durable("name");
+
+/// The time, in Unix seconds, that no request for a preview so far is dated after.
+/// If lost: a recording of such a request may be answered once more.
+pub const QUESTIONS: Record = Record::durable("questions");
+
+/// Nothing. The key came back by its recovery phrase.
+/// If lost: a dossier that is joined again counts as restored only if it holds work by this key.
+pub const RECOVERED: Record = Record::durable("recovered");
+
+// Those that need no key, in `Home::public_records`.
+
+/// While a peer runs, its API's port and token, and otherwise blanks that keep the room.
+/// If lost: the peer writes it again within a second.
+pub const API: Record = Record::durable("api");
+
+/// Nothing. It takes the place of [`API`] while the running peer cannot write that.
+/// If lost: commands wait longer before they give up.
+pub const API_UNANNOUNCED: Record = Record::durable("api-unannounced");
+
+/// The address at which the editor was last served, which is where a browser's typing waits.
+/// If lost: `up` asks for `--api`.
+pub const EDITOR: Record = Record::durable("editor").twice();
+
+/// The name under which the system's keychain holds the passphrase.
+/// If lost: it takes the recovery phrase.
+pub const KEYCHAIN: Record = Record::durable("keychain").twice();
+
+// Those of the home and of each dossier alike.
+
+/// What the file system said of its [`WITNESS`], which no copy shares.
+/// If lost: a restored home is not noticed, or the original is taken for one.
+pub const ANCHOR: Record = Record::durable("anchor");
+
+/// By its turn: the inventory's serial number when the records were anchored.
+/// If lost: the records are taken for a copy.
+pub const WITNESS: Record = Record::durable("witness-");
+
+// A dossier's, in `Home::dossier_records`.
+
+/// By exhibit: the key and first name of a file that was attached here.
+/// If lost: the log has them too.
+pub const ATTACHED: Record = Record::durable("attached-");
+
+/// The work that members showed in syncs which broke off or are under way.
+/// If lost: a bundle can pass for whole without that work.
+pub const AWAITED: Record = Record::cache("awaited");
+
+/// Room for more of [`AWAITED`], which is overwritten in place on a full disk.
+/// If lost: the same, if the disk is full.
+pub const AWAITED_RESERVE: Record = Record::cache("awaited-reserve");
+
+/// Nothing. The inventory is all that is left of some removal.
+/// If lost: the next inventory makes it again.
+pub const BARS: Record = Record::durable("bars");
+
+/// How far the user has read.
+/// If lost: what was read shows as new.
+pub const BOOKMARKS: Record = Record::durable("bookmarks");
+
+/// The excluded passages that the user has dismissed.
+/// If lost: they show again.
+pub const DISMISSED: Record = Record::cache("dismissed");
+
+/// The digests of the alerts about a move that the user has dismissed.
+/// If lost: they show again.
+pub const DISMISSED_MOVE_ALERTS: Record = Record::durable("dismissed-move-alerts");
+
+/// By hub: whether it may have lost its disk since the visit that was last saved.
+/// If lost: that visit is believed while it is recent.
+pub const DOUBTED_MAILBOX: Record = Record::cache("doubted-mailbox-");
+
+/// How many operations an outsider read from part of a history, such as evidence.
+/// If lost: it passes for a first copy that is still arriving.
+pub const EXTRACT: Record = Record::durable("extract");
+
+/// The dossier from which the user chose to follow a move.
+/// If lost: until `follow` is run again, a removed mover is not trusted.
+pub const FOLLOWED_FROM: Record = Record::durable("followed-from").twice();
+
+/// The hashes of the signs of awaited work that the user has given up.
+/// If lost: that work is awaited again.
+pub const GIVEN_UP: Record = Record::durable("given-up");
+
+/// The tips of half a first copy that was accepted, until the rest is known to have come.
+/// If lost: the copy is incomplete again.
+pub const HALF_COPY: Record = Record::durable("half-copy");
+
+/// A digest of the earlier dossiers, as they last barred nobody.
+/// If lost: the next load is slower.
+pub const HEEDED_FOOTINGS: Record = Record::cache("heeded-footings");
+
+/// Who is known to hold each exhibit.
+/// If lost: they are asked again.
+pub const HOLDERS: Record = Record::cache("holders");
+
+/// By blob: nothing. An exhibit's file was here whole, and has not been freed.
+/// If lost: the file could vanish unreported.
+pub const HOLDS: Record = Record::cache("holds-");
+
+/// The hubs that this laptop has used.
+/// If lost: a dropped hub is left at once.
+pub const HUBS_IN_USE: Record = Record::durable("hubs-in-use");
+
+/// That the first copy is not complete. If a complete copy had to begin again, its inventory.
+/// If lost: the inventory says so too.
+pub const INCOMPLETE: Record = Record::durable("incomplete");
+
+/// The graph's tips, the members, the removed and the bars, by which a loss is known.
+/// If lost: if blocks are lost too, nobody is sent anything until the loss is accepted.
+pub const INVENTORY: Record = Record::durable("inventory").twice();
+
+/// Nothing. Every exhibit is to be fetched.
+/// If lost: none is fetched unasked until `--keep-all` is given again.
+pub const KEEPS_EXHIBITS: Record = Record::durable("keeps-exhibits");
+
+/// Whose excluded work was declined for its size.
+/// If lost: nobody is alerted until it is declined again.
+pub const LEFT_BEHIND: Record = Record::durable("left-behind");
+
+/// By hub: how far its mailbox has been read, and what each colleague can collect there.
+/// If lost: the next visit reads it from the start.
+pub const MAILBOX: Record = Record::cache("mailbox-");
+
+/// The attempts at a move that is unfinished.
+/// If lost: running it again makes another dossier, and leaves the first.
+pub const MOVE: Record = Record::durable("move");
+
+/// Nothing. A restored copy was moved before it had listened.
+/// If lost: the new dossier does not wait for that.
+pub const MOVED_UNHEARD: Record = Record::durable("moved-unheard");
+
+/// The notices that are held, padded so that a full disk takes more.
+/// If lost: the inventory bars their subjects.
+pub const NOTICES: Record = Record::durable("notices").twice();
+
+/// By hints and stubs: nothing. It is the copy of [`NOTICES`], renamed because one could not be saved.
+/// If lost: the removal is forgotten until it comes again.
+pub const NOTICES_UNSAVED: Record = Record::durable("notices-unsaved-");
+
+/// What became of typing that a browser with a full disk had kept.
+/// If lost: that typing may be saved twice.
+pub const OUTDATED_COPIES: Record = Record::durable("outdated-copies");
+
+/// Where in the log typing begins that was moved past the user's own edits from elsewhere.
+/// If lost: that typing is not known to be from the editor, if its answer was lost too.
+pub const OVERTAKING: Record = Record::durable("overtaking");
+
+/// The origin that the dossier has named, or in which its founder pointed at it. It must outlast his
+/// removal.
+/// If lost: it is found again, if it is still named or the founder is still an admin.
+pub const POINTED_FROM: Record = Record::durable("pointed-from").twice();
+
+/// Zeroes, for a moment, to find out whether a full disk has room again.
+/// If lost: nothing changes.
+pub const PROBE: Record = Record::cache("probe");
+
+/// Which of the editor's windows signed each recent stretch of the owner's log.
+/// If lost: typing that was saved and never confirmed is shown as unsaved.
+pub const QUEUES: Record = Record::durable("queues");
+
+/// What each account has used of its quotas.
+/// If lost: they are full again.
+pub const QUOTAS: Record = Record::cache("quotas");
+
+/// What colleagues hold of the user's own edits.
+/// If lost: it is unknown until they are next met.
+pub const RECEIPTS: Record = Record::cache("receipts");
+
+/// The documents into which stranded work has been restored.
+/// If lost: it can be restored a second time.
+pub const RECOVERED_DOCUMENTS: Record = Record::durable("recovered-documents");
+
+/// The dossier that has taken the work of one that lost its founding.
+/// If lost: it can be restored a second time.
+pub const RECOVERED_INTO: Record = Record::durable("recovered-into");
+
+/// The latest exports and imports.
+/// If lost: an older export's file is harder to recognise.
+pub const ROUND_TRIPS: Record = Record::durable("round-trips");
+
+/// Whose work is set aside, why it is excluded, and where it came in the order of arrival.
+/// If lost: the next load reads the packs, and sets them aside again.
+pub const SET_ASIDE: Record = Record::durable("set-aside");
+
+/// The tips of colleagues' work when this copy was made from a bundle that awaited work which it could not
+/// name.
+/// If lost: a bundle can pass for whole without that work.
+pub const SHORT_BACKUP: Record = Record::durable("short-backup");
+
+/// The colleagues and hubs that have answered since [`SHORT_BACKUP`].
+/// If lost: they must do so again.
+pub const SHORT_BACKUP_ANSWERS: Record = Record::cache("short-backup-answers");
+
+/// Each motion that the user has agreed to show to a removed trustee.
+/// If lost: nothing is shown, and the user is asked again.
+pub const SHOWINGS: Record = Record::durable("showings");
+
+/// The dossier as it is in memory, up to some block.
+/// If lost: the next load replays the log.
+pub const SNAPSHOT: Record = Record::cache("snapshot");
+
+/// What is known of the dossier while it is not open.
+/// If lost: the dossier is opened to make it again.
+pub const SUMMARY: Record = Record::cache("summary");
+
+/// The revocations in spite of which the user chose to write.
+/// If lost: writing stops until `write-anyway` is run again.
+pub const WRITING_ANYWAY: Record = Record::durable("writing-anyway");
