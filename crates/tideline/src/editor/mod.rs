@@ -36,7 +36,7 @@ pub(crate) mod stints;
 mod unread;
 mod unread_events;
 mod unread_stages;
-mod versions;
+pub(crate) mod versions;
 mod watching;
 mod way_back;
 

@@ -260,6 +260,23 @@ fn plan_unnaming(view: &View, typed: &str) -> Result<Plan, Problem> {
     }
 }
 
+/// Restores the version that had so many operations, with no peer, unless the document reads so already.
+#[cfg(test)]
+pub(crate) fn restore_now(
+    dossier: &mut Dossier,
+    signer: &tideline_core::Signer,
+    document: String,
+    operations: u32,
+) {
+    let request = Versioning::Restore { document, version: operations.to_string(), seen: None };
+    let plan = request.plan(&Timeline::new(dossier, &Default::default()), signer.key(), &[]);
+    if let Ok(plan) = plan {
+        let mut author = dossier.author(signer, 0);
+        plan.sign(&mut author).unwrap();
+        author.seal().unwrap().commit();
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use tideline_core::{Founding, Pack, Ruling, Signer};

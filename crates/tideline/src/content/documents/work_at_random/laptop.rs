@@ -4,8 +4,21 @@ use tideline_core::{
     Author, Char, Dossier, Founding, Op, Pack, Refusal, Revision, Role, Signer, graph::Cut,
 };
 
-use super::super::{Edit, merge::Merge};
-use crate::content::{Choose, Collision, Scope, surveys::Surveys};
+use super::super::{Edit, folder_plan::FolderPlan, round_trips::RoundTrips};
+use crate::{
+    content::{
+        Basis, Choose, Collision, FolderFile, FolderImport, FolderVersion, LaterEdits, Scope,
+        surveys::Surveys,
+    },
+    editor::versions,
+};
+
+/// A folder with the one document, as it was exported.
+#[derive(Clone)]
+pub struct Export {
+    version: FolderVersion,
+    pub text: String,
+}
 
 #[derive(Clone)]
 pub struct Laptop {
@@ -52,11 +65,41 @@ impl Laptop {
 
     /// Imports a file that began as the present text.
     pub fn import(&mut self, text: String) {
-        let basis = Vec::from_iter(self.dossier.now().shown_chars(self.root()).flatten());
-        let merge = Merge::plan(&self.dossier, self.root(), &basis, text, |_| false).unwrap();
-        if let Some(rewrite) = merge.rewrite {
-            self.sign(|author| author.revise(&[Revision::Rewrite(rewrite)]));
-        }
+        assert!(self.import_into(&self.export(), text));
+    }
+
+    pub fn export(&self) -> Export {
+        Export { version: FolderVersion::of(&self.dossier.now()), text: self.text() }
+    }
+
+    /// Imports a changed export, unless that is refused. Its user means every change.
+    pub fn import_into(&mut self, export: &Export, text: String) -> bool {
+        let file = FolderFile {
+            name: "lease".into(),
+            text,
+            basis: Some(Basis::exported(&self.document())),
+            hash_before: None,
+            later_edits: Some(LaterEdits::Undo),
+            was_missing: false,
+        };
+        let request = FolderImport { version: export.version.clone(), files: vec![file] };
+        let plan =
+            FolderPlan::of(&self.dossier, self.signer.key(), &RoundTrips::default(), request);
+        plan.map(|mut plan| self.sign(|author| plan.sign(author))).is_ok()
+    }
+
+    fn document(&self) -> String {
+        self.dossier.now().documents()[0].id.to_string()
+    }
+
+    pub fn operations(&self) -> u32 {
+        self.dossier.graph().end().0
+    }
+
+    /// Makes the document read as it did when this laptop held so many operations.
+    pub fn restore_version(&mut self, operations: u32) {
+        let document = self.document();
+        versions::restore_now(&mut self.dossier, &self.signer, document, operations);
     }
 
     pub fn hear(&mut self, other: &Self) {

@@ -3,7 +3,10 @@
 //! No word may vanish, return, double or change its line unless that is marked. Once every mark is settled,
 //! each clause stands once, in words that its authors gave it. Every seed must pass.
 
+mod clauses;
+mod judge;
 mod laptop;
+mod wandering;
 
 use std::{collections::BTreeSet, ops::Range};
 
@@ -45,6 +48,10 @@ struct Story {
 }
 
 impl Dice {
+    fn new(seed: u64) -> Self {
+        Self(blake3::Hasher::new().update(&seed.to_le_bytes()).finalize_xof())
+    }
+
     fn below(&mut self, limit: usize) -> usize {
         let mut bytes = [0; 4];
         self.0.fill(&mut bytes);
@@ -73,8 +80,7 @@ fn words(text: &str) -> impl Iterator<Item = &str> {
 
 impl Story {
     fn new(seed: u64, form: Form) -> Self {
-        let dice = Dice(blake3::Hasher::new().update(&seed.to_le_bytes()).finalize_xof());
-        Self { dice, form, used: 0, drafts: Vec::new(), log: Vec::new() }
+        Self { dice: Dice::new(seed), form, used: 0, drafts: Vec::new(), log: Vec::new() }
     }
 
     fn new_clause(&mut self) -> Clause {

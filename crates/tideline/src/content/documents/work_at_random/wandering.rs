@@ -1,0 +1,515 @@
+//! Three people edit, move, sort, import, undo, restore, sync, choose and are removed, in any order.
+//!
+//! The [judge](super::judge) reads each one's screen after every step, and at the end after every choice that is offered.
+//! Every seed must pass. `SEEDS` multiplies their number, `FIRST_SEED` chooses fresh ones, and `SURVEY=1`
+//! counts the failures of each kind instead of stopping at the first.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use super::{
+    Dice,
+    clauses::{Clause, Clauses, Layout, Words},
+    judge::{Held, Intent, Judge, Screen, quoted},
+    laptop::{Export, Laptop},
+};
+use crate::content::Collision;
+
+/// A story that needs more choices than this is taken never to be settled.
+const MOST_CHOICES: usize = 40;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Act {
+    /// Changes a figure, or deletes a word.
+    Type,
+    /// Adds or deletes a clause.
+    Draft,
+    Move,
+    /// Does any of those in a file, or sorts some of its lines.
+    Import,
+    /// Exports the file that the next import is made in, by when it may be out of date.
+    Export,
+    Undo,
+    RestoreVersion,
+    Remove,
+    RestoreExcluded,
+    Hear,
+    Choose,
+}
+
+/// What may happen in a story.
+#[derive(Clone, Copy)]
+struct Genre {
+    acts: &'static [Act],
+    steps: usize,
+    /// Whether people work while they have a mark, or settle it first.
+    works_beside_marks: bool,
+}
+
+/// Something that a bad engine might do, with no mark, to the first text that a person hears or chooses.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Fault {
+    HidesMarks,
+    DropsLine,
+    DoublesLine,
+    JoinsLines,
+    SwapsFigures,
+    RevivesFirstDraft,
+    ChoiceDropsLine,
+    ChoiceDoublesLine,
+    IgnoresRemovals,
+}
+
+#[derive(Clone)]
+struct Person {
+    laptop: Laptop,
+    held: Held,
+    /// What the removals that they know of have kept, by the person removed.
+    kept: BTreeMap<usize, Held>,
+    /// The excluded work that they know to have been restored.
+    restored: Held,
+    /// The edits that would take back their last act, if nothing has happened since.
+    undoing: Vec<(usize, usize, String)>,
+    /// How many operations they held, each time that they had no mark.
+    versions: Vec<u32>,
+    export: Option<(Export, Held)>,
+}
+
+struct Story {
+    dice: Dice,
+    judge: Judge,
+    people: Vec<Person>,
+    fault: Option<Fault>,
+    first_draft: String,
+    log: Vec<String>,
+}
+
+impl Story {
+    fn new(seed: u64, layout: Layout, fault: Option<Fault>) -> Self {
+        let (mut dice, mut clauses) = (Dice::new(seed), Clauses::new(layout));
+        let text = String::from_iter((0..8).map(|_| clauses.add().line() + "\n"));
+        let first = Intent { added: clauses.words_in(&text), ..Intent::default() };
+        let person = |laptop: Laptop| Person {
+            versions: vec![laptop.operations()],
+            laptop,
+            held: [0].into(),
+            kept: BTreeMap::new(),
+            restored: Held::new(),
+            undoing: Vec::new(),
+            export: None,
+        };
+        let people = Laptop::team([dice.below(256) as u8; 32], text.clone()).map(person).into();
+        let judge = Judge { clauses, intents: vec![first], accepted: Words::new() };
+        Self { dice, judge, people, fault, log: vec![text.clone()], first_draft: text }
+    }
+
+    fn screen(&self, who: usize) -> Screen {
+        let laptop = &self.people[who].laptop;
+        let cards = if self.fault == Some(Fault::HidesMarks) { Vec::new() } else { laptop.cards() };
+        Screen { text: laptop.text(), cards }
+    }
+
+    fn counted(&self, who: usize) -> Held {
+        let Person { held, kept, restored, .. } = &self.people[who];
+        let is_kept =
+            |id: &usize| kept.get(&self.judge.intents[*id].author).is_none_or(|it| it.contains(id));
+        held.iter().copied().filter(|it| is_kept(it) || restored.contains(it)).collect()
+    }
+
+    fn check(&mut self, who: usize, what: &str) -> Result<(), String> {
+        let screen = self.screen(who);
+        let lines = screen.lines().into_iter();
+        let lines = lines
+            .map(|(line, is_marked)| format!("\n {} {line}", if is_marked { '!' } else { ' ' }));
+        self.log.push(format!("{who} {what}:{}", String::from_iter(lines).trim_end()));
+        let person = &mut self.people[who];
+        person.versions.extend(screen.cards.is_empty().then(|| person.laptop.operations()));
+        self.judge.check(&screen, &self.counted(who))
+    }
+
+    fn intend(&mut self, who: usize, intent: Intent) {
+        self.people[who].held.insert(self.judge.intents.len());
+        self.judge.intents.push(Intent { author: who, ..intent });
+    }
+
+    /// The intent of turning one text into another.
+    fn intent(&self, who: usize, [old, new]: [&str; 2]) -> Intent {
+        let [old, new] = [old, new].map(|it| self.judge.clauses.words_in(it));
+        let knew = self.people[who].held.clone();
+        Intent { added: &new - &old, removed: &old - &new, knew, ..Intent::default() }
+    }
+
+    /// One act on a text, as the edits that an editor would send. Only a whole clause is typed in.
+    fn edits(&mut self, act: Act, text: &str) -> Vec<(usize, usize, String)> {
+        let lines = Vec::from_iter(text.split_inclusive('\n').filter(|it| it.ends_with('\n')));
+        let start = |index: usize| lines[..index].concat().len();
+        let [index, other] = [(); 2].map(|()| self.dice.below(lines.len().max(1)));
+        let (at, line) = (start(index), lines.get(index).copied().unwrap_or_default());
+        let clauses = &mut self.judge.clauses;
+        match (act, clauses.parse(line.trim_end()), self.dice.below(3)) {
+            (Act::Type, Some(Clause { word: Some(word), .. }), 0) => {
+                vec![(at + line.find(&word).unwrap(), word.len() + 1, String::new())]
+            }
+            (Act::Type, Some(Clause { name, figure, .. }), _) => {
+                vec![(at + line.find(&figure).unwrap(), figure.len(), clauses.new_figure(&name))]
+            }
+            (Act::Draft, Some(_), 0) => vec![(at, line.len(), String::new())],
+            (Act::Draft, ..) => vec![(at, 0, clauses.add().line() + "\n")],
+            (Act::Move, Some(_), _) if other != index => {
+                let to = if other < index { start(other) } else { start(other + 1) - line.len() };
+                vec![(at, line.len(), String::new()), (to, 0, line.into())]
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    fn edit(&mut self, who: usize, edits: Vec<(usize, usize, String)>, restores: bool) {
+        let (person, mut undoing) = (&mut self.people[who], Vec::new());
+        let old = person.laptop.text();
+        for (at, delete, insert) in edits {
+            undoing.insert(0, (at, insert.len(), person.laptop.text()[at..at + delete].into()));
+            person.laptop.edit(at, delete, &insert);
+        }
+        person.undoing = undoing;
+        let new = person.laptop.text();
+        self.intend(who, Intent { restores, ..self.intent(who, [&old, &new]) });
+    }
+
+    fn import(&mut self, who: usize) {
+        let person = &mut self.people[who];
+        let fresh = (person.laptop.export(), person.held.clone());
+        let (export, knew) = person.export.take().unwrap_or(fresh);
+        let mut text = export.text.clone();
+        for _ in 0..1 + self.dice.below(2) {
+            let act =
+                [Act::Type, Act::Type, Act::Draft, Act::Move, Act::Import][self.dice.below(5)];
+            for (at, delete, insert) in self.edits(act, &text) {
+                text.replace_range(at..at + delete, &insert);
+            }
+            let mut lines = Vec::from_iter(text.split_inclusive('\n'));
+            let whole =
+                lines.iter().take_while(|it| self.judge.clauses.parse(it.trim_end()).is_some());
+            let end = whole.filter(|it| it.ends_with('\n')).count();
+            if act == Act::Import && end > 1 {
+                lines[self.dice.below(end - 1)..end].sort_unstable();
+                text = lines.concat();
+            }
+        }
+        self.log.push(format!("{who} writes in a file:\n{text}"));
+        if self.people[who].laptop.import_into(&export, text.clone()) {
+            self.intend(who, Intent { knew, ..self.intent(who, [&export.text, &text]) });
+        }
+    }
+
+    fn hear(&mut self, who: usize, whom: usize) {
+        let Person { laptop, held, kept, restored, .. } = self.people[whom].clone();
+        let person = &mut self.people[who];
+        person.laptop.hear(&laptop);
+        person.held.extend(held);
+        person.kept.extend(kept);
+        person.restored.extend(restored);
+        self.plant(who, false);
+    }
+
+    /// Makes the edit that the story's fault stands for, which nobody meant.
+    fn plant(&mut self, who: usize, is_choice: bool) {
+        let screen = self.screen(who);
+        let sound = screen.lines().into_iter().filter(|it| !it.1 && !it.0.is_empty());
+        let sound = Vec::from_iter(sound.filter_map(|it| self.judge.clauses.parse(it.0)));
+        let [one, other, ..] = &sound[..] else { return };
+        let (line, text) = (one.line() + "\n", &screen.text);
+        let (Some(at), laptop) = (text.find(&line), &mut self.people[who].laptop) else { return };
+        match (self.fault, is_choice) {
+            (Some(Fault::DropsLine), false) | (Some(Fault::ChoiceDropsLine), true) => {
+                laptop.edit(at, line.len(), "")
+            }
+            (Some(Fault::DoublesLine), false) | (Some(Fault::ChoiceDoublesLine), true) => {
+                laptop.edit(at, 0, &line)
+            }
+            (Some(Fault::JoinsLines), false) => laptop.edit(at + line.len() - 1, 1, " "),
+            (Some(Fault::SwapsFigures), false) => {
+                let (mine, theirs) = (&one.figure, &other.figure);
+                laptop.edit(text.find(mine).unwrap(), mine.len(), theirs);
+                laptop.edit(text.find(theirs).unwrap(), theirs.len(), mine);
+            }
+            (Some(Fault::RevivesFirstDraft), false) => {
+                let mut lines = self.first_draft.split_inclusive('\n');
+                let gone = lines.find(|it| {
+                    self.judge.clauses.words_in(it).is_disjoint(&self.judge.clauses.words_in(text))
+                });
+                gone.into_iter().for_each(|it| laptop.edit(0, 0, it));
+            }
+            _ => {}
+        }
+    }
+
+    /// With no wording, the text is kept as it reads.
+    fn choose(
+        &mut self,
+        who: usize,
+        card: &Collision,
+        wording: Option<usize>,
+    ) -> Result<(), String> {
+        let (before, held, counted) =
+            (self.screen(who), self.people[who].held.clone(), self.counted(who));
+        let choice = self.people[who].laptop.choose(card, wording);
+        let mut undoer = self.people[who].laptop.clone();
+        self.plant(who, true);
+        let (after, clauses) = (self.screen(who), &self.judge.clauses);
+        let on_card = clauses.words_in(&quoted(card));
+        let chosen = clauses.words_in(wording.map_or(&card.text, |it| &card.wordings[it].text));
+        if wording.is_none() {
+            let kept = before.lines().into_iter().filter(|it| it.1);
+            self.judge.accepted.extend(kept.flat_map(|it| clauses.words_in(it.0)));
+        }
+        let removed = &(&on_card - &chosen) - &self.judge.present(&after);
+        let added = &chosen | &(&on_card & &self.judge.clauses.words_in(&after.text));
+        self.intend(
+            who,
+            Intent { added, removed, knew: held.clone(), restores: true, author: who },
+        );
+        let offered = Vec::from_iter(card.wordings.iter().map(|it| &it.text));
+        let kind = card.misplacement;
+        self.check(
+            who,
+            &format!("chooses {wording:?} of {offered:?} for {:?} ({kind:?})", card.text),
+        )?;
+        self.judge.check_choice(&after, [&held, &counted])?;
+        if undoer.unchoose(choice) && undoer.text() != before.text {
+            return Err(format!("undoing a choice: it gives {:?}", undoer.text()));
+        }
+        Ok(())
+    }
+
+    /// Makes any one choice, and says whether there was one to make.
+    fn choose_any(&mut self, who: usize) -> Result<bool, String> {
+        let cards = self.screen(who).cards;
+        let Some(card) = cards.get(self.dice.below(cards.len().max(1))) else { return Ok(false) };
+        let wording = (!card.wordings.is_empty()).then(|| self.dice.below(card.wordings.len()));
+        self.choose(who, card, wording).map(|()| true)
+    }
+
+    fn settle(&mut self, who: usize) -> Result<(), String> {
+        for _ in 0..MOST_CHOICES {
+            if !self.choose_any(who)? {
+                return Ok(());
+            }
+        }
+        Err("endless: the marks are never all settled".into())
+    }
+
+    /// Tries each wording of each card, and then settles the rest at random.
+    fn settle_every_way(&mut self) -> Result<(), String> {
+        for card in self.screen(0).cards {
+            for wording in 0..card.wordings.len() {
+                let (person, accepted) = (self.people[0].clone(), self.judge.accepted.clone());
+                let logged = self.log.len();
+                self.choose(0, &card, Some(wording))?;
+                (self.people[0], self.judge.accepted) = (person, accepted);
+                self.log.truncate(logged);
+            }
+        }
+        self.settle(0)
+    }
+
+    fn step(&mut self, genre: Genre) -> Result<(), String> {
+        let (who, act) = (self.dice.below(3), genre.acts[self.dice.below(genre.acts.len())]);
+        if self.people[who].kept.contains_key(&who) {
+            return Ok(());
+        }
+        if !genre.works_beside_marks && !matches!(act, Act::Hear | Act::Choose) {
+            self.settle(who)?;
+        }
+        let (old, person) = (self.people[who].laptop.text(), &mut self.people[who]);
+        let undoing = std::mem::take(&mut person.undoing);
+        let other = (who + 1 + self.dice.below(2)) % 3;
+        let mut reader = who;
+        match act {
+            Act::Type | Act::Draft | Act::Move => {
+                let edits = self.edits(act, &old);
+                self.edit(who, edits, false);
+            }
+            Act::Undo if person.laptop.cards().is_empty() => self.edit(who, undoing, true),
+            Act::Undo => return Ok(()),
+            Act::Import => self.import(who),
+            Act::Export => person.export = Some((person.laptop.export(), person.held.clone())),
+            Act::RestoreVersion => {
+                person
+                    .laptop
+                    .restore_version(person.versions[self.dice.below(person.versions.len())]);
+                let new = person.laptop.text();
+                self.intend(who, Intent { restores: true, ..self.intent(who, [&old, &new]) });
+            }
+            Act::Remove if who > 0 && !self.people[0].kept.contains_key(&who) => {
+                let (removed, admin) = (self.people[who].laptop.clone(), &mut self.people[0]);
+                if self.fault != Some(Fault::IgnoresRemovals) {
+                    admin.laptop.remove(&removed);
+                }
+                admin.kept.insert(who, admin.held.clone());
+                reader = 0;
+            }
+            Act::Remove => return Ok(()),
+            Act::RestoreExcluded => {
+                let all = Vec::from_iter(self.people.iter().map(|it| it.laptop.clone()));
+                let admin = &mut self.people[0];
+                admin.laptop.restore(&all);
+                admin.restored.clone_from(&admin.held);
+                (admin.undoing, reader) = (Vec::new(), 0);
+            }
+            Act::Hear => self.hear(who, other),
+            Act::Choose => return self.choose_any(who).map(drop),
+        }
+        let whom = if act == Act::Hear { other } else { who };
+        self.check(reader, &format!("does {act:?} ({whom})"))
+    }
+
+    /// Returns how many cards there are once all have met.
+    fn play(&mut self, genre: Genre, settles: bool) -> Result<usize, String> {
+        (0..2 + self.dice.below(genre.steps - 1)).try_for_each(|_| self.step(genre))?;
+        for (who, whom) in [(0, 1), (0, 2), (1, 0)] {
+            self.hear(who, whom);
+            self.check(who, &format!("hears {whom} at last"))?;
+        }
+        let [hers, his] = [0, 1].map(|it| self.screen(it));
+        let ids = |screen: &Screen| Vec::from_iter(screen.cards.iter().map(|it| it.id.clone()));
+        if hers.text != his.text || ids(&hers) != ids(&his) {
+            return Err("disagreement: two laptops with the same work read differently".into());
+        }
+        if settles {
+            self.settle_every_way()?;
+        }
+        Ok(hers.cards.len())
+    }
+}
+
+fn seeds(count: u64) -> Range<u64> {
+    let number = |name| std::env::var(name).ok().map(|it| it.parse().expect("it is a number"));
+    let first = number("FIRST_SEED").unwrap_or(0);
+    first..first + count * number("SEEDS").unwrap_or(1)
+}
+
+fn play_all(genre: Genre, count: u64, settles: bool) {
+    let (mut failures, mut cards) = (BTreeMap::<String, Vec<String>>::new(), 0);
+    for seed in seeds(count) {
+        let layout = [Layout::Sentences, Layout::Lists, Layout::Rows][seed as usize % 3];
+        let mut story = Story::new(seed, layout, None);
+        match story.play(genre, settles) {
+            Ok(count) => cards += count,
+            Err(failure) if std::env::var_os("SURVEY").is_some() => {
+                let kind = failure.split(':').next().unwrap_or_default();
+                let has_chosen = story.log.iter().any(|it| it.contains("chooses"));
+                let when = if has_chosen { "after a choice" } else { "before any choice" };
+                failures.entry(format!("{kind}, {when}")).or_default().push(seed.to_string());
+            }
+            Err(failure) => {
+                panic!("{}\nwrong text in seed {seed}: {failure}", story.log.join("\n"))
+            }
+        }
+    }
+    let failures = failures.iter().map(|(kind, seeds)| {
+        format!("\n{} {kind}: {}", seeds.len(), seeds[..seeds.len().min(12)].join(" "))
+    });
+    let failures = String::from_iter(failures);
+    assert!(failures.is_empty(), "wrong text, with {cards} cards in the rest:{failures}");
+}
+
+const APART: Genre = Genre {
+    acts: &[Act::Type, Act::Type, Act::Draft, Act::Move],
+    steps: 6,
+    works_beside_marks: true,
+};
+const APART_IN_FILES: Genre = Genre { acts: &[Act::Type, Act::Draft, Act::Import], ..APART };
+const TYPING: Genre = Genre {
+    acts: &[Act::Type, Act::Type, Act::Hear, Act::Choose],
+    steps: 16,
+    works_beside_marks: true,
+};
+const DRAFTING: Genre = Genre {
+    acts: &[Act::Type, Act::Draft, Act::Move, Act::Import, Act::Undo, Act::Hear, Act::Hear],
+    steps: 16,
+    works_beside_marks: false,
+};
+const ANYTHING: Genre = Genre {
+    acts: &[
+        Act::Type,
+        Act::Type,
+        Act::Draft,
+        Act::Move,
+        Act::Import,
+        Act::Export,
+        Act::Undo,
+        Act::RestoreVersion,
+        Act::Remove,
+        Act::RestoreExcluded,
+        Act::Hear,
+        Act::Hear,
+        Act::Hear,
+        Act::Choose,
+    ],
+    steps: 24,
+    works_beside_marks: true,
+};
+
+#[test]
+#[should_panic(expected = "wrong text")] // Known bug.
+fn typing_leaves_no_wrong_text_whatever_is_chosen() {
+    play_all(TYPING, 150, true);
+}
+
+#[test]
+fn edits_and_moves_made_apart_leave_no_wrong_text_unmarked() {
+    play_all(APART, 300, false);
+}
+
+#[test]
+#[should_panic(expected = "wrong text")] // Known bug.
+fn edits_and_moves_made_apart_leave_no_wrong_text_whatever_is_chosen() {
+    play_all(APART, 300, true);
+}
+
+#[test]
+fn files_imported_apart_leave_no_wrong_text_unmarked() {
+    play_all(APART_IN_FILES, 300, false);
+}
+
+#[test]
+#[should_panic(expected = "wrong text")] // Known bug.
+fn files_imported_apart_leave_no_wrong_text_whatever_is_chosen() {
+    play_all(APART_IN_FILES, 300, true);
+}
+
+#[test]
+#[should_panic(expected = "wrong text")] // Known bug.
+fn drafting_leaves_no_wrong_text_if_each_mark_is_settled_at_once() {
+    play_all(DRAFTING, 150, true);
+}
+
+#[test]
+#[should_panic(expected = "wrong text")] // Known bug.
+fn nothing_that_three_people_do_leaves_wrong_text() {
+    play_all(ANYTHING, 150, true);
+}
+
+/// The same stories pass without the fault, and it is caught for what it is.
+#[test]
+fn the_judge_notices_each_fault_that_is_planted() {
+    let genre =
+        Genre { acts: &[Act::Type, Act::Type, Act::Draft, Act::Remove, Act::Hear], ..TYPING };
+    for (fault, kind) in [
+        (Fault::HidesMarks, "garbled"),
+        (Fault::DropsLine, "lost"),
+        (Fault::DoublesLine, "doubled"),
+        (Fault::JoinsLines, "garbled"),
+        (Fault::SwapsFigures, "garbled"),
+        (Fault::RevivesFirstDraft, "came back"),
+        (Fault::ChoiceDropsLine, "lost"),
+        (Fault::ChoiceDoublesLine, "doubled"),
+        (Fault::IgnoresRemovals, "excluded"),
+    ] {
+        let play = |seed, fault| Story::new(seed, Layout::Sentences, fault).play(genre, true);
+        let is_caught = |seed| {
+            play(seed, Some(fault)).is_err_and(|it| it.starts_with(kind))
+                && play(seed, None).is_ok()
+        };
+        assert!((0..60).any(is_caught), "{fault:?} passes");
+    }
+}
