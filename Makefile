@@ -4,80 +4,76 @@
 build: editor
 	cargo build --release --locked -p tideline-cli -p tideline-lab
 
-# Leaves the packages for this system in target/dist, with their checksums. Rust's own linker, which
-# it uses only on x86-64 Linux, can fold functions and strings that are alike and pack the relocations.
-ifeq ($(shell uname -sm),Linux x86_64)
-SHRINK = -C link-arg=-Wl,-O2,--icf=all,-z,pack-relative-relocs
-endif
-SMALL = MAKEFLAGS= MFLAGS= RUSTC_WRAPPER="$(CURDIR)/packaging/small-rustc" \
-	LIBSQLITE3_FLAGS="$(addprefix -USQLITE_ENABLE_,FTS3 FTS5 RTREE DBSTAT_VTAB STAT4) -DSQLITE_OMIT_LOAD_EXTENSION"
+# Leaves the packages for this system in target/dist, with their checksums.
 .PHONY: dist test-dist
-dist: editor
-	$(SMALL) cargo rustc --profile shipped --locked -p tideline-cli --bin tideline -- $(SHRINK)
-	packaging/build target/shipped/tideline target/dist
+dist: build
+	packaging/build target/release/tideline target/dist
 
 test-dist: dist
 	packaging/linux/check target/dist
 
-# `make test` leaves the dearest tests to `make test-long`: those of the tools and the alternatives,
-# the examples in the documentation, and any whose name holds one of these. Every command selects
-# the whole workspace, so that each dependency is built once, with one set of features.
-LONG_TESTS = every_file:: set_aside:: quotas:: moving_ \
-	closure:: marks:: traces:: untraced:: budgets:: large_work:: parents:: delivery:: gaps:: left:: shelter::
-# These have a deadline of seconds, so they are left to `make test-alone`. So is every test of an attack,
-# to `make test-attacks`.
-TIMED_TESTS = timed:: full_disk:: the_one_member_of_300 following_does_not_wait a_running_peer_follows_a_hub
-ATTACK_TESTS = hostile:: never_stopped::
+# .config/nextest.toml sorts the Rust tests into groups. Every command selects the whole workspace, so
+# that each dependency is built once, with one set of features.
+TEST = cargo nextest run --workspace --locked
+.PHONY: nextest
+nextest:
+	@cargo nextest --version >/dev/null 2>&1 || cargo install --locked cargo-nextest
+
+# `make test` builds the libraries' own tests and these suites, and runs those that are in no group.
 suites = $(basename $(notdir $(patsubst %/main.rs,%,$(wildcard $(1:=/tests/*.rs) $(1:=/tests/*/main.rs)))))
-ALONE_SUITES = protocol hub_abuse audit departed_keys
-QUICK_SUITES = $(filter-out $(ALONE_SUITES),$(call suites,crates/* testing/core-tests testing/model testing/*sim))
-LONG_SUITES = $(filter-out $(ALONE_SUITES) $(QUICK_SUITES),$(call suites,testing/* alternatives/*))
-TEST = cargo test --workspace --locked --no-fail-fast
-QUICK = $(TEST) --lib $(addprefix --test ,$(QUICK_SUITES))
-ONLY_LONG = -- $(LONG_TESTS) $(addprefix --skip ,$(TIMED_TESTS) $(ATTACK_TESTS))
-# These start no peer and read no clock, so a busy machine does not change their results.
-COMPUTED_SUITES = check sync corpus guarantee
+QUICK_SUITES = $(filter-out protocol,$(call suites,crates/* testing/core-tests testing/model testing/*sim))
+QUICK_PROGRAMS = --lib $(addprefix --test ,$(QUICK_SUITES))
+QUICK = group(@global) & (kind(lib) $(QUICK_SUITES:%=| binary(=%)))
 
 # The editor's tests drive the program that Cargo builds for the others. `make -j2 test` runs the two
 # side by side.
 test: test-rust test-web
 
 .PHONY: test-programs test-rust test-web test-ci
-test-programs: editor
-	$(QUICK) --no-run
+test-programs: editor nextest
+	$(TEST) $(QUICK_PROGRAMS) --no-run
 
 test-rust: test-programs
-	$(QUICK) -- $(addprefix --skip ,$(LONG_TESTS) $(TIMED_TESTS) $(ATTACK_TESTS))
+	$(TEST) $(QUICK_PROGRAMS) -E '$(QUICK)'
 
 test-web: test-programs
 	npm --prefix web test
 
 # Plants failures, to see that .ci/run would name them.
-test-ci: web/node_modules
+test-ci: web/node_modules nextest
 	python3 -B .ci/test_parts.py
 
-.PHONY: test-long long-programs test-long-computed test-long-mailbox test-long-rust test-long-web
-test-long: test-long-computed test-long-mailbox test-long-rust test-long-web
+# What to run before each merge. The stories are those that differ from BASE, and those that STORIES names.
+BASE ?= main
+CHANGED_STORIES = $(shell git diff --name-only --diff-filter=d --merge-base $(BASE) -- \
+	$(addprefix testing/stories/,lost access wrong stops) | sed 's|testing/stories/||; s|\.[a-z]*$$||')
+.PHONY: check check-seeds check-stories
+check: editor
+	$(MAKE) -k -j5 --output-sync=target lint-format lint-web lint-python lint-rust long-programs
+	$(MAKE) -k -j4 --output-sync=target test check-seeds check-stories
 
-long-programs: editor
-	$(TEST) --no-run
+check-seeds: long-programs
+	target/debug/tideline-lab sim --seeds 0..1000
+
+check-stories: long-programs
+	$(if $(strip $(CHANGED_STORIES) $(STORIES)),TIDELINE_BIN=target/debug testing/stories/run --these $(CHANGED_STORIES) $(STORIES))
+
+.PHONY: test-long long-programs test-long-computed test-long-rust test-examples test-long-web
+test-long: test-long-computed test-long-rust test-examples test-long-web
+
+long-programs: editor nextest
+	cargo test --workspace --locked --no-run
+	cargo test --workspace --locked --no-run --test departed_keys
 
 test-long-computed: long-programs
-	failed=0; \
-	$(TEST) $(addprefix --test ,$(filter $(COMPUTED_SUITES),$(QUICK_SUITES))) $(ONLY_LONG) || failed=1; \
-	$(TEST) $(addprefix --test ,$(filter $(COMPUTED_SUITES),$(LONG_SUITES))) || failed=1; \
-	exit $$failed
-
-test-long-mailbox: long-programs
-	$(TEST) --test mailbox $(ONLY_LONG)
+	$(TEST) -E 'group(computed)'
 
 test-long-rust: long-programs
-	failed=0; \
-	$(TEST) --lib $(addprefix --test ,$(filter-out $(COMPUTED_SUITES) mailbox,$(QUICK_SUITES))) $(ONLY_LONG) || failed=1; \
-	$(TEST) --bins $(addprefix --test ,$(filter-out $(COMPUTED_SUITES),$(LONG_SUITES))) || failed=1; \
-	$(TEST) --doc || failed=1; \
-	target/debug/examples/removal || failed=1; \
-	exit $$failed
+	$(TEST) -E '(group(long) | group(@global)) - ($(QUICK))'
+	target/debug/examples/removal
+
+test-examples: long-programs
+	cargo test --workspace --locked --no-fail-fast --doc
 
 test-long-web: long-programs
 	npm --prefix web run test-long
@@ -127,41 +123,42 @@ known-bug-overload: build
 
 # The tests and stories that depend on a race, time or memory. Each part needs eight quiet cores.
 .PHONY: alone-programs test-alone alone-protocol alone-hub alone-storms alone-stories alone-timed
-ALONE = cargo test --release --locked --no-fail-fast -p tideline-cli -p tideline-lab -p tideline-audit
+ALONE = --release --locked -p tideline-cli -p tideline-lab -p tideline-audit
 test-alone: alone-protocol alone-hub alone-storms alone-stories alone-timed
 
-alone-programs: editor
-	$(ALONE) --test protocol --test hub_abuse --test audit --no-run
+# This makes all that `make build` does, too.
+alone-programs: editor nextest
+	cargo build $(ALONE) --lib --bins --test protocol --test hub_abuse --test audit
 
 alone-protocol: alone-programs
-	$(ALONE) --test protocol -- --test-threads 1
+	cargo nextest run $(ALONE) --test protocol
 
 alone-hub: alone-programs
-	$(ALONE) --test hub_abuse -- --test-threads 1
+	failed=0; for group in timed waiting; do \
+		cargo nextest run $(ALONE) --test hub_abuse -E "group($$group)" || failed=1; \
+	done; exit $$failed
 
-alone-timed: test-programs
-	failed=0; \
-	$(QUICK) -- --test-threads 1 $(TIMED_TESTS) || failed=1; \
-	$(TEST) --test departed_keys || failed=1; \
-	exit $$failed
+alone-timed: long-programs
+	$(TEST) --tests --test departed_keys -E 'group(timed)'
 
+# Its tests share one drill, so they must run in one process.
 alone-storms: alone-programs
-	$(ALONE) --test audit -- --test-threads 1
+	cargo test $(ALONE) --test audit -- --test-threads 1
 
 alone-stories: alone-programs
 	testing/stories/run --alone
 
 # Flips every eleventh byte of a log in turn, where `make test` tries a small sample.
 .PHONY: test-damage
-test-damage: test-programs
-	cargo test --workspace --locked --test store -- --ignored
+test-damage: long-programs
+	$(TEST) --test store --run-ignored only
 
 # The attacks of docs/DEFECTS.md on real peers. They need libfaketime, and
 # 6 GB of memory for each that runs at once.
 ATTACK_OPTIONS ?= --test-threads 2
 .PHONY: test-attacks
-test-attacks: test-programs
-	$(QUICK) -- --include-ignored $(ATTACK_OPTIONS) $(ATTACK_TESTS)
+test-attacks: long-programs
+	$(TEST) --run-ignored all -E 'group(attacks)' $(ATTACK_OPTIONS)
 
 # Real peers behind every kind of router, after every kind of absence, where `make test` tries a
 # few. It needs root, and fails if a catch-up takes over ten seconds, or stays relayed where it need not.

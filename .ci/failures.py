@@ -5,7 +5,8 @@ from typing import NamedTuple
 
 # Each pattern gives a name, and what was said of it.
 PATTERNS = [
-    r"^---- (?P<name>.+) stdout ----\n(?P<said>(?:(?!---- |failures:).*\n)*)",  # Rust's tests
+    r"^---- (?P<name>.+) stdout ----\n(?P<said>(?:(?!---- |failures:).*\n)*)",  # Cargo's tests
+    r"^ +[A-Z+ -]+\[ *[\d.]+s\] \([ \d/]+\) \S+ (?P<name>\S+)\n(?P<said>  std... ─+\n(?:(?! +[A-Z+ -]+\[ *[\d.]+s\]|error: ).*\n)*)",  # nextest's
     r"^ +\d+\) (?:\[.+?\] › )?(?P<name>\S+ › .+?)[ ─]*\n(?P<said>(?:(?! +\d+\) ).*\n){0,10})",  # Playwright's
     r"^(?:FAIL|ERROR): (?P<name>test_\w+).*\n-+\n(?:(?:Traceback| ).*\n)*(?P<said>.*)",  # Python's
     r"^FAILED +(?P<name>[\w/]+): (?P<said>.*)",  # the stories
@@ -13,7 +14,7 @@ PATTERNS = [
     r"^error\S*: (?P<said>.*)\n +--> (?P<name>.*)",  # the compiler
 ]
 FAILED_TARGET = r"^make(?:\[\d+\])?: \*\*\* \[.*: (.+)\].*\n"
-PANIC = r"thread '.*?' (?:\(\d+\) )?panicked at |^(?=Error: )"
+PANIC = r"thread '.*?' (?:\(\d+\) )?panicked at |^ *(?=Error: |note: test did not panic|\(test aborted)"
 
 
 class Failure(NamedTuple):
@@ -49,4 +50,6 @@ def unfinished(output: str) -> str:
     """Where a part had got to when it was stopped."""
     slow = re.findall(r"^test (\S+) has been running for over", output, re.MULTILINE)
     stuck = [name for name in slow if not re.search(rf"^test {name} .*\.\.\. ", output, re.MULTILINE)]
+    slow = re.findall(r"^ +SLOW \[>.*\] \(─+\) \S+ (\S+)$", output, re.MULTILINE)
+    stuck += [name for name in dict.fromkeys(slow) if not re.search(rf"PASS .* {name}$", output, re.MULTILINE)]
     return ", ".join(stuck) or last_words(output)

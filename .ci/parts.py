@@ -26,6 +26,10 @@ class Part:
     quarters: tuple[int, int] = (1, 4)
 
 
+# Steps that run in turn. Each is a part, or lanes of its own that run side by side.
+Lane = list["Part | tuple[Lane, ...]"]
+
+
 def processors(first: int, last: int) -> str:
     cores = sorted(os.sched_getaffinity(0))
     return ",".join(map(str, cores[len(cores) * (first - 1) // 4 : (len(cores) * last + 3) // 4]))
@@ -39,11 +43,16 @@ class Run:
     failed: dict[str, list[Failure]] = field(default_factory=dict)
     began: float = field(default_factory=time.monotonic)
 
-    def stage(self, *lanes: list[Part]) -> None:
-        """Runs the lanes side by side, and the parts of each in turn, whichever fail."""
+    def stage(self, *lanes: Lane) -> None:
+        """Runs the lanes side by side, and the steps of each in turn, whichever fail."""
+        print(self.side_by_side(lanes), flush=True)
+
+    def side_by_side(self, lanes: tuple[Lane, ...]) -> str:
         with ThreadPoolExecutor(len(lanes)) as pool:
-            for outputs in pool.map(lambda lane: [self.play(part) for part in lane], lanes):
-                print(*outputs, sep="\n", flush=True)
+            return "\n".join(pool.map(self.in_turn, lanes))
+
+    def in_turn(self, lane: Lane) -> str:
+        return "\n".join(self.play(step) if isinstance(step, Part) else self.side_by_side(step) for step in lane)
 
     def play(self, part: Part) -> str:
         log, began = self.logs / f"{part.name}.log", time.monotonic()

@@ -16,45 +16,49 @@ KEEP_MEMORY = "MALLOC_TRIM_THRESHOLD_=1073741824 MALLOC_MMAP_THRESHOLD_=33554432
 def check(run: Run) -> None:
     run.stage([Part("editor", "make editor", 600)])
 
-    # All that only computes, and so has the same result however busy the machine is. Each optimized
-    # build ends in minutes of work on one core, so the rest gives way to them.
-    run.stage(
-        [Part("lint", "CARGO_TARGET_DIR=target/lint make -k lint test-ci", 1500)],
-        [
-            Part("release", "make build", 1800),
-            Part("simulator", f"{KEEP_MEMORY} nice -n 10 make sim-fixed alone-programs {TOGETHER}", 1500),
-        ],
-        [Part("packages", "nice -n 3 make test-dist", 2100)],
-        [
-            Part("programs", "nice -n 6 make long-programs", 1800),
-            Part("computed", "nice -n 6 make -k test-long-computed test-damage", 1500),
-        ],
-    )
-
-    # Tests that wait for real peers share no processor with a build or a simulator.
-    run.stage([Part("test", f"make test {TOGETHER}", 900)])
-    run.stage(
-        [Part("long", "make test-long-rust", 900)],
-        [Part("browser", "make test-long-web", 900), Part("mailbox", "make test-long-mailbox", 600)],
-    )
-
-    # Those that measure time or memory have their processors to themselves.
+    # All that only computes, and so has the same result however busy the machine is. The simulator is
+    # the longest part and waits for the optimized build, so the rest gives way to that.
     run.stage(
         [
-            Part("protocol", "make alone-protocol", 600, (1, 1)),
-            Part("timed", "make -k alone-timed alone-stories", 600, (1, 1)),
-            Part("scripts", "make -k demo scripts-small", 600, (1, 1)),
+            Part("release", "make alone-programs build", 1500),
+            (
+                [Part("simulator", f"{KEEP_MEMORY} nice -n 15 make sim-fixed", 1500)],
+                [Part("packages", "make test-dist", 600)],
+            ),
         ],
-        [Part("hub", "make alone-hub", 1000, (2, 2))],
         [
-            Part("storms", "make alone-storms", 1000, (3, 3)),
-            Part("access", "make stories STORY_OPTIONS='--only access'", 400, (3, 3)),
+            Part("programs", "nice -n 4 make long-programs", 1500),
+            (
+                [Part("computed", "nice -n 4 make test-long-computed", 1500)],
+                [Part("damage", "make test-damage", 1500)],
+                [Part("examples", "nice -n 4 make test-examples", 900)],
+            ),
         ],
-        [Part("stories", "make stories STORY_OPTIONS='--except access'", 1000, (4, 4))],
+        [Part("lint", "CARGO_TARGET_DIR=target/lint nice -n 8 make -k lint test-ci", 1500)],
     )
 
-    # The year of imports takes half an hour by itself, so only a plain `make test-attacks` plays it.
-    run.stage([Part("attacks", "make test-attacks ATTACK_OPTIONS='--test-threads 5 --skip for_a_year'", 900)])
+    # Real peers, with no compiler or simulator running. Half of the processors go to the tests that mostly
+    # wait. Those that measure time or memory have a quarter to themselves.
+    run.stage(
+        [
+            (
+                [
+                    Part("test", f"make test {TOGETHER}", 900, (1, 2)),
+                    Part("long", "make test-long-rust", 900, (1, 2)),
+                ],
+                [Part("browser", "make test-long-web", 1200, (1, 2))],
+                [Part("stories", "make stories", 1200, (1, 2))],
+            ),
+            # The year of imports takes half an hour by itself, so only a plain `make test-attacks` plays it.
+            Part("attacks", "make test-attacks ATTACK_OPTIONS='-- --skip for_a_year'", 900, (1, 2)),
+        ],
+        [
+            Part("protocol", "make alone-protocol", 600, (3, 3)),
+            Part("timed", "make -k alone-timed alone-stories", 600, (3, 3)),
+            Part("scripts", "make -k demo scripts-small", 600, (3, 3)),
+        ],
+        [Part("storms", "make alone-storms", 1000, (4, 4)), Part("hub", "make alone-hub", 1000, (4, 4))],
+    )
 
 
 def clean_commit() -> str | None:

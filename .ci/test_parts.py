@@ -38,6 +38,19 @@ class Planted(unittest.TestCase):
             self.assertRegex(ending, rf"planted_{n}: planted.rs:\S+ fault {n}\.")
         self.assertNotIn("sound", ending)
 
+    def test_failures_under_nextest_are_named_with_their_errors(self):
+        self.plant("Cargo.toml", '[package]\nname = "planted"\nedition = "2024"')
+        self.plant(".config/nextest.toml", '[profile.default]\nfail-fast = false\nfailure-output = "final"')
+        tests = [f'#[test] fn planted_{n}() {{ println!("{"chatter " * 99}"); panic!("fault {n}."); }}' for n in range(9)]
+        tests += ['#[test] fn refused() -> Result<(), u8> { Err(7) }', "#[test] fn died() { std::process::abort() }"]
+        self.plant("src/lib.rs", "\n".join([*tests, "#[test] #[should_panic] fn cured() {}", "#[test] fn sound() {}"]))
+        ending = self.ending("cargo nextest run --target-dir target")
+        for n in range(9):
+            self.assertRegex(ending, rf"planted_{n}: src/lib.rs:\S+ fault {n}\.")
+        for line in ["refused: Error: 7", "died: (test aborted with signal 6", "cured: note: test did not panic"]:
+            self.assertIn(line, ending)
+        self.assertNotIn("sound", ending)
+
     def test_the_editors_failures_are_named(self):
         (self.place / "node_modules").symlink_to(PROJECT / "web/node_modules")
         tests = [f'test("planted {n}", () => {{ throw new Error("fault {n}"); }});' for n in range(2)]
@@ -78,6 +91,8 @@ class Planted(unittest.TestCase):
 
     def test_a_part_that_hangs_is_stopped_and_named(self):
         ending = self.ending("echo test a::stuck has been running for over 60 seconds; sleep 900", deadline_s=5)
+        self.assertRegex(ending, r"part0 hung, and was stopped after \d+ s: a::stuck")
+        ending = self.ending("echo '  SLOW [> 60.000s] (───) planted a::stuck'; sleep 900", deadline_s=5)
         self.assertRegex(ending, r"part0 hung, and was stopped after \d+ s: a::stuck")
 
 
