@@ -23,7 +23,7 @@ nextest:
 suites = $(basename $(notdir $(patsubst %/main.rs,%,$(wildcard $(1:=/tests/*.rs) $(1:=/tests/*/main.rs)))))
 QUICK_SUITES = $(filter-out protocol,$(call suites,crates/* testing/core-tests testing/model testing/*sim))
 QUICK_PROGRAMS = --lib $(addprefix --test ,$(QUICK_SUITES))
-QUICK = group(@global) & (kind(lib) $(QUICK_SUITES:%=| binary(=%)))
+QUICK = group(@global) & (kind(lib) $(foreach suite,$(QUICK_SUITES),| binary(=$(suite))))
 
 # The editor's tests drive the program that Cargo builds for the others. `make -j2 test` runs the two
 # side by side.
@@ -265,18 +265,24 @@ web/node_modules: web/package-lock.json
 	npm --prefix web ci --no-audit --no-fund --ignore-scripts
 	touch $@
 
+# Leaves target/debug/tideline. Naming a small suite too gives it the tests' features, so nothing is built twice.
+PROGRAM = cargo build --workspace --locked --bin tideline --test vectors
+.PHONY: program
+program: editor
+	$(PROGRAM)
+
 # Generates the editor's types from the API's description. A test fails while they are out of date.
 .PHONY: types
 types: web/node_modules
 	REWRITE_OPENAPI=1 cargo test --workspace --locked --lib the_stored_description
-	cargo build --workspace --locked --bin tideline
+	$(PROGRAM)
 	npm --prefix web run types
 
 # These drive a real Chromium against real peers. Where there is none, test-editor says so and runs
 # the tests that need no browser; with CI set, it fails.
 .PHONY: test-editor bench-editor bench-together pictures
 test-editor: editor
-	cargo build --locked -p tideline-cli
+	$(PROGRAM)
 	npm --prefix web test
 	npm --prefix web run test-long
 
@@ -289,7 +295,7 @@ bench-together: build
 
 # Every screen, light, dark and narrow, into web/test-results/pictures; those of docs/images beside them.
 pictures: editor
-	cargo build --locked -p tideline-cli
+	$(PROGRAM)
 	npm --prefix web run pictures
 
 # Real peers under faults and attacks, recorded and held against each promise: docs/PROMISES.md.
