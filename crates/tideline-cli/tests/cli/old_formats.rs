@@ -171,3 +171,26 @@ fn a_bundle_of_version_3_is_still_read() -> Result<()> {
     assert_eq!(ben.run("cat d notes")?, "The tide");
     Ok(())
 }
+
+#[test]
+fn an_upgrade_brings_back_no_mark_that_was_settled() -> Result<()> {
+    let stored = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/settled-marks");
+    let texts: BTreeMap<String, String> =
+        serde_json::from_slice(&fs::read(stored.join("texts.json"))?)?;
+    let sandbox = Sandbox::new()?;
+    let mut ann = Laptop::new(&sandbox, "Ann")?;
+    copy_home(&stored.join("home"), ann.home())?;
+    let marks = ann.json("collisions d")?;
+    let listed = marks["listed"].as_array().into_iter().flatten();
+    assert_eq!(marks["total"], listed.clone().count());
+    let back =
+        listed.filter_map(|it| it["document_name"].as_str().filter(|&it| texts.contains_key(it)));
+    assert_eq!(Vec::from_iter(back), [""; 0]);
+    ann.up()?;
+    let now: Vec<serde_json::Value> = ann.process()?.api().get("/dossiers/d/texts")?;
+    for (name, text) in &texts {
+        let document = now.iter().find(|it| it["document"]["name"] == **name);
+        assert_eq!(document.and_then(|it| it["text"].as_str()), Some(text.as_str()), "{name}");
+    }
+    Ok(())
+}
