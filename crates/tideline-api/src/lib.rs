@@ -44,7 +44,7 @@ pub use tideline::{
         DocumentText, Edit, Excluded, Exported, FolderFile, FolderHasher, FolderImport,
         FolderImported, FolderOwner, FolderVersion, Import, Imported, LaterEdits, Misplacement,
         Passage, PassageCount, PassageFilter, Restored, StrandedKind, StrandedPassage, Unchoose,
-        Unfinished, Wording, file_name_as_text,
+        Unfinished, Wording, as_exported, file_name_as_text,
     },
     count,
     damage::{AcceptLoss, Damage},

@@ -1,11 +1,9 @@
-"""Ann's disk dies. She restores last week's home, and imports last night's export to get her week's work back. It is refused, as being of a version
-that this computer does not hold, and no colleague has that version. With CONTROL=1 the backup has the version, and the work was done in the folder.
+"""Ann's disk dies. She restores last week's home, and imports last night's export to get her week's work back. It was refused, as being of a version
+that this computer does not hold, though no colleague has that version. With CONTROL=1 the backup has the version, and the work was done in the folder.
 
 Promises: 67, 29.
 Right result: her text comes back, and Ben's edit stays.
-Cause: tideline-api content/documents/basis.rs needs every operation that the folder was exported beside.
-Fails with: last night's export does not bring Ann's work back
-Known issue: Imports
+Cause: an import needed every operation that the folder was exported beside.
 """
 from office import *
 from texts import change, team

@@ -250,7 +250,7 @@ fn an_exported_file_that_is_edited_beside_a_mark_of_direction_does_not_delete_it
     )?;
     assert!(ann.command("import d out")?.output()?.status.success());
     let printed = String::from_utf8(ann.command("cat d transcript")?.output()?.stdout)?;
-    assert_eq!(printed, "Owed \u{200e}-500 and só \u{202a}7 8\u{202c} more or 10 now.");
+    assert_eq!(printed, "Owed \u{200e}-500 and só \u{202a}7 8\u{202c} more or \u{200f}10 now.");
     Ok(())
 }
 

@@ -4,6 +4,7 @@ use std::fs;
 
 use anyhow::Result;
 use serde_json::{Value, json};
+use tideline_disk_faults::copy_home;
 use tideline_harness::Sandbox;
 
 use crate::{
@@ -95,5 +96,78 @@ fn a_file_is_imported_though_the_work_in_another_has_not_arrived() -> Result<()>
     assert_eq!(import_warnings(&ann)?, "");
     let lease = fs::read_to_string(file)?.replace("400", "900");
     assert_eq!([ann.run("cat d lease")?, ann.run("cat d notes")?], [&lease, "The wind turned"]);
+    Ok(())
+}
+
+#[test]
+fn a_file_that_overwrote_another_dossiers_is_imported_unless_it_is_that_ones_again() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, _, file) = exported(&sandbox)?;
+    ann.run("new other")?;
+    ann.run("edit other lease --at 0 --insert 'The shed is let for 50 pounds.'")?;
+    ann.run("export other out --force")?;
+    change_file(&file, "50", "60")?;
+    assert_eq!(ann.json("import other out")?["changed"], json!(["lease"]));
+    fs::write(&file, LEASE.replace("400", "900"))?;
+    assert!(refusal(&ann, "import other out")?.contains("cannot be told apart"));
+    assert_eq!(ann.run("cat other lease")?, "The shed is let for 60 pounds.");
+    Ok(())
+}
+
+#[test]
+fn a_file_of_a_version_that_is_not_here_comes_in_as_a_new_document_once_it_is_renamed() -> Result<()>
+{
+    let sandbox = Sandbox::new()?;
+    let (ann, ben, file) = exported(&sandbox)?;
+    change(&ann, "400", "900")?;
+    ann.run("export d out --force")?;
+    change_file(&file, "Monday", "Tuesday")?;
+    assert!(refusal(&ben, "import d out")?.contains("rename a file"));
+    fs::rename(&file, file.with_file_name("hers.md"))?;
+    assert_eq!(ben.json("import d out")?["changed"], json!(["hers"]));
+    let hers = LEASE.replace("400", "900").replace("Monday", "Tuesday");
+    assert_eq!([ben.run("cat d lease")?, ben.run("cat d hers")?], [LEASE, &hers]);
+    Ok(())
+}
+
+#[test]
+fn an_export_brings_back_its_authors_lost_work_and_undoes_nothing_later() -> Result<()> {
+    for types_first in [false, true] {
+        let sandbox = Sandbox::new()?;
+        let (ann, ben, _) = exported(&sandbox)?;
+        let backup = sandbox.path().join("backup");
+        copy_home(ann.home(), &backup)?;
+        change(&ann, "400", "900")?;
+        ann.run("edit d memo --at 0 --insert 'Ring Flo.'")?;
+        ann.run("export d out --force")?;
+        fs::remove_dir_all(ann.home())?;
+        copy_home(&backup, ann.home())?;
+        change(&ben, "sold", "let")?;
+        ann.receive("d", &ben)?;
+        let mut lease = LEASE.replace("400", "900").replace("sold", "let");
+        if types_first {
+            change(&ann, "Monday.", "Monday. Be early.")?;
+            assert!(refusal(&ann, "import d out")?.contains("--keep-later"));
+            ann.run("import d out --keep-later lease.md")?;
+            lease = lease.replace("Monday.", "Monday. Be early.");
+        } else {
+            assert!(import_warnings(&ann)?.contains("this computer has lost"));
+        }
+        assert_eq!(ann.json("import d out")?["changed"], json!([]));
+        assert_eq!([ann.run("cat d lease")?, ann.run("cat d memo")?], [&lease, "Ring Flo."]);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_text_that_begins_like_a_byte_order_mark_reaches_another_dossier_whole() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, ..) = exported(&sandbox)?;
+    ann.run("edit d notes --at 0 --insert \u{feff}")?;
+    for line in ["export d out --force", "new other", "import other out"] {
+        ann.run(line)?;
+    }
+    assert!(ann.run("cat d notes")?.starts_with('\u{feff}'));
+    assert_eq!(ann.run("cat other notes")?, ann.run("cat d notes")?);
     Ok(())
 }

@@ -7,7 +7,9 @@ use encoding_rs::{Encoding, UTF_8, UTF_16BE, UTF_16LE, WINDOWS_1252};
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use crate::{Kind, Problem};
+use crate::{Kind, Problem, steers_direction};
+
+const BYTE_ORDER_MARK: char = '\u{feff}';
 
 /// Formats that can begin with, or even consist of, bytes that would pass for text.
 const SIGNATURES: [(&[u8], &str); 6] = [
@@ -41,12 +43,26 @@ pub fn file_name_as_text(name: &OsStr) -> Cow<'_, str> {
     name.to_str().map_or_else(western, Cow::Borrowed)
 }
 
+/// The contents of the file that a text is exported as.
+///
+/// Whatever program opens the file would obey marks of direction, so they are left out. It would take a first
+/// U+FEFF for a byte order mark, so a text that begins with one is given a real one before it.
+pub fn as_exported(text: &str) -> String {
+    let text = text.replace(steers_direction, "");
+    if text.starts_with(BYTE_ORDER_MARK) { format!("{BYTE_ORDER_MARK}{text}") } else { text }
+}
+
 impl Decoded {
     /// Reads a file of valid UTF-8 that was exported with the text `old`. A document may hold what would pass
     /// for a PDF or for UTF-16, and its file is then taken as it is. Any other may have been saved as one.
     pub(crate) fn of_exported(name: &str, old: &str, file: String) -> Result<String, Problem> {
         let is_ordinary = Self::of(name, old.as_bytes()).is_ok_and(|it| it.text == old);
-        if is_ordinary { Self::of(name, file.as_bytes()).map(|it| it.text) } else { Ok(file) }
+        if is_ordinary {
+            return Self::of(name, file.as_bytes()).map(|it| it.text);
+        }
+        let marks = |text: &str| text.chars().take_while(|&it| it == BYTE_ORDER_MARK).count();
+        let has_own_mark = marks(&file) > marks(&old.replace(steers_direction, ""));
+        Ok(file.chars().skip(has_own_mark.into()).collect())
     }
 
     /// Reads the bytes of a file, which any problem will call `name`.

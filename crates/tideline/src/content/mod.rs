@@ -25,7 +25,7 @@ pub use self::{
         Choose, Collision, Collisions, Remnant, Scope, Unchoose, Wording, choose, collisions,
         unchoose,
     },
-    decoding::{Decoded, decode, file_name_as_text},
+    decoding::{Decoded, as_exported, decode, file_name_as_text},
     documents::{
         Character, Document, DocumentText, Edit, Imported,
         basis::{Basis, FolderVersion},

@@ -65,7 +65,11 @@ impl Context {
     }
 
     /// Whether this copy lacks work that was exported, or imported since. Of an unfinished export that is unknown.
-    async fn lacks(&self, dossier: &str, export: &Export) -> Result<Option<bool>, Problem> {
+    pub(super) async fn lacks(
+        &self,
+        dossier: &str,
+        export: &Export,
+    ) -> Result<Option<bool>, Problem> {
         let Some(version) = &export.version else { return Ok(None) };
         let of_files = export.files.values().filter_map(|it| it.basis.as_ref()?.own_version().ok());
         let names = BTreeSet::from_iter(of_files.chain([version]).flat_map(|it| it.last_names()));

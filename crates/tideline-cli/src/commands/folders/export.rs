@@ -7,7 +7,9 @@ use std::{
 };
 
 use serde_json::json;
-use tideline_api::{Basis, Exported, FolderHasher, Kind, Problem, count, steers_direction};
+use tideline_api::{
+    Basis, Exported, FolderHasher, Kind, Problem, as_exported, count, steers_direction,
+};
 use tideline_core::appearance::{composed, decomposed};
 
 use super::{
@@ -35,8 +37,7 @@ impl Context {
             let path = as_spelt_in(folder, &path);
             refuse_links(folder, &path)?;
             let file = folder.join(&path);
-            // Whatever program opens the file would obey marks of direction.
-            let text = read.text.replace(steers_direction, "");
+            let text = as_exported(&read.text);
             if earlier.may_have_only_copy(&path, &file) && holds_other_than(&file, &text)? {
                 return Err(would_lose(&file));
             }
@@ -78,7 +79,7 @@ impl Context {
         }
         let mut report = json!({ "documents": files.len() });
         // A program is given none of the warnings above, and must know which files differ from their texts.
-        let altered = files.iter().filter(|(_, text, read)| *text != read.text);
+        let altered = files.iter().filter(|(.., read)| read.text.contains(steers_direction));
         let altered = Vec::from_iter(altered.map(|(file, ..)| file.display().to_string()));
         if !altered.is_empty() {
             report["marks_left_out_of"] = json!(altered);

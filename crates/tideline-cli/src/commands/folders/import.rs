@@ -128,7 +128,12 @@ impl Context {
         }
         let is_changed = |(key, hash)| export.files.get(&key).is_none_or(|it| it.hash != hash);
         let present = BTreeSet::from_iter(sources.iter().map(|it| hasher.hash(&it.key)));
-        sources.retain(|it| is_changed(hashes(it)));
+        // An unchanged file may then hold the only copy of some work.
+        let is_lacked = self.lacks(dossier, &export).await? == Some(true);
+        let has_document = |(key, _)| export.files.get(&key).is_some_and(|it| it.basis.is_some());
+        sources.retain(|it| {
+            is_changed(hashes(it)) || is_lacked && !it.bytes.is_empty() && has_document(hashes(it))
+        });
         let files =
             sources.iter().map(|it| self.as_change(it, export.files.get(&hasher.hash(&it.key))));
         let import = FolderImport { version, files: files.collect::<Result<_, _>>()? };

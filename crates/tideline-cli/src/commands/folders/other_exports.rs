@@ -7,7 +7,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use tideline_api::{FolderHasher, Kind, Problem};
+use tideline_api::{DocumentText, FolderHasher, Kind, Problem};
 
 use super::{
     record::{Export, FolderRecord, key_of},
@@ -73,9 +73,15 @@ impl Context {
                     let key = path.strip_prefix(&root).map(|it| hasher.hash(key_of(it)));
                     key.is_ok_and(|it| theirs.files.contains_key(&it))
                 };
-                if sources.iter().any(|it| is_theirs(it) && importing.has_changed(it) == Some(true))
+                for source in sources
+                    .iter()
+                    .filter(|it| is_theirs(it) && importing.has_changed(it) == Some(true))
                 {
-                    return Err(mixed(other));
+                    if root != whole
+                        || !self.is_nearer(source, [importing.dossiers[0], other]).await
+                    {
+                        return Err(mixed(other));
+                    }
                 }
                 for Source { path, .. } in sources
                     .extract_if(.., |it| is_theirs(it) && importing.has_changed(it).is_none())
@@ -86,6 +92,19 @@ impl Context {
             }
         }
         Ok(())
+    }
+
+    /// Whether a file that two dossiers were exported to has more in common with the first one's document. It may
+    /// have been open in an editor while the later export overwrote it, and been saved since.
+    async fn is_nearer(&self, source: &Source, dossiers: [&String; 2]) -> bool {
+        let words = |text: &str| BTreeSet::from_iter(text.split_whitespace().map(String::from));
+        let (own, mut distances) = (words(&String::from_utf8_lossy(&source.bytes)), Vec::new());
+        for dossier in dossiers {
+            let texts = self.client.get::<Vec<DocumentText>>(&within(dossier, "texts")).await;
+            let namesake = texts.into_iter().flatten().find(|it| it.document.name == source.name);
+            distances.extend(namesake.map(|it| words(&it.text).symmetric_difference(&own).count()));
+        }
+        matches!(distances[..], [ours, theirs] if ours < theirs)
     }
 
     /// Leaves out even the new files in the exports within a folder, and says where those exports are in it.

@@ -49,6 +49,23 @@ impl Hunk {
         rest.filter(|it| it.size() > 0).collect()
     }
 
+    /// The place in its new text that is like one in its old: the same end, or the start of the same word if
+    /// both have as many.
+    fn like_place(&self, old: &str, new: &str, at: usize) -> Option<usize> {
+        let starts =
+            |text: &str, side: &Range<usize>| offsets(side.start, &words(&text[side.clone()]));
+        match at {
+            _ if self.new.is_empty() => None,
+            _ if at == self.old.start => Some(self.new.start),
+            _ if at == self.old.end => Some(self.new.end),
+            _ if self.size() > PARTING_BYTES => None,
+            _ => {
+                let (olds, news) = (starts(old, &self.old), starts(new, &self.new));
+                olds.binary_search(&at).ok().filter(|_| olds.len() == news.len()).map(|it| news[it])
+            }
+        }
+    }
+
     fn size(&self) -> usize {
         self.old.len().max(self.new.len())
     }
@@ -186,7 +203,7 @@ fn align<'a, K: Eq + Hash>(
 }
 
 /// Gives `new` the marks of direction that `old` has in the words which they share, since an export leaves
-/// those out. A text that has any mark is taken to have all that it should.
+/// those out, and around words that replace others one for one. A text that has any mark is taken to have all that it should.
 pub(crate) fn with_marks_of(old: &str, new: String) -> String {
     if new.contains(steers_direction) || !old.contains(steers_direction) {
         return new;
@@ -204,8 +221,11 @@ pub(crate) fn with_marks_of(old: &str, new: String) -> String {
         while let Some(hunk) = hunks.next_if(|it| it.old.end <= host) {
             passed = hunk;
         }
-        if hunks.peek().is_none_or(|it| !it.old.contains(&host)) {
-            let place = passed.new.end + at - passed.old.end;
+        let place = match hunks.peek().filter(|it| it.old.contains(&host)) {
+            Some(hunk) => hunk.like_place(&bare, &new, at),
+            None => Some(passed.new.end + at - passed.old.end),
+        };
+        if let Some(place) = place.filter(|&it| it >= copied) {
             marked.extend([&new[copied..place], mark]);
             copied = place;
         }

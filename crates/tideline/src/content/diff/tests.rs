@@ -100,6 +100,15 @@ fn an_item_that_is_renumbered_has_its_own_number_replaced() {
 }
 
 #[test]
+fn a_changed_figure_keeps_the_marks_of_direction_around_it() {
+    for old in ["Pay 400< now", "Pay >400< now", "Pay >400< pounds< now", "400<"] {
+        let old = old.replace('<', "\u{200e}").replace('>', "\u{200f}");
+        let new = old.replace("400", "1,250").replace("pounds", "euros");
+        assert_eq!(with_marks_of(&old, new.replace(steers_direction, "")), new);
+    }
+}
+
+#[test]
 fn a_figure_is_replaced_whole() {
     assert_eq!(changes("It cost 1,400.50.", "It cost 1,900.50."), [("1,400.50", "1,900.50")]);
     assert_eq!(changes("By 12/03/2024", "By 12/04/2024"), [("12/03/2024", "12/04/2024")]);

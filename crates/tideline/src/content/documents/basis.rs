@@ -8,7 +8,7 @@ use std::collections::HashMap;
 
 use serde::{Deserialize, Serialize};
 use tideline_core::{
-    Char, Document, Op, View,
+    Char, Document, Key, Log, Op, View,
     graph::{Cut, Graph},
 };
 use utoipa::ToSchema;
@@ -84,6 +84,25 @@ impl FolderVersion {
             tips: self.tips.iter().filter_map(held_of).collect(),
             imported: imported.cloned().collect(),
         }
+    }
+
+    /// If all that `graph` lacks of it is work by `me`: the rest, with that log as it is here.
+    pub(super) fn without_lost_work(&self, graph: &Graph, me: Key) -> Option<Self> {
+        let is_mine = |it: &String| {
+            lookup::name(it)
+                .is_ok_and(|name| me.0.starts_with(&name.author) && name.log == Log::Edits)
+        };
+        self.last_names()
+            .into_iter()
+            .all(|it| is_mine(it) || locate(graph, it).is_ok())
+            .then_some(())?;
+        let mut held = self.held_part(graph);
+        if self.tips.iter().any(|it| locate(graph, it).is_err()) {
+            let here = graph.whole().tips(graph).into_iter().map(|it| spell(&graph.name(it)));
+            held.tips.retain(|it| !is_mine(it));
+            held.tips.extend(here.filter(is_mine));
+        }
+        Some(held)
     }
 
     pub(super) fn operations(&self, graph: &Graph) -> Result<Cut, Problem> {
@@ -199,7 +218,7 @@ fn locate(graph: &Graph, name: &str) -> Result<Op, Problem> {
 pub(super) fn unknown() -> Problem {
     let cause =
         "nothing was saved, since the folder is of a version that this computer does not hold";
-    let hint = "sync with whoever exported it, and try again; or delete the folder's \
-                .tideline-version, and `import --replace` will give the documents its texts";
+    let hint = "sync with whoever exported it, and try again; or rename a file, and it comes in as a new document; \
+                or delete the folder's .tideline-version, and `import --replace` will give the documents its texts";
     Kind::Conflict.because(cause, hint)
 }

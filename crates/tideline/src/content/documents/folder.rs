@@ -46,7 +46,7 @@ pub struct Exported {
 pub struct FolderImport {
     /// What the export gave, or else the last import.
     pub version: FolderVersion,
-    /// The files that may have changed.
+    /// The files that may have changed; or all of them, if this copy lacks some of the version.
     pub files: Vec<FolderFile>,
 }
 

@@ -17,13 +17,20 @@ use super::{
     provenance::{LaterEdits, Provenance, Recorded, Tracer, is_within},
     round_trips::{NamedStretch, PastImport, RoundTrips},
 };
-use crate::{Kind, Person, Problem, content::Decoded, excerpt, list, spell, steers_direction};
+use crate::{
+    Kind, Person, Problem,
+    content::{Decoded, as_exported},
+    excerpt, list, spell,
+};
 
 const EXCLUDED_IMPORT: &str = "an earlier import of this folder has been excluded, and importing does not bring that back; \
                                `tideline excluded` shows it";
 
 const LACKED_WORK: &str = "the folder was exported with work that this computer lacks; importing brings only the \
                            changes that have been made to its files since";
+
+const LOST_WORK: &str = "the folder was exported with work of yours that this computer has lost, and importing brings that \
+                         back; if a colleague's copy has it after all, it will stand twice, with a mark";
 
 /// What an import is to sign and say.
 #[derive(Default)]
@@ -32,6 +39,8 @@ pub(super) struct FolderPlan {
     parts: Vec<Part>,
     /// The folder's version, if only some of it is here. The first part is then of that much.
     lacked: Option<FolderVersion>,
+    /// The files that were sent in case they hold lost work, and do not, by their places in the request.
+    passed_over: Vec<(usize, Basis)>,
     changed: Vec<String>,
     notes: Vec<String>,
     taken_back: Vec<String>,
@@ -93,17 +102,20 @@ impl FolderPlan {
             (Tracer::new(dossier, trips), Default::default());
         let mut planner =
             Planner { dossier, me, trips, tracer, deleters, plan, views, claims, doubtful };
-        let held = version.held_part(dossier.graph());
+        let mut files = Vec::from_iter(files.into_iter().enumerate());
+        let own_loss = version.without_lost_work(dossier.graph(), me);
+        let held = own_loss.clone().unwrap_or_else(|| version.held_part(dossier.graph()));
         let own = planner.part_for(&held)?;
         if held != version {
-            planner.require_texts_before(&files)?;
-            planner.plan.notes.push(LACKED_WORK.into());
+            files = planner.begin_in_held_part(files, own_loss.is_some())?;
             planner.plan.lacked = Some(version);
+        } else {
+            files.retain(|(index, file)| !planner.passes_over(*index, file));
         }
         if planner.plan.parts[own].taken_in.iter().any(|&[_, last]| !dossier.now().counts(last)) {
             planner.plan.notes.push(EXCLUDED_IMPORT.into());
         }
-        for (index, file) in files.into_iter().enumerate() {
+        for (index, file) in files {
             planner.add(index, file)?;
         }
         if planner.doubtful.is_empty() {
@@ -140,7 +152,7 @@ impl FolderPlan {
         dossier: &Dossier,
         caveat: Option<String>,
     ) -> (FolderImported, Vec<(PastImport, Option<NamedStretch>)>) {
-        let (graph, mut bases, mut imports) = (dossier.graph(), Vec::new(), Vec::new());
+        let (graph, mut bases, mut imports) = (dossier.graph(), self.passed_over, Vec::new());
         for mut part in self.parts {
             let Range { start, end } = part.signed;
             let signed = (start < end).then(|| [start, Op(end.0 - 1)]);
@@ -222,18 +234,54 @@ impl Planner<'_> {
         Ok(self.views.len() - 1)
     }
 
-    /// Fails unless the work that is lacking of the folder's version made no difference to what these files began as.
-    fn require_texts_before(&mut self, files: &[FolderFile]) -> Result<(), Problem> {
-        let hasher = FolderHasher::of(&FolderOwner::of(self.dossier)?)?;
-        for FolderFile { basis, hash_before, .. } in files {
-            if let Some(basis) = basis.as_ref().filter(|it| it.own_version().is_err()) {
-                let text = self.dossier.spell(&self.start_at(basis)?.chars);
-                if *hash_before != Some(hasher.hash(text.replace(steers_direction, ""))) {
-                    return Err(unknown());
+    /// The files to import from a folder whose version is not all here. One in which the lacking work made a
+    /// difference is refused, unless that was the user's own: the file then has the only copy of it.
+    fn begin_in_held_part(
+        &mut self,
+        files: Vec<(usize, FolderFile)>,
+        is_own_loss: bool,
+    ) -> Result<Vec<(usize, FolderFile)>, Problem> {
+        let (mut wanted, mut has_lost_work) = (Vec::new(), false);
+        for (index, mut file) in files {
+            match file.basis.clone().filter(|it| !self.holds_start(it, &file)) {
+                Some(basis) if is_own_loss => {
+                    let is_known = basis.document(&self.dossier.now(), &self.views[0]).is_ok();
+                    (file.basis, has_lost_work) = (is_known.then(|| basis.as_exported()), true);
                 }
+                _ if self.passes_over(index, &file) => continue,
+                Some(_) => return Err(unknown()),
+                None => {}
             }
+            wanted.push((index, file));
         }
-        if files.is_empty() { Err(unknown()) } else { Ok(()) }
+        if wanted.is_empty() && !is_own_loss {
+            return Err(unknown());
+        }
+        self.plan.notes.extend(
+            has_lost_work
+                .then_some(LOST_WORK)
+                .or((!is_own_loss).then_some(LACKED_WORK))
+                .map(String::from),
+        );
+        Ok(wanted)
+    }
+
+    /// Whether the text that a file began as is here.
+    fn holds_start(&mut self, basis: &Basis, file: &FolderFile) -> bool {
+        let Ok(start) = self.start_at(basis) else { return false };
+        let text = as_exported(&self.dossier.spell(&start.chars));
+        basis.own_version().is_ok() || self.was_before(file, &text)
+    }
+
+    fn was_before(&self, file: &FolderFile, text: &str) -> bool {
+        let hasher = FolderOwner::of(self.dossier).and_then(|it| FolderHasher::of(&it));
+        hasher.is_ok_and(|it| file.hash_before == Some(it.hash(text)))
+    }
+
+    /// Leaves a file its basis, if it has not changed.
+    fn passes_over(&mut self, index: usize, file: &FolderFile) -> bool {
+        let basis = file.basis.clone().filter(|_| self.was_before(file, &file.text));
+        basis.map(|it| self.plan.passed_over.push((index, it))).is_some()
     }
 
     fn start_at(&mut self, basis: &Basis) -> Result<Start, Problem> {
