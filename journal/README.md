@@ -17,6 +17,7 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [Comparisons](comparisons.md) | Edits are widened to whole words, and spelling decides only where it gives a shorter answer |
 | [Signatures](signatures.md) | One for each author in a pack, not one for each keystroke |
 | [The layout](layout.md) | Requests are functions of a library, and the HTTP crate only routes them |
+| [Keeping to the home](keeping-to-the-home.md) | The home's folder is held open and reached through that handle, and nothing is changed once its path leads elsewhere |
 | [Packages](packaging.md) | A profile that is built small but for the engine, and a launcher that is the peer itself |
 | [A quicker build](quick-build.md) | No debugging information, one set of features, and the dearest tests under a target of their own |
 | [Packs](packs.md) | A pack is limited by work, which never grows as operations are passed on; authors are charged by size |

@@ -6,4 +6,4 @@
 
 **Cause.** Store home.rs `is_anothers` asks who owns `records`, which `Home::open` has just made as root.
 
-**Open.** `stops/roots_trial_of_a_hub_on_a_new_machine_locks_its_user_out` is expected to fail.
+**Fixed.** A home with no `records` is judged by the owner of its folder, before anything is made in it. `stops/roots_trial_of_a_hub_on_a_new_machine_locks_its_user_out` holds.

@@ -7,9 +7,7 @@
 //! that the browser's history keeps is a code that is spent.
 
 use std::{
-    fs::OpenOptions,
     io::Write,
-    os::unix::fs::OpenOptionsExt,
     path::PathBuf,
     sync::{Arc, Mutex, PoisonError},
     time::{Duration, Instant},
@@ -20,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
 use tideline::random_bytes;
 use tideline_core::OpId;
+use tideline_platform::private;
 use tideline_store::Home;
 use utoipa::ToSchema;
 
@@ -108,10 +107,10 @@ impl EntryCodes {
             "<!doctype html><html lang=en><title>Tideline</title>\
             <meta http-equiv=refresh content=\"0;url={onward}\"><p>Opening Tideline.\n"
         );
-        let path = home.path().join(PAGE_FILE);
-        let file =
-            OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&path);
-        let page = file.and_then(|mut file| file.write_all(html.as_bytes())).ok().map(|()| path);
+        let path = home.folder().join(PAGE_FILE);
+        let file = path.open_with(private::file().truncate(true));
+        let page =
+            file.and_then(|mut it| it.write_all(html.as_bytes())).ok().map(|()| path.shown());
         Ok(Entry { editor, page, code: self.issue()? })
     }
 

@@ -138,7 +138,7 @@ impl Server {
 
     /// Serves only the editor's screen that asks for the passphrase, until that has been given.
     pub async fn await_passphrase(&self, home: &Home) -> Result<(), Problem> {
-        let (path, unlocked) = (home.path().to_owned(), Arc::new(Notify::new()));
+        let (path, unlocked) = (home.path(), Arc::new(Notify::new()));
         let unlocking = Unlocking {
             home: Arc::new(home.clone().into()),
             unlocked: unlocked.clone(),
@@ -171,7 +171,12 @@ impl Server {
             .merge(open_routes())
             .layer(map_response(failure::explain_rejection));
         let open = assets::pages(self.stamper.clone()).merge(open.with_state(service.clone()));
+        let home = service.home().clone();
+        let require_home = move |request: Request| {
+            std::future::ready(home.require_in_place().map(|()| request).map_err(Failure::from))
+        };
         let api = router(service)
+            .layer(map_request(require_home))
             .layer(map_request(read_body))
             .layer(from_fn_with_state(access.clone(), guard::require_token))
             .route("/openapi.json", get(description_as_json));

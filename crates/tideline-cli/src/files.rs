@@ -4,16 +4,12 @@ use std::{
     collections::BTreeSet,
     fs::{self, File, Permissions},
     io::{self, Write},
-    os::{
-        fd::AsRawFd,
-        unix::fs::{OpenOptionsExt, PermissionsExt},
-    },
     path::{Path, PathBuf},
 };
 
-use rustix::fs::{AtFlags, CWD, linkat};
 use tempfile::TempPath;
 use tideline_api::{Kind, Problem};
+use tideline_platform::{file, folder, private};
 
 use crate::leftovers::{DRAFT_PREFIX, Leftovers};
 
@@ -47,18 +43,11 @@ impl Draft {
             return Err(file_problem(target, &io::ErrorKind::AlreadyExists.into()));
         }
         Leftovers::lock().enter(folder_of(target))?;
-        let nameless = File::options()
-            .read(true)
-            .write(true)
-            .mode(0o600)
-            .custom_flags(libc::O_TMPFILE)
-            .open(folder_of(target));
-        match nameless {
-            Ok(file) if path_of(&file).exists() => {
+        match file::nameless(folder_of(target)) {
+            Some(file) => {
                 Ok(Self { file, hidden: None, target: target.to_owned(), may_replace: false })
             }
-            // FAT and most network drives have no nameless files.
-            _ => Self::beside(target, Permissions::from_mode(0o600), false),
+            None => Self::beside(target, private::new_permissions(true), false),
         }
     }
 
@@ -67,7 +56,7 @@ impl Draft {
         if target.is_dir() {
             return Err(file_problem(target, &io::ErrorKind::IsADirectory.into()));
         }
-        let draft = Self::beside(target, Permissions::from_mode(0o666), true)?;
+        let draft = Self::beside(target, private::new_permissions(false), true)?;
         if let Ok(old) = fs::metadata(target) {
             // A stick's file system may have no permissions to set.
             _ = draft.file.set_permissions(old.permissions());
@@ -94,7 +83,9 @@ impl Draft {
 
     /// Another handle, by which to read what has been written.
     pub fn reopen(&self) -> Result<File, Problem> {
-        File::open(self.hidden.as_ref().map_or_else(|| path_of(&self.file), |it| it.to_path_buf()))
+        self.hidden
+            .as_ref()
+            .map_or_else(|| file::reopen(&self.file), File::open)
             .map_err(|error| file_problem(&self.target, &error))
     }
 
@@ -129,9 +120,9 @@ impl Finished {
         let path = match whole {
             Whole::Hidden(path) => path,
             Whole::Nameless(file) => {
-                let linked = linkat(CWD, path_of(&file), CWD, &target, AtFlags::SYMLINK_FOLLOW);
+                let linked = file::name(&file, &target);
                 // Its count of names must be durable too.
-                let synced = linked.map_err(io::Error::from).and_then(|()| file.sync_all());
+                let synced = linked.and_then(|()| file.sync_all());
                 return synced.map_err(|error| file_problem(&target, &error));
             }
         };
@@ -156,18 +147,13 @@ pub fn make_folder(folder: &Path) -> Result<(), Problem> {
 
 fn sync_folder(folder: &Path) -> Result<(), Problem> {
     use io::ErrorKind::{InvalidInput, PermissionDenied, Unsupported};
-    match File::open(folder).and_then(|folder| folder.sync_all()) {
+    match folder::sync(folder) {
         // Some file systems cannot sync a folder, and a drop box cannot be opened.
         Err(error) if matches!(error.kind(), InvalidInput | PermissionDenied | Unsupported) => {
             Ok(())
         }
         outcome => outcome.map_err(|error| file_problem(folder, &error)),
     }
-}
-
-/// The path by which this process reaches a file that it has open.
-fn path_of(file: &File) -> PathBuf {
-    format!("/proc/self/fd/{}", file.as_raw_fd()).into()
 }
 
 fn folder_of(path: &Path) -> &Path {

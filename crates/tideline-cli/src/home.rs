@@ -4,7 +4,7 @@
 
 use std::{
     convert::Infallible,
-    fs::{File, TryLockError},
+    fs::TryLockError,
     path::PathBuf,
     pin::pin,
     time::{Duration, Instant},
@@ -12,6 +12,7 @@ use std::{
 
 use indicatif::ProgressBar;
 use tideline_api::{Access, Kind, Problem, keychain};
+use tideline_platform::folder::Folder;
 use tideline_store::{Error, Home, LockedHome, record};
 use tokio::{
     task::spawn_blocking,
@@ -29,6 +30,7 @@ const PATIENCE: Duration = Duration::from_secs(120);
 const SILENT_WAIT: Duration = Duration::from_secs(1);
 /// How often a command that is online looks whether another is waiting for the home.
 const CLAIM_CHECK: Duration = Duration::from_millis(100);
+const HOMECOMING_CHECK: Duration = Duration::from_secs(1);
 const RETRY: Duration = Duration::from_millis(5);
 
 /// How a home can be used.
@@ -39,8 +41,45 @@ pub enum Turn {
     Running(Access),
 }
 
+/// Does `work` in the home that was asked for, and cuts that short if the home goes away.
+pub async fn keep_to(
+    path: Option<PathBuf>,
+    work: impl AsyncFnOnce(&Home) -> Result<(), Problem>,
+) -> Result<(), Problem> {
+    let home = open(path)?;
+    tokio::select! {
+        biased;
+        outcome = work(&home) => outcome.map_err(|it| home.require_in_place().err().map_or(it, Into::into)),
+        error = tideline_node::await_displacement(&home) => Err(error.into()),
+    }
+}
+
+/// Runs a peer or a hub in the home that was asked for. If the home goes away, that stops working, but the
+/// process stays: a service manager would start another, which would make a new home beneath the volume.
+/// If it `may_start_again`, it does so when the home is back.
+pub async fn serve_in(
+    path: Option<PathBuf>,
+    may_start_again: bool,
+    console: Console,
+    work: impl AsyncFnOnce(&Home) -> Result<(), Problem>,
+) -> Result<(), Problem> {
+    let home = open(path)?;
+    let is_back = home.homecoming();
+    let watch = async {
+        console.complain(&tideline_node::await_displacement(&home).await.into());
+        while !(may_start_again && is_back()) {
+            sleep(HOMECOMING_CHECK).await;
+        }
+        Problem::unexpected(tideline_platform::process::start_again())
+    };
+    tokio::select! {
+        outcome = work(&home) => outcome,
+        failure = watch => Err(failure),
+    }
+}
+
 /// Opens the home that was asked for, or the usual one, making it on first use.
-pub fn open(path: Option<PathBuf>) -> Result<Home, Problem> {
+fn open(path: Option<PathBuf>) -> Result<Home, Problem> {
     let usual = || Some(std::env::home_dir()?.join(".tideline"));
     let homeless = || Kind::Invalid.because("you have no home folder", "give one with --home");
     Ok(Home::open(path.or_else(usual).ok_or_else(homeless)?)?)
@@ -120,7 +159,7 @@ pub async fn take_turn(home: &Home) -> Result<Turn, Problem> {
     notice.tick();
     let outcome = timeout(PATIENCE, turn).await;
     notice.finish_and_clear();
-    outcome.map_err(|_| Error::InUse(home.path().into()))?
+    outcome.map_err(|_| Error::InUse(home.path()))?
 }
 
 async fn await_turn(home: &Home) -> Result<Turn, Problem> {
@@ -154,13 +193,13 @@ async fn await_turn(home: &Home) -> Result<Turn, Problem> {
 
 /// Shows whoever has the home that this process waits for it, until the result is dropped. It is a
 /// shared lock on a folder, which needs no room on the disk and ends with the process.
-fn claim_next_turn(home: &Home) -> Option<File> {
-    File::open(home.waiting_room()).ok().filter(|folder| folder.try_lock_shared().is_ok())
+fn claim_next_turn(home: &Home) -> Option<Folder> {
+    home.waiting_room().ok().filter(|it| it.lockable().try_lock_shared().is_ok())
 }
 
 fn is_claimed(home: &Home) -> bool {
-    File::open(home.waiting_room())
-        .is_ok_and(|it| matches!(it.try_lock(), Err(TryLockError::WouldBlock)))
+    home.waiting_room()
+        .is_ok_and(|it| matches!(it.lockable().try_lock(), Err(TryLockError::WouldBlock)))
 }
 
 /// Resolves once another process is waiting for the home.

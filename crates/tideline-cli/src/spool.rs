@@ -4,12 +4,12 @@
 //! running another command, which waits for the home. So meanwhile a thread does the writing.
 
 use std::{
-    fs::File,
     io::{self, Write},
-    os::{fd::AsFd, unix::fs::FileTypeExt},
     sync::{Mutex, MutexGuard, PoisonError, mpsc},
     thread::{self, JoinHandle},
 };
+
+use tideline_platform::process::is_pipe;
 
 /// A standard stream. Both go through one queue, so that they stay in order if they share a pipe.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -55,11 +55,6 @@ pub fn write(stream: Stream, bytes: &[u8]) -> io::Result<()> {
         Some(false) if stream == Stream::Output => finish(),
         _ => write_now(stream, bytes),
     }
-}
-
-fn is_pipe(stream: impl AsFd) -> bool {
-    let metadata = stream.as_fd().try_clone_to_owned().and_then(|it| File::from(it).metadata());
-    metadata.is_ok_and(|it| it.file_type().is_fifo() || it.file_type().is_socket())
 }
 
 fn write_now(stream: Stream, bytes: &[u8]) -> io::Result<()> {

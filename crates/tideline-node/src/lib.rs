@@ -80,6 +80,7 @@
 //!
 //! A closure given to [`Peer::with`] runs on that thread, and holds up the dossier until it returns.
 
+mod displacement;
 mod dossier;
 mod error;
 mod exhibits;
@@ -91,6 +92,7 @@ mod network;
 mod peer;
 mod strain;
 
+pub use displacement::await_displacement;
 pub use dossier::left_behind::work_left_behind;
 pub use dossier::origin::Barred;
 pub use dossier::{

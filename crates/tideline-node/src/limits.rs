@@ -24,6 +24,8 @@ pub const INVENTORY_RESERVE_BYTES: usize = 2 << 10;
 pub const MARK_HINTS: usize = 10;
 /// How many notices it can name besides, in the 255 bytes that a name may have.
 pub const MARK_STUBS: usize = 5;
+/// How often a running peer checks that its home has not gone away. Each write checks too.
+pub const DISPLACEMENT_CHECK: Duration = Duration::from_millis(250);
 /// How often something that could not be saved is tried again.
 pub const ROOM_REVIEW: Duration = Duration::from_secs(1);
 /// The longest wait after a visit to a hub that failed only because this disk was full.

@@ -392,7 +392,9 @@ impl Peer {
 
     /// Closes every connection and dossier. Nothing is lost by not calling this, only time.
     pub async fn shut_down(&self) {
-        self.post_before_leaving().await;
+        if self.home().require_in_place().is_ok() {
+            self.post_before_leaving().await;
+        }
         let workers = {
             let mut state = self.state();
             state.is_shutting_down = true;

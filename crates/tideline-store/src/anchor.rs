@@ -8,9 +8,11 @@
 //! Some tools change that time in the original while they back it up, by putting back its time of access or
 //! by linking to it. So the anchor also holds the witness's *identity*, which they leave alone, and either will do.
 
-use std::{fs::Metadata, os::unix::fs::MetadataExt, path::PathBuf, time::UNIX_EPOCH};
+use std::{fs::Metadata, time::UNIX_EPOCH};
 
-use crate::{DossierId, Error, Home, Record, Records, error::At, files, record};
+use tideline_platform::identity;
+
+use crate::{DossierId, Error, Home, HomePath, Record, Records, error::At, record};
 
 /// The first two take turns, so that a crash always leaves the one that the anchor names.
 const WITNESSES: [Record; 3] = [record::WITNESS.of("0"), record::WITNESS.of("1"), REUSED_WITNESS];
@@ -19,18 +21,20 @@ const REUSED_WITNESS: Record = record::WITNESS.of("2");
 
 /// When a file was last touched in any way.
 fn change_time(file: &Metadata) -> Vec<u8> {
-    [file.ctime(), file.ctime_nsec()].map(i64::to_le_bytes).concat()
+    identity::changed_at(file).map(i64::to_le_bytes).concat()
 }
 
 /// A file's inode, and when that was made if the file system says.
 pub(crate) fn birth(file: &Metadata) -> Vec<u8> {
     let made = file.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
-    [file.ino().into(), made.unwrap_or_default().as_nanos()].map(u128::to_le_bytes).concat()
+    [identity::number(file).into(), made.unwrap_or_default().as_nanos()]
+        .map(u128::to_le_bytes)
+        .concat()
 }
 
 /// A file's [birth], and when it was last written. Inodes are reused, so it has none without a time of birth.
 fn identity(file: &Metadata) -> Option<Vec<u8>> {
-    let written = [file.mtime(), file.mtime_nsec()].map(i64::to_le_bytes).concat();
+    let written = identity::written_at(file).map(i64::to_le_bytes).concat();
     file.created().is_ok_and(|it| it > UNIX_EPOCH).then(|| [birth(file), written].concat())
 }
 
@@ -75,7 +79,7 @@ impl Records {
 
     /// Changes the identity of a witness that has had its turn, if a backup of hard links shares the file.
     fn disown_links(&self, witness: Record) -> Result<(), Error> {
-        let is_shared = self.metadata(witness)?.is_some_and(|it| it.nlink() > 1);
+        let is_shared = self.metadata(witness)?.is_some_and(|it| identity::name_count(&it) > 1);
         if is_shared { self.overwrite(witness, &[]) } else { Ok(()) }
     }
 
@@ -121,7 +125,7 @@ impl Home {
             _ = self.note_new_dossier();
         }
         let path = self.anchored_path(dossier);
-        files::private_file().open(&path).map(drop).at(&path)
+        path.create().map(drop).at(&path)
     }
 
     /// Whether that has ever been done, even if the records have since vanished.
@@ -134,11 +138,11 @@ impl Home {
     pub fn set_partial(&self, dossier: &DossierId, is_partial: bool) -> Result<(), Error> {
         let path = self.partial_path(dossier);
         match (self.is_partial(dossier), is_partial) {
-            (false, true) => drop(files::private_file().open(&path).at(&path)?),
-            (true, false) => std::fs::remove_file(&path).at(&path)?,
+            (false, true) => drop(path.create().at(&path)?),
+            (true, false) => path.remove().at(&path)?,
             _ => return Ok(()),
         }
-        files::sync_parent(&path).at(&path)
+        path.sync_parent().at(&path)
     }
 
     /// Whether a log has that mark.
@@ -146,11 +150,11 @@ impl Home {
         self.partial_path(dossier).exists()
     }
 
-    fn partial_path(&self, dossier: &DossierId) -> PathBuf {
-        self.log_path(dossier).with_extension("partial")
+    fn partial_path(&self, dossier: &DossierId) -> HomePath {
+        self.log_file(dossier).with_extension("partial")
     }
 
-    fn anchored_path(&self, dossier: &DossierId) -> PathBuf {
-        self.log_path(dossier).with_extension("anchored")
+    fn anchored_path(&self, dossier: &DossierId) -> HomePath {
+        self.log_file(dossier).with_extension("anchored")
     }
 }

@@ -1,12 +1,13 @@
 //! What can go wrong on a disk, told apart by what the user can do about it.
 
 use std::{
-    fs::File,
     io,
     path::{Path, PathBuf},
 };
 
-use rustix::io::Errno;
+use tideline_platform::process::is_out_of_files;
+
+use crate::HomePath;
 
 /// Why a call failed. What was stored before it is still stored.
 #[derive(Debug, thiserror::Error)]
@@ -14,6 +15,12 @@ pub enum Error {
     /// Another process has locked the home, or this one already has the log open.
     #[error("{0} is in use by another tideline process")]
     InUse(PathBuf),
+    /// The home's path no longer leads to the folder that was opened, or its lock is lost. Nothing more is
+    /// changed, there or here.
+    #[error(
+        "{0} is no longer the home that tideline opened: its volume was closed, or it was moved or deleted"
+    )]
+    Displaced(PathBuf),
     /// There was no room. The same call can be made again once there is.
     #[error("the disk is full, so nothing could be saved to {0}")]
     DiskFull(PathBuf),
@@ -133,30 +140,67 @@ impl Damage {
     }
 }
 
+/// A file that an error can concern.
+pub(crate) trait Concerned {
+    fn shown(&self) -> PathBuf;
+
+    /// Fails if its home has gone away, which explains any other failure.
+    fn require_in_place(&self) -> Result<(), Error> {
+        Ok(())
+    }
+
+    /// Whether it cannot be opened, for want of descriptors.
+    fn is_beyond_open_files(&self) -> bool {
+        false
+    }
+}
+
+impl Concerned for Path {
+    fn shown(&self) -> PathBuf {
+        self.to_owned()
+    }
+}
+
+impl Concerned for HomePath {
+    fn shown(&self) -> PathBuf {
+        self.shown()
+    }
+
+    fn require_in_place(&self) -> Result<(), Error> {
+        self.require_in_place()
+    }
+
+    fn is_beyond_open_files(&self) -> bool {
+        self.open().is_err_and(|it| is_out_of_files(&it))
+    }
+}
+
 /// Classifies a lower layer's error, and says which file it concerns.
 pub(crate) trait At<T> {
-    fn at(self, path: &Path) -> Result<T, Error>;
+    fn at(self, path: &(impl Concerned + ?Sized)) -> Result<T, Error>;
 }
 
 impl<T> At<T> for io::Result<T> {
-    fn at(self, path: &Path) -> Result<T, Error> {
+    fn at(self, path: &(impl Concerned + ?Sized)) -> Result<T, Error> {
+        if self.is_err() {
+            path.require_in_place()?;
+        }
         self.map_err(|source| match source.kind() {
             io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => {
-                Error::DiskFull(path.to_owned())
+                Error::DiskFull(path.shown())
             }
-            _ if is_out_of_files(&source) => Error::TooManyOpenFiles(path.to_owned()),
-            _ => Error::Io { path: path.to_owned(), source },
+            _ if is_out_of_files(&source) => Error::TooManyOpenFiles(path.shown()),
+            _ => Error::Io { path: path.shown(), source },
         })
     }
 }
 
-fn is_out_of_files(error: &io::Error) -> bool {
-    matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE))
-}
-
 impl<T> At<T> for rusqlite::Result<T> {
-    fn at(self, path: &Path) -> Result<T, Error> {
+    fn at(self, path: &(impl Concerned + ?Sized)) -> Result<T, Error> {
         use rusqlite::{ErrorCode as Code, ffi};
+        if self.is_err() {
+            path.require_in_place()?;
+        }
         let is_failed_read = |error: &rusqlite::Error| {
             let code = error.sqlite_error().map(|error| error.extended_code.get());
             matches!(code, Some(ffi::SQLITE_IOERR_READ | ffi::SQLITE_IOERR_CORRUPTFS))
@@ -164,18 +208,18 @@ impl<T> At<T> for rusqlite::Result<T> {
         self.map_err(|error| match error.sqlite_error_code() {
             // Salvage finds out whether that is one sector, or a disk that reads nothing.
             _ if is_failed_read(&error) => Damage::new(error).into(),
-            Some(Code::DiskFull) => Error::DiskFull(path.to_owned()),
-            Some(Code::DatabaseBusy | Code::DatabaseLocked) => Error::InUse(path.to_owned()),
+            Some(Code::DiskFull) => Error::DiskFull(path.shown()),
+            Some(Code::DatabaseBusy | Code::DatabaseLocked) => Error::InUse(path.shown()),
             // SQLite does not pass on why it could not open a file.
-            Some(Code::CannotOpen) if File::open(path).is_err_and(|it| is_out_of_files(&it)) => {
-                Error::TooManyOpenFiles(path.to_owned())
+            Some(Code::CannotOpen) if path.is_beyond_open_files() => {
+                Error::TooManyOpenFiles(path.shown())
             }
             Some(
                 Code::SystemIoFailure
                 | Code::CannotOpen
                 | Code::OutOfMemory
                 | Code::PermissionDenied,
-            ) => Error::Io { path: path.to_owned(), source: io::Error::other(error) },
+            ) => Error::Io { path: path.shown(), source: io::Error::other(error) },
             // Our statements never vary, so any other complaint is about the file: one flipped
             // byte can show as a missing table, a wrong type or a read-only database.
             _ => Damage::new(error).into(),

@@ -1,74 +1,97 @@
-//! The directory that holds everything of one peer, and the lock that gives it one writer.
+//! The directory that holds everything of one peer.
 
-use std::{
-    collections::BTreeSet,
-    fs::{self, File, Permissions, TryLockError},
-    ops::Deref,
-    os::unix::fs::{MetadataExt, PermissionsExt},
-    path::{Path, PathBuf},
-    sync::Arc,
-    thread,
-    time::{Duration, Instant},
-};
+use std::{collections::BTreeSet, io, ops::Deref, sync::Arc, time::Duration};
 
 use hex::FromHex;
+use tideline_platform::{
+    folder::{self, Folder},
+    private,
+};
 
 use crate::{
-    DossierId, Log, Record, Records, Seed,
+    DossierId, HomePath, Log, Record, Records, Seed,
+    anchor::birth,
     blobs::Blobs,
     error::{At, Error},
-    files, format, key,
+    files, format,
+    home_lock::Lock,
+    key,
     keyring::Keyring,
     ownership, record, records, replaced,
 };
 
 pub(crate) const DOSSIERS: &str = "dossiers";
-const BLOBS: &str = "blobs";
+pub(crate) const BLOBS: &str = "blobs";
 pub(crate) const RECORDS: &str = "records";
 /// The extension of the file that says how far a log has been acknowledged.
 const MARK: &str = "mark";
-const LOCK_RETRY: Duration = Duration::from_millis(5);
 
 /// What any process may do with a home, even while another has it locked.
 #[derive(Clone, Debug)]
 pub struct Home {
-    path: PathBuf,
+    path: HomePath,
     keyring: Keyring,
 }
 
 impl Home {
     /// Opens the home at `path`. It is made on first use, and kept private to this user. A
     /// home in a format that is not read is refused, and nothing in it is changed.
-    pub fn open(path: impl AsRef<Path>) -> Result<Self, Error> {
-        let path = std::path::absolute(&path).at(path.as_ref())?;
+    pub fn open(path: impl AsRef<std::path::Path>) -> Result<Self, Error> {
+        let place = std::path::absolute(&path).at(path.as_ref())?;
+        let path = make_folder(&place).and_then(|()| HomePath::of_folder(&place)).at(&*place)?;
         let declared = format::declared(&path)?;
         if let Some(version) = declared.or_else(|| format::of_logs(&path.join(DOSSIERS))) {
             format::require_readable(&path, version)?;
         }
+        let is_laid_out = [RECORDS, DOSSIERS].iter().all(|it| path.join(it).exists());
+        if !(is_laid_out && declared.is_some()) && is_anothers(&path) {
+            return Err(Error::OtherUser(place));
+        }
+        let close = || private::close_folder(&path.for_changing()?);
         if declared.is_none() {
-            files::make_private_directory(&path).at(&path)?;
-            fs::set_permissions(&path, Permissions::from_mode(0o700)).at(&path)?;
+            close().at(&path)?;
             format::declare(&path)?;
-        } else if path.metadata().at(&path)?.permissions().mode() & 0o077 != 0 {
+        } else if private::is_open_to_others(&path.metadata().at(&path)?) {
             // A copy comes back from a stick open to all. On the stick itself no mode can be set.
-            _ = fs::set_permissions(&path, Permissions::from_mode(0o700));
+            _ = close();
         }
         for name in [RECORDS, DOSSIERS] {
-            files::make_private_directory(&path.join(name)).at(&path)?;
+            path.join(name).make_folder().at(&path)?;
         }
         let home = Self { keyring: Keyring::new(path.clone()), path };
         _ = home.note_folder();
         Ok(home)
     }
 
-    /// Where the home is.
-    pub fn path(&self) -> &Path {
+    /// Where the home is, to show to a person. Files are reached by [`Home::folder`].
+    pub fn path(&self) -> std::path::PathBuf {
+        self.path.shown()
+    }
+
+    /// The very folder that was opened.
+    pub fn folder(&self) -> &HomePath {
         &self.path
     }
 
-    /// A folder that the store never locks, so processes may lock it to show that they wait for the home.
-    pub fn waiting_room(&self) -> PathBuf {
-        self.path.join(RECORDS)
+    /// Fails with [`Error::Displaced`] unless the home's path still leads to that folder, and this process
+    /// still has any lock that it took. Once this has failed it always does, and nothing more can be changed.
+    pub fn require_in_place(&self) -> Result<(), Error> {
+        self.path.require_in_place()
+    }
+
+    /// A test of whether the folders that are at the home's path now are there again, though by another mount.
+    /// Neither a new home nor a copy passes it.
+    pub fn homecoming(&self) -> impl Fn() -> bool + use<> {
+        let path = self.path();
+        let births =
+            move || [RECORDS, DOSSIERS].map(|it| path.join(it).metadata().ok().as_ref().map(birth));
+        let own = births();
+        move || own.iter().all(Option::is_some) && births() == own
+    }
+
+    /// Opens a folder that the store never locks, so processes may lock it to show that they wait for the home.
+    pub fn waiting_room(&self) -> io::Result<Folder> {
+        Folder::open(&self.path.join(RECORDS).for_reading()?)
     }
 
     /// The seed of this peer's key, drawn at random on first use. Processes that race all get the
@@ -131,7 +154,11 @@ impl Home {
     ///
     /// It never replaces a key that has dossiers of its own there. Another key that has none is moved,
     /// with its records, to a home of its own inside this one, whose path is returned.
-    pub fn recover(&self, seed: Seed, passphrase: Option<&str>) -> Result<Option<PathBuf>, Error> {
+    pub fn recover(
+        &self,
+        seed: Seed,
+        passphrase: Option<&str>,
+    ) -> Result<Option<std::path::PathBuf>, Error> {
         let is_new = self.keyring.is_new()?;
         let displaces_a_key = || key::exists(&self.path) && ownership::is_shared(&self.path, &seed);
         let is_its_own = is_new
@@ -140,7 +167,7 @@ impl Home {
         let is_unused =
             || Ok::<_, Error>(self.keyring.has_no_logs()? && self.dossiers()?.is_empty());
         if !is_its_own && !is_unused()? {
-            return Err(Error::OtherKey(self.path.clone()));
+            return Err(Error::OtherKey(self.path.shown()));
         }
         let replaced = match is_its_own {
             true => self.keyring.make_way(&seed)?,
@@ -157,7 +184,7 @@ impl Home {
             self.dossiers()?.iter().try_for_each(|id| self.dossier_records(id).note_copied())?;
             self.records().put(record::RECOVERED, &[])?;
         }
-        Ok(replaced)
+        Ok(replaced.map(|it| it.shown()))
     }
 
     /// The homes of the keys that it has replaced, and that are sealed and unsealed with it.
@@ -198,12 +225,12 @@ impl Home {
 
     /// Whether a dossier is one of [those](Home::dossiers).
     pub fn has_dossier(&self, dossier: &DossierId) -> bool {
-        self.has_had_log(&self.log_path(dossier))
+        self.has_had_log(&self.log_file(dossier))
     }
 
     /// Whether a dossier's second log has been written to, even if it has since vanished.
     pub fn has_set_aside(&self, dossier: &DossierId) -> bool {
-        self.has_had_log(&self.set_aside_path(dossier))
+        self.has_had_log(&self.set_aside_file(dossier))
     }
 
     /// The dossiers that have the first copy of this record.
@@ -213,53 +240,35 @@ impl Home {
 
     /// The file of a dossier's log. Once the [`Log`] is dropped, with room on the disk, a copy of
     /// this file is a copy of the log, for a home with the same key. Until then the rest is in the same path plus `-wal`.
-    pub fn log_path(&self, dossier: &DossierId) -> PathBuf {
+    pub fn log_file(&self, dossier: &DossierId) -> HomePath {
         self.path.join(DOSSIERS).join(format!("{}.db", hex::encode(dossier)))
     }
 
     /// The file of a dossier's second log, which holds what is set aside from the first.
-    pub fn set_aside_path(&self, dossier: &DossierId) -> PathBuf {
+    pub fn set_aside_file(&self, dossier: &DossierId) -> HomePath {
         self.path.join(DOSSIERS).join(format!("{}-set-aside.db", hex::encode(dossier)))
+    }
+
+    /// Where [the first](Home::log_file) is, for another program.
+    pub fn log_path(&self, dossier: &DossierId) -> std::path::PathBuf {
+        self.log_file(dossier).shown()
     }
 
     /// Takes the home for this process, waiting up to `patience` before [`Error::InUse`]. A home
     /// in the previous format is upgraded.
     pub fn lock(&self, patience: Duration) -> Result<LockedHome, Error> {
-        let path = self.path.join("lock");
-        let is_anothers = self.is_anothers();
-        // Another user may still learn that the home is in use, and have its peer do the work.
-        let file = match files::private_file().create(!is_anothers).open(&path) {
-            Err(_) if is_anothers => return Err(Error::OtherUser(self.path.clone())),
-            opened => opened.at(&path)?,
-        };
-        // The file is what earlier versions lock. But if it were deleted, a second process would get in.
-        let lock = Lock([file, File::open(self.path.join(DOSSIERS)).at(&self.path)?]);
-        let started = Instant::now();
-        while let Err(refusal) = lock.0.iter().try_for_each(File::try_lock) {
-            match refusal {
-                TryLockError::Error(error) => return Err(error).at(&path),
-                _ if started.elapsed() >= patience => return Err(Error::InUse(self.path.clone())),
-                TryLockError::WouldBlock => thread::sleep(LOCK_RETRY),
-            }
-        }
-        if is_anothers {
-            return Err(Error::OtherUser(self.path.clone()));
-        }
+        let lock = Arc::new(Lock::take(&self.path, self.is_anothers(), patience)?);
+        self.path.depend_on(&lock);
         format::upgrade(&self.path)?;
         for name in [RECORDS, DOSSIERS] {
             files::sweep_drafts(&self.path.join(name)).at(&self.path)?;
         }
-        Ok(LockedHome { home: self.clone(), lock: Arc::new(lock) })
+        Ok(LockedHome { home: self.clone(), lock })
     }
 
     /// Whether the files that this process wrote here would be closed to the home's owner, as when root runs it.
-    /// Some file systems give every file to one user, whoever makes it, so a draft is tried.
     pub fn is_anothers(&self) -> bool {
-        let records = self.path.join(RECORDS);
-        let Ok(owner) = records.metadata().map(|it| it.uid()) else { return false };
-        owner != rustix::process::geteuid().as_raw()
-            && files::Draft::beside(&records.join("owner"))
-                .is_ok_and(|draft| draft.file().metadata().is_ok_and(|it| it.uid() != owner))
+        is_anothers(&self.path)
     }
 
     /// Upgrades a home in the previous format, for a process that will not keep it locked.
@@ -270,34 +279,41 @@ impl Home {
         }
     }
 
-    fn has_had_log(&self, log: &Path) -> bool {
+    fn has_had_log(&self, log: &HomePath) -> bool {
         log.exists() || self.mark_path(log).exists()
     }
 
     /// A log's mark is in another folder, so that what befalls the log's folder spares it.
-    fn mark_path(&self, log: &Path) -> PathBuf {
-        self.path.join(RECORDS).join(log.file_name().unwrap_or_default()).with_extension(MARK)
+    fn mark_path(&self, log: &HomePath) -> HomePath {
+        self.path.join(RECORDS).join(log.name()).with_extension(MARK)
     }
 
     /// The dossiers after which a file in `folder` is named, followed by `suffix`.
     fn dossiers_in(&self, folder: &str, suffix: &str) -> Result<BTreeSet<DossierId>, Error> {
         let directory = self.path.join(folder);
-        let id = |path: &PathBuf| {
-            DossierId::from_hex(path.file_name()?.to_str()?.strip_suffix(suffix)?).ok()
-        };
-        Ok(files::files_in(&directory).at(&directory)?.iter().filter_map(id).collect())
+        let id =
+            |path: &HomePath| DossierId::from_hex(path.name().to_str()?.strip_suffix(suffix)?).ok();
+        Ok(directory.list().at(&directory)?.iter().filter_map(id).collect())
     }
 }
 
-/// Locked files. Closing them would not be enough to unlock them: a child that another thread is
-/// starting shares them for a moment.
-#[derive(Debug)]
-pub(crate) struct Lock([File; 2]);
+/// Makes the folder of a home and those above it, durably and for this user only.
+fn make_folder(path: &std::path::Path) -> io::Result<()> {
+    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
+    make_folder(parent)?;
+    private::make_folder(path)?;
+    folder::sync(parent)
+}
 
-impl Drop for Lock {
-    fn drop(&mut self) {
-        self.0.iter().for_each(|file| _ = file.unlock());
-    }
+/// Whose a home is shows by its records, or by its folder until it has any. Some file systems give every
+/// file to one user, whoever makes it, so a draft is tried.
+fn is_anothers(home: &HomePath) -> bool {
+    let folder = Some(home.join(RECORDS)).filter(HomePath::exists).unwrap_or_else(|| home.clone());
+    let Ok(owned) = folder.metadata() else { return false };
+    !private::is_ours(&owned)
+        && files::Draft::beside(&folder.join("owner")).is_ok_and(|draft| {
+            draft.file().metadata().is_ok_and(|it| !private::have_one_owner(&it, &owned))
+        })
 }
 
 /// A home that no other process can lock until this one dies, or drops every clone and every log.
@@ -308,29 +324,36 @@ pub struct LockedHome {
 }
 
 impl LockedHome {
+    /// Lets others have a home that is [out of place](Home::require_in_place), in case it comes back.
+    pub fn release_if_displaced(&self) {
+        if self.require_in_place().is_err() {
+            self.lock.release();
+        }
+    }
+
     /// Opens a dossier's log. A new one is empty, and has no file until its first append.
     pub fn log(&self, dossier: &DossierId) -> Result<Log, Error> {
-        self.open_log(self.log_path(dossier), dossier)
+        self.open_log(self.log_file(dossier), dossier)
     }
 
     /// Opens a dossier's second log, likewise.
     pub fn set_aside_log(&self, dossier: &DossierId) -> Result<Log, Error> {
-        self.open_log(self.set_aside_path(dossier), dossier)
+        self.open_log(self.set_aside_file(dossier), dossier)
     }
 
     /// Says that a dossier has had a log, though it may have no mark to show that, as in a home of
     /// format 3. If the log is gone, loading it then reports the loss. This works on a full disk.
     pub fn expect_log(&self, dossier: &DossierId) -> Result<(), Error> {
-        let mark = self.mark_path(&self.log_path(dossier));
-        files::private_file().open(&mark).map(drop).at(&mark)
+        let mark = self.mark_path(&self.log_file(dossier));
+        mark.create().map(drop).at(&mark)
     }
 
     /// The files that are attached to a dossier.
     pub fn blobs(&self, dossier: &DossierId) -> Blobs {
-        Blobs::new(self.path.join(BLOBS).join(hex::encode(dossier)), self.path.join(DOSSIERS))
+        Blobs::within(self.path.join(BLOBS).join(hex::encode(dossier)), self.path.join(DOSSIERS))
     }
 
-    fn open_log(&self, path: PathBuf, dossier: &DossierId) -> Result<Log, Error> {
+    fn open_log(&self, path: HomePath, dossier: &DossierId) -> Result<Log, Error> {
         let mark = self.mark_path(&path);
         Log::open(path, mark, self.keyring.cipher()?.for_purpose(dossier), Arc::clone(&self.lock))
     }

@@ -7,15 +7,12 @@
 //! A file that holds some other key is never used, and never written over: it may be somebody's only
 //! copy. It is [moved aside](crate::replaced) when its name is needed, or the home is sealed.
 
-use std::{
-    collections::BTreeSet,
-    fs::{self, File},
-    os::unix::fs::MetadataExt,
-    path::{Path, PathBuf},
-};
+use std::collections::BTreeSet;
+
+use tideline_platform::{folder::Folder, identity};
 
 use crate::{
-    Seed,
+    HomePath, Seed,
     error::{At, Error},
     files::{self, Durability},
     ownership, passphrase, replaced,
@@ -35,7 +32,7 @@ const TWINS_BYTES: usize = 8;
 const VARIED_BYTES: usize = 24;
 
 /// The seed kept in `home`. If there has never been one it is `fresh`, and without that it is lost.
-pub(crate) fn read_or_create(home: &Path, fresh: Option<Seed>) -> Result<Seed, Error> {
+pub(crate) fn read_or_create(home: &HomePath, fresh: Option<Seed>) -> Result<Seed, Error> {
     // The second copy is written only when the first is durable, so two good copies need no lock.
     if let copies @ [Some(first), Some(second)] = read_copies(home)?
         && first == second
@@ -47,7 +44,7 @@ pub(crate) fn read_or_create(home: &Path, fresh: Option<Seed>) -> Result<Seed, E
     let _turn = take_turn(home)?;
     mend_lone_copies(home)?;
     if is_damaged_rival(home)? {
-        return Err(Error::DamagedRivalKey(home.join(COPIES[0])));
+        return Err(Error::DamagedRivalKey(home.join(COPIES[0]).shown()));
     }
     if let [Some(restored), Some(other)] = read_copies(home)?
         && restored != other
@@ -60,16 +57,16 @@ pub(crate) fn read_or_create(home: &Path, fresh: Option<Seed>) -> Result<Seed, E
     let found = if copies == [None; 2] { [piece_together(home), None] } else { copies };
     let surviving = own_seed(home, found);
     if surviving.is_none() && has_any(home, SEALED_COPIES) {
-        return Err(Error::Sealed(home.to_owned()));
+        return Err(Error::Sealed(home.shown()));
     } else if surviving.is_none() && found != [None; 2] {
-        return Err(Error::WrongKey(home.to_owned()));
+        return Err(Error::WrongKey(home.shown()));
     }
     if let Some(restored) = surviving.filter(|it| wins_only_by_age(home, it)) {
         // A copy of the home would give both keys new ages. It can wait for room.
         _ = move_others_aside(home, &restored, true);
     }
     let fresh = fresh.filter(|_| !has_any(home, COPIES));
-    let seed = surviving.or(fresh).ok_or_else(|| Error::KeyDamaged(home.to_owned()))?;
+    let seed = surviving.or(fresh).ok_or_else(|| Error::KeyDamaged(home.shown()))?;
     for (name, _) in COPIES.iter().zip(copies).filter(|(_, copy)| copy.is_none()) {
         match files::write_checked(&home.join(name), LABEL, &seed, Durability::Durable) {
             // Mending a copy can wait for a day when the disk allows it.
@@ -81,13 +78,13 @@ pub(crate) fn read_or_create(home: &Path, fresh: Option<Seed>) -> Result<Seed, E
 }
 
 /// Whether the key is kept only under a passphrase.
-pub(crate) fn is_sealed(home: &Path) -> Result<bool, Error> {
+pub(crate) fn is_sealed(home: &HomePath) -> Result<bool, Error> {
     Ok(has_any(home, SEALED_COPIES) && own_seed(home, read_copies(home)?).is_none())
 }
 
 /// The home's own key, if it was sealed and lies in the clear all the same: after a crash while
 /// sealing, or once an earlier backup has been unpacked there.
-pub(crate) fn exposed(home: &Path) -> Result<Option<Seed>, Error> {
+pub(crate) fn exposed(home: &HomePath) -> Result<Option<Seed>, Error> {
     if !has_any(home, SEALED_COPIES) {
         return Ok(None);
     }
@@ -96,7 +93,7 @@ pub(crate) fn exposed(home: &Path) -> Result<Option<Seed>, Error> {
 
 /// The first of `copies` that may be the key of what the home holds. Logs outrank records, since a
 /// single start makes a key and a few records, and a backup may then be put on top of them.
-fn own_seed(home: &Path, copies: [Option<Seed>; 2]) -> Option<Seed> {
+fn own_seed(home: &HomePath, copies: [Option<Seed>; 2]) -> Option<Seed> {
     let seeds = || copies.into_iter().flatten();
     if !ownership::has_logs(home) {
         // No start makes a key beside another, so whichever came here later is the restored one.
@@ -115,13 +112,13 @@ fn own_seed(home: &Path, copies: [Option<Seed>; 2]) -> Option<Seed> {
 }
 
 /// When a file was put in the home. Rot leaves that as it was.
-fn arrival(home: &Path, name: &str) -> Option<(i64, i64)> {
-    home.join(name).metadata().ok().map(|it| (it.ctime(), it.ctime_nsec()))
+fn arrival(home: &HomePath, name: &str) -> Option<[i64; 2]> {
+    home.join(name).metadata().ok().as_ref().map(identity::changed_at)
 }
 
 /// Whether the first copy is beyond mending, and seems to be another key that was put back in a home
 /// with no dossier. Had it been sound, it would have taken the place of the second.
-fn is_damaged_rival(home: &Path) -> Result<bool, Error> {
+fn is_damaged_rival(home: &HomePath) -> Result<bool, Error> {
     let [first, second] = COPIES;
     if !matches!(read_copies(home)?, [None, Some(_)])
         || ownership::has_logs(home)
@@ -129,35 +126,35 @@ fn is_damaged_rival(home: &Path) -> Result<bool, Error> {
     {
         return Ok(false);
     }
-    let [damaged, sound] = COPIES.map(|name| fs::read(home.join(name)).unwrap_or_default());
+    let [damaged, sound] = COPIES.map(|name| home.join(name).read().unwrap_or_default());
     let agreeing = damaged.iter().zip(&sound).filter(|(one, other)| one == other).count();
     Ok(agreeing < TWINS_BYTES && BTreeSet::from_iter(damaged).len() >= VARIED_BYTES)
 }
 
 /// Whether the home's own `seed` has a sealed rival, and no log tells them apart.
-fn wins_only_by_age(home: &Path, seed: &Seed) -> bool {
+fn wins_only_by_age(home: &HomePath, seed: &Seed) -> bool {
     has_other_sealed(home, seed) && !ownership::has_logs(home)
 }
 
 /// Whether `home` has a sealed key that is not `seed`.
-pub(crate) fn has_other_sealed(home: &Path, seed: &Seed) -> bool {
+pub(crate) fn has_other_sealed(home: &HomePath, seed: &Seed) -> bool {
     has_any(home, SEALED_COPIES) && ownership::was_sealed_by_another(home, seed)
 }
 
 /// The key that `home` keeps in the clear, if there is one.
-pub(crate) fn in_the_clear(home: &Path) -> Result<Option<Seed>, Error> {
+pub(crate) fn in_the_clear(home: &HomePath) -> Result<Option<Seed>, Error> {
     let copies @ [first, second] = read_copies(home)?;
     Ok(own_seed(home, copies).or(first).or(second).or_else(|| piece_together(home)))
 }
 
 /// Whether there is any file of a key, however damaged.
-pub(crate) fn exists(home: &Path) -> bool {
+pub(crate) fn exists(home: &HomePath) -> bool {
     has_any(home, COPIES) || has_any(home, SEALED_COPIES)
 }
 
 /// Keeps `seed` only in its `wrapped` form, or if there is none, in the clear. Any other key must
 /// have [made way](make_way).
-pub(crate) fn keep(home: &Path, seed: &Seed, wrapped: Option<&[u8]>) -> Result<(), Error> {
+pub(crate) fn keep(home: &HomePath, seed: &Seed, wrapped: Option<&[u8]>) -> Result<(), Error> {
     let (names, label, bytes, superseded) = match wrapped {
         Some(wrapped) => {
             // Until the first copy is written, the old passphrase still opens the home.
@@ -179,20 +176,20 @@ pub(crate) fn keep(home: &Path, seed: &Seed, wrapped: Option<&[u8]>) -> Result<(
 /// Moves every key but `seed` to a folder of its own, and returns that if there was any. The caller
 /// says whether the files that cannot be read, being sealed or damaged, are another key's.
 pub(crate) fn make_way(
-    home: &Path,
+    home: &HomePath,
     seed: &Seed,
     is_unread_foreign: bool,
-) -> Result<Option<PathBuf>, Error> {
+) -> Result<Option<HomePath>, Error> {
     let _turn = take_turn(home)?;
     move_others_aside(home, seed, is_unread_foreign)
 }
 
 /// [`make_way`], for a caller whose turn it is.
 fn move_others_aside(
-    home: &Path,
+    home: &HomePath,
     seed: &Seed,
     is_unread_foreign: bool,
-) -> Result<Option<PathBuf>, Error> {
+) -> Result<Option<HomePath>, Error> {
     let copies =
         read_copies(home).or_else(|it| if it.is_forbidden() { Err(it) } else { Ok([None; 2]) })?;
     let unread = SEALED_COPIES.into_iter().chain([replaced::ESCROW]).map(|name| (name, None));
@@ -204,7 +201,7 @@ fn move_others_aside(
 }
 
 /// Writes the key again from memory, in the form in which it was kept, if both its copies are lost.
-pub(crate) fn mend(home: &Path, seed: &Seed, wrapped: Option<&[u8]>) -> Result<(), Error> {
+pub(crate) fn mend(home: &HomePath, seed: &Seed, wrapped: Option<&[u8]>) -> Result<(), Error> {
     let is_lost = match wrapped {
         Some(_) => read_pair(home, SEALED_COPIES, SEALED_LABEL)? == [None, None],
         None => match read_or_create(home, None) {
@@ -217,18 +214,18 @@ pub(crate) fn mend(home: &Path, seed: &Seed, wrapped: Option<&[u8]>) -> Result<(
 
 /// The seed of a sealed home, and its wrapped form. The copies differ if one is damaged or old, or if a change of passphrase
 /// was interrupted. Then the one that opens with `passphrase` takes the other's place.
-pub(crate) fn unseal(home: &Path, passphrase: &str) -> Result<(Seed, Vec<u8>), Error> {
+pub(crate) fn unseal(home: &HomePath, passphrase: &str) -> Result<(Seed, Vec<u8>), Error> {
     let _turn = take_turn(home)?;
     let copies = read_pair(home, SEALED_COPIES, SEALED_LABEL)?;
     let mut candidates = Vec::from_iter(copies.iter().flatten());
     candidates.dedup();
-    let (mut failure, mut stray) = (Error::KeyDamaged(home.to_owned()), None);
+    let (mut failure, mut stray) = (Error::KeyDamaged(home.shown()), None);
     for wrapped in candidates {
         match passphrase::unwrap(wrapped, passphrase).at(home)? {
             None if stray.is_some() => {}
             None => failure = Error::WrongPassphrase,
             Some(seed) if ownership::is_refuted(home, &seed) => {
-                (failure, stray) = (Error::WrongKey(home.to_owned()), Some(wrapped));
+                (failure, stray) = (Error::WrongKey(home.shown()), Some(wrapped));
             }
             Some(seed) => {
                 let stays = |copy: Option<&Vec<u8>>| {
@@ -253,22 +250,26 @@ pub(crate) fn unseal(home: &Path, passphrase: &str) -> Result<(Seed, Vec<u8>), E
 }
 
 /// Locks the directory itself. Unlike the home's lock, this is held only for the length of a call.
-fn take_turn(home: &Path) -> Result<File, Error> {
-    let turn = File::open(home).at(home)?;
-    turn.lock().at(home).map(|()| turn)
+fn take_turn(home: &HomePath) -> Result<Folder, Error> {
+    let turn = home.for_reading().and_then(|it| Folder::open(&it)).at(home)?;
+    turn.lockable().lock().at(home).map(|()| turn)
 }
 
-fn has_any(home: &Path, names: [&str; 2]) -> bool {
+fn has_any(home: &HomePath, names: [&str; 2]) -> bool {
     names.iter().any(|name| home.join(name).exists())
 }
 
-fn read_copies(home: &Path) -> Result<[Option<Seed>; 2], Error> {
+fn read_copies(home: &HomePath) -> Result<[Option<Seed>; 2], Error> {
     Ok(read_pair(home, COPIES, LABEL)?.map(|bytes| Seed::try_from(bytes?).ok()))
 }
 
 /// Reads two copies. One that the disk cannot read counts as damaged, if the other is good. One that this
 /// user may not read can be sound, and so must not be mended.
-fn read_pair(home: &Path, names: [&str; 2], label: &str) -> Result<[Option<Vec<u8>>; 2], Error> {
+fn read_pair(
+    home: &HomePath,
+    names: [&str; 2],
+    label: &str,
+) -> Result<[Option<Vec<u8>>; 2], Error> {
     match names.map(|name| files::read_checked(&home.join(name), label)) {
         [Err(error), _] | [_, Err(error)] if error.is_forbidden() => Err(error),
         [Ok(Some(first)), Err(_)] => Ok([Some(first), None]),
@@ -279,7 +280,7 @@ fn read_pair(home: &Path, names: [&str; 2], label: &str) -> Result<[Option<Vec<u
 
 /// Mends each damaged copy that shows by itself which key it is, if the other copy is not of that key.
 /// A restored one would otherwise be taken for a twin of the key that it was to replace.
-fn mend_lone_copies(home: &Path) -> Result<(), Error> {
+fn mend_lone_copies(home: &HomePath) -> Result<(), Error> {
     let copies = read_copies(home)?;
     for (name, _) in COPIES.iter().zip(copies).filter(|(_, copy)| copy.is_none()) {
         let path = home.join(name);
@@ -292,8 +293,8 @@ fn mend_lone_copies(home: &Path) -> Result<(), Error> {
 }
 
 /// The seed in a file, if at most one of its bytes is wrong, and few of its checksum's.
-fn nearly_in(path: &Path) -> Option<Seed> {
-    let bytes = fs::read(path).ok()?;
+fn nearly_in(path: &HomePath) -> Option<Seed> {
+    let bytes = path.read().ok()?;
     let (&seed, sum) = bytes.split_first_chunk::<32>()?;
     let is_vouched_for = |seed: &Seed| {
         let right = files::checksum(LABEL, seed);
@@ -306,9 +307,9 @@ fn nearly_in(path: &Path) -> Option<Seed> {
 
 /// Finds the seed when both copies are damaged. Where they differ one of them is right, except
 /// perhaps in one place, and their checksums tell which mixture is the seed.
-fn piece_together(home: &Path) -> Option<Seed> {
+fn piece_together(home: &HomePath) -> Option<Seed> {
     let [first, second] = COPIES.map(|name| {
-        let bytes = fs::read(home.join(name)).ok()?;
+        let bytes = home.join(name).read().ok()?;
         Some((*bytes.first_chunk::<32>()?, *bytes.last_chunk::<32>()?))
     });
     let ((first, first_sum), (second, second_sum)) = (first?, second?);

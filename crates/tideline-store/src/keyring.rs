@@ -2,15 +2,13 @@
 
 use std::{
     fmt, io,
-    path::{Path, PathBuf},
     sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError},
 };
 
 use crate::{
-    Seed,
+    HomePath, Seed,
     cipher::Cipher,
     error::{At, Error},
-    files,
     home::DOSSIERS,
     key, passphrase, replaced,
 };
@@ -18,7 +16,7 @@ use crate::{
 /// The key of one home, as far as this process has it. Clones share what they learn.
 #[derive(Clone)]
 pub(crate) struct Keyring {
-    home: PathBuf,
+    home: HomePath,
     /// The key of a sealed home, once it has been unlocked.
     unlocked: Arc<OnceLock<Seed>>,
     /// That key under its passphrase, from which its files can be written again.
@@ -27,7 +25,7 @@ pub(crate) struct Keyring {
 }
 
 impl Keyring {
-    pub fn new(home: PathBuf) -> Self {
+    pub fn new(home: HomePath) -> Self {
         Self { home, unlocked: Arc::default(), wrapped: Arc::default(), cipher: Arc::default() }
     }
 
@@ -81,7 +79,7 @@ impl Keyring {
     }
 
     /// Moves every key but `seed` out of the way, and says where to if there was any.
-    pub fn make_way(&self, seed: &Seed) -> Result<Option<PathBuf>, Error> {
+    pub fn make_way(&self, seed: &Seed) -> Result<Option<HomePath>, Error> {
         let is_sealed_foreign = self.wrapped().is_none() && key::has_other_sealed(&self.home, seed);
         key::make_way(&self.home, seed, is_sealed_foreign)
     }
@@ -91,7 +89,7 @@ impl Keyring {
         &self,
         own: &Seed,
         passphrase: Option<&str>,
-        find: impl Fn(&Path) -> Result<Option<Seed>, Error>,
+        find: impl Fn(&HomePath) -> Result<Option<Seed>, Error>,
     ) -> Result<(), Error> {
         for folder in replaced::folders(&self.home)? {
             if let Some(seed) = find(&folder)? {
@@ -138,7 +136,7 @@ impl Keyring {
     /// Logs would be lost to a new key.
     pub fn has_no_logs(&self) -> Result<bool, Error> {
         let logs = self.home.join(DOSSIERS);
-        Ok(files::files_in(&logs).at(&logs)?.is_empty())
+        Ok(logs.list().at(&logs)?.is_empty())
     }
 }
 

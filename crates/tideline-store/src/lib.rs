@@ -39,6 +39,8 @@ mod error;
 mod files;
 mod format;
 mod home;
+mod home_lock;
+mod home_path;
 mod key;
 mod keyring;
 mod log;
@@ -53,6 +55,7 @@ pub use error::{Damage, Error};
 use files::Durability;
 pub use format::FORMAT_VERSION;
 pub use home::{Home, LockedHome};
+pub use home_path::HomePath;
 pub use log::{Block, Log, MAX_BLOCK_BYTES, Position, Replacement};
 pub use records::{Record, Records, list as record};
 

@@ -3,13 +3,10 @@
 //! Each is moved to a folder `replaced-key-N`, which is a home in itself, and is sealed and unsealed
 //! with the home around it. It is also kept under that home's key, so it outlives a forgotten passphrase.
 
-use std::{
-    fs,
-    path::{Path, PathBuf},
-};
+use std::fs;
 
 use crate::{
-    Seed,
+    HomePath, Seed,
     cipher::Cipher,
     error::{At, Error},
     files::{self, Durability},
@@ -22,29 +19,29 @@ const FOLDER_PREFIX: &str = "replaced-key-";
 pub(crate) const ESCROW: &str = "key.escrow";
 
 /// The folders of the replaced keys in `home`.
-pub(crate) fn folders(home: &Path) -> Result<Vec<PathBuf>, Error> {
-    let is_one = |path: &PathBuf| {
-        path.file_name().is_some_and(|name| name.to_string_lossy().starts_with(FOLDER_PREFIX))
-            && path.symlink_metadata().is_ok_and(|it| it.is_dir())
+pub(crate) fn folders(home: &HomePath) -> Result<Vec<HomePath>, Error> {
+    let is_one = |path: &HomePath| {
+        path.name().to_string_lossy().starts_with(FOLDER_PREFIX)
+            && path.for_reading().and_then(fs::symlink_metadata).is_ok_and(|it| it.is_dir())
     };
-    Ok(files::files_in(home).at(home)?.into_iter().filter(is_one).collect())
+    Ok(home.list().at(home)?.into_iter().filter(is_one).collect())
 }
 
 /// Durably moves the files `names`, which do not hold the key `own`, to a new folder. With them go
 /// the records that one of `others` opens, or all records if `own` opens none.
 pub(crate) fn move_aside(
-    home: &Path,
+    home: &HomePath,
     names: &[&str],
     own: &Seed,
     others: &[Seed],
-) -> Result<PathBuf, Error> {
+) -> Result<HomePath, Error> {
     let place = |number: usize| home.join(format!("{FOLDER_PREFIX}{number}"));
     let aside = place((1..).take_while(|&number| place(number).exists()).count() + 1);
     let (old_records, new_records) = (home.join(RECORDS), aside.join(RECORDS));
-    files::make_private_directory(&new_records).at(&aside)?;
-    let mut theirs = files::files_in(&old_records).at(home)?;
+    new_records.make_folder().at(&aside)?;
+    let mut theirs = old_records.list().at(home)?;
     if ownership::opens_a_record(home, own) {
-        let opens = |path: &Path, seed| records::is_under(path, &Cipher::of_home(seed));
+        let opens = |path: &HomePath, seed| records::is_under(path, &Cipher::of_home(seed));
         theirs.retain(|path| others.iter().any(|seed| opens(path, seed) == Some(true)));
     }
     move_files(&theirs, &new_records)?;
@@ -53,24 +50,24 @@ pub(crate) fn move_aside(
 }
 
 /// Durably moves some files of one folder to another.
-fn move_files(paths: &[PathBuf], folder: &Path) -> Result<(), Error> {
-    let target = |path: &Path| folder.join(path.file_name().unwrap_or_default());
+fn move_files(paths: &[HomePath], folder: &HomePath) -> Result<(), Error> {
+    let target = |path: &HomePath| folder.join(path.name());
     for path in paths {
-        files::if_present(fs::rename(path, target(path))).at(folder)?;
+        files::if_present(path.rename(&target(path))).at(folder)?;
     }
     let Some(path) = paths.first() else { return Ok(()) };
-    files::sync_parent(&target(path)).and_then(|()| files::sync_parent(path)).at(folder)
+    target(path).sync_parent().and_then(|()| path.sync_parent()).at(folder)
 }
 
 /// Keeps the key `replaced` in its `folder` under the key `own`.
-pub(crate) fn escrow(folder: &Path, replaced: &Seed, own: &Seed) -> Result<(), Error> {
+pub(crate) fn escrow(folder: &HomePath, replaced: &Seed, own: &Seed) -> Result<(), Error> {
     let encrypted = escrow_cipher(own).encrypt(replaced).at(folder)?;
     files::write(&folder.join(ESCROW), &encrypted, Durability::Durable)
 }
 
 /// The key that [`escrow`] kept in `folder` under `own`, if there is one.
-pub(crate) fn escrowed(folder: &Path, own: &Seed) -> Option<Seed> {
-    escrow_cipher(own).decrypt(fs::read(folder.join(ESCROW)).ok()?)?.try_into().ok()
+pub(crate) fn escrowed(folder: &HomePath, own: &Seed) -> Option<Seed> {
+    escrow_cipher(own).decrypt(folder.join(ESCROW).read().ok()?)?.try_into().ok()
 }
 
 fn escrow_cipher(own: &Seed) -> Cipher {

@@ -4,10 +4,11 @@
 //! The moment is the change time of a file. No tool can set that back, so a copy never claims an earlier one.
 
 use std::{
-    fs::{File, Metadata},
+    fs::Metadata,
     io::{Read, Write},
-    os::unix::{ffi::OsStringExt, fs::MetadataExt},
 };
+
+use tideline_platform::identity;
 
 use crate::{Durability, Error, Home, Provenance, anchor::birth, error::At, files, record};
 
@@ -20,19 +21,20 @@ const PRESENT_FOLDER: &str = "present-folder";
 const WITNESS: &str = "witness";
 
 fn changed_at_ms(file: &Metadata) -> Option<u64> {
-    u64::try_from(file.ctime().checked_mul(1000)? + file.ctime_nsec() / 1_000_000).ok()
+    let [seconds, nanoseconds] = identity::changed_at(file);
+    u64::try_from(seconds.checked_mul(1000)? + nanoseconds / 1_000_000).ok()
 }
 
 impl Home {
     /// Records which folder holds the records, unless that has been done. A home with no room tries again later.
     pub(crate) fn note_folder(&self) -> Result<(), Error> {
         let write = |name, value: Option<Vec<u8>>| {
-            let path = self.path().join(name);
+            let path = self.folder().join(name);
             value.map_or(Ok(()), |it| files::write_checked(&path, name, &it, Durability::Durable))
         };
         if self.is_anothers() {
             return Ok(());
-        } else if let Ok(false) = self.path().join(FIRST_FOLDER).try_exists() {
+        } else if let Ok(false) = self.folder().join(FIRST_FOLDER).try_exists() {
             write(FIRST_FOLDER, self.present_folder())?;
         }
         let is_witness_original = self.is_witness_original();
@@ -64,7 +66,7 @@ impl Home {
         first.iter_mut().take(size_of::<u128>()).for_each(|byte| *byte = 0);
         let place = self.present_place().unwrap_or_default();
         [(FIRST_FOLDER, first), (PRESENT_FOLDER, place)].iter().try_for_each(|(name, value)| {
-            files::write_checked(&self.path().join(name), name, value, Durability::Durable)
+            files::write_checked(&self.folder().join(name), name, value, Durability::Durable)
         })
     }
 
@@ -74,7 +76,7 @@ impl Home {
     }
 
     fn renew_witness(&self) -> Result<(), Error> {
-        let path = self.path().join(WITNESS);
+        let path = self.folder().join(WITNESS);
         // A draft is swept from there, and is out of the way of sealing.
         let draft = files::Draft::beside(&self.records().directory.join(WITNESS))?;
         let own = birth(&draft.file().metadata().at(&path)?);
@@ -85,7 +87,7 @@ impl Home {
 
     /// Whether the witness is the file that was written. One that is absent or damaged says nothing.
     fn is_witness_original(&self) -> Option<bool> {
-        let (mut file, mut bytes) = (File::open(self.path().join(WITNESS)).ok()?, Vec::new());
+        let (mut file, mut bytes) = (self.folder().join(WITNESS).open().ok()?, Vec::new());
         file.read_to_end(&mut bytes).ok()?;
         let (noted, sum) = bytes.split_last_chunk()?;
         let own = birth(&file.metadata().ok()?);
@@ -119,14 +121,14 @@ impl Home {
     /// a new computer whose clock had yet to be set.
     fn first_opened_at_ms(&self) -> Option<u64> {
         let made_ms = u128::from_le_bytes(*self.noted(FIRST_FOLDER)?.last_chunk()?) / 1_000_000;
-        let opened_ms = changed_at_ms(&self.path().join(PRESENT_FOLDER).metadata().ok()?)?;
+        let opened_ms = changed_at_ms(&self.folder().join(PRESENT_FOLDER).metadata().ok()?)?;
         let is_here = self.noted(PRESENT_FOLDER)? == self.present_place()?
             && self.is_witness_original() != Some(false);
         (is_here && made_ms <= opened_ms.into()).then_some(opened_ms)
     }
 
     fn noted(&self, name: &str) -> Option<Vec<u8>> {
-        files::read_checked(&self.path().join(name), name).ok()?
+        files::read_checked(&self.folder().join(name), name).ok()?
     }
 
     fn present_folder(&self) -> Option<Vec<u8>> {
@@ -135,7 +137,7 @@ impl Home {
 
     /// A backup may be opened to check it, and only much later be moved into the original's place.
     fn present_place(&self) -> Option<Vec<u8>> {
-        let path = self.path().canonicalize().ok()?.into_os_string().into_vec();
+        let path = self.path().canonicalize().ok()?.into_os_string().into_encoded_bytes();
         Some([self.present_folder()?, path].concat())
     }
 }

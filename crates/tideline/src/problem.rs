@@ -154,8 +154,8 @@ impl From<Unprovable> for Problem {
 impl From<tideline_store::Error> for Problem {
     fn from(error: tideline_store::Error) -> Self {
         use tideline_store::Error::{
-            BlobDamaged, Damaged, DamagedRivalKey, DiskFull, FileTooLarge, ForeignLog, InUse,
-            Input, Io, KeyDamaged, NewerFormat, OlderFormat, OtherKey, OtherUser, Sealed,
+            BlobDamaged, Damaged, DamagedRivalKey, DiskFull, Displaced, FileTooLarge, ForeignLog,
+            InUse, Input, Io, KeyDamaged, NewerFormat, OlderFormat, OtherKey, OtherUser, Sealed,
             TooManyOpenFiles, Undecided, WrongBlobKey, WrongKey, WrongPassphrase,
         };
         let (kind, hint) = match error {
@@ -164,6 +164,11 @@ impl From<tideline_store::Error> for Problem {
                 Kind::Failed,
                 "raise the hard limit (`ulimit -Hn`, or LimitNOFILE for a service) to four for \
                  each dossier, and start tideline again; nothing saved is lost",
+            ),
+            Displaced(_) => (
+                Kind::Failed,
+                "nothing is saved or sent meanwhile; open the volume or put the home back, and \
+                 start tideline again if it does not start by itself",
             ),
             InUse(_) => (Kind::Conflict, "wait for that process to end, or stop it"),
             OtherUser(_) => (

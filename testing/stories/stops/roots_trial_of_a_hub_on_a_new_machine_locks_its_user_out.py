@@ -3,9 +3,7 @@ The service then cannot read what root has left, and does not start. With CONTRO
 
 Promises: 115 and 31.
 Right: root's trial is refused or harmless, and the service comes up at its old address.
-Cause: store home.rs `is_anothers` asks who owns `records`, which `Home::open` has just made as root.
-Fails with: does not come up
-Known issue: Waiting for a person
+Cause: store home.rs `is_anothers` asked who owns `records`, which `Home::open` had just made as root.
 """
 from office import *
 from hubs import Hub

@@ -41,11 +41,11 @@ impl Context {
             let file = tokio::fs::File::open(path).await.map_err(unusable)?;
             Body::from_stream(ReaderStream::with_capacity(file, READ_BYTES))
         } else {
-            let folder = self.home.path().to_owned();
+            let folder = self.home.folder().clone();
             let drain = || {
                 // One byte too many is enough for the peer to refuse it.
                 let pipe = std::fs::File::open(path).map_err(unusable)?.take(ATTACHMENT_BYTES + 1);
-                Piped::drain(pipe, &folder).map_err(unusable)
+                folder.for_changing().and_then(|it| Piped::drain(pipe, &it)).map_err(unusable)
             };
             self.read_input(path, drain).await?.into_body()
         };

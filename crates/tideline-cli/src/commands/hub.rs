@@ -26,7 +26,12 @@ struct Ready {
     metrics: String,
 }
 
-pub async fn run(home: &Home, options: Hub, console: Console) -> Outcome {
+pub async fn run(home: &Home, passphrase: Option<&str>, options: Hub, console: Console) -> Outcome {
+    // A hub writes in its home without locking it.
+    if home.is_anothers() {
+        return Err(tideline_store::Error::OtherUser(home.path()).into());
+    }
+    crate::home::unlock(home, passphrase, console).await?;
     start_logging();
     let mut stops = Stops::of_service()?;
     let mut server = start(home, &options, console).await?;
@@ -45,7 +50,14 @@ pub async fn run(home: &Home, options: Hub, console: Console) -> Outcome {
     // Its log may be on a full disk, which must not stop it.
     greet(&Ready { hub, listen, metrics: format!("http://{metrics}/metrics") }, console)
         .unwrap_or_else(|problem| console.complain(&problem));
-    let signal = stops.next().await.name;
+    let signal = tokio::select! {
+        stop = stops.next() => stop.name,
+        _ = tideline_node::await_displacement(home) => {
+            server.stop().await;
+            stops.next().await;
+            return Ok(());
+        }
+    };
     console.warn(&format!("the hub stops, because it was sent {signal}."));
     server.stop().await;
     Ok(())
@@ -63,7 +75,9 @@ async fn start(home: &Home, options: &Hub, console: Console) -> Result<Server, P
             seed,
             listen,
             advertise: options.advertise.clone(),
-            mailboxes: Some(home.path().join(MAILBOXES)),
+            mailboxes: Some(
+                home.folder().join(MAILBOXES).for_changing().map_err(Problem::unexpected)?,
+            ),
             capacity_bytes: u64::from(options.mailbox_gigabytes) << 30,
         };
         match Server::start(config).await {

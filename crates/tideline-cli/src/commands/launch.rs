@@ -2,13 +2,14 @@
 //! ends with something on the screen.
 
 use std::{
-    fs::{self, File, TryLockError},
-    io::Write,
+    fs::{File, TryLockError},
+    io::{self, Write},
     net::SocketAddr,
     path::PathBuf,
 };
 
 use tideline_api::{Destination, Entry, Problem};
+use tideline_platform::private;
 use tideline_store::Home;
 
 use super::{Outcome, browser, up};
@@ -28,7 +29,10 @@ pub async fn run(
     up: Up,
     console: Console,
 ) -> Outcome {
-    let outcome = async { launch(&home::open(home)?, passphrase, up, console).await }.await;
+    let outcome = home::serve_in(home, up.has_lasting_address(), console, async |home| {
+        launch(home, passphrase, up, console).await
+    })
+    .await;
     outcome.inspect_err(|problem| _ = show(problem))
 }
 
@@ -49,16 +53,16 @@ async fn launch(home: &Home, passphrase: Option<&str>, up: Up, console: Console)
 /// Tells later launches where the passphrase is awaited, until the result is dropped. The lock ends
 /// with this process, so nobody is sent to type a passphrase at a port that it has let go.
 pub fn announce_wait(home: &Home, address: SocketAddr) -> Option<File> {
-    let mut file = File::create(home.path().join(WAITING_FILE)).ok()?;
+    let mut file =
+        home.folder().join(WAITING_FILE).open_with(private::file().truncate(true)).ok()?;
     write!(file, "{address}").ok()?;
     file.try_lock().ok().map(|()| file)
 }
 
 fn waiting_at(home: &Home) -> Option<SocketAddr> {
-    let path = home.path().join(WAITING_FILE);
-    let is_held =
-        matches!(File::open(&path).ok()?.try_lock_shared(), Err(TryLockError::WouldBlock));
-    fs::read_to_string(path).ok()?.parse().ok().filter(|_| is_held)
+    let file = home.folder().join(WAITING_FILE).open().ok()?;
+    let is_held = matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock));
+    io::read_to_string(file).ok()?.parse().ok().filter(|_| is_held)
 }
 
 /// Opens a failure in whatever shows text files, since nobody reads a launcher's standard error.

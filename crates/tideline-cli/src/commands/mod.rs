@@ -52,46 +52,28 @@ struct Context {
 pub async fn run(arguments: Arguments, console: Console) -> Outcome {
     let Arguments { home, passphrase_file, command, .. } = arguments;
     let passphrase = passphrase_file.as_deref().map(passphrase::read).transpose()?;
+    let passphrase = passphrase.as_deref();
     match command {
-        Command::Up(up) => up::run(&home::open(home)?, passphrase.as_deref(), up, console).await,
-        Command::Launch(up) => launch::run(home, passphrase.as_deref(), up, console).await,
-        Command::Recover { phrase_file } => sealing::recover(
-            &home::open(home)?,
-            phrase_file.as_deref(),
-            passphrase.as_deref(),
-            console,
-        ),
+        Command::Up(up) => {
+            home::serve_in(home, up.has_lasting_address(), console, async |it| {
+                up::run(it, passphrase, up, console).await
+            })
+            .await
+        }
+        Command::Launch(up) => launch::run(home, passphrase, up, console).await,
+        Command::Recover { phrase_file } => {
+            let phrase_file = phrase_file.as_deref();
+            home::keep_to(home, async |it| sealing::recover(it, phrase_file, passphrase, console))
+                .await
+        }
         Command::Hub(options) => {
-            let home = home::open(home)?;
-            // A hub writes in its home without locking it.
-            if home.is_anothers() {
-                return Err(tideline_store::Error::OtherUser(home.path().into()).into());
-            }
-            home::unlock(&home, passphrase.as_deref(), console).await?;
-            hub::run(&home, options, console).await
+            home::serve_in(home, true, console, async |it| {
+                hub::run(it, passphrase, options, console).await
+            })
+            .await
         }
         Command::Ask(request) => {
-            let home = home::open(home)?;
-            let was_sealed = home.is_sealed()?;
-            // For a home that is about to be sealed, it is the new passphrase.
-            let is_sealing = matches!(request, Request::Seal { .. }) && !was_sealed;
-            home::unlock(&home, passphrase.as_deref().filter(|_| !is_sealing), console).await?;
-            let client = match Client::connect(&home).await {
-                // The command that this one waited for has sealed the home.
-                Err(_) if !was_sealed && home.needs_passphrase()? => {
-                    home::unlock(&home, passphrase.as_deref(), console).await?;
-                    Client::connect(&home).await?
-                }
-                connected => connected?,
-            };
-            if matches!(client, Client::Own { .. }) {
-                spool::begin();
-            }
-            let mut context = Context { home, passphrase, client, console };
-            let outcome = context.run(request).await;
-            let outcome = context.warn_of_damage(outcome).await;
-            context.client.close().await;
-            outcome.and(console.finish())
+            home::keep_to(home, async |it| ask(it, passphrase, request, console).await).await
         }
         Command::Completions { shell } => {
             let mut script = Vec::new();
@@ -104,6 +86,31 @@ pub async fn run(arguments: Arguments, console: Console) -> Outcome {
             console.write(description.map_err(Problem::unexpected)?.as_bytes())
         }
     }
+}
+
+/// Takes a request to the home's peer.
+async fn ask(home: &Home, passphrase: Option<&str>, request: Request, console: Console) -> Outcome {
+    let was_sealed = home.is_sealed()?;
+    // For a home that is about to be sealed, it is the new passphrase.
+    let is_sealing = matches!(request, Request::Seal { .. }) && !was_sealed;
+    home::unlock(home, passphrase.filter(|_| !is_sealing), console).await?;
+    let client = match Client::connect(home).await {
+        // The command that this one waited for has sealed the home.
+        Err(_) if !was_sealed && home.needs_passphrase()? => {
+            home::unlock(home, passphrase, console).await?;
+            Client::connect(home).await?
+        }
+        connected => connected?,
+    };
+    if matches!(client, Client::Own { .. }) {
+        spool::begin();
+    }
+    let passphrase = passphrase.map(String::from);
+    let mut context = Context { home: home.clone(), passphrase, client, console };
+    let outcome = context.run(request).await;
+    let outcome = context.warn_of_damage(outcome).await;
+    context.client.close().await;
+    outcome.and(console.finish())
 }
 
 impl Context {

@@ -3,8 +3,6 @@
 use std::{
     io::{self, IsTerminal},
     net::{Ipv4Addr, SocketAddr, SocketAddrV4},
-    os::unix::process::CommandExt,
-    process::Command,
     time::Duration,
 };
 
@@ -35,6 +33,13 @@ struct Ready {
     listen: SocketAddr,
     api: String,
     token: String,
+}
+
+impl Up {
+    /// Whether its API would be found again after a restart. A program that asks for any port is told of it once.
+    pub fn has_lasting_address(&self) -> bool {
+        self.api.is_none_or(|it| it.port() != 0)
+    }
 }
 
 pub async fn run(home: &Home, passphrase: Option<&str>, up: Up, console: Console) -> Outcome {
@@ -145,8 +150,7 @@ async fn await_unsealing(home: &Home) {
 /// Runs this command afresh after a pause, since a process looks for a keychain only once.
 async fn start_again() -> Problem {
     sleep(KEYCHAIN_RETRY).await;
-    let mut words = std::env::args_os();
-    Problem::unexpected(Command::new(words.next().unwrap_or_default()).args(words).exec())
+    Problem::unexpected(tideline_platform::process::start_again())
 }
 
 async fn take_turn(home: &Home) -> Result<LockedHome, Problem> {

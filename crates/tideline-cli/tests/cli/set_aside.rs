@@ -184,7 +184,7 @@ fn a_power_cut_at_any_moment_of_setting_junk_aside_loses_nothing() -> Result<()>
 
 fn lose_what_is_set_aside(laptop: &Laptop) -> Result<()> {
     let home = Home::open(laptop.home())?;
-    Ok(fs::remove_file(home.set_aside_path(&home.dossiers()?[0]))?)
+    Ok(fs::remove_file(home.set_aside_file(&home.dossiers()?[0]).shown())?)
 }
 
 #[test]
@@ -328,7 +328,7 @@ fn work_that_counts_again_is_called_missing_until_the_disk_will_read_it() -> Res
     cy.up_with(|command| disk.attach(command.arg("--manual")))?;
     ensure!(count(&cy, "set_aside")? > 0);
     let home = Home::open(cy.home())?;
-    disk.fail_reads(&home.set_aside_path(&home.dossiers()?[0]), 0..u64::MAX)?;
+    disk.fail_reads(&home.set_aside_file(&home.dossiers()?[0]).shown(), 0..u64::MAX)?;
     cy.receive("d", &ann)?;
     assert!(!cy.json("status d")?["damage"].is_null(), "text is missing, and nothing says so");
 

@@ -288,8 +288,9 @@ fn may_be_removal(request: &Request) -> bool {
 
 fn connect(path: Option<&Path>) -> rusqlite::Result<Connection> {
     path.map(soundness::check_header).transpose()?;
+    let open = |path| tideline_platform::sqlite::open(path, Default::default());
     let connect_with = |setting| {
-        let database = path.map_or_else(Connection::open_in_memory, Connection::open)?;
+        let database = path.map_or_else(Connection::open_in_memory, open)?;
         database.execute_batch(setting).and_then(|()| database.execute_batch(SCHEMA))?;
         Ok(database)
     };

@@ -12,7 +12,6 @@ use std::{
 use iroh_base::PublicKey;
 use iroh_relay::protos::relay::RelayToClientMsg;
 use prometheus_client::metrics::counter::Counter;
-use rustix::process::{Resource, getrlimit};
 use tideline_net::{Account, Budget, Charge, Key, Origin};
 use tokio::sync::Notify;
 
@@ -65,7 +64,8 @@ impl Clients {
     /// Raises this process's limit on open files as far as it may, since each client takes one.
     pub fn new(own_key: Key, budget: Budget) -> Self {
         _ = rlimit::increase_nofile_limit(u64::MAX);
-        let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
+        let files = tideline_platform::process::most_open_files()
+            .map_or(usize::MAX, |files| files as usize);
         let capacity = files.saturating_sub(limits::RESERVED_FILES).max(files / 2);
         Self {
             capacity: capacity.min(limits::CLIENTS),

@@ -395,7 +395,7 @@ impl SetAsideWork {
         self.files.write_manifest(replica.manifest(), packs.end)?;
         self.files.is_manifest_current = true;
         // Freeing a large file takes a while, and happens when the last handle to it is closed.
-        let old_log = std::fs::File::open(self.files.home.log_path(&self.files.id.0));
+        let old_log = self.files.home.log_file(&self.files.id.0).open();
         replica.replace_log(end, |disk, later| {
             let positions =
                 replacement.append(&Vec::from_iter(later.iter().map(Block::as_bytes)))?;

@@ -252,8 +252,8 @@ impl Summary {
 /// The size and age of a dossier's log, of its write-ahead log, and of what is set aside from it. The
 /// anchor, which each removal renews, tells an old summary that is put back together with its log.
 fn stamp(home: &Home, id: OpId) -> Vec<u8> {
-    let log = home.log_path(&id.0);
-    let files = [log.with_extension("db-wal"), log, home.set_aside_path(&id.0)];
+    let log = home.log_file(&id.0);
+    let files = [log.with_extension("db-wal"), log, home.set_aside_file(&id.0)];
     let mut stamp = vec![VERSION];
     stamp.put_number(home.dossier_records(&id.0).anchored_serial());
     for file in files.iter().filter_map(|path| path.metadata().ok()).filter(|file| file.len() > 0) {

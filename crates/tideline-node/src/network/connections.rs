@@ -127,6 +127,7 @@ impl Peer {
         self.update_hubs();
         tokio::spawn(mail::keep_routes(self.clone(), endpoint.clone()));
         tokio::spawn(invitation::tend_invitations(self.clone(), endpoint.clone()));
+        tokio::spawn(crate::displacement::keep_watch(self.clone()));
         tokio::spawn(strain::keep_gauging(self.clone()));
         tokio::spawn(exhibits::keep_exhibits(self.clone()));
         tokio::spawn(partners::keep_company(self.clone(), endpoint.clone()));

@@ -3,7 +3,7 @@
 //! No record is kept of how far it has got, so none can be wrong after a power cut. A download that
 //! resumes verifies what is there, and wants only the segments that are not.
 
-use std::{collections::BTreeSet, fs, path::PathBuf};
+use std::collections::BTreeSet;
 
 use bao_tree::io::{DecodeError, sync::decode_ranges};
 
@@ -12,8 +12,8 @@ use super::{
     id::{self, BlobId},
 };
 use crate::{
+    HomePath,
     error::{At, Error},
-    files,
 };
 
 /// The disk is synced after every so many segments, which is 8 MiB. One sync of a whole gigabyte
@@ -25,15 +25,15 @@ pub(super) const SYNC_PERIOD: u32 = 32;
 pub struct Download {
     blob: Blob,
     /// Where it is until it is whole.
-    unfinished: PathBuf,
+    unfinished: HomePath,
     missing: BTreeSet<u32>,
 }
 
 impl Download {
-    pub(super) fn resume(id: BlobId, path: PathBuf) -> Result<Self, Error> {
+    pub(super) fn resume(id: BlobId, path: HomePath) -> Result<Self, Error> {
         let damaged = Some(damaged_path(&path)).filter(|it| it.exists());
         let unfinished = damaged.unwrap_or_else(|| partial_path(&path));
-        let file = files::private_file().open(&unfinished).at(&unfinished)?;
+        let file = unfinished.create().at(&unfinished)?;
         let (blob, missing) = (Blob::unfinished(id, file, path), (0..id.segments()).collect());
         let mut download = Self { blob, unfinished, missing };
         download.review()?;
@@ -96,9 +96,7 @@ impl Download {
         let Blob { file, path, .. } = self.blob;
         file.sync_all().at(&path)?;
         if self.missing.is_empty() {
-            fs::rename(self.unfinished, &path)
-                .and_then(|()| files::sync_parent(&path))
-                .at(&path)?;
+            self.unfinished.rename(&path).and_then(|()| path.sync_parent()).at(&path)?;
         }
         Ok(self.missing.is_empty())
     }

@@ -1,10 +1,8 @@
 //! A blob on the disk: its ciphertext, and then its hash tree.
 
 use std::{
-    fs::{self, File},
+    fs::File,
     io::{self, ErrorKind},
-    os::unix::fs::FileExt,
-    path::{Path, PathBuf},
     sync::atomic::{AtomicBool, Ordering},
 };
 
@@ -15,11 +13,12 @@ use bao_tree::io::{
 };
 use positioned_io::{Cursor, Slice};
 use ring::aead::Aad;
+use tideline_platform::file::{read_exact_at, write_all_at};
 
 use super::id::{self, BlobId, BlobKey, PROVEN_SEGMENT_BYTES, TAG_BYTES};
 use crate::{
+    HomePath,
     error::{At, Error},
-    files,
 };
 
 /// No blob is written into the last of the disk's space, which is left for edits.
@@ -34,17 +33,17 @@ pub struct Blob {
     pub(super) id: BlobId,
     pub(super) file: File,
     /// Where it is once it is whole.
-    pub(super) path: PathBuf,
+    pub(super) path: HomePath,
     /// Whether it was whole when it was opened, and no damage has been met since.
     seems_whole: AtomicBool,
 }
 
 impl Blob {
-    pub(super) fn whole(id: BlobId, file: File, path: PathBuf) -> Self {
+    pub(super) fn whole(id: BlobId, file: File, path: HomePath) -> Self {
         Self { id, file, path, seems_whole: AtomicBool::new(true) }
     }
 
-    pub(super) fn unfinished(id: BlobId, file: File, path: PathBuf) -> Self {
+    pub(super) fn unfinished(id: BlobId, file: File, path: HomePath) -> Self {
         Self { id, file, path, seems_whole: AtomicBool::new(false) }
     }
 
@@ -64,8 +63,7 @@ impl Blob {
                 return Ok(proven);
             }
             // This fails if another reader has met the damage first.
-            _ = fs::rename(&self.path, damaged_path(&self.path))
-                .and_then(|()| files::sync_parent(&self.path));
+            _ = self.path.rename(&damaged_path(&self.path)).and_then(|()| self.path.sync_parent());
         }
         Err(Error::BlobDamaged)
     }
@@ -95,10 +93,10 @@ impl Blob {
 
     /// Writes the hash tree afresh if the ciphertext still has the blob's hash, and says whether it
     /// has. The file is now at `path`.
-    pub(super) fn rebuild_tree(&self, path: &Path) -> Result<bool, Error> {
+    pub(super) fn rebuild_tree(&self, path: &HomePath) -> Result<bool, Error> {
         let (tree, mut last_tag) = (self.id.tree(), [0; TAG_BYTES]);
         // A download that has not reached the end is not worth hashing.
-        let ending = self.file.read_exact_at(&mut last_tag, tree.size() - TAG_BYTES as u64);
+        let ending = read_exact_at(&self.file, &mut last_tag, tree.size() - TAG_BYTES as u64);
         if ending.is_err() || last_tag == [0; TAG_BYTES] {
             return Ok(false);
         }
@@ -108,8 +106,8 @@ impl Blob {
             Err(error) if !is_damage(&error) => return Err(error).at(path),
             _ => return Ok(false),
         }
-        let file = File::options().write(true).open(path).at(path)?;
-        file.write_all_at(&rebuilt.data, tree.size()).and_then(|()| file.sync_data()).at(path)?;
+        let file = path.open_with(File::options().write(true)).at(path)?;
+        write_all_at(&file, &rebuilt.data, tree.size()).and_then(|()| file.sync_data()).at(path)?;
         Ok(true)
     }
 }
@@ -126,17 +124,18 @@ pub(super) fn hash_tree<F>(id: BlobId, file: F) -> PreOrderOutboard<Slice<F>> {
 }
 
 /// Where a blob is until it is whole.
-pub(super) fn partial_path(whole: &Path) -> PathBuf {
+pub(super) fn partial_path(whole: &HomePath) -> HomePath {
     whole.with_extension("part")
 }
 
 /// Where a blob that was whole is, from when damage is met until it is mended.
-pub(super) fn damaged_path(whole: &Path) -> PathBuf {
+pub(super) fn damaged_path(whole: &HomePath) -> HomePath {
     whole.with_extension(DAMAGED_EXTENSION)
 }
 
 /// Fails unless so many more bytes can be written to the file at `path`, and still leave the reserve.
-pub(super) fn require_space(path: &Path, bytes: u64) -> Result<(), Error> {
-    let has_space = fs4::available_space(path).at(path)? >= bytes.saturating_add(RESERVED_BYTES);
-    if has_space { Ok(()) } else { Err(Error::DiskFull(path.to_owned())) }
+pub(super) fn require_space(path: &HomePath, bytes: u64) -> Result<(), Error> {
+    let has_space = path.for_reading().and_then(fs4::available_space).at(path)?
+        >= bytes.saturating_add(RESERVED_BYTES);
+    if has_space { Ok(()) } else { Err(Error::DiskFull(path.shown())) }
 }

@@ -5,9 +5,10 @@
 //! hash tree, so it is verified before it is written and again whenever it is read.
 //!
 //! ```
-//! # use tideline_store::blobs::Blobs;
+//! # use tideline_store::Home;
 //! # let [here, there] = [tempfile::tempdir()?, tempfile::tempdir()?];
-//! # let [ann, ben] = [&here, &there].map(|it| Blobs::new(it.path().into(), it.path().into()));
+//! # let blobs = |it| Home::open(it)?.lock(Default::default()).map(|it| it.blobs(&[7; 32]));
+//! # let (ann, ben) = (blobs(&here)?, blobs(&there)?);
 //! let (id, key) = ann.import(&b"a photograph"[..], 1000)?;
 //!
 //! let (source, mut download) = (ann.open(id)?.expect("she has it"), ben.download(id)?);
@@ -24,19 +25,16 @@ mod file;
 mod id;
 mod import;
 
-use std::{
-    fs::{self, File},
-    io::{ErrorKind, Read},
-    os::unix::fs::MetadataExt,
-    path::{Path, PathBuf},
-};
+use std::io::{ErrorKind, Read};
 
 pub use download::Download;
 pub use file::Blob;
 pub use id::{BlobId, BlobKey, PROVEN_SEGMENT_BYTES};
 
+use tideline_platform::identity::FileId;
+
 use crate::{
-    Durability,
+    Durability, HomePath,
     error::{At, Error},
     files::{self, Draft},
 };
@@ -57,14 +55,14 @@ pub enum Condition {
 /// A folder of blobs.
 #[derive(Clone, Debug)]
 pub struct Blobs {
-    directory: PathBuf,
-    drafts: PathBuf,
+    directory: HomePath,
+    drafts: HomePath,
 }
 
 impl Blobs {
     /// The blobs in `directory`, which is made when it is first needed. Imports are written in
     /// `drafts`, on the same disk, from which the caller clears what a crash leaves.
-    pub fn new(directory: PathBuf, drafts: PathBuf) -> Self {
+    pub(crate) fn within(directory: HomePath, drafts: HomePath) -> Self {
         Self { directory, drafts }
     }
 
@@ -78,7 +76,7 @@ impl Blobs {
         let draft = Draft::beside(&self.drafts.join("blob"))?;
         let (id, key) = import::encrypt(plaintext, limit_bytes, &draft)?;
         let path = self.path(id);
-        files::make_private_directory(&self.directory).at(&self.directory)?;
+        self.directory.make_folder().at(&self.directory)?;
         draft.publish(&path, Durability::Durable).at(&path)?;
         Ok((id, key))
     }
@@ -91,7 +89,7 @@ impl Blobs {
     /// Opens a blob, if it is here whole.
     pub fn open(&self, id: BlobId) -> Result<Option<Blob>, Error> {
         let path = self.path(id);
-        let file = files::if_present(File::open(&path)).at(&path)?;
+        let file = files::if_present(path.open()).at(&path)?;
         Ok(file.map(|file| Blob::whole(id, file, path)))
     }
 
@@ -103,15 +101,17 @@ impl Blobs {
 
     /// The id, as it is displayed, of each blob that is here whole.
     pub fn whole(&self) -> Vec<String> {
-        let files = files::files_in(&self.directory).unwrap_or_default();
-        let whole = files.iter().filter(|path| path.extension().is_none());
-        whole.filter_map(|path| Some(path.file_name()?.to_str()?.into())).collect()
+        let files = self.directory.list().unwrap_or_default();
+        let whole = files.iter().filter(|path| path.name().extension().is_none());
+        whole.filter_map(|path| Some(path.name().to_str()?.into())).collect()
     }
 
     /// Whether any blob here is known to be damaged.
     pub fn has_damage(&self) -> bool {
-        let files = files::files_in(&self.directory).unwrap_or_default();
-        files.iter().any(|path| path.extension().is_some_and(|it| it == file::DAMAGED_EXTENSION))
+        let files = self.directory.list().unwrap_or_default();
+        files
+            .iter()
+            .any(|path| path.name().extension().is_some_and(|it| it == file::DAMAGED_EXTENSION))
     }
 
     /// Opens whatever is here of a blob, so that its sound segments can be read.
@@ -120,7 +120,7 @@ impl Blobs {
         let mut found = self.open(id)?;
         for (_, path) in unfinished {
             if found.is_none() {
-                let file = files::if_present(File::open(&path)).at(&path)?;
+                let file = files::if_present(path.open()).at(&path)?;
                 found = file.map(|file| Blob::unfinished(id, file, self.path(id)));
             }
         }
@@ -129,14 +129,14 @@ impl Blobs {
 
     /// Begins to receive a blob, or goes on with what an earlier attempt or damage has left intact.
     pub fn download(&self, id: BlobId) -> Result<Download, Error> {
-        files::make_private_directory(&self.directory).at(&self.directory)?;
+        self.directory.make_folder().at(&self.directory)?;
         Download::resume(id, self.path(id))
     }
 
     /// Deletes a blob, and any part of it that has been downloaded.
     pub fn remove(&self, id: BlobId) -> Result<(), Error> {
         for (_, path) in self.places(id) {
-            files::if_present(fs::remove_file(&path)).at(&path)?;
+            files::if_present(path.remove()).at(&path)?;
         }
         Ok(())
     }
@@ -144,15 +144,15 @@ impl Blobs {
     /// Has a blob whose file has vanished count as damaged in every segment.
     pub fn mark_lost(&self, id: BlobId) -> Result<(), Error> {
         let path = file::damaged_path(&self.path(id));
-        files::make_private_directory(&self.directory).at(&self.directory)?;
-        files::private_file().open(&path).map(drop).at(&path)
+        self.directory.make_folder().at(&self.directory)?;
+        path.create().map(drop).at(&path)
     }
 
     /// Has a blob count as damaged if its file is too short to hold it.
     pub fn mark_if_cut(&self, id: BlobId) -> Result<(), Error> {
         let path = self.path(id);
         if path.metadata().is_ok_and(|it| it.len() < id.tree().size()) {
-            files::if_present(fs::rename(&path, file::damaged_path(&path))).at(&path)?;
+            files::if_present(path.rename(&file::damaged_path(&path))).at(&path)?;
         }
         Ok(())
     }
@@ -168,26 +168,26 @@ impl Blobs {
         if is_same_file(&there, &file::damaged_path(&self.path(id))) {
             return Ok(());
         }
-        files::make_private_directory(&self.directory).at(&self.directory)?;
-        match fs::hard_link(there, &here) {
+        self.directory.make_folder().at(&self.directory)?;
+        match there.link(&here) {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
-            linked => linked.and_then(|()| files::sync_parent(&here)).at(&here),
+            linked => linked.and_then(|()| here.sync_parent()).at(&here),
         }
     }
 
     /// Where a blob is in each condition, the best first.
-    fn places(&self, id: BlobId) -> [(Condition, PathBuf); 3] {
+    fn places(&self, id: BlobId) -> [(Condition, HomePath); 3] {
         let path = self.path(id);
         let (damaged, partial) = (file::damaged_path(&path), file::partial_path(&path));
         [(Condition::Whole, path), (Condition::Damaged, damaged), (Condition::Partial, partial)]
     }
 
-    fn path(&self, id: BlobId) -> PathBuf {
+    fn path(&self, id: BlobId) -> HomePath {
         self.directory.join(id.to_string())
     }
 }
 
-fn is_same_file(one: &Path, other: &Path) -> bool {
-    let identity = |path: &Path| path.metadata().ok().map(|it| (it.dev(), it.ino()));
+fn is_same_file(one: &HomePath, other: &HomePath) -> bool {
+    let identity = |path: &HomePath| path.metadata().ok().as_ref().map(FileId::of);
     identity(one).is_some_and(|it| Some(it) == identity(other))
 }

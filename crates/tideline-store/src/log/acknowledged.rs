@@ -13,18 +13,16 @@
 //! mark 20 | length 4 | encrypted: the log's end when the caption was written 8 | caption
 //! ```
 
-use std::{
-    fs, io,
-    os::unix::fs::FileExt,
-    path::{Path, PathBuf},
-};
+use std::io;
+
+use tideline_platform::{file::write_all_at, private};
 
 use super::{Position, tail};
-use crate::{cipher::Cipher, files};
+use crate::{HomePath, cipher::Cipher};
 
 #[derive(Clone)]
 pub(super) struct Acknowledged {
-    path: PathBuf,
+    path: HomePath,
     cipher: Cipher,
     /// The position after the last block that was reported stored, if that is known.
     end: Option<Position>,
@@ -33,8 +31,8 @@ pub(super) struct Acknowledged {
 }
 
 impl Acknowledged {
-    pub fn read(path: PathBuf, cipher: Cipher) -> Self {
-        let end = fs::read(&path).ok().and_then(|bytes| tail::parse(&cipher, &bytes));
+    pub fn read(path: HomePath, cipher: Cipher) -> Self {
+        let end = path.read().ok().and_then(|bytes| tail::parse(&cipher, &bytes));
         Self { path, cipher, end, is_saved: end.is_some() }
     }
 
@@ -50,7 +48,7 @@ impl Acknowledged {
     /// Removes the caption durably.
     pub fn forget_caption(&self) -> io::Result<()> {
         for path in self.caption_paths().iter().filter(|it| self.read_caption(it).is_some()) {
-            let file = files::private_file().open(path)?;
+            let file = path.create()?;
             file.set_len(tail::BYTES as u64).and_then(|()| file.sync_all())?;
         }
         Ok(())
@@ -85,38 +83,38 @@ impl Acknowledged {
         let end = *self.end.insert(self.end.unwrap_or(0).max(end));
         self.is_saved = self.save(end, caption).is_ok();
         if !self.is_saved {
-            _ = files::private_file().truncate(true).open(&self.path);
+            _ = self.path.open_with(private::file().truncate(true));
         }
     }
 
     /// Writes in place, which takes one sync where a new file would take two.
     fn save(&self, end: Position, caption: Option<&[u8]>) -> io::Result<()> {
         let is_new = !self.is_saved || !self.path.exists();
-        let file = files::private_file().open(&self.path)?;
+        let file = self.path.create()?;
         if let Some(caption) = caption {
             // A full disk may have no room for it, and that must not cost the mark.
             self.caption_paths().iter().for_each(|it| _ = self.write_caption(it, end, caption));
         }
-        file.write_all_at(&tail::encode(&self.cipher, end), 0)?;
+        write_all_at(&file, &tail::encode(&self.cipher, end), 0)?;
         file.sync_data()?;
-        if is_new { files::sync_parent(&self.path) } else { Ok(()) }
+        if is_new { self.path.sync_parent() } else { Ok(()) }
     }
 
-    fn caption_paths(&self) -> [PathBuf; 2] {
+    fn caption_paths(&self) -> [HomePath; 2] {
         [self.path.clone(), self.path.with_extension("caption")]
     }
 
-    fn read_caption(&self, path: &Path) -> Option<(Position, Vec<u8>)> {
-        let bytes = fs::read(path).ok()?;
+    fn read_caption(&self, path: &HomePath) -> Option<(Position, Vec<u8>)> {
+        let bytes = path.read().ok()?;
         let (&length, rest) = bytes.get(tail::BYTES..)?.split_first_chunk()?;
         let plain = self.cipher.decrypt(rest.get(..u32::from_le_bytes(length) as usize)?.into())?;
         let (&end, caption) = plain.split_first_chunk()?;
         Some((Position::from_le_bytes(end), caption.into()))
     }
 
-    fn write_caption(&self, path: &Path, end: Position, caption: &[u8]) -> io::Result<()> {
+    fn write_caption(&self, path: &HomePath, end: Position, caption: &[u8]) -> io::Result<()> {
         let encrypted = self.cipher.encrypt(&[&end.to_le_bytes(), caption].concat())?;
         let bytes = [&(encrypted.len() as u32).to_le_bytes()[..], &encrypted].concat();
-        files::private_file().open(path)?.write_all_at(&bytes, tail::BYTES as u64)
+        write_all_at(&path.create()?, &bytes, tail::BYTES as u64)
     }
 }

@@ -1,13 +1,9 @@
 //! The SQLite file: its schema, its settings and its transactions.
 
-use std::{
-    fs,
-    ops::{Range, RangeInclusive},
-    os::unix::fs::FileExt,
-    path::{Path, PathBuf},
-};
+use std::ops::{Range, RangeInclusive};
 
 use rusqlite::{Connection, OpenFlags, Params, Row, Transaction, config::DbConfig};
+use tideline_platform::{file::read_exact_at, sqlite};
 
 use super::{
     Block, MAX_BLOCK_BYTES, Position,
@@ -16,6 +12,7 @@ use super::{
     tail, wal,
 };
 use crate::{
+    HomePath,
     cipher::Cipher,
     error::{At, Damage, Error},
     format::{self, FORMAT_VERSION},
@@ -32,7 +29,7 @@ const CACHE_BYTES: usize = 256 << 10;
 
 pub(super) struct Database {
     connection: Connection,
-    path: PathBuf,
+    path: HomePath,
     pub cipher: Cipher,
     /// It comes after the connection, which must close first.
     _lock: Option<FileLock>,
@@ -40,7 +37,7 @@ pub(super) struct Database {
 
 impl Database {
     /// Makes an empty log in a draft file. It has no journal, since nobody reads a torn draft.
-    pub fn create(path: &Path, cipher: Cipher) -> Result<Self, Error> {
+    pub fn create(path: &HomePath, cipher: Cipher) -> Result<Self, Error> {
         let database = Self::connect(path, cipher)?;
         // Auto-vacuum leaves no list of free pages, in which one flipped byte would make SQLite
         // write over a live page. Setting it is a write, so the journal must be off by then.
@@ -66,7 +63,7 @@ impl Database {
     /// Opens a log without writing to it, so that this works on a full disk. It is damaged if it
     /// ends before `acknowledged`.
     pub fn open(
-        path: &Path,
+        path: &HomePath,
         cipher: Cipher,
         acknowledged: Option<Position>,
     ) -> Result<Self, Error> {
@@ -76,22 +73,22 @@ impl Database {
     /// Opens a log that is open already, only to read it. This takes no lock, so a write meanwhile can
     /// make a sound log look damaged.
     pub fn peek(
-        path: &Path,
+        path: &HomePath,
         cipher: Cipher,
         acknowledged: Option<Position>,
     ) -> Result<Self, Error> {
-        let connect = |path: &Path, cipher| Self::connect_with(path, cipher, None);
+        let connect = |path: &HomePath, cipher| Self::connect_with(path, cipher, None);
         Self::open_by(connect, path, cipher, acknowledged)
     }
 
     fn open_by(
-        connect: fn(&Path, Cipher) -> Result<Self, Error>,
-        path: &Path,
+        connect: fn(&HomePath, Cipher) -> Result<Self, Error>,
+        path: &HomePath,
         cipher: Cipher,
         acknowledged: Option<Position>,
     ) -> Result<Self, Error> {
         // SQLite deletes the WAL of an empty file, and that WAL may be all that is left.
-        if fs::metadata(path).at(path)?.len() < PAGE_BYTES as u64 {
+        if path.metadata().at(path)?.len() < PAGE_BYTES as u64 {
             return Err(Damage::new("the file was cut short").into());
         }
         let database = connect(path, cipher)?;
@@ -109,21 +106,27 @@ impl Database {
         Ok(database)
     }
 
-    fn connect(path: &Path, cipher: Cipher) -> Result<Self, Error> {
+    fn connect(path: &HomePath, cipher: Cipher) -> Result<Self, Error> {
         Self::connect_with(path, cipher, Some(FileLock::take(path)?))
     }
 
     /// Only a connection that has the lock may write.
-    fn connect_with(path: &Path, cipher: Cipher, lock: Option<FileLock>) -> Result<Self, Error> {
+    fn connect_with(
+        path: &HomePath,
+        cipher: Cipher,
+        lock: Option<FileLock>,
+    ) -> Result<Self, Error> {
         let access = match lock {
             Some(_) => OpenFlags::SQLITE_OPEN_READ_WRITE,
             None => OpenFlags::SQLITE_OPEN_READ_ONLY,
         };
         let flags = access | OpenFlags::SQLITE_OPEN_NO_MUTEX;
-        let connection = Connection::open_with_flags_and_vfs(path, flags, "unix-none").at(path)?;
+        let connection = sqlite::open_unlocked(&path.for_reading().at(path)?, flags).at(path)?;
+        // Where no path is pinned, this shows that the file which was opened is the home's.
+        path.require_in_place()?;
         // Closing a damaged file must leave both it and its WAL as they are, for salvage.
         connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true).at(path)?;
-        let database = Self { connection, path: path.to_owned(), cipher, _lock: lock };
+        let database = Self { connection, path: path.clone(), cipher, _lock: lock };
         // An exclusive connection needs no shared-memory file, which a full disk would refuse.
         database.execute(
             "PRAGMA busy_timeout = 0; PRAGMA locking_mode = EXCLUSIVE; PRAGMA cell_size_check = ON",
@@ -251,13 +254,13 @@ impl Database {
 
 /// The format that the log at `path` declares, if its header is intact. SQLite is not asked, since it
 /// would make files beside the log.
-pub(crate) fn version_of(path: &Path) -> Option<u32> {
+pub(crate) fn version_of(path: &HomePath) -> Option<u32> {
     const USER_VERSION_AT: u64 = 60;
     const APPLICATION_ID_AT: u64 = 68;
-    let file = fs::File::open(path).ok()?;
+    let file = path.open().ok()?;
     let number_at = |offset| {
         let mut bytes = [0; 4];
-        file.read_exact_at(&mut bytes, offset).ok().map(|()| u32::from_be_bytes(bytes))
+        read_exact_at(&file, &mut bytes, offset).ok().map(|()| u32::from_be_bytes(bytes))
     };
     let version = number_at(USER_VERSION_AT)?;
     (number_at(APPLICATION_ID_AT)?.wrapping_sub(APPLICATION_ID_BASE) == version).then_some(version)

@@ -8,14 +8,14 @@
 //! ```
 
 use std::{
-    fs::{self, File},
+    fs::{self},
     io,
-    path::{Path, PathBuf},
     time::{SystemTime, UNIX_EPOCH},
 };
 
 use super::{Position, salvage::Salvage, wal};
 use crate::{
+    HomePath,
     error::{At, Damage, Error},
     files::{self, Durability},
 };
@@ -26,7 +26,7 @@ const UNREAD: &str = "unread";
 const LOST: &str = "lost";
 
 /// The damage that is on record for the log at `log`.
-pub(super) fn read(log: &Path) -> Result<Option<Damage>, Error> {
+pub(super) fn read(log: &HomePath) -> Result<Option<Damage>, Error> {
     let note = log.with_extension(NOTE);
     if !note.try_exists().at(&note)? {
         return Ok(None);
@@ -42,7 +42,7 @@ pub(super) fn read(log: &Path) -> Result<Option<Damage>, Error> {
 }
 
 /// Adds `damage` to what is on record and keeps the log's files, all durably.
-pub(super) fn record(log: &Path, damage: &Damage, salvage: &Salvage) -> Result<(), Error> {
+pub(super) fn record(log: &HomePath, damage: &Damage, salvage: &Salvage) -> Result<(), Error> {
     let sum = damage.clone().after(read(log)?);
     let note = [&sum.intact_from.to_le_bytes(), sum.symptom.as_bytes()].concat();
     files::write_checked(&log.with_extension(NOTE), NOTE, &note, Durability::Durable)?;
@@ -56,56 +56,51 @@ pub(super) fn record(log: &Path, damage: &Damage, salvage: &Salvage) -> Result<(
     let time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos();
     // A mark that was set back by just one write makes a saved write look torn.
     let wal_state = if salvage.has_left_blocks_out && state == DAMAGED { LOST } else { state };
-    for (file, part, state) in [(log.to_owned(), "", state), (wal::path_of(log), "-wal", wal_state)]
-    {
+    for (file, part, state) in [(log.clone(), "", state), (wal::path_of(log), "-wal", wal_state)] {
         if file.metadata().is_ok_and(|file| file.len() > 0) {
             keep(&file, &log.with_extension(format!("{time}{part}.{state}"))).at(log)?;
         }
     }
-    files::sync_parent(log).at(log)
+    log.sync_parent().at(log)
 }
 
 /// The kept files of which some sectors could not be read.
-pub(super) fn unread_copies(log: &Path) -> Result<Vec<PathBuf>, Error> {
+pub(super) fn unread_copies(log: &HomePath) -> Result<Vec<HomePath>, Error> {
     copies(log, &[UNREAD]).at(log)
 }
 
 /// Notes that one of [those](unread_copies) has given up all that it holds.
-pub(super) fn note_read(copy: &Path) -> Result<(), Error> {
-    fs::rename(copy, copy.with_extension(DAMAGED)).at(copy)
+pub(super) fn note_read(copy: &HomePath) -> Result<(), Error> {
+    copy.rename(&copy.with_extension(DAMAGED)).at(copy)
 }
 
 /// Forgets the damage, and deletes the files that were kept of it.
-pub(super) fn discard(log: &Path) -> Result<(), Error> {
-    close(log, |copy| fs::remove_file(copy))
+pub(super) fn discard(log: &HomePath) -> Result<(), Error> {
+    close(log, HomePath::remove)
 }
 
 /// Forgets the damage, but keeps its files for good.
-pub(super) fn accept(log: &Path) -> Result<(), Error> {
-    close(log, |copy| fs::rename(copy, copy.with_extension(LOST)))
+pub(super) fn accept(log: &HomePath) -> Result<(), Error> {
+    close(log, |copy| copy.rename(&copy.with_extension(LOST)))
 }
 
-fn close(log: &Path, dispose: impl Fn(&Path) -> io::Result<()>) -> Result<(), Error> {
-    copies(log, &[DAMAGED, UNREAD]).at(log)?.iter().try_for_each(|copy| dispose(copy)).at(log)?;
-    files::if_present(fs::remove_file(log.with_extension(NOTE))).at(log)?;
-    files::sync_parent(log).at(log)
+fn close(log: &HomePath, dispose: impl Fn(&HomePath) -> io::Result<()>) -> Result<(), Error> {
+    copies(log, &[DAMAGED, UNREAD]).at(log)?.iter().try_for_each(dispose).at(log)?;
+    files::if_present(log.with_extension(NOTE).remove()).at(log)?;
+    log.sync_parent().at(log)
 }
 
 /// A second name takes no room, and is safe because a damaged file is replaced and never written
 /// to. Not every file system allows one.
-fn keep(file: &Path, copy: &Path) -> io::Result<()> {
-    fs::hard_link(file, copy).or_else(|_| fs::copy(file, copy).map(drop))?;
-    File::open(copy)?.sync_all()
+fn keep(file: &HomePath, copy: &HomePath) -> io::Result<()> {
+    file.link(copy).or_else(|_| fs::copy(file.for_reading()?, copy.for_changing()?).map(drop))?;
+    copy.open()?.sync_all()
 }
 
-fn copies(log: &Path, states: &[&str]) -> io::Result<Vec<PathBuf>> {
-    let mut copies = Vec::new();
-    for entry in fs::read_dir(log.parent().unwrap_or(log))? {
-        let path = entry?.path();
-        let is_wanted = states.iter().any(|state| path.extension() == Some(state.as_ref()));
-        if is_wanted && path.file_prefix() == log.file_prefix() {
-            copies.push(path);
-        }
-    }
-    Ok(copies)
+fn copies(log: &HomePath, states: &[&str]) -> io::Result<Vec<HomePath>> {
+    let is_wanted = |name: &std::path::Path| {
+        states.iter().any(|state| name.extension() == Some(state.as_ref()))
+            && name.file_prefix() == log.name().file_prefix()
+    };
+    Ok(log.parent().list()?.into_iter().filter(|it| is_wanted(it.name())).collect())
 }

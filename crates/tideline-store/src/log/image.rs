@@ -3,11 +3,11 @@
 use std::{
     fs::File,
     io::{self, Read},
-    os::unix::fs::FileExt,
-    path::Path,
 };
 
-use crate::files;
+use tideline_platform::file::{evict as evict_file, read_exact_at};
+
+use crate::{HomePath, files};
 
 const SECTOR_BYTES: usize = 512;
 /// Each takes a real disk seconds to give up on, and more of them mean that the whole disk is failing.
@@ -24,8 +24,8 @@ pub(super) struct Image {
 impl Image {
     /// Fails if the fault is not confined to a few sectors. Such a fault may pass, and says nothing
     /// against the file.
-    pub fn read(path: &Path) -> io::Result<Self> {
-        let Some(mut file) = files::if_present(File::open(path))? else {
+    pub fn read(path: &HomePath) -> io::Result<Self> {
+        let Some(mut file) = files::if_present(path.open())? else {
             return Ok(Self::default());
         };
         let mut bytes = Vec::new();
@@ -39,7 +39,8 @@ impl Image {
         let mut bytes = vec![0; file.metadata()?.len() as usize];
         let (mut bad_sectors, mut good_offset) = (0, None);
         for (offset, sector) in (0..).step_by(SECTOR_BYTES).zip(bytes.chunks_mut(SECTOR_BYTES)) {
-            match file.read_exact_at(sector, offset).or_else(|_| file.read_exact_at(sector, offset))
+            match read_exact_at(file, sector, offset)
+                .or_else(|_| read_exact_at(file, sector, offset))
             {
                 Ok(()) => good_offset = Some(offset),
                 Err(error) if bad_sectors == MOST_BAD_SECTORS => return Err(error),
@@ -50,17 +51,14 @@ impl Image {
             }
         }
         // If what was readable a moment ago no longer is, or nothing was, the sectors are not to blame.
-        file.read_exact_at(&mut [0], good_offset.unwrap_or(0))?;
+        read_exact_at(file, &mut [0], good_offset.unwrap_or(0))?;
         Ok(Self { bytes, has_holes: bad_sectors > 0 })
     }
 }
 
 /// Has the system forget its copy of a file, so that the next read comes from the disk.
-pub(super) fn evict(path: &Path) {
-    #[cfg(target_os = "linux")]
-    if let Ok(file) = File::open(path) {
-        _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
+pub(super) fn evict(path: &HomePath) {
+    if let Ok(file) = path.open() {
+        evict_file(&file);
     }
-    #[cfg(not(target_os = "linux"))]
-    let _ = path;
 }

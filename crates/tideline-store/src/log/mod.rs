@@ -18,7 +18,6 @@ mod wal;
 use std::{
     io::Read,
     ops::{Range, RangeInclusive},
-    path::{Path, PathBuf},
     sync::Arc,
 };
 
@@ -26,10 +25,11 @@ pub(crate) use self::database::version_of;
 pub use self::replacement::Replacement;
 use self::{acknowledged::Acknowledged, database::Database, piece::Header, stamp::Stamp};
 use crate::{
+    HomePath,
     cipher::Cipher,
     error::{At, Damage, Error},
     files::Durability,
-    home::Lock,
+    home_lock::Lock,
 };
 
 /// The most that a block may hold.
@@ -45,7 +45,7 @@ pub type Block<'a> = &'a [u8];
 ///
 /// Every write is one transaction, and is durable when it returns.
 pub struct Log {
-    path: PathBuf,
+    path: HomePath,
     cipher: Cipher,
     /// `None` while the file is absent or damaged.
     database: Option<Database>,
@@ -62,13 +62,13 @@ pub struct Log {
 impl Log {
     /// The space that is left on the log's disk, if the system will say.
     pub fn free_bytes(&self) -> Option<u64> {
-        fs4::available_space(self.path.parent()?).ok()
+        self.path.parent().for_reading().and_then(fs4::available_space).ok()
     }
 
     /// Opens the log at `path`, whose acknowledged end is kept at `mark`.
     pub(crate) fn open(
-        path: PathBuf,
-        mark: PathBuf,
+        path: HomePath,
+        mark: HomePath,
         cipher: Cipher,
         lock: Arc<Lock>,
     ) -> Result<Self, Error> {
@@ -127,7 +127,7 @@ impl Log {
         let (path, cipher, mark) = (self.path.clone(), self.cipher, self.acknowledged.clone());
         let is_undisturbed = self.damage.is_none() && !self.was_touched();
         move || {
-            [&path, &wal::path_of(&path)].into_iter().for_each(|file| image::evict(file));
+            [&path, &wal::path_of(&path)].into_iter().for_each(image::evict);
             let read = |mut it| stream::stream(&mut it, &mut Vec::new(), &mut |_, _| {});
             is_undisturbed
                 && mark.is_on_disk()
@@ -140,7 +140,7 @@ impl Log {
     pub fn check(&mut self) -> Result<(), Error> {
         self.database = None;
         self.acknowledged.check();
-        [&self.path, &wal::path_of(&self.path)].into_iter().for_each(|file| image::evict(file));
+        [&self.path, &wal::path_of(&self.path)].into_iter().for_each(image::evict);
         self.read(&mut |_, _| {})?;
         let Some(damage) = self.damage.clone() else { return Ok(()) };
         // If this fails, the next write tries again. Either way the caller must hear of the damage.
@@ -263,6 +263,7 @@ impl Log {
     }
 
     fn write<T>(&mut self, change: impl FnOnce(&Database) -> Result<T, Error>) -> Result<T, Error> {
+        self.path.require_in_place()?;
         if self.was_touched() {
             self.check()?;
         }
@@ -273,6 +274,10 @@ impl Log {
         };
         let outcome = change(self.database.insert(database));
         self.stamp = Stamp::of(&self.path);
+        if outcome.is_ok() {
+            // Another process may have had the home meanwhile, by another mount.
+            self.path.require_in_place().map_err(|it| Error::Undecided(it.into()))?;
+        }
         if let Err(Error::Damaged(damage)) = &outcome {
             // Loading may not touch what this write tripped over, so it is mended here.
             self.abandon(damage.clone(), Vec::new());
@@ -321,9 +326,9 @@ impl Log {
 }
 
 /// Whether the log at `path` was written with `cipher`, if its first pages tell. Nothing is changed.
-pub(crate) fn is_under(path: &Path, cipher: &Cipher) -> Option<bool> {
+pub(crate) fn is_under(path: &HomePath, cipher: &Cipher) -> Option<bool> {
     let mut start = Vec::new();
-    let file = std::fs::File::open(path).ok()?;
+    let file = path.open().ok()?;
     // What was read before a bad sector can still tell.
     _ = file.take(tail::WITHIN_BYTES as u64).read_to_end(&mut start);
     tail::is_in(&start).then(|| tail::search(cipher, &start).next().is_some())
@@ -332,7 +337,8 @@ pub(crate) fn is_under(path: &Path, cipher: &Cipher) -> Option<bool> {
 impl Drop for Log {
     fn drop(&mut self) {
         // A checkpoint onto a file that is not the one it was would empty the WAL for nothing.
-        if let Some(database) = self.database.as_ref().filter(|_| !self.was_touched()) {
+        let is_ours = self.path.require_in_place().is_ok() && !self.was_touched();
+        if let Some(database) = self.database.as_ref().filter(|_| is_ours) {
             // If the disk is too full for this, the blocks are just as safe in the WAL.
             _ = database.checkpoint();
         }

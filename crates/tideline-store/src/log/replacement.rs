@@ -1,9 +1,9 @@
 //! A fresh file that is filled at leisure, and then takes a log's place in one step.
 
-use std::{ops::Range, path::Path};
+use std::ops::Range;
 
 use super::{Block, Position, database::Database, piece::Span};
-use crate::{cipher::Cipher, error::Error, files::Draft};
+use crate::{HomePath, cipher::Cipher, error::Error, files::Draft};
 
 /// Blocks that [will replace](crate::Log::install) all of a log's. Any thread can fill it, while
 /// the log stays in use. If it is dropped, or the process dies, nothing has changed.
@@ -15,7 +15,7 @@ pub struct Replacement {
 
 impl Replacement {
     /// Makes an empty file beside `path`, whose blocks will have positions from `start` on.
-    pub(super) fn new(path: &Path, cipher: Cipher, start: Position) -> Result<Self, Error> {
+    pub(super) fn new(path: &HomePath, cipher: Cipher, start: Position) -> Result<Self, Error> {
         let draft = Draft::beside(path)?;
         let replacement = Self { database: Database::create(draft.path(), cipher)?, draft };
         replacement.skip_to(start)?;

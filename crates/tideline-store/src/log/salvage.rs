@@ -1,6 +1,6 @@
 //! Finds the good blocks in a damaged file by their own marks, without asking SQLite.
 
-use std::{collections::BTreeMap, ops::Range, path::Path};
+use std::{collections::BTreeMap, ops::Range};
 
 use super::{
     Block, Position,
@@ -10,6 +10,7 @@ use super::{
     repair, tail, wal,
 };
 use crate::{
+    HomePath,
     cipher::Cipher,
     error::{At, Error},
 };
@@ -40,7 +41,7 @@ impl Salvage {
     /// Searches the files, which SQLite must not have open. The log is known to begin with exactly
     /// the blocks in `checked`, so those keep their positions. Fails if the files are another's.
     pub fn search(
-        path: &Path,
+        path: &HomePath,
         cipher: &Cipher,
         checked: &[Header],
         acknowledged: &Acknowledged,
@@ -48,7 +49,7 @@ impl Salvage {
         let wal_path = wal::path_of(path);
         let (file, wal) = (Image::read(path).at(path)?, Image::read(&wal_path).at(&wal_path)?);
         let mut blocks = find_blocks(cipher, &[&file.bytes, &wal.bytes])
-            .ok_or_else(|| Error::ForeignLog(path.to_owned()))?;
+            .ok_or_else(|| Error::ForeignLog(path.shown()))?;
         let known_through = checked.last().map(|header| header.span.position);
         blocks.retain(|Survivor { header, .. }| {
             Some(header.span.position) > known_through || checked.binary_search(header).is_ok()
@@ -86,8 +87,8 @@ impl Salvage {
     }
 
     /// The blocks in one file that was kept of earlier damage, if all of it can be read now.
-    pub fn of_kept_file(path: &Path, cipher: &Cipher) -> Option<Self> {
-        let mut blocks = find_blocks(cipher, &[&std::fs::read(path).ok()?]).unwrap_or_default();
+    pub fn of_kept_file(path: &HomePath, cipher: &Cipher) -> Option<Self> {
+        let mut blocks = find_blocks(cipher, &[&path.read().ok()?]).unwrap_or_default();
         drop_superseded(&mut blocks, None);
         Some(Self::of(blocks, 0))
     }

@@ -2,17 +2,20 @@
 //!
 //! SQLite would carry on from its cache, and report as saved what no later load can find.
 
-use std::{fs::Metadata, os::unix::fs::MetadataExt, path::Path, time::SystemTime};
+use std::{fs::Metadata, time::SystemTime};
+
+use tideline_platform::identity::FileId;
 
 use super::wal;
+use crate::HomePath;
 
 /// The inode, length and age of a log's file and of its write-ahead log.
 #[derive(Default, PartialEq, Eq)]
-pub(super) struct Stamp([Option<(u64, u64, Option<SystemTime>)>; 2]);
+pub(super) struct Stamp([Option<(FileId, u64, Option<SystemTime>)>; 2]);
 
 impl Stamp {
-    pub fn of(log: &Path) -> Self {
-        let describe = |file: Metadata| (file.ino(), file.len(), file.modified().ok());
+    pub fn of(log: &HomePath) -> Self {
+        let describe = |file: Metadata| (FileId::of(&file), file.len(), file.modified().ok());
         Self([log, &wal::path_of(log)].map(|path| path.metadata().ok().map(describe)))
     }
 }

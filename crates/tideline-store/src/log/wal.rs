@@ -4,14 +4,11 @@
 //! undo every later commit. We look past that frame before anything is written over it.
 //! The layout is SQLite's: <https://sqlite.org/fileformat2.html#walformat>.
 
-use std::{
-    fs::{self, File},
-    io::Read,
-    path::{Path, PathBuf},
-};
+use std::{fs::File, io::Read};
 
 use super::{Position, piece::PAGE_BYTES, tail};
 use crate::{
+    HomePath,
     cipher::Cipher,
     error::{At, Damage, Error},
     files,
@@ -20,18 +17,16 @@ use crate::{
 const HEADER_BYTES: usize = 32;
 const FRAME_HEADER_BYTES: usize = 24;
 
-pub(super) fn path_of(database: &Path) -> PathBuf {
-    let mut path = database.as_os_str().to_owned();
-    path.push("-wal");
-    path.into()
+pub(super) fn path_of(database: &HomePath) -> HomePath {
+    database.with_ending("-wal")
 }
 
 /// Checks a WAL that an earlier process left, and makes it durable: that process may have died
 /// between its write and its sync, and what we load may be sent on to other peers. Returns the
 /// furthest end that a mark in it gives, whether or not SQLite will see that mark.
-pub(super) fn adopt(database: &Path, cipher: &Cipher) -> Result<Option<Position>, Error> {
+pub(super) fn adopt(database: &HomePath, cipher: &Cipher) -> Result<Option<Position>, Error> {
     let path = path_of(database);
-    let Some(mut file) = files::if_present(File::open(&path)).at(&path)? else { return Ok(None) };
+    let Some(mut file) = files::if_present(path.open()).at(&path)? else { return Ok(None) };
     let mut bytes = Vec::new();
     if file.read_to_end(&mut bytes).map_err(Damage::new)? == 0 {
         return Ok(None);
@@ -39,25 +34,25 @@ pub(super) fn adopt(database: &Path, cipher: &Cipher) -> Result<Option<Position>
     if hides_a_commit(&bytes) {
         return Err(Damage::new("the write-ahead log is broken before its last commit").into());
     }
-    file.sync_all().and_then(|()| files::sync_parent(&path)).at(&path)?;
+    file.sync_all().and_then(|()| path.sync_parent()).at(&path)?;
     Ok(tail::search(cipher, &bytes).max())
 }
 
 /// Durably cuts off whatever follows the first so many frames.
-pub(super) fn cut(database: &Path, frames: u32) -> Result<(), Error> {
+pub(super) fn cut(database: &HomePath, frames: u32) -> Result<(), Error> {
     let path = path_of(database);
     let length = (HEADER_BYTES + frames as usize * (FRAME_HEADER_BYTES + PAGE_BYTES)) as u64;
-    let file = File::options().write(true).open(&path).at(&path)?;
+    let file = path.open_with(File::options().write(true)).at(&path)?;
     if file.metadata().at(&path)?.len() <= length {
         return Ok(());
     }
     file.set_len(length).and_then(|()| file.sync_all()).at(&path)
 }
 
-pub(super) fn remove(database: &Path) -> Result<(), Error> {
+pub(super) fn remove(database: &HomePath) -> Result<(), Error> {
     let path = path_of(database);
-    files::if_present(fs::remove_file(&path)).at(&path)?;
-    files::sync_parent(&path).at(&path)
+    files::if_present(path.remove()).at(&path)?;
+    path.sync_parent().at(&path)
 }
 
 fn hides_a_commit(wal: &[u8]) -> bool {

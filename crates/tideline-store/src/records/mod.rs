@@ -6,13 +6,13 @@ mod record;
 use std::{
     fs::{self, File},
     io::{self, Write},
-    path::{Path, PathBuf},
 };
 
 use minicbor::{Decode, Encode};
 
 pub use self::record::Record;
 use crate::{
+    HomePath,
     cipher::{Cipher, Trailer},
     error::{At, Error},
     files::{self, Durability},
@@ -28,7 +28,7 @@ pub(crate) const PUBLIC_PREFIX: &str = "public.";
 /// home's lock.
 #[derive(Clone, Debug)]
 pub struct Records {
-    pub(crate) directory: PathBuf,
+    pub(crate) directory: HomePath,
     pub(crate) prefix: String,
     /// Without one, the records can be read by anyone who can read the disk.
     pub(crate) keyring: Option<Keyring>,
@@ -50,7 +50,7 @@ impl Records {
     fn get_copy(&self, copy: Record) -> Result<Option<Vec<u8>>, Error> {
         let file_name = self.file_name(copy)?;
         let path = self.directory.join(&file_name);
-        let Some(bytes) = files::if_present(fs::read(&path)).at(&path)? else { return Ok(None) };
+        let Some(bytes) = files::if_present(path.read()).at(&path)? else { return Ok(None) };
         Ok(self.cipher(&file_name)?.decrypt(bytes))
     }
 
@@ -96,7 +96,7 @@ impl Records {
         if !path.metadata().is_ok_and(|file| file.len() >= length) {
             return files::write(&path, &bytes, Durability::Durable);
         }
-        let mut file = File::options().write(true).open(&path).at(&path)?;
+        let mut file = path.open_with(File::options().write(true)).at(&path)?;
         file.write_all(&bytes).at(&path)?;
         file.set_len(length).and_then(|()| file.sync_all()).at(&path)
     }
@@ -105,11 +105,11 @@ impl Records {
     /// on the disk, since it gives up the record `spare` for that if there is one.
     pub fn mark(&self, name: Record, spare: Record) -> Result<(), Error> {
         let path = self.directory.join(self.file_name(name)?);
-        let renamed = fs::rename(self.directory.join(self.file_name(spare)?), &path);
+        let renamed = self.directory.join(self.file_name(spare)?).rename(&path);
         if files::if_present(renamed).at(&path)?.is_none() {
-            files::private_file().open(&path).at(&path)?;
+            path.create().at(&path)?;
         }
-        files::sync_parent(&path).at(&path)
+        path.sync_parent().at(&path)
     }
 
     /// What the file system says of the file of `name`.
@@ -121,26 +121,26 @@ impl Records {
     /// Gives a record's file to another name, under which it must then be overwritten. This takes no room.
     pub(crate) fn hand_over(&self, from: Record, to: Record) -> Result<(), Error> {
         let path = self.directory.join(self.file_name(to)?);
-        fs::rename(self.directory.join(self.file_name(from)?), &path).at(&path)?;
-        files::sync_parent(&path).at(&path)
+        self.directory.join(self.file_name(from)?).rename(&path).at(&path)?;
+        path.sync_parent().at(&path)
     }
 
     /// Forgets `record` durably, whether or not it was set. This works on a full disk.
     pub fn remove(&self, record: Record) -> Result<(), Error> {
         record.files().into_iter().try_for_each(|copy| {
             let path = self.directory.join(self.file_name(copy)?);
-            files::if_present(fs::remove_file(&path)).at(&path)?;
-            files::sync_parent(&path).at(&path)
+            files::if_present(path.remove()).at(&path)?;
+            path.sync_parent().at(&path)
         })
     }
 
     /// Every name under which something was put.
     pub fn names(&self) -> Result<Vec<String>, Error> {
-        let name = |path: &PathBuf| {
-            let name = path.file_name()?.to_str()?.strip_prefix(&self.prefix)?;
+        let name = |path: &HomePath| {
+            let name = path.name().to_str()?.strip_prefix(&self.prefix)?;
             name.strip_suffix(".record").filter(|name| !name.contains('.')).map(String::from)
         };
-        Ok(files::files_in(&self.directory).at(&self.directory)?.iter().filter_map(name).collect())
+        Ok(self.directory.list().at(&self.directory)?.iter().filter_map(name).collect())
     }
 
     /// The suffix of each record of a `family`.
@@ -165,17 +165,17 @@ impl Records {
 
 /// Whether the file at `path` is a record that was encrypted with `cipher`. It gives no answer for
 /// any other file, nor for a record that needs no key, is empty or cannot be read.
-pub(crate) fn is_under(path: &Path, cipher: &Cipher) -> Option<bool> {
-    let name = path.file_name()?.to_str()?;
+pub(crate) fn is_under(path: &HomePath, cipher: &Cipher) -> Option<bool> {
+    let name = path.name().to_str()?;
     let is_private = name.ends_with(".record") && !name.starts_with(PUBLIC_PREFIX);
-    let bytes = is_private.then(|| fs::read(path))?.ok().filter(|it| !it.is_empty())?;
+    let bytes = is_private.then(|| path.read())?.ok().filter(|it| !it.is_empty())?;
     Some(cipher.for_purpose(name.as_bytes()).decrypt(bytes).is_some())
 }
 
 /// Whether the file at `path` is one byte away from an empty record that was encrypted with `cipher`.
-pub(crate) fn is_spoilt_mark(path: &Path, cipher: &Cipher) -> bool {
-    let cipher = cipher.for_purpose(path.file_name().unwrap_or_default().as_encoded_bytes());
-    let Some(bytes) = fs::read(path).ok().filter(|it| it.len() == size_of::<Trailer>()) else {
+pub(crate) fn is_spoilt_mark(path: &HomePath, cipher: &Cipher) -> bool {
+    let cipher = cipher.for_purpose(path.name().as_os_str().as_encoded_bytes());
+    let Some(bytes) = path.read().ok().filter(|it| it.len() == size_of::<Trailer>()) else {
         return false;
     };
     let opens_with = |place: usize, byte: u8| {

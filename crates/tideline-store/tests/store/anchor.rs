@@ -33,6 +33,7 @@ fn only_a_home_that_was_put_back_is_taken_for_a_copy() {
 
         (0..renewals).for_each(|_| home.anchor(&DOSSIER, 1).unwrap());
         run(root.path(), restore);
+        let home = Home::open(root.path().join("home")).unwrap();
         assert_eq!(home.dossier_records(&DOSSIER).provenance(), Provenance::Copied, "{restore}");
         assert!(home.is_copy() || !restore.starts_with("rm"), "{restore}");
     }

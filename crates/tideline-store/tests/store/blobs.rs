@@ -11,6 +11,8 @@ use tideline_store::{
 };
 
 /// How much of a file is in one segment.
+use crate::fixture::{DOSSIER, lock};
+
 const SEGMENT: usize = (256 << 10) - 16;
 
 struct Holder {
@@ -21,11 +23,14 @@ struct Holder {
 impl Holder {
     fn new() -> Self {
         let folder = tempfile::tempdir().unwrap();
-        Self { blobs: Blobs::new(folder.path().into(), folder.path().into()), folder }
+        Self { blobs: lock(folder.path()).blobs(&DOSSIER), folder }
     }
 
+    /// The blobs, and any drafts of them.
     fn files(&self) -> Vec<PathBuf> {
-        fs::read_dir(&self.folder).unwrap().map(|entry| entry.unwrap().path()).collect()
+        let folders = ["dossiers".into(), format!("blobs/{}", hex::encode(DOSSIER))];
+        let listings = folders.into_iter().flat_map(|it| fs::read_dir(self.folder.path().join(it)));
+        listings.flatten().map(|entry| entry.unwrap().path()).collect()
     }
 
     fn read(&self, id: BlobId, key: &BlobKey) -> Result<Vec<u8>, Error> {

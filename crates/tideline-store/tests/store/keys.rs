@@ -1,7 +1,7 @@
 //! No sequence of sealing, recovering and restoring destroys a key, or leaves one readable in a sealed home.
 
 use std::{
-    fs::{self, File, Permissions},
+    fs::{self, Permissions},
     os::unix::fs::PermissionsExt,
     path::Path,
 };
@@ -156,8 +156,8 @@ fn sealing_keeps_a_stray_key() {
 fn sealing_spares_a_backup_that_is_made_of_links_and_waits_for_no_waiter() {
     let (home, backup) = (home_of(OWN), tempdir().unwrap());
     fs::hard_link(home.path().join("key"), backup.path().join("key")).unwrap();
-    let waiter = File::open(lock(home.path()).waiting_room()).unwrap();
-    waiter.lock_shared().unwrap();
+    let waiter = lock(home.path()).waiting_room().unwrap();
+    waiter.lockable().lock_shared().unwrap();
     lock(home.path()).seal(PASSPHRASES[0]).unwrap();
     assert_eq!(opened(backup.path(), None).seed().unwrap(), OWN);
     assert!(!holds(home.path(), &OWN));

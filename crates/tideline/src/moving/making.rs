@@ -185,7 +185,7 @@ impl Prepared {
         let Plan { now, copy, surveys, company } = plan;
         let (me, outline) = (peer.key(), company.outline());
         let mut outdated = attempts::read(records)?;
-        outdated.retain(|it| peer.home().log_path(&it.dossier).exists());
+        outdated.retain(|it| peer.home().log_file(&it.dossier).exists());
         let fits = |it: &mut Attempt| it.outline == outline && it.cut.is_current(now, me);
         if let Some(attempt) = outdated.pop_if(fits) {
             return Ok(Self { attempt, founded: None, outdated });

@@ -127,7 +127,7 @@ impl Bases {
 pub fn write(path: &Path, secret: Seed, recipes: &[Recipe]) -> Result<()> {
     let home = Home::open(path)?;
     let marker = home.path().join(format!("format-{FORMAT_VERSION}"));
-    files_under(home.path())?
+    files_under(&home.path())?
         .iter()
         .filter(|&file| *file != marker)
         .try_for_each(fs::remove_file)?;
