@@ -53,11 +53,15 @@ def check(run: Run) -> None:
             Part("attacks", "make test-attacks ATTACK_OPTIONS='-- --skip for_a_year'", 900, (1, 2)),
         ],
         [
-            Part("protocol", "make alone-protocol", 600, (3, 3)),
-            Part("timed", "make -k alone-timed alone-stories", 600, (3, 3)),
+            Part("hub", "make alone-hub", 1000, (3, 3)),
+            Part("lone-stories", "make alone-stories", 600, (3, 3)),
             Part("scripts", "make -k demo scripts-small", 600, (3, 3)),
         ],
-        [Part("storms", "make alone-storms", 1000, (4, 4)), Part("hub", "make alone-hub", 1000, (4, 4))],
+        [
+            Part("storms", "make alone-storms", 1000, (4, 4)),
+            Part("protocol", "make alone-protocol", 600, (4, 4)),
+            Part("timed", "make alone-timed", 600, (4, 4)),
+        ],
     )
 
 

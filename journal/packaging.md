@@ -1,5 +1,7 @@
 # Packages, and a program of 30 MB
 
+The `shipped` profile of this page has since gone: the packages hold `release`, and [the limit is on the download](ci-in-twenty-minutes.md#one-build-to-ship).
+
 **Decision.** `make dist` builds a third profile, `shipped`, and a shell script packs it with `tar` and `dpkg-deb`. The launcher is the peer itself, as `tideline launch`.
 
 ## The size
