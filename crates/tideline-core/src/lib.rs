@@ -88,11 +88,11 @@ mod text;
 
 pub use dossier::{
     Act, ActError, Author, Ballot, Batch, Choice, Collision, Deed, Deleters, Difference, Dispute,
-    Document, Dossier, Doubt, Draft, Exhibit, ExhibitFact, Inheritance, Load, LostRemovals,
-    MissedRemoval, NameChange, NextLinks, Notice, Obstacle, Origin, Orphans, Ouster, Overtaken,
-    Passage, Permissions, Pointer, Preview, Proposal, Reason, Recorder, Reformatting, Rehearsal,
-    Remark, Restoration, Restore, Reversal, RivalFormats, Ruling, Source, Splice, Survey, Thread,
-    Update, View, Voter, Wording,
+    Document, Dossier, Doubt, Draft, Exhibit, ExhibitFact, FormatAgain, Inheritance, Load,
+    LostRemovals, MissedRemoval, NameChange, NextLinks, Notice, Obstacle, Origin, Orphans, Ouster,
+    Overtaken, Passage, Permissions, Pointer, Preview, Proposal, Reason, Recorder, Reformatting,
+    Rehearsal, Remark, Restoration, Restore, Reversal, RivalFormats, Ruling, Source, Splice,
+    Survey, Thread, Update, View, Voter, Wording,
 };
 pub use dossier::{Change, Formatting, Replaced, Rewrite, Span, Spans, Styling, style_between};
 pub use dossier::{CrossedReplacement, OwnBars};
@@ -108,7 +108,7 @@ pub use operation::{
 };
 pub use operation::{Attribute, Format, Growth};
 pub use pack::{
-    Block, Fate, OrphanBuffer, OrphanLimits, Pack, PackOptions, Signed, StrandedCorrection,
-    StrandedText, VerifiedPack,
+    Block, Fate, OrphanBuffer, OrphanLimits, Outlook, Pack, PackOptions, Signed,
+    StrandedCorrection, StrandedText, VerifiedPack,
 };
 pub use text::TextChange;

@@ -12,7 +12,7 @@ use crate::{
     content::misplaced::Layout,
     content::repeats::Repeat,
     content::rival_formats::FormatDispute,
-    content::{cut_short, dismissed::Dismissed, excluded, surveys::Surveys},
+    content::{count_waiting, cut_short, dismissed::Dismissed, surveys::Surveys},
     exhibits,
     history::extract::is_extract,
     permissions::{alerts::Alerts, dead_ends, quotas, waivers},
@@ -179,8 +179,12 @@ pub async fn status(
     if reach.moves != Some(false) {
         moves = Some(service.move_alerts(&id.to_string()).await?);
     }
+    let waiting = match reviewing.review {
+        Some(true) => Some(count_waiting(service, &id.to_string()).await?.value.passages),
+        _ => None,
+    };
     let describe = move || {
-        let mut status = survey(&copy, &surveys, circumstances, detail, reviewing);
+        let mut status = survey(&copy, &surveys, circumstances, detail, waiting);
         status.alerts.extend(moves.iter().flat_map(|it| it.list(&copy)));
         status.may_have_more_alerts = crate::permissions::alerts::fills_a_share(&status.alerts);
         status
@@ -204,7 +208,7 @@ fn survey(
     surveys: &Surveys,
     circumstances: Circumstances,
     detail: Detail,
-    reviewing: Reviewing,
+    waiting: Option<usize>,
 ) -> Status {
     let Circumstances { me, online, report, lacks, deposits, records, peer } = circumstances;
     let view = dossier.now();
@@ -226,7 +230,7 @@ fn survey(
         excluded: view.excluded_count() + report.set_aside,
         set_aside: report.set_aside,
         held: report.held,
-        review: (reviewing.review == Some(true)).then(|| Review {
+        review: waiting.map(|excluded_passages| Review {
             collisions: surveys.places_at_hand(dossier).map(|places| {
                 let misplaced: usize = Layout::all(dossier, None).map(|it| it.marks().len()).sum();
                 places.len()
@@ -234,7 +238,7 @@ fn survey(
                     + FormatDispute::all(dossier, None).len()
                     + Repeat::all(dossier, None, &places).len()
             }),
-            excluded_passages: excluded::waiting(dossier, &Dismissed::load(&records)),
+            excluded_passages,
         }),
         unfinished: Unfinished::all(&view),
         dossier: dossier.id().to_string(),

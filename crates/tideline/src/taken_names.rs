@@ -27,6 +27,11 @@ impl TakenNames {
         self.names.contains(name)
     }
 
+    /// Gives back the name of something that is leaving the list, or is renamed.
+    pub fn free(&mut self, name: &str) {
+        self.names.remove(name);
+    }
+
     /// Takes as much of this name as fits, with a number if it is not free.
     pub fn take(&mut self, wanted: &str) -> String {
         let ending = |suffix: &str| {

@@ -73,9 +73,14 @@ impl<'a> Timeline<'a> {
                 .then_some(version)
                 .ok_or_else(|| Kind::Conflict.because(cause, "reload, and look again"))
         } else {
-            let op = lookup::operation(graph, typed);
-            Ok(graph.history([op.or_else(|missing| self.require_whole().and(Err(missing)))?]))
+            Ok(graph.history(self.operations(&[typed])?))
         }
+    }
+
+    /// Finds operations by their ids, among the work that is set aside too.
+    pub fn operations(&self, typed: &[impl AsRef<str>]) -> Result<Vec<Op>, Problem> {
+        let found = lookup::operations(self.dossier.graph(), typed);
+        found.or_else(|missing| self.require_whole().and(Err(missing)))
     }
 
     /// The position after so many operations, or the present one if there are no more.

@@ -89,9 +89,15 @@ pub async fn stocked_peer(
 ) -> Result<Peer> {
     let peer = open_peer(who, homes).await?;
     let packs = packs.iter().map(Vec::as_slice).collect();
-    let bundle =
-        Bundle { dossier, extent: Extent::Whole, packs, notices: Vec::new(), awaited: Vec::new() }
-            .encode();
+    let bundle = Bundle {
+        dossier,
+        extent: Extent::Whole,
+        packs,
+        notices: Vec::new(),
+        awaited: Vec::new(),
+        stranded: Vec::new(),
+    }
+    .encode();
     let request = http::Request::post(format!("/api/dossiers/{dossier}/bundle"));
     let status = send(Client::of(&peer).0, request.body(bundle.into())?).await?;
     ensure!(status.is_success(), "the history was refused with {status}");

@@ -172,6 +172,7 @@ impl Remote {
             packs,
             notices: Vec::new(),
             awaited: Vec::new(),
+            stranded: Vec::new(),
         }
         .encode();
         let path = format!("/dossiers/{dossier}/bundle");

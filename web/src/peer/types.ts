@@ -2279,9 +2279,11 @@ export interface components {
             passages: components["schemas"]["Passage"][];
             /** @description What a damaged disk still holds of this person's work, or of that of `by`, and cannot apply. */
             stranded?: components["schemas"]["StrandedPassage"][];
+            /** @description How many of those are among the waiting. */
+            stranded_waiting?: number;
             /** @description How many more exhibits and others there are than are listed. The log has them. */
             unlisted?: number;
-            /** @description How many of all the passages and exhibits are neither restored nor dismissed. */
+            /** @description How many of all the passages and exhibits, stranded ones included, are neither restored nor dismissed. */
             waiting: number;
         };
         /** @description A file that no edit which counts has attached. */
@@ -3132,6 +3134,8 @@ export interface components {
             deleted: string;
             /** @description The name of its document. */
             document: string;
+            /** @description The id of that. */
+            document_id?: string;
             formatted?: components["schemas"]["Formatted"] | null;
             /** @description Why it is excluded. */
             grounds: components["schemas"]["Ground"][];
@@ -3161,6 +3165,11 @@ export interface components {
              * @default []
              */
             ops?: string[];
+            /**
+             * @description Only the stranded ones.
+             * @default false
+             */
+            stranded?: boolean;
         };
         Passphrase: {
             passphrase: string;
@@ -3638,15 +3647,19 @@ export interface components {
          * @description What was done with some stranded text.
          * @enum {string}
          */
-        StrandedKind: "wrote" | "deleted" | "struck" | "unstruck" | "commented" | "attached" | "formatted" | "renamed";
+        StrandedKind: "wrote" | "deleted" | "struck" | "unstruck" | "commented" | "attached" | "formatted" | "renamed" | "set";
         /** @description Something that one person did after an edit which the disk has lost. */
         StrandedPassage: {
             /** @description The name of its document, if that is known. */
             document?: string | null;
+            /** @description How the text was formatted, such as "added bold". */
+            how?: string | null;
             /** @description What they did with the text. */
             kind: components["schemas"]["StrandedKind"];
-            /** @description The text, or the name of an exhibit. */
+            /** @description The text, the name of an exhibit, or what was set. */
             text: string;
+            /** @description Why restoring does not give all of this format or setting again, if it does not. */
+            withheld?: string | null;
         };
         /** @description Someone whose removal is to be confirmed. */
         Subject: {

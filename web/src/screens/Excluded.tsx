@@ -9,10 +9,11 @@ import { withStriking } from "../parts/striking";
 import type { ExcludedExhibit, Ground, Passage } from "../peer/types";
 import { count, fromWholeWord, toWholeWord } from "../words";
 import type { Within } from "./Shell";
+import { StrandedWork } from "./StrandedWork";
 
 const SHOWN_AT_FIRST = 50;
 
-type Act = (route: "restore" | "dismiss", ops: string[]) => void;
+type Act = (route: "restore" | "dismiss", ops: string[], stranded?: boolean) => void;
 
 export function Excluded({ dossier }: Within) {
   const [restorations, setRestorations] = useState(0);
@@ -29,13 +30,15 @@ export function Excluded({ dossier }: Within) {
     more = 0,
     left_out = [],
     unlisted = 0,
+    stranded = [],
+    stranded_waiting = 0,
   } = survey.value ?? {};
   const waiting = passages.filter(({ is_dismissed }) => !is_dismissed);
   const dismissed = passages.filter(({ is_dismissed }) => is_dismissed);
   const { isBusy, failure, run } = useAction();
-  const act: Act = (route, ops) =>
+  const act: Act = (route, ops, stranded) =>
     run(async () => {
-      await dossier.post(route, { ops, by });
+      await dossier.post(route, { ops, by, stranded });
       if (route === "restore") setRestorations(restorations + 1);
       await dossier.readReview();
     });
@@ -80,6 +83,15 @@ export function Excluded({ dossier }: Within) {
       {exhibits.slice(0, shown).map((exhibit) => (
         <ExhibitCard key={exhibit.op} {...{ dossier, exhibit, act, isBusy }} />
       ))}
+      {stranded.length > 0 && (
+        <StrandedWork
+          passages={stranded.slice(0, shown)}
+          isWaiting={stranded_waiting > 0}
+          mayRestore={dossier.canEdit.value}
+          isBusy={isBusy}
+          act={(route) => act(route, [], true)}
+        />
+      )}
       {others.length > 0 && <h2>Other things that do not count</h2>}
       {others.slice(0, shown).map(({ author, summary, text, grounds }) => (
         <article class="card">
@@ -100,7 +112,7 @@ export function Excluded({ dossier }: Within) {
           <Grounds grounds={grounds} />
         </article>
       ))}
-      {Math.max(passages.length, exhibits.length, others.length, left_out.length) > shown && (
+      {[passages, exhibits, others, left_out, stranded].some(({ length }) => length > shown) && (
         <button onClick={() => setShown(shown * 3)}>Show more</button>
       )}
       {unlisted > 0 && (
@@ -132,7 +144,7 @@ interface CardProps extends Within {
 
 function Card({ dossier, passage, act, isBusy }: CardProps) {
   const { op, author, document, at, before, deleted, text, formatted, after, grounds } = passage;
-  const { id, length = 0 } = dossier.documents.value?.find(({ name }) => name === document) ?? {};
+  const { id, length = 0 } = dossier.documents.value?.find((it) => it.id === passage.document_id) ?? {};
   const isCutShort = at + [...(deleted + (formatted?.text ?? "") + after)].length < length;
   const changed = !text ? "deleted this from" : deleted ? "replaced this in" : "wrote this in";
   const verb = formatted ? `${formatted.change} in` : changed;

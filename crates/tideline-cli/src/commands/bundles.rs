@@ -32,7 +32,7 @@ impl Context {
         Draft::of_new(&path)?;
         let route = within(&dossier, "bundle");
         let history = self.client.with_progress("Packing", self.client.get_bytes(&route)).await?;
-        let Bundle { dossier, extent, .. } = Bundle::decode(&history)?;
+        let Bundle { dossier, extent, stranded, .. } = Bundle::decode(&history)?;
         let dossier = dossier.to_string();
         let Exhibits { exhibits, .. } = self.client.get(&within(&dossier, "exhibits")).await?;
         let all: Vec<Summary> = self.client.get("/api/dossiers").await?;
@@ -71,6 +71,11 @@ impl Context {
                 format!("It holds {}.", extent.contents()),
             ];
             lines.extend(carried.describe());
+            if !stranded.is_empty() {
+                lines.push(
+                    "It carries the work that damage has stranded, for `tideline restore`.".into(),
+                );
+            }
             lines.push("Excluded text is included, and nothing is encrypted.".into());
             lines
         })?;

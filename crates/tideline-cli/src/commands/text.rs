@@ -128,14 +128,14 @@ impl Context {
                 let heading = "This followed work that the disk has lost, and cannot be applied:";
                 lines.extend(["", heading, ""].map(String::from));
                 lines.extend(stranded.iter().flat_map(stranded_lines));
-                lines.push("`tideline restore --all` copies it into new documents, gives any formats and names again, and lists any exhibits again.".into());
+                lines.push("`tideline restore --all` copies it into new documents, gives any formats and settings again, and lists any exhibits again.".into());
             }
             lines
         })
     }
 
     pub async fn restore(&self, Passages { dossier, ops, by, .. }: Passages) -> Outcome {
-        let filter = PassageFilter { ops, by };
+        let filter = PassageFilter { ops, by, stranded: false };
         let restored = self.client.post(&within(&dossier, "restore"), &filter).await?;
         self.console.report(&restored, |restored| {
             let Restored { passages, exhibits, documents, new_dossier, caveat } = restored;
@@ -151,7 +151,7 @@ impl Context {
     }
 
     pub async fn dismiss_passages(&self, Passages { dossier, ops, by, .. }: Passages) -> Outcome {
-        let filter = PassageFilter { ops, by };
+        let filter = PassageFilter { ops, by, stranded: false };
         let dismissed = self.client.post(&within(&dossier, "dismiss"), &filter).await?;
         self.console.report(&dismissed, |PassageCount { passages }| {
             vec![format!("Dismissed {}, on this computer only.", count(*passages, "passage"))]
@@ -184,7 +184,8 @@ fn exhibit_lines(exhibit: &ExcludedExhibit) -> Vec<String> {
     std::iter::once(heading).chain(reasons).chain([String::new()]).collect()
 }
 
-fn stranded_lines(StrandedPassage { document, kind, text, .. }: &StrandedPassage) -> Vec<String> {
+fn stranded_lines(passage: &StrandedPassage) -> Vec<String> {
+    let StrandedPassage { document, kind, text, how, withheld, .. } = passage;
     let verb = match kind {
         StrandedKind::Wrote => "Written",
         StrandedKind::Deleted => "Deleted",
@@ -194,8 +195,15 @@ fn stranded_lines(StrandedPassage { document, kind, text, .. }: &StrandedPassage
         StrandedKind::Attached => "Attached as an exhibit",
         StrandedKind::Formatted => "Formatted",
         StrandedKind::Renamed => "A new name, given",
+        StrandedKind::Set => "Set",
     };
     let place = document.as_ref().map(|name| format!(" in {name:?}")).unwrap_or_default();
     let quoted = text.lines().map(|line| format!("  │ {line}"));
-    std::iter::once(format!("{verb}{place}:")).chain(quoted).chain([String::new()]).collect()
+    let how = how.as_ref().map(|how| format!(" ({how})")).unwrap_or_default();
+    let why = withheld.iter().map(|why| format!("  Restoring leaves this, because {why}."));
+    std::iter::once(format!("{verb}{place}{how}:"))
+        .chain(quoted)
+        .chain(why)
+        .chain([String::new()])
+        .collect()
 }

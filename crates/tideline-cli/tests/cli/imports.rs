@@ -39,6 +39,7 @@ fn hand_over(sandbox: &Sandbox, reader: &Laptop, pack: &[u8]) -> Result<()> {
         packs: vec![pack],
         notices: Vec::new(),
         awaited: Vec::new(),
+        stranded: Vec::new(),
     };
     std::fs::write(sandbox.path().join("part"), bundle.encode())?;
     reader.run("bundle read part").map(drop)

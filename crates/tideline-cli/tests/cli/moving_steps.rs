@@ -132,6 +132,7 @@ pub fn hand_over(sandbox: &Sandbox, dossier: &Dossier, laptop: &Laptop) -> Resul
         packs,
         notices,
         awaited: Vec::new(),
+        stranded: Vec::new(),
     };
     fs::write(sandbox.path().join("handed"), bundle.encode())?;
     laptop.run("bundle read handed").map(drop)

@@ -143,6 +143,7 @@ fn word_of_a_removal_bars_a_new_key_until_an_admin_who_has_that_word_keeps_it() 
             packs,
             notices,
             awaited: Vec::new(),
+            stranded: Vec::new(),
         };
         std::fs::write(sandbox.path().join("word"), word.encode())?;
 

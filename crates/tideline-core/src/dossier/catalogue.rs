@@ -10,7 +10,7 @@ use crate::{
 
 /// Something that has one value at a time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Subject {
+pub(crate) enum Subject {
     Title,
     Unfinished(Key),
     PersonName(Key),

@@ -265,6 +265,14 @@ impl<'a> View<'a> {
         Edit::Set { replaces: self.in_force(Subject::of(&setting)).map(|(op, _)| op), setting }
     }
 
+    /// The edit that gives this setting's subject its value, with that value.
+    pub fn setting_in_force(&self, like: &Setting) -> Option<(Op, &'a Setting)> {
+        match self.in_force(Subject::of(like))? {
+            (op, Edit::Set { setting, .. }) => Some((op, setting)),
+            _ => None,
+        }
+    }
+
     pub(super) fn in_force(&self, subject: Subject) -> Option<(Op, &'a Edit)> {
         let op = self.settings().in_force(subject)?;
         let Effect::Edit(edit) = self.graph().piece(op).effect() else { return None };

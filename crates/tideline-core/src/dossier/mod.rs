@@ -63,12 +63,15 @@ use std::{collections::BTreeMap, ops::Range};
 pub use acts::{Act, ActError, Ballot, Dispute, Obstacle, Overtaken, Proposal, Voter};
 pub use author::Author;
 pub use batch::{Batch, Preview, Update};
+pub(crate) use catalogue::Subject;
 pub use content::{Document, Remark, Thread};
 pub use decide::Load;
 pub use difference::{Deleters, Difference};
 pub use draft::{Deed, Draft};
 pub use exhibits::{Exhibit, ExhibitFact};
-pub use formatting::{Formatting, Orphans, Reformatting, Replaced, RivalFormats, Span, Spans};
+pub use formatting::{
+    FormatAgain, Formatting, Orphans, Reformatting, Replaced, RivalFormats, Span, Spans,
+};
 pub use inheritance::{Inheritance, LostRemovals, Source};
 pub use merge::collision::{Choice, Collision, Recorder, Reversal, Ruling, Survey, Wording};
 pub use merge::lines::{Change, Rewrite, Styling, style_between};

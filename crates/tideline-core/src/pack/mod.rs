@@ -25,6 +25,7 @@ mod scout;
 mod select;
 mod skim;
 mod stranded;
+mod stranded_outlook;
 mod stranded_tree;
 mod witness;
 mod work;
@@ -38,6 +39,8 @@ use std::{
 pub use orphans::{Fate, OrphanBuffer, OrphanLimits};
 pub use select::PackOptions;
 pub use stranded::{StrandedCorrection, StrandedText};
+pub use stranded_outlook::Outlook;
+pub(crate) use stranded_outlook::Precedent;
 use witness::ShortWitness;
 pub use witness::Signed;
 pub(crate) use witness::Witness;

@@ -7,6 +7,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, BinaryHeap},
+    mem::discriminant,
     ops::Range,
 };
 
@@ -15,7 +16,7 @@ use crate::{
     Anchor, Char, Edit, Log, Malformed, Op, Permission, Refusal, Salt,
     codec::Reader,
     error::require,
-    graph::{BranchId, Graph},
+    graph::{BranchId, Effect, Graph},
     limits,
     operation::LinkReader,
 };
@@ -27,12 +28,30 @@ pub(super) const LOST: Char = Char::MAX;
 pub(super) type Hint = [u8; 4];
 
 /// An edit's author, and its seq in their log.
-type Place = (Hint, u32);
+pub(super) type Place = (Hint, u32);
+
+/// The operation that a link names.
+#[derive(Clone, Copy)]
+pub(super) enum Link {
+    Held(Op),
+    Stranded(Place),
+    Lost,
+}
+
+/// An edit that has been read. Each of its own links to an operation is that operation's first character.
+pub(super) struct Skimmed {
+    pub place: Place,
+    pub edit: Edit,
+    /// The operations that it links, in the order of its fields.
+    pub links: Vec<Link>,
+}
 
 /// Reads packs in the order in which they were stored. The characters that they make are given the
 /// handles that follow the graph's, in order.
 pub(super) struct Skimmer<'a> {
     graph: &'a Graph,
+    /// Whose disk it is. Anyone else's edits may have been sent again.
+    owner: Hint,
     /// The first branch of each author's edits.
     logs: BTreeMap<Hint, BranchId>,
     /// The characters of each edit that has been read.
@@ -43,15 +62,15 @@ pub(super) struct Skimmer<'a> {
 }
 
 impl<'a> Skimmer<'a> {
-    pub fn new(graph: &'a Graph) -> Self {
+    pub fn new(graph: &'a Graph, owner: Hint) -> Self {
         let firsts = graph.branches().filter(|(_, it)| it.log == Log::Edits && it.parent.is_none());
         let logs = firsts.map(|(id, branch)| (hint(branch.author), id)).collect();
         let (made, surprises) = Default::default();
-        Self { graph, logs, made, next_char: graph.char_count(), surprises }
+        Self { graph, owner, logs, made, next_char: graph.char_count(), surprises }
     }
 
-    /// The edits of the next pack, each with its author, unless no guess makes sense of it.
-    pub fn skim(&mut self, pack: &Pack) -> Option<Vec<(Hint, Edit)>> {
+    /// The edits of the next pack that the graph lacks, unless no guess makes sense of it.
+    pub fn skim(&mut self, pack: &Pack) -> Option<Vec<Skimmed>> {
         let mut guesses = BinaryHeap::from([((0, 0), self.surprises.clone())]);
         let mut tried = BTreeSet::new();
         let most = limits::SKIM_WORK / pack.work.max(limits::SKIM_LEAST_WORK);
@@ -72,6 +91,28 @@ impl<'a> Skimmer<'a> {
             guesses.extend(doubts.map(amended));
         }
         None
+    }
+
+    /// The operation that the graph has at a place.
+    fn held_at(&self, (author, seq): Place) -> Option<Op> {
+        let log = self.graph.branch(*self.logs.get(&author)?);
+        log.seqs.contains(&seq).then(|| log.op_at(seq))
+    }
+
+    /// Whether a colleague has sent this edit again, so that the graph has it.
+    fn has_come_back(&self, place: Place, edit: &Edit) -> bool {
+        let Some(op) = self.held_at(place).filter(|_| place.0 != self.owner) else { return false };
+        match (edit, self.graph.piece(op).effect()) {
+            (Edit::Insert { text, .. }, Effect::Typed { .. } | Effect::Pasted { .. }) => {
+                self.graph.spell([self.graph.chars_of(op)]) == *text
+            }
+            (Edit::NewDocument { .. }, Effect::NewDocument { .. })
+            | (Edit::Delete { .. }, Effect::Erased { .. }) => true,
+            (_, Effect::Edit(held)) => {
+                discriminant(edit) == discriminant(held) && edit.text() == held.text()
+            }
+            _ => false,
+        }
     }
 }
 
@@ -97,7 +138,9 @@ struct Attempt<'a> {
     typed: std::str::Chars<'a>,
     made: BTreeMap<Place, Range<Char>>,
     next_char: Char,
-    edits: Vec<(Hint, Edit)>,
+    edits: Vec<Skimmed>,
+    /// Those of the edit that is being read.
+    links: Vec<Link>,
     records: usize,
     operations: usize,
     /// The operations about which it has had to guess, in order.
@@ -126,6 +169,7 @@ impl<'a> Attempt<'a> {
             made: BTreeMap::new(),
             next_char: skimmer.next_char,
             edits: Vec::new(),
+            links: Vec::new(),
             records: 0,
             operations: 0,
             doubts: Vec::new(),
@@ -196,16 +240,20 @@ impl<'a> Attempt<'a> {
     fn add(&mut self, lane: usize, edit: Edit) -> Result<(), Refusal> {
         self.operations += 1;
         require(self.operations <= self.pack.operations, UNEVEN)?;
+        let Lane { author, end, .. } = &mut self.lanes[lane];
+        let (place, links) = ((*author, *end), std::mem::take(&mut self.links));
+        *end = end.saturating_add(1);
+        if self.skimmer.has_come_back(place, &edit) {
+            return Ok(());
+        }
         let first = self.next_char;
         self.next_char = first.saturating_add(match &edit {
             Edit::Insert { text, .. } => text.chars().count() as u32,
             Edit::NewDocument { .. } => 1,
             _ => 0,
         });
-        let Lane { author, end, .. } = &mut self.lanes[lane];
-        self.made.insert((*author, *end), first..self.next_char);
-        *end = end.saturating_add(1);
-        self.edits.push((*author, edit));
+        self.made.insert(place, first..self.next_char);
+        self.edits.push(Skimmed { place, edit, links });
         Ok(())
     }
 
@@ -225,19 +273,31 @@ impl<'a> Attempt<'a> {
         Ok(from.list(limits::LINKS, "a set of links", |from| self.link(from)).map(drop)?)
     }
 
-    /// The characters of the edit at `seq` of a lane, unless it is lost, and whether that is certain.
-    /// It is not if the author has since written other edits in the places of lost ones.
-    fn chars_at(&self, lane: Lane, seq: u32) -> (Option<Range<Char>>, bool) {
-        let (graph, place) = (self.skimmer.graph, (lane.author, seq));
+    /// The edit at `seq` of a lane, and whether that is certain. It is not if the author may since have
+    /// written other edits in the places of lost ones.
+    fn resolve(&self, lane: Lane, seq: u32) -> (Link, bool) {
+        let place = (lane.author, seq);
         if let Some((branch, _)) = lane.held.filter(|&(_, start)| seq <= start) {
-            return (Some(graph.chars_of(graph.op_on_path(branch, seq))), true);
+            return (Link::Held(self.skimmer.graph.op_on_path(branch, seq)), true);
         }
-        if let Some(chars) = self.made.get(&place).or(self.skimmer.made.get(&place)) {
-            return (Some(chars.clone()), true);
+        if self.made.contains_key(&place) || self.skimmer.made.contains_key(&place) {
+            return (Link::Stranded(place), true);
         }
-        let log = self.skimmer.logs.get(&lane.author).map(|&id| graph.branch(id));
-        let held = log.filter(|log| log.seqs.contains(&seq)).map(|log| log.op_at(seq));
-        (held.filter(|&op| !self.was_signed_later(op)).map(|op| graph.chars_of(op)), false)
+        let is_colleagues = lane.author != self.skimmer.owner;
+        let held = self.skimmer.held_at(place);
+        let held = held.filter(|&op| is_colleagues || !self.was_signed_later(op));
+        (held.map_or(Link::Lost, Link::Held), false)
+    }
+
+    /// The characters of that edit, unless it is lost, and whether that is certain.
+    fn chars_at(&self, lane: Lane, seq: u32) -> (Option<Range<Char>>, bool) {
+        let (link, is_certain) = self.resolve(lane, seq);
+        let chars = match link {
+            Link::Held(op) => Some(self.skimmer.graph.chars_of(op)),
+            Link::Stranded(it) => self.made.get(&it).or(self.skimmer.made.get(&it)).cloned(),
+            Link::Lost => None,
+        };
+        (chars, is_certain)
     }
 
     /// Whether an operation is younger than the pack by its author's own clock, and so has taken a lost one's place.
@@ -276,6 +336,7 @@ impl LinkReader for Attempt<'_> {
     /// A stranded operation has no handle, so each is known by its first character, as a document by its root.
     fn op(&mut self, from: &mut Reader) -> Result<Op, Refusal> {
         let (lane, seq) = self.link(from)?;
+        self.links.push(self.resolve(lane, seq).0);
         Ok(Op(self.chars_at(lane, seq).0.and_then(|mut chars| chars.next()).unwrap_or(LOST)))
     }
 

@@ -7,12 +7,13 @@ use std::{
 
 use super::{
     Pack,
-    skim::{Hint, Skimmer, hint},
+    skim::{Hint, Link, Skimmed, Skimmer, hint},
+    stranded_outlook::{Outlook, Outlooks},
     stranded_tree::{Letter, LetterId, Reading},
 };
 use crate::{
-    Anchor, Attachment, Attribute, Char, Digest, Edit, Format, Growth, Key, Op, Setting, Side,
-    Spans, graph::Graph, limits,
+    Anchor, Attribute, Char, Edit, Format, Growth, Key, Op, Setting, Side, Spans, dossier::Subject,
+    graph::Graph, limits,
 };
 
 /// Something that an author did in stranded blocks.
@@ -59,27 +60,20 @@ pub enum StrandedText {
         to: (Char, Side),
         /// The format, whose own links may be to stranded characters.
         format: Format,
+        /// What its author had seen.
+        outlook: Outlook,
     },
-    /// A new name for a document of the graph.
-    Renaming {
-        /// The document's root.
-        root: Char,
-        /// Its last name.
-        name: String,
+    /// The last value that was given to a setting of the dossier, or of something that the graph holds.
+    Setting {
+        /// The value, whose links are the graph's.
+        setting: Setting,
+        /// What its author had seen.
+        outlook: Outlook,
     },
     /// Characters of the graph that were deleted.
     Deleted(Range<Char>),
     /// A comment, a reply, or a new wording of one.
     Remark(String),
-    /// A file that they name. They may hold its only key.
-    Exhibit {
-        /// How to recognise and decrypt its bytes.
-        attachment: Box<Attachment>,
-        /// Its last name.
-        name: String,
-        /// Whether they take it off the list.
-        is_deleted: bool,
-    },
 }
 
 /// Words that a colleague wrote in stranded blocks, and what an author did to them there.
@@ -91,21 +85,28 @@ pub enum StrandedCorrection {
     Struck(String),
     /// Their striking was undone.
     Unstruck(String),
+    /// They were given a value for some other attribute.
+    Formatted(String, Attribute, String),
+    /// Their document was given this name.
+    Renamed(String),
 }
 
 impl Graph {
-    /// What `author` did in these packs, which are in the order in which they were stored.
+    /// What `author` did in these packs, which are in the order in which `owner`'s disk stored them.
+    /// Their text also has the formats and names that the owner gave it there.
     pub fn stranded_text<'a>(
         &self,
         packs: impl IntoIterator<Item = &'a Pack>,
         author: Key,
+        owner: Key,
     ) -> Vec<StrandedText> {
-        let mut skimmer = Skimmer::new(self);
-        let mut sheet =
-            Sheet { first: self.char_count(), author: hint(author), ..Sheet::default() };
+        let (first, owner) = (self.char_count(), hint(owner));
+        let mut sheet = Sheet { first, author: hint(author), owner, ..Sheet::default() };
+        let (mut skimmer, mut outlooks) = (Skimmer::new(self, owner), Outlooks::new(self, author));
         for pack in packs {
+            outlooks.begin(pack);
             match skimmer.skim(pack) {
-                Some(edits) => edits.into_iter().for_each(|(by, edit)| sheet.apply(by, edit)),
+                Some(edits) => edits.into_iter().for_each(|it| sheet.apply(outlooks.of(&it), it)),
                 None if pack.signers().any(|it| it == author) => {
                     let written = |text| StrandedText::Written {
                         beside: None,
@@ -119,20 +120,6 @@ impl Graph {
             }
         }
         sheet.finish()
-    }
-
-    /// A function that says whether an operation is known to have come before `author`'s work in these
-    /// packs. Their own log is broken where it was lost, so that is judged by their clock.
-    pub fn precedes_stranded(&self, packs: &[Pack], author: Key) -> impl Fn(Op) -> bool {
-        let own = packs.iter().filter(|pack| pack.signers().any(|it| it == author));
-        let seen = self.history(own.flat_map(|it| &it.lanes).filter_map(|it| it.locate(self)));
-        let witnesses = packs.iter().flat_map(|it| &it.witnesses).filter(|it| it.author == author);
-        let last_s = witnesses.map(|it| it.proof.claimed_at_s).max();
-        move |op| {
-            let proof = self.next_proven(op).and_then(|it| self.proof(it));
-            seen.contains(self, op)
-                || self.author(op) == author && proof.map(|it| it.claimed_at_s) <= last_s
-        }
     }
 }
 
@@ -157,6 +144,7 @@ struct Sheet {
     /// The handle of the first stranded character.
     first: Char,
     author: Hint,
+    owner: Hint,
     letters: Vec<Letter>,
     /// The character of each letter that is a colleague's, unless a colleague has deleted it.
     theirs: Vec<Option<char>>,
@@ -166,11 +154,12 @@ struct Sheet {
     by_handle: Vec<(LetterId, LetterId)>,
     /// By their roots.
     passages: BTreeMap<LetterId, Passage>,
-    formats: Vec<Format>,
+    /// The author's, each with their outlook, and the owner's.
+    formats: Vec<(Format, Option<Outlook>)>,
     deleted: BTreeSet<Char>,
-    /// The last names that were given to the graph's documents, by their roots.
-    names: BTreeMap<Char, String>,
-    exhibits: BTreeMap<Digest, StrandedText>,
+    /// The last of each subject, with how many edits came before it.
+    settings: BTreeMap<Subject, (usize, StrandedText)>,
+    edits: usize,
     /// What has no place in a passage.
     loose: Vec<StrandedText>,
 }
@@ -179,17 +168,31 @@ enum Passage {
     Document {
         name: String,
         deleted_by: Option<Hint>,
+        /// Whether the author has renamed it, though a colleague made it.
+        is_renamed: bool,
+        maker: Hint,
     },
     /// Text at one side of a character of the graph, or else of a lost one.
     Beside(Option<(Char, Side)>),
 }
 
 impl Sheet {
-    fn apply(&mut self, by: Hint, edit: Edit) {
+    /// Only the author's edits have an `outlook`.
+    fn apply(
+        &mut self,
+        outlook: Option<Outlook>,
+        Skimmed { place: (by, _), edit, links }: Skimmed,
+    ) {
         let is_wanted = by == self.author;
+        self.edits += 1;
         match edit {
             Edit::NewDocument { name } => {
-                let root = self.begin(Passage::Document { name, deleted_by: None });
+                let root = self.begin(Passage::Document {
+                    name,
+                    deleted_by: None,
+                    is_renamed: false,
+                    maker: by,
+                });
                 self.by_handle.push((root, root));
             }
             Edit::Insert { anchor: Anchor { char, side, is_line }, text } => {
@@ -209,20 +212,8 @@ impl Sheet {
                     hook = (letter, Side::After, false);
                 }
             }
-            Edit::Format(format) if is_wanted => self.formats.push(format),
-            Edit::Set { setting: Setting::DocumentName(Op(root), name), .. } if is_wanted => {
-                let passage = self.letter_of(root).and_then(|it| self.passages.get_mut(&it.0));
-                if let Some(Passage::Document { name: old, .. }) = passage {
-                    *old = name;
-                } else if root < self.first {
-                    self.names.insert(root, name);
-                }
-            }
-            Edit::Set { setting: Setting::DocumentDeleted(Op(root), is_deleted), .. } => {
-                let passage = self.letter_of(root).and_then(|it| self.passages.get_mut(&it.0));
-                if let Some(Passage::Document { deleted_by, .. }) = passage {
-                    *deleted_by = is_deleted.then_some(by);
-                }
+            Edit::Format(format) if is_wanted || by == self.owner => {
+                self.formats.push((format, outlook));
             }
             Edit::Delete { ranges } => {
                 let end = self.first.saturating_add(self.by_handle.len() as u32);
@@ -241,14 +232,44 @@ impl Sheet {
             {
                 self.loose.push(StrandedText::Remark(text));
             }
-            Edit::Set { setting: Setting::Exhibit { attachment, name, is_deleted }, .. }
-                if is_wanted =>
-            {
-                let id = attachment.id();
-                self.exhibits.insert(id, StrandedText::Exhibit { attachment, name, is_deleted });
-            }
+            Edit::Set { setting, .. } => self.set(by, setting, links.first().copied(), outlook),
             _ => {}
         }
+    }
+
+    /// Takes in a setting, whose first link is to its `subject` if it has one.
+    fn set(&mut self, by: Hint, setting: Setting, subject: Option<Link>, outlook: Option<Outlook>) {
+        use Setting::{DocumentDeleted, DocumentName, Resolved};
+        let setting = match (setting, subject) {
+            (DocumentName(_, name), Some(Link::Held(op))) => DocumentName(op, name),
+            (DocumentDeleted(_, is), Some(Link::Held(op))) => DocumentDeleted(op, is),
+            (Resolved(_, is), Some(Link::Held(op))) => Resolved(op, is),
+            (DocumentName(Op(root), new), _) => {
+                let (author, owner) = (self.author, self.owner);
+                if let Some(Passage::Document { name, is_renamed, maker, .. }) = self.at_root(root)
+                    && [author, owner, *maker].contains(&by)
+                {
+                    (*name, *is_renamed) = (new, by == author && by != *maker);
+                }
+                return;
+            }
+            (DocumentDeleted(Op(root), is_deleted), _) => {
+                if let Some(Passage::Document { deleted_by, .. }) = self.at_root(root) {
+                    *deleted_by = is_deleted.then_some(by);
+                }
+                return;
+            }
+            (Resolved(..) | Setting::Remark(..) | Setting::Unfinished(..), _) => return,
+            (other, _) => other,
+        };
+        if let Some(outlook) = outlook {
+            let subject = Subject::of(&setting);
+            self.settings.insert(subject, (self.edits, StrandedText::Setting { setting, outlook }));
+        }
+    }
+
+    fn at_root(&mut self, root: Char) -> Option<&mut Passage> {
+        self.letter_of(root).and_then(|it| self.passages.get_mut(&it.0))
     }
 
     fn delete(&mut self, letter: LetterId, is_by_author: bool) {
@@ -310,7 +331,8 @@ impl Sheet {
     }
 
     /// What a format does to the graph's own characters, if that is known.
-    fn formatting(&self, format: &Format) -> Option<StrandedText> {
+    fn formatting(&self, (format, outlook): &(Format, Option<Outlook>)) -> Option<StrandedText> {
+        let outlook = outlook.clone()?;
         let edge = |char, side| match self.letter_of(char).map(|it| &self.passages[&it.1]) {
             Some(Passage::Beside(place)) => *place,
             Some(Passage::Document { .. }) => None,
@@ -321,47 +343,48 @@ impl Sheet {
             Attribute::STRIKE => {
                 StrandedText::Striking { from, to, is_struck: !format.value.is_empty() }
             }
-            _ => StrandedText::Formatting { from, to, format: format.clone() },
+            _ => StrandedText::Formatting { from, to, format: format.clone(), outlook },
         })
     }
 
     fn finish(self) -> Vec<StrandedText> {
         let mut reading = Reading::of(&self.letters);
-        let mut strikings = BTreeMap::<LetterId, Vec<StrandedCorrection>>::new();
-        for format in &self.formats {
+        let mut formatted = BTreeMap::<LetterId, Vec<StrandedCorrection>>::new();
+        for (format, outlook) in &self.formats {
             for (root, places) in self.reach(&reading, format) {
-                if format.attribute == Attribute::STRIKE {
-                    let kind = match format.value.is_empty() {
-                        true => StrandedCorrection::Unstruck,
-                        false => StrandedCorrection::Struck,
-                    };
-                    let words = self.their_words(reading.letters_at(places.clone()));
-                    strikings.entry(root).or_default().extend(words.map(kind));
-                }
+                let is_quoted = outlook.is_some() && !format.attribute.is_line_record();
+                let words = is_quoted.then(|| self.their_words(reading.letters_at(places.clone())));
+                let quote = |words| match (format.attribute, format.value.as_str()) {
+                    (Attribute::STRIKE, "") => StrandedCorrection::Unstruck(words),
+                    (Attribute::STRIKE, _) => StrandedCorrection::Struck(words),
+                    (its, value) => StrandedCorrection::Formatted(words, its, value.into()),
+                };
+                formatted.entry(root).or_default().extend(words.flatten().map(quote));
                 reading.paint(format, places);
             }
         }
         let mut all = Vec::from_iter(self.passages.iter().map(|(&root, passage)| {
             let (text, spans) = reading.passage(root);
             let mut corrections = self.deletions(reading.letters_at(reading.places(root)));
-            corrections.extend(strikings.remove(&root).into_iter().flatten());
+            corrections.extend(formatted.remove(&root).into_iter().flatten());
             match passage {
-                &Passage::Document { ref name, deleted_by } => StrandedText::Document {
-                    name: name.clone(),
-                    text,
-                    spans,
-                    corrections,
-                    deleted_by,
-                },
+                &Passage::Document { ref name, deleted_by, is_renamed, .. } => {
+                    corrections
+                        .extend(is_renamed.then(|| StrandedCorrection::Renamed(name.clone())));
+                    StrandedText::Document {
+                        name: name.clone(),
+                        text,
+                        spans,
+                        corrections,
+                        deleted_by,
+                    }
+                }
                 Passage::Beside(place) => {
                     StrandedText::Written { beside: place.map(|it| it.0), text, spans, corrections }
                 }
             }
         }));
         all.extend(self.formats.iter().filter_map(|format| self.formatting(format)));
-        all.extend(
-            self.names.into_iter().map(|(root, name)| StrandedText::Renaming { root, name }),
-        );
         for char in self.deleted {
             match all.last_mut() {
                 Some(StrandedText::Deleted(range)) if range.end == char => range.end += 1,
@@ -369,7 +392,8 @@ impl Sheet {
             }
         }
         all.extend(self.loose);
-        all.extend(self.exhibits.into_values());
+        let in_order = BTreeMap::from_iter(self.settings.into_values());
+        all.extend(in_order.into_values());
         all.retain(|it| !it.is_empty());
         all
     }
@@ -383,10 +407,7 @@ impl StrandedText {
             }
             Self::Remark(text) => text.is_empty(),
             Self::Deleted(chars) => chars.is_empty(),
-            Self::Striking { .. }
-            | Self::Formatting { .. }
-            | Self::Renaming { .. }
-            | Self::Exhibit { .. } => false,
+            Self::Striking { .. } | Self::Formatting { .. } | Self::Setting { .. } => false,
         }
     }
 }

@@ -1,6 +1,6 @@
 //! What the disk has lost or a restoring has undone, and what the user says about it.
 
-use tideline_core::{Key, Pack, graph::Cut};
+use tideline_core::{Key, graph::Cut};
 use tideline_sync::{Damage, Flaw};
 
 use super::open::{Event, OpenDossier};
@@ -39,8 +39,8 @@ impl OpenDossier {
     }
 
     /// The packs of the intact blocks that follow a lost one, and so cannot be applied.
-    pub fn stranded_packs(&self) -> Vec<Pack> {
-        self.replica.stranded_packs().cloned().collect()
+    pub fn stranded_packs(&self) -> Vec<Vec<u8>> {
+        self.replica.stranded_packs().map(Vec::from).collect()
     }
 
     /// All that colleagues may be given, while a removal is missing that they could not be told of.

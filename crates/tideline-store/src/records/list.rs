@@ -245,9 +245,17 @@ pub const SHOWINGS: Record = Record::durable("showings");
 /// If lost: the next load replays the log.
 pub const SNAPSHOT: Record = Record::cache("snapshot");
 
+/// The stranded blocks that backups have brought.
+/// If lost: they are offered again once such a backup is read again.
+pub const STRANDED_IN_BACKUPS: Record = Record::durable("stranded-in-backups");
+
 /// What is known of the dossier while it is not open.
 /// If lost: the dossier is opened to make it again.
 pub const SUMMARY: Record = Record::cache("summary");
+
+/// How many passages wait among the work that is set aside, or was stranded before a move.
+/// If lost: they are counted again.
+pub const WAITING_ELSEWHERE: Record = Record::cache("waiting-elsewhere");
 
 /// The revocations in spite of which the user chose to write.
 /// If lost: writing stops until `write-anyway` is run again.

@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tideline_core::{Digest, Key, Log, Pack, Role, graph::Name};
+use tideline_core::{Digest, Key, Log, Role, graph::Name};
 
 use super::bars::Bars;
 use crate::{
@@ -225,8 +225,8 @@ impl<D: Disk> Replica<D> {
     }
 
     /// The packs of all the blocks that cannot be applied, given up or not, in order.
-    pub fn stranded_packs(&self) -> impl Iterator<Item = &Pack> {
-        self.index.stranded.iter().filter_map(|block| block.pack.as_deref())
+    pub fn stranded_packs(&self) -> impl Iterator<Item = &[u8]> {
+        self.index.stranded.iter().filter(|it| it.pack.is_some()).map(|it| it.block.as_bytes())
     }
 
     /// Applies the stranded blocks that now can be, and removes those that are no longer needed.

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use tideline_core::{Dossier, Exhibit, Key, Passage};
 use tideline_store::{Records, record};
 
+use super::stranded::StrandedPassage;
 use crate::Problem;
 
 /// Stands for a passage as it was read. If more of it arrives, it is waiting again.
@@ -34,6 +35,20 @@ impl Dismissed {
     pub fn with_exhibits(mut self, exhibits: &[Exhibit]) -> Self {
         self.0.extend(exhibits.iter().map(|it| it.id.0));
         self
+    }
+
+    pub(super) fn contains_stranded(&self, passage: &StrandedPassage) -> bool {
+        self.0.contains(&stranded_fingerprint(passage))
+    }
+
+    pub(super) fn with_stranded(mut self, passages: &[StrandedPassage]) -> Self {
+        self.0.extend(passages.iter().map(stranded_fingerprint));
+        self
+    }
+
+    /// How many things have been dismissed. That only grows.
+    pub(super) fn len(&self) -> usize {
+        self.0.len()
     }
 
     /// Whether the user has let lie whatever more of this person's work there may be elsewhere.
@@ -67,4 +82,8 @@ fn fingerprint(dossier: &Dossier, passage: &Passage) -> Fingerprint {
         dossier.deleted_text(passage),
     ];
     blake3::hash(serde_json::json!(parts).to_string().as_bytes()).into()
+}
+
+fn stranded_fingerprint(StrandedPassage { kind, text, how, .. }: &StrandedPassage) -> Fingerprint {
+    blake3::hash(serde_json::json!([kind, text, how]).to_string().as_bytes()).into()
 }

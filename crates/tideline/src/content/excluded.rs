@@ -16,6 +16,7 @@ use super::{
     restored_filing,
     stranded::{Stranded, StrandedPassage},
     surroundings::surroundings,
+    waiting::stranded_waiting,
 };
 use crate::{
     Kind, Person, Problem, Service, Viewed,
@@ -54,7 +55,7 @@ pub struct Excluded {
     /// A thousand at most of the files whose attaching is excluded. Those that are waiting come first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub exhibits: Vec<ExcludedExhibit>,
-    /// How many of all the passages and exhibits are neither restored nor dismissed.
+    /// How many of all the passages and exhibits, stranded ones included, are neither restored nor dismissed.
     pub waiting: usize,
     /// The people whose passages are so long that they are read only if asked for with `by`.
     pub left_out: Vec<Person>,
@@ -66,6 +67,9 @@ pub struct Excluded {
     /// What a damaged disk still holds of this person's work, or of that of `by`, and cannot apply.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub stranded: Vec<StrandedPassage>,
+    /// How many of those are among the waiting.
+    #[serde(default)]
+    pub stranded_waiting: usize,
     /// A warning, if only part of someone's work is here.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub caveat: Option<String>,
@@ -80,6 +84,9 @@ pub struct Passage {
     pub author: Person,
     /// The name of its document.
     pub document: String,
+    /// The id of that.
+    #[serde(default)]
+    pub document_id: String,
     /// Its position in the present text.
     pub at: u32,
     /// The text just before.
@@ -129,6 +136,8 @@ pub struct PassageFilter {
     pub ops: Vec<String>,
     /// Only this person's.
     pub by: Option<String>,
+    /// Only the stranded ones.
+    pub stranded: bool,
 }
 
 /// A number of excluded passages.
@@ -173,7 +182,9 @@ pub async fn excluded(
         stranded.extend(earlier.passages(dossier));
         let mut excluded = listing.survey(dossier, me, &records)?;
         let caveat = both(excluded.caveat.take(), both(others, earlier.others));
-        Ok(Excluded { stranded, caveat, ..excluded })
+        let stranded_waiting = stranded_waiting(dossier, &records, stranded.clone()).len();
+        let waiting = excluded.waiting + stranded_waiting;
+        Ok(Excluded { stranded, stranded_waiting, waiting, caveat, ..excluded })
     };
     service.view_whole(dossier, list).await
 }
@@ -181,18 +192,6 @@ pub async fn excluded(
 /// Whichever of two warnings there are, as one.
 fn both(first: Option<String>, second: Option<String>) -> Option<String> {
     first.into_iter().chain(second).reduce(|first, second| format!("{first} {second}"))
-}
-
-/// How many excluded passages are neither restored nor dismissed, leaving out what is set aside.
-pub async fn count_waiting(
-    service: &Service,
-    dossier: &str,
-) -> Result<Viewed<PassageCount>, Problem> {
-    let records = service.records(dossier).await?;
-    let count = move |dossier: &Dossier| {
-        Ok(PassageCount { passages: waiting(dossier, &Dismissed::load(&records)) })
-    };
-    service.view(dossier, count).await
 }
 
 /// Signs excluded passages as one's own work.
@@ -224,6 +223,7 @@ pub async fn restore(
             rescued => rescued.unwrap_or_default(),
         };
         stranded.extend(earlier.passages(dossier));
+        let unrestored = both(withheld(&stranded), unrestored);
         let mut recovery = Recovery::plan(dossier, &records, &stranded);
         let (passages, exhibits) = match filter.select(dossier) {
             Err(problem) if problem.kind == Kind::NotFound && !recovery.is_empty() => {
@@ -247,7 +247,7 @@ pub async fn restore(
         };
         let listings = [exhibits::excluded::plan_restoration(dossier, exhibits), filings].concat();
         // Someone who only formatted excluded text has no passage to show for it.
-        let is_all = filter.ops.is_empty() && filter.by.is_none();
+        let is_all = filter.ops.is_empty() && filter.by.is_none() && !filter.stranded;
         let others = if is_all { Authors::of(dossier, None).read } else { Vec::new() };
         let restoration = dossier.plan_restoration_with_formats_of(&passages, &others);
         Ok((restoration, listings, recovery, restored))
@@ -268,6 +268,16 @@ pub async fn restore(
         postponed = restore_postponed(service, dossier, rest.clone()).await?;
     }
     Ok(restored)
+}
+
+/// A sentence about the stranded formats and settings that restoring leaves out, if it leaves out any.
+fn withheld(stranded: &[StrandedPassage]) -> Option<String> {
+    let reasons = Vec::from_iter(stranded.iter().filter_map(|it| it.withheld.as_ref()));
+    let (first, all) = (reasons.first()?, crate::count(reasons.len(), "stranded change"));
+    let which = if reasons.len() == 1 { "" } else { " the first" };
+    Some(format!(
+        "{all} could not be given again in full,{which} because {first}. See `tideline excluded`."
+    ))
 }
 
 /// Restores what an earlier step has [postponed](Restoration::postponed), and says how much this one does.
@@ -293,17 +303,27 @@ pub async fn dismiss(
     filter: PassageFilter,
 ) -> Result<Viewed<PassageCount>, Problem> {
     let records = service.records(dossier).await?;
+    let stranded = Stranded::read(service, dossier).await?;
+    let earlier = service.stranded_before_move(dossier, filter.by.clone()).await?;
     let dismiss = move |dossier: &Dossier| {
+        let mut stranded = stranded.passages(dossier, filter.by.as_deref())?;
+        stranded.extend(earlier.passages(dossier));
+        stranded.retain(|_| filter.ops.is_empty());
+        let stranded = stranded_waiting(dossier, &records, stranded);
         let by = filter.by.as_ref().map(|by| lookup::person(&dossier.now(), by)).transpose()?;
         let mut rest = tideline_node::work_left_behind(&records);
-        rest.retain(|&who| filter.ops.is_empty() && by.is_none_or(|by| by == who));
+        rest.retain(|&who| {
+            filter.ops.is_empty() && !filter.stranded && by.is_none_or(|by| by == who)
+        });
         let (passages, exhibits) = match filter.select(dossier) {
-            Err(problem) if problem.kind == Kind::NotFound && !rest.is_empty() => <_>::default(),
+            Err(problem) if problem.kind == Kind::NotFound && rest.len() + stranded.len() > 0 => {
+                <_>::default()
+            }
             selected => selected?,
         };
         let dismissed = Dismissed::load(&records).with_rest_of(rest).with_exhibits(&exhibits);
-        dismissed.add(dossier, &passages, &records)?;
-        Ok(PassageCount { passages: passages.len() + exhibits.len() })
+        dismissed.with_stranded(&stranded).add(dossier, &passages, &records)?;
+        Ok(PassageCount { passages: passages.len() + exhibits.len() + stranded.len() })
     };
     service.view_whole(dossier, dismiss).await
 }
@@ -323,7 +343,7 @@ impl PassageFilter {
         let mut exhibits = exhibits::excluded::select(dossier, by, &ops);
         // One that was deleted comes back only if it is asked for.
         exhibits.retain(|it| !it.is_deleted || !ops.is_empty());
-        if passages.is_empty() && exhibits.is_empty() {
+        if self.stranded || passages.is_empty() && exhibits.is_empty() {
             let hint = "`tideline excluded` lists the passages";
             return Err(Kind::NotFound.because("no such passage is excluded", hint));
         }
@@ -332,7 +352,7 @@ impl PassageFilter {
 }
 
 /// How many passages and exhibits are neither restored nor dismissed, leaving out those that a list would.
-pub(crate) fn waiting(dossier: &Dossier, dismissed: &Dismissed) -> usize {
+pub(super) fn waiting(dossier: &Dossier, dismissed: &Dismissed) -> usize {
     let passages = Authors::of(dossier, None).passages(dossier);
     let exhibits = exhibits::excluded::select(dossier, None, &[]);
     passages.filter(|passage| !dismissed.contains(dossier, passage)).count()
@@ -413,6 +433,7 @@ impl Listing {
             left_out: authors.left_out.iter().map(|&key| Person::of(&view, key)).collect(),
             others: others.into_iter().map(|op| why::explain(dossier, &view, op)).collect(),
             stranded: Vec::new(),
+            stranded_waiting: 0,
             caveat: cut_short::caveat(dossier, me, records, authors.read),
         })
     }
@@ -442,6 +463,7 @@ fn in_context(
         op: dossier.graph().id(passage.op).to_string(),
         author: Person::of(view, passage.author),
         document: view.document_name(passage.root).into(),
+        document_id: dossier.graph().id(dossier.graph().origin(passage.root).0).to_string(),
         at,
         before,
         deleted: dossier.deleted_text(passage),
@@ -449,7 +471,7 @@ fn in_context(
         struck: Vec::new(),
         formatted: passage.reformatting.as_ref().map(|it| Formatted {
             text: dossier.text_at(passage.root, at..end.min(at + FORMATTED_CHARS)),
-            change: describe(it),
+            change: describe(it.attribute, &it.value),
         }),
         after,
         grounds: why::grounds(view, passage.op),
@@ -457,8 +479,9 @@ fn in_context(
     }
 }
 
-fn describe(core::Reformatting { attribute, value, .. }: &core::Reformatting) -> String {
-    let name = match *attribute {
+/// What giving an attribute this value does.
+pub(super) fn describe(attribute: Attribute, value: &str) -> String {
+    let name = match attribute {
         Attribute::PARAGRAPH => return "changed the style of a paragraph".into(),
         Attribute::LINK if !value.is_empty() => return format!("added a link to {value:?}"),
         Attribute::BOLD => "bold",

@@ -14,11 +14,14 @@ pub(crate) mod repeats;
 mod restored_filing;
 pub(crate) mod rival_formats;
 pub(crate) mod stranded;
+pub(crate) mod stranded_backup;
 mod stranded_before_move;
+mod stranded_changes;
 mod struck;
 mod surroundings;
 pub(crate) mod surveys;
 pub(crate) mod unfinished;
+mod waiting;
 
 pub use self::{
     collisions::{
@@ -39,10 +42,11 @@ pub use self::{
         whole_texts::{Import, import},
     },
     excluded::{
-        Excluded, Listing, Passage, PassageCount, PassageFilter, Restored, count_waiting, dismiss,
-        excluded, restore,
+        Excluded, Listing, Passage, PassageCount, PassageFilter, Restored, dismiss, excluded,
+        restore,
     },
     misplaced::Misplacement,
     stranded::{StrandedKind, StrandedPassage},
     unfinished::{AcceptUnfinished, Unfinished, accept_unfinished, unfinished},
+    waiting::count_waiting,
 };

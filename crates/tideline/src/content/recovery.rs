@@ -2,7 +2,7 @@
 //!
 //! It is restored into documents of its own. Its places in the others cannot be known for certain,
 //! and if the lost work ever comes back it is applied there after all. An exhibit is simply listed again,
-//! and formats and names are given again in place, unless others have been given there since.
+//! and [formats and settings](super::stranded_changes) are given again in place.
 
 use std::{
     cmp::Reverse,
@@ -10,17 +10,19 @@ use std::{
 };
 
 use tideline_core::{
-    Attachment, Author, Char, Dossier, Edit, Format, OpId, Refusal, Revision, Setting, Spans,
+    Attachment, Author, Char, Dossier, Edit, Format, OpId, Refusal, Revision, Setting, Spans, View,
     graph::Graph, limits,
 };
 use tideline_store::{Records, record};
 
-use super::stranded::{Change, Stranded, StrandedKind, StrandedPassage};
+use super::{
+    stranded::{Stranded, StrandedKind, StrandedPassage},
+    stranded_changes::{Deed, plan_settings},
+};
 use crate::{
     Problem, Service,
     dossiers::{self, NewDossier},
     service::Desk,
-    taken_names::TakenNames,
 };
 
 /// The name of the document for what belongs to none that is known.
@@ -41,8 +43,8 @@ pub(super) struct Recovery {
     pub exhibits: Vec<(Attachment, String)>,
     /// The formats for the document with each root, in order.
     formats: BTreeMap<Char, Vec<Format>>,
-    renamings: Vec<Edit>,
-    /// What is to be recorded of those formats and renamings.
+    settings: Vec<Edit>,
+    /// What is to be recorded of those formats and settings.
     changes: Copies,
 }
 
@@ -65,11 +67,12 @@ impl Recovery {
     /// still there. `records` are those of `dossier`.
     pub fn plan(dossier: &Dossier, records: &Records, passages: &[StrandedPassage]) -> Self {
         let (mut recovery, mut found) = (Self::default(), BTreeMap::<_, Recovered>::new());
-        recovery.plan_changes(dossier, records, passages);
-        for (index, passage) in passages.iter().enumerate().filter(|it| it.1.change.is_none()) {
+        recovery.plan_changes(&dossier.now(), passages);
+        for (index, passage) in passages.iter().enumerate() {
             let name = passage.document.as_deref().unwrap_or(HOMELESS);
             match passage.attachment {
                 Some(attachment) => recovery.exhibits.push((attachment, passage.text.clone())),
+                None if !passage.is_text() => {}
                 // Of several documents with one name, the latest keeps it.
                 None => found.entry((name, Reverse(passage.made))).or_default().add(index, passage),
             }
@@ -77,10 +80,10 @@ impl Recovery {
         let view = dossier.now();
         let listed =
             BTreeSet::from_iter(view.documents().iter().map(|it| dossier.graph().id(it.op).0));
-        let copies = load_copies(records);
-        let renamed = passages.iter().filter(|it| {
-            it.kind == StrandedKind::Renamed && !it.is_overtaken && !recovery.renamings.is_empty()
-        });
+        let copies = copies(records);
+        let renamed = passages
+            .iter()
+            .filter(|it| it.kind == StrandedKind::Renamed && it.change_to_make().is_some());
         let new_names = BTreeMap::from_iter(
             renamed.filter_map(|it| Some((it.document.as_deref()?, it.text.as_str()))),
         );
@@ -117,7 +120,7 @@ impl Recovery {
         recovery
     }
 
-    /// The texts and exhibits among `passages` that have yet to be restored in `dossier`.
+    /// Those of `passages` that have yet to be restored in `dossier`, or cannot be.
     pub fn unrestored(
         dossier: &Dossier,
         records: &Records,
@@ -126,33 +129,22 @@ impl Recovery {
         let documents = Self::plan(dossier, records, &passages).documents;
         let planned = BTreeSet::from_iter(documents.into_values().flat_map(|it| it.passages));
         let all = passages.into_iter().enumerate();
-        all.filter(|(index, it)| it.attachment.is_some() || planned.contains(index))
-            .map(|it| it.1)
-            .collect()
+        all.filter(|(index, it)| !it.is_text() || planned.contains(index)).map(|it| it.1).collect()
     }
 
-    /// Plans the formats and renamings that no earlier recovery has made, since the user may have undone those.
-    fn plan_changes(&mut self, dossier: &Dossier, records: &Records, passages: &[StrandedPassage]) {
-        let (view, graph) = (dossier.now(), dossier.graph());
-        let (made, mut names) =
-            (BTreeSet::from_iter(load_copies(records)), TakenNames::of_documents(&view));
-        let standing = passages.iter().filter(|it| !it.is_overtaken);
-        for (root, change) in standing.filter_map(|it| it.change.as_ref()) {
-            let document = graph.origin(*root).0;
-            let record = [hash_of(graph, change), graph.id(document).0];
-            if made.contains(&record) {
-                continue;
-            }
-            self.changes.push(record);
-            match change {
-                Change::Format(format) => {
-                    self.formats.entry(*root).or_default().push(format.clone())
+    fn plan_changes(&mut self, view: &View, passages: &[StrandedPassage]) {
+        let mut settings = Vec::new();
+        for change in passages.iter().filter_map(StrandedPassage::change_to_make) {
+            self.changes.push(change.record);
+            match &change.deed {
+                Deed::Formats(root, parts) => {
+                    self.formats.entry(*root).or_default().extend_from_slice(parts)
                 }
-                Change::Name(name) => {
-                    self.renamings.push(view.set(Setting::DocumentName(document, names.take(name))))
-                }
+                Deed::Setting(setting) => settings.push(setting),
+                Deed::Nothing => {}
             }
         }
+        self.settings = plan_settings(view, &settings);
     }
 
     pub fn is_empty(&self) -> bool {
@@ -174,7 +166,7 @@ impl Recovery {
         self.formats
             .into_iter()
             .try_for_each(|(root, formats)| author.sign_formats(root, formats))?;
-        self.renamings.iter().try_for_each(|edit| author.edit(edit).map(drop))?;
+        self.settings.iter().try_for_each(|edit| author.edit(edit).map(drop))?;
         let write = |(name, Recovered { text, length, spans, hash, is_deleted, .. })| {
             let root = author.graph().char_count();
             author.revise(&[Revision::Make { name, text }])?;
@@ -206,7 +198,8 @@ impl Recovered {
             StrandedKind::Wrote
             | StrandedKind::Attached
             | StrandedKind::Formatted
-            | StrandedKind::Renamed => return self.push(text),
+            | StrandedKind::Renamed
+            | StrandedKind::Set => return self.push(text),
             StrandedKind::Deleted => "Deleted",
             StrandedKind::Struck => "Struck out",
             StrandedKind::Unstruck => "No longer struck out",
@@ -229,33 +222,18 @@ fn began_as(graph: &Graph, root: Char, Recovered { text, length, .. }: &Recovere
         && graph.spell([chars]) == *text
 }
 
-/// A hash of a change that is the same after any restart.
-fn hash_of(graph: &Graph, change: &Change) -> [u8; 32] {
-    let mut hasher = blake3::Hasher::new();
-    match change {
-        Change::Name(name) => hasher.update(name.as_bytes()),
-        Change::Format(Format { first, last, attribute, value, .. }) => {
-            for char in [*first, *last] {
-                let (op, chars) = graph.origin(char);
-                hasher.update(&graph.id(op).0).update(&(char - chars.start).to_le_bytes());
-            }
-            hasher.update(&[attribute.number()]).update(value.as_bytes())
-        }
-    };
-    hasher.finalize().into()
-}
-
 /// Remembers what has been restored. A failure means only that it could be restored again.
-pub(super) fn note_copies(records: &Records, copies: Copies) {
-    if !copies.is_empty() {
-        let all = [load_copies(records), copies].concat();
+pub(super) fn note_copies(records: &Records, new: Copies) {
+    if !new.is_empty() {
+        let all = Vec::from_iter(copies(records).into_iter().chain(new));
         _ = records.put(record::RECOVERED_DOCUMENTS, all.as_flattened().as_flattened());
     }
 }
 
-fn load_copies(records: &Records) -> Copies {
+/// What has been restored.
+pub(super) fn copies(records: &Records) -> BTreeSet<[[u8; 32]; 2]> {
     let bytes = records.get(record::RECOVERED_DOCUMENTS).ok().flatten().unwrap_or_default();
-    bytes.as_chunks::<32>().0.as_chunks().0.to_vec()
+    bytes.as_chunks::<32>().0.as_chunks().0.iter().copied().collect()
 }
 
 /// The names that the recovered part of a document can have, the best first.

@@ -1,19 +1,20 @@
 //! Work that is intact on a damaged disk and cannot be applied, because it follows work that is lost.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::Range,
-};
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use tideline_core::{
-    Attachment, Attribute, Char, Dossier, Edit, Format, Growth, Key, OpId, Pack, Role, Setting,
-    Side, Spans, StrandedCorrection, StrandedText,
+    Attachment, Char, Dossier, Key, OpId, Pack, Role, Setting, Spans, StrandedCorrection,
+    StrandedText,
 };
 use tideline_store::LockedHome;
 use utoipa::ToSchema;
 
-use super::recovery::stem;
+use super::{
+    recovery::{self, stem},
+    stranded_backup,
+    stranded_changes::{Change, Deed, Judge, text_between},
+};
 use crate::{Person, Problem, Service, exhibits::spare_keys, lookup, service::Desk};
 
 /// Something that one person did after an edit which the disk has lost.
@@ -23,20 +24,23 @@ pub struct StrandedPassage {
     pub document: Option<String>,
     /// What they did with the text.
     pub kind: StrandedKind,
-    /// The text, or the name of an exhibit.
+    /// The text, the name of an exhibit, or what was set.
     pub text: String,
+    /// How the text was formatted, such as "added bold".
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub how: Option<String>,
+    /// Why restoring does not give all of this format or setting again, if it does not.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub withheld: Option<String>,
     /// The exhibit. It holds a key, and so is not sent.
     #[serde(skip)]
     pub(super) attachment: Option<Attachment>,
     /// The formatting of the text.
     #[serde(skip)]
     pub(super) spans: Spans,
-    /// What was done to a document that is still here, with its root. That can be done again in place.
+    /// The format or setting, if what it was given to is here.
     #[serde(skip)]
-    pub(super) change: Option<(Char, Change)>,
-    /// Whether that would overwrite a format or name which its author is not known to have seen.
-    #[serde(skip)]
-    pub(super) is_overtaken: bool,
+    pub(super) change: Option<Change>,
     /// Its document, if the making of that is stranded too.
     #[serde(skip)]
     pub(super) made: Option<Made>,
@@ -48,13 +52,6 @@ pub(super) struct Made {
     dossier: OpId,
     index: usize,
     pub is_deleted: bool,
-}
-
-/// A change that leaves a document's words as they are.
-#[derive(Clone, Debug)]
-pub(super) enum Change {
-    Format(Format),
-    Name(String),
 }
 
 /// What was done with some stranded text.
@@ -77,33 +74,62 @@ pub enum StrandedKind {
     Formatted,
     /// It is a new name for the document.
     Renamed,
+    /// It says what else was set, such as a person's name or a hub.
+    Set,
 }
 
 /// The stranded blocks of one copy.
 pub(crate) struct Stranded {
-    packs: Vec<Pack>,
+    /// Each with the colleague whose backup brought it, if one did. It says nothing of anyone else's work.
+    packs: Vec<(Option<Key>, Pack)>,
     owner: Key,
     home: LockedHome,
 }
 
 impl Stranded {
     pub async fn read(service: &Service, dossier: &str) -> Result<Self, Problem> {
-        let home = service.peer.home().clone();
-        let read = |desk: &mut Desk| {
-            Ok(Self { packs: desk.open.stranded_packs(), owner: desk.me(), home })
-        };
-        service.with(dossier, read).await
+        let (home, owner) = (service.peer.home().clone(), service.peer.key());
+        let read = |desk: &mut Desk| Ok((desk.open.stranded_packs(), desk.open.records()));
+        let (on_disk, records) = service.with(dossier, read).await?;
+        let all = stranded_backup::with_carried(on_disk, &records, owner).into_iter();
+        let packs = all.filter_map(|(by, bytes)| Some((by, Pack::decode(&bytes).ok()?))).collect();
+        Ok(Self { packs, owner, home })
+    }
+
+    /// Whether no block is stranded.
+    pub fn is_empty(&self) -> bool {
+        self.packs.is_empty()
+    }
+
+    /// What `author` did in the packs that have yet to arrive by another way.
+    fn texts(&self, dossier: &Dossier, author: Key) -> Vec<StrandedText> {
+        let graph = dossier.graph();
+        let packs = self.packs.iter().filter(|(by, pack)| {
+            by.is_none_or(|by| by == author)
+                && pack.signed_in(graph).count() < pack.signed().count()
+        });
+        graph.stranded_text(packs.map(|it| &it.1), author, self.owner)
+    }
+
+    /// The files that anyone's stranded work names, and those whose own attaching was lost.
+    pub fn files(&self, dossier: &Dossier) -> Vec<Attachment> {
+        let all = self.authors().into_iter().flat_map(|it| self.passages_of(dossier, it));
+        all.flatten().filter_map(|it| it.attachment).collect()
     }
 
     /// Whoever may have stranded work, and the copy's owner.
     pub fn authors(&self) -> BTreeSet<Key> {
-        self.packs.iter().flat_map(Pack::signers).chain([self.owner]).collect()
+        let signers = self
+            .packs
+            .iter()
+            .flat_map(|(by, pack)| pack.signers().filter(|&who| by.is_none_or(|by| by == who)));
+        signers.chain([self.owner]).collect()
     }
 
     /// A sentence that names the colleagues who have stranded work too, if any have.
     pub fn of_others(&self, dossier: &Dossier) -> Option<String> {
         let (view, mut signers) = (dossier.now(), self.authors());
-        signers.remove(&self.owner);
+        signers.retain(|&who| who != self.owner && !self.texts(dossier, who).is_empty());
         let describe = |who| format!("{} (--by {who})", Person::of(&view, who).plain());
         let people = Vec::from_iter(signers.into_iter().map(describe));
         (!people.is_empty()).then(|| {
@@ -121,8 +147,20 @@ impl Stranded {
         dossier: &Dossier,
         by: Option<&str>,
     ) -> Result<Vec<StrandedPassage>, Problem> {
+        self.passages_of(
+            dossier,
+            by.map_or(Ok(self.owner), |by| lookup::person(&dossier.now(), by))?,
+        )
+    }
+
+    pub(super) fn passages_of(
+        &self,
+        dossier: &Dossier,
+        author: Key,
+    ) -> Result<Vec<StrandedPassage>, Problem> {
         let view = dossier.now();
-        let author = by.map_or(Ok(self.owner), |by| lookup::person(&view, by))?;
+        let judge = Judge { view: &view, dossier, author, signer: self.owner };
+        let mut plan_format = dossier.plan_formats_again();
         let name_at = |char: Char| view.document_name(dossier.root_of(char)).to_owned();
         let (mut all, mut files) = (Vec::new(), BTreeSet::new());
         // Nothing that is stranded has been judged, so someone who is removed must not delete by it.
@@ -130,8 +168,7 @@ impl Stranded {
             let mut people = view.ledger().named().filter(|it| it.0.starts_with(&hint));
             author.0.starts_with(&hint) || people.any(|it| view.require(it, Role::Editor).is_ok())
         };
-        let texts = dossier.graph().stranded_text(&self.packs, author);
-        for (index, stranded) in texts.into_iter().enumerate() {
+        for (index, stranded) in self.texts(dossier, author).into_iter().enumerate() {
             let passage = match stranded {
                 StrandedText::Document { name, text, spans, corrections, deleted_by } => {
                     let is_deleted = deleted_by.is_some_and(may_delete);
@@ -156,26 +193,18 @@ impl Stranded {
                     text_between(dossier, from, to)
                         .map(|it| kind.passage(Some(name_at(from.0)), it))
                 }
-                StrandedText::Formatting { from, to, format } => placed(dossier, from, to, format)
-                    .map(|format| StrandedPassage {
-                        change: Some((dossier.root_of(from.0), Change::Format(format))),
-                        ..StrandedKind::Formatted.passage(
-                            Some(name_at(from.0)),
-                            text_between(dossier, from, to).unwrap_or_default(),
-                        )
-                    }),
-                StrandedText::Renaming { root, name } => (dossier.root_of(root) == root
-                    && name_at(root) != name)
-                    .then(|| StrandedPassage {
-                        change: Some((root, Change::Name(name.clone()))),
-                        ..StrandedKind::Renamed.passage(Some(name_at(root)), name)
-                    }),
-                StrandedText::Remark(text) => Some(StrandedKind::Commented.passage(None, text)),
-                StrandedText::Exhibit { attachment, name, is_deleted } => {
-                    files.insert(attachment.id());
-                    let is_wanted = !is_deleted && view.exhibit(attachment.id()).is_none();
-                    is_wanted.then(|| StrandedPassage::of_exhibit((*attachment, name)))
+                StrandedText::Formatting { from, to, format, outlook } => {
+                    judge.format([from, to], format, |it| plan_format(it, &outlook))
                 }
+                StrandedText::Remark(text) => Some(StrandedKind::Commented.passage(None, text)),
+                StrandedText::Setting {
+                    setting: Setting::Exhibit { attachment, name, is_deleted },
+                    ..
+                } if view.exhibit(attachment.id()).is_none() => {
+                    files.insert(attachment.id());
+                    (!is_deleted).then(|| StrandedPassage::of_exhibit((*attachment, name)))
+                }
+                StrandedText::Setting { setting, outlook } => judge.setting(setting, &outlook),
             };
             all.extend(passage);
         }
@@ -185,77 +214,15 @@ impl Stranded {
                 lost.filter(|it| !files.contains(&it.0.id())).map(StrandedPassage::of_exhibit),
             );
         }
-        self.mark_overtaken(dossier, author, &mut all);
+        // The user may have undone a change that was made again, and it now covers the place of its original.
+        let made = recovery::copies(&self.home.dossier_records(&dossier.id().0));
+        all.retain(|it| it.change.as_ref().is_none_or(|it| !made.contains(&it.record)));
         Ok(all)
     }
-
-    fn mark_overtaken(&self, dossier: &Dossier, author: Key, passages: &mut [StrandedPassage]) {
-        if passages.iter().all(|it| it.change.is_none()) {
-            return;
-        }
-        let (view, graph) = (dossier.now(), dossier.graph());
-        let (is_earlier, mut under) =
-            (graph.precedes_stranded(&self.packs, author), BTreeMap::new());
-        for passage in passages {
-            let Some((root, change)) = &passage.change else { continue };
-            passage.is_overtaken = match change {
-                Change::Format(format) => {
-                    let under = under.entry(*root).or_insert_with(|| view.formats_under(*root));
-                    !under(format).into_iter().all(&is_earlier)
-                }
-                Change::Name(name) => {
-                    let edit = view.set(Setting::DocumentName(graph.origin(*root).0, name.clone()));
-                    matches!(edit, Edit::Set { replaces: Some(op), .. } if !is_earlier(op))
-                }
-            };
-        }
-    }
-}
-
-/// `format` with only links that the graph holds, if it covers anything between these places.
-fn placed(
-    dossier: &Dossier,
-    from: (Char, Side),
-    to: (Char, Side),
-    format: Format,
-) -> Option<Format> {
-    let (root, is_held) = (dossier.root_of(from.0), |char| char < dossier.graph().char_count());
-    let growth = match format.growth {
-        Growth::Until(next) if !is_held(next) => Growth::None,
-        growth => growth,
-    };
-    // A line's style is on the character before it, which for the first line does not show.
-    if format.attribute == Attribute::PARAGRAPH && format.first == format.last {
-        return is_held(format.first).then_some(Format { growth, ..format });
-    }
-    let positions = positions_between(dossier, from, to)?;
-    let held =
-        |char, position| if is_held(char) { Some(char) } else { dossier.char_at(root, position) };
-    let (first, last) =
-        (held(format.first, positions.start)?, held(format.last, positions.end - 1)?);
-    let growth = if last == format.last || growth == Growth::Heads { growth } else { Growth::None };
-    Some(Format { first, last, growth, ..format })
-}
-
-/// What shows between two places, each at one side of a character, if anything does.
-fn text_between(dossier: &Dossier, from: (Char, Side), to: (Char, Side)) -> Option<String> {
-    positions_between(dossier, from, to).map(|it| dossier.text_at(dossier.root_of(from.0), it))
-}
-
-fn positions_between(
-    dossier: &Dossier,
-    from: (Char, Side),
-    to: (Char, Side),
-) -> Option<Range<u32>> {
-    let (view, root) = (dossier.now(), dossier.root_of(from.0));
-    let [start, end] = [from, to].map(|(char, side)| {
-        dossier.position_of(char) + u32::from(side == Side::After && view.shows(char))
-    });
-    (start < end && root == dossier.root_of(to.0)).then_some(start..end)
 }
 
 impl StrandedKind {
-    fn passage(self, document: Option<String>, text: String) -> StrandedPassage {
+    pub(super) fn passage(self, document: Option<String>, text: String) -> StrandedPassage {
         StrandedPassage {
             document,
             kind: self,
@@ -263,7 +230,8 @@ impl StrandedKind {
             attachment: None,
             spans: Spans::default(),
             change: None,
-            is_overtaken: false,
+            how: None,
+            withheld: None,
             made: None,
         }
     }
@@ -274,15 +242,36 @@ impl StrandedPassage {
     fn with(self, corrections: Vec<StrandedCorrection>) -> Vec<Self> {
         let (document, made) = (self.document.clone(), self.made);
         let quote = |correction| {
-            let (kind, words) = match correction {
-                StrandedCorrection::Deleted(words) => (StrandedKind::Deleted, words),
-                StrandedCorrection::Struck(words) => (StrandedKind::Struck, words),
-                StrandedCorrection::Unstruck(words) => (StrandedKind::Unstruck, words),
+            let (kind, words, how) = match correction {
+                StrandedCorrection::Deleted(words) => (StrandedKind::Deleted, words, None),
+                StrandedCorrection::Struck(words) => (StrandedKind::Struck, words, None),
+                StrandedCorrection::Unstruck(words) => (StrandedKind::Unstruck, words, None),
+                StrandedCorrection::Renamed(name) => (StrandedKind::Renamed, name, None),
+                StrandedCorrection::Formatted(words, attribute, value) => (
+                    StrandedKind::Formatted,
+                    words,
+                    Some(super::excluded::describe(attribute, &value)),
+                ),
             };
-            Self { made, ..kind.passage(document.clone(), words) }
+            let withheld =
+                matches!(kind, StrandedKind::Renamed | StrandedKind::Formatted).then(|| {
+                    "it comes back with the colleague's stranded text that it was given to".into()
+                });
+            Self { made, how, withheld, ..kind.passage(document.clone(), words) }
         };
         let written = (!self.text.is_empty()).then_some(self);
         written.into_iter().chain(corrections.into_iter().map(quote)).collect()
+    }
+
+    /// Whether it is text that restoring puts into a document of its own.
+    pub(super) fn is_text(&self) -> bool {
+        use StrandedKind::{Attached, Formatted, Renamed, Set};
+        !matches!(self.kind, Attached | Formatted | Renamed | Set)
+    }
+
+    /// Its change, if restoring makes any of that again.
+    pub(super) fn change_to_make(&self) -> Option<&Change> {
+        self.change.as_ref().filter(|it| !matches!(it.deed, Deed::Nothing))
     }
 
     fn of_exhibit((file, name): (Attachment, String)) -> Self {

@@ -56,6 +56,12 @@ impl Service {
             && seen.insert(old)
             && let Ok((mut passages, others)) = self.unrestored(&old.to_string(), by.clone()).await
         {
+            // Its characters and operations are another graph's.
+            for passage in passages.iter_mut().filter(|it| it.change.is_some()) {
+                passage.change = None;
+                passage.withheld =
+                    Some("it was given in the dossier from which this was moved".into());
+            }
             for dossier in &between {
                 let (copy, records) = (self.copy(dossier).await?, self.records(dossier).await?);
                 let sift = move || Recovery::unrestored(&copy, &records, passages);

@@ -17,7 +17,7 @@ use tokio_util::io::StreamReader;
 use utoipa::ToSchema;
 
 use super::damage::read_through;
-use crate::{Kind, Problem, Service, count};
+use crate::{Kind, Problem, Service, content::stranded::Stranded, count};
 
 /// What comes before the bytes of a segment: the hash and size of its file, its number and its length.
 const HEAD_BYTES: usize = 32 + 8 + 4 + 4;
@@ -216,13 +216,17 @@ fn damaged(how: impl std::fmt::Display) -> Problem {
 }
 
 impl Service {
-    /// The id of a dossier, and every file that an edit of it names.
+    /// The id of a dossier, and every file that an edit of it names, stranded or not.
     async fn named_files(
         &self,
         dossier: &str,
     ) -> Result<(OpId, BTreeMap<BlobId, Attachment>), Problem> {
         let copy = self.whole_copy(dossier).await?;
-        self.aside(move || (copy.id(), copy.attachments().map(|it| (blob_id(&it), it)).collect()))
-            .await
+        let stranded = Stranded::read(self, dossier).await?;
+        let list = move || {
+            let all = copy.attachments().chain(stranded.files(&copy));
+            (copy.id(), all.map(|it| (blob_id(&it), it)).collect())
+        };
+        self.aside(list).await
     }
 }

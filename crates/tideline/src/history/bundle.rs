@@ -9,6 +9,7 @@ use tideline_core::{
 use tideline_node::Lack;
 use utoipa::ToSchema;
 
+pub use crate::content::stranded_backup::StrandedPacks;
 use crate::{Kind, Problem, service::Desk};
 
 /// A bundle's first line is this, and then its version.
@@ -132,6 +133,8 @@ pub struct Bundle<'a> {
     pub notices: Vec<Notice>,
     /// The work that its maker was waiting for, each operation with the member who had shown it.
     pub awaited: Vec<(Key, Name)>,
+    /// The work that damage has stranded, which can be read and restored but not applied.
+    pub stranded: Vec<StrandedPacks>,
 }
 
 impl<'a> Bundle<'a> {
@@ -178,22 +181,35 @@ impl<'a> Bundle<'a> {
             true => Vec::new(),
             false => from.list(usize::MAX, "the awaited work", shown)?,
         };
+        let stranded = match from.rest().is_empty() {
+            true => Vec::new(),
+            false => from.list(usize::MAX, "the stranded work", StrandedPacks::decode)?,
+        };
         from.finish()?;
-        Ok(Self { dossier, extent, packs, notices, awaited })
+        if !stranded.iter().all(|it| it.is_sound(dossier)) {
+            return Err(Malformed::Invalid(
+                "its stranded work must be signed by whoever carried it",
+            ));
+        }
+        Ok(Self { dossier, extent, packs, notices, awaited, stranded })
     }
 
     /// The bytes of the file, to which exhibits can be appended.
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = [MAGIC, VERSION, &self.dossier.0, &[self.extent as u8], &[0; 8]].concat();
         bytes.put_list(&self.packs, |pack, bytes| bytes.put_bytes(pack));
-        if !self.notices.is_empty() || !self.awaited.is_empty() {
+        let has_more = !self.awaited.is_empty() || !self.stranded.is_empty();
+        if !self.notices.is_empty() || has_more {
             bytes.put_list(&self.notices, Notice::encode);
         }
-        if !self.awaited.is_empty() {
+        if has_more {
             bytes.put_list(&self.awaited, |(by, name), bytes| {
                 bytes.put(&by.0);
                 name.encode(bytes);
             });
+        }
+        if !self.stranded.is_empty() {
+            bytes.put_list(&self.stranded, StrandedPacks::encode);
         }
         let length = (bytes.len() - HEAD_BYTES) as u64;
         bytes[HEAD_BYTES - 8..HEAD_BYTES].copy_from_slice(&length.to_le_bytes());
@@ -252,7 +268,8 @@ fn pack(
         packs.extend(graph.packs(&mut have, &stage)?);
     }
     let packs = packs.iter().map(Vec::as_slice).collect();
-    Ok(Bundle { dossier: dossier.id(), extent, packs, notices, awaited }.encode())
+    Ok(Bundle { dossier: dossier.id(), extent, packs, notices, awaited, stranded: Vec::new() }
+        .encode())
 }
 
 fn after_version_with_exhibits(versioned: &[u8]) -> Option<&[u8]> {

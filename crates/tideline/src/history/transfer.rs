@@ -12,7 +12,7 @@ use tideline_node::{Error, OpenDossier};
 use utoipa::ToSchema;
 
 use super::{
-    bundle::{self, Bundle, Extent},
+    bundle::{self, Bundle, Extent, StrandedPacks},
     verify::{rebuild, unsound},
 };
 use crate::{
@@ -94,11 +94,19 @@ pub async fn write_bundle(service: &Service, dossier: &str) -> Result<Vec<u8>, P
     };
     let (copy, (extent, awaited)) = service.whole_copy_and(dossier, extent).await?;
     let (copy, want) = service.shareable(dossier, copy).await?;
+    let stranded = |desk: &mut Desk| Ok((desk.open.stranded_packs(), desk.open.records()));
+    let ((on_disk, records), peer) = (service.with(dossier, stranded).await?, service.peer.clone());
     let pack = move || {
-        let extent =
-            if want.covers(&copy.graph().whole()) { extent(&copy) } else { Extent::Damaged };
+        let is_all = want.covers(&copy.graph().whole());
+        let extent = if is_all { extent(&copy) } else { Extent::Damaged };
         let awaited = if extent == Extent::Behind { awaited } else { Vec::new() };
-        bundle::between(&copy, Cut::default(), &want, extent, awaited)
+        let history = bundle::between(&copy, Cut::default(), &want, extent, awaited)?;
+        let stranded = StrandedPacks::to_carry(on_disk, &records, copy.id(), peer.signer());
+        // Until the loss is accepted, what followed it may be meant to be kept from someone removed.
+        if stranded.is_empty() || extent == Extent::Damaged {
+            return Ok(history);
+        }
+        Ok(Bundle { stranded, ..Bundle::decode(&history)? }.encode())
     };
     service.aside(pack).await?
 }
@@ -134,7 +142,7 @@ pub async fn read_bundle(
     bytes: Bytes,
 ) -> Result<BundleRead, Problem> {
     let id = service.find_or_await(dossier).await?;
-    let Bundle { dossier, extent, packs, mut notices, awaited } = Bundle::decode(&bytes)?;
+    let Bundle { dossier, extent, packs, mut notices, awaited, stranded } = Bundle::decode(&bytes)?;
     if dossier != id {
         let hint = "send it to the dossier whose id it holds";
         return Err(Kind::Invalid.because("that bundle is of another dossier", hint));
@@ -161,6 +169,11 @@ pub async fn read_bundle(
         added += new;
     }
     let (me, records) = (service.peer.key(), service.peer.home().dossier_records(&id.0));
+    // A colleague who only passes on their work is not being restored from a backup.
+    let is_restoring = !service.peer.with(id, |open| open.is_complete()).await?;
+    for packs in stranded.into_iter().filter(|it| is_restoring || it.by() == me) {
+        packs.keep(&records)?;
+    }
     let note_extract = move |open: &mut OpenDossier| {
         let (report, dossier) = (open.report(), open.dossier());
         match !report.complete && report.held == 0 && dossier.roster().standing(me).is_none() {

@@ -197,6 +197,22 @@ pub async fn repair(
 }
 
 impl Service {
+    /// Brings back the work that is set aside, if an act names an operation that is not loaded.
+    async fn load_named(&self, dossier: &str, intention: &Intention) -> Result<(), Problem> {
+        let (drops, upholds) = intention.named_motions();
+        let mut named = [drops, upholds].concat();
+        named.extend(intention.since().map(String::from));
+        if let Intention::Vote(Vote { op, .. }) | Intention::Repair(Repair { undo: Some(op), .. }) =
+            intention
+        {
+            named.push(op.clone());
+        }
+        if !named.is_empty() && self.has_set_aside(dossier).await? {
+            self.load_past(dossier, move |past| past.operations(&named).map(drop)).await?;
+        }
+        Ok(())
+    }
+
     /// Works out on a copy what an act would change.
     pub(crate) async fn foresee(
         &self,
@@ -204,6 +220,7 @@ impl Service {
         intention: Intention,
         risks: Risks,
     ) -> Result<Consequences, Problem> {
+        self.load_named(dossier, &intention).await?;
         let copies = |desk: &mut Desk| {
             let report = desk.open.report();
             let whole_copy = (report.set_aside > 0).then(|| desk.open.whole_copy());
@@ -251,6 +268,7 @@ impl Service {
             agreement.shown.as_deref().map(|it| it.split_once(NEW_KEYS).unwrap_or((it, "")));
         let (outline, new_keys_shown) = parts.unzip();
         let outline = outline.map(Outline::parse).transpose()?;
+        self.load_named(dossier, &intention).await?;
         let peer = self.peer.clone();
         let carry_out = move |desk: &mut Desk| {
             let basis = Basis::of(desk)?;

@@ -1,9 +1,11 @@
 //! The text in blocks that follow a lost one is read as their author left it.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tideline_core::{Attribute, Change, Edit, Op, Pack, Side, Spans, StrandedText, Styling};
+use tideline_core::{
+    Attribute, Change, Edit, Op, Pack, Revision, Setting, Side, Spans, StrandedText, Styling,
+};
 
 use crate::{seeds, writer::Writer};
 
@@ -49,16 +51,17 @@ fn every_letter_that_was_written_after_a_loss_and_not_deleted_is_read() -> Resul
         (0..seed % 2 * 8).try_for_each(|_| scribble(&mut survivor, "notes", EARLIER, random))?;
 
         let (mut later, mut in_notes) = (String::new(), Vec::new());
-        for stranded in survivor.dossier.graph().stranded_text(&packs, ann.signer.key()) {
+        for stranded in
+            survivor.dossier.graph().stranded_text(&packs, ann.signer.key(), ann.signer.key())
+        {
             match stranded {
                 StrandedText::Document { text, .. } => later = text,
                 StrandedText::Written { text, .. } => in_notes.extend(text.bytes()),
                 StrandedText::Deleted(_)
                 | StrandedText::Striking { .. }
                 | StrandedText::Formatting { .. }
-                | StrandedText::Renaming { .. }
-                | StrandedText::Remark(_)
-                | StrandedText::Exhibit { .. } => {}
+                | StrandedText::Setting { .. }
+                | StrandedText::Remark(_) => {}
             }
         }
         let view = ann.dossier.now();
@@ -86,7 +89,7 @@ fn looks(text: &str, spans: &Spans) -> Vec<(Attribute, u32, String)> {
 fn stranded_since(survivor: &Writer, ann: &Writer) -> Result<Vec<StrandedText>> {
     let (held, all) = (survivor.dossier.graph(), ann.dossier.graph());
     let pack = Pack::decode(&all.block(held.end()..all.end())?.pack)?;
-    Ok(held.stranded_text([&pack], ann.signer.key()))
+    Ok(held.stranded_text([&pack], ann.signer.key(), ann.signer.key()))
 }
 
 #[test]
@@ -150,5 +153,45 @@ fn a_stranded_striking_of_older_words_is_read() -> Result<()> {
     };
     let places = [from, to].map(|(char, side)| (survivor.dossier.position_of(char), side));
     assert_eq!(places, [(5, Side::Before), (7, Side::After)]);
+    Ok(())
+}
+
+#[test]
+fn a_format_on_a_colleagues_stranded_text_comes_back_with_that_text() -> Result<()> {
+    let [mut ann, mut ben] = Writer::team(["ann", "ben"], 2, [0; 32])?;
+    let mut survivor = ann.clone();
+    let mut author = ben.dossier.author(&ben.signer, 0);
+    author.revise(&[Revision::Make { name: "draft".into(), text: "Pay 400".into() }])?;
+    author.seal()?.commit();
+    let his = ben.dossier.graph().block(ann.dossier.graph().end()..ben.dossier.graph().end())?.pack;
+    ann.dossier.receive(&his)?;
+    let draft = ann.dossier.now().document("draft").context("his draft has not arrived")?;
+    let mut bold = Spans::default();
+    bold.set(Attribute::BOLD, 5..8, "1");
+    let mut author = ann.dossier.author(&ann.signer, 0);
+    author.format(draft.root, &[], &bold)?;
+    author.edit(&Edit::Set {
+        setting: Setting::DocumentName(draft.op, "lease".into()),
+        replaces: None,
+    })?;
+    author.seal()?.commit();
+    let all = ann.dossier.graph();
+    let pack = Pack::decode(&all.block(survivor.dossier.graph().end()..all.end())?.pack)?;
+
+    let of_ben =
+        survivor.dossier.graph().stranded_text([&pack], ben.signer.key(), ann.signer.key());
+    let [StrandedText::Document { name, spans, .. }] = &of_ben[..] else { panic!("{of_ben:?}") };
+    assert_eq!((name.as_str(), spans), ("lease", &bold));
+
+    // Once he has sent his text again, only her changes to it are stranded.
+    survivor.dossier.receive(&his)?;
+    let of = |who: &Writer| {
+        survivor.dossier.graph().stranded_text([&pack], who.signer.key(), ann.signer.key())
+    };
+    assert_eq!(of(&ben), []);
+    assert!(matches!(
+        of(&ann)[..],
+        [StrandedText::Formatting { .. }, StrandedText::Setting { .. }]
+    ));
     Ok(())
 }

@@ -6,6 +6,7 @@
 //! Formatting is read and written by *slot*. Slot 0 is a document's root, and slot `n + 1` is the
 //! character at position `n`. So the paragraph that starts at position `n` has its style in slot `n`.
 
+mod again;
 mod boundary;
 mod excluded;
 mod first_head;
@@ -28,6 +29,7 @@ mod unseen_text;
 
 use std::{collections::BTreeMap, ops::Range};
 
+pub use again::FormatAgain;
 use boundary::Slots;
 pub use excluded::Reformatting;
 pub(super) use index::Formats;
@@ -90,16 +92,6 @@ impl View<'_> {
         let layers = Attribute::all().map(|it| (it, Layer::new(self, root, it)));
         let layers = BTreeMap::from_iter(layers);
         move |attribute, char| layers.get(&attribute)?.format_at(char)
-    }
-
-    /// A function that lists the formats in force, removals included, which a new one in this document would cover.
-    pub fn formats_under(&self, root: Char) -> impl Fn(&Format) -> Vec<Op> {
-        let layers = Attribute::all().map(|it| (it, Layer::new(self, root, it)));
-        let layers = BTreeMap::from_iter(layers);
-        move |new| {
-            let layer = layers.get(&new.attribute).into_iter();
-            layer.flat_map(|it| it.formats_over([new.first, new.last])).collect()
-        }
     }
 
     /// Whether any format counts in the document with this root, besides records of its lines.
