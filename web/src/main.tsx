@@ -4,6 +4,7 @@
 import { render } from "preact";
 import { takeDetour } from "./peer/detour";
 import { App } from "./screens/App";
+import { Blocked, blocksSiteData } from "./screens/Blocked";
 import { keepMarksOutOfBoxes } from "./text/direction";
 import { showUnseenOnEveryScreen } from "./text/unseen";
 import "./styles/base.css";
@@ -14,4 +15,6 @@ import "./styles/screens.css";
 
 showUnseenOnEveryScreen();
 keepMarksOutOfBoxes();
-if (!takeDetour()) render(<App />, document.getElementById("app")!);
+const app = document.getElementById("app")!;
+if (blocksSiteData()) render(<Blocked />, app);
+else if (!takeDetour()) render(<App />, app);

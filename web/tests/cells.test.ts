@@ -128,3 +128,19 @@ test("a colleague's cursor at the end of a cell is drawn in that cell", async ({
   }
   await expect(anns.locator(".cell")).toHaveCount(9);
 });
+
+test("a table that is inserted on the blank line under another stays apart from it", async ({
+  office,
+}) => {
+  const [ann] = await office.found("");
+  const page = await office.open(ann);
+  for (let tables = 0; tables < 2; tables++) {
+    await page.keyboard.press("Control+End");
+    await press(page, /^Insert/);
+    await press(page, "Table");
+  }
+  const table = "\t\t\n".repeat(3);
+  await expect.poll(() => office.text(ann)).toBe(`${table}\n${table}`);
+  expect((await saved(office, ann))[3]).toBe("");
+  expect((await office.ask(ann, "collisions")).total).toBe(0);
+});

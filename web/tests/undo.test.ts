@@ -136,3 +136,61 @@ test("an edit that cannot be undone does not stand in the way of the one before"
   await strike(page, "Control+z", "Control+z");
   await expect.poll(() => office.text(ben)).toBe("Rent is 400\nPay 5000");
 });
+
+/** Ways to make 400 into 750 in several steps. Each is a position, a length to select and a key, and a pause follows it. */
+const REPLACEMENTS = {
+  "deleted first": [
+    [12, 3, "Backspace"],
+    [12, 0, "=750"],
+  ],
+  "typed first": [
+    [15, 0, "=750"],
+    [12, 3, "Backspace"],
+  ],
+  "typed slowly, after another edit": [
+    [12, 3, "Backspace"],
+    [0, 0, "Control+Shift+8"],
+    [12, 0, "=7"],
+    [13, 0, "=50"],
+  ],
+} as const;
+
+for (const [how, steps] of Object.entries(REPLACEMENTS))
+  test(`undo leaves a whole figure of a replacement that was ${how}`, async ({ office }) => {
+    const [ann, ben] = await office.found("The rent is 400 pounds.", { Ben: "editor" });
+    const page = await office.open(ann);
+    for (const [at, length, key] of steps) {
+      await strike(
+        page,
+        "Control+Home",
+        ...Array(at).fill("ArrowRight"),
+        ...Array(length).fill("Shift+ArrowRight"),
+        key,
+      );
+      await page.waitForTimeout(600);
+    }
+    await expect.poll(() => office.text(ben)).toBe("The rent is 750 pounds.");
+    await office.ask(ben, "edit", { document: DOCUMENT, at: 16, delete: 6, insert: "euros" });
+    await expect(sheet(page)).toContainText("euros");
+    for (const _ of steps) {
+      await strike(page, "Control+z");
+      expect(await shown(page)).toBe("The rent is 750 euros.");
+    }
+  });
+
+test("a refusal to undo many replacements says where the colleague wrote", async ({ office }) => {
+  const [ann, ben] = await office.found("Rent is 400\nThe deposit is 400\nTax is 400", {
+    Ben: "editor",
+  });
+  const page = await office.open(ann);
+  await strike(page, "Control+f", "=400");
+  await page.getByPlaceholder("Replace").fill("750");
+  await page.getByRole("button", { name: "replace all" }).click();
+  await expect.poll(() => office.text(ben)).toContain("Tax is 750");
+  await office.insert(ben, 30, " euros");
+  await expect(sheet(page)).toContainText("euros");
+  await sheet(page).press("Control+z");
+  await expect(page.getByText("Nothing was changed.")).toContainText(
+    "at “The deposit is 750 euros”",
+  );
+});

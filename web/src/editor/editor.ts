@@ -24,6 +24,7 @@ import { toPoints, toUnits, wholePoints } from "../text/units";
 import { type Screen, Writer } from "../text/writer";
 import { composition, disturbsComposition } from "./composition";
 import { type AtCursor, formattingAtCursor } from "./cursor";
+import { offerFocus } from "./focus";
 import { type Heading, headingsOf } from "./headings";
 import { History } from "./history";
 import {
@@ -40,12 +41,15 @@ import { editingRules } from "./rules";
 import { shortcuts } from "./shortcuts";
 import { explain, formatted, formattingOf, showFormatting, unedited } from "./state";
 import { addPictures, transfers } from "./transfers";
+import { wordsAround } from "./undo-hazards";
 
 /** The line being typed is kept clear of a notice. */
 const NOTICE_HEIGHT_PX = 200;
 
 /** How many documents that are not open keep their undo history. */
 const REMEMBERED_DOCUMENTS = 20;
+
+const REFUSAL = "Nothing was changed. A colleague has since written there";
 
 const fromPeer = Annotation.define<true>();
 /** The history of each document that was left, with the text that it fits, from the oldest. */
@@ -65,6 +69,8 @@ export class Editor implements Screen {
   readonly thread = signal<string | undefined>(undefined);
   /** The text that a comment is being written about. */
   readonly subject = signal<string | null>(null);
+  /** How often the user has asked to comment. Each time, the next key belongs in the comment's box. */
+  readonly commentsBegun = signal(0);
   readonly atCursor = signal<AtCursor | null>(null);
   /** What the shortcut for a link does. */
   askForLink?: () => void;
@@ -164,7 +170,9 @@ export class Editor implements Screen {
     const { main } = state.selection;
     const { from, to } = main.empty ? (state.wordAt(main.head) ?? main) : main;
     this.subjectRange = { from, to };
+    this.view.contentDOM.blur();
     this.subject.value = state.sliceDoc(from, to);
+    this.commentsBegun.value++;
     return true;
   }
 
@@ -194,7 +202,8 @@ export class Editor implements Screen {
 
   endComment() {
     this.subject.value = null;
-    this.view?.focus();
+    if (document.activeElement?.closest(".subject")) this.view?.focus();
+    else offerFocus(this.view);
   }
 
   open(text: Text, leftUnsaved: ChangeSet, formatting: Formatting) {
@@ -222,7 +231,7 @@ export class Editor implements Screen {
         effects: mode.reconfigure([access, this.showsAuthors.value ? authorship.drawn : []]),
       });
     });
-    if (!document.activeElement?.closest("input, textarea, dialog")) view.focus();
+    offerFocus(view);
     this.isOpen.value = true;
   }
 
@@ -263,7 +272,7 @@ export class Editor implements Screen {
 
   recordChoice(takeBack: () => void) {
     if (this.view) this.history.recordChoice(this.view.state, takeBack);
-    this.view?.focus();
+    offerFocus(this.view);
   }
 
   stalled(changes: ChangeSet) {
@@ -280,9 +289,14 @@ export class Editor implements Screen {
 
   private replay(...[direction, state, dispatch]: Parameters<History["replay"]>): boolean {
     const { message } = this.dossier.notices;
-    const refusal = `Nothing was changed. A colleague has since written there, and to ${direction} this could change how their words read or put them in another column. Try again to ${direction} your other changes.`;
-    if (!this.history.replay(direction, state, dispatch)) message.value = refusal;
-    else if (message.peek() === refusal) message.value = "";
+    if (this.history.replay(direction, state, dispatch)) {
+      if (message.peek().startsWith(REFUSAL)) message.value = "";
+      return true;
+    }
+    const at = this.history.refusedAt;
+    this.view?.dispatch({ effects: EditorView.scrollIntoView(at, { y: "nearest" }) });
+    const words = wordsAround(state.doc, at);
+    message.value = `${REFUSAL}${words && `, at “${words}”`}, and to ${direction} this could change how their words read or put them in another column. Try again to ${direction} your other changes.`;
     return true;
   }
 

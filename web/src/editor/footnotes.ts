@@ -10,7 +10,7 @@ import { command, currentLine, formatting } from "./commands";
 import { formattingOf, numbering, styleOf, styleSpan, wantFormats } from "./state";
 
 /** Where the text of each footnote starts, by its label. */
-function noteStarts(state: EditorState): Map<string, number> {
+export function noteStarts(state: EditorState): Map<string, number> {
   const lines = styledLines(state.doc, formattingOf(state)).toReversed();
   return new Map(
     lines.flatMap(([line, style]) =>

@@ -27,6 +27,8 @@ import {
 } from "./undo-hazards";
 
 const DEPTH = 500;
+/** So far back is the other half of a replacement sought. */
+const HALVES_APART = 50;
 /** Keystrokes that are closer together than this are undone together. */
 const BURST_MS = 500;
 
@@ -49,8 +51,8 @@ interface Entry {
   places: Place[];
   /** If it brings back a row, the headings that its table had. */
   headings?: Headings;
-  /** Whether someone else has changed the text in one of those places. */
-  isBuiltOn?: boolean;
+  /** Where someone else has changed the text in one of those places, if anyone has. */
+  builtOnAt?: number;
   /** What others have written in the text that it takes away, or right beside that. */
   theirs: Place[];
   /** The words that it was to take away, and their striking. */
@@ -58,11 +60,13 @@ interface Entry {
   striking: Span[];
   /** Whether someone else has deleted any of those. */
   isCutInto?: boolean;
-  /** Whether it is one half of a move whose other half has had to stay. */
+  /** Whether it is one half of a move or a replacement whose other half has had to stay. */
   isHalf?: boolean;
 }
 
 export class History {
+  /** The position that stood in the way of the last replay that could not be done. */
+  refusedAt = 0;
   private readonly stacks: Record<Direction, Entry[]> = { undo: [], redo: [] };
   private lastTypedAt = -Infinity;
 
@@ -87,6 +91,7 @@ export class History {
       top.spans = [...mapSpans(entry.spans, top.changes), ...top.spans];
       top.set = [...mapSpans(top.set, transaction.changes), ...entry.set];
       top.changes = entry.changes.compose(top.changes);
+      top.builtOnAt &&= transaction.changes.mapPos(top.builtOnAt, -1);
       top.theirs = mapPlaces(top.theirs, transaction.changes);
       top.takes = wordsTaken(top.changes, transaction.newDoc);
       top.striking = [...mapSpans(top.striking, transaction.changes), ...entry.striking];
@@ -120,10 +125,14 @@ export class History {
     const origin = [...stack, entry].findLast(
       (it) => entry.takes && wordsGiven(it.changes) === entry.takes,
     );
-    if (isUnsafe(state, entry, !!origin)) {
+    const halves = otherHalves(stack, entry, state);
+    if (isUnsafe(state, entry, !!origin) || halves.some((it) => it.isUnsafe())) {
       if (origin) origin.isHalf = true;
+      // Neither half is taken back without the other.
+      for (const half of halves) half.entry.isHalf = true;
       // The edit stays, as if a colleague had made it, so that those before it can still be undone.
       mapTop(stack, changes.invertedDesc);
+      this.refusedAt = entry.builtOnAt ?? extentOf(changes)[0][0];
       return false;
     }
     if (takeBack) takeBack();
@@ -140,6 +149,56 @@ export class History {
   }
 }
 
+/**
+ * If an entry only takes words away, or only brings some back, the entries beneath it that do the opposite at
+ * that very place. Together they are a replacement that was made with pauses, or with other edits between.
+ */
+function otherHalves(stack: Entry[], entry: Entry, state: EditorState) {
+  const found: { entry: Entry; isUnsafe(): boolean }[] = [];
+  if (!entry.takes === !wordsGiven(entry.changes)) return found;
+  const beneath = stack.slice(-HALVES_APART);
+  const trial = beneath.map((it) => ({ ...it, headings: it.headings && { ...it.headings } }));
+  let [undone, [from, to]] = [entry.changes, extentOf(entry.changes)[1]];
+  for (let next; (next = trial.pop());) {
+    const [half, before, [[start, end]]] = [next, undone, extentOf(next.changes)];
+    if (half.changes.length !== before.newLength) break;
+    if (!half.changes.empty && start <= to && from <= end) {
+      const gives = wordsGiven(half.changes);
+      const isOneWord = !/\s/.test(textGiven(half.changes.invert(before.apply(state.doc))));
+      const isBeside = end === from || start === to;
+      if (!isBeside || (!entry.takes && !half.takes)) break;
+      const then = () => state.update({ changes: before, filter: false }).state;
+      found.push({
+        entry: beneath[trial.length],
+        isUnsafe: () => (!!gives || isOneWord) && isUnsafe(then(), half, false),
+      });
+      if (gives) return found;
+      if (!isOneWord) break;
+    }
+    [from, to] = [half.changes.mapPos(from, -1), half.changes.mapPos(to, 1)];
+    undone = undone.compose(half.changes);
+    if (half.owed) mapTop(trial, half.owed);
+  }
+  return entry.takes ? [] : found;
+}
+
+/** The stretch from the first of some changes to the last, before and after them. */
+function extentOf(changes: ChangeDesc): [before: Place, after: Place] {
+  let extent: [Place, Place] | undefined;
+  changes.iterChangedRanges((from, to, start, end) => {
+    extent = [
+      [extent?.[0][0] ?? from, to],
+      [extent?.[1][0] ?? start, end],
+    ];
+  });
+  return (
+    extent ?? [
+      [0, 0],
+      [0, 0],
+    ]
+  );
+}
+
 function isUnsafe(state: EditorState, entry: Entry, isMove: boolean): boolean {
   const { changes, spans, takeBack, isCutInto } = entry;
   const hasNothingLeft = changes.empty && !takeBack && (isCutInto || !spans.length);
@@ -148,7 +207,7 @@ function isUnsafe(state: EditorState, entry: Entry, isMove: boolean): boolean {
     hasNothingLeft ||
     losesTheirChange ||
     entry.isHalf ||
-    (entry.isBuiltOn && mayGarble(state, changes, entry.places)) ||
+    (entry.builtOnAt !== undefined && mayGarble(state, changes, entry.places)) ||
     strandsWords(state.doc, changes, entry.theirs) ||
     haveColumnsChanged(state, changes, entry.headings)
   );
@@ -161,9 +220,13 @@ function wordsTaken(changes: ChangeSet, doc: Text): string {
 
 /** The same for what they insert. */
 function wordsGiven(changes: ChangeSet): string {
-  let words = "";
-  changes.iterChanges((_from, _to, _start, _end, text) => (words += text.toString()));
-  return words.replace(/\s+/g, "");
+  return textGiven(changes).replace(/\s+/g, "");
+}
+
+function textGiven(changes: ChangeSet): string {
+  let text = "";
+  changes.iterChanges((_from, _to, _start, _end, given) => (text += given.toString()));
+  return text;
 }
 
 function mapPlaces(places: Place[], changes: ChangeDesc): Place[] {
@@ -220,7 +283,9 @@ function mapTop(stack: Entry[], theirs: ChangeDesc) {
   const top = stack.at(-1);
   if (!top) return;
   const beneath = theirs.mapDesc(top.changes, true);
-  top.isBuiltOn ||= top.places.some(([from, to]) => theirs.touchesRange(from, to));
+  const builtOnAt =
+    top.builtOnAt ?? top.places.find(([from, to]) => theirs.touchesRange(from, to))?.[0];
+  if (builtOnAt !== undefined) top.builtOnAt = theirs.mapPos(builtOnAt, -1);
   top.places = top.places.map(([from, to]) => [theirs.mapPos(from, -1), theirs.mapPos(to, 1)]);
   if (top.headings)
     top.headings.tabs = top.headings.tabs.map((at) =>

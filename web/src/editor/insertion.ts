@@ -19,8 +19,14 @@ export interface Insertion {
   cautions: string[];
 }
 
-/** Puts formatted text in place of a range, or beside the row that it would have split. */
-export function insertion(state: EditorState, from: number, to: number, rich: RichText): Insertion {
+/** Puts formatted text in place of a range, or beside the row that it would have split. `notes` are those that come with it. */
+export function insertion(
+  state: EditorState,
+  from: number,
+  to: number,
+  rich: RichText,
+  notes?: RichText,
+): Insertion {
   const gone = deletable(state, { from, to }, rich.text);
   const isInLine = to <= state.doc.lineAt(from).to;
   if (gone.length > 1 && !(isInLine && rich.text.includes("\t")))
@@ -32,7 +38,7 @@ export function insertion(state: EditorState, from: number, to: number, rich: Ri
     end,
     rich,
   );
-  return { spec, cautions: [...cautions, ...cautionsOnNotes(state, from, rich, spec)] };
+  return { spec, cautions: [...cautions, ...cautionsOnNotes(state, from, rich, spec, notes)] };
 }
 
 /** Cells take the place of as many in the same shape. Anything else goes in where the emptied stretches begin. */
@@ -97,6 +103,7 @@ function cautionsOnNotes(
   at: number,
   { text, spans }: RichText,
   spec: TransactionSpec,
+  notes?: RichText,
 ): string[] {
   const cautions = [];
   const isInNote =
@@ -111,6 +118,7 @@ function cautionsOnNotes(
   const styles = new Set(
     styledLines(after.doc, formattingOf(after)).map(([, it]) => spellStyle(it)),
   );
+  for (const { value } of notes?.spans ?? []) styles.add(value);
   if (references.some(({ value }) => !styles.has(`note ${value}`)))
     cautions.push(
       "It refers to a footnote whose text was left out. Copy that along with it, or add the footnote again.",

@@ -51,10 +51,10 @@ function emptyRow(cells: number): string {
   return "\t".repeat(cells - 1);
 }
 
-/** Puts a table after the current paragraph, or in its place if it is vacant. */
+/** Puts a table after the current paragraph, or in its place if it is vacant and parts it from no other table. */
 export const insertTable = command((state) => {
   const [line, row] = [currentLine(state), emptyRow(NEW_TABLE.cells)];
-  const opening = isVacant(state, line) ? "" : "\n";
+  const opening = isVacant(state, line) && !rowAt(state, line.number - 1) ? "" : "\n";
   const starts = Array.from(
     { length: NEW_TABLE.rows + 1 },
     (_, index) => line.to + opening.length + index * (row.length + 1),

@@ -6,7 +6,6 @@ import { EditorView } from "@codemirror/view";
 import { addExhibits } from "../exhibits/Attaching";
 import { typeOf } from "../exhibits/files";
 import { attachPicture, isPicture } from "../exhibits/pictures";
-import { toHtml } from "../export/html";
 import { describeMarksLeftOut } from "../export/marks";
 import { paragraphsOf } from "../export/paragraphs";
 import { type RichText, shiftSpans, type Span } from "../format/formatting";
@@ -16,9 +15,11 @@ import { fromHtml } from "../import/html";
 import { describeLosses } from "../import/losses";
 import type { Dossier } from "../peer/dossier";
 import { withoutMarks } from "../text/direction";
+import { bringPictures, missingNotes, notesIn, withBelongings } from "./belongings";
 import { dragging } from "./dragging";
 import { goesAbove, insertion, wouldSplitRow } from "./insertion";
 import { pictureAtEnd } from "./keeping-pictures";
+import { offerFocus } from "./focus";
 import { insertPicture } from "./pictures";
 import { formattingOf, styleOf } from "./state";
 
@@ -26,6 +27,9 @@ const UNKNOWN_NUMBERS =
   "Check its numbers: a browser does not say where in a list a copy began, so these count from the list’s start.";
 const FOREIGN_EXHIBITS =
   "Its pictures and linked exhibits were left out, since they belong to another dossier. Add those files here, and put them in again.";
+
+const PICTURES_BROUGHT =
+  "Its pictures were copied from the other dossier, and are now among the exhibits here.";
 
 /** The line that was last copied here with nothing selected, which is pasted above the cursor's line. */
 let copiedLine: string | undefined;
@@ -36,20 +40,24 @@ export function copying(dossier: Dossier): Extension {
     const { from, to } = copied(view.state);
     const text = view.state.sliceDoc(from, to);
     for (const loss of describeMarksLeftOut(text)) tell(dossier, `The text was copied. ${loss}`);
-    return copy(event, view);
+    return copy(event, view, dossier);
   };
   return [
     EditorView.domEventHandlers({
       copy: send,
       cut: send,
       dragstart: ({ dataTransfer }, { state }) =>
-        void dataTransfer?.setData("text/html", selectionAsHtml(state)),
+        void dataTransfer?.setData("text/html", selectionAsHtml(state, dossier)),
     }),
     EditorView.clipboardOutputFilter.of(withoutMarks),
   ];
 }
 
-function copy({ clipboardData: data, type }: ClipboardEvent, view: EditorView): boolean {
+function copy(
+  { clipboardData: data, type }: ClipboardEvent,
+  view: EditorView,
+  dossier: Dossier,
+): boolean {
   const { state } = view;
   const [{ from, to }, isLine] = [copied(state), state.selection.main.empty];
   copiedLine = undefined;
@@ -64,7 +72,7 @@ function copy({ clipboardData: data, type }: ClipboardEvent, view: EditorView): 
   const text = withoutMarks(state.sliceDoc(from, to)) + ending;
   if (isLine) copiedLine = text;
   data.setData("text/plain", text);
-  data.setData("text/html", selectionAsHtml(state));
+  data.setData("text/html", selectionAsHtml(state, dossier));
   if (type === "cut" && !state.readOnly)
     view.dispatch({ changes: { from, to }, scrollIntoView: true, userEvent: "delete.cut" });
   return true;
@@ -76,14 +84,14 @@ function copied({ doc, selection: { main } }: EditorState): { from: number; to: 
   return main.empty ? { from: line.from, to: Math.min(doc.length, line.to + 1) } : main;
 }
 
-function selectionAsHtml(state: EditorState): string {
+function selectionAsHtml(state: EditorState, dossier: Dossier): string {
   const { from, to } = copied(state);
   // A line's ending brings nothing of the next paragraph, which would come as an empty item or row.
   const hasEnding =
     to > from && state.doc.lineAt(to).from === to && pictureAtEnd(state, from, to) !== "taken";
   const paragraphs = paragraphsOf(state.doc, formattingOf(state), from, to - Number(hasEnding));
   if (hasEnding || state.selection.main.empty) paragraphs.push({ style: PLAIN, runs: [] });
-  return toHtml(paragraphs);
+  return withBelongings(state, dossier, paragraphs);
 }
 
 export function transfers(dossier: Dossier): Extension {
@@ -140,33 +148,55 @@ function insertCarried(
   const isOurs = isRich || isAbove || wouldSplitRow(view.state, from, to, plain.text);
   const cautions = [
     ...(rich.mayBeginMidList ? [UNKNOWN_NUMBERS] : []),
-    ...(isOurs ? insert(view, from, to, isRich ? rich : plain, `input.${how}`) : []),
+    ...(isOurs
+      ? insert(
+          view,
+          from,
+          to,
+          isRich ? rich : plain,
+          `input.${how}`,
+          notesIn(data.getData("text/html")),
+        )
+      : []),
     ...(rich.text ? describeLosses(rich.losses) : []),
   ];
   const done = how === "paste" ? "pasted" : "dropped";
   caution(dossier, done, cautions);
-  lacksExhibits(dossier, rich).then(
-    (lacks) => lacks && caution(dossier, done, [...cautions, FOREIGN_EXHIBITS]),
-    console.warn,
-  );
+  missingExhibits(dossier, rich)
+    .then(async (missing) => {
+      const left = await bringPictures(view, dossier, missing).catch(() => missing);
+      if (left.length) caution(dossier, done, [...cautions, FOREIGN_EXHIBITS]);
+      else if (missing.length) caution(dossier, done, [...cautions, PICTURES_BROUGHT]);
+    })
+    .catch(console.warn);
   return isOurs;
 }
 
-/** Whether some text shows or links to an exhibit that a dossier does not have. */
-async function lacksExhibits(dossier: Dossier, { spans }: RichText): Promise<boolean> {
+/** The exhibits that some text shows or links to, and that a dossier does not have. */
+async function missingExhibits(dossier: Dossier, { spans }: RichText): Promise<string[]> {
   const wanted = spans.flatMap(({ value }) => {
     const style = parseStyle(value);
     return style.kind === "picture" ? style.exhibit : (exhibitAt(value) ?? []);
   });
-  if (!wanted.length) return false;
+  if (!wanted.length) return [];
   const held = new Set((await dossier.get("exhibits")).exhibits.map(({ id }) => id));
-  return wanted.some((id) => !held.has(id));
+  return wanted.filter((id) => !held.has(id));
 }
 
 /** Returns what the user should be told of how the text went in. */
-function insert(view: EditorView, from: number, to: number, rich: RichText, userEvent: string) {
-  const { spec, cautions } = insertion(view.state, from, to, rich);
-  view.dispatch({ ...spec, userEvent });
+function insert(
+  view: EditorView,
+  from: number,
+  to: number,
+  rich: RichText,
+  userEvent: string,
+  notes?: RichText,
+) {
+  const { spec, cautions } = insertion(view.state, from, to, rich, notes);
+  const rest = notes
+    ? [missingNotes(view.state.update({ ...spec, filter: false }).state, notes)]
+    : [];
+  view.dispatch({ ...spec, userEvent }, ...rest.filter(({ changes }) => changes.length));
   return cautions;
 }
 
@@ -200,7 +230,7 @@ export async function addPictures(view: EditorView, dossier: Dossier, files: Fil
       dossier,
       "Pictures are also kept under Exhibits, unaltered. A photograph may record where it was taken.",
     );
-    view.focus();
+    offerFocus(view);
   } catch (error) {
     tell(dossier, (error as Error).message);
   }
@@ -253,7 +283,7 @@ async function insertFiles(
   // Colleagues may have typed meanwhile, so only now is the point turned into a position.
   const [at, text] = [view.posAtCoords(point, false), read.map(({ text }) => text).join("\n")];
   const placed = insert(view, at, at, { text, spans }, "input.drop");
-  view.focus();
+  offerFocus(view);
   const cautions = [...read.flatMap(({ cautions }) => cautions), ...placed];
   if (cautions.length) tell(dossier, cautions.join(" "));
 }

@@ -50,6 +50,18 @@ export function haveColumnsChanged(
   return now.length !== words.length || tabs.includes(null) || words.some(hasMoved);
 }
 
+/** The words of a line that are near a position, by which a reader can find it. */
+export function wordsAround(doc: Text, at: number): string {
+  const line = doc.lineAt(at);
+  const [from, to] = [
+    Math.max(line.from, at - WORD_LENGTH),
+    Math.min(line.to, at + 2 * WORD_LENGTH),
+  ];
+  const words = doc.sliceString(from, to);
+  const rest = from > line.from ? words.replace(/^\S*\s/, "… ") : words;
+  return (to < line.to ? rest.replace(/\s\S*$/, " …") : rest).trim();
+}
+
 export function placesOf(changes: ChangeDesc, doc: Text): Place[] {
   const places: Place[] = [];
   changes.iterChangedRanges((from, to) => {

@@ -55,10 +55,15 @@ export function toElements(
 }
 
 /** The same as markup, whose spaces and other characters are to be taken as they are. */
-export function toHtml(paragraphs: Paragraph[]): string {
+export function toHtml(paragraphs: Paragraph[], footnotes?: string): string {
   const holder = document.createElement("div");
   exactly(() =>
-    render(<div style={{ whiteSpace: "pre-wrap" }}>{toElements(paragraphs)}</div>, holder),
+    render(
+      <div style={{ whiteSpace: "pre-wrap" }} data-footnotes={footnotes}>
+        {toElements(paragraphs)}
+      </div>,
+      holder,
+    ),
   );
   return holder.innerHTML;
 }

@@ -147,6 +147,14 @@ export function withoutNotes(paragraphs: Paragraph[]) {
   return { body, notes };
 }
 
+/** The same paragraphs, but that the footnotes change places so as to stand in the order of their numbers. */
+export function withNotesInOrder(paragraphs: Paragraph[]): Paragraph[] {
+  const isNote = ({ style, number }: Paragraph) => style.kind === "note" && number !== undefined;
+  const sorted = paragraphs.filter(isNote).sort((one, other) => one.number! - other.number!);
+  let next = 0;
+  return paragraphs.map((it) => (isNote(it) ? sorted[next++] : it));
+}
+
 /**
  * A character that neither XML nor paper could show becomes its sign, as on screen. Marks of direction
  * are left out, so that figures stand in the order that they had there.

@@ -54,7 +54,8 @@ export function Desk({ dossier, document: id }: Within & { document: string }) {
   useEffect(() => editor?.markCollisions(collisions.listed), [collisions, isOpen]);
   const { at, length = 0 } = route.value;
   useEffect(() => void (at !== undefined && editor?.reveal(at, length)), [route.value, isOpen]);
-  useEffect(() => void (editor?.subject.value && setPanel("comments")), [editor?.subject.value]);
+  const commentsBegun = editor?.commentsBegun.value;
+  useLayoutEffect(() => void (commentsBegun && setPanel("comments")), [commentsBegun]);
   useEffect(() => void (route.value.remark && setPanel("comments")), [route.value]);
 
   return (

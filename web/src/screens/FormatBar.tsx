@@ -1,7 +1,7 @@
 // The toolbar above the text.
 
 import type { StateCommand } from "@codemirror/state";
-import { useEffect } from "preact/hooks";
+import { useLayoutEffect } from "preact/hooks";
 import {
   clearFormatting,
   indent,
@@ -53,7 +53,7 @@ export function FormatBar({ dossier, editor }: Within & { editor: Editor }) {
   const { emphases, style, link } = editor.atCursor.value!;
   const run = (command: StateCommand) => () => editor.run(command);
   const choice = (label: string, command: StateCommand): Choice => [label, run(command)];
-  useEffect(() => void (editor.askForLink = () => askForLink(dossier, editor)), [editor]);
+  useLayoutEffect(() => void (editor.askForLink = () => askForLink(dossier, editor)), [editor]);
   return (
     <div class="format-bar" role="group" aria-label="Formatting">
       <div>

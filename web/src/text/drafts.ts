@@ -3,9 +3,15 @@
 import { signal } from "@preact/signals";
 
 const STORED_AS = "drafts";
-const all = signal<Record<string, string | undefined>>(
-  JSON.parse(sessionStorage.getItem(STORED_AS) ?? "{}"),
-);
+const all = signal<Record<string, string | undefined>>(stored());
+
+function stored() {
+  try {
+    return JSON.parse(sessionStorage.getItem(STORED_AS) ?? "{}");
+  } catch {
+    return {};
+  }
+}
 
 /** A comment's draft goes by the id of its document, and a reply's by that of its thread. */
 export function draftOf(id: string): string | undefined {

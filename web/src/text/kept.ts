@@ -33,7 +33,7 @@ otherWindows.onmessage = ({ data: [name, text] }: MessageEvent<[string, string?]
 };
 
 /** Until this has settled, nothing seems to be kept. */
-export const loading = load().catch(console.warn).then(takeOverLocalStorage);
+export const loading = load().catch(console.warn).then(takeOverLocalStorage).catch(console.warn);
 
 /** Those whose names begin so, in order of name. A screen that asks is redrawn when they change. */
 export function keptUnder(prefix: string): [name: string, text: string][] {
