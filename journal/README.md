@@ -33,6 +33,7 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [Exhibits](exhibits.md) | A setting names an encrypted file, which is fetched on demand from one holder at a time |
 | [Sealing a home](sealing.md) | Every home is encrypted from the start, so a passphrase has only the key to protect |
 | [Damage](damage.md) | One wrong byte is repaired; an inventory says what a worse loss was, and when it is mended |
+| [Stranded work](stranded-work.md) | Settings and formats are signed again only over what their author saw; a bundle carries the blocks, signed by its maker |
 | [Phases](phases.md) | A conversation is an enum; tips summarise crowded logs; a sync is done only if digests say so |
 | [Outsiders](outsiders.md) | A removed peer is answered from a view of what it may read, and its packs are confined to that |
 | [The lane](lane.md) | A revocation is enforced before its content comes |
@@ -66,6 +67,7 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [Moved lines](moved-lines.md) | A move of whole lines is noted, and one choice merges a colleague's changes into the copy word by word |
 | [Kept typing](kept-typing.md) | A durable queue in the browser; typing is placed by its version, never by its words |
 | [Formatting](formatting.md) | One edit sets a value over a range; the editor stays CodeMirror, with the formatting beside the text |
+| [Times and quotes of comments](times-and-quotes-of-comments.md) | A comment signs its own time, and its old words are read from the hidden characters |
 | [Trying the editor](trying-the-editor.md) | A vote must survive its subject's contest |
 | [What changed](what-changed.md) | A bookmark is a version, and nothing is read until its reader says so |
 | [Imports](imports.md) | Only the words that differ are replaced, and a change that has arrived in part says so |

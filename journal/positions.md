@@ -28,4 +28,4 @@ reading it, the answer is worked out again on a whole copy. The present and late
 ## Limits
 
 - A version in which set-aside work counted loads that work for each request, which takes a second or two for 48 MiB.
-- A manifest of format 6 has no places. Its work is counted first, and is missing from the slider's earlier versions.
+- A manifest of format 6 has no places. Counting its work first renumbered every version once that was loaded, so the first load now sets it aside again, with the places after all that had arrived by then. The slider therefore has no version in which it counted.

@@ -114,6 +114,9 @@ test("footnotes are listed in order after an import has moved their clauses", as
   const notes = (await saved(office, ann)).slice(-2);
   const wanted = ["note #1: Working days.", "note #2: By road."];
   expect([...notes].sort()).toEqual(wanted);
+  const page = await office.open(ann);
+  await page.evaluate(() => dispatchEvent(new Event("beforeprint")));
+  await expect(page.locator("#printed .footnote")).toHaveText(["Working days.", "By road."]);
   test.fail(); // Known bug.
   expect(notes).toEqual(wanted);
 });

@@ -102,3 +102,46 @@ test("restoring first shows what has arrived since the history was opened", asyn
   await press(page, "Restore");
   await expect.poll(() => office.text(ann)).toBe("Rent is due.");
 });
+
+test("evidence is of the version that has just been named", async ({ office }) => {
+  const [ann] = await office.found("The defendant denies it.");
+  const page = await office.open(ann);
+  await visit(page, "History");
+  await press(page, /^Versions/);
+  await press(page, "Name the latest version…");
+  await dialog(page).getByLabel("Name").fill("As filed");
+  await press(page, "Name it");
+  await expect(dialog(page)).toBeHidden();
+  for (let visits = 0; visits < 2; visits++) {
+    await press(page, "Evidence…");
+    await expect(dialog(page)).toContainText("will be of the version “As filed”");
+    await page.reload();
+  }
+});
+
+test("a version is printed with a warning of its own collisions, though those are settled since", async ({
+  office,
+}) => {
+  const [ann, ben] = await office.found("Pay 400 now.", { Ben: "editor" });
+  await Promise.all([ann.disconnect(), ben.disconnect()]);
+  await office.ask(ann, "edit", { document: DOCUMENT, at: 4, delete: 3, insert: "500" });
+  await office.ask(ben, "edit", { document: DOCUMENT, at: 4, delete: 3, insert: "900" });
+  await office.sync(ben, ann);
+  const page = await office.open(ann);
+  await visit(page, "What changed");
+  // Each part of the figure is credited to its own author.
+  await expect(page.locator(".credit").last()).toContainText(
+    /“500” by Ann.*“900” by Ben|“900” by Ben.*“500” by Ann/,
+  );
+
+  const merged = await office.text(ann);
+  await office.ask(ann, "versions", { name: "As merged" });
+  const [{ id: collision }] = (await office.ask(ann, "collisions")).listed;
+  await office.ask(ann, "choose", { collision, wording: 0 });
+  await visit(page, DOCUMENT);
+  await visit(page, "History");
+  await page.getByLabel("Version, by name").selectOption({ label: "As merged" });
+  await expect(sheet(page)).toHaveText(merged);
+  await page.evaluate(() => dispatchEvent(new Event("beforeprint")));
+  await expect(page.locator("#printed > .unsettled")).toContainText(merged);
+});

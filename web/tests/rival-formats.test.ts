@@ -2,6 +2,8 @@
 
 import { execFileSync } from "node:child_process";
 import { expect } from "@playwright/test";
+import { toFormats } from "../src/format/wire";
+import { textOf } from "../src/text/units";
 import { saved } from "./support/formatted";
 import { TIDELINE } from "./support/laptop";
 import { DOCUMENT, sheet, test } from "./support/office";
@@ -89,4 +91,28 @@ test("a paragraph that is made a heading while it is moved is marked in the new 
   await expect(pages[1].locator(".collision")).toHaveCount(0);
   await office.sync(ben, ann);
   expect((await saved(office, ann))[2]).toBe(`heading 2: ${title}`);
+});
+
+test("struck words stay struck on a card for repeated text, and around excluded work", async ({
+  office,
+}) => {
+  const spans = [{ attribute: "strike" as const, from: 11, to: 14, value: "1" }];
+  const lease = { text: "Ben shall not sublet the pier.", spans };
+  const [ann, ben, dee] = await office.found(lease, { Ben: "editor", Dee: "editor" });
+  await Promise.all([ann, ben, dee].map((it) => it.disconnect()));
+  const formats = toFormats(textOf(lease.text), lease.spans);
+  for (const who of [ann, ben])
+    await office.ask(who, "filing", { make: { name: "Copy", text: lease.text, formats } });
+  await office.ask(dee, "edit", { document: DOCUMENT, at: 14, delete: 6, insert: "sell" });
+  await office.sync(dee, ben);
+  await office.ask(ann, "revoke", { who: dee.key });
+  await office.sync(ben, ann);
+
+  const struck = [[10, 13]];
+  const { listed } = await office.ask(ben, "collisions");
+  expect(listed).toMatchObject([
+    { misplacement: "repeated_document", struck, wordings: [{ struck }] },
+  ]);
+  const printed = execFileSync(TIDELINE, ["--home", ben.home, "excluded", office.dossier]);
+  expect(String(printed)).toContain("Ben shall [struck out: not] ");
 });

@@ -46,7 +46,7 @@ pub const MOVE_SEARCH_CHARS: usize = 256 << 10;
 /// The most of an author's long cuts that are indexed, and the most of its own cuts and pastes that a save
 /// searches at once: about a whole dossier's. Any further cut is noted as untraced.
 pub const PAST_CUT_CHARS: usize = 2 << 20;
-/// So many of each author's formats of one character are compared with those of others.
+/// So many formats of one character, on each of so many branches of an author's log, are compared with the others.
 pub const FORMATS_COMPARED: usize = 4;
 /// The longest name of a dossier, document or person.
 pub const NAME_BYTES: usize = 1024;

@@ -42,16 +42,11 @@ pub(crate) struct Timeline<'a> {
 #[derive(Clone, Default)]
 pub(crate) struct Order {
     manifest: Manifest,
-    /// How many are set aside by a manifest of format 6 or earlier, which records no places. They are
-    /// counted first.
-    unplaced: u32,
 }
 
 impl Order {
     fn of(desk: &Desk) -> Self {
-        let (manifest, graph) = (desk.open.manifest().clone(), desk.dossier().graph());
-        let placed = manifest.arrivals().absent_among_first(graph, u32::MAX);
-        Self { unplaced: manifest.absent_operations(graph).saturating_sub(placed) as u32, manifest }
+        Self { manifest: desk.open.manifest().clone() }
     }
 }
 
@@ -108,7 +103,7 @@ impl<'a> Timeline<'a> {
     /// Gives how many operations this peer held once it had a certain one.
     pub fn counter(&self) -> impl Fn(Op) -> u32 {
         let places = self.order.manifest.arrivals().places(self.dossier.graph());
-        move |op| self.order.unplaced + places[op.0 as usize] + 1
+        move |op| places[op.0 as usize] + 1
     }
 
     /// Fails unless this copy has all that is set aside. [`Service::view_past`] then tries again with that.
@@ -137,7 +132,7 @@ impl<'a> Timeline<'a> {
         if count >= self.total() {
             return Ok(graph.whole());
         }
-        let count = count.saturating_sub(self.order.unplaced).max(1);
+        let count = count.max(1);
         let version = arrivals.first(graph, count);
         if arrivals.absent_among_first(graph, count) > 0 {
             self.require_all_that_counted(&version)?;

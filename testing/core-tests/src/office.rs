@@ -271,6 +271,7 @@ impl Laptop {
             choices.push(view.set(Setting::DocumentDeleted(document.op, dice.random_bool(0.5))));
             let passage = view.shown_chars(document.root).last();
             let comment = |chars: std::ops::Range<u32>| Edit::Comment {
+                claimed_at_s: Some(1_700_000_000),
                 first: chars.start,
                 last: chars.end - 1,
                 text: name.clone(),
@@ -279,8 +280,11 @@ impl Laptop {
         }
         if let Some(thread) = view.threads().choose(dice) {
             choices.push(view.set(Setting::Resolved(thread.op, !thread.resolved)));
-            choices
-                .extend(thread.remarks.last().map(|last| Edit::Reply { to: last.op, text: name }));
+            choices.extend(thread.remarks.last().map(|last| Edit::Reply {
+                claimed_at_s: Some(1_700_000_000),
+                to: last.op,
+                text: name,
+            }));
         }
         let edit = choices.swap_remove(dice.random_range(0..choices.len()));
         self.sign(now_s, |author| author.edit(&edit))

@@ -176,6 +176,7 @@ impl Attack {
             }
             Step::Document(namesake) => Edit::NewDocument { name: self.name(namesake, graph)? },
             Step::Comment(first, last) => Edit::Comment {
+                claimed_at_s: None,
                 first: picker.char(first, graph)?,
                 last: picker.char(last, graph)?,
                 text: self.letters(4),
@@ -188,9 +189,11 @@ impl Attack {
                 replaces: picker.among(replaces, &self.formats),
                 value: self.letters(4),
             }),
-            Step::Reply(to) => {
-                Edit::Reply { to: picker.among(to, &self.remarks)?, text: self.letters(4) }
-            }
+            Step::Reply(to) => Edit::Reply {
+                claimed_at_s: None,
+                to: picker.among(to, &self.remarks)?,
+                text: self.letters(4),
+            },
             Step::Set(subject, replaces) => Edit::Set {
                 replaces: replaces.and_then(|pick| picker.among(pick, &self.settings)),
                 setting: self.setting(subject)?,

@@ -170,7 +170,12 @@ fn write_story(author: &mut Author, scale: usize) -> Result<Char, Refusal> {
         author.insert(Anchor::before(char), "~")?;
     }
     for first in chars.step_by(64) {
-        author.edit(&Edit::Comment { first, last: first, text: "Source?".into() })?;
+        author.edit(&Edit::Comment {
+            claimed_at_s: None,
+            first,
+            last: first,
+            text: "Source?".into(),
+        })?;
     }
     Ok(root)
 }

@@ -38,7 +38,7 @@ export function withComments(text: Text, paragraphs: Paragraph[], threads: Threa
       marked.findIndex((it) => !isStrayNote(it)),
     ) + 1,
   ).from;
-  for (const { at, quote, unquoted, remarks } of threads) {
+  for (const { at, quote, former_quote, unquoted, remarks } of threads) {
     const start = toUnits(text, at);
     // A footnote to which nothing refers is not exported, and would take its comments with it.
     const isLeftOut = isStrayNote(marked[text.lineAt(start).number - 1]);
@@ -46,9 +46,12 @@ export function withComments(text: Text, paragraphs: Paragraph[], threads: Threa
     const isQuoted = !!quote && !isLeftOut && text.sliceString(from, from + quote.length) === quote;
     const end = isQuoted ? toUnits(text, at + [...quote].length + (unquoted ?? 0)) : from;
     const to = endInSamePart(from, end);
+    const orphaned = former_quote
+      ? `[This comment was on words that have since been changed or deleted: “${former_quote}”]`
+      : ORPHANED;
     const caveat = isQuoted
       ? []
-      : [quote ? `[This comment is on other words: “${quote}”]` : ORPHANED];
+      : [quote ? `[This comment is on other words: “${quote}”]` : orphaned];
     for (const { author, text } of remarks) {
       const number =
         comments.push({ author: nameOf(author), text: [...caveat, text].join("\n") }) - 1;

@@ -5,7 +5,7 @@ import type { Pictures } from "../exhibits/pictures";
 import { Unsettled } from "../parts/Unsettled";
 import type { Collisions } from "../peer/types";
 import { toElements } from "./html";
-import { isStrayNote, type Paragraph, visible } from "./paragraphs";
+import { isStrayNote, type Paragraph, visible, withNotesInOrder } from "./paragraphs";
 
 /** Until the returned function is called, printing the page prints this text, under any warning. */
 export function offerToPrint(
@@ -14,9 +14,15 @@ export function offerToPrint(
   const paper = document.getElementById("printed")!;
   const lay = () => {
     const { paragraphs: all, collisions, pictures } = read();
-    const paragraphs = all.filter((it) => !isStrayNote(it));
+    const paragraphs = withNotesInOrder(all.filter((it) => !isStrayNote(it)));
     const predicate = "below came out as nobody wrote, and nobody has yet chosen a wording";
-    const warning = collisions && <Unsettled {...collisions} predicate={predicate} />;
+    const warning = collisions ? (
+      <Unsettled {...collisions} predicate={predicate} />
+    ) : (
+      <p class="note warning">
+        This was printed before it had been checked for sentences that came out as nobody wrote.
+      </p>
+    );
     for (const run of paragraphs.flatMap(({ runs }) => runs)) run.text = visible(run.text);
     const draw = (exhibit: string) => {
       const { address } = pictures.loaded.get(exhibit) ?? {};

@@ -2,6 +2,7 @@
 
 import type { Collision, Collisions } from "../peer/types";
 import { count, shorten } from "../words";
+import { withStriking } from "./striking";
 
 const QUOTED = 5;
 const QUOTED_CHARS = 240;
@@ -17,10 +18,12 @@ export function Unsettled({ total, listed, predicate }: Collisions & { predicate
       </p>
       <ul>
         {quoted.flatMap((collision) =>
-          spoiltBy(collision).map((text) => (
+          spoiltBy(collision).map((text, nth) => (
             <li>
-              <q dir="auto">{shorten(text, QUOTED_CHARS)}</q> in{" "}
-              <bdi>{collision.document_name}</bdi>
+              <q dir="auto">
+                {withStriking(shorten(text, QUOTED_CHARS), nth ? [] : collision.struck)}
+              </q>{" "}
+              in <bdi>{collision.document_name}</bdi>
             </li>
           )),
         )}

@@ -2475,7 +2475,7 @@ export interface components {
         };
         /** @description Brings in the changes to some files of an exported folder, all or none. */
         FolderImport: {
-            /** @description The files that may have changed. */
+            /** @description The files that may have changed; or all of them, if this copy lacks some of the version. */
             files: components["schemas"]["FolderFile"][];
             /** @description What the export gave, or else the last import. */
             version: components["schemas"]["FolderVersion"];
@@ -3145,6 +3145,12 @@ export interface components {
             op: string;
             /** @description Where each struck part of that starts and ends. */
             struck?: number[][];
+            /** @description The same for the text after. */
+            struck_after?: number[][];
+            /** @description The same for the text before. */
+            struck_before?: number[][];
+            /** @description The same for what they deleted or formatted. */
+            struck_deleted?: number[][];
             /** @description What they wrote. It may be empty. */
             text: string;
         };
@@ -3328,6 +3334,8 @@ export interface components {
             claimed_at_s?: number | null;
             id: string;
             is_reworded: boolean;
+            /** @description Whether that is only the time of its author's later work, as for a remark that 0.3.0 signed. */
+            may_be_earlier?: boolean;
             text: string;
         };
         /** @description Words at the place from which their line was moved. */
@@ -3506,6 +3514,8 @@ export interface components {
             follows_exclusion: boolean;
             /** @description Whether it begins or ends its hunk in the middle of a line. */
             is_cut?: boolean;
+            /** @description Each person's part, if it is one word into which several people's edits have run together. */
+            parts?: components["schemas"]["WordPart"][];
             /** @description The name of the picture that it stands for, in which case it has no text. */
             picture?: string | null;
             /** @description Where each struck part of it starts and ends, in its own version or else in the second. */
@@ -3636,6 +3646,8 @@ export interface components {
             deleted: number;
             /** @description Whether this is the last that is listed, and a limit has left out others. */
             follows_unlisted: boolean;
+            /** @description Whether that is only the time of later work, whose signature covers it. */
+            may_be_earlier?: boolean;
             /** @description The id of its first operation. */
             op: string;
             /** @description What it did, in words that follow their name. */
@@ -3740,6 +3752,8 @@ export interface components {
             at: number;
             /** @description The id of its document. */
             document: string;
+            /** @description The start of the text that it was on, if none of that is left. */
+            former_quote?: string | null;
             id: string;
             /** @description The start of what is left of the text commented on. */
             quote: string;
@@ -3949,6 +3963,11 @@ export interface components {
             address: string;
             /** @description Its key. */
             key: string;
+        };
+        WordPart: {
+            /** @description The key of whoever wrote it. */
+            author: string;
+            text: string;
         };
         /** @description The whole sentence as someone left it. */
         Wording: {
@@ -4172,6 +4191,7 @@ export type Versioning = components['schemas']['Versioning'];
 export type Vote = components['schemas']['Vote'];
 export type VoteOut = components['schemas']['VoteOut'];
 export type Whereabouts = components['schemas']['Whereabouts'];
+export type WordPart = components['schemas']['WordPart'];
 export type Wording = components['schemas']['Wording'];
 export type Work = components['schemas']['Work'];
 export type WritingAnyway = components['schemas']['WritingAnyway'];
@@ -4696,6 +4716,8 @@ export interface operations {
             query?: {
                 /** @description The id of the one document whose collisions are wanted. */
                 document?: string;
+                /** @description An earlier version, which is replayed to find them. They cannot be chosen. */
+                version?: string;
             };
             header?: never;
             path: {

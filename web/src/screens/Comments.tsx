@@ -1,4 +1,4 @@
-import { useEffect, useRef } from "preact/hooks";
+import { useEffect, useLayoutEffect, useRef } from "preact/hooks";
 import { Abridged } from "../parts/Abridged";
 import { Failure, type Fields, Form } from "../parts/Form";
 import { useAction } from "../parts/hooks";
@@ -24,10 +24,16 @@ export function Comments({ dossier, editor, document }: AtDesk & { document: str
       .filter((thread) => isPutAway(thread) === putAway)
       .map((thread) => <Card key={thread.id} dossier={dossier} editor={editor} thread={thread} />);
   const [open, resolved, subject] = [cards(false), cards(true), editor.subject.value];
+  const panel = useRef<HTMLElement>(null);
+  useLayoutEffect(() => {
+    // With nothing selected there is no box, but the comment must not be typed into the text.
+    if (subject !== null)
+      (panel.current!.querySelector<HTMLElement>(".subject textarea") ?? panel.current!).focus();
+  }, [editor.commentsBegun.value]);
   return (
-    <aside class="comments" aria-label="Comments">
+    <aside ref={panel} class="comments" aria-label="Comments" tabindex={-1}>
       {subject ? (
-        <div class="thread current">
+        <div class="thread current subject">
           <blockquote dir="auto">{shorten(subject, 120)}</blockquote>
           <Remark
             dossier={dossier}
@@ -82,6 +88,11 @@ function Card({ dossier, editor, thread }: AtDesk & { thread: Thread }) {
       >
         {shorten(thread.quote, 120) || "(The text is gone.)"}
       </button>
+      {thread.former_quote && (
+        <p class="soft">
+          It read: <del dir="auto">{shorten(thread.former_quote, 120)}</del>
+        </p>
+      )}
       {thread.remarks.map((remark) => (
         <Said key={remark.id} dossier={dossier} remark={remark} />
       ))}
@@ -105,7 +116,7 @@ function Card({ dossier, editor, thread }: AtDesk & { thread: Thread }) {
 }
 
 function Said({ dossier, remark }: Within & { remark: Thread["remarks"][number] }) {
-  const { id, author, text, is_reworded, claimed_at_s } = remark;
+  const { id, author, text, is_reworded, claimed_at_s, may_be_earlier } = remark;
   // The first remark of a thread has the thread's id, by which the draft of a reply goes.
   const draft = `${id} reworded`;
   const reword = ({ text }: Fields) => dossier.post("comments", { reword: { remark: id, text } });
@@ -115,6 +126,7 @@ function Said({ dossier, remark }: Within & { remark: Thread["remarks"][number] 
       <Name person={author} />{" "}
       <small>
         {claimedTime(claimed_at_s)}
+        {may_be_earlier && " or earlier"}
         {is_reworded && " · edited"}
       </small>
       {author.key === dossier.me && dossier.canEdit.value && !isOpen && (
@@ -143,7 +155,7 @@ interface RemarkProps extends Within {
 
 function Remark({ dossier, label, draft, say, cancelled }: RemarkProps) {
   const box = useRef<HTMLTextAreaElement>(null);
-  useEffect(() => box.current?.focus(), []);
+  useLayoutEffect(() => box.current?.focus(), []);
   const discard = () => keepDraft(draft, undefined);
   function cancel() {
     discard();

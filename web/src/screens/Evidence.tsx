@@ -15,14 +15,27 @@ const NAME_LETTERS = 50;
 
 /** Offers the versions that are on screen, beginning with one that has a name. */
 export function Evidence({ dossier, versions }: Within & { versions: Position[] }) {
-  const [choices] = useState(() =>
-    [...new Map(versions.map((it) => [it.version, it.operations]))].map(([version, operations]) => {
-      const named = dossier.versions.value.find(({ id }) => id === version);
+  const all = dossier.versions.value;
+  const withNames = versions.flatMap((shown) => [
+    // The naming of the latest version is itself the last edit that the history shows.
+    ...all
+      .filter(
+        ({ operations }) =>
+          operations === shown.operations && !all.some(({ id }) => id === shown.version),
+      )
+      .map(({ id, operations }) => ({ version: id, operations })),
+    shown,
+  ]);
+  const choices = [...new Map(withNames.map((it) => [it.version, it.operations]))].map(
+    ([version, operations]) => {
+      const named = all.find(({ id }) => id === version);
       const title = named ? `“${named.name}”` : `edit ${operations.toLocaleString("en")}`;
       return { version, operations, named, title };
-    }),
+    },
   );
-  const [chosen, choose] = useState(choices.find(({ named }) => named) ?? choices[0]);
+  const [picked, pick] = useState<string>();
+  const chosen =
+    choices.find((it) => it.version === picked) ?? choices.find(({ named }) => named) ?? choices[0];
   const [verified, setVerified] = useState<Verified | null>(null);
   const { version, operations, named, title } = chosen;
   // The name is a colleague's, and goes into a command that the user may paste.
@@ -39,7 +52,9 @@ export function Evidence({ dossier, versions }: Within & { versions: Position[] 
       <Form action="Save the evidence file" submit={save} cancel={closeDialog}>
         {choices.length > 1 && (
           <Field label="Version">
-            <select onChange={({ currentTarget }) => choose(choices[currentTarget.selectedIndex])}>
+            <select
+              onChange={({ currentTarget }) => pick(choices[currentTarget.selectedIndex].version)}
+            >
               {choices.map((choice) => (
                 <option selected={choice === chosen}>{choice.title}</option>
               ))}

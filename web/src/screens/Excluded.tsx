@@ -144,8 +144,10 @@ interface CardProps extends Within {
 
 function Card({ dossier, passage, act, isBusy }: CardProps) {
   const { op, author, document, at, before, deleted, text, formatted, after, grounds } = passage;
-  const { id, length = 0 } = dossier.documents.value?.find((it) => it.id === passage.document_id) ?? {};
+  const { id, length = 0 } =
+    dossier.documents.value?.find((it) => it.id === passage.document_id) ?? {};
   const isCutShort = at + [...(deleted + (formatted?.text ?? "") + after)].length < length;
+  const start = [...before].length < at ? fromWholeWord(before) : before;
   const changed = !text ? "deleted this from" : deleted ? "replaced this in" : "wrote this in";
   const verb = formatted ? `${formatted.change} in` : changed;
   return (
@@ -154,11 +156,11 @@ function Card({ dossier, passage, act, isBusy }: CardProps) {
         <Name person={author} withKey /> {verb} <bdi>{document}</bdi>
       </p>
       <blockquote class="excerpt" dir="auto">
-        {[...before].length < at ? fromWholeWord(before) : before}
-        {deleted && <del>{deleted}</del>}
+        {withStriking(start, passage.struck_before, [...before].length - [...start].length)}
+        {deleted && <del>{withStriking(deleted, passage.struck_deleted)}</del>}
         {text && <mark>{withStriking(text, passage.struck)}</mark>}
-        {formatted && <mark>{formatted.text}</mark>}
-        {isCutShort ? toWholeWord(after) : after}
+        {formatted && <mark>{withStriking(formatted.text, passage.struck_deleted)}</mark>}
+        {withStriking(isCutShort ? toWholeWord(after) : after, passage.struck_after)}
       </blockquote>
       <Grounds grounds={grounds} />
       <div class="buttons start">

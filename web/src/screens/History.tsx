@@ -14,6 +14,7 @@ import { openDialog } from "../parts/Dialog";
 import { Failure } from "../parts/Form";
 import { type Answer, useAnswer } from "../parts/hooks";
 import { Menu } from "../parts/Menu";
+import { Unsettled } from "../parts/Unsettled";
 import type { Dossier } from "../peer/dossier";
 import type { Collisions, Comparison, Position, Version } from "../peer/types";
 import { difference, textOf } from "../text/units";
@@ -24,6 +25,9 @@ import type { Within } from "./Shell";
 import { type Choice, NameVersion, RestoreVersion, UnnameVersion, VersionChoice } from "./Versions";
 
 const AUTHORS_NAMED = 4;
+/** Finding a version's collisions replays it. A longer history is shown first, and surveyed once the slider rests. */
+const SURVEYED_AT_ONCE = 5000;
+const REST_MS = 700;
 
 interface Of extends Within {
   document: string;
@@ -34,6 +38,7 @@ interface Shown {
   to: Position;
   from: Position;
   past?: Version;
+  collisions?: Collisions;
   comparison?: Comparison;
 }
 
@@ -55,7 +60,11 @@ async function read(
 ): Promise<Shown> {
   if (!from) {
     const query = { document, version: to.version };
-    return { to, from: to, past: await dossier.get("history/{document}/{version}", query) };
+    const [past, collisions] = await Promise.all([
+      dossier.get("history/{document}/{version}", query),
+      to.operations <= SURVEYED_AT_ONCE ? dossier.get("collisions", query) : undefined,
+    ]);
+    return { to, from: to, past, collisions };
   }
   const query = { document, from: from.version, to: to.version };
   return { to, from, comparison: await dossier.get("history/{document}/{from}/{to}", query) };
@@ -108,7 +117,7 @@ function Versions({ dossier, document: opened, latest }: Of & { latest: Position
                     setVersion(latest.operations);
                     openDialog(
                       "Name the latest version",
-                      <NameVersion dossier={dossier} position={latest} />,
+                      <NameVersion dossier={dossier} position={latest} done={setVersion} />,
                     );
                   },
                 ],
@@ -202,14 +211,24 @@ interface ShowingPast extends Showing, Of {
   open(document: string): void;
 }
 
-/** Those of a document's collisions that one of its versions has too. */
-function thoseIn(text: string, collisions: Collisions): Collisions {
-  const listed = collisions.listed.filter((it) => text.includes(it.text));
-  return {
-    ...collisions,
-    listed,
-    total: collisions.total - collisions.listed.length + listed.length,
-  };
+/** The collisions that a document had in the version that is shown, once those are known. */
+function usePastCollisions(
+  dossier: Dossier,
+  document: string,
+  shown?: Shown,
+): Collisions | undefined {
+  const [rested, setRested] = useState<Shown>();
+  useEffect(() => {
+    const timer = setTimeout(() => setRested(shown), REST_MS);
+    return () => clearTimeout(timer);
+  }, [shown]);
+  const { value, isStale } = useAnswer(
+    async () =>
+      rested &&
+      (rested.collisions ?? dossier.get("collisions", { document, version: rested.to.version })),
+    [rested],
+  );
+  return shown?.collisions ?? (rested === shown && !isStale ? value : undefined);
 }
 
 /** Whose work a version ends with. Of people who wrote side by side, none is known to have been last. */
@@ -241,14 +260,13 @@ function Past({ dossier, document, answer, name, open }: ShowingPast) {
     const effects = showFormatting.of(toFormatting(text, value.formats));
     view.current!.dispatch({ changes: difference(state.doc, text), effects });
   }, [value]);
-  const unsettled = useAnswer(() => dossier.get("collisions", { document }), [document]).value;
+  const collisions = usePastCollisions(dossier, document, answer.value);
   function printable() {
     const { state } = view.current!;
     const paragraphs = paragraphsOf(state.doc, formattingOf(state));
-    const collisions = unsettled && thoseIn(state.doc.toString(), unsettled);
     return { paragraphs, collisions, pictures: state.facet(pictureSource) };
   }
-  useLayoutEffect(() => offerToPrint(printable), [unsettled]);
+  useLayoutEffect(() => offerToPrint(printable), [collisions]);
   return (
     <>
       <Failure message={failure} />
@@ -273,6 +291,9 @@ function Past({ dossier, document, answer, name, open }: ShowingPast) {
             </button>
           ))}
         </p>
+      )}
+      {collisions && (
+        <Unsettled {...collisions} predicate="in this version came out as nobody wrote" />
       )}
       <div class="desk-body" aria-busy={isStale}>
         <div ref={sheet} class="sheet past" />

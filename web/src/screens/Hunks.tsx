@@ -91,13 +91,14 @@ function Change({ dossier, run, isBackward }: Within & { run: Run; isBackward: b
   const [writer, deleters] = [[author, ...coauthors], deleted_by].map((keys) =>
     listOf(keys.map(name)),
   );
+  const parts = run.parts?.map(({ text, author }) => `“${text}” by ${name(author)}`);
   const isInLater = (fate === "added") !== isBackward;
   const cause = isInLater
     ? deleters
       ? follows_exclusion
         ? `back, as the deletion by ${deleters} is excluded`
         : `deleted by ${deleters} in only one of the two`
-      : `written by ${writer}`
+      : `written by ${writer}${parts ? `: ${parts.join(", ")}` : ""}`
     : deleters
       ? `${run.picture == null ? "deleted" : "removed"} by ${deleters}`
       : follows_exclusion

@@ -2,22 +2,21 @@
 
 import { Name } from "../parts/Name";
 import { isOut } from "../trustees/sentences";
-import { contains } from "../words";
+import { contains, fold } from "../words";
 import type { Within } from "./Shell";
 
 const MOST_CHOICES = 5;
 /** Each mention that stands out is an element, and a remark may be nothing but mentions. */
 const MARKED_PARTS = 20;
-const WORD = /^[\p{L}\p{N}]*/u;
+const WORD = /^[\p{L}\p{M}\p{N}]*/u;
 
-const firstWord = (text: string) => WORD.exec(text)![0].toLowerCase();
+const firstWord = (text: string) => WORD.exec(fold(text))![0];
 
 /** A remark, in which each mention of a member stands out. */
 export function WithMentions({ dossier, text }: Within & { text: string }) {
-  const parts = text.split(/((?<![a-zA-Z0-9])@[\p{L}\p{N}]+)/u, MARKED_PARTS);
+  const parts = text.split(/((?<![a-zA-Z0-9])@[\p{L}\p{M}\p{N}]+)/u, MARKED_PARTS);
   const names = dossier.people.value.people.map(({ person }) => firstWord(person.name ?? ""));
-  const isMention = (part: string) =>
-    /^@./.test(part) && names.includes(part.slice(1).toLowerCase());
+  const isMention = (part: string) => /^@./.test(part) && names.includes(firstWord(part.slice(1)));
   const rest = text.slice(parts.join("").length);
   return [...parts.map((part) => (isMention(part) ? <b>{part}</b> : part)), rest];
 }
@@ -28,7 +27,7 @@ export function MentionChoices({
   typed,
   complete,
 }: Within & { typed: string; complete(text: string): void }) {
-  const begun = /(?<!\S)@([\p{L}\p{N}]*)$/u.exec(typed);
+  const begun = /(?<!\S)@([\p{L}\p{M}\p{N}]*)$/u.exec(typed);
   if (!begun) return null;
   const fitting = dossier.people.value.people.filter(
     ({ person: { name }, standing, is_you }) =>

@@ -39,12 +39,15 @@ export function Moments({ dossier, person, since, choose, none }: Props) {
           <input type="radio" name="since" checked={since === null} onChange={() => choose(null)} />
           <span>{none}</span>
         </label>
-        {stints.map(({ op, text, summary, claimed_at_s }, index) => (
+        {stints.map(({ op, text, summary, claimed_at_s, may_be_earlier }, index) => (
           <label class={`choice ${index <= chosen ? "doomed" : ""}`}>
             <input type="radio" name="since" checked={op === since} onChange={() => choose(op)} />
             <span>
               <bdi>{text.trim() || `${nameOf(person)} ${withoutKeys(summary)}`}</bdi>
-              <small>{claimedTime(claimed_at_s)}</small>
+              <small>
+                {claimedTime(claimed_at_s)}
+                {may_be_earlier && " or earlier"}
+              </small>
             </span>
           </label>
         ))}

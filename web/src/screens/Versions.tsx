@@ -56,12 +56,20 @@ export function VersionChoice({ dossier, label, value, latest, choose }: Choosin
   );
 }
 
-export function NameVersion({ dossier, position }: Within & { position: Position }) {
+interface Naming extends Within {
+  position: Position;
+  done(id: string): void;
+}
+
+export function NameVersion({ dossier, position, done }: Naming) {
   return (
     <Form
       action="Name it"
       submit={({ name }) =>
-        dossier.post("versions", { label: { name: name.trim(), ...position } }).then(closeDialog)
+        dossier
+          .post("versions", { label: { name: name.trim(), ...position } })
+          .then(({ op }) => done(op))
+          .then(closeDialog)
       }
       cancel={closeDialog}
     >

@@ -9,7 +9,7 @@ use axum::{
 use tideline::{
     Limit, Service, Signed,
     content::{
-        self, AcceptUnfinished, Choose, Collisions, Decoded, Document, DocumentText, Edit,
+        self, AcceptUnfinished, AsOf, Choose, Collisions, Decoded, Document, DocumentText, Edit,
         Excluded, Exported, FolderImport, FolderImported, FolderOwner, Import, Imported, Listing,
         PassageCount, PassageFilter, Restored, Scope, Unchoose, Unfinished,
     },
@@ -42,13 +42,14 @@ pub(super) fn routes() -> OpenApiRouter<Service> {
 
 /// The collisions in the documents that are not deleted.
 #[utoipa::path(get, path = "/api/dossiers/{dossier}/collisions",
-    params(("dossier" = String, Path), Scope), responses((status = OK, body = Collisions)))]
+    params(("dossier" = String, Path), Scope, AsOf), responses((status = OK, body = Collisions)))]
 async fn collisions(
     State(service): State<Service>,
     Path(dossier): Path<String>,
     Query(scope): Query<Scope>,
+    Query(as_of): Query<AsOf>,
 ) -> Result<Response, Failure> {
-    as_json(content::collisions(&service, &dossier, scope).await?).await
+    as_json(content::collisions(&service, &dossier, scope, as_of).await?).await
 }
 
 /// Settles a collision for everyone. Nothing changes outside its text, but for what moved lines left behind.

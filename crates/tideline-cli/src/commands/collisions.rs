@@ -117,7 +117,7 @@ fn with_wordings(collision: &Collision) -> Vec<String> {
 }
 
 /// A text in which some stretches, given in code points, are said to be struck out.
-fn with_striking(text: &str, struck: &[[u32; 2]]) -> String {
+pub(super) fn with_striking(text: &str, struck: &[[u32; 2]]) -> String {
     let (mut letters, mut result, mut done) = (text.chars(), String::new(), 0);
     for (&edge, sign) in struck.as_flattened().iter().zip(["[struck out: ", "]"].iter().cycle()) {
         result.extend(letters.by_ref().take((done..edge).len()));

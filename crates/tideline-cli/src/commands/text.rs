@@ -160,9 +160,19 @@ impl Context {
 }
 
 fn in_context(passage: &Passage) -> Vec<String> {
-    let Passage { op, author, document, at, before, deleted, text, after, .. } = passage;
+    let Passage { op, author, document, at, .. } = passage;
+    let [before, deleted, text, after] = [
+        (&passage.before, &passage.struck_before),
+        (
+            passage.formatted.as_ref().map_or(&passage.deleted, |it| &it.text),
+            &passage.struck_deleted,
+        ),
+        (&passage.text, &passage.struck),
+        (&passage.after, &passage.struck_after),
+    ]
+    .map(|(text, struck)| super::collisions::with_striking(text, struck));
     let (verb, change) = match (&passage.formatted, deleted.is_empty(), text.is_empty()) {
-        (Some(formatted), ..) => (formatted.change.as_str(), format!("[~{}~]", formatted.text)),
+        (Some(formatted), ..) => (formatted.change.as_str(), format!("[~{deleted}~]")),
         (None, true, _) => ("wrote", format!("[+{text}+]")),
         (None, false, true) => ("deleted", format!("[-{deleted}-]")),
         (None, false, false) => ("replaced", format!("[-{deleted}-][+{text}+]")),

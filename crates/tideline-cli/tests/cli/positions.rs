@@ -7,6 +7,8 @@ use serde_json::{Value, json};
 use tideline_attacks::junk::Junk;
 use tideline_disk_faults::copy_home;
 use tideline_harness::{Laptop, Sandbox};
+use tideline_store::{Home, record};
+use tideline_sync::set_aside::Manifest;
 
 use crate::{colleague, count, founder, set_aside::litter};
 
@@ -142,4 +144,27 @@ fn a_comment_is_on_the_words_that_were_shown_though_work_is_set_aside() -> Resul
     ann.process()?.api().post::<Value>("/dossiers/d/comments", &json!({ "comment": comment }))?;
     assert_eq!(get(&ann, "comments")?[0]["quote"], "Honest");
     Ok(())
+}
+
+#[test]
+fn a_version_outlasts_the_loading_of_work_that_was_set_aside_without_places() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (mut ann, removal) = littered(&sandbox)?;
+    ann.run(&removal)?;
+    let home = Home::open(ann.home())?;
+    let records = home.dossier_records(&home.dossiers()?[0]);
+    // A manifest of format 6 ends before its places.
+    let saved = records.get(record::SET_ASIDE)?.context("nothing is set aside")?;
+    let is_old = |&end: &usize| Manifest::decode(&saved[8..end]).is_ok_and(|it| !it.has_places());
+    let end = (8..saved.len()).rfind(is_old).context("it has no places")?;
+    records.put(record::SET_ASIDE, &saved[..end])?;
+    ann.run("status d")?;
+
+    ann.up()?;
+    assert!(count(&ann, "set_aside")? > 0);
+    let read = json!({ "version": get(&ann, "unread")?["version"] });
+    let offer = get(&ann, "excluded")?["passages"].as_array().context("no list")?.clone();
+    let offer = offer.iter().find(|it| it["text"] == "900").context("no offer")?;
+    ann.run(&format!("restore d {}", text(&offer["op"])?))?;
+    ann.process()?.api().post::<Value>("/dossiers/d/unread", &read).map(drop)
 }

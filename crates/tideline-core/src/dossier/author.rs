@@ -165,7 +165,12 @@ impl<'a> Author<'a> {
     pub fn comment(&mut self, [first, last]: [Char; 2], text: String) -> Result<Op, Refusal> {
         let records = self.recorder.records_of_moves(self.draft.dossier, &[first, last]);
         records.iter().try_for_each(|record| self.edit(record).map(drop))?;
-        self.edit(&Edit::Comment { first, last, text })
+        self.edit(&Edit::Comment { first, last, text, claimed_at_s: Some(self.claimed_at_s) })
+    }
+
+    /// Replies to a comment, or to the last reply to one.
+    pub fn reply(&mut self, to: Op, text: String) -> Result<Op, Refusal> {
+        self.edit(&Edit::Reply { to, text, claimed_at_s: Some(self.claimed_at_s) })
     }
 
     /// Signs an edit.

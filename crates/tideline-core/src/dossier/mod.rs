@@ -40,6 +40,7 @@ mod reason;
 mod recorded;
 mod rehearsal;
 mod reindex;
+mod remarks;
 mod replaced_keys;
 mod restored_copies;
 mod restoring;

@@ -84,7 +84,7 @@ impl Dossier {
 
     /// A copy of one version, to be read and never sent. An edit in it may have been proven only by a
     /// later one, so it goes without signatures where there are none.
-    fn only(&self, version: &Cut) -> Result<Self, Refusal> {
+    pub fn only(&self, version: &Cut) -> Result<Self, Refusal> {
         let (graph, mut copy) = (self.graph(), Self::new(self.id()));
         let mut draft = copy.draft();
         for piece in graph.pieces_between(&Cut::default(), version) {

@@ -319,11 +319,16 @@ impl Dossier {
 
     /// What the author of a passage deleted, in reading order, whether it shows or is excluded too.
     pub fn deleted_text(&self, passage: &Passage) -> String {
+        self.spell(&self.deleted_chars(passage))
+    }
+
+    /// The characters of that, in reading order.
+    pub fn deleted_chars(&self, passage: &Passage) -> Vec<Char> {
         let mut chars = [&passage.deleted[..], &passage.withdrawn].concat();
         if !passage.withdrawn.is_empty() {
             chars.sort_by_cached_key(|&it| self.text.address(it));
         }
-        self.spell(&chars)
+        chars
     }
 
     /// Groups characters into places, in reading order.

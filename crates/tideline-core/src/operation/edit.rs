@@ -144,6 +144,8 @@ pub enum Edit {
         last: Char,
         /// What is said.
         text: String,
+        /// When its author says it was written, in Unix seconds. That is for display only.
+        claimed_at_s: Option<u32>,
     },
     /// Adds to the thread of a comment.
     Reply {
@@ -151,6 +153,8 @@ pub enum Edit {
         to: Op,
         /// What is said.
         text: String,
+        /// As for a comment.
+        claimed_at_s: Option<u32>,
     },
     /// Changes a setting. The longest chain of replacements wins, then the highest id.
     Set {
@@ -258,16 +262,18 @@ impl Edit {
                 out.put_byte(2);
                 out.put_bytes(name.as_bytes());
             }
-            Self::Comment { first, last, text } => {
-                out.put_byte(3);
+            Self::Comment { first, last, text, claimed_at_s } => {
+                out.put_byte(if claimed_at_s.is_some() { 20 } else { 3 });
                 links.char(*first, out);
                 links.char(*last, out);
                 out.put_bytes(text.as_bytes());
+                claimed_at_s.iter().for_each(|&it| out.put_number(it));
             }
-            Self::Reply { to, text } => {
-                out.put_byte(4);
+            Self::Reply { to, text, claimed_at_s } => {
+                out.put_byte(if claimed_at_s.is_some() { 21 } else { 4 });
                 links.op(*to, out);
                 out.put_bytes(text.as_bytes());
+                claimed_at_s.iter().for_each(|&it| out.put_number(it));
             }
             Self::Set { setting, replaces } => {
                 out.put_byte(5);
@@ -320,12 +326,17 @@ impl Edit {
                     .list(limits::DELETE_RANGES, "a deletion", |from| range(links, from))?,
             },
             2 => Self::NewDocument { name: name(from)? },
-            3 => Self::Comment {
+            kind @ (3 | 20) => Self::Comment {
                 first: links.char(from)?,
                 last: links.char(from)?,
                 text: remark(from)?,
+                claimed_at_s: (kind == 20).then(|| from.number()).transpose()?,
             },
-            4 => Self::Reply { to: links.op(from)?, text: remark(from)? },
+            kind @ (4 | 21) => Self::Reply {
+                to: links.op(from)?,
+                text: remark(from)?,
+                claimed_at_s: (kind == 21).then(|| from.number()).transpose()?,
+            },
             5 => Self::Set {
                 setting: Setting::decode(links, from)?,
                 replaces: from.option(|from| links.op(from))?,

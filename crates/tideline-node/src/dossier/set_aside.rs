@@ -159,7 +159,9 @@ impl SetAsideWork {
     pub fn open(home: LockedHome, id: OpId) -> (Self, Manifest) {
         let mut files = Files { home, id, turn: Arc::default(), is_manifest_current: true };
         let saved = files.read_manifest();
-        files.is_manifest_current = files.match_manifest(saved.as_ref());
+        // Without places in the order of arrival, loading the work would renumber every version.
+        let has_places = saved.as_ref().is_none_or(|it| it.manifest.has_places());
+        files.is_manifest_current = has_places && files.match_manifest(saved.as_ref());
         let work = Self {
             files,
             next_look: Some(0),

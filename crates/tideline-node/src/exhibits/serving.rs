@@ -108,10 +108,15 @@ impl Upload {
         }
     }
 
-    /// What is here of an exhibit, if an edit that counts names it.
+    /// What is here of an exhibit, if any edit names it. One that is excluded may show in a past version.
     async fn open(&self, exhibit: Digest) -> Option<(BlobId, Segments)> {
-        let look_up = move |open: &mut OpenDossier| open.dossier().now().exhibit(exhibit);
-        let id = blob_id(&self.peer.with(self.dossier, look_up).await.ok()??.attachment);
+        let copy = |open: &mut OpenDossier| open.dossier().clone();
+        let copy = self.peer.with(self.dossier, copy).await.ok()?;
+        let look_up = move || {
+            let listed = copy.now().exhibit(exhibit).map(|it| it.attachment);
+            Ok(listed.or_else(|| copy.attachments().find(|it| it.id() == exhibit)))
+        };
+        let id = blob_id(&on_disk(look_up).await.ok()??);
         Some((id, Segments::open(&self.peer, self.dossier, id).await.ok()??))
     }
 

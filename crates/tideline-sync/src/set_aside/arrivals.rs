@@ -50,6 +50,11 @@ impl Arrivals {
         }))
     }
 
+    /// How many places are recorded.
+    pub(super) fn count(&self) -> usize {
+        self.0.iter().flat_map(|it| &it.places).map(|run| run.len()).sum()
+    }
+
     /// How many of the first `count` to arrive are not in `graph`.
     pub fn absent_among_first(&self, graph: &Graph, count: u32) -> usize {
         let absent = self.0.iter().filter(|strand| graph.locate(&strand.last).is_none());

@@ -60,6 +60,11 @@ impl Manifest {
         &self.arrivals
     }
 
+    /// Whether it says that of all this work, as a manifest of format 6 or earlier does not.
+    pub fn has_places(&self) -> bool {
+        self.arrivals.count() >= self.all_operations()
+    }
+
     /// Whether it is certain that none of the work would count or pass in `dossier`.
     ///
     /// An operation's verdict depends only on its author's seats and on the revocations that close

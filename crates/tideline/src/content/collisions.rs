@@ -14,7 +14,9 @@ use super::{
     struck,
     surveys::{Place, Surveys},
 };
-use crate::{Kind, Person, Problem, Service, Signed, Viewed, lookup, service::Desk};
+use crate::{
+    Kind, Person, Problem, Service, Signed, Viewed, lookup, service::Desk, timeline::Timeline,
+};
 
 /// A list ends after so many collisions, or once its texts are so long. Choosing brings up the rest.
 const LISTED: usize = 200;
@@ -93,6 +95,14 @@ pub struct Scope {
     pub document: Option<String>,
 }
 
+/// Which version's collisions to list.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct AsOf {
+    /// An earlier version, which is replayed to find them. They cannot be chosen.
+    pub version: Option<String>,
+}
+
 /// How a collision is to read. With neither a wording nor a text, it stays as it is.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -128,7 +138,18 @@ pub async fn collisions(
     service: &Service,
     dossier: &str,
     scope: Scope,
+    AsOf { version }: AsOf,
 ) -> Result<Viewed<Collisions>, Problem> {
+    if let Some(version) = version {
+        let find = move |past: &Timeline| Ok((past.dossier.clone(), past.find(&version)?));
+        let Viewed { value: (copy, version), flaw } = service.view_past(dossier, find).await?;
+        let survey = move || {
+            let then =
+                if version.covers(&copy.graph().whole()) { copy } else { copy.only(&version)? };
+            Ok(Viewed { value: scope.list(&then, &Surveys::default()), flaw })
+        };
+        return service.aside(survey).await?;
+    }
     let surveys = service.surveys.clone();
     let list = move |dossier: &Dossier| Ok(scope.list(dossier, &surveys));
     service.view(dossier, list).await

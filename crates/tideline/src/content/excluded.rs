@@ -1,6 +1,9 @@
 //! Excluded work: reading it in its context, and restoring or dismissing it.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use serde::{Deserialize, Serialize};
 use tideline_core::{
@@ -15,6 +18,7 @@ use super::{
     recovery::{self, Recovery},
     restored_filing,
     stranded::{Stranded, StrandedPassage},
+    struck::{self, Quoted},
     surroundings::surroundings,
     waiting::stranded_waiting,
 };
@@ -98,6 +102,15 @@ pub struct Passage {
     /// Where each struck part of that starts and ends.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub struck: Vec<[u32; 2]>,
+    /// The same for the text before.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub struck_before: Vec<[u32; 2]>,
+    /// The same for what they deleted or formatted.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub struck_deleted: Vec<[u32; 2]>,
+    /// The same for the text after.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub struck_after: Vec<[u32; 2]>,
     /// How they formatted text that still shows, if that is what they did.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub formatted: Option<Formatted>,
@@ -404,9 +417,13 @@ impl Listing {
         let mut rest = all.skip(self.skip.unwrap_or(0));
         let listed = Vec::from_iter(rest.by_ref().take(PASSAGES_LISTED));
         let struck = dossier.struck_in(&Vec::from_iter(listed.iter().map(|it| it.0)));
-        let listed = listed.into_iter().zip(struck).map(|((it, is_read), struck)| Passage {
-            struck: struck.into_iter().map(|it| [it.start, it.end]).collect(),
-            ..in_context(dossier, &view, it, is_read)
+        let mut strikings = BTreeMap::new();
+        let listed = listed.into_iter().zip(struck).map(|((it, is_read), struck)| {
+            let striking = strikings.entry(it.root).or_insert_with(|| dossier.striking(it.root));
+            Passage {
+                struck: struck.into_iter().map(|it| [it.start, it.end]).collect(),
+                ..in_context(dossier, &view, it, striking.as_ref(), is_read)
+            }
         });
         let (unread, put_aside): (Vec<_>, Vec<_>) = exhibits::excluded::select(dossier, by, &[])
             .into_iter()
@@ -455,11 +472,22 @@ fn in_context(
     dossier: &Dossier,
     view: &View,
     passage: &core::Passage,
+    striking: Option<&impl Fn(core::Char) -> bool>,
     is_dismissed: bool,
 ) -> Passage {
     let Range { start: at, end } = dossier.positions_of(passage);
     let (before, after) = surroundings(dossier, passage.root, &(at..end));
+    let struck_at = |from: u32, length: usize| {
+        Quoted::at(dossier, passage.root, from..from + length as u32, striking).struck()
+    };
+    let lengths = [&before, &after].map(|it| it.chars().count());
     Passage {
+        struck_before: struck_at(at - lengths[0] as u32, lengths[0]),
+        struck_after: struck_at(end, lengths[1]),
+        struck_deleted: match passage.reformatting {
+            Some(_) => struck_at(at, (end - at).min(FORMATTED_CHARS) as usize),
+            None => struck::stretches(dossier.deleted_chars(passage), striking),
+        },
         op: dossier.graph().id(passage.op).to_string(),
         author: Person::of(view, passage.author),
         document: view.document_name(passage.root).into(),

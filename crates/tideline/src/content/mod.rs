@@ -25,7 +25,7 @@ mod waiting;
 
 pub use self::{
     collisions::{
-        Choose, Collision, Collisions, Remnant, Scope, Unchoose, Wording, choose, collisions,
+        AsOf, Choose, Collision, Collisions, Remnant, Scope, Unchoose, Wording, choose, collisions,
         unchoose,
     },
     decoding::{Decoded, as_exported, decode, file_name_as_text},

@@ -13,6 +13,7 @@ use super::{
     collisions::{Choose, Collision, Wording},
     diff,
     misplaced::Misplacement,
+    struck::Quoted,
     surveys::Place,
 };
 use crate::{Kind, Problem};
@@ -78,25 +79,30 @@ impl<'a> Repeat<'a> {
 
     pub fn describe(&self) -> Collision {
         let [first, _] = &self.text.copies;
-        let between = match self.is_document() {
-            true => String::new(),
-            false => self.dossier.text_at(self.documents[0].root, first.end..self.surplus().start),
+        let striking = self.documents.each_ref().map(|it| self.dossier.striking(it.root));
+        let quote = |nth: usize, positions| {
+            Quoted::at(self.dossier, self.documents[nth].root, positions, striking[nth].as_ref())
         };
-        let wording = |text: String| Wording {
-            struck: Vec::new(),
-            authors: Vec::new(),
-            text: text + between.as_str(),
+        let between = match self.is_document() {
+            true => Quoted::default(),
+            false => quote(0, first.end..self.surplus().start),
+        };
+        let (marked, copies) =
+            (quote(1, self.marked()), [0, 1].map(|nth| quote(nth, self.text.copies[nth].clone())));
+        let wording = |text: String| {
+            let quoted = Quoted::made_from(text, &copies).and(between.clone());
+            Wording { struck: quoted.struck(), authors: Vec::new(), text: quoted.text }
         };
         Collision {
             id: self.id(),
             document: self.documents[1].id.to_string(),
             document_name: self.documents[1].name.clone(),
             at: self.marked().start,
-            text: self.dossier.text_at(self.documents[1].root, self.marked()),
+            struck: marked.struck(),
+            text: marked.text,
             follows_exclusion: false,
             follows_move: false,
             left_behind: Vec::new(),
-            struck: Vec::new(),
             misplacement: Some(match self.is_document() {
                 true => Misplacement::RepeatedDocument,
                 false => Misplacement::RepeatedText,

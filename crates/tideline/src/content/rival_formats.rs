@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tideline_core::{Attribute, Char, Document, Dossier, Op, Rewrite, RivalFormats, Styling};
 
+use super::struck::Quoted;
 use super::{
     collisions::{Choose, Collision, Wording},
     misplaced::Misplacement,
@@ -77,8 +78,13 @@ impl<'a> FormatDispute<'a> {
 
     pub fn describe(&self) -> Collision {
         let (view, text) = (self.dossier.now(), self.text());
+        let (root, end) = (self.document.root, self.at + text.chars().count() as u32);
+        let struck =
+            Quoted::at(self.dossier, root, self.at..end, self.dossier.striking(root)).struck();
+        // If the striking is what is in dispute, each wording says in words what it does.
+        let is_of_striking = self.rivals.attribute == Attribute::STRIKE;
         let wording = |(value, authors): &(&str, Vec<_>)| Wording {
-            struck: Vec::new(),
+            struck: if is_of_striking { Vec::new() } else { struck.clone() },
             authors: authors.iter().map(|&key| Person::of(&view, key)).collect(),
             text: format!("{text} [{}]", in_words(self.rivals.attribute, value)),
         };
@@ -90,9 +96,9 @@ impl<'a> FormatDispute<'a> {
             follows_exclusion: false,
             follows_move: false,
             left_behind: Vec::new(),
-            struck: Vec::new(),
             misplacement: Some(Misplacement::RivalFormats),
             wordings: self.rivals.values.iter().map(wording).collect(),
+            struck,
             text,
         }
     }

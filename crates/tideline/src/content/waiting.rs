@@ -59,10 +59,8 @@ async fn waiting_elsewhere(
     let count = move |whole: &Dossier| {
         let count = excluded::waiting(whole, &Dismissed::load(&records)).saturating_sub(loaded)
             + stranded_waiting(whole, &records, earlier.passages(whole)).len();
-        _ = records.put(
-            record::WAITING_ELSEWHERE,
-            &[&key[..], &(count as u32).to_le_bytes()].concat(),
-        );
+        _ = records
+            .put(record::WAITING_ELSEWHERE, &[&key[..], &(count as u32).to_le_bytes()].concat());
         Ok(count)
     };
     Ok(service.view_whole(dossier, count).await?.value)

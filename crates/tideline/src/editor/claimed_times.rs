@@ -20,8 +20,17 @@ impl<'a> ClaimedTimes<'a> {
         Self { graph, by_position: times.collect() }
     }
 
-    /// The time beside the first kept signature that covers `op`, in Unix seconds.
+    /// Whether [`ClaimedTimes::of`] gives the time of a later edit, and so only says that `op` was no later.
+    pub fn is_borrowed(&self, op: Op) -> bool {
+        self.graph.time_of_remark(op).is_none() && self.graph.proof(op).is_none()
+    }
+
+    /// The time that `op` claims, or else that beside the first kept signature that covers it, in Unix seconds.
     pub fn of(&self, op: Op) -> Option<u32> {
+        self.graph.time_of_remark(op).or_else(|| self.of_signature(op))
+    }
+
+    fn of_signature(&self, op: Op) -> Option<u32> {
         let (branch, seq) = self.graph.position(op);
         self.by_position.range((branch, seq)..=(branch, u32::MAX)).next().map(|(_, &time)| time)
     }

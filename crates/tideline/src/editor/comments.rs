@@ -28,6 +28,9 @@ pub struct Thread {
     /// How many more characters that text has after the quote, if it has any.
     #[serde(skip_serializing_if = "Option::is_none")]
     unquoted: Option<u32>,
+    /// The start of the text that it was on, if none of that is left.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    former_quote: Option<String>,
     resolved: bool,
     remarks: Vec<Remark>,
 }
@@ -39,6 +42,9 @@ pub struct Remark {
     text: String,
     is_reworded: bool,
     claimed_at_s: Option<u32>,
+    /// Whether that is only the time of its author's later work, as for a remark that 0.3.0 signed.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    may_be_earlier: bool,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -90,7 +96,15 @@ pub async fn threads(
             !thread.remarks.is_empty()
         });
         let times = ClaimedTimes::in_graph(graph);
-        Ok(Vec::from_iter(threads.iter().map(|thread| describe(dossier, &times, thread))))
+        let mut described =
+            Vec::from_iter(threads.iter().map(|thread| describe(dossier, &times, thread)));
+        let (orphans, places): (Vec<_>, Vec<_>) =
+            threads.iter().zip(&mut described).filter(|it| it.1.quote.is_empty()).unzip();
+        for (thread, words) in places.into_iter().zip(dossier.former_quotes(&orphans)) {
+            let words = String::from_iter(words.chars().take(QUOTE_CHARS as usize));
+            thread.former_quote = Some(words).filter(|it| !it.trim().is_empty());
+        }
+        Ok(described)
     };
     service.view(dossier, list).await
 }
@@ -103,7 +117,8 @@ pub async fn remark(
 ) -> Result<Signed, Problem> {
     let sign = |desk: &mut Desk, edit: Edit| {
         let op = desk.sign(|author| match edit {
-            Edit::Comment { first, last, text } => author.comment([first, last], text),
+            Edit::Comment { first, last, text, .. } => author.comment([first, last], text),
+            Edit::Reply { to, text, .. } => author.reply(to, text),
             edit => author.edit(&edit),
         })?;
         Ok(desk.signed(op))
@@ -140,11 +155,20 @@ impl Commentary {
                 let mut chars = chars.take(to as usize).skip(from as usize);
                 let nothing = || Kind::Invalid.because("nothing is selected", "select some text");
                 let first = chars.next().ok_or_else(nothing)?;
-                Edit::Comment { first, last: chars.last().unwrap_or(first), text }
+                Edit::Comment {
+                    first,
+                    last: chars.last().unwrap_or(first),
+                    text,
+                    claimed_at_s: None,
+                }
             }
             Self::Reply { thread, text } => {
                 let thread = find_thread(&view, &thread)?;
-                Edit::Reply { to: thread.remarks.last().map_or(thread.op, |last| last.op), text }
+                Edit::Reply {
+                    to: thread.remarks.last().map_or(thread.op, |last| last.op),
+                    text,
+                    claimed_at_s: None,
+                }
             }
             Self::Reword { remark, text } => {
                 let remark = view.remark(lookup::operation(view.graph(), &remark)?);
@@ -177,6 +201,7 @@ fn describe(dossier: &Dossier, times: &ClaimedTimes, thread: &core::Thread) -> T
         is_reworded: remark.rewording.is_some(),
         text: remark.text.into(),
         claimed_at_s: times.of(remark.op),
+        may_be_earlier: times.is_borrowed(remark.op),
     };
     Thread {
         id: graph.id(thread.op).to_string(),
@@ -184,6 +209,7 @@ fn describe(dossier: &Dossier, times: &ClaimedTimes, thread: &core::Thread) -> T
         at,
         unquoted: Some(end - positions.end).filter(|&more| more > 0),
         quote: dossier.text_at(root, positions),
+        former_quote: None,
         resolved: thread.resolved,
         remarks: thread.remarks.iter().map(remark).collect(),
     }

@@ -24,6 +24,7 @@ const CONTEXT_CHARS: usize = 120;
 /// A comparison lists no more than a person would read.
 const LISTED_RUNS: usize = 2000;
 const LISTED_CHARS: usize = 200_000;
+const LISTED_PARTS: usize = 16;
 
 #[derive(Default, Serialize, ToSchema)]
 pub struct Comparison {
@@ -60,6 +61,9 @@ pub struct Run {
     author: Option<String>,
     /// The keys of any others who wrote a part of the same word.
     coauthors: Vec<String>,
+    /// Each person's part, if it is one word into which several people's edits have run together.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    parts: Vec<WordPart>,
     /// The keys of those whose deletion hides it in the version that lacks it. There are none if it
     /// is not yet written there, or is excluded.
     deleted_by: Vec<String>,
@@ -73,6 +77,13 @@ pub struct Run {
     picture: Option<String>,
 }
 
+#[derive(PartialEq, Serialize, ToSchema)]
+pub struct WordPart {
+    text: String,
+    /// The key of whoever wrote it.
+    author: String,
+}
+
 #[derive(Clone, Copy, PartialEq, Serialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum Fate {
@@ -83,6 +94,7 @@ pub enum Fate {
 
 /// One of the two versions of the document.
 struct Side<'a> {
+    dossier: &'a Dossier,
     other: &'a View<'a>,
     text: Vec<char>,
     /// Which character is at each position.
@@ -107,8 +119,10 @@ pub(super) fn compare(dossier: &Dossier, old: &View, new: &View, root: Char) -> 
 impl Comparison {
     /// Lists the changes of text and formatting between two versions, after those that it has already.
     pub(super) fn add(&mut self, dossier: &Dossier, old: &View, new: &View, root: Char) {
-        let (before, after) =
-            (Side::of(old, new, root, Fate::Removed), Side::of(new, old, root, Fate::Added));
+        let (before, after) = (
+            Side::of(dossier, old, new, root, Fate::Removed),
+            Side::of(dossier, new, old, root, Fate::Added),
+        );
         let changes = redline::changes(&before.text, &after.text, &old.differences(new, root));
         let mut runs = self.hunks.iter().flatten().filter(|it| it.fate != Fate::Same).count();
         let mut end = None;
@@ -239,12 +253,13 @@ fn places_after(changes: &[Change], at: usize) -> RangeInclusive<usize> {
 }
 
 impl<'a> Side<'a> {
-    fn of(view: &View, other: &'a View<'a>, root: Char, fate: Fate) -> Self {
+    fn of(dossier: &'a Dossier, view: &View, other: &'a View<'a>, root: Char, fate: Fate) -> Self {
         let chars = view.shown_chars(root).flatten().collect();
         let differing = view.edits_that_differ(other).into_iter();
         let excluded = differing.filter(|it| view.holds(it.first()) && other.holds(it.first()));
         let excluded = union(excluded.flat_map(|it| it.chars()));
         Self {
+            dossier,
             other,
             text: chars_of(view, root),
             chars,
@@ -263,6 +278,7 @@ impl<'a> Side<'a> {
             fate: Fate::Same,
             author: None,
             coauthors: Vec::new(),
+            parts: Vec::new(),
             deleted_by: Vec::new(),
             follows_exclusion: false,
             is_cut: false,
@@ -291,7 +307,10 @@ impl<'a> Side<'a> {
             let word = self.run(start..positions.start + end);
             start = positions.start + end;
             match runs.last_mut() {
-                Some(last) if word.author.is_none() || word.credit() == last.credit() => {
+                Some(last)
+                    if word.author.is_none()
+                        || word.parts.is_empty() && word.credit() == last.credit() =>
+                {
                     last.text += &word.text;
                 }
                 Some(last) if last.author.is_none() => {
@@ -313,13 +332,30 @@ impl<'a> Side<'a> {
         let graph = self.other.graph();
         let chars = self.chars[positions.clone()].iter().filter(|&&it| !self.other.shows(it));
         let spelt = |keys: BTreeSet<Key>| keys.into_iter().map(|key| key.to_string());
-        let mut authors =
-            spelt(chars.clone().map(|&it| graph.author(graph.origin(it).0)).collect());
+        let author_of = |char: Char| graph.author(graph.origin(char).0);
+        let mut authors = BTreeSet::from_iter(chars.clone().map(|&it| author_of(it)));
+        // Letters that the other version has too are no part of the change, unless it ran into them unseen.
+        let word = &self.chars[positions.clone()];
+        if let Some(&new) = chars.clone().next().filter(|_| self.fate == Fate::Added) {
+            let is_unseen = |&&old: &&Char| {
+                self.dossier.are_concurrent([old, new].map(|it| graph.origin(it).0))
+            };
+            authors.extend(word.iter().filter(is_unseen).map(|&it| author_of(it)));
+        }
+        let parts = word.chunk_by(|&one, &next| author_of(one) == author_of(next));
+        let part = |chars: &[Char]| WordPart {
+            text: self.dossier.spell(chars),
+            author: author_of(chars[0]).to_string(),
+        };
+        let parts =
+            parts.take(if authors.len() > 1 { LISTED_PARTS } else { 0 }).map(part).collect();
+        let mut authors = spelt(authors);
         Run {
             fate: self.fate,
             follows_exclusion: chars.clone().any(|&it| covers(&self.excluded, it)),
             author: authors.next(),
             coauthors: authors.collect(),
+            parts,
             deleted_by: spelt(chars.flat_map(|&it| self.deleters.of(it)).collect()).collect(),
             ..self.same(positions)
         }
@@ -328,6 +364,6 @@ impl<'a> Side<'a> {
 
 impl Run {
     fn credit(&self) -> impl PartialEq {
-        (&self.author, &self.coauthors, &self.deleted_by, self.follows_exclusion)
+        (&self.author, &self.coauthors, &self.parts, &self.deleted_by, self.follows_exclusion)
     }
 }

@@ -1,16 +1,23 @@
 //! Whom an `@` in a comment names.
 
-/// Whether a remark has an `@` before someone's name or its first words, in any case, which fits none
+use super::folding::fold;
+
+/// Whether a remark has an `@` before someone's name or its first words, as a search matches them, which fits none
 /// of the `others` better. An `@` within a word, as in an e-mail address, names nobody.
 pub(super) fn mentions(text: &str, name: &str, others: &[&str]) -> bool {
-    let (text, name) = (text.to_lowercase(), name.to_lowercase());
-    let others =
-        std::cell::LazyCell::new(|| Vec::from_iter(others.iter().map(|it| it.to_lowercase())));
+    let (text, name) = (folded(text), folded(name));
+    let others = std::cell::LazyCell::new(|| Vec::from_iter(others.iter().map(|it| folded(it))));
     let signs = text.match_indices('@').filter(|&(at, _)| !text[..at].ends_with(is_in_address));
     signs.map(|(at, _)| &text[at + 1..]).any(|rest| {
         let own = fit(rest, &name);
         own.is_some() && others.iter().all(|other| fit(rest, other) <= own)
     })
+}
+
+fn folded(text: &str) -> String {
+    let mut plain = String::new();
+    text.chars().for_each(|char| fold(char, |it| plain.push(it)));
+    plain
 }
 
 /// Other scripts do not count, since some put no space before a name.
@@ -35,14 +42,26 @@ mod tests {
 
     #[test]
     fn a_mention_reaches_those_whom_it_fits_best() {
-        let names =
-            ["Dr. Wu", "Dr. Lee", "O'Brien", "O'Neil", "Ann", "Ann Lee", "Ben Roe", "Ben Doe"];
+        let names = [
+            "Dr. Wu",
+            "Dr. Lee",
+            "O'Brien",
+            "O'Neil",
+            "Ann",
+            "Ann Lee",
+            "Ben Roe",
+            "Ben Doe",
+            "José Weiß",
+            "Işık",
+        ];
         for (text, told) in [
             ("@Dr. Wu, and (@o'neil)", &["Dr. Wu", "O'Neil"][..]),
             ("@Ann's turn", &["Ann"]),
             ("@Ann Lee please", &["Ann Lee"]),
             ("@Ann Leeds is next", &["Ann"]),
             ("@ben?", &["Ben Roe", "Ben Doe"]),
+            ("@jose weiss and @ISIK", &["José Weiß", "Işık"]),
+            ("@Jose\u{301}, @O’Brien", &["O'Brien", "José Weiß"]),
             ("@Annual press@ann.com", &[]),
         ] {
             let found = names.into_iter().filter(|name| mentions(text, name, &names));

@@ -49,6 +49,9 @@ pub struct Stint {
     pub deleted: usize,
     /// The time claimed for it, in Unix seconds. It is for display only.
     pub claimed_at_s: Option<u32>,
+    /// Whether that is only the time of later work, whose signature covers it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_be_earlier: bool,
     /// Whether this is the last that is listed, and a limit has left out others.
     pub follows_unlisted: bool,
 }
@@ -220,6 +223,8 @@ impl<'a> Stints<'a> {
             text,
             deleted: deleted.iter().map(|chars| chars.len()).sum(),
             claimed_at_s: self.times.of(op),
+            may_be_earlier: self.times.is_borrowed(op)
+                && self.times.is_borrowed(run[run.len() - 1].last()),
             follows_unlisted: false,
         }
     }

@@ -40,7 +40,8 @@ struct Document {
 struct Comment {
     /// The positions commented on. There are none if all of that text has gone since.
     positions: Range<u32>,
-    remarks: Vec<String>,
+    /// Each with the time that it claims.
+    remarks: Vec<(String, Option<u32>)>,
     is_resolved: bool,
 }
 
@@ -130,9 +131,9 @@ impl Contents {
                 && said_then.get(op) == said_now.get(op);
             let room = document.name.floor_char_boundary(limits::NAME_BYTES - MISSED.len());
             document.name.replace_range(room.., MISSED);
-            let mut said = Vec::from_iter(
-                document.comments.iter().map(|it| (it.remarks.clone(), it.is_resolved)),
-            );
+            let mut said = Vec::from_iter(document.comments.iter().map(|it| {
+                (Vec::from_iter(it.remarks.iter().map(|it| it.0.clone())), it.is_resolved)
+            }));
             said.retain(|(remarks, _)| !remarks.is_empty());
             said.sort();
             let copies = here.get(&(document.name.clone(), document.text.clone(), said));
@@ -184,22 +185,29 @@ impl Comment {
             let Person { key, name, .. } = Person::of(view, remark.author);
             format!("{} wrote: {}", name.unwrap_or_else(|| format!("{key:.8}")), remark.text)
         };
+        let dated = |remark: &Remark| {
+            let claimed_at_s = view.graph().time_of_remark(remark.op);
+            within_the_limit(attributed(remark)).into_iter().map(move |text| (text, claimed_at_s))
+        };
         Self {
             positions: dossier.position_of(thread.first)..end,
-            remarks: thread.remarks.iter().map(attributed).flat_map(within_the_limit).collect(),
+            remarks: thread.remarks.iter().flat_map(dated).collect(),
             is_resolved: thread.resolved,
         }
     }
 
     fn write(&self, author: &mut Author, root: Char, text: &Range<Char>) -> Result<(), Refusal> {
-        let Some((opening, replies)) = self.remarks.split_first() else { return Ok(()) };
+        let Some((&(ref opening, claimed_at_s), replies)) = self.remarks.split_first() else {
+            return Ok(());
+        };
         let (first, last) = match self.positions.clone() {
             Range { start, end } if start < end => (text.start + start, text.start + end - 1),
             gone => hidden_char(author, root, text, gone.start).map(|char| (char, char))?,
         };
-        let comment = author.edit(&Edit::Comment { first, last, text: opening.clone() })?;
-        let reply = |to, text: &String| author.edit(&Edit::Reply { to, text: text.clone() });
-        replies.iter().try_fold(comment, reply)?;
+        let comment =
+            author.edit(&Edit::Comment { first, last, text: opening.clone(), claimed_at_s })?;
+        let reply = |to, (text, claimed_at_s)| author.edit(&Edit::Reply { to, text, claimed_at_s });
+        replies.iter().cloned().try_fold(comment, reply)?;
         if self.is_resolved {
             author
                 .edit(&Edit::Set { setting: Setting::Resolved(comment, true), replaces: None })?;

@@ -25,8 +25,11 @@ fn a_malformed_edit_gets_a_clear_error_and_changes_nothing() -> Result<()> {
         (delete(1..2, 0), "within one insertion"),
         (delete(1..2, limits::DELETE_RANGES + 1), "over the limit"),
         (Edit::NewDocument { name: "x".repeat(limits::NAME_BYTES + 1) }, "over the limit"),
-        (Edit::Comment { first: ROOT, last: 1, text: "?".into() }, "anchored in text"),
-        (Edit::Reply { to: Op(2), text: "?".into() }, "a link to a comment"),
+        (
+            Edit::Comment { claimed_at_s: None, first: ROOT, last: 1, text: "?".into() },
+            "anchored in text",
+        ),
+        (Edit::Reply { claimed_at_s: None, to: Op(2), text: "?".into() }, "a link to a comment"),
     ];
     for (edit, reason) in cases {
         let error = ann.sign(&edit).expect_err(reason).to_string();

@@ -60,7 +60,7 @@ fn no_kind_of_operation_is_signed_twice() -> Result<()> {
     let edits = [
         Edit::NewDocument { name: "notes".into() },
         Edit::Delete { ranges: ann.dossier.deletable([1]) },
-        Edit::Comment { first: 1, last: 2, text: "Why?".into() },
+        Edit::Comment { claimed_at_s: None, first: 1, last: 2, text: "Why?".into() },
         ann.dossier.now().set(Setting::Title("Pier".into())),
     ];
     for act in deeds.iter().map(Ok).chain(edits.iter().map(Err)) {

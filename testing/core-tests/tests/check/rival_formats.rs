@@ -5,7 +5,9 @@ use std::ops::Range;
 use anyhow::{Context, Result};
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
-use tideline_core::{Attribute, Dossier, Edit, Format, Growth, RivalFormats, Span, Spans};
+use tideline_core::{
+    Attribute, Dossier, Edit, Format, Growth, Revision, RivalFormats, Role, Span, Spans, Styling,
+};
 
 use crate::{
     collisions::{LEASE, copy_in_random_order, meet, replace_at_random, team},
@@ -133,5 +135,59 @@ fn random_formats_are_marked_alike_in_any_order_and_a_format_marks_nothing_for_i
         marks += writers[0].rivals().len();
     }
     assert!(marks > 0, "the sessions must make some disputes");
+    Ok(())
+}
+
+#[test]
+fn a_style_that_is_set_before_a_colleagues_has_reached_the_page_is_its_rival() -> Result<()> {
+    let [mut ann, mut bob, _] = team(0, LEASE)?;
+    let style = |value| {
+        let mut spans = Spans::default();
+        spans.set(Attribute::PARAGRAPH, 0..1, value);
+        spans
+    };
+    let on_her_page = ann.dossier.graph().whole();
+    bob.change(&[], &style("heading 1"), Styling::BySlot)?;
+    ann.hear(&bob)?;
+    let rewrite = ann.dossier.plan_rewrite(ann.root(), &[], &style("quote"), Styling::BySlot)?;
+    let mut author = ann.dossier.author(&ann.signer, 0);
+    author.recorder().limit_to(&on_her_page);
+    author.revise(&[Revision::Rewrite(rewrite)])?;
+    author.seal()?.commit();
+    assert_eq!(ann.rivals().first().map(|it| &it.1[..]), Some(&["heading 1", "quote"][..]));
+    Ok(())
+}
+
+#[test]
+fn a_format_on_a_forked_log_is_a_rival_however_many_outrank_it() -> Result<()> {
+    let [mut ann, ..] = team(0, LEASE)?;
+    let mut restored = ann.clone();
+    ann.link(TENANT, "one")?;
+    (0..9).try_for_each(|_| restored.link(TENANT, "other"))?;
+    ann.hear(&restored)?;
+    assert_eq!(ann.rivals(), [(TENANT, vec!["one", "other"])]);
+    Ok(())
+}
+
+#[test]
+fn one_who_differs_is_a_rival_however_many_agree() -> Result<()> {
+    let names: [String; 70] = std::array::from_fn(|it| format!("clerk {it}"));
+    let mut clerks = Writer::team(names.each_ref().map(String::as_str), 1, [0; 32])?;
+    let keys = clerks.each_ref().map(|it| it.signer.key());
+    let (first, others) = clerks.split_first_mut().context("there is nobody")?;
+    first.splice(0, 0, LEASE)?;
+    for &key in &keys[1..] {
+        let act = first.dossier.now().plan_grant(keys[0], key, Role::Editor)?;
+        let mut author = first.dossier.author(&first.signer, 0);
+        author.act(&act)?;
+        author.seal()?.commit();
+    }
+    others.iter_mut().try_for_each(|it| it.hear(first))?;
+    first.link(TENANT, "one")?;
+    for clerk in others {
+        (0..2).try_for_each(|_| clerk.link(TENANT, "other"))?;
+        first.hear(clerk)?;
+    }
+    assert_eq!(first.rivals(), [(TENANT, vec!["one", "other"])]);
     Ok(())
 }

@@ -12,7 +12,7 @@ use super::{
     Span, Spans,
     boundary::{Boundary, Slots},
 };
-use crate::{Attribute, Char, Dossier, Key, Op, limits};
+use crate::{Attribute, Char, Dossier, Key, Op, graph::BranchId, limits};
 
 /// Characters whose formatting is in dispute.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -32,6 +32,9 @@ impl RivalFormats<'_> {
         Some(Spans { values: vec![self.values.get(value)?.0.into()], spans: vec![span] })
     }
 }
+
+/// The ranks of the formats that cover a character, by author and branch.
+type Open = BTreeMap<Key, BTreeMap<BranchId, BTreeSet<usize>>>;
 
 /// The formats of one attribute in one document, by rank.
 struct Lineage<'a> {
@@ -95,13 +98,15 @@ impl<'a> Lineage<'a> {
         let mut edges = Vec::from_iter(boundaries.iter().map(edge));
         edges.sort_unstable();
 
-        let mut open = BTreeMap::<Key, BTreeSet<usize>>::new();
+        let mut open = Open::new();
         for (&(start, rank), &(end, _)) in edges.iter().zip(edges.iter().skip(1)) {
-            let author = dossier.graph.author(self.formats[rank]);
-            let own = open.entry(author).or_default();
+            let op = self.formats[rank];
+            let (author, branch) = (dossier.graph.author(op), dossier.graph.position(op).0);
+            let branches = open.entry(author).or_default();
+            let own = branches.entry(branch).or_default();
             if !own.remove(&rank) {
                 own.insert(rank);
-            } else if own.is_empty() {
+            } else if own.is_empty() && branches.remove(&branch).is_some() && branches.is_empty() {
                 open.remove(&author);
             }
             let values = if start < end { self.values(&open) } else { Vec::new() };
@@ -116,12 +121,18 @@ impl<'a> Lineage<'a> {
     }
 
     /// The values of those of some formats that none of the others had seen, the foremost first.
-    fn values(&self, open: &BTreeMap<Key, BTreeSet<usize>>) -> Vec<(&'a str, Vec<Key>)> {
-        // An author's later format has seen their earlier ones, unless they forked their log.
-        let latest = open.values().flat_map(|it| it.iter().rev().take(limits::FORMATS_COMPARED));
+    fn values(&self, open: &Open) -> Vec<(&'a str, Vec<Key>)> {
+        // On one branch of a log, a later format has seen the earlier ones.
+        let branches =
+            open.values().flat_map(|it| it.values().rev().take(limits::FORMATS_COMPARED));
+        let latest = branches.flat_map(|it| it.iter().rev().take(limits::FORMATS_COMPARED));
+        let value_of = |rank: usize| self.dossier.value_of(self.formats[rank]);
         let mut heads = Vec::new();
         for &rank in BTreeSet::from_iter(latest).into_iter().rev() {
-            if heads.len() < limits::SIDES && !heads.iter().any(|&it| self.had_seen(it, rank)) {
+            // However many people agree, there is room for one who does not.
+            let has_room = heads.len() < limits::SIDES
+                || heads.len() == limits::SIDES && value_of(rank) != value_of(heads[0]);
+            if has_room && !heads.iter().any(|&it| self.had_seen(it, rank)) {
                 heads.push(rank);
             }
         }

@@ -21,7 +21,10 @@ use tideline_core::{
 };
 use utoipa::ToSchema;
 
-use super::collisions::{Choose, Collision, Wording};
+use super::{
+    collisions::{Choose, Collision, Wording},
+    struck::Quoted,
+};
 use crate::{Kind, Problem};
 
 /// The editor shows a row with more cells than this as a plain paragraph.
@@ -260,17 +263,22 @@ impl<'a> Layout<'a> {
 
     fn describe(&self, finding: &Finding) -> Collision {
         let Offer { positions, wordings, .. } = self.offer(finding);
+        let (root, striking) = (self.document.root, self.dossier.striking(self.document.root));
+        let quote = |it: &Range<usize>| {
+            Quoted::at(self.dossier, root, it.start as u32..it.end as u32, striking.as_ref())
+        };
         let wording = |splices: &Vec<Splice>| {
-            let (mut text, mut done) = (String::new(), positions.start);
+            let (mut quoted, mut done) = (Quoted::default(), positions.start);
             for Splice { deleted, inserted } in splices {
-                text += &(self.spell(done..deleted.start) + &self.spell_insert(inserted));
+                quoted = quoted.and(quote(&(done..deleted.start))).and(match inserted {
+                    Insert::Copy(source) => quote(source),
+                    Insert::Paragraph(_, source) => Quoted::plain("\n".into()).and(quote(source)),
+                    _ => Quoted::plain(self.spell_insert(inserted)),
+                });
                 done = deleted.end;
             }
-            Wording {
-                struck: Vec::new(),
-                authors: Vec::new(),
-                text: text + &self.spell(done..positions.end),
-            }
+            let quoted = quoted.and(quote(&(done..positions.end)));
+            Wording { struck: quoted.struck(), authors: Vec::new(), text: quoted.text }
         };
         let orphans = self.paragraphs[finding.paragraph].orphans.as_ref();
         let is_spacing = orphans.is_some_and(|it| it.newlines_in_doubt.is_some());
@@ -283,7 +291,7 @@ impl<'a> Layout<'a> {
             follows_exclusion: false,
             follows_move: false,
             left_behind: Vec::new(),
-            struck: Vec::new(),
+            struck: quote(&positions).struck(),
             misplacement: Some(match finding.fault {
                 Fault::Ragged { .. } => Misplacement::RaggedRow,
                 Fault::Shifted => Misplacement::ShiftedRow,
