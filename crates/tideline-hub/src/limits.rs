@@ -77,7 +77,9 @@ pub const POST_LOG_BYTES: u64 = 256 << 10;
 pub const DISK_LOW_BYTES: u64 = 128 << 20;
 /// A parcel is removed after thirty days.
 pub const PARCEL_LIFETIME_S: u32 = 30 * 24 * 3600;
-/// For this long it is not removed even to make room for its poster's newer parcels.
+/// A slip is removed this long after its poster last left work.
+pub const SLIP_LIFETIME_S: u32 = 400 * 24 * 3600;
+/// For this long a parcel is not removed even to make room for its poster's newer parcels.
 pub const PARCEL_TENURE_S: u32 = 24 * 3600;
 /// The most mailboxes of which the hub remembers that they have lost all their parcels.
 pub const EMPTIED_MAILBOXES: u64 = 16_384;

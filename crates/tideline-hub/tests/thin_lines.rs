@@ -51,6 +51,7 @@ async fn a_caller_is_taken_for_idle_only_once_its_reply_has_arrived() -> Result<
             signature: [0; 64],
             body,
         }],
+        slip: None,
         is_urgent: false,
         collect: Collect::default(),
     };

@@ -67,6 +67,11 @@ impl<'a> Announcements<'a> {
         first_beyond_limit(&notices).is_none().then(|| without_entries(notices))
     }
 
+    /// Their notices for someone who holds nothing, unless those are too many to hold.
+    pub fn with_whole_past(&self) -> Option<Vec<Notice>> {
+        self.notices(&Cut::default()).filter(|it| !it.is_empty())
+    }
+
     /// What must be posted before they can go as notices to someone who holds `held`, if anything.
     pub fn stage(&self, held: &Cut) -> Option<Stage> {
         let (permissions, ledger) = (self.permissions, self.permissions.ledger);

@@ -1,5 +1,7 @@
 //! Taking in one parcel: admitting its pack at its poster's expense, and noting what its label says.
 
+use std::collections::BTreeMap;
+
 use tideline_core::{
     Digest, Key, OpId, Permissions,
     graph::Name,
@@ -12,7 +14,9 @@ use crate::{
     coverage::{Addition, Question, Recipient},
     gap::Answer,
     label::{Label, Report, Served},
-    limits, removals,
+    limits, long_work,
+    mailbox::colleagues,
+    removals,
     sealer::{Body, BodyKey, Received, Unsealed},
     shortage::Shortage,
     wire::Serial,
@@ -28,13 +32,13 @@ pub(crate) struct Collector<'a, D> {
 
 impl<D: Disk> Collector<'_, D> {
     /// The body of a parcel, if that must be fetched before the parcel can be taken.
-    pub fn wanted_body(&self, Received { poster, contents, .. }: &Received) -> Option<BodyKey> {
-        let contents = contents.as_ref().filter(|_| !self.passes_over(*poster))?;
+    pub fn wanted_body(&self, parcel: &Received) -> Option<BodyKey> {
+        let contents = parcel.contents.as_ref().filter(|_| !self.passes_over(parcel))?;
         let Body::Absent(key) = contents.body else { return None };
         let is_wanted = match &contents.label {
             Label::Notices { removals, .. } => !self.knows(removals),
             Label::Pack { served, ends, .. } => {
-                self.serves_user(*poster, served, contents) && !self.lacking(ends).is_empty()
+                self.serves_user(parcel.poster, served, contents) && !self.lacking(ends).is_empty()
             }
             Label::Copy { .. } | Label::Report(_) => false,
         };
@@ -42,12 +46,18 @@ impl<D: Disk> Collector<'_, D> {
     }
 
     /// Has the mailbox shun a finally removed poster who has cost more than their share, given the
-    /// bytes of theirs that were of no use. Padding and labels escape every other budget.
-    pub fn shun_flood(&mut self, poster: Key, wasted_bytes: usize) {
+    /// bytes of each poster's that were of no use. Padding and labels escape every other budget. Those with no
+    /// standing have one share between them, since a removed admin can make any number.
+    pub fn shun_flood(&mut self, poster: Key, wasted: &BTreeMap<Key, usize>) {
         let roster = self.replica.dossier().permissions().roster;
-        if wasted_bytes > limits::REMOVED_POSTER_BYTES
-            && roster.standing(poster) == Some(Standing::Removed(Removal::Final))
-        {
+        let wasted_bytes = match roster.standing(poster) {
+            Some(Standing::Removed(Removal::Final)) => wasted.get(&poster).copied().unwrap_or(0),
+            None if self.replica.is_complete() => {
+                wasted.iter().filter(|it| roster.standing(*it.0).is_none()).map(|it| it.1).sum()
+            }
+            _ => 0,
+        };
+        if wasted_bytes > limits::REMOVED_POSTER_BYTES {
             self.pass_over(poster);
         }
     }
@@ -61,7 +71,7 @@ impl<D: Disk> Collector<'_, D> {
 
     /// Whether a parcel is a pack that brings anything new, and is not passed over.
     pub fn needs_pack(&self, parcel: &Received) -> bool {
-        !self.passes_over(parcel.poster) && self.brings_news(parcel)
+        !self.passes_over(parcel) && self.brings_news(parcel)
     }
 
     /// Whether a parcel is a pack whose label names an operation that is not here.
@@ -70,8 +80,8 @@ impl<D: Disk> Collector<'_, D> {
             if !self.lacking(ends).is_empty())
     }
 
-    fn passes_over(&self, poster: Key) -> bool {
-        self.mailbox.shuns(self.replica, poster) && !self.mailbox.spared.wants_disowned()
+    fn passes_over(&self, parcel: &Received) -> bool {
+        self.mailbox.shuns(self.replica, parcel.poster) && !self.mailbox.spared.wants(parcel.ends())
     }
 
     /// Holds the notices in some parcels, as far as their past is here, and says whether any was new.
@@ -162,7 +172,8 @@ impl<D: Disk> Collector<'_, D> {
                 if lacking.is_empty() && self.is_member(poster) {
                     is_whole = is_for_user;
                     let answer = Answer { poster, read_through, is_gapless: *is_gapless };
-                    self.mailbox.gap.note_answer(answer);
+                    self.mailbox.gap.note_answer(answer, self.replica);
+                    self.mailbox.matched.insert(poster, parcel.serial);
                     self.mailbox.is_answered |= *is_gapless;
                     if *is_gapless {
                         self.mailbox.unvouched_through = 0;
@@ -199,6 +210,10 @@ impl<D: Disk> Collector<'_, D> {
             Body::Absent(_) | Body::Packed(_) | Body::Bad => Err(Rejection::Unusable),
         };
         let lacking = self.lacking(ends);
+        let links = match (body, outcome) {
+            (Body::Checked(frame), Err(_)) => self.lacking(&frame.linked_edits()),
+            _ => Vec::new(),
+        };
         if let (Err(Rejection::Space), true, Some(&end)) = (&outcome, is_needed, lacking.first()) {
             let shortage = Shortage::after(self.mailbox.shortage, serial, end, self.replica);
             self.mailbox.shortage = Some(shortage);
@@ -208,9 +223,10 @@ impl<D: Disk> Collector<'_, D> {
         }
         if matches!(outcome, Err(Rejection::MissingAncestor)) && is_needed && is_relied_on {
             self.mailbox.spared.is_wanted = true;
+            self.mailbox.spared.seek(&links);
             self.replica.seek_ancestor_aside(poster);
         } else if matches!(outcome, Err(Rejection::MissingAncestor | Rejection::Declined))
-            && (self.replica.expect_more_of_set_aside(poster, &lacking)
+            && (self.replica.expect_more_of_set_aside(poster, &[&lacking[..], &links].concat())
                 // It may go on from a pack that was put off, and is read again after that.
                 || !is_needed && self.mailbox.spared.awaits_loading.is_some())
         {
@@ -234,10 +250,18 @@ impl<D: Disk> Collector<'_, D> {
     }
 
     fn take_report(&mut self, parcel: &Received, report: &Report) {
-        let (me, poster, lacking) =
-            (self.replica.owner(), parcel.poster, self.lacking(&report.tips));
+        let (me, poster) = (self.replica.owner(), parcel.poster);
+        let lacking =
+            Vec::from_iter(report.tips.iter().copied().filter(|it| !self.replica.holds(it)));
         let can_vouch = self.is_member(poster) && !report.has_gap;
         let mailbox = &mut *self.mailbox;
+        // Excluded work may be declined for good.
+        if report.is_complete
+            && poster != me
+            && !lacking.iter().any(|it| self.replica.may_count(it))
+        {
+            mailbox.matched.insert(poster, parcel.serial);
+        }
         if report.is_complete && lacking.is_empty() && poster != me {
             mailbox.awaited.forget(poster);
             if can_vouch {
@@ -255,6 +279,10 @@ impl<D: Disk> Collector<'_, D> {
         } else if self.replica.dossier().permissions().roster.standing(poster).is_some() {
             let graph = self.replica.dossier().graph();
             mailbox.coverage.note_report(graph, poster, parcel.serial, report);
+            mailbox.long_work.holders.remove(&poster);
+            mailbox
+                .long_work
+                .note_held(poster, &long_work::excluded_among(self.replica, &report.tips));
             mailbox.lost_work.note_report(poster, &report.lost);
             mailbox.outsiders_served_at = None;
             // The hub may have spoilt their wrap, and would go on handing it out.
@@ -281,14 +309,32 @@ impl<D: Disk> Collector<'_, D> {
             }
             _ => Question::Open,
         };
+        let held = Vec::from_iter(ends.iter().filter_map(|name| graph.locate(name)));
+        if poster == me && matches!(label, Label::Pack { .. }) {
+            self.mailbox.left_ends.extend(ends);
+            self.mailbox.own_work.note_left(graph, me, held.iter().copied());
+        }
         let mut addition = Addition {
-            ends: ends.iter().filter_map(|name| graph.locate(name)).collect(),
+            ends: match poster == me {
+                true => held.clone(),
+                false => self.mailbox.own_work.without_new(graph, me, &held),
+            },
             has_copy: matches!(label, Label::Copy { .. }),
             question,
             told: told.map(|removals| Digest::of_set(removals.iter().copied()).0),
         };
         let is_other = |key: &Key| *key != me && roster.standing(*key).is_some();
-        let Mailbox { coverage, lost_work, outsiders_served_at, .. } = &mut *self.mailbox;
+        let excluded = long_work::excluded_among(self.replica, ends);
+        let Mailbox { coverage, lost_work, long_work, outsiders_served_at, .. } =
+            &mut *self.mailbox;
+        let own =
+            Vec::from_iter(addition.ends.iter().copied().filter(|&it| graph.author(it) == me));
+        if let Some(told) = addition.told
+            && (is_member || poster == me)
+            && colleagues(self.replica).all(|key| audience.position(key).is_some())
+        {
+            coverage.stated = Some((serial, told));
+        }
         // The user's own parcels always count, or a repair would be posted for ever.
         if (is_member || poster == me) && coverage.is_standing(serial, grounds) {
             let reached = Vec::from_iter(grounds.reached.keys(audience));
@@ -304,12 +350,17 @@ impl<D: Disk> Collector<'_, D> {
                 if poster != me {
                     lost_work.note_left(key, ends);
                 }
+                long_work.note_held(key, &excluded);
                 // Only the user can answer for a parcel of hers that has failed them.
                 let is_for_user = poster != me && recipient.doubts.contains(&me);
                 addition.question = if is_for_user { Question::Open } else { question };
                 recipient.addressed.add(graph, &addition);
                 recipient.has_had_copy |= addition.has_copy;
                 if reached.binary_search(&key).is_ok() {
+                    let is_new = |&op: &_| !recipient.reachable.operations.contains(graph, op);
+                    if poster != me && own.iter().any(is_new) {
+                        recipient.stand_in = Some(poster);
+                    }
                     recipient.reachable.add(graph, &addition);
                 }
                 coverage.rely_on((poster != me).then_some(poster), serial, grounds);
@@ -320,11 +371,12 @@ impl<D: Disk> Collector<'_, D> {
             }
         }
         if is_other(&poster) {
+            long_work.note_held(poster, &excluded);
             let recipient = coverage.recipients.entry(poster).or_default();
             // A former member who posts must be told their standing, however long ago they left.
             outsiders_served_at.take_if(|_| !recipient.has_addressed_user);
             (recipient.has_addressed_user, addition.has_copy) = (true, true);
-            addition.question = question;
+            (addition.ends, addition.question) = (held, question);
             let Recipient { reported, reachable, addressed, .. } = recipient;
             [reported, reachable, addressed].into_iter().for_each(|it| it.add(graph, &addition));
         }
@@ -366,7 +418,7 @@ impl<D: Disk> Collector<'_, D> {
         removals::are_known(self.replica.dossier().permissions(), removals)
     }
 
-    fn lacking(&self, names: &[Name]) -> Vec<Name> {
+    pub fn lacking(&self, names: &[Name]) -> Vec<Name> {
         let graph = self.replica.dossier().graph();
         names.iter().copied().filter(|name| graph.locate(name).is_none()).collect()
     }

@@ -8,6 +8,7 @@
 //!    hub has lost no parcel that it builds on, and its poster had read the recipient's last report.
 //! 3. It counts only if the recipient knows its poster, since nobody collects from a stranger.
 //! 4. It counts only while its poster is a member.
+//! 5. It does not count for [the user's new work](crate::own_work), unless it is hers.
 //!
 //! When a rule fails, coverage goes back to the recipient's own word. The difference then looks as
 //! if it had never been left, and is posted like any other: that is the only repair.
@@ -94,12 +95,22 @@ pub(crate) struct Recipient {
     pub is_finished: bool,
     /// The posters whose labels do not count for them.
     pub doubts: Vec<Key>,
+    /// The colleague on whose label it rests that they can collect some of the user's own work.
+    pub stand_in: Option<Key>,
+    /// The tips of `reachable` that were not loaded when the record was read. It is not saved.
+    pub unplaced: Vec<Name>,
 }
 
 impl Recipient {
+    /// Whether they have posted here, since the hub last lost its disk.
+    pub fn is_seen(&self) -> bool {
+        self.reported.has_copy || self.reported_at > 0
+    }
+
     /// Goes back to their own word.
     pub fn withdraw(&mut self) {
         (self.reachable, self.addressed) = (self.reported.clone(), self.reported.clone());
+        self.stand_in = None;
     }
 }
 
@@ -114,6 +125,8 @@ pub(crate) struct Coverage {
     pub relied_on: BTreeMap<Key, Serial>,
     /// What the user's own latest parcel of notices made known to the members.
     pub announced_by_user: Vec<OpId>,
+    /// The latest parcel of notices for all the members, with the digest of what it made known.
+    pub stated: Option<(Serial, [u8; 32])>,
 }
 
 impl Coverage {
@@ -170,6 +183,11 @@ impl Coverage {
     /// Whether the hub still has the parcel with this serial, and all that its label builds on.
     pub fn is_standing(&self, serial: Serial, grounds: &Grounds) -> bool {
         serial.min(grounds.rests_on) > self.lost_through && grounds.read_through < serial
+    }
+
+    /// Whether the hub still has word of the announcements with this digest.
+    pub fn is_stated(&self, digest: [u8; 32]) -> bool {
+        self.stated.is_some_and(|(serial, told)| serial > self.lost_through && told == digest)
     }
 
     /// Notes that the label of this parcel has counted for someone.
@@ -230,28 +248,35 @@ impl Coverage {
             let index = from.count(cuts.len(), WHAT)?;
             if index == cuts.len() {
                 let names = from.list(usize::MAX, WHAT, Name::decode)?;
-                cuts.push(graph.cut_of(names.iter().filter_map(|name| graph.locate(name))));
+                let (placed, unplaced): (Vec<_>, Vec<_>) =
+                    names.iter().map(|it| (*it, graph.locate(it))).partition(|it| it.1.is_some());
+                let cut = graph.cut_of(placed.into_iter().filter_map(|it| it.1));
+                cuts.push((cut, Vec::from_iter(unplaced.into_iter().map(|it| it.0))));
             }
-            let operations = cuts[index].clone();
+            let (operations, unplaced) = cuts[index].clone();
             let (flags, told) = (from.byte()?, from.array()?);
             let question = match flags >> 1 {
                 0 => Question::Settled,
                 1 => Question::HalfAnswered,
                 _ => Question::Open,
             };
-            Ok::<_, Malformed>(Holding { operations, has_copy: flags & 1 == 1, told, question })
+            let has_copy = flags & 1 == 1;
+            Ok::<_, Malformed>((Holding { operations, has_copy, told, question }, unplaced))
         };
         let recipients = from.list(usize::MAX, WHAT, |from| {
             let key = Key::decode(from)?;
+            let ((reported, _), (reachable, unplaced)) = (holding(from)?, holding(from)?);
             let recipient = Recipient {
-                reported: holding(from)?,
-                reachable: holding(from)?,
-                addressed: holding(from)?,
+                reported,
+                reachable,
+                unplaced,
+                addressed: holding(from)?.0,
                 reported_at: from.number()?,
                 has_addressed_user: from.flag()?,
                 has_had_copy: from.flag()?,
                 is_finished: from.flag()?,
                 doubts: from.list(limits::DOUBTS, WHAT, Key::decode)?,
+                stand_in: None,
             };
             Ok::<_, Malformed>((key, recipient))
         })?;
@@ -262,6 +287,26 @@ impl Coverage {
             rests_on: from.option(Reader::number)?,
             relied_on: from.list(usize::MAX, WHAT, relied)?.into_iter().collect(),
             announced_by_user: from.list(limits::REMOVALS, WHAT, OpId::decode)?,
+            stated: None,
         })
+    }
+
+    /// Appends what a record of format 7 did not have.
+    pub fn encode_additions(&self, out: &mut Vec<u8>) {
+        for recipient in self.recipients.values() {
+            out.put_option(recipient.stand_in, |key, out| out.put(&key.0));
+        }
+        out.put_option(self.stated, |(serial, digest), out| {
+            out.put_number(serial);
+            out.put(&digest);
+        });
+    }
+
+    pub fn decode_additions(&mut self, from: &mut Reader) -> Result<(), Malformed> {
+        for recipient in self.recipients.values_mut() {
+            recipient.stand_in = from.option(Key::decode)?;
+        }
+        self.stated = from.option(|from| Ok::<_, Malformed>((from.number()?, from.array()?)))?;
+        Ok(())
     }
 }

@@ -1,7 +1,7 @@
-//! Remembering that parcels were missed, until someone who missed none has answered for them.
+//! Remembering that parcels were missed, until what they held is here or colleagues have answered for them.
 //!
-//! Nothing says what a missed parcel held. It may have been anyone's work, or the news that an admin has
-//! dropped the hub and that nobody comes there any more. So a laptop with a gap asks in its reports, and
+//! A missed parcel raises two questions. One is the [loss](crate::loss) of the work that it held. The other is
+//! the doubt that colleagues still come to this hub at all. So a laptop with a gap asks in its reports, and
 //! colleagues leave what it lacks and then a [copy](crate::label::Label::Copy). Whoever holds the tips of
 //! that copy knows all that its poster knew. No laptop's clock has a part in this.
 
@@ -11,10 +11,14 @@ use tideline_core::{
     Key, Malformed,
     codec::{Put, Reader},
 };
+use tideline_sync::{Access, Disk, Replica};
 
 use crate::{
     label::encode_keys,
     limits,
+    loss::Loss,
+    mailbox::colleagues,
+    slip::Slip,
     wire::{Page, Serial},
 };
 
@@ -28,23 +32,26 @@ pub(crate) struct Gap {
     /// The hub's own time on the last page, in Unix seconds, or 0 if that is not known.
     listed_at_s: u32,
     doubt: Option<Doubt>,
+    pub loss: Option<Loss>,
     /// The latest parcel of each poster whose label could not be read. These raise no doubt that the hub
     /// is in use, or one member could stop everyone's work from counting as left.
     unreadable: BTreeMap<Key, Serial>,
+    /// How far each of the dossier's other mailboxes had been read, once this gap was known. What a
+    /// colleague says there later is an answer.
+    pub read_elsewhere: BTreeMap<Key, Serial>,
 }
 
-/// Why colleagues may have left the hub unnoticed.
+/// That colleagues may have left the hub unnoticed.
 #[derive(Clone, Debug, Default, PartialEq)]
 struct Doubt {
-    /// Whether parcels are gone that were never read.
-    has_lost: bool,
     /// An answer counts only if its poster had read through this parcel.
     through: Serial,
     /// The colleagues who have answered, and had missed parcels too.
     answered: BTreeSet<Key>,
 }
 
-/// A colleague's copy, whose tips are all held here.
+/// A colleague's word that they hold nothing which is not here.
+#[derive(Clone, Copy)]
 pub(crate) struct Answer {
     pub poster: Key,
     /// The last parcel that its poster had read.
@@ -53,22 +60,43 @@ pub(crate) struct Answer {
     pub is_gapless: bool,
 }
 
+impl Answer {
+    /// One that did not come by this mailbox, and so speaks only for its poster's own copy.
+    pub fn from_elsewhere(poster: Key) -> Self {
+        Self { poster, read_through: Serial::MAX, is_gapless: false }
+    }
+}
+
 impl Gap {
     /// Whether colleagues are to be asked for an answer.
-    pub fn is_open(&self, is_member: impl Fn(Key) -> bool) -> bool {
-        self.doubt.is_some() || self.may_lack_work(is_member)
+    pub fn is_open<D: Disk>(&self, replica: &Replica<D>) -> bool {
+        self.doubt.is_some() || self.may_lack_work(replica)
     }
 
-    /// Whether members' parcels are gone or unreadable, and nobody has answered for them.
-    pub fn may_lack_work(&self, is_member: impl Fn(Key) -> bool) -> bool {
-        self.missed(is_member).next().is_some()
+    /// Whether there is anything that an answer would end.
+    pub fn is_noted(&self) -> bool {
+        self.doubt.is_some() || self.loss.is_some() || !self.unreadable.is_empty()
     }
 
-    /// The last of the members' parcels that are gone, and each member's last that is unreadable, if nobody
-    /// has answered for them.
-    pub fn missed(&self, is_member: impl Fn(Key) -> bool) -> impl Iterator<Item = Serial> {
-        let lost = self.doubt.iter().filter(|it| it.has_lost).map(|it| it.through);
-        lost.chain(self.unreadable.iter().filter(move |it| is_member(*it.0)).map(|it| *it.1))
+    /// Whether members' parcels are gone or unreadable, and may have held something that is not here.
+    pub fn may_lack_work<D: Disk>(&self, replica: &Replica<D>) -> bool {
+        self.missed(replica).next().is_some()
+    }
+
+    /// Whether that may be something that no slip names.
+    pub fn lacks_more_than_names<D: Disk>(&self, replica: &Replica<D>) -> bool {
+        self.loss.as_ref().is_some_and(|it| it.lacks_more_than_names(replica))
+            || self.unreadable_of_members(replica).next().is_some()
+    }
+
+    /// The last of those parcels that are gone, and each member's last that is unreadable.
+    pub fn missed<D: Disk>(&self, replica: &Replica<D>) -> impl Iterator<Item = Serial> {
+        let lost = self.loss.iter().filter(|it| it.is_open(replica)).map(|it| it.through);
+        lost.chain(self.unreadable_of_members(replica))
+    }
+
+    fn unreadable_of_members<D: Disk>(&self, replica: &Replica<D>) -> impl Iterator<Item = Serial> {
+        self.unreadable.iter().filter(|it| replica.access(*it.0) == Access::Member).map(|it| *it.1)
     }
 
     /// Whether a colleague may have left the hub for good.
@@ -76,11 +104,32 @@ impl Gap {
         self.doubt.as_ref().is_some_and(|it| !it.answered.contains(&colleague))
     }
 
-    /// Notes that parcels up to this one are gone, and that some were never read.
+    /// Notes that parcels up to this one are gone, and that nothing names what some of them held.
     pub fn note_lost(&mut self, through: Serial) {
-        if self.doubt.as_ref().is_none_or(|it| it.through < through || !it.has_lost) {
-            self.doubt = Some(Doubt { has_lost: true, through, answered: BTreeSet::new() });
+        self.note_slips(through, []).is_unnamed = true;
+    }
+
+    /// Notes that parcels up to this one are gone, and that these slips name what they held.
+    pub fn note_slips(
+        &mut self,
+        through: Serial,
+        slips: impl IntoIterator<Item = (Key, Slip)>,
+    ) -> &mut Loss {
+        if self.doubt.as_ref().is_none_or(|it| it.through < through) {
+            self.doubt = Some(Doubt { through, answered: BTreeSet::new() });
         }
+        let loss = self.loss.get_or_insert_default();
+        if loss.through < through {
+            (loss.through, loss.answered, self.read_elsewhere) =
+                (through, BTreeSet::new(), BTreeMap::new());
+        }
+        for (poster, Slip { ends, removals }) in slips {
+            // A slip that was posted since a wipe does not name what an earlier one did.
+            let slip = loss.slips.entry(poster).or_default();
+            extend(&mut slip.ends, ends, limits::NAMES);
+            extend(&mut slip.removals, removals, limits::REMOVALS);
+        }
+        loss
     }
 
     /// Notes that nothing shows that colleagues still use the hub, though no parcel is known to be lost.
@@ -92,6 +141,7 @@ impl Gap {
         if self.unreadable.len() < limits::RECIPIENTS || self.unreadable.contains_key(&poster) {
             let latest = self.unreadable.entry(poster).or_default();
             *latest = serial.max(*latest);
+            self.read_elsewhere.clear();
         }
     }
 
@@ -105,16 +155,20 @@ impl Gap {
             return;
         }
         if away_s > limits::FORMER_HUB_S {
-            self.doubt = Some(Doubt { has_lost: true, ..Doubt::default() });
+            self.doubt = None;
+            self.note_lost(Serial::MAX);
         }
         let doubted = self.doubt.iter_mut().map(|it| &mut it.through);
-        doubted.chain(self.unreadable.values_mut()).for_each(|serial| *serial = 0);
+        let lost = self.loss.iter_mut().map(|it| &mut it.through);
+        doubted.chain(lost).chain(self.unreadable.values_mut()).for_each(|serial| *serial = 0);
     }
 
-    pub fn note_answer(&mut self, Answer { poster, read_through, is_gapless }: Answer) {
+    pub fn note_answer<D: Disk>(&mut self, answer: Answer, replica: &Replica<D>) {
+        let Answer { poster, read_through, is_gapless } = answer;
         self.has_begun |= is_gapless;
         self.unreadable
             .retain(|&key, serial| read_through < *serial || !(is_gapless || key == poster));
+        self.loss.iter_mut().for_each(|it| it.note_answer(answer, replica));
         match self.doubt.as_mut().filter(|it| it.through <= read_through) {
             Some(_) if is_gapless => self.doubt = None,
             Some(doubt) => _ = doubt.answered.insert(poster),
@@ -122,38 +176,71 @@ impl Gap {
         }
     }
 
-    /// Ends the doubt if all of the `colleagues` have answered, since between them they hold all there is.
-    /// Says whether it did.
-    pub fn end_if_answered_by(&mut self, mut colleagues: impl Iterator<Item = Key>) -> bool {
-        self.doubt.take_if(|it| colleagues.all(|key| it.answered.contains(&key))).is_some()
+    /// Ends what all colleagues have answered, since between them they hold all there is, and a loss that
+    /// has been made good. Says whether their answers ended the doubt.
+    pub fn review<D: Disk>(&mut self, replica: &Replica<D>) -> bool {
+        let are_all =
+            |answered: &BTreeSet<Key>| colleagues(replica).all(|it| answered.contains(&it));
+        // A damaged copy may lack the grant of a slip's poster, or may lose again what it holds.
+        self.loss
+            .take_if(|it| are_all(&it.answered) || !replica.is_damaged() && !it.is_open(replica));
+        self.doubt.take_if(|it| are_all(&it.answered)).is_some()
     }
 
     pub fn encode(&self, out: &mut Vec<u8>) {
         out.put_byte(self.has_begun.into());
         out.put_number(self.listed_at_s);
         out.put_option(self.doubt.as_ref(), |doubt, out| {
-            out.put_byte(doubt.has_lost.into());
+            out.put_byte(0);
             out.put_number(doubt.through);
             encode_keys(&Vec::from_iter(doubt.answered.iter().copied()), out);
         });
-        out.put_list(&Vec::from_iter(&self.unreadable), |&(key, &serial), out| {
-            out.put(&key.0);
-            out.put_number(serial);
-        });
+        encode_serials(&self.unreadable, out);
     }
 
+    /// Reads what [`Gap::encode`] wrote. In a record of format 7, a doubt's first byte says that it is a loss too.
     pub fn decode(from: &mut Reader) -> Result<Self, Malformed> {
-        let doubt = |from: &mut Reader| {
-            let (has_lost, through) = (from.flag()?, from.number()?);
-            let answered = from.list(usize::MAX, WHAT, Key::decode)?.into_iter().collect();
-            Ok::<_, Malformed>(Doubt { has_lost, through, answered })
-        };
-        let parcel = |from: &mut Reader| Ok::<_, Malformed>((Key::decode(from)?, from.number()?));
-        Ok(Self {
-            has_begun: from.flag()?,
-            listed_at_s: from.number()?,
-            doubt: from.option(doubt)?,
-            unreadable: from.list(limits::RECIPIENTS, WHAT, parcel)?.into_iter().collect(),
-        })
+        let mut gap =
+            Self { has_begun: from.flag()?, listed_at_s: from.number()?, ..Self::default() };
+        gap.doubt = from.option(|from| {
+            let (is_unnamed, through) = (from.flag()?, from.number()?);
+            let answered = BTreeSet::from_iter(from.list(usize::MAX, WHAT, Key::decode)?);
+            let loss = Loss { through, is_unnamed, answered: answered.clone(), ..Loss::default() };
+            gap.loss = is_unnamed.then_some(loss);
+            Ok::<_, Malformed>(Doubt { through, answered })
+        })?;
+        gap.unreadable = decode_serials(from)?;
+        Ok(gap)
     }
+
+    /// Appends what a record of format 7 did not have.
+    pub fn encode_loss(&self, out: &mut Vec<u8>) {
+        out.put_option(self.loss.as_ref(), Loss::encode);
+        encode_serials(&self.read_elsewhere, out);
+    }
+
+    pub fn decode_loss(&mut self, from: &mut Reader) -> Result<(), Malformed> {
+        (self.loss, self.read_elsewhere) = (from.option(Loss::decode)?, decode_serials(from)?);
+        Ok(())
+    }
+}
+
+/// Puts `new` before `list`, and keeps the first so many that differ.
+fn extend<T: Ord + Copy>(list: &mut Vec<T>, new: Vec<T>, most: usize) {
+    let mut seen = BTreeSet::new();
+    list.splice(..0, new);
+    list.retain(|&it| seen.insert(it));
+    list.truncate(most);
+}
+
+fn encode_serials(serials: &BTreeMap<Key, Serial>, out: &mut Vec<u8>) {
+    out.put_list(&Vec::from_iter(serials), |&(key, &serial), out| {
+        out.put(&key.0);
+        out.put_number(serial);
+    });
+}
+
+fn decode_serials(from: &mut Reader) -> Result<BTreeMap<Key, Serial>, Malformed> {
+    let one = |from: &mut Reader| Ok::<_, Malformed>((Key::decode(from)?, from.number()?));
+    Ok(from.list(limits::RECIPIENTS, WHAT, one)?.into_iter().collect())
 }

@@ -25,6 +25,8 @@ pub const SKIPPED_POSTERS: usize = 64;
 
 /// The most parcels in a page, or bodies in a fetch.
 pub const PAGE_PARCELS: usize = 2048;
+/// The most slips in a page. Beyond that, or beyond [`PAGE_BYTES`], what was lost has no name.
+pub const PAGE_SLIPS: usize = 2048;
 /// A page or a fetch ends with the parcel that takes it past this many bytes.
 pub const PAGE_BYTES: usize = 2 * MIB;
 /// The most bytes of bodies in a page that may bring a removal. They take 2.6 s at 100 kbit/s.
@@ -71,8 +73,14 @@ pub(crate) const LATEST_REMOVED: usize = 8;
 pub(crate) const REMOVED_POSTER_BYTES: usize = 2 * PAGE_BYTES;
 /// How much of former members' packs a visit keeps at hand, in case a member's builds on them.
 pub(crate) const DISOWNED_WORK: u64 = 4 * PACK_WORK;
+/// How much more it fetches and keeps of the logs that such a pack names: all that a member takes from an author in a day.
+pub(crate) const SOUGHT_BYTES: usize = tideline_sync::limits::FIRST_HAND_BYTES as usize;
+/// The work of reading so much text.
+pub(crate) const SOUGHT_WORK: u64 = 3 * SOUGHT_BYTES as u64;
 /// How much work it spends on reading those, for one member's pack after another.
-pub(crate) const DISOWNED_SEARCH_WORK: u64 = 32 * PACK_WORK;
+pub(crate) const DISOWNED_SEARCH_WORK: u64 = 2 * SOUGHT_WORK;
+/// The most excluded tips that a colleague is remembered to hold.
+pub(crate) const HELD_EXCLUDED_TIPS: usize = 512;
 /// The most round trips in a visit, so that a hub with endless pages cannot keep a laptop busy.
 pub(crate) const VISIT_ROUNDS: u32 = 256;
 /// How many keys a laptop keeps unwrapped for one mailbox.
@@ -83,6 +91,8 @@ pub(crate) const POSTED_KEYS: usize = 8;
 pub(crate) const REMEMBERED_STRANGERS: usize = 256;
 /// How many parcels of notices a visit keeps, to try again once their past has come.
 pub(crate) const RETRIED_NOTICES: usize = 64;
+/// How much word of removals a laptop keeps for one mailbox, while its past has yet to come.
+pub(crate) const UNHEEDED_BYTES: usize = 2 * ANNOUNCED_BYTES;
 /// The most packs that are taken as one, which keeps the dossier's thread for about a time slice.
 pub(crate) const JOINED_PACKS: usize = 128;
 /// A page is opened on two threads if each would have this many parcels.

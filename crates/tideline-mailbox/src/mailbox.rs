@@ -1,10 +1,11 @@
 //! What one laptop knows of one dossier's parcels at one hub.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tideline_core::{
     Digest, Key, Malformed, OpId, Role,
     codec::{Put, Reader},
+    graph::Name,
     rule::{Removal, Standing},
 };
 use tideline_sync::{Access, Disk, Replica};
@@ -16,15 +17,18 @@ use crate::{
     gap::Gap,
     label::encode_keys,
     limits,
-    long_work::LongWork,
+    long_work::{LongWork, excluded_among},
     lost_work::LostWork,
+    own_work::OwnWork,
     put_off::PutOff,
     repair::Repair,
     shortage::Shortage,
+    slip::Slip,
     spared::Spared,
     strangers::Strangers,
     testimony::Testimony,
     uncollected::Awaited,
+    unheeded::Unheeded,
     wipe::Wipe,
     wire::{
         Alarm, Audience, Collect, Cursor, KeyId, MailboxId, Page, PosterHint, Reply, Request,
@@ -63,11 +67,25 @@ pub struct Mailbox {
     /// When everything was last collected, in Unix seconds.
     pub(crate) visited_at_s: u32,
     pub(crate) gap: Gap,
-    /// The parcels up to this one were there before the user's first visit, and so may not be sealed for her. It is 0
-    /// once a colleague who missed none has shown that she holds their work.
+    /// The last parcel from before the user's first visit, or her return as a member, that may not be sealed for her.
+    /// It is 0 once a colleague who missed none has shown that she holds their work.
     pub(crate) unvouched_through: Serial,
+    /// How many revocations of the user were known when she last read everything as a member.
+    own_revocations: Option<u32>,
+    /// The last operations of all the packs that the user has left here, for her next [slip](crate::slip).
+    pub(crate) left_ends: Vec<Name>,
+    pub(crate) own_work: OwnWork,
+    pub(crate) unheeded: Unheeded,
+    /// Each colleague's latest parcel that showed them to hold nothing which is not here. It is not saved.
+    pub(crate) matched: BTreeMap<Key, Serial>,
+    /// Whether the copy may lack work for a reason that lies outside this mailbox. It is not saved.
+    pub(crate) lacks_elsewhere: bool,
     pub(crate) testimony: Testimony,
     pub(crate) wipe: Option<Wipe>,
+    /// Whether the hub has ever lost the disk that the user knew.
+    pub(crate) was_wiped: bool,
+    /// Those who were let in only by grants that fell with their author's seat, and have posted here.
+    guests: BTreeSet<Key>,
     /// Counts the times that the user's parcel keys were replaced because someone doubted them.
     pub(crate) generation: u32,
     /// The user's latest parcel keys that the hub was seen to hold.
@@ -106,6 +124,10 @@ impl Mailbox {
         }
         if replica.is_damaged() {
             mailbox.note_damage();
+        }
+        for (&key, recipient) in &mut mailbox.coverage.recipients {
+            let set_aside = excluded_among(replica, &std::mem::take(&mut recipient.unplaced));
+            mailbox.long_work.note_held(key, &set_aside);
         }
         mailbox
     }
@@ -164,14 +186,23 @@ impl Mailbox {
             || self.passed_over_at.is_some_and(|size| size as usize != ledger.len())
     }
 
-    /// Notes what a page says besides its parcels, and says whether any that was relied on is lost.
-    pub(crate) fn begin_page(&mut self, page: &Page, asked: Asked) -> bool {
+    /// Notes what a page says besides what is in the parcels with these `serials`, and says whether any
+    /// that was relied on is lost.
+    pub(crate) fn begin_page(
+        &mut self,
+        page: &Page,
+        slips: Vec<Option<(Key, Slip)>>,
+        serials: BTreeSet<Serial>,
+        asked: Asked,
+    ) -> bool {
         let had_parcels = self.coverage.rests_on.is_some();
         let is_first = self.furthest == Cursor::default() && self.visited_at_s == 0;
         if page.is_restart {
             self.forget_contents();
-        } else if is_first && !page.has_lost {
-            self.unvouched_through = page.cursor.serial;
+        } else if is_first {
+            let first = if page.has_lost { page.lost_through.saturating_add(1) } else { 1 };
+            let unlisted = (first..=page.cursor.serial).rfind(|it| !serials.contains(it));
+            self.unvouched_through = unlisted.unwrap_or(0);
         }
         let serial = page.cursor.serial.max(self.furthest.serial);
         self.furthest = Cursor { serial, ..page.cursor };
@@ -179,7 +210,9 @@ impl Mailbox {
         self.gap.note_page(page);
         let is_behind = self.cursor.serial < page.lost_through;
         if is_behind && page.has_lost {
-            self.gap.note_lost(page.lost_through);
+            let is_unnamed = page.has_unnamed || slips.contains(&None);
+            self.gap.note_slips(page.lost_through, slips.into_iter().flatten()).is_unnamed |=
+                is_unnamed;
         }
         if !is_first && page.lost_through > self.coverage.lost_through && self.unvouched_through > 0
         {
@@ -192,7 +225,7 @@ impl Mailbox {
         let may_lack_report = page.is_restart || page.lost_through > self.coverage.lost_through;
         let has_lapsed = self.coverage.note_loss(page.lost_through);
         self.is_partly_read = true;
-        if is_behind || may_lack_report && self.gap.is_open(|_| true) {
+        if is_behind || may_lack_report && self.gap.is_noted() {
             self.repair.note_unknown_loss();
         }
         self.asked = asked;
@@ -218,11 +251,43 @@ impl Mailbox {
         }
     }
 
+    /// Has a user who was out, and is a member again, answer no gap until someone has vouched for her.
+    fn note_return<D: Disk>(&mut self, replica: &Replica<D>) {
+        let me = replica.owner();
+        let count = replica.dossier().permissions().ledger.revocations_of(me).len() as u32;
+        let is_member = replica.access(me) == Access::Member;
+        let before = *self.own_revocations.get_or_insert(if is_member { count } else { 0 });
+        if is_member && before < count {
+            (self.own_revocations, self.unvouched_through) = (Some(count), self.furthest.serial);
+            self.repair.make_report_due();
+        }
+    }
+
+    /// What the user's slip is to name, once she has left packs with these `ends` too.
+    pub(crate) fn slip_ends<D: Disk>(&self, replica: &Replica<D>, ends: &[Name]) -> Vec<Name> {
+        let own = self.gap.loss.as_ref().and_then(|it| it.slips.get(&replica.owner()));
+        let is_awaited = |name: &Name| own.is_some_and(|it| it.ends.contains(name));
+        crate::slip::latest(
+            replica.dossier().graph(),
+            &[&self.left_ends, ends].concat(),
+            is_awaited,
+        )
+    }
+
     /// Notes that everything has been collected, at this time in Unix seconds.
     pub(crate) fn note_collected<D: Disk>(&mut self, replica: &Replica<D>, now_s: u32) {
+        let (graph, me) = (replica.dossier().graph(), replica.owner());
+        // Her own slip tells a user who has lost her record what her next must name.
+        self.left_ends.extend(
+            self.gap.loss.iter().filter_map(|it| it.slips.get(&me)).flat_map(|it| &it.ends),
+        );
+        self.left_ends = self.slip_ends(replica, &[]);
+        self.unheeded.review(replica);
         if replica.is_complete() {
             self.judge_first_visit(replica);
-            self.is_answered |= self.gap.end_if_answered_by(colleagues(replica));
+            self.note_return(replica);
+            self.own_work.begin(graph, me);
+            self.is_answered |= self.gap.review(replica);
         }
         (self.visited_at_s, self.is_partly_read) = (now_s, false);
     }
@@ -230,11 +295,13 @@ impl Mailbox {
     /// Forgets all that was believed to be at the hub, which has lost some of it.
     fn forget_contents(&mut self) {
         self.coverage.forget();
-        self.wipe = Some(Wipe::default());
+        (self.wipe, self.was_wiped) = (Some(Wipe::default()), true);
         self.testimony.note_lost_disk();
         (self.cursor, self.furthest) = Default::default();
         self.strangers = Strangers::default();
         self.posted_keys.clear();
+        self.left_ends.clear();
+        self.matched.clear();
         self.spared.forget();
         (self.put_off, self.long_work, self.unvouched_through) = Default::default();
         self.outsiders_served_at = None;
@@ -249,9 +316,14 @@ impl Mailbox {
         self.coverage.withdraw_former_members(|key| replica.access(key) == Access::Member);
     }
 
+    /// Whether the copy may lack work, though no parcel that was sealed for the user has been missed here.
+    pub(crate) fn is_unvouched(&self) -> bool {
+        self.unvouched_through > 0 || self.lacks_elsewhere
+    }
+
     /// When the user's tips are next to be reported, in Unix seconds.
     pub(crate) fn report_due_at_s<D: Disk>(&self, replica: &Replica<D>) -> u32 {
-        let lacks_copy = !replica.is_complete() || self.unvouched_through > 0;
+        let lacks_copy = !replica.is_complete() || self.is_unvouched();
         let awaits_copy = lacks_copy && !self.repair.has_reported();
         self.repair
             .due_at_s(awaits_copy || self.needs_repair(replica), colleagues(replica).count() + 1)
@@ -260,6 +332,7 @@ impl Mailbox {
     /// Whose parcels to collect. Half a first copy cannot tell, and collects anyone's.
     pub(crate) fn posters<D: Disk>(&self, replica: &Replica<D>) -> BTreeSet<PosterHint> {
         let people = replica.dossier().permissions().roster.people().map(|(key, _)| key);
+        let people = people.chain(self.guests.iter().copied());
         let heard = people.filter(|&key| replica.is_complete() && !self.shuns(replica, key));
         heard.take(limits::RECIPIENTS).map(poster_hint).collect()
     }
@@ -274,6 +347,13 @@ impl Mailbox {
     /// Goes back to the first parcel of anyone who was a stranger and is not now, or for which room has
     /// been made. Says whether it did.
     pub(crate) fn rewind<D: Disk>(&mut self, replica: &Replica<D>) -> bool {
+        let room = limits::SKIPPED_POSTERS.saturating_sub(self.guests.len());
+        let has_posted = |key: &Key| {
+            !self.guests.contains(key)
+                && self.strangers.first_of([poster_hint(*key)].into_iter()).is_some()
+        };
+        let guests = Vec::from_iter(void_guests(replica).filter(has_posted).take(room));
+        self.guests.extend(guests);
         let skipped = self.strangers.take_first(&self.posters(replica), &self.asked.posters);
         let unstored = self.shortage.take_if(|it| it.is_over(replica)).map(|it| it.serial);
         let Some(first) = skipped.into_iter().chain(unstored).min() else { return false };
@@ -305,9 +385,16 @@ impl Mailbox {
 
     /// Some of those who have posted here under a grant that fell with its author's seat, and so are owed word of it.
     pub(crate) fn void_posters<D: Disk>(&self, replica: &Replica<D>) -> Vec<Key> {
-        let has_posted =
-            |&key: &Key| self.strangers.first_of([poster_hint(key)].into_iter()).is_some();
-        void_guests(replica).filter(has_posted).take(limits::SKIPPED_POSTERS).collect()
+        let roster = replica.dossier().permissions().roster;
+        self.guests.iter().copied().filter(|&key| roster.standing(key).is_none()).collect()
+    }
+
+    /// As many as a request can name of those whose parcels are asked for, and hold no work that can count.
+    pub(crate) fn finally_removed<D: Disk>(&self, replica: &Replica<D>) -> Vec<PosterHint> {
+        let people = replica.dossier().permissions().roster.people();
+        let removed = people.filter(|(_, standing)| *standing == Standing::Removed(Removal::Final));
+        let removed = removed.map(|(key, _)| key).chain(self.void_posters(replica));
+        removed.map(poster_hint).take(limits::RECIPIENTS).collect()
     }
 
     /// Whom a request would name now.
@@ -360,6 +447,15 @@ impl Mailbox {
         self.put_off.encode(out);
         out.put_number(self.unvouched_through);
         self.long_work.encode(out);
+        self.gap.encode_loss(out);
+        self.coverage.encode_additions(out);
+        out.put_option(self.own_revocations, |count, out| out.put_number(count));
+        out.put_list(&self.left_ends, Name::encode);
+        self.own_work.encode(replica.dossier().graph(), out);
+        self.unheeded.encode(out);
+        out.put_byte(self.was_wiped.into());
+        encode_keys(&Vec::from_iter(self.guests.iter().copied()), out);
+        self.long_work.encode_holders(out);
         bytes
     }
 
@@ -405,8 +501,27 @@ impl Mailbox {
             mailbox.put_off = PutOff::decode(from)?;
             mailbox.unvouched_through = if from.rest().is_empty() { 0 } else { from.number()? };
             mailbox.long_work = LongWork::decode(from)?;
+            if !from.rest().is_empty() {
+                mailbox.decode_since_format_8(replica, from)?;
+            }
         }
         Ok(mailbox)
+    }
+
+    fn decode_since_format_8<D: Disk>(
+        &mut self,
+        replica: &Replica<D>,
+        from: &mut Reader,
+    ) -> Result<(), Malformed> {
+        self.gap.decode_loss(from)?;
+        self.coverage.decode_additions(from)?;
+        self.own_revocations = from.option(Reader::number)?;
+        self.left_ends = from.list(usize::MAX, WHAT, Name::decode)?;
+        self.own_work = OwnWork::decode(replica.dossier().graph(), from)?;
+        self.unheeded = Unheeded::decode(replica.dossier().id(), from)?;
+        self.was_wiped = from.flag()?;
+        self.guests = from.list(usize::MAX, WHAT, Key::decode)?.into_iter().collect();
+        self.long_work.decode_holders(from)
     }
 
     /// Reads the end of a record of [`CLOCKED_RECORD_VERSION`], which may stop short anywhere. Its doubt
@@ -430,13 +545,6 @@ impl Mailbox {
 pub(crate) fn colleagues<D: Disk>(replica: &Replica<D>) -> impl Iterator<Item = Key> {
     let members = replica.dossier().permissions().roster.members().map(|(key, _)| key);
     members.filter(|&key| key != replica.owner() && replica.access(key) == Access::Member)
-}
-
-/// As many of the finally removed as a request can name.
-pub(crate) fn finally_removed<D: Disk>(replica: &Replica<D>) -> Vec<PosterHint> {
-    let people = replica.dossier().permissions().roster.people();
-    let removed = people.filter(|(_, standing)| *standing == Standing::Removed(Removal::Final));
-    removed.map(|(key, _)| poster_hint(key)).take(limits::RECIPIENTS).collect()
 }
 
 /// Those who were let in only by grants that fell with their author's seat, and so have no standing.
@@ -512,6 +620,7 @@ impl Bookmark {
             mailbox,
             keys,
             parcels,
+            slip: None,
             is_urgent: false,
             collect,
         })

@@ -15,10 +15,11 @@ use crate::{
     announcing::Announcements,
     coverage::{Holding, Question, Recipient},
     label::{Grounds, Label, Report, Served, ends_beyond},
-    limits, lost_work,
+    limits, long_work, lost_work,
     mailbox::{audience, colleagues},
     reach::knows_user,
     removals,
+    slip::Slip,
     wire::Audience,
 };
 
@@ -81,7 +82,49 @@ impl<'a, D: Disk> Post<'a, D> {
         if !post.is_full() && mailbox.report_due_at_s(replica) <= now_s {
             post.add_report(mailbox);
         }
-        post
+        post.after_standing_removals(mailbox, now_s)
+    }
+
+    /// This post, or first the standing removals with their past, if the hub no longer has word of them. That
+    /// everyone has reported holding them is no matter, since any of those disks may go back in time.
+    fn after_standing_removals(mut self, mailbox: &mut Mailbox, now_s: u32) -> Self {
+        let (replica, latest) = (self.replica, self.announcements.latest());
+        if !self.may_tell()
+            || self.removals.is_empty()
+            || self.is_paused
+            || replica.access(replica.owner()) != Access::Member
+            || mailbox.coverage.is_stated(Digest::of_set(latest.iter().copied()).0)
+        {
+            return self;
+        }
+        let Some(notices) = self.announcements.with_whole_past() else { return self };
+        if self.parcels.is_empty() && self.leaves_chores_to_others() {
+            self.has_deferred = true;
+            return self;
+        }
+        let mut word = Self::empty(mailbox, replica, self.is_volunteer, now_s);
+        word.add_notices(self.members, Served::default(), latest, notices, Message::Notices);
+        word.is_urgent = true;
+        word
+    }
+
+    /// Whether what any member could post is left for now, since an admin or a volunteer will probably do it.
+    fn leaves_chores_to_others(&self) -> bool {
+        !self.is_volunteer
+            && self.permissions().roster.role(self.replica.owner()) != Some(Role::Admin)
+    }
+
+    /// The user's slip after this post, if that leaves any work or word, and a slip can name it all.
+    pub fn slip(&self, mailbox: &Mailbox) -> Option<Slip> {
+        let ends = self.parcels.iter().flat_map(|it| match &it.label {
+            Label::Pack { ends, .. } => &ends[..],
+            _ => &[],
+        });
+        self.parcels.iter().find(|it| it.body.is_some())?;
+        let ends = mailbox.slip_ends(self.replica, &Vec::from_iter(ends.copied()));
+        let removals = self.announcements.latest();
+        (ends.len() <= limits::NAMES && removals.len() <= limits::REMOVALS)
+            .then_some(Slip { ends, removals })
     }
 
     /// Word of a removal of the user's that has not been left yet, for a mailbox that is only partly read.
@@ -146,6 +189,9 @@ impl<'a, D: Disk> Post<'a, D> {
                 covered.insert(key, recipient.addressed.clone());
                 unacquainted.insert(key);
             }
+        }
+        if let Some(left) = common(covered.values().map(|it| &it.operations)) {
+            mailbox.own_work.note_covered(replica.dossier().graph(), replica.owner(), &left);
         }
         let (read_through, announcements) = (mailbox.cursor.serial, Announcements::of(replica));
         let rests_on = mailbox.coverage.rests_on.unwrap_or(read_through.saturating_add(1));
@@ -225,7 +271,7 @@ impl<'a, D: Disk> Post<'a, D> {
         if rationed.iter().any(|&key| !self.is_covered(key, self.replica.essentials())) {
             self.held_back.get_or_insert(Shortfall::Rationed);
         }
-        let is_gapless = mailbox.is_gapless(self.replica) && mailbox.unvouched_through == 0;
+        let is_gapless = mailbox.is_gapless(self.replica) && !mailbox.is_unvouched();
         self.add_copy(is_gapless, may_repair);
         if self.parcels.is_empty() && !self.has_deferred {
             self.add_lost_work(mailbox, room_bytes);
@@ -236,26 +282,32 @@ impl<'a, D: Disk> Post<'a, D> {
     }
 
     /// Adds others' excluded work that was too long to go with the rest, [once](crate::long_work), up to
-    /// the size that stays loaded.
+    /// its author's allowance.
     fn add_long_excluded_work(&mut self, mailbox: &mut Mailbox, room_bytes: u64, now_s: u32) {
         let (graph, essentials) = (self.graph(), self.replica.essentials());
+        if self.replica.manifest().all_operations() > 0 {
+            for (key, holding) in &mut self.covered {
+                let tips = mailbox.long_work.holders.get(key).into_iter().flatten();
+                tips.filter_map(|it| graph.locate(it))
+                    .for_each(|it| holding.operations.insert(graph, it));
+            }
+        }
         let least = common(self.covered.values().map(|it| &it.operations));
-        let has_room = !(self.is_paused || mailbox.is_crowded)
-            && room_bytes > limits::RESERVED_FROM_LOST_WORK_BYTES;
+        let has_room = mailbox.has_spare_room(room_bytes, now_s);
         let Some(mut have) = least.filter(|it| has_room && it.covers(essentials)) else { return };
+        if mailbox.owes_set_aside_work(self.replica, room_bytes, now_s) {
+            self.has_deferred = true;
+            return;
+        }
         let mut what = None;
         for tips in tips_beyond(graph, &have).into_values() {
             let mut want = have.clone();
             graph.add_provable_history(&mut want, tips);
             let lacking = graph.pieces_between(&have, &want);
-            if have.covers(&want) || !fits(lacking, tideline_sync::limits::LOADED_EXCLUDED_BYTES) {
+            if have.covers(&want) || !fits(lacking, tideline_sync::limits::ALLOWANCE_BYTES) {
                 continue;
             }
-            let what = *what.get_or_insert_with(|| {
-                let tips = tips_beyond(graph, essentials).into_values().flatten();
-                let members = self.members.keys().iter().map(|key| OpId(key.0));
-                Digest::of_set(tips.map(|tip| graph.id(tip)).chain(members))
-            });
+            let what = *what.get_or_insert_with(|| long_work::digest_of_offer(self.replica));
             if mailbox.long_work.is_left(what, now_s) || self.is_full() {
                 return;
             } else if !self.is_volunteer {
@@ -347,9 +399,9 @@ impl<'a, D: Disk> Post<'a, D> {
         let (graph, essentials) = (self.graph(), self.replica.essentials());
         let is_anothers =
             |piece: &Piece| graph.branch(piece.branch()).author != self.replica.owner();
-        let role = self.permissions().roster.role(self.replica.owner());
-        let defers = !self.is_volunteer && role != Some(Role::Admin);
-        if defers && !is_small(graph.pieces_between(&have, essentials).filter(is_anothers)) {
+        if self.leaves_chores_to_others()
+            && !is_small(graph.pieces_between(&have, essentials).filter(is_anothers))
+        {
             self.has_deferred = true;
             return;
         }
@@ -527,6 +579,7 @@ impl<'a, D: Disk> Post<'a, D> {
         let (graph, is_complete) = (self.graph(), self.replica.is_complete());
         let mut tips = ends_beyond(graph, self.replica.essentials(), &Cut::default());
         tips.extend(ends_beyond(graph, &graph.whole(), self.replica.essentials()));
+        tips.extend(self.replica.tips_set_aside());
         tips.truncate(limits::NAMES);
         let audience = match is_complete {
             true => self.members.clone(),
@@ -538,7 +591,7 @@ impl<'a, D: Disk> Post<'a, D> {
             doubts.sort_by_key(|&key| self.members.position(key).is_none());
             doubts.truncate(limits::DOUBTS);
             // Someone for whom no colleague has vouched asks for an answer before any parcel expires.
-            let has_gap = mailbox.has_gap(self.replica) || mailbox.unvouched_through > 0;
+            let has_gap = mailbox.has_gap(self.replica) || mailbox.is_unvouched();
             let lost = self.replica.lost_tips();
             let report = Report { tips, is_complete, has_gap, doubts, lost };
             self.push(audience, Label::Report(report), None);

@@ -1,7 +1,7 @@
 //! Whom the user's work reaches through one mailbox. Every statement that it is left at a hub comes
 //! from here.
 
-use std::sync::LazyLock;
+use std::{collections::BTreeSet, sync::LazyLock};
 
 use tideline_core::{Key, Log, Op, graph::Cut, rule::Entry};
 use tideline_sync::{Access, Disk, Replica};
@@ -16,6 +16,34 @@ pub struct Reach {
     pub left: Option<Cut>,
     /// Those who cannot collect all that counts, and why.
     pub unreached: Vec<(Key, Shortfall)>,
+    /// What is known of the others.
+    pub receipt: Receipt,
+}
+
+/// The facts on which it rests that work is left at a hub for some members.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Receipt {
+    /// When the hub was last seen to hold it, in Unix seconds, unless it could not be heard since.
+    pub held_at_s: Option<u32>,
+    /// Those who have reported holding it all.
+    pub holders: Vec<Key>,
+    /// Those for whom it is sealed there, and who have been heard from at this hub.
+    pub expected: Vec<Key>,
+    /// Those for whom it is sealed there, and who have not since it began or lost its disk. They may use another.
+    pub unseen: Vec<Key>,
+    /// The colleagues whose copies stand in for some of the user's own work.
+    pub stand_ins: BTreeSet<Key>,
+}
+
+impl Receipt {
+    fn add(&mut self, key: Key, recipient: &Recipient, work: &Cut) {
+        let Recipient { reported, stand_in, .. } = recipient;
+        if reported.has_copy && reported.operations.covers(work) {
+            return self.holders.push(key);
+        }
+        if recipient.is_seen() { &mut self.expected } else { &mut self.unseen }.push(key);
+        self.stand_ins.extend(stand_in);
+    }
 }
 
 /// Why a member cannot collect all that counts from a hub.
@@ -78,6 +106,7 @@ impl Mailbox {
         will_come: impl Fn(Key) -> bool,
     ) -> Reach {
         let (mut reach, withdrawn) = (Reach::default(), self.last_withdrawn(replica));
+        reach.receipt.held_at_s = Some(self.visited_at_s).filter(|&it| it > 0);
         // Half a first copy cannot tell who the members are, or check what labels say of the rest.
         for key in colleagues(replica).filter(|_| replica.is_complete()) {
             let doubt = match is_current {
@@ -88,10 +117,18 @@ impl Mailbox {
             let (usable, why) = self.usable_by(replica, key, doubt, withdrawn);
             if !usable.covers(replica.essentials()) {
                 reach.unreached.push((key, why));
+            } else if let Some(recipient) = self.coverage.recipients.get(&key) {
+                reach.receipt.add(key, recipient, replica.essentials());
             }
             reach.left.get_or_insert_with(|| usable.clone()).intersect(usable);
         }
         reach
+    }
+
+    /// The colleagues who have not been heard from here since the hub lost its disk, if it has.
+    pub fn unheard_since_wipe<D: Disk>(&self, replica: &Replica<D>) -> Vec<Key> {
+        let is_seen = |key: &Key| self.coverage.recipients.get(key).is_some_and(Recipient::is_seen);
+        colleagues(replica).filter(|key| self.was_wiped && !is_seen(key)).collect()
     }
 
     /// Whether a member who comes here has an operation afterwards. Unless the last visit `is_current`,

@@ -3,7 +3,9 @@
 
 use std::collections::BTreeMap;
 
-use tideline_core::{Key, OpId, Signature, Signer, limits::PACK_WORK, verify, verify_all};
+use tideline_core::{
+    Key, OpId, Signature, Signer, graph::Name, limits::PACK_WORK, verify, verify_all,
+};
 use tideline_sync::Incoming;
 
 use crate::{
@@ -12,6 +14,7 @@ use crate::{
     label::{Grounds, Label},
     limits,
     posting::Outgoing,
+    slip::Slip,
     wire::{
         Audience, Collect, KeyId, Listed, ListedKey, MailboxId, Page, Parcel, Refusal, Reply,
         Request, Serial, WrappedKey,
@@ -26,11 +29,13 @@ pub struct Draft(pub(crate) Drafted);
 pub(crate) enum Drafted {
     Exchange {
         parcels: Vec<Outgoing>,
+        /// It is sealed for `members`.
+        slip: Option<Slip>,
         is_urgent: bool,
         generation: u32,
         /// The keys whose wraps need not be sent.
         posted_keys: Vec<KeyId>,
-        collect: Collect,
+        collect: Box<Collect>,
         /// The audience that `collect` says is known.
         members: Audience,
     },
@@ -51,8 +56,8 @@ pub struct Opened(pub(crate) Contents);
 
 #[derive(Debug)]
 pub(crate) enum Contents {
-    /// A page, with its parcels taken out and opened.
-    Page(Page, Vec<Received>),
+    /// A page, with its slips and parcels taken out and opened. There is no slip for one that was bad.
+    Page(Page, Vec<Option<(Key, Slip)>>, Vec<Received>),
     /// Each body, with its size when sealed.
     Bodies(Vec<(Serial, Body, usize)>),
     Refused(Refusal),
@@ -77,6 +82,14 @@ impl Received {
 
     pub fn holds_pack(&self) -> bool {
         self.contents.as_ref().is_some_and(|it| matches!(it.label, Label::Pack { .. }))
+    }
+
+    /// The last operations of its pack, if it has one.
+    pub fn ends(&self) -> &[Name] {
+        match &self.contents {
+            Some(Unsealed { label: Label::Pack { ends, .. }, .. }) => ends,
+            _ => &[],
+        }
     }
 
     pub fn holds_notices(&self) -> bool {
@@ -143,6 +156,9 @@ impl std::fmt::Debug for BodyKey {
     }
 }
 
+/// The poster of one of a page's keys, and what that unwrapped to.
+type PageKey = (Key, Option<(ParcelKey, Audience)>);
+
 /// Seals one laptop's requests to one mailbox, and opens the replies.
 pub struct Sealer {
     seed: [u8; 32],
@@ -207,30 +223,30 @@ impl Sealer {
             }
             Drafted::Exchange {
                 parcels: outgoing,
+                slip,
                 is_urgent,
                 generation,
                 mut posted_keys,
                 collect,
                 members,
             } => {
-                let (mut keys, mut parcels) = (Vec::new(), Vec::new());
-                for Outgoing { audience, label, grounds, body } in outgoing {
-                    let key = self.own_key(&audience, generation);
+                let mut keys = Vec::new();
+                let mut seal = |audience: &Audience, label: &[u8], frame| {
+                    let key = self.own_key(audience, generation);
                     if !posted_keys.contains(&key.id) {
                         posted_keys.push(key.id);
                         let wrapped = self.wrapped.take_if(|wrapped| wrapped.id == key.id);
-                        keys.push(wrapped.unwrap_or_else(|| key.wrap(&audience, entropy)));
+                        keys.push(wrapped.unwrap_or_else(|| key.wrap(audience, entropy)));
                     }
-                    parcels.push(self.seal_parcel(
-                        &key,
-                        &label.encode(&grounds),
-                        body.map(|it| it.encode()),
-                        entropy,
-                    ));
-                }
+                    self.seal_parcel(&key, label, frame, entropy)
+                };
+                let parcels = Vec::from_iter(outgoing.into_iter().map(|it| {
+                    seal(&it.audience, &it.label.encode(&it.grounds), it.body.map(|it| it.encode()))
+                }));
+                let slip = slip.map(|it| Box::new(seal(&members, &it.encode(), None)));
                 self.last_posted = parcels.last().map(|it| it.signature).or(self.last_posted);
                 self.members = members;
-                Request::Exchange { mailbox, keys, parcels, is_urgent, collect }
+                Request::Exchange { mailbox, keys, parcels, slip, is_urgent, collect: *collect }
             }
         }
     }
@@ -268,35 +284,32 @@ impl Sealer {
                 Contents::Bodies(self.fetching.iter().zip(bodies).map(open).collect())
             }
             Reply::Page(mut page) => {
-                let parcels = self.open_parcels(std::mem::take(&mut page.parcels), &page);
+                let keys = page.keys.iter().map(|key| (key.poster, self.unwrap(key, &page)));
+                let keys = Vec::from_iter(keys);
+                let slips = page.slips.drain(..).map(|it| open_slip(&it, &keys)).collect();
+                let parcels = self.open_parcels(std::mem::take(&mut page.parcels), &keys);
                 // A parcel is a receipt only once, though a visit may go back and read it again.
                 self.last_posted.take_if(|_| parcels.iter().any(Received::is_receipt));
-                Contents::Page(page, parcels)
+                Contents::Page(page, slips, parcels)
             }
         })
     }
 
-    fn open_parcels(&mut self, listed: Vec<Listed>, page: &Page) -> Vec<Received> {
-        let keys = Vec::from_iter(page.keys.iter().map(|key| (key.poster, self.unwrap(key, page))));
+    fn open_parcels(&self, listed: Vec<Listed>, keys: &[PageKey]) -> Vec<Received> {
         let (first, second) = listed.split_at(listed.len() / 2);
         if second.len() < limits::PARCELS_FOR_A_THREAD {
-            return self.open_listed(&listed, &keys);
+            return self.open_listed(&listed, keys);
         }
         // Checking the signatures of a long page takes as long as a round trip.
         std::thread::scope(|scope| {
-            let other = scope.spawn(|| self.open_listed(second, &keys));
-            let mut received = self.open_listed(first, &keys);
+            let other = scope.spawn(|| self.open_listed(second, keys));
+            let mut received = self.open_listed(first, keys);
             received.extend(other.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)));
             received
         })
     }
 
-    /// Opens some of a page's parcels, given the poster of each of its keys and what that unwrapped to.
-    fn open_listed(
-        &self,
-        listed: &[Listed],
-        keys: &[(Key, Option<(ParcelKey, Audience)>)],
-    ) -> Vec<Received> {
+    fn open_listed(&self, listed: &[Listed], keys: &[PageKey]) -> Vec<Received> {
         let listed = listed.iter().filter_map(|it| Some((keys.get(it.key_index as usize)?, it)));
         let signed = |((poster, _), it): (&(Key, _), &Listed)| {
             (*poster, it.parcel.message(), it.parcel.signature)
@@ -364,4 +377,11 @@ impl Sealer {
             .filter(|_| blake3::hash(sealed) == key.hash);
         frame.map_or(Body::Bad, |frame| Body::of(self.dossier, frame, allowance))
     }
+}
+
+fn open_slip(Listed { key_index, parcel, .. }: &Listed, keys: &[PageKey]) -> Option<(Key, Slip)> {
+    let (poster, Some((key, _))) = keys.get(*key_index as usize)? else { return None };
+    let is_genuine = parcel.key == key.id && verify(*poster, &parcel.message(), &parcel.signature);
+    let bytes = cipher::open(&key.secret, Part::Label, &parcel.label).filter(|_| is_genuine)?;
+    Some((*poster, Slip::decode(&bytes).ok()?))
 }

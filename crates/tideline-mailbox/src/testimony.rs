@@ -10,7 +10,7 @@ use tideline_core::{
     Key, Malformed,
     codec::{Put, Reader},
 };
-use tideline_sync::{Access, Disk, Millis, Replica};
+use tideline_sync::{Disk, Millis, Replica};
 
 use crate::{
     gap::Gap,
@@ -61,7 +61,7 @@ impl Testimony {
         if is_unused && colleagues(replica).nth(1).is_some() {
             self.note_lost_disk();
         }
-        let may_lack_work = gap.may_lack_work(|key| replica.access(key) == Access::Member);
+        let may_lack_work = gap.may_lack_work(replica);
         if !self.has_lost_disk && !may_lack_work || colleagues(replica).next().is_none() {
             replica.note_listened(now);
         }

@@ -9,7 +9,7 @@ use tideline_core::{
 };
 use tideline_sync::{Access, Disk, Replica};
 
-use crate::{Mailbox, gap::Answer, limits, mailbox::colleagues, wire::Serial};
+use crate::{Mailbox, gap::Answer, limits, mailbox::colleagues};
 
 /// Why work that was left at a hub is not here. The gravest comes last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -18,6 +18,8 @@ pub enum Uncollected {
     Unread,
     /// Parcels have expired or cannot be read, and nobody has answered for them. They may have held nothing new.
     Missed,
+    /// The same, at a hub that is no longer listed. A mailbox does not know that, so only a host says it.
+    MissedAtFormerHub,
     /// A member's parcel named work that it did not bring, or that could not be taken.
     Unusable,
     /// The disk has no space for it.
@@ -82,7 +84,7 @@ impl Mailbox {
             name.encode(&mut mark);
             signs.push((Uncollected::Unusable, mark));
         }
-        let missed = self.gap.missed(|key| replica.access(key) == Access::Member);
+        let missed = self.gap.missed(replica);
         signs.extend(missed.map(|serial| (Uncollected::Missed, serial.to_le_bytes().into())));
         signs.extend(self.is_partly_read.then_some((Uncollected::Unread, Vec::new())));
         signs
@@ -91,16 +93,59 @@ impl Mailbox {
     /// Takes each colleague who is connected and in sync as having answered for missed parcels, since all
     /// that they hold is here. Says whether that is news.
     pub fn note_direct_answers<D: Disk>(&mut self, replica: &Replica<D>) -> bool {
-        if !self.gap.may_lack_work(|key| replica.access(key) == Access::Member) {
+        if !self.gap.is_noted() || self.gap.loss.is_none() && !self.gap.may_lack_work(replica) {
             return false;
         }
-        let before = self.gap.clone();
-        let is_in_sync = |&key: &Key| replica.progress(key).is_some_and(|it| it.is_in_sync);
-        for poster in colleagues(replica).filter(is_in_sync) {
-            self.gap.note_answer(Answer { poster, read_through: Serial::MAX, is_gapless: false });
+        let is_in_sync = |key| replica.progress(key).is_some_and(|it| it.is_in_sync);
+        self.take_answers(replica, is_in_sync)
+    }
+
+    /// The same for those who have shown as much in the `other` mailbox, at the hub with this key, since
+    /// the parcels were missed here. It must just have been read to its end.
+    pub fn note_answers_at<D: Disk>(
+        &mut self,
+        hub: Key,
+        other: &Self,
+        replica: &Replica<D>,
+    ) -> bool {
+        if !replica.is_complete() || !self.gap.may_lack_work(replica) {
+            return false;
         }
-        self.gap.end_if_answered_by(colleagues(replica));
+        let Some(&since) = self.gap.read_elsewhere.get(&hub) else {
+            self.gap.read_elsewhere.insert(hub, other.furthest.serial);
+            return true;
+        };
+        self.take_answers(replica, |key| other.matched.get(&key) > Some(&since))
+    }
+
+    fn take_answers<D: Disk>(
+        &mut self,
+        replica: &Replica<D>,
+        has_answered: impl Fn(Key) -> bool,
+    ) -> bool {
+        let before = self.gap.clone();
+        for poster in colleagues(replica).filter(|&key| has_answered(key)) {
+            self.gap.note_answer(Answer::from_elsewhere(poster), replica);
+        }
+        self.gap.review(replica);
         self.gap != before
+    }
+
+    /// Whether parcels were missed here that held, or may have held, something that the replica lacks.
+    pub fn has_missed_work<D: Disk>(&self, replica: &Replica<D>) -> bool {
+        self.gap.may_lack_work(replica)
+    }
+
+    /// What slips name of that work, each operation with its teller, and whether there may be more.
+    pub fn missed_work<D: Disk>(&self, replica: &Replica<D>) -> (Vec<(Key, Name)>, bool) {
+        let named = self.gap.loss.iter().flat_map(|it| it.lacking(replica));
+        (named.collect(), self.gap.lacks_more_than_names(replica))
+    }
+
+    /// Says whether the copy may lack work that this mailbox knows nothing of, as after a gap at another hub.
+    /// The user then asks for an answer here, and her own does not end anyone's gap alone.
+    pub fn set_lacks_elsewhere(&mut self, lacks_elsewhere: bool) {
+        self.lacks_elsewhere = lacks_elsewhere;
     }
 
     /// An operation for which the disk had no room, and still has none.
@@ -113,15 +158,20 @@ impl Mailbox {
         self.visited_at_s != 0 && self.is_gapless(replica)
     }
 
-    /// Whether, besides, colleagues have answered here for all that it may once have held.
+    /// Whether it has been read to its end with no work missed, and has shown that a colleague's whole copy is all here.
+    pub fn has_matched<D: Disk>(&self, replica: &Replica<D>) -> bool {
+        self.uncollected(replica).is_none()
+            && colleagues(replica).any(|it| self.matched.contains_key(&it))
+    }
+
+    /// Whether it has been read whole, and colleagues have answered here for all that it may once have held.
     pub fn is_answered_for<D: Disk>(&self, replica: &Replica<D>) -> bool {
         self.is_answered && self.is_read_whole(replica)
     }
 
     /// Whether the user is to ask colleagues for an answer.
     pub(crate) fn has_gap<D: Disk>(&self, replica: &Replica<D>) -> bool {
-        self.gap.is_open(|key| replica.access(key) == Access::Member)
-            || self.awaited.lacking(replica).next().is_some()
+        self.gap.is_open(replica) || self.awaited.lacking(replica).next().is_some()
     }
 
     /// Whether the replica has all that members have ever left here, as far as can be known.

@@ -10,9 +10,10 @@ use crate::{
     Draft, KeyDraft, Mailbox, Opened, Shortfall,
     collecting::Collector,
     disowned::Disowned,
+    label::Label,
     limits,
-    mailbox::{Asked, audience, finally_removed},
-    posting::{Outgoing, Post},
+    mailbox::{Asked, audience},
+    posting::Post,
     sealer::{Body, Contents, Drafted, Received, Unsealed},
     wire::{Alarm, Collect, Cursor, Refusal, Serial},
 };
@@ -193,8 +194,10 @@ impl Visit {
                 mailbox.long_work.end();
                 return Err(VisitError::Refused(refusal));
             }
-            (Contents::Page(page, parcels), Phase::Listing | Phase::Posting) => {
-                self.has_new_loss |= mailbox.begin_page(&page, std::mem::take(&mut self.asked));
+            (Contents::Page(page, slips, parcels), Phase::Listing | Phase::Posting) => {
+                let (serials, asked) =
+                    (parcels.iter().map(|it| it.serial), std::mem::take(&mut self.asked));
+                self.has_new_loss |= mailbox.begin_page(&page, slips, serials.collect(), asked);
                 self.awaits_receipt &= !page.is_restart;
                 self.listed_at = None;
                 self.room_bytes = page.room_bytes.into();
@@ -242,9 +245,14 @@ impl Visit {
         }
         match self.phase {
             Phase::Taking { .. } => self.take_parcel(Collector { mailbox, replica, now, now_s }),
-            Phase::Listing => Ok(self.exchange(mailbox, replica, Vec::new(), false)),
+            Phase::Listing => Ok(self.exchange(mailbox, replica, None)),
             Phase::Posting if self.is_only_collecting => Ok(Step::Over(self.outcome)),
             Phase::Posting if self.is_volunteer && mailbox.lost_work.load(replica) => {
+                Ok(Step::Again)
+            }
+            Phase::Posting
+                if self.is_volunteer && mailbox.load_long_work(replica, self.room_bytes, now_s) =>
+            {
                 Ok(Step::Again)
             }
             Phase::Posting => {
@@ -258,13 +266,14 @@ impl Visit {
         &mut self,
         mailbox: &Mailbox,
         replica: &Replica<D>,
-        parcels: Vec<Outgoing>,
-        is_urgent: bool,
+        post: Option<Post<D>>,
     ) -> Step {
+        let slip = post.as_ref().and_then(|it| it.slip(mailbox));
+        let (parcels, is_urgent) = post.map(|it| (it.parcels, it.is_urgent)).unwrap_or_default();
         self.asked = mailbox.to_ask(replica);
         let (members, posters) = (audience(replica), self.asked.posters.clone());
         let (cursor, furthest) = (mailbox.cursor, mailbox.furthest);
-        let removed = finally_removed(replica);
+        let removed = mailbox.finally_removed(replica);
         let known_alarm = (!self.has_heard && replica.is_complete()).then_some(mailbox.alarm);
         let collect = Collect {
             cursor,
@@ -277,10 +286,11 @@ impl Visit {
         let (generation, posted_keys) = (mailbox.generation, mailbox.posted_keys.clone());
         self.send(Drafted::Exchange {
             parcels,
+            slip,
             is_urgent,
             generation,
             posted_keys,
-            collect,
+            collect: Box::new(collect),
             members,
         })
     }
@@ -310,7 +320,7 @@ impl Visit {
         if post.parcels.is_empty() {
             // Until the hub hears of a new member, that member's removals would raise no alarm.
             if mailbox.asked.members != mailbox.to_ask(replica).members {
-                return self.exchange(mailbox, replica, Vec::new(), false);
+                return self.exchange(mailbox, replica, None);
             }
             self.outcome = match mailbox.held_back {
                 _ if post.has_deferred => Outcome::Deferred,
@@ -331,7 +341,7 @@ impl Visit {
         }
         if post.holds_packs() && is_stale && self.relistings < limits::RELISTINGS {
             self.relistings += 1;
-            return self.exchange(mailbox, replica, Vec::new(), false);
+            return self.exchange(mailbox, replica, None);
         }
         (self.has_awaited_hubs, self.relistings) = (false, 0);
         self.short_posts += u32::from(!post.is_full());
@@ -340,7 +350,7 @@ impl Visit {
         }
         self.awaits_receipt = true;
         self.has_asked |= post.asks_for_answer();
-        self.exchange(mailbox, replica, post.parcels, post.is_urgent)
+        self.exchange(mailbox, replica, Some(post))
     }
 
     /// Takes the notices that are at hand, and then the next parcel, unless something must come first.
@@ -355,7 +365,7 @@ impl Visit {
             self.has_unsaved_notices |=
                 collector.take_notices(self.notices.iter().chain(&*parcels));
             collector.mailbox.withdraw_former_members(collector.replica);
-            self.wasted_bytes.iter().for_each(|(&key, &bytes)| collector.shun_flood(key, bytes));
+            self.wasted_bytes.keys().for_each(|&key| collector.shun_flood(key, &self.wasted_bytes));
             let is_lacking =
                 self.notices.iter().chain(&*parcels).any(|it| collector.lacks_removals(it));
             if !(self.has_heard || is_lacking || end.has_more || self.has_skipped) {
@@ -403,6 +413,15 @@ impl Visit {
         collector.mailbox.wipe.iter_mut().for_each(|it| it.note_parcel(&parcel));
         self.account_for(&mut collector, &parcel, was_needed);
         let is_pending = parcel.holds_notices() && collector.lacks_removals(&parcel);
+        if let Some(Unsealed {
+            label: Label::Notices { removals, .. },
+            body: Body::Checked(frame),
+            ..
+        }) = &parcel.contents
+            && is_pending
+        {
+            collector.mailbox.unheeded.keep(parcel.poster, removals, frame);
+        }
         if is_pending && self.notices.len() < limits::RETRIED_NOTICES {
             self.notices.push(parcel);
         } else {
@@ -425,10 +444,12 @@ impl Visit {
         let posters = self.asked.posters.clone();
         self.is_leaving_early_word.then(|| Drafted::Exchange {
             parcels,
+            // Only someone who has read all her own labels can say what she has left.
+            slip: None,
             is_urgent: true,
             generation: mailbox.generation,
             posted_keys: mailbox.posted_keys.clone(),
-            collect: Collect { cursor: end.cursor, posters, ..Collect::default() },
+            collect: Box::new(Collect { cursor: end.cursor, posters, ..Collect::default() }),
             members: audience(replica),
         })
     }
@@ -451,9 +472,9 @@ impl Visit {
                 useful_bytes = 2 * frame.work() as usize;
             }
         }
-        let wasted_bytes = self.wasted_bytes.entry(parcel.poster).or_default();
-        *wasted_bytes += parcel.size_bytes.saturating_sub(useful_bytes);
-        collector.shun_flood(parcel.poster, *wasted_bytes);
+        *self.wasted_bytes.entry(parcel.poster).or_default() +=
+            parcel.size_bytes.saturating_sub(useful_bytes);
+        collector.shun_flood(parcel.poster, &self.wasted_bytes);
     }
 
     /// Goes back to a pack that could not be taken, if more has come since, or to the

@@ -29,7 +29,12 @@ pub enum Change {
     Hubs,
     /// A peer that is sought at a hub has come there, or has come again.
     Arrived(Key),
+    /// The hub with this key says that word of a removal has been left there. The bytes say for which mailbox.
+    Alarm(Key, [u8; 16]),
 }
+
+/// What a hub puts before the bytes of a [`Change::Alarm`]. Together they are shorter than any QUIC packet.
+pub const ALARM_PREFIX: &[u8] = b"#";
 
 impl Change {
     /// Waits for a [`Change::Network`] or a [`Change::NewAddress`], passing over the rest. Cancel-safe.

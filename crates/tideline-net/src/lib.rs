@@ -66,7 +66,7 @@ mod throttle;
 mod unread;
 
 pub use budget::{Account, Budget, Charge, Origin};
-pub use changes::Change;
+pub use changes::{ALARM_PREFIX, Change};
 pub use congestion::FirstFlight;
 pub use connection::{Connection, Traffic};
 pub use discovery::{Circle, Discovery, Found, Introduction, Neighbour};

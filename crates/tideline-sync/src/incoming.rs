@@ -1,6 +1,6 @@
 //! The checks on a frame that need no replica.
 
-use tideline_core::{Key, OpId, Pack, Refusal, VerifiedPack};
+use tideline_core::{Key, Notice, OpId, Pack, Refusal, Signed, VerifiedPack, graph::Name};
 
 use crate::{Hello, Message, SignatureCache, message::tag};
 
@@ -34,6 +34,26 @@ impl Incoming {
             Content::Pack { pack, .. } => pack.work(),
             Content::Other(_) => 0,
         }
+    }
+
+    /// The notices that it brings.
+    pub fn notices(&self) -> &[Notice] {
+        match &self.content {
+            Content::Other(message) => message.notices(),
+            Content::Pack { .. } => &[],
+        }
+    }
+
+    /// The edits on which the pack that it is builds directly.
+    pub fn linked_edits(&self) -> Vec<Name> {
+        let Content::Pack { pack, .. } = &self.content else { return Vec::new() };
+        let named = |link| if let Signed::Named(name) = link { Some(name) } else { None };
+        pack.linked_edits().filter_map(named).collect()
+    }
+
+    /// A frame of its notices alone.
+    pub fn only_notices(&self) -> Self {
+        Self { content: Content::Other(Message::Notices(self.notices().into())) }
     }
 
     /// Checks a frame about `dossier`. No honest peer sends one that fails.

@@ -48,6 +48,9 @@ pub(crate) fn of_lacks(view: &View, lacks: &Lacks) -> Option<String> {
     let name = |who| Person::of(view, who).plain();
     let clause = |lack: &Lack| match *lack {
         Lack::RestOfFirstCopy => "the rest of its first copy".into(),
+        Lack::FirstMatch => {
+            "a sync with a colleague, to show that it is not half a first copy".into()
+        }
         Lack::RestOfBackup => "the work that the backup from which it was made awaited".into(),
         Lack::Shown(who) => {
             format!("work that {} showed in a sync which did not finish", name(who))
@@ -58,6 +61,9 @@ pub(crate) fn of_lacks(view: &View, lacks: &Lacks) -> Option<String> {
         Lack::Unfinished(who) => format!("the rest of a large change by {}", name(who)),
         Lack::AtHub(Uncollected::NoSpace) => "work at a hub for which this disk had no room".into(),
         Lack::AtHub(Uncollected::Missed) => "whatever it has missed at a hub".into(),
+        Lack::AtHub(Uncollected::MissedAtFormerHub) => {
+            "whatever it has missed at a hub that is no longer listed".into()
+        }
         Lack::AtHub(_) => "work that a hub has failed to bring".into(),
     };
     let clauses = Vec::from_iter(lacks.awaited.iter().map(clause));

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tideline_core::{Key, OpId, View};
-use tideline_node::{Deposit, OpenDossier, Shortfall, Uncollected};
+use tideline_node::{Deposit, OpenDossier, Receipt, Shortfall, Uncollected};
 
 use crate::{Kind, Person, Problem, Service, count};
 
@@ -22,14 +22,51 @@ pub(crate) fn shortfall(view: &View, deposit: &Deposit) -> Option<String> {
     let mut by_cause = BTreeMap::<Shortfall, Vec<Key>>::new();
     deposit.unreached.iter().for_each(|&(key, why)| by_cause.entry(why).or_default().push(key));
     let clause = |(why, keys): (Shortfall, Vec<Key>)| {
-        let named = keys.iter().take(NAMED_PEOPLE).map(|&key| Person::of(view, key).plain());
-        let mut people = Vec::from_iter(named).join(", ");
-        if keys.len() > NAMED_PEOPLE {
-            people += &format!(" and {}", count(keys.len() - NAMED_PEOPLE, "other"));
-        }
-        format!("{people} may not get it, because {why}")
+        format!("{} may not get it, because {why}", people(view, &keys))
     };
     by_cause.into_iter().map(clause).reduce(|all, one| format!("{all}; {one}"))
+}
+
+/// Some sentences on what is known of those for whom work is left at a hub, if there are any.
+pub(crate) fn receipt(view: &View, receipt: &Receipt) -> Option<String> {
+    let Receipt { holders, expected, unseen, stand_ins, .. } = receipt;
+    let has = |keys: &[Key]| if keys.len() == 1 { "has" } else { "have" };
+    let (waiting, stand_ins) =
+        ([&expected[..], unseen].concat(), Vec::from_iter(stand_ins.iter().copied()));
+    let sentences = [
+        (holders, format!("{} {} reported holding it.", people(view, holders), has(holders))),
+        (
+            &waiting,
+            format!(
+                "It is sealed for {}, who {} not reported holding it.",
+                people(view, &waiting),
+                has(&waiting)
+            ),
+        ),
+        (
+            unseen,
+            format!(
+                "{} {} not been heard from at that hub, and may be using another.",
+                people(view, unseen),
+                has(unseen)
+            ),
+        ),
+        (
+            &stand_ins,
+            format!("Some of it is there only in a copy that {} left.", people(view, &stand_ins)),
+        ),
+    ];
+    let said = sentences.into_iter().filter(|(keys, _)| !keys.is_empty()).map(|it| it.1);
+    said.reduce(|all, one| format!("{all} {one}"))
+}
+
+fn people(view: &View, keys: &[Key]) -> String {
+    let named = keys.iter().take(NAMED_PEOPLE).map(|&key| Person::of(view, key).plain());
+    let people = Vec::from_iter(named).join(", ");
+    match keys.len().saturating_sub(NAMED_PEOPLE) {
+        0 => people,
+        others => format!("{people} and {}", count(others, "other")),
+    }
 }
 
 /// A clause on the work that one hub has failed to bring, if there is any. A visit that is under way is no failure.
@@ -42,7 +79,7 @@ pub(crate) fn lack(deposit: &Deposit) -> Option<&'static str> {
             "some work that was left there could not be collected, so your copy lacks it until a \
              colleague leaves it again",
         ),
-        Some(Uncollected::Missed) => Some(
+        Some(Uncollected::Missed | Uncollected::MissedAtFormerHub) => Some(
             "some of what was left there has expired or cannot be read, so your copy may lack work \
              until a colleague who missed none of it has visited that hub",
         ),
@@ -80,8 +117,21 @@ impl Service {
                 "Some of what was left at a hub has expired or cannot be read, so your copy may lack \
                  work until a colleague who missed none of it has visited that hub.",
             )),
+            Some(Uncollected::MissedAtFormerHub) => Ok(Some(
+                "Some of what was left at a hub that is no longer listed has expired or cannot be read, so \
+                 your copy may lack work until that has come, or every colleague has synced since.",
+            )),
             None => Ok(None),
         }
+    }
+
+    /// After a space, the [receipt] of the hub that reaches most members.
+    pub(crate) async fn receipt_at_hubs(&self, id: OpId) -> Result<String, Problem> {
+        let find = |open: &mut OpenDossier| {
+            let best = open.deposits().into_iter().min_by_key(|it| it.unreached.len())?;
+            receipt(&open.dossier().now(), &best.receipt)
+        };
+        Ok(self.peer.with(id, find).await?.map(|it| format!(" {it}")).unwrap_or_default())
     }
 
     /// The shortfall at the hub that reaches most members, if even that has one.

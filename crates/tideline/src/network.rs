@@ -305,7 +305,10 @@ impl Service {
             Some(lack) => format!("{lack} You have collected what you could"),
         };
         Ok(match shortfall {
-            None => format!("{collected}, and left your work there.{troubles}"),
+            None => {
+                let receipt = self.receipt_at_hubs(id).await?;
+                format!("{collected}, and left your work there.{receipt}{troubles}")
+            }
             Some(why) => {
                 format!("{collected}, but not all of your work is there: {why}.{troubles}")
             }

@@ -5,7 +5,7 @@ use tideline_core::{Key, View};
 use tideline_node::{Deposit, Hub, HubState, Peer};
 use utoipa::ToSchema;
 
-use crate::{count, deposits};
+use crate::{Person, count, deposits};
 
 /// One of a dossier's hubs.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -27,6 +27,21 @@ pub struct HubStatus {
     /// Who cannot collect those, and why.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub shortfall: Option<String>,
+    /// When this hub was last seen to hold what is left there, in Unix seconds.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub held_at: Option<u32>,
+    /// The members who have reported there that they hold all that counts.
+    #[serde(default)]
+    pub holders: Vec<Person>,
+    /// Those for whom it is sealed there, and who have not been heard from at this hub. They may be using another.
+    #[serde(default)]
+    pub unseen: Vec<Person>,
+    /// The colleagues whose copies stand in there for some of the user's own work, as after a loss or for a newcomer.
+    #[serde(default)]
+    pub stand_ins: Vec<Person>,
+    /// Who holds it, for whom it is sealed, and in whose copy, in a few sentences.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub receipt: Option<String>,
 }
 
 /// Why no colleague is connected.
@@ -98,7 +113,14 @@ impl Reachability<'_> {
         let left = deposit.and_then(|it| it.left.as_ref());
         let unposted =
             left.map(|left| self.view.essentials().count_beyond(self.view.graph(), left));
+        let receipt = deposit.map(|it| it.receipt.clone()).unwrap_or_default();
+        let person = |&key: &Key| Person::of(self.view, key);
         HubStatus {
+            held_at: receipt.held_at_s,
+            holders: receipt.holders.iter().map(person).collect(),
+            unseen: receipt.unseen.iter().map(person).collect(),
+            stand_ins: receipt.stand_ins.iter().map(person).collect(),
+            receipt: deposits::receipt(self.view, &receipt),
             place: hub.place(),
             connected: state == Some(HubState::Connected),
             is_collected: state == Some(HubState::Connected)

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use rand::Rng;
 use tideline_core::{Founding, Key, Notice, OpId, Role, Signer, codec::Put, graph::Name};
 use tideline_mailbox::{
-    Mailbox, Sealer, Step, Visit, VisitError, limits::BODY_BYTES, wire::MailboxId,
+    Mailbox, Receipt, Sealer, Step, Visit, VisitError, limits::BODY_BYTES, wire::MailboxId,
 };
 use tideline_sim::laptop::{Home, Laptop};
 use tideline_sync::Event;
@@ -152,6 +152,12 @@ impl Office {
     pub fn says_all_is_left(&self, name: &str) -> bool {
         let Person { laptop, mailbox, .. } = &self.people[name];
         mailbox.left(&laptop.replica).is_some_and(|left| left.covers(laptop.replica.essentials()))
+    }
+
+    /// What someone is told of those for whom their work is left.
+    pub fn receipt(&self, name: &str) -> Receipt {
+        let Person { laptop, mailbox, .. } = &self.people[name];
+        mailbox.reach(&laptop.replica, true, |_| true).receipt
     }
 
     /// Whether someone's `sync` says that they have collected what was waiting.

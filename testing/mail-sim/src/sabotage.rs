@@ -18,6 +18,7 @@ pub fn junk(mailbox: MailboxId, recipients: &[&str], bytes: usize, is_urgent: bo
         mailbox,
         keys: vec![WrappedKey { id: [2; 32], audience, wraps: vec![[0; 80]; recipients.len()] }],
         parcels: vec![Parcel { key: [2; 32], label, body_hash: [0; 32], signature: [0; 64], body }],
+        slip: None,
         is_urgent,
         collect: Collect::default(),
     }

@@ -6,10 +6,8 @@ the notes, and his later visits do not go back for the removal. With CONTROL=1 n
 
 Promises: 118 (hubs are asked for removals before anyone is served), 22, 89.
 Right result: he reads the mailbox again once he is mended, and Dee gets nothing new.
-Cause: mailbox visit.rs `end_page` counts a mailbox as heard though a member's removal in it could not be used, and nothing rewinds it, or closes the gate, after the mending.
+Cause: a member's word of a removal that could not be used was forgotten. Mailbox unheeded.rs now keeps it until its past has come.
 
-Fails with: Dee reads Ben's notes
-Known issue: Removals at a hub
 Needs: root, unshare, nsenter, ip, nft, cc
 """
 from wires import *

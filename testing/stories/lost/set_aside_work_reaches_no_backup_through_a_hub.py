@@ -6,10 +6,7 @@ With CONTROL=1 the report has 2 MB.
 
 Promises: 19 (excluded work is kept), 23, 27.
 Right result: the report reaches the archive, or its backup does not pass for whole.
-Cause: mailbox posting.rs, only work that is loaded is posted, and no report names what is set aside.
-
-Fails with: passes for whole
-Known issue: Restoring excluded work
+Cause: only work that was loaded was posted, and no report named what was set aside.
 """
 from office import *
 from disks import meet

@@ -4,10 +4,7 @@ does not restart, and it arrives.
 
 Promises: 19 (excluded work is kept, and can be restored). PROTOCOL.md: a removed peer "can hand over its own work, which is kept, excluded, within an allowance".
 Right result: Ann has Fay's word among the excluded work.
-Cause: Eve's work is set aside, so sync set_aside/sharing.rs `sponsors_without_room` has Fay's past declined. `expect_more_of_set_aside` loads it only for Eve herself.
-
-Fails with: cannot hand in
-Known issue: Restoring excluded work
+Cause: Eve's work was set aside, so Fay's past was declined, and it was loaded only for Eve herself.
 """
 from office import *
 from acts import board, carry

@@ -3,9 +3,7 @@ go on using the hub, and miss nothing. After a month Ann and Cy are told that th
 
 Promises: 117 and 27.
 Right: nobody has a gap.
-Cause: Ben's first visit opens a doubt (mailbox.rs `judge_first_visit`), so he cannot vouch for Ann, and she cannot end his doubt until someone has vouched for her.
-Fails with: has missed nothing
-Known issue: Reports about hubs
+Cause: a first visit took every earlier parcel for one that might not be sealed for the visitor, so neither could vouch for the other.
 Needs: cc
 """
 from office import *

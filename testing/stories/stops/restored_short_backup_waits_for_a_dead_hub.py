@@ -3,9 +3,7 @@ The archive has all the work, and yet its backups fail. With CONTROL=1 the dropp
 
 Promises: 27 and 117.
 Right: backups pass once a colleague who missed nothing has answered at the listed hub.
-Cause: node dossier/short_backup.rs `review_short_backup_after_visit` needs every dropped hub to have been read, even one that is gone for good.
-Fails with: backups still fail
-Known issue: Reports about hubs
+Cause: the backup could not name the work that it awaited. Ann's slip now does, so the wait ends when that work comes.
 Needs: cc
 """
 from office import *

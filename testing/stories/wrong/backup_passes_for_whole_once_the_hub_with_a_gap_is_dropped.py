@@ -4,10 +4,7 @@ With CONTROL=1 the hub stays listed.
 
 Promises: 27 and 76. The wait ends when the work comes, its author is removed, or the user accepts the loss.
 Right: backups fail until one of those.
-Cause: node dossier/mailboxes.rs ignores a gap at a hub that is left behind, and carries no doubt to those that are listed.
-short_backup.rs takes Ben's answer at the other hub, though he has the same gap.
-Fails with: passes for whole without Ann's work
-Known issue: Reports about hubs
+Cause: a gap at a hub that was left behind was ignored. Node dossier/gaps.rs now keeps it with the dossier.
 """
 from office import *
 from hubs import Hub, days_pass, office, visit

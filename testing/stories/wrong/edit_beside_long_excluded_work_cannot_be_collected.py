@@ -3,11 +3,7 @@ document, and is told that his work is left. He closes his laptop. No visit of A
 
 Promises: 22 ("left at a hub" means that every other member can collect it), 23.
 Right result: Ann collects Ben's correction, or he is not told that it is left.
-Cause: Ben's parcels leave out Dee's, which Ann declines beyond Dee's allowance. mailbox disowned.rs goes back for only
-`REMOVED_POSTER_BYTES` and `DISOWNED_WORK` of those, and a later visit gets no further.
-
-Fails with: was said to be left at the hub
-Known issue: Reports about hubs
+Cause: Ben's parcels leave out Dee's, which Ann declines beyond Dee's allowance, and she went back for only 4 MiB of those.
 """
 from office import *
 from hubs import Hub, office, sync_says_left, visit

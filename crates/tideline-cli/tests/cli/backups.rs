@@ -152,7 +152,6 @@ fn a_wrong_bit_anywhere_in_a_segment_costs_only_its_own_exhibit() -> Result<()> 
 }
 
 #[test]
-#[should_panic(expected = "half a copy passes for whole")] // Known bug.
 fn half_a_copy_that_an_earlier_release_accepted_fails_its_backups() {
     let backup = || {
         let sandbox = Sandbox::new()?;

@@ -36,6 +36,19 @@ pub(super) fn raise(
     })
 }
 
+/// The recipients of the latest parcel in a mailbox, but for its poster, each with their alarm, if that parcel has changed it.
+pub(super) fn just_raised(database: &Connection, id: MailboxId) -> Result<Vec<(Key, Alarm)>> {
+    let mut find = database.prepare_cached(
+        "SELECT alarms.recipient, alarms.alarm FROM mailboxes
+         CROSS JOIN parcels ON parcels.mailbox = mailboxes.row AND serial = last_serial
+         CROSS JOIN keys ON keys.row = parcels.key CROSS JOIN alarms ON alarms.key = parcels.key
+         LEFT JOIN listeners ON listeners.recipient = alarms.recipient AND listeners.mailbox = mailboxes.row
+         WHERE mailboxes.id = ? AND alarms.recipient != poster
+         AND coalesce(listeners.alarm, alarms.alarm) = alarms.alarm",
+    )?;
+    find.query_map([id.0], |row| Ok((Key(row.get(0)?), row.get(1)?)))?.collect()
+}
+
 /// Draws a new alarm for the listeners who heed `poster`, if the parcel key in this row shows that their
 /// audience is out of date. A newcomer whom they do not heed could otherwise leave a removal unnoticed.
 pub(super) fn note_new_key(

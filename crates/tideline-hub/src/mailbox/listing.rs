@@ -6,16 +6,16 @@ use rusqlite::{Connection, OptionalExtension, Result, Row, params};
 use tideline_core::Key;
 use tideline_mailbox::{
     limits::{
-        ALARMED_BODIES_BYTES, INLINE_BODIES_BYTES, PAGE_BYTES, PAGE_PARCELS, SKIPPED_POSTERS,
-        SMALL_BODY_BYTES,
+        ALARMED_BODIES_BYTES, INLINE_BODIES_BYTES, PAGE_BYTES, PAGE_PARCELS, PAGE_SLIPS,
+        SKIPPED_POSTERS, SMALL_BODY_BYTES,
     },
     wire::{
-        Audience, Collect, Cursor, Listed, ListedKey, MailboxId, Page, Parcel, Reply, Serial,
-        poster_hint,
+        Audience, Collect, Cursor, Listed, ListedKey, MailboxId, Page, Parcel, PosterHint, Reply,
+        Serial, poster_hint,
     },
 };
 
-use super::{last_lost, losses, shelter};
+use super::{last_lost, losses, shelter, slips};
 use crate::limits;
 
 /// The next page for `caller`, who has this much room to post.
@@ -56,6 +56,9 @@ pub(super) fn page(
 
     let mut listing =
         Listing { database, caller, page, keys: BTreeMap::new(), body_sizes: Vec::new(), bytes: 0 };
+    if has_lost {
+        listing.add_slips(mailbox, collect)?;
+    }
     listing.add_parcels(mailbox, collect)?;
     listing.add_bodies(id)?;
     let mut page = listing.page;
@@ -151,6 +154,57 @@ struct Listing<'a> {
 }
 
 impl Listing<'_> {
+    /// Adds the slips of the members whose parcels the caller has missed, and says if they do not speak for all.
+    fn add_slips(&mut self, mailbox: i64, collect: &Collect) -> Result<()> {
+        let (posters, after) = (BTreeSet::from_iter(&collect.posters), self.page.cursor.serial);
+        self.page.has_unnamed = after < slips::unnamed_through(self.database, mailbox)?;
+        let mut missed = self.database.prepare_cached(
+            "SELECT lost_serial, slips.poster, keys.row, id, audience, wrap, label, body_hash, signature, wrap NOTNULL
+             FROM slips CROSS JOIN keys ON keys.row = slips.key
+             LEFT JOIN wraps ON wraps.key = slips.key AND recipient = ?
+             WHERE slips.mailbox = ? AND lost_serial > ?",
+        )?;
+        let mut rows = missed.query(params![self.caller.0, mailbox, after])?;
+        for seen in 0.. {
+            let Some(row) = rows.next()? else { break };
+            let (poster, is_addressed) = (Key(row.get(1)?), row.get(9)?);
+            let hint = poster_hint(poster);
+            if self.bytes >= PAGE_BYTES
+                || self.page.slips.len() >= PAGE_SLIPS
+                || seen >= limits::SCANNED_PARCELS
+            {
+                self.page.has_unnamed = true;
+                break;
+            } else if collect.removed.contains(&hint) {
+                continue;
+            }
+            match (
+                posters.is_empty() || posters.contains(&hint) || poster == self.caller,
+                is_addressed,
+            ) {
+                (true, true) => {
+                    let slip = self.listed(row, collect)?;
+                    self.page.slips.push(slip);
+                }
+                (true, false) => self.page.has_unnamed = true,
+                // The caller comes back for it if its poster turns out to be a member.
+                (false, true) => self.skip(hint, after.saturating_add(1)),
+                (false, false) => {}
+            }
+        }
+        // Slips must not keep a page from bringing any parcel.
+        self.bytes = self.bytes.min(PAGE_BYTES / 2);
+        Ok(())
+    }
+
+    /// Says that a poster's parcels have been passed over, from this one on.
+    fn skip(&mut self, hint: PosterHint, serial: Serial) {
+        let skipped = &mut self.page.skipped;
+        if skipped.len() < SKIPPED_POSTERS && skipped.iter().all(|&(it, _)| it != hint) {
+            skipped.push((hint, serial));
+        }
+    }
+
     fn add_parcels(&mut self, mailbox: i64, collect: &Collect) -> Result<()> {
         let posters = BTreeSet::from_iter(&collect.posters);
         let mut addressed = self.database.prepare_cached(
@@ -168,25 +222,30 @@ impl Listing<'_> {
                 break;
             }
             let (serial, poster) = (row.get(0)?, Key(row.get(1)?));
-            let (hint, skipped) = (poster_hint(poster), &mut self.page.skipped);
+            let hint = poster_hint(poster);
             self.page.cursor.serial = serial;
             if posters.is_empty() || posters.contains(&hint) || poster == self.caller {
-                self.add_parcel(row, serial, poster, collect)?;
-            } else if skipped.len() < SKIPPED_POSTERS && skipped.iter().all(|&(it, _)| it != hint) {
-                skipped.push((hint, serial));
+                self.add_parcel(row, poster, collect)?;
+            } else {
+                self.skip(hint, serial);
             }
         }
         Ok(())
     }
 
-    fn add_parcel(
-        &mut self,
-        row: &Row,
-        serial: Serial,
-        poster: Key,
-        collect: &Collect,
-    ) -> Result<()> {
-        let (key_row, key) = (row.get(2)?, row.get(3)?);
+    fn add_parcel(&mut self, row: &Row, poster: Key, collect: &Collect) -> Result<()> {
+        let body_size = if poster == self.caller { 0 } else { row.get::<_, u32>(9)? as usize };
+        self.bytes += if body_size <= SMALL_BODY_BYTES { body_size } else { 0 };
+        self.body_sizes.push(body_size);
+        let listed = self.listed(row, collect)?;
+        self.page.parcels.push(listed);
+        Ok(())
+    }
+
+    /// The parcel or slip in a row, without its body. Its key is added to the page.
+    fn listed(&mut self, row: &Row, collect: &Collect) -> Result<Listed> {
+        let (serial, poster, key_row, key) =
+            (row.get(0)?, Key(row.get(1)?), row.get(2)?, row.get(3)?);
         let key_index = *self.keys.entry(key_row).or_insert(self.page.keys.len() as u32);
         if key_index as usize == self.page.keys.len() {
             let audience = row.get(4)?;
@@ -204,12 +263,8 @@ impl Listing<'_> {
             signature: row.get(8)?,
             body: Vec::new(),
         };
-        let body_size = if poster == self.caller { 0 } else { row.get::<_, u32>(9)? as usize };
-        self.bytes +=
-            parcel.label.len() + if body_size <= SMALL_BODY_BYTES { body_size } else { 0 };
-        self.body_sizes.push(body_size);
-        self.page.parcels.push(Listed { serial, key_index, parcel });
-        Ok(())
+        self.bytes += parcel.label.len();
+        Ok(Listed { serial, key_index, parcel })
     }
 
     fn add_audience(&mut self, key_row: i64) -> Result<()> {

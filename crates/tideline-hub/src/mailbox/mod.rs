@@ -12,6 +12,7 @@ mod posting;
 mod service;
 mod shares;
 mod shelter;
+mod slips;
 mod slots;
 mod soundness;
 mod store;

@@ -11,7 +11,7 @@ use tideline_mailbox::{
 use super::{
     Caller, alarms, losses, shares,
     shelter::{Claim, IS_LOOSE},
-    soundness,
+    slips, soundness,
 };
 use crate::limits;
 
@@ -25,16 +25,17 @@ pub(super) struct Post<'a> {
 }
 
 impl Post<'_> {
-    /// Stores keys and parcels. After a refusal the transaction must be rolled back.
+    /// Stores keys, parcels and a slip. After a refusal the transaction must be rolled back.
     pub fn store(
         &self,
         keys: &[WrappedKey],
         parcels: &[Parcel],
+        slip: Option<&Parcel>,
         is_urgent: bool,
         run: i64,
     ) -> Result<Result<(), Refusal>> {
         let Self { database, poster, capacity_bytes, now_s, .. } = *self;
-        let widths = self.widths(keys, parcels)?;
+        let widths = self.widths(keys, parcels.iter().chain(slip))?;
         if widths.iter().sum::<usize>() > limits::POST_RECIPIENTS {
             return Ok(Err(Refusal::TooWide));
         }
@@ -51,22 +52,13 @@ impl Post<'_> {
             return Ok(Err(Refusal::NoSpace));
         }
         let (mailbox, mut serial) = self.open_mailbox(run)?;
-        let (mut used_keys, mut rows) = (BTreeSet::new(), Vec::new());
+        let (mut used_keys, mut rows, first) =
+            (BTreeSet::new(), Vec::new(), serial.saturating_add(1));
         for parcel in parcels {
-            let mut bytes = shares::parcel_bytes(parcel);
-            let key =
-                match (self.find_key(mailbox, parcel)?, keys.iter().find(|it| it.id == parcel.key))
-                {
-                    (Some(known), _) if used_keys.contains(&known) => known,
-                    (Some(known), _) => soundness::check_key(database, known).map(|()| known)?,
-                    (None, Some(new)) => {
-                        bytes += shares::key_bytes(new.wraps.len());
-                        let key = self.store_key(mailbox, new)?;
-                        alarms::note_new_key(database, mailbox, poster.key, key)?;
-                        key
-                    }
-                    (None, None) => return Ok(Err(Refusal::UnknownKey)),
-                };
+            let Some((key, key_bytes)) = self.key_of(mailbox, parcel, keys, &used_keys)? else {
+                return Ok(Err(Refusal::UnknownKey));
+            };
+            let bytes = shares::parcel_bytes(parcel) + key_bytes;
             let Some(next) = serial.checked_add(1) else { return Ok(Err(Refusal::NoSpace)) };
             serial = next;
             used_keys.insert(key);
@@ -88,6 +80,14 @@ impl Post<'_> {
                 ])?;
             rows.push(row);
         }
+        if let Some(slip) = slip {
+            let Some((key, key_bytes)) = self.key_of(mailbox, slip, keys, &used_keys)? else {
+                return Ok(Err(Refusal::UnknownKey));
+            };
+            let bytes =
+                slips::replace(database, (mailbox, poster.key), key, slip, first..=serial, now_s)?;
+            shares::charge(database, poster, bytes + key_bytes, now_s)?;
+        }
         self.database.execute(
             "UPDATE mailboxes SET last_serial = ? WHERE row = ?",
             params![serial, mailbox],
@@ -99,6 +99,27 @@ impl Post<'_> {
         if is_sheltered { Ok(Ok(())) } else { self.keep_within_quota(mailbox) }
     }
 
+    /// The row of a parcel's key, which is stored if it is among the `new`, and the bytes that this took.
+    /// One that the hub held is checked, unless it is among those `used` already.
+    fn key_of(
+        &self,
+        mailbox: i64,
+        parcel: &Parcel,
+        new: &[WrappedKey],
+        used: &BTreeSet<i64>,
+    ) -> Result<Option<(i64, usize)>> {
+        if let Some(known) = self.find_key(mailbox, parcel)? {
+            if !used.contains(&known) {
+                soundness::check_key(self.database, known)?;
+            }
+            return Ok(Some((known, 0)));
+        }
+        let Some(new) = new.iter().find(|it| it.id == parcel.key) else { return Ok(None) };
+        let key = self.store_key(mailbox, new)?;
+        alarms::note_new_key(self.database, mailbox, self.poster.key, key)?;
+        Ok(Some((key, shares::key_bytes(new.wraps.len()))))
+    }
+
     /// How much more the poster could store today.
     pub fn room_bytes(&self) -> Result<u32> {
         let recent = self.bytes_since(self.now_s.saturating_sub(limits::PARCEL_TENURE_S))?;
@@ -106,14 +127,18 @@ impl Post<'_> {
     }
 
     /// How many recipients each of the keys of `parcels` has.
-    fn widths(&self, keys: &[WrappedKey], parcels: &[Parcel]) -> Result<Vec<usize>> {
+    fn widths<'p>(
+        &self,
+        keys: &[WrappedKey],
+        parcels: impl Iterator<Item = &'p Parcel>,
+    ) -> Result<Vec<usize>> {
         let mut count = self.database.prepare_cached(
             "SELECT count(*) FROM mailboxes CROSS JOIN keys ON keys.mailbox = mailboxes.row
              CROSS JOIN wraps ON wraps.key = keys.row
              WHERE mailboxes.id = ? AND poster = ? AND keys.id = ?",
         )?;
         let (mut widths, mut total) = (Vec::new(), 0);
-        for id in BTreeSet::from_iter(parcels.iter().map(|parcel| parcel.key)) {
+        for id in BTreeSet::from_iter(parcels.map(|parcel| parcel.key)) {
             let names = params![self.mailbox.0, self.poster.key.0, id];
             let stored = count.query_row(names, |row| row.get::<_, u32>(0))? as usize;
             let new = keys.iter().find(|key| key.id == id).map_or(0, |key| key.wraps.len());
@@ -188,6 +213,8 @@ impl Post<'_> {
         let old =
             old.query_map(params![mailbox, self.poster.key.0, before_s], |row| row.try_into())?;
         for (serial, bytes) in old.collect::<Result<Vec<(Serial, u32)>>>()? {
+            let condition = "parcels.mailbox = ? AND serial = ?";
+            slips::note_loss(self.database, condition, &[mailbox, serial.into()])?;
             let parcel = params![mailbox, serial];
             self.database
                 .execute("DELETE FROM parcels WHERE mailbox = ? AND serial = ?", parcel)?;

@@ -139,8 +139,15 @@ impl Service {
             (Request::decode(&frame).ok()?, connection.account().charge(frame.len()));
         drop(frame);
         let turn = self.turns.take(caller, request.is_adding()).await;
-        let reply =
-            self.clone().with_store(move |store| store.answer(caller, &request, unix_seconds()));
+        let clients = self.metrics.clients.clone();
+        // The post is durable before anyone is told of it, and they are told even if its poster has gone.
+        let reply = self.clone().with_store(move |store| {
+            let reply = store.answer(caller, &request, unix_seconds());
+            for (recipient, alarms) in store.pushes(&request, &reply) {
+                clients.push(&recipient.0, alarms.encode());
+            }
+            reply
+        });
         let reply = reply.await?.encode();
         drop((charge, turn));
         self.metrics.mailbox_requests.inc();

@@ -12,7 +12,7 @@ use rusqlite::{Connection, OptionalExtension, Result, params};
 use tideline_core::Key;
 use tideline_mailbox::wire::Parcel;
 
-use super::{losses, shelter::IS_LOOSE};
+use super::{losses, shelter::IS_LOOSE, slips};
 use crate::limits;
 
 /// Who makes a request.
@@ -43,7 +43,11 @@ impl Caller {
 
 /// What a parcel takes of the file, with the rows around it.
 pub(super) fn parcel_bytes(parcel: &Parcel) -> usize {
-    let bytes = parcel.label.len() + parcel.body.len();
+    stored_bytes(parcel.label.len() + parcel.body.len())
+}
+
+/// The same for a parcel or a slip of this size.
+pub(super) fn stored_bytes(bytes: usize) -> usize {
     limits::PARCEL_OVERHEAD_BYTES + bytes + bytes.min(limits::PAGE_SLACK_BYTES)
 }
 
@@ -52,14 +56,16 @@ pub(super) fn key_bytes(recipients: usize) -> usize {
     limits::KEY_OVERHEAD_BYTES + recipients * limits::WRAP_BYTES
 }
 
-/// The same in SQL: what the row of `keys` at hand takes, with its wraps and parcels.
+/// The same in SQL: what the row of `keys` at hand takes, with its wraps, parcels and slip.
 fn held_by_key() -> String {
     use limits::{KEY_OVERHEAD_BYTES, PAGE_SLACK_BYTES, PARCEL_OVERHEAD_BYTES, WRAP_BYTES};
     let size = "length(label) + length(body)";
     format!(
         "{KEY_OVERHEAD_BYTES} + (SELECT count(*) * {WRAP_BYTES} FROM wraps WHERE key = keys.row)
          + (SELECT coalesce(sum({PARCEL_OVERHEAD_BYTES} + {size} + min({size}, {PAGE_SLACK_BYTES})), 0)
-            FROM parcels WHERE key = keys.row)"
+            FROM parcels WHERE key = keys.row)
+         + (SELECT coalesce(sum({PARCEL_OVERHEAD_BYTES} + length(label) + min(length(label), {PAGE_SLACK_BYTES})), 0)
+            FROM slips WHERE key = keys.row)"
     )
 }
 
@@ -137,7 +143,7 @@ fn greediest(database: &Connection, capacity_bytes: u64, now_s: u32) -> Result<O
     }
 }
 
-/// Removes what can be of a poster's oldest parcel key, or if they have no such key, their notes.
+/// Removes what can be of a poster's oldest parcel key, or if they have no such key, their notes and slips.
 /// From then on they count as holding nothing, though what is sheltered stays.
 fn evict(database: &Connection, poster: Key) -> Result<()> {
     let held = held_by_key();
@@ -149,17 +155,16 @@ fn evict(database: &Connection, poster: Key) -> Result<()> {
         database.prepare_cached(&oldest)?.query_row([poster.0], |row| row.try_into()).optional()?;
     let Some((key, mailbox, before_bytes)) = oldest else {
         database.execute("DELETE FROM slots WHERE author = ?", [poster.0])?;
+        slips::evict(database, poster)?;
         database.execute("UPDATE posters SET bytes = 0 WHERE key = ?", [poster.0])?;
         return forget_if_gone(database, poster);
     };
     let last = format!("SELECT max(serial) FROM parcels WHERE key = ? AND {IS_LOOSE}");
     let last = database.prepare_cached(&last)?.query_row([key], |row| row.get(0))?;
+    slips::note_loss(database, &format!("parcels.key = ? AND {IS_LOOSE}"), &[key])?;
     losses::note(database, mailbox, Some(poster), last)?;
     database.execute(&format!("DELETE FROM parcels WHERE key = ? AND {IS_LOOSE}"), [key])?;
-    database.execute(
-        "DELETE FROM keys WHERE row = ?1 AND NOT EXISTS (SELECT 1 FROM parcels WHERE key = ?1)",
-        [key],
-    )?;
+    database.execute(&format!("DELETE FROM keys WHERE row = ? AND {}", slips::IS_UNUSED), [key])?;
     let refund = format!(
         "UPDATE posters SET bytes = max(0, bytes - ?1 + coalesce((SELECT {held} FROM keys WHERE row = ?2), 0))
          WHERE key = ?3"

@@ -59,6 +59,15 @@ const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS last_lost (
         mailbox INTEGER NOT NULL REFERENCES mailboxes ON DELETE CASCADE, poster BLOB NOT NULL,
         through INTEGER NOT NULL, PRIMARY KEY (mailbox, poster)) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS slips (
+        mailbox INTEGER NOT NULL, poster BLOB NOT NULL, key INTEGER NOT NULL,
+        first_serial INTEGER NOT NULL, last_serial INTEGER NOT NULL, lost_serial INTEGER NOT NULL,
+        posted_at_s INTEGER NOT NULL, body_hash BLOB NOT NULL, signature BLOB NOT NULL,
+        label BLOB NOT NULL, UNIQUE (poster, mailbox));
+    CREATE TABLE IF NOT EXISTS unnamed (
+        mailbox INTEGER PRIMARY KEY REFERENCES mailboxes ON DELETE CASCADE, through INTEGER NOT NULL);
+    CREATE INDEX IF NOT EXISTS slips_by_key ON slips (key);
+    CREATE INDEX IF NOT EXISTS slips_by_mailbox ON slips (mailbox);
     CREATE INDEX IF NOT EXISTS listeners_by_key ON listeners (key);
     CREATE INDEX IF NOT EXISTS urgent_by_poster ON urgent (poster, is_sheltered);
     CREATE INDEX IF NOT EXISTS keys_by_audience ON keys (mailbox, audience);
@@ -145,13 +154,14 @@ impl Store {
             Request::Fetch { mailbox, serials } => {
                 listing::bodies(database, *mailbox, caller.key, serials).map(Ok)
             }
-            Request::Exchange { mailbox, keys, parcels, is_urgent, collect } => {
+            Request::Exchange { mailbox, keys, parcels, slip, is_urgent, collect } => {
                 let post =
                     Post { database, mailbox: *mailbox, poster: caller, capacity_bytes, now_s };
                 // Parcels that build on a history which the hub has lost would mislead their readers.
                 if request.is_adding()
                     && listing::knows_cursor(database, *mailbox, collect)?
-                    && let Err(refusal) = post.store(keys, parcels, *is_urgent, run)?
+                    && let Err(refusal) =
+                        post.store(keys, parcels, slip.as_deref(), *is_urgent, run)?
                 {
                     return Ok(Err(refusal));
                 }
@@ -185,6 +195,19 @@ impl Store {
         alarms::all(&self.database, recipient).ok()
     }
 
+    /// Who is to be told at once of the request that has just been answered with `reply`, and what.
+    pub fn pushes(&self, request: &Request, reply: &Reply) -> Vec<(Key, Alarms)> {
+        let (Request::Exchange { mailbox, is_urgent: true, .. }, Reply::Page(page)) =
+            (request, reply)
+        else {
+            return Vec::new();
+        };
+        let is_stored = request.is_adding() && !page.is_restart;
+        let raised = is_stored.then(|| alarms::just_raised(&self.database, *mailbox).ok());
+        let push = |(key, alarm)| (key, Alarms::from_iter([(*mailbox, alarm)]));
+        raised.flatten().into_iter().flatten().map(push).collect()
+    }
+
     /// Removes the parcels and notes that have expired by this time, and the keys that have none left.
     pub fn expire(&mut self, now_s: u32) {
         let before_s = now_s.saturating_sub(limits::PARCEL_LIFETIME_S);
@@ -199,7 +222,7 @@ impl Store {
             }
             self.empty_log();
         }
-        _ = self.transact(|it| expiry::remove_the_rest(it, before_s, capacity_bytes).map(Ok));
+        _ = self.transact(|it| expiry::remove_the_rest(it, now_s, capacity_bytes).map(Ok));
         let ballast = self.path.as_deref().map(Ballast::beside);
         ballast.inspect(|it| it.fill_leaving(limits::DISK_LAST_RESERVE_BYTES));
     }
@@ -276,9 +299,9 @@ impl Store {
 
 /// What a request's keys and parcels take of the file.
 fn post_bytes(request: &Request) -> usize {
-    let Request::Exchange { keys, parcels, .. } = request else { return 0 };
+    let Request::Exchange { keys, parcels, slip, .. } = request else { return 0 };
     let of_keys = keys.iter().map(|key| shares::key_bytes(key.wraps.len()));
-    parcels.iter().map(shares::parcel_bytes).chain(of_keys).sum()
+    parcels.iter().chain(slip.as_deref()).map(shares::parcel_bytes).chain(of_keys).sum()
 }
 
 fn may_be_removal(request: &Request) -> bool {

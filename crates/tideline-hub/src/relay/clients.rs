@@ -6,6 +6,7 @@
 
 use std::{
     collections::{BTreeMap, HashMap},
+    net::Ipv4Addr,
     sync::{Arc, Mutex, MutexGuard, PoisonError},
 };
 
@@ -114,6 +115,38 @@ impl Clients {
         Some(Registration { client, clients: self.clone() })
     }
 
+    /// Queues an alarm from the hub itself for the holder of `key`, if they are connected.
+    pub fn push(&self, key: &Key, alarm: &[u8]) {
+        let (Ok(key), Ok(remote_endpoint_id)) =
+            (PublicKey::from_bytes(key), PublicKey::from_bytes(&self.own_key))
+        else {
+            return;
+        };
+        let Some(receiver) = self.table().by_key.get(&key).and_then(|it| it.last().cloned()) else {
+            return;
+        };
+        let datagrams = [tideline_net::ALARM_PREFIX, alarm].concat().into();
+        // It has a share of the queue to itself, so it does not wait behind relayed packets.
+        let sender = (Host(Ipv4Addr::UNSPECIFIED.into()), self.own_key);
+        self.enqueue(
+            sender,
+            &receiver,
+            RelayToClientMsg::Datagrams { remote_endpoint_id, datagrams },
+        );
+    }
+
+    fn enqueue(&self, sender: (Host, Key), receiver: &Client, message: RelayToClientMsg) {
+        let bytes = limits::MESSAGE_OVERHEAD_BYTES
+            + match &message {
+                RelayToClientMsg::Datagrams { datagrams, .. } => datagrams.contents.len(),
+                _ => 0,
+            };
+        let limit_bytes = limits::queue_bytes(self.count_at(receiver.host));
+        let dropped = receiver.with_queue(|queue| queue.push(sender, message, bytes, limit_bytes));
+        self.dropped.inc_by(dropped);
+        receiver.has_queued.notify_one();
+    }
+
     fn table(&self) -> MutexGuard<'_, Table> {
         self.table.lock().unwrap_or_else(PoisonError::into_inner)
     }
@@ -184,16 +217,7 @@ impl Registration {
     }
 
     fn enqueue(&self, receiver: &Client, message: RelayToClientMsg) {
-        let bytes = limits::MESSAGE_OVERHEAD_BYTES
-            + match &message {
-                RelayToClientMsg::Datagrams { datagrams, .. } => datagrams.contents.len(),
-                _ => 0,
-            };
-        let limit_bytes = limits::queue_bytes(self.clients.count_at(receiver.host));
-        let sender = (self.client.host, *self.client.key.as_bytes());
-        let dropped = receiver.with_queue(|queue| queue.push(sender, message, bytes, limit_bytes));
-        self.clients.dropped.inc_by(dropped);
-        receiver.has_queued.notify_one();
+        self.clients.enqueue((self.client.host, *self.client.key.as_bytes()), receiver, message);
     }
 }
 

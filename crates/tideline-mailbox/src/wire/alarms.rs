@@ -3,7 +3,7 @@
 //! A post that holds notices of removals is marked urgent, and the hub then draws a new [`Alarm`] for
 //! each of its recipients who takes its poster for a member. A laptop remembers the alarm of the last page that it has read. When it
 //! dials, it asks in its first packet for its alarms in every mailbox, and those that are unchanged
-//! rule out any new removal.
+//! rule out any new removal. Each later alarm is pushed to her, on her link to the hub's relay.
 
 use tideline_core::OpId;
 

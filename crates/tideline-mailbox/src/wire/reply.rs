@@ -50,6 +50,8 @@ pub struct Page {
     pub has_lost: bool,
     /// Some parcels after the caller's cursor are gone, whoever posted them.
     pub has_lost_any: bool,
+    /// Some of those may have held work, and no slip in this page speaks for them.
+    pub has_unnamed: bool,
     /// Any parcel up to this one may have expired or been pushed out, whoever has read it. None after
     /// it has that the caller's members posted or built on.
     pub lost_through: Serial,
@@ -70,8 +72,10 @@ pub struct Page {
     pub skipped: Vec<(PosterHint, Serial)>,
     /// The audiences of `keys`, but for the one that the caller knows.
     pub audiences: Vec<Audience>,
-    /// The keys of `parcels`.
+    /// The keys of `slips` and `parcels`.
     pub keys: Vec<ListedKey>,
+    /// The slips of the members whose parcels the caller has missed, each with the last of those.
+    pub slips: Vec<Listed>,
     /// The parcels.
     pub parcels: Vec<Listed>,
 }
@@ -145,6 +149,7 @@ impl Page {
     fn encode(&self, out: &mut Vec<u8>) {
         self.cursor.encode(out);
         out.put(&[self.is_restart, self.has_lost, self.has_lost_any, self.has_more].map(u8::from));
+        out.put_byte(self.has_unnamed.into());
         out.put_number(self.lost_through);
         out.put_number(self.exposed);
         out.put_number(self.now_s);
@@ -160,11 +165,13 @@ impl Page {
             out.put([key.id, key.poster.0, key.audience].as_flattened());
             out.put(&key.wrap);
         });
-        out.put_list(&self.parcels, |listed, out| {
-            out.put_number(listed.serial);
-            out.put_number(listed.key_index);
-            listed.parcel.encode(out);
-        });
+        for list in [&self.slips, &self.parcels] {
+            out.put_list(list, |listed, out| {
+                out.put_number(listed.serial);
+                out.put_number(listed.key_index);
+                listed.parcel.encode(out);
+            });
+        }
     }
 
     fn decode(from: &mut Reader) -> Result<Self, Malformed> {
@@ -182,12 +189,14 @@ impl Page {
             let (serial, key_index) = (from.number()?, from.number()?);
             Ok::<_, Malformed>(Listed { serial, key_index, parcel: Parcel::decode(from)? })
         };
+        let most_keys = limits::PAGE_SLIPS + limits::PAGE_PARCELS;
         Ok(Self {
             cursor: Cursor::decode(from)?,
             is_restart: from.flag()?,
             has_lost: from.flag()?,
             has_lost_any: from.flag()?,
             has_more: from.flag()?,
+            has_unnamed: from.flag()?,
             lost_through: from.number()?,
             exposed: from.number()?,
             now_s: from.number()?,
@@ -195,8 +204,9 @@ impl Page {
             room_bytes: from.number()?,
             is_crowded: from.flag()?,
             skipped: from.list(limits::SKIPPED_POSTERS, "a page", skipped)?,
-            audiences: from.list(limits::PAGE_PARCELS, "a page", Audience::decode)?,
-            keys: from.list(limits::PAGE_PARCELS, "a page", key)?,
+            audiences: from.list(most_keys, "a page", Audience::decode)?,
+            keys: from.list(most_keys, "a page", key)?,
+            slips: from.list(limits::PAGE_SLIPS, "a page", listed)?,
             parcels: from.list(limits::PAGE_PARCELS, "a page", listed)?,
         })
     }

@@ -74,6 +74,9 @@ pub enum Request {
         keys: Vec<WrappedKey>,
         /// What to store.
         parcels: Vec<Parcel>,
+        /// What takes the place of the caller's last slip. It has no body, names all the work that the
+        /// caller has left here, and outlives that.
+        slip: Option<Box<Parcel>>,
         /// Whether that may hold a removal, so that its recipients' [alarms](super::Alarm) must change,
         /// and it must not be pushed out.
         is_urgent: bool,
@@ -111,11 +114,12 @@ impl Request {
         let mut frame = Vec::new();
         let out = &mut frame;
         match self {
-            Self::Exchange { mailbox, keys, parcels, is_urgent, collect } => {
+            Self::Exchange { mailbox, keys, parcels, slip, is_urgent, collect } => {
                 out.put_byte(0);
                 out.put(&mailbox.0);
                 out.put_list(keys, WrappedKey::encode);
                 out.put_list(parcels, Parcel::encode);
+                out.put_option(slip.as_deref(), Parcel::encode);
                 out.put_byte((*is_urgent).into());
                 collect.cursor.encode(out);
                 collect.furthest.encode(out);
@@ -145,8 +149,9 @@ impl Request {
         let request = match from.byte()? {
             0 => Self::Exchange {
                 mailbox: MailboxId(from.array()?),
-                keys: from.list(limits::POST_PARCELS, "a post", WrappedKey::decode)?,
+                keys: from.list(limits::POST_PARCELS + 1, "a post", WrappedKey::decode)?,
                 parcels: from.list(limits::POST_PARCELS, "a post", Parcel::decode)?,
+                slip: from.option(Parcel::decode)?.map(Box::new),
                 is_urgent: from.flag()?,
                 collect: Collect {
                     cursor: Cursor::decode(from)?,

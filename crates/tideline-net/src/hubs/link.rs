@@ -365,6 +365,13 @@ impl Link {
 
     async fn hear(&self, from: PublicKey, datagrams: Datagrams) {
         let (key, contents) = (*from.as_bytes(), &datagrams.contents[..]);
+        if Some(key) == self.hub.key()
+            && let Some(Ok(alarm)) =
+                contents.strip_prefix(crate::ALARM_PREFIX).map(TryInto::try_into)
+        {
+            _ = self.changes.send(Change::Alarm(key, alarm));
+            return;
+        }
         if is_introduction(contents) {
             if self.roll().screen.admits_introduction(key) {
                 self.introducing.hear(contents, &self.secret.to_bytes()).await;

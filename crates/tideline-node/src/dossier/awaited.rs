@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use tideline_core::{
-    Key, Malformed, Role,
+    Key, Log, Malformed, OpId,
     codec::{Put, Reader},
     graph::Name,
 };
@@ -20,6 +20,11 @@ const MOST_NAMES: usize = 1024;
 
 /// A colleague, and an operation that they had.
 type Shown = (Key, Name);
+
+/// The entry of a backup's list that stands for work which has no name. No member has its key.
+pub(super) fn unnamed() -> Shown {
+    (Key([0; 32]), Name::new(Key([0; 32]), Log::Edits, 0, OpId([0; 32])))
+}
 
 /// What colleagues have shown. It is kept in memory too, since a full disk takes only a little.
 pub(super) struct Awaited {
@@ -71,6 +76,20 @@ impl OpenDossier {
         }
         shown.retain(|it| self.is_awaited(it));
         shown
+    }
+
+    /// What a backup of this copy says that it awaits: that work, and what slips name of the work that was
+    /// missed at hubs. If it may lack more than a restored copy could wait for, the list has [`unnamed`].
+    pub fn awaited_by_backup(&mut self) -> Vec<(Key, Name)> {
+        let (missed, has_more) = self.missed_at_hubs();
+        let (named, rest): (Vec<_>, Vec<_>) =
+            missed.into_iter().partition(|it| self.is_awaited(it));
+        let mut all = [self.awaited_work(), named].concat();
+        if has_more || !rest.is_empty() || self.is_short_backup() || all.len() > MOST_NAMES {
+            all.insert(0, unnamed());
+        }
+        all.truncate(MOST_NAMES);
+        all
     }
 
     /// Records what a catch-up with `peer` has yet to bring, unless some of that is on record already.
@@ -182,13 +201,6 @@ impl OpenDossier {
     }
 
     fn is_missing(&self, name: &Name) -> bool {
-        self.dossier().graph().locate(name).is_none() && !self.is_set_aside(name)
-    }
-
-    /// Of work that is set aside, only the tips are known. What lies short of one is taken to be among it,
-    /// unless its author may edit, and so may have begun a new branch.
-    fn is_set_aside(&self, name: &Name) -> bool {
-        let roster = self.dossier().permissions().roster;
-        self.replica.manifest().reaches(name, |author| roster.role(author) >= Some(Role::Editor))
+        !self.replica.holds(name)
     }
 }

@@ -45,6 +45,7 @@ impl OpenDossier {
 
     /// Notes that this copy holds all that some complete one does.
     pub fn note_rest_of_copy(&mut self) {
+        self.note_matched();
         let unmarked = self.peer.home().set_partial(&self.dossier().id().0, false);
         self.is_half_copy &=
             unmarked.and_then(|()| self.records().remove(record::HALF_COPY)).is_err();

@@ -19,6 +19,8 @@ type Sign = [u8; 32];
 pub enum Lack {
     /// The user works with half a first copy.
     RestOfFirstCopy,
+    /// An earlier version may have accepted half a first copy, and nothing shows that the rest has come.
+    FirstMatch,
     /// The copy was made from a backup that awaited work, and could not name it.
     RestOfBackup,
     /// This member showed work in a sync that did not bring it.
@@ -72,6 +74,9 @@ impl OpenDossier {
         let mut signs = Signs(Vec::new());
         if self.is_half_copy() {
             signs.add(Lack::RestOfFirstCopy, &[]);
+        }
+        if self.is_unmatched() {
+            signs.add(Lack::FirstMatch, b"unmatched");
         }
         if self.is_short_backup() {
             signs.add(Lack::RestOfBackup, b"backup");

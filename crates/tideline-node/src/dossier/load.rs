@@ -42,6 +42,7 @@ impl OpenDossier {
         let is_complete = is_whole_by_records && (is_half_copy || !peer.home().is_partial(&id.0));
         let mut replica =
             Replica::new(peer.signer().clone(), loader, LogDisk::new(log), is_complete, peer.now());
+        let was_listening = replica.must_listen();
         replica.share_notice_budget(peer.0.notice_budget.clone());
         replica.mind(EarlierCopies {
             has_had_other_home: peer.home().is_recovered() || peer.home().is_copy(),
@@ -112,6 +113,8 @@ impl OpenDossier {
             damage_records,
             set_aside,
             mailboxes: Mailboxes::default(),
+            unsettled_hubs: super::gaps::UnsettledHubs::read(&records),
+            matched: super::matched::read(&records),
             awaited: Awaited::read(&records),
             inheritance: None,
             own_bars: Default::default(),
@@ -129,6 +132,8 @@ impl OpenDossier {
         }
         open.review_bars();
         open.save_awaited();
+        open.begin_matched(was_listening);
+        open.heed_waiting_notices();
         open.peer.take_stock_of_blobs(id);
         tracing::debug!(%id, snapshot_covers, took = ?start.elapsed(), "a dossier was loaded");
         Ok(open)

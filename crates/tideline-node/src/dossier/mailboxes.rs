@@ -3,7 +3,9 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use tideline_core::{Key, Op, Role, graph::Cut};
-use tideline_mailbox::{Mailbox, Opened, Reach, Shortfall, Step, Uncollected, Visit, VisitError};
+use tideline_mailbox::{
+    Mailbox, Opened, Reach, Receipt, Shortfall, Step, Uncollected, Visit, VisitError,
+};
 use tideline_net::Hub;
 use tideline_store::{Records, record};
 use tideline_sync::{Access, Replica};
@@ -24,6 +26,10 @@ pub struct Deposit {
     pub left: Option<Cut>,
     /// Those who cannot collect all that counts there, and why.
     pub unreached: Vec<(Key, Shortfall)>,
+    /// What is known of the others.
+    pub receipt: Receipt,
+    /// The colleagues who have not been heard from there since it lost its disk, if it has.
+    pub unheard_since_wipe: Vec<Key>,
     /// Whether parcels there were lost or spoilt, and colleagues have yet to be asked for them again.
     pub needs_repair: bool,
     /// Why work that was left there is not here, if any is not or may not be.
@@ -42,6 +48,10 @@ impl Mailboxes {
         replica: &Replica<LogDisk>,
     ) -> &mut Mailbox {
         self.0.entry(hub).or_insert_with(|| Mailbox::restore(&saved_mailbox(records, hub), replica))
+    }
+
+    pub(super) fn loaded(&mut self) -> impl Iterator<Item = &mut Mailbox> {
+        self.0.values_mut()
     }
 
     /// Has the next visit to each ask for what the disk has just been found to have lost.
@@ -100,35 +110,16 @@ impl OpenDossier {
         }));
         let known = KnownHubs::new(&self.replica, &visited);
         let deposit = |((_, hub), at): ((Key, Hub), &VisitedHub)| {
-            let Reach { left, unreached } =
+            let Reach { left, unreached, receipt } =
                 at.mailbox.reach(&self.replica, at.is_current, |who| known.will_find(who, at));
+            let unheard_since_wipe = at.mailbox.unheard_since_wipe(&self.replica);
             let needs_repair = at.mailbox.needs_repair(&self.replica);
             let uncollected = at.mailbox.uncollected(&self.replica);
-            Deposit { hub, left, unreached, needs_repair, uncollected }
+            Deposit { hub, left, unreached, receipt, unheard_since_wipe, needs_repair, uncollected }
         };
         let listed = self.peer.state().mailbox_hubs(id);
         let all = hubs.iter().cloned().zip(&visited);
         all.filter(|(hub, _)| listed.contains(hub)).map(deposit).collect()
-    }
-
-    /// The gravest reason why work that was left at a hub in use is not here, if any is not.
-    pub fn uncollected(&mut self) -> Option<Uncollected> {
-        self.uncollected_by_hub().into_iter().map(|(_, why, _)| why).max()
-    }
-
-    /// Each such reason, with the key of its hub and its [mark](Mailbox::signs_of_lack).
-    pub(super) fn uncollected_by_hub(&mut self) -> Vec<(Key, Uncollected, Vec<u8>)> {
-        let (id, records, mut all) = (self.dossier().id(), self.records(), Vec::new());
-        let listed = self.peer.state().mailbox_hubs(id);
-        for key in self.peer.visited_hubs(id).iter().filter_map(Hub::key).map(Key) {
-            // Colleagues answer for a gap at the hubs that are listed, and may never visit a former one again.
-            let is_left_behind = !listed.is_empty() && listed.iter().all(|&(it, _)| it != key);
-            let mut signs =
-                self.mailboxes.get(key, &records, &self.replica).signs_of_lack(&self.replica);
-            signs.retain(|it| it.0 != Uncollected::Missed || !is_left_behind);
-            all.extend(signs.into_iter().map(|(why, mark)| (key, why, mark)));
-        }
-        all
     }
 
     pub(crate) fn trust_for_first_copy(&mut self, hub: Key, peers: Vec<Key>) {
@@ -143,7 +134,9 @@ impl OpenDossier {
         reply: Option<Opened>,
         may_go_on: impl Fn() -> bool,
     ) -> Result<Step, VisitError> {
+        let lacks_elsewhere = self.lacks_work_apart_from(hub);
         let mailbox = self.mailboxes.get(hub, &self.records(), &self.replica);
+        mailbox.set_lacks_elsewhere(lacks_elsewhere);
         reply.map_or(Ok(()), |reply| visit.handle(mailbox, reply))?;
         if visit.has_found_loss() {
             self.save_mailbox(hub);
@@ -209,7 +202,15 @@ impl OpenDossier {
         let is_unsaved = |_: &_| saved_mailbox(&records, hub) != mailbox.encode(&self.replica);
         let turned_away = mailbox.turned_away(&self.replica).filter(is_unsaved);
         self.await_turned_away(turned_away);
+        if has_listed {
+            self.pass_on_answers(hub);
+        }
         self.review_short_backup_after_visit(hub);
+        if self.is_unmatched()
+            && self.mailboxes.get(hub, &records, &self.replica).has_matched(&self.replica)
+        {
+            self.note_matched();
+        }
         if self.summary_with_former_hubs().is_some() {
             self.leave_if_overdue(hub, has_listed);
             let mailbox = self.mailboxes.get(hub, &self.records(), &self.replica);
@@ -229,23 +230,6 @@ impl OpenDossier {
         let was_online = has_listed || listed.is_empty() || listed.iter().any(is_heard);
         if was_online && HubsInUse::leave_if_overdue(&self.records(), hub, now_s) {
             self.peer.set_summary(self.summary());
-        }
-    }
-
-    /// Has the colleagues who are in sync answer for parcels that were missed at a hub.
-    pub(super) fn review_gaps(&mut self) {
-        if !self.replica.is_complete() || self.replica.holdings().next().is_none() {
-            return;
-        }
-        let hubs = self.peer.state().mailbox_hubs(self.dossier().id());
-        for (key, _) in hubs {
-            if self
-                .mailboxes
-                .get(key, &self.records(), &self.replica)
-                .note_direct_answers(&self.replica)
-            {
-                self.save_mailbox(key);
-            }
         }
     }
 
@@ -300,11 +284,16 @@ impl OpenDossier {
     }
 
     /// Saves a mailbox. The cursor must not pass notices that a crash would lose.
-    fn save_mailbox(&mut self, hub: Key) {
+    pub(super) fn save_mailbox(&mut self, hub: Key) {
         self.keep_notices();
         let records = self.records();
-        let bytes = self.mailboxes.get(hub, &records, &self.replica).encode(&self.replica);
+        let mailbox = self.mailboxes.get(hub, &records, &self.replica);
+        let (bytes, is_unsettled) =
+            (mailbox.encode(&self.replica), mailbox.is_unsettled(&self.replica));
         let has_log = self.dossier().graph().end().0 > 0;
+        if has_log {
+            self.unsettled_hubs.set(&records, hub, is_unsettled);
+        }
         if has_log && !self.replica.disk().is_full && saved_mailbox(&records, hub) != bytes {
             _ = records.put(record::MAILBOX.of(&suffix(hub)), &bytes);
         }

@@ -77,6 +77,9 @@ pub struct OpenDossier {
     pub(crate) damage_records: DamageRecords,
     pub(crate) set_aside: SetAsideWork,
     pub(super) mailboxes: Mailboxes,
+    pub(super) unsettled_hubs: super::gaps::UnsettledHubs,
+    /// What is [on record](super::matched) of its having been whole.
+    pub(super) matched: Option<bool>,
     pub(super) awaited: Awaited,
     pub(super) inheritance: Option<Inheritance>,
     /// Whom the dossier itself barred at the last review.

@@ -58,6 +58,7 @@ impl OpenDossier {
                 tideline_sync::Event::Completed => {
                     self.damage_records.outdate_inventory();
                     (is_outdated, is_inventory_due) = (true, true);
+                    self.begin_matched(false);
                     if let Err(error) = self.forget_incompleteness() {
                         tracing::warn!(%error, "the next sync will have to confirm the first copy");
                     }
@@ -68,7 +69,9 @@ impl OpenDossier {
             _ = self.events.send(event);
         }
         self.replica.list_changes(self.events.receiver_count() > 0);
-        if self.is_half_copy && self.report().peers.iter().any(|it| it.is_in_sync) {
+        if (self.is_half_copy || self.is_unmatched())
+            && self.report().peers.iter().any(|it| it.is_in_sync)
+        {
             self.note_rest_of_copy();
         }
         self.review_short_backup();
@@ -114,10 +117,14 @@ impl OpenDossier {
             self.endorse_adoption();
             self.replica.poll_event()
         })?;
-        self.may_owe_endorsement |= match &event {
+        let has_permissions = match &event {
             tideline_sync::Event::Updated(update) => update.permissions,
             other => *other == tideline_sync::Event::Completed,
         };
+        self.may_owe_endorsement |= has_permissions;
+        if has_permissions || event == tideline_sync::Event::NoticesChanged {
+            self.heed_waiting_notices();
+        }
         Some(event)
     }
 

@@ -32,11 +32,13 @@ impl OpenDossier {
     /// Takes over the waiting of a bundle's maker, who had been `shown` this work, if the bundle is
     /// what this copy is made or restored from.
     pub fn await_as_backup_did(&mut self, shown: Vec<(Key, Name)>) -> Result<(), Error> {
-        let (is_first, is_named) = (!self.is_complete() || self.is_half_copy(), !shown.is_empty());
+        let is_first = !self.is_complete() || self.is_half_copy();
+        let has_unnamed = shown.contains(&super::awaited::unnamed())
+            || shown.is_empty() && !super::lack::shows_in(self.dossier());
         if is_first || self.replica.must_listen() {
             self.adopt_awaited(shown);
         }
-        if is_first && !is_named && !super::lack::shows_in(self.dossier()) {
+        if is_first && has_unnamed {
             self.records().remove(record::SHORT_BACKUP_ANSWERS)?;
             self.records().put(record::SHORT_BACKUP, &self.encoded_tips())?;
             self.short_backup = Some(ShortBackup::default());

@@ -153,6 +153,12 @@ impl Route {
         });
     }
 
+    /// Whether the link has dropped or come back since the last visit began.
+    pub fn is_relinked_since_visit(&self) -> bool {
+        let Progress { last, relinked, .. } = *self.progress.borrow();
+        last.is_some_and(|it| Some(it.began) <= relinked)
+    }
+
     /// Whether every removal that was left before `since` is enforced, or the alarms rule one out.
     pub fn is_heard_since(&self, since: Instant) -> bool {
         let Progress { heard, alarm, .. } = *self.progress.borrow();

@@ -1,5 +1,5 @@
 //! When mailboxes are visited: on coming online, soon after the user signs something, a while after
-//! a colleague's work arrives, when the link to a hub comes back, once a minute, and on the way out.
+//! a colleague's work arrives, when a hub pushes an alarm or its link comes back, once a minute, and on the way out.
 
 use std::{
     collections::BTreeMap,
@@ -10,11 +10,12 @@ use std::{
 
 use rand::Rng;
 use tideline_core::OpId;
-use tideline_mailbox::{Outcome, VisitError};
-use tideline_net::{Endpoint, HubState};
+use tideline_mailbox::{Outcome, VisitError, wire::Alarms};
+use tideline_net::{Change, Endpoint, HubState};
 use tokio::{
+    sync::broadcast::error::RecvError,
     task::JoinSet,
-    time::{timeout, timeout_at},
+    time::{sleep, timeout, timeout_at},
 };
 
 use super::route::{Progress, Route};
@@ -32,6 +33,7 @@ pub(crate) async fn keep_routes(peer: Peer, endpoint: Endpoint) {
             let start = || {
                 let mut tasks = JoinSet::new();
                 tasks.spawn(watch_link(peer.clone(), endpoint.clone(), route.clone()));
+                tasks.spawn(heed_alarms(endpoint.clone(), route.clone()));
                 tasks.spawn(keep_visiting(peer.clone(), route));
                 tasks
             };
@@ -104,6 +106,29 @@ async fn next_visit(route: &Route) {
 
 fn has_failed(route: &Route) -> bool {
     route.progress.borrow().last.is_some_and(|it| it.failure.is_some())
+}
+
+/// Calls for a visit whenever a route's hub pushes a new alarm for its mailbox. That shuts no gate, and does not
+/// shorten the pause between visits, or a hub could stop everyone.
+async fn heed_alarms(endpoint: Endpoint, route: Arc<Route>) {
+    let mut changes = endpoint.changes();
+    loop {
+        let is_news = match changes.recv().await {
+            Ok(Change::Alarm(hub, alarm)) if hub == route.hub_key.0 => {
+                let known = route.progress.borrow().alarm.unwrap_or_default();
+                Alarms::decode(&alarm).is_some_and(|it| it.has_news(route.dossier, known))
+            }
+            Ok(_) => false,
+            Err(RecvError::Lagged(_)) => true,
+            Err(RecvError::Closed) => return,
+        };
+        if is_news && has_failed(&route) {
+            route.summon();
+            sleep(limits::MAIL_PAUSE).await;
+        } else if is_news {
+            route.hasten(Duration::ZERO);
+        }
+    }
 }
 
 /// Calls for a visit whenever the link to a route's hub comes back, and until then has the last one doubted.

@@ -129,6 +129,10 @@ impl Peer {
                         outcome = peer.visit_in_round(&route, true, &mut patience).await;
                     }
                 }
+                // A link that came back meanwhile has the visit doubted, though it may have been the reason for it.
+                if outcome.is_ok() && route.is_relinked_since_visit() {
+                    outcome = peer.visit_in_round(&route, true, &mut patience).await;
+                }
                 let failure = |why| Error::Mailbox { hub: route.hub.place(), why };
                 (route.hub.clone(), outcome.map(drop).map_err(failure))
             });

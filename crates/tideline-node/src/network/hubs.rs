@@ -85,6 +85,7 @@ impl Peer {
                 Ok(Change::Arrived(key)) => {
                     contacts.entry(Key(key)).and_modify(|contact| contact.failures = None);
                 }
+                Ok(Change::Alarm(..)) => continue,
                 Ok(Change::Hubs) | Err(RecvError::Lagged(_)) => {
                     for contact in contacts.values_mut() {
                         contact.close("the hub is gone", |it| endpoint.is_stranded(&it.connection));

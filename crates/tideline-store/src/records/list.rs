@@ -167,6 +167,10 @@ pub const LEFT_BEHIND: Record = Record::durable("left-behind");
 /// If lost: the next visit reads it from the start.
 pub const MAILBOX: Record = Record::cache("mailbox-");
 
+/// Whether the copy was founded here, or has once held all that a colleague's whole copy did.
+/// If lost: a copy that is listening is no whole backup until it has synced.
+pub const MATCHED: Record = Record::durable("matched");
+
 /// The attempts at a move that is unfinished.
 /// If lost: running it again makes another dossier, and leaves the first.
 pub const MOVE: Record = Record::durable("move");
@@ -256,6 +260,10 @@ pub const SUMMARY: Record = Record::cache("summary");
 /// How many passages wait among the work that is set aside, or was stranded before a move.
 /// If lost: they are counted again.
 pub const WAITING_ELSEWHERE: Record = Record::cache("waiting-elsewhere");
+
+/// The hubs at which work was missed, or word of a removal waits for its past.
+/// If lost: that is forgotten for a hub that is no longer in use.
+pub const UNSETTLED_HUBS: Record = Record::durable("unsettled-hubs");
 
 /// The revocations in spite of which the user chose to write.
 /// If lost: writing stops until `write-anyway` is run again.

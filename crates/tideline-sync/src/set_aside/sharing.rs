@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tideline_core::{
-    Key,
+    Key, Log, Permissions, Role,
     graph::{Graph, Name},
 };
 
@@ -71,6 +71,25 @@ impl Part {
 }
 
 impl<D: Disk> Replica<D> {
+    /// Whether an operation is here, loaded or set aside. Of work that is set aside, only the tips are known. What
+    /// lies short of one is taken to be among it, unless its author may edit, and so may have begun a new branch.
+    pub fn holds(&self, name: &Name) -> bool {
+        let may_edit =
+            |author| self.dossier.permissions().roster.role(author) >= Some(Role::Editor);
+        self.dossier.graph().locate(name).is_some() || self.manifest().reaches(name, may_edit)
+    }
+
+    /// Whether an operation that is not here may count, since its author is unknown, may edit, or may contest.
+    pub fn may_count(&self, name: &Name) -> bool {
+        let Permissions { ledger, roster, .. } = self.dossier.permissions();
+        let mut authors = ledger.named().filter(|it| it.0.starts_with(&name.author)).peekable();
+        let may_sign = |who| match name.log {
+            Log::Edits => roster.role(who) >= Some(Role::Editor),
+            Log::Permissions => self.is_worth_dialling(who),
+        };
+        authors.peek().is_none() || authors.any(may_sign)
+    }
+
     /// Takes a partner's tips, and asks for the work that is set aside if either of us has more of it.
     pub(crate) fn compare_set_aside(&mut self, peer: Key, tips: &Tips) {
         let (manifest, graph) = (self.manifest(), self.dossier.graph());
@@ -96,17 +115,38 @@ impl<D: Disk> Replica<D> {
         }
     }
 
-    /// Takes word that `author` has these operations to hand over. If they may go on from work of theirs
-    /// that is set aside and has left room, this asks for that work and says so.
-    pub fn expect_more_of_set_aside(&mut self, author: Key, names: &[Name]) -> bool {
-        let graph = self.dossier.graph();
-        let may_grow = self.manifest().with_room().any(|part| {
-            part.author == author
-                && graph.locate(&part.tip).is_none()
+    /// Takes word that `sender` has these operations to hand over, or work that builds on them. If that may go
+    /// on from work that is set aside and has left room, or add their own to someone else's that is within
+    /// its allowance, this asks for that work and says so.
+    pub fn expect_more_of_set_aside(&mut self, sender: Key, names: &[Name]) -> bool {
+        let (graph, manifest) = (self.dossier.graph(), self.manifest());
+        let is_touched = |part: &Part| {
+            graph.locate(&part.tip).is_none()
                 && names.iter().any(|name| part.is_in_log_of(name) && graph.locate(name).is_none())
-        });
-        self.events.extend(may_grow.then_some(Event::SetAsideWanted(author)));
-        may_grow
+        };
+        let is_member = self.access(sender) == Access::Member;
+        let may_grow =
+            manifest.with_room().any(|it| (is_member || it.author == sender) && is_touched(it));
+        let has_own = |name: &Name| sender.0.starts_with(&name.author) && !self.holds(name);
+        let is_built_on =
+            manifest.within_allowance().any(|it| it.sponsor != sender && is_touched(it))
+                && self.dossier.permissions().ledger.names(sender)
+                && names.iter().any(has_own);
+        self.events.extend((may_grow || is_built_on).then_some(Event::SetAsideWanted(sender)));
+        may_grow || is_built_on
+    }
+
+    /// The tips of the work that is set aside and not loaded, and that colleagues would keep.
+    pub fn tips_set_aside(&self) -> Vec<Name> {
+        let tips = self.manifest().within_allowance().map(|part| part.tip);
+        tips.filter(|tip| self.dossier.graph().locate(tip).is_none())
+            .take(limits::SET_ASIDE_TIPS)
+            .collect()
+    }
+
+    /// Asks for that work, so that it can be left for colleagues.
+    pub fn want_set_aside(&mut self) {
+        self.events.push_back(Event::SetAsideWanted(self.owner()));
     }
 
     /// Notes that a sponsor's work was declined for their allowance. If all of it was loaded, the next

@@ -90,7 +90,7 @@ pub async fn tips(
 /// A bundle of the whole history.
 pub async fn write_bundle(service: &Service, dossier: &str) -> Result<Vec<u8>, Problem> {
     let extent = |desk: &mut Desk| {
-        desk.require_complete().map(|()| (Extent::of(desk), desk.open.awaited_work()))
+        desk.require_complete().map(|()| (Extent::of(desk), desk.open.awaited_by_backup()))
     };
     let (copy, (extent, awaited)) = service.whole_copy_and(dossier, extent).await?;
     let (copy, want) = service.shareable(dossier, copy).await?;
@@ -191,8 +191,9 @@ pub async fn read_bundle(
     }
     let brings_rest = extent == Extent::Whole
         && (added > 0 || service.peer.with(id, |open| open.has_outgrown_backup()).await?);
-    let awaits_it =
-        move |open: &mut OpenDossier| open.is_half_copy() || brings_rest && open.is_short_backup();
+    let awaits_it = move |open: &mut OpenDossier| {
+        open.is_half_copy() || open.is_unmatched() || brings_rest && open.is_short_backup()
+    };
     if is_whole && service.peer.with(id, awaits_it).await? {
         let tips = service.peer.with(id, |open| open.tips_of_half_copy()).await?;
         if service.aside(move || is_as_new_as(&bytes, &tips)).await? {

@@ -8,7 +8,9 @@ use tideline_mail_sim::{
     desertion::{self, Tally},
     junk, key,
 };
-use tideline_mailbox::{Reply, wire::MailboxId};
+use tideline_mailbox::{Receipt, Reply, wire::MailboxId};
+
+use crate::SLIP_DAYS;
 
 /// `SEEDS=100` tries a hundred times as many.
 #[test]
@@ -59,6 +61,7 @@ fn one_answer_serves_everyone_and_then_the_mailbox_is_quiet() -> Result<()> {
 #[test]
 fn a_gap_that_everyone_has_ends_when_all_have_answered() -> Result<()> {
     let mut office = after_expiry(&["ben"])?;
+    office.days_pass(SLIP_DAYS);
     let home = office.person("ann")?.laptop.home();
     office.restore("ann", home, &[])?;
     office.visits(&["ann"])?;
@@ -121,7 +124,7 @@ fn a_hub_remembers_only_so_many_emptied_mailboxes_and_the_busiest_longest() -> R
     office.visits(&["ann"])?;
     let requests = Vec::from_iter((0..200).map(|nth| junk(MailboxId([nth; 32]), &[], 0, false)));
     requests.iter().for_each(|it| _ = office.hub.store.answer(key("mal"), it, office.now_s));
-    office.days_pass(31);
+    office.days_pass(SLIP_DAYS);
     let is_remembered = |request| {
         let reply = office.hub.store.answer(key("mal"), request, office.now_s);
         matches!(reply, Reply::Page(page) if page.has_lost)
@@ -161,17 +164,23 @@ fn an_absentees_first_visit_does_not_vouch_for_a_hub_that_was_dropped_and_wiped(
 }
 
 /// Ann's clock jumps by a month, so her visit is her last. Ben has been away for only a day.
+/// He cannot tell that from any other wipe, so he is told just what is known.
 #[test]
-#[should_panic(expected = "Ben is told that his work is left")] // Known bug.
-fn a_dropped_hub_that_was_left_early_and_then_wiped_is_not_trusted() {
-    let mut office = Office::of_editors(&["ben"]).unwrap();
-    office.write("ann", "This stands for the drop. ").unwrap();
-    office.visits(&["ann"]).unwrap();
+fn at_a_dropped_hub_that_was_left_early_and_then_wiped_nobody_is_said_to_come() -> Result<()> {
+    let mut office = Office::of_editors(&["ben"])?;
+    office.write("ann", "This stands for the drop. ")?;
+    office.visits(&["ann"])?;
     office.days_pass(1);
-    office.hub.store = Store::open(None, u64::MAX).unwrap();
-    office.write("ben", "Back. ").unwrap();
-    office.visits(&["ben"]).unwrap();
-    assert!(!office.says_all_is_left("ben"), "Ben is told that his work is left");
+    office.hub.store = Store::open(None, u64::MAX)?;
+    office.write("ben", "Back. ")?;
+    office.visits(&["ben"])?;
+    let unseen =
+        Receipt { held_at_s: Some(office.now_s), unseen: vec![key("ann")], ..Receipt::default() };
+    assert_eq!(office.receipt("ben"), unseen);
+    office.visits(&["ann", "ben"])?;
+    assert!(office.text("ann").contains("Back. "));
+    assert_eq!(office.receipt("ben").holders, [key("ann")]);
+    Ok(())
 }
 
 #[test]

@@ -10,9 +10,10 @@ use tideline_mail_sim::{DAY_S, Lie, Office, Sabotage, key, seed};
 fn a_member_who_always_gets_in_first_with_spoilt_parcels_costs_one_visit_by_each_side() -> Result<()>
 {
     for sabotage in [Sabotage::Garbage, Sabotage::BadWraps(key("ben"))] {
-        let mut office = Office::of_editors(&["ben", "mal"])?;
+        let mut office = Office::of_editors(&["ben", "cy", "mal"])?;
         office.person("mal")?.sabotage = Some(sabotage);
-        office.write("ann", "Urgent")?;
+        office.write("cy", "Urgent")?;
+        office.hand_over("cy", "ann")?;
         office.hand_over("ann", "mal")?;
         _ = office.visit("mal");
         office.visits(&["ann", "ben"])?;
@@ -27,14 +28,32 @@ fn a_member_who_always_gets_in_first_with_spoilt_parcels_costs_one_visit_by_each
 
 #[test]
 fn nor_can_he_keep_two_colleagues_apart_by_calling_his_garbage_optional() -> Result<()> {
-    let mut office = Office::of_editors(&["ben", "mal"])?;
+    let mut office = Office::of_editors(&["ben", "cy", "mal"])?;
     office.person("mal")?.sabotage = Some(Sabotage::OptionalGarbage);
-    office.write("ann", "Urgent")?;
+    office.write("cy", "Urgent")?;
+    office.hand_over("cy", "ann")?;
     office.hand_over("ann", "mal")?;
     for expected in ["", "Urgent"] {
         _ = office.visit("mal");
         office.visits(&["ann", "ben"])?;
         assert_eq!(office.text("ben"), expected);
+    }
+    Ok(())
+}
+
+#[test]
+fn an_author_posts_her_own_work_whatever_he_says_that_he_has_left() -> Result<()> {
+    for sabotage in [Sabotage::Garbage, Sabotage::OptionalGarbage, Sabotage::BadWraps(key("ben"))] {
+        let mut office = Office::of_editors(&["ben", "mal"])?;
+        office.person("mal")?.sabotage = Some(sabotage);
+        office.write("ann", "Urgent")?;
+        office.hand_over("ann", "mal")?;
+        _ = office.visit("mal");
+        office.restart("ann")?;
+        office.visits(&["ann"])?;
+        assert!(office.says_all_is_left("ann"));
+        office.visits(&["ben"])?;
+        assert_eq!(office.text("ben"), "Urgent", "{sabotage:?}");
     }
     Ok(())
 }

@@ -29,6 +29,7 @@ fn parcel(mailbox: u8, bytes: usize) -> Request {
             signature: [0; 64],
             body,
         }],
+        slip: None,
         is_urgent: false,
         collect: Collect::default(),
     }

@@ -296,3 +296,20 @@ fn a_newcomer_is_left_one_copy_from_the_half_of_the_quota_that_repairs_cannot_us
     assert_eq!(unreached(&office, "ann"), [(key("cy"), Shortfall::Rationed)]);
     Ok(())
 }
+
+#[test]
+fn a_colleagues_copy_stands_in_for_a_newcomer_and_is_named() -> Result<()> {
+    let mut office = Office::of_editors(&["ben"])?;
+    office.write("ben", "Mine. ")?;
+    office.visits(&["ben", "ann"])?;
+    assert!(office.receipt("ben").stand_ins.is_empty());
+    office.invite("ann", "cy", Role::Editor)?;
+    office.visits(&["ann"])?;
+    let parcels = office.hub.last_serial();
+    office.visits(&["ben"])?;
+    office.restart("ben")?;
+    let receipt = office.receipt("ben");
+    assert_eq!((receipt.unseen, receipt.stand_ins), (vec![key("cy")], [key("ann")].into()));
+    assert_eq!(office.hub.last_serial(), parcels, "Ben has left his old work again");
+    Ok(())
+}

@@ -9,15 +9,20 @@ mod keeping;
 mod left;
 mod lost_disk;
 mod overtaking;
+mod removals;
 mod rot;
 mod secrecy;
 mod shelter;
+mod slips;
 mod spared;
 mod stories;
 mod strangers;
 mod upgrade;
 
 use rand::{Rng, distr::Alphanumeric};
+
+/// After this long, slips have expired too.
+const SLIP_DAYS: u32 = 401;
 
 /// So many letters, which hardly compress.
 fn noise(letters: usize) -> String {

@@ -180,3 +180,41 @@ fn long_excluded_work_is_not_posted_after_every_report() -> Result<()> {
     ensure!(office.hub.store.size_bytes() < before + 200_000, "it is posted again");
     Ok(())
 }
+
+#[test]
+fn work_that_is_set_aside_is_loaded_and_passed_on_once() -> Result<()> {
+    let mut office = Office::of_editors(&["ben", "cy", "dee"])?;
+    office.write("dee", "Kept. ")?;
+    office.visits(&["dee", "ann", "ben", "cy"])?;
+    office.remove("ann", "dee")?;
+    office.visits(&["ann", "cy"])?;
+    office.write("dee", &"x".repeat(LOADED_EXCLUDED_BYTES as usize / 2))?;
+    let report = office.essentials("dee");
+    office.hand_over("dee", "cy")?;
+    set_aside_at_cys(&mut office)?;
+    office.visits(&["cy", "ann", "ben"])?;
+    ensure!(office.holds("ben", &report), "Ben lacks the excluded work");
+    office.restart("cy")?;
+    for _ in 0..3 {
+        office.days_pass(20);
+        office.visits(&["ann", "ben", "cy"])?;
+    }
+    ensure!(is_aside(&office), "it is loaded again, though everyone has reported holding it");
+    Ok(())
+}
+
+#[test]
+fn the_guest_of_a_removed_admin_hands_in_her_work() -> Result<()> {
+    let mut office = Office::with(&[("bob", Role::Admin)], 0)?;
+    office.remove("ann", "bob")?;
+    office.invite("bob", "eve", Role::Editor)?;
+    office.visits(&["bob", "eve"])?;
+    office.write("eve", "Void. ")?;
+    let work = office.essentials("eve");
+    office.visits(&["eve", "ann"])?;
+    ensure!(
+        office.holds("ann", &work) && office.text("ann").is_empty(),
+        "Ann lacks Eve's excluded work"
+    );
+    Ok(())
+}

@@ -147,6 +147,7 @@ impl Laptop {
             mailbox: MailboxId(blake3::hash(&dossier.to_le_bytes()).into()),
             keys: Vec::from_iter(keys),
             parcels: Vec::from_iter(posts.then_some(parcel)),
+            slip: None,
             is_urgent: false,
             collect,
         };

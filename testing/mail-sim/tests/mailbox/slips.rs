@@ -1,0 +1,129 @@
+//! Slips name what lost parcels held, so a laptop waits for just that.
+
+use anyhow::Result;
+use tideline_core::Role;
+use tideline_hub::Store;
+use tideline_mail_sim::{Lie, Office};
+
+use crate::SLIP_DAYS;
+
+/// Ann's edit has expired before Ben came for it. Dee never comes.
+fn after_expiry() -> Result<Office> {
+    let mut office = Office::of_editors(&["ben", "cy", "dee"])?;
+    office.write("ann", "Missed. ")?;
+    office.visits(&["ann"])?;
+    office.days_pass(31);
+    Ok(office)
+}
+
+#[test]
+fn parcels_that_expire_are_no_loss_to_someone_who_holds_their_work() -> Result<()> {
+    let mut office = after_expiry()?;
+    office.hand_over("ann", "ben")?;
+    office.visits(&["cy", "ben"])?;
+    assert!(office.says_all_is_collected("ben") && !office.says_all_is_collected("cy"));
+    Ok(())
+}
+
+#[test]
+fn the_wait_ends_when_the_work_comes_by_any_route() -> Result<()> {
+    let mut office = after_expiry()?;
+    office.visits(&["ben"])?;
+    office.restart("ben")?;
+    assert!(!office.says_all_is_collected("ben"));
+    office.hand_over("ann", "ben")?;
+    assert!(office.says_all_is_collected("ben"));
+    Ok(())
+}
+
+#[test]
+fn a_slip_names_what_its_poster_relayed_earlier_even_if_she_loses_her_record() -> Result<()> {
+    let mut office = Office::of_editors(&["ben", "cy"])?;
+    office.write("ann", "Ann's. ")?;
+    let early = office.people["ann"].laptop.home();
+    office.write("cy", "Relayed. ")?;
+    office.hand_over("cy", "ann")?;
+    office.visits(&["ann"])?;
+    office.days_pass(31);
+    let home = office.people["ann"].laptop.home();
+    office.restore("ann", home, &[])?;
+    office.visits(&["ann"])?;
+    office.days_pass(31);
+    office.restore("ann", early, &[])?;
+    office.hand_over("ann", "ben")?;
+    office.visits(&["ben"])?;
+    assert!(!office.says_all_is_collected("ben"));
+    office.hand_over("cy", "ben")?;
+    assert!(office.says_all_is_collected("ben"));
+    Ok(())
+}
+
+#[test]
+fn a_removal_that_was_left_only_as_word_is_awaited_too() -> Result<()> {
+    let mut office = Office::of_editors(&["ben", "cy", "dee"])?;
+    office.remove("ann", "dee")?;
+    office.tell("ann", "cy")?;
+    office.visits(&["cy"])?;
+    office.days_pass(31);
+    office.visits(&["ben"])?;
+    assert!(!office.says_all_is_collected("ben"));
+    office.tell("ann", "ben")?;
+    assert!(office.says_all_is_collected("ben"));
+    Ok(())
+}
+
+#[test]
+fn what_no_slip_names_is_a_gap_until_someone_answers() -> Result<()> {
+    for is_spoilt in [false, true] {
+        let mut office = after_expiry()?;
+        office.hand_over("ann", "ben")?;
+        match is_spoilt {
+            true => office.hub.lie = Some(Lie::Misattributes),
+            false => office.days_pass(SLIP_DAYS),
+        }
+        _ = office.visit("ben");
+        office.hub.lie = None;
+        office.visits(&["ben"])?;
+        assert!(!office.says_all_is_collected("ben"));
+        office.visits(&["ann", "ben"])?;
+        assert!(office.says_all_is_collected("ben"));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_hub_keeps_one_slip_for_each_poster_however_often_she_posts() -> Result<()> {
+    let size_after = |posts: usize| -> Result<u64> {
+        let mut office = Office::of_editors(&["ben"])?;
+        office.hub.store = Store::open(None, u64::MAX)?;
+        (0..posts).try_for_each(|_| office.write("ann", "x").and(office.visits(&["ann"])))?;
+        office.days_pass(31);
+        Ok(office.hub.store.size_bytes())
+    };
+    assert_eq!(size_after(2)?, size_after(100)?);
+    Ok(())
+}
+
+/// Ben was out when Dee left her work, and has missed nothing that was sealed for him.
+#[test]
+fn someone_for_whom_a_parcel_was_never_sealed_does_not_end_the_wait_for_it() -> Result<()> {
+    for days in [31, SLIP_DAYS] {
+        let mut office = Office::of_editors(&["ben", "dee"])?;
+        office.remove("ann", "ben")?;
+        office.visits(&["ann", "dee", "ben", "ann"])?;
+        office.write("dee", "Missed. ")?;
+        office.visits(&["dee", "ben"])?;
+        let ann = &mut office.person("ann")?.laptop;
+        ann.act(0, |view, by| view.plan_grant(by, tideline_mail_sim::key("ben"), Role::Editor))?;
+        office.hand_over("ann", "ben")?;
+        for _ in 0..days.div_ceil(20) {
+            office.visits(&["ben"])?;
+            office.days_pass(20);
+        }
+        office.visits(&["ann", "ben", "ann", "ben", "ann"])?;
+        assert!(office.text("ann").is_empty() && !office.says_all_is_collected("ann"), "{days}");
+        office.visits(&["dee", "ann"])?;
+        assert!(office.text("ann") == "Missed. " && office.says_all_is_collected("ann"), "{days}");
+    }
+    Ok(())
+}
