@@ -46,6 +46,7 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [Lost packets](lost-packets.md) | What each lost packet costs a catch-up; the handshake's last costs most |
 | [Discovery](discovery.md) | A laptop calls for its colleagues under a throwaway key, and never announces itself |
 | [Gaps](gaps.md) | A laptop that has missed parcels says so until someone who missed none has answered, and reads no clock for it |
+| [Slips, and what "left" and "whole" say](slips.md) | Each poster keeps one sealed list of all that she has left, which outlives her parcels, so an absentee waits for named work or for nothing |
 | [The mailbox](mailbox.md) | Each poster has their own keys, and one rule says what to post: whatever some member has not been left |
 | [One gate](gate.md) | Nothing leaves a laptop without a clearance, for which its hubs are really asked |
 | [Restored homes](restored-homes.md) | Nobody's own word shows that they are still a member |
