@@ -87,7 +87,7 @@ fn peers(status: &Status) -> Vec<String> {
 }
 
 fn hub(
-    HubStatus { place, connected, problem, detail, unposted, shortfall, .. }: &HubStatus,
+    HubStatus { place, connected, problem, detail, unposted, shortfall, receipt, .. }: &HubStatus,
 ) -> String {
     let link = if *connected { "is connected" } else { "is not connected" };
     let mailbox = match unposted {
@@ -98,7 +98,8 @@ fn hub(
     let problem = problem.as_ref().map(|why| format!("; {why}")).unwrap_or_default();
     let shortfall = shortfall.as_ref().map(|who| format!(": {who}")).unwrap_or_default();
     let detail = detail.as_ref().map(|why| format!(" ({why})")).unwrap_or_default();
-    format!("{place} {link}{mailbox}{shortfall}{problem}{detail}")
+    let receipt = receipt.as_ref().filter(|_| *unposted == Some(0)).map(|it| format!(". {it}"));
+    format!("{place} {link}{mailbox}{shortfall}{problem}{detail}{}", receipt.unwrap_or_default())
 }
 
 fn partner(Partner { person, state, relayed, lacks, expected, stuck, .. }: &Partner) -> String {
