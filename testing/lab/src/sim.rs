@@ -20,12 +20,16 @@ pub struct Arguments {
     /// `A..B` for the seeds from A up to B, or one seed to be told its story.
     #[arg(long, default_value = "0..1000", value_parser = seeds)]
     seeds: Range<u64>,
-    // Each of these two plays other stories, so there is no gain to measure. Off so that a seed
-    // keeps its plain day. Turn on the first after changing the rule, and the second after changing
-    // the mailbox. See journal/simulation.md and journal/mailbox.md.
+    // Each of these three plays other stories, so there is no gain to measure. Off so that a seed
+    // keeps its plain day. Turn on the first after changing the rule, the second after changing what
+    // follows damage, and the third after changing the mailbox.
+    // See journal/simulation.md and journal/mailbox.md.
     /// Days on which the trustees also propose charters, vote, and vote one another out.
     #[arg(long)]
     charters: bool,
+    /// Days on which a disk that loses a block keeps its proofs of removals.
+    #[arg(long, conflicts_with_all = ["charters", "mail"])]
+    proofs: bool,
     /// Weeks in which laptops meet only through a hub that lies, and a member spoils what he posts.
     #[arg(long, conflicts_with = "charters")]
     mail: bool,
@@ -60,7 +64,11 @@ struct Summary {
 pub fn run(arguments: &Arguments) -> Result<()> {
     let jobs = arguments.jobs.map_or_else(std::thread::available_parallelism, Ok)?;
     let is_alone = arguments.seeds.start + 1 == arguments.seeds.end;
-    let day = if arguments.charters { Day::OfCharters } else { Day::Ordinary };
+    let day = match (arguments.charters, arguments.proofs) {
+        (true, _) => Day::OfCharters,
+        (_, true) => Day::OfKeptProofs,
+        _ => Day::Ordinary,
+    };
     let began = Instant::now();
     let shared = Mutex::new((arguments.seeds.clone(), Summary::default()));
     let lock = || shared.lock().unwrap_or_else(PoisonError::into_inner);

@@ -39,6 +39,8 @@ pub struct Home {
     pub quotas: Vec<u8>,
     /// The notices that were held.
     pub notices: Vec<u8>,
+    /// The proofs of removals. They are lost with any block, unless a story puts them here.
+    pub proofs: Vec<u8>,
     /// The last snapshot that was saved.
     pub snapshot: Vec<u8>,
 }
@@ -52,6 +54,7 @@ impl Clone for Home {
             set_aside: self.set_aside.clone(),
             quotas: self.quotas.clone(),
             notices: self.notices.clone(),
+            proofs: self.proofs.clone(),
             snapshot: self.snapshot.clone(),
             ..*self
         }
@@ -76,10 +79,12 @@ impl Laptop {
         loaded.set_manifest(home.set_aside.manifest.clone());
         let mut replica = Replica::new(signer.clone(), loaded, home.disk, home.is_complete, now);
         replica.recall_quotas(&home.quotas);
+        replica.recall_proofs(&home.proofs, now);
         replica.recall_notices(&home.notices, now);
         let has_packs = !home.set_aside.packs.is_empty();
         if has_packs && (replica.is_damaged() || replica.needs_set_aside_work()) {
             replica.bring_back(&home.set_aside.packs, now);
+            replica.recall_proofs(&home.proofs, now);
             replica.recall_notices(&home.notices, now);
         }
         Self {
@@ -108,6 +113,7 @@ impl Laptop {
             set_aside: self.set_aside.clone(),
             quotas: self.replica.quotas_to_keep(),
             notices: self.replica.notices_to_keep().unwrap_or_default(),
+            proofs: Vec::new(),
             snapshot: self.snapshot.clone(),
         }
     }

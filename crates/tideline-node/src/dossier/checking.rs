@@ -12,7 +12,8 @@ impl OpenDossier {
         let set_aside = self.set_aside.inspection(&self.replica);
         let notices = self.notice_records.inspection();
         let inventory = self.damage_records.inspection();
-        move || log() && set_aside() && notices() && inventory()
+        let proofs = self.damage_records.proofs.inspection();
+        move || log() && set_aside() && notices() && proofs() && inventory()
     }
 
     /// Reads the dossier's files from the disk, and writes again from memory whatever they lack. It
@@ -35,6 +36,7 @@ impl OpenDossier {
             self.set_aside.check(&mut self.replica, &mut self.damage_records, self.peer.now())?;
             self.notice_records.check(self.peer.now());
             self.keep_notices();
+            self.damage_records.proofs.check(&self.replica);
             self.damage_records.check_inventory(&mut self.replica)?;
         }
         self.publish();

@@ -10,7 +10,7 @@ use tideline_core::{
 use tideline_store::{Error, LockedHome, Log, Record, Records, record};
 use tideline_sync::{Inventory, Loader, Millis, Position, Replica};
 
-use super::{addendum, disk::LogDisk};
+use super::{addendum, disk::LogDisk, proofs::ProofRecords};
 use crate::limits;
 
 /// The inventory is kept twice, since it is needed just when the disk has been unkind.
@@ -25,6 +25,7 @@ pub(crate) fn expect_inventoried_logs(home: &LockedHome) -> Result<(), Error> {
 /// What is on disk about the state of a dossier's log.
 pub(crate) struct DamageRecords {
     records: Records,
+    pub(super) proofs: ProofRecords,
     /// What the log says was wrong with its file, while it has that on record.
     symptom: Option<String>,
     /// The end of the graph that the saved inventory describes, if it is known to describe one.
@@ -78,6 +79,7 @@ impl DamageRecords {
         let symptom = damage.map(|damage| damage.symptom);
         let is_barring = records.contains(record::BARS)?;
         Ok(Self {
+            proofs: ProofRecords::new(records.clone()),
             records,
             symptom,
             listed: None,
@@ -155,6 +157,9 @@ impl DamageRecords {
             self.due = Some(now);
         } else if !self.is_listed(replica) {
             self.due.get_or_insert(now + limits::INVENTORY_DELAY.as_millis() as Millis);
+        }
+        if has_permissions && self.has_begun(replica) {
+            self.proofs.save(replica);
         }
         if has_permissions && !replica.has_removals_of(&self.saved) {
             self.outdate_inventory();
@@ -259,6 +264,10 @@ impl DamageRecords {
                 self.records.remove(record::INVENTORY)?;
             }
         } else if inventory != self.saved || !self.is_kept_twice {
+            if !replica.has_removals_of(&self.saved) {
+                // The inventory must not list a removal whose proof a crash could still lose.
+                self.proofs.save(replica);
+            }
             (self.serial, self.is_kept_twice) = (self.serial.saturating_add(1), false);
             let mut bytes = inventory.encode();
             bytes.put_number(self.serial);

@@ -32,7 +32,7 @@ impl OpenDossier {
             (loader, damage) = read(Loader::new(id))?;
         }
         let snapshot_covers = loader.restored();
-        let damage_records = DamageRecords::read(records.clone(), &log, damage, &mut loader)?;
+        let mut damage_records = DamageRecords::read(records.clone(), &log, damage, &mut loader)?;
         let (mut set_aside, manifest) = SetAsideWork::open(peer.home().clone(), id);
         loader.set_manifest(manifest);
         // A record that has vanished must not make half a copy whole, so the inventory and a mark beside the log say it too.
@@ -55,6 +55,7 @@ impl OpenDossier {
         if is_complete && damage_records.may_have_lost_removals() {
             replica.note_lost_removals(peer.now());
         }
+        damage_records.proofs.recall(&mut replica, peer.now());
         let notice_records = NoticeRecords::read(
             records.clone(),
             &peer.0.seed,
@@ -69,6 +70,7 @@ impl OpenDossier {
             || replica.needs_set_aside_work()
         {
             set_aside.bring_back(&mut replica, peer.now())?;
+            damage_records.proofs.recall(&mut replica, peer.now());
             notice_records.recall(&mut replica, peer.now());
         }
         let provenance = records.provenance();

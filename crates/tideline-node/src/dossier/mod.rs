@@ -23,6 +23,7 @@ mod notice_mark;
 mod notices;
 pub(crate) mod open;
 pub(crate) mod origin;
+mod proofs;
 mod publish;
 mod room;
 mod save;

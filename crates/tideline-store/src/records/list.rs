@@ -180,7 +180,7 @@ pub const MOVE: Record = Record::durable("move");
 pub const MOVED_UNHEARD: Record = Record::durable("moved-unheard");
 
 /// The notices that are held, padded so that a full disk takes more.
-/// If lost: the inventory bars their subjects.
+/// If lost: [`PROOFS`] has those of removals.
 pub const NOTICES: Record = Record::durable("notices").twice();
 
 /// By hints and stubs: nothing. It is the copy of [`NOTICES`], renamed because one could not be saved.
@@ -207,6 +207,10 @@ pub const PROBE: Record = Record::cache("probe");
 /// Which of the editor's windows signed each recent stretch of the owner's log.
 /// If lost: typing that was saved and never confirmed is shown as unsaved.
 pub const QUEUES: Record = Record::durable("queues");
+
+/// The signed word of the removals and votes that have any effect, applied or not, with their past.
+/// If lost: the inventory bars the subjects of those that the log has lost too.
+pub const PROOFS: Record = Record::durable("proofs").twice();
 
 /// What each account has used of its quotas.
 /// If lost: they are full again.

@@ -1,7 +1,7 @@
 //! Keeping out the people whose removal a disk has lost.
 //!
 //! The [inventory](crate::Inventory) lists everyone who is removed, with the revocations that did it.
-//! If the disk then loses one of those, as an operation or as a notice, its subject is *barred*: sent
+//! If the disk then loses one of those, with its [proofs](super::proofs), its subject is *barred*: sent
 //! nothing new, whatever the roster says. So is anyone whom only a barred admin has let in or restored.
 //! A bar lasts until the removal is back or is signed afresh, or an admin who had seen it lets them back in.
 //! Accepting the loss does not lift it, and nor does a demotion by a colleague who never heard of it.

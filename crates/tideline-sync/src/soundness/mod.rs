@@ -13,6 +13,7 @@ mod damage;
 mod inventory;
 mod listening;
 mod lost_notices;
+mod proofs;
 mod rollback;
 
 use std::collections::BTreeSet;

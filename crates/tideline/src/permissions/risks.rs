@@ -7,7 +7,10 @@
 //! The editor has neither, and hides any hint with a backquote, so the hints that name them have none.
 
 use serde::{Deserialize, Serialize};
-use tideline_core::{Action, Key, Role, View, rule::Entry};
+use tideline_core::{
+    Action, Key, Role, View,
+    rule::{Entry, Standing},
+};
 use tideline_node::Report;
 use utoipa::IntoParams;
 
@@ -74,9 +77,15 @@ impl Risks {
         let ledger = plan.after.graph().ledger();
         let is_unknown = damage.has_unlisted_blocks;
         let lacks_permissions = is_unknown || damage.has_permissions || damage.lacks_removal;
-        // Removing a barred person again is the remedy, whatever else is missing. So is taking back
-        // his promotions in the same act.
-        let is_repetition = plan.removed.is_some_and(|who| damage.barred.contains(&who));
+        // Repeating a removal that is lost, or of which only the proof is left, is the remedy, whatever
+        // else is missing. So is taking back its subject's promotions in the same act.
+        let is_out = |who| {
+            let standing = plan.before.permissions().roster.standing(who);
+            damage.barred.contains(&who)
+                || matches!(standing, Some(Standing::Removed(_)))
+                    && standing != plan.before.roster().standing(who)
+        };
+        let is_repetition = plan.removed.is_some_and(is_out);
         let is_demoted = |who| {
             let [before, after] = [plan.before, &plan.after].map(|it| it.roster().role(who));
             is_repetition && after.is_some() && after < before
@@ -88,7 +97,7 @@ impl Risks {
             if is_unknown || damage.authors.contains(&who) {
                 Some(format!("exclude, for everyone, any work of {person} that this disk has lost"))
             } else {
-                (lacks_permissions && !damage.barred.contains(&who) && !is_demoted(who))
+                (lacks_permissions && !is_out(who) && !is_demoted(who))
                     .then(|| format!("leave {person} a role whose grant this disk has lost"))
             }
         };

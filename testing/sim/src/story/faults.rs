@@ -62,7 +62,10 @@ impl Story {
             }
             8 => self.destroy(who, Home::default()).map(|()| "gets an empty disk")?,
             9..11 => {
-                let home = self.laptop(who)?.home();
+                let mut home = self.laptop(who)?.home();
+                if day == Day::OfKeptProofs {
+                    home.proofs = self.laptop(who)?.replica.proofs_to_keep().unwrap_or_default();
+                }
                 home.disk.damage(usize::from(block) % disk.blocks().max(1));
                 let before = self.laptop(who)?.dossier().clone();
                 self.destroy(who, home)?;

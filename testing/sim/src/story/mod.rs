@@ -50,6 +50,8 @@ pub enum Day {
     OfCharters,
     /// As an ordinary one, but a home that is restored from a backup notices that it is a copy.
     OfNoticedRestores,
+    /// As an ordinary one, but a disk that loses a block keeps its proofs of removals.
+    OfKeptProofs,
 }
 
 /// What a story came to.
