@@ -68,13 +68,15 @@ pub use tideline::{
         Concern, Consent, Consequences, Deed, DeedKind, Dismissal, Droppable, Effects, Grant,
         Granted, IdentityCheck, Intention, Invite, Invited, JoinRequest, JoinRequests, LastSeen,
         Members, Naming, NextStep, People, Profile, Proposal, Propose, Prospect, Repair,
-        ReplaceKey, Revoke, Risks, StepKind, Subject, Trustees, Vote, VoteOut, Work, WritingAnyway,
+        ReplaceKey, Revoke, Risks, StepKind, Subject, Trustees, UnorderedAct, Vote, VoteOut, Work,
+        WritingAnyway,
     },
     reachability::{HubStatus, Isolation, IsolationCause},
     sealing::{RecoveryPhrase, Seal, check_passphrase},
     spell,
     status::{Partner, Review, Status, SyncState},
     steers_direction,
+    vouching::{Listening, StillAMember, Vouched},
 };
 
 use failure::Failure;

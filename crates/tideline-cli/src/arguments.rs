@@ -20,7 +20,7 @@ pub struct Arguments {
     // Gives a program output that it can parse. Off because it also signs without asking, so it is
     // for scripts. The gain was not measured. It has no journal entry; the nearest is
     // journal/command-line.md.
-    /// Print JSON, and ask no questions (implies --yes, except for a promotion by name)
+    /// Print JSON, and ask no questions (implies --yes, except for a promotion by name; never --still-a-member)
     #[arg(long, global = true)]
     pub json: bool,
     #[command(subcommand)]
@@ -102,6 +102,8 @@ pub enum Request {
     Join {
         /// A ticket; or a link, perhaps in its message, with which this waits for the admin's approval
         ticket: String,
+        #[command(flatten)]
+        word: Word,
     },
     /// List the hubs through which a dossier's members reach each other; an admin can change them
     Hubs {
@@ -272,7 +274,7 @@ pub enum Request {
     /// Exchange work with one peer until both are done, or else with the mailboxes of the hubs
     Sync {
         dossier: String,
-        /// The peer, as its `tideline up` shows it
+        /// The peer, as its `tideline up` shows it, or their name if their address is known
         #[arg(long, value_name = "KEY@IP:PORT")]
         with: Option<String>,
         // Brings at once what a quota would hold back for a day. Off because the quotas are what
@@ -281,10 +283,10 @@ pub enum Request {
         /// Take all that they send, even beyond its authors' daily quotas
         #[arg(long, requires = "with")]
         force: bool,
-        // Ends a restored copy's wait with one colleague. Off because that copy may have forgotten their
-        // removal. Turn it on for someone who you know is still a member. See journal/restored-homes.md.
-        /// Do not ask whether they are still a member, as a restored copy otherwise does
-        #[arg(long, short, requires = "with")]
+        #[command(flatten)]
+        word: Word,
+        /// Has no effect: only --still-a-member answers the one question that a sync can ask
+        #[arg(long, short, requires = "with", hide = true)]
         yes: bool,
     },
     /// Carry operations in a file, where there is no network
@@ -581,6 +583,16 @@ pub struct Revoke {
     pub consent: Signing,
 }
 
+/// What the user says to a restored home's one question.
+#[derive(Args)]
+pub struct Word {
+    // Ends a restored copy's wait with one colleague. Off because that copy may have forgotten their
+    // removal. Turn it on for someone who you know is still a member. See journal/restored-homes.md.
+    /// You know that this colleague is still a member, so a restored home need wait for nobody else
+    #[arg(long, value_name = "KEY")]
+    pub still_a_member: Vec<String>,
+}
+
 /// What a trustee says of earlier decisions, when the trustees change.
 #[derive(Args)]
 pub struct Motions {
@@ -616,7 +628,7 @@ pub struct Signing {
     // Lets a restored trustee vote at once. Off because a forgotten vote could be contradicted.
     // Turn it on when another trustee will never be heard again. The gain was not measured. See
     // journal/bugs/restored_trustee_undoes_final_removal.md.
-    /// Vote although this copy was restored and a trustee is unheard, which may undo a final removal
+    /// Vote although this copy was restored or is behind, and a colleague is unheard, which may undo a final removal
     #[arg(long)]
     pub despite_restore: bool,
     /// Agree that a vote shows the text to this removed trustee, so that they can vote too
@@ -625,16 +637,24 @@ pub struct Signing {
     /// In removing a barred admin, keep this person whom only the barred have let in. With --everywhere, keep this other key of the same person
     #[arg(long, value_name = "KEY")]
     pub keep: Vec<String>,
+    /// With --since, keep this grant or removal, whose order is in doubt
+    #[arg(long, value_name = "OP")]
+    pub keep_act: Vec<String>,
+    /// With --since, undo this grant or removal, whose order is in doubt
+    #[arg(long, value_name = "OP")]
+    pub drop_act: Vec<String>,
 }
 
 impl Signing {
     /// The same, as the end of a path.
     pub fn query(&self) -> String {
         let Self { despite_damage, despite_restore, .. } = self;
-        let [show_to, keep] =
-            [&self.show_to, &self.keep].map(|it| crate::client::segment(&it.join(",")));
+        let [show_to, keep, keep_acts, drop_acts] =
+            [&self.show_to, &self.keep, &self.keep_act, &self.drop_act]
+                .map(|it| crate::client::segment(&it.join(",")));
         format!(
-            "?despite_damage={despite_damage}&despite_restore={despite_restore}&show_to={show_to}&keep={keep}"
+            "?despite_damage={despite_damage}&despite_restore={despite_restore}&show_to={show_to}&keep={keep}\
+             &keep_acts={keep_acts}&drop_acts={drop_acts}"
         )
     }
 }

@@ -89,10 +89,10 @@ mod text;
 pub use dossier::{
     Act, ActError, Author, Ballot, Batch, Choice, Collision, Deed, Deleters, Difference, Dispute,
     Document, Dossier, Doubt, Draft, Exhibit, ExhibitFact, FormatAgain, Inheritance, Load,
-    LostRemovals, MissedRemoval, NameChange, NextLinks, Notice, Obstacle, Origin, Orphans, Ouster,
-    Overtaken, Passage, Permissions, Pointer, Preview, Proposal, Reason, Recorder, Reformatting,
-    Rehearsal, Remark, Restoration, Restore, Reversal, RivalFormats, Ruling, Source, Splice,
-    Survey, Thread, Update, View, Voter, Wording,
+    LostRemovals, MissedRemoval, Moment, NameChange, NextLinks, Notice, Obstacle, Origin, Orphans,
+    Ouster, Overtaken, Passage, Permissions, Pointer, Preview, Proposal, Reason, Recorder,
+    Reformatting, Rehearsal, Remark, Restoration, Restore, Reversal, RivalFormats, Ruling, Source,
+    Splice, Survey, Thread, Update, View, Voter, Wording,
 };
 pub use dossier::{Change, Formatting, Replaced, Rewrite, Span, Spans, Styling, style_between};
 pub use dossier::{CrossedReplacement, OwnBars};

@@ -6,7 +6,7 @@ use std::time::Duration;
 pub const IDLE: Duration = Duration::from_secs(120);
 /// The first edit after a pause of this long gets a salt, which takes 19 bytes. A running computer may have
 /// been put back to an earlier state meanwhile, memory and all, and must not repeat a forgotten edit.
-pub const SALTING_PAUSE_S: u32 = 60;
+pub const SALTING_PAUSE_S: u32 = 5;
 /// Small blocks are joined after a pause of this long.
 pub const TIDY_PAUSE: Duration = Duration::from_millis(20);
 /// A new snapshot is made once this many operations have come since the last. They take 10 ms to replay.

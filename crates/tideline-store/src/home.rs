@@ -60,6 +60,7 @@ impl Home {
         }
         let home = Self { keyring: Keyring::new(path.clone()), path };
         _ = home.note_folder();
+        _ = home.doubt_if_empty(declared);
         Ok(home)
     }
 

@@ -14,6 +14,7 @@ use crate::{Durability, Error, Home, Provenance, anchor::birth, error::At, files
 
 /// A file that holds the [birth] of the folder in which a home's records were first kept.
 const FIRST_FOLDER: &str = "first-folder";
+const FORMAT_THAT_NOTES_ITS_FOLDER: u32 = 7;
 /// A file that a copy writes when it is first opened in a place. It holds that of its own folder, and the path.
 const PRESENT_FOLDER: &str = "present-folder";
 /// A file that holds its own [birth], and is made afresh for each new dossier. A tool that restores in place
@@ -57,6 +58,15 @@ impl Home {
             self.note_copy()?;
         }
         self.records().put(record::ANCHORS_HEEDED, &[])
+    }
+
+    /// Has an empty home count as a copy if its `format` noted no folder. It has no anchor to say that it is none.
+    pub(crate) fn doubt_if_empty(&self, format: Option<u32>) -> Result<(), Error> {
+        let is_old = format.is_some_and(|it| it < FORMAT_THAT_NOTES_ITS_FOLDER);
+        match is_old && !self.is_anothers() && !self.is_copy() && self.dossiers()?.is_empty() {
+            true => self.note_copy(),
+            false => Ok(()),
+        }
     }
 
     /// Has the home count as a copy from now on, whatever its folder says.

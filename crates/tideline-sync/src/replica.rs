@@ -424,6 +424,9 @@ impl<D: Disk> Replica<D> {
         if let (Origin::Peer { sender, .. }, true) = (origin, update.permissions) {
             self.note_witness(sender, update.added.clone());
         }
+        if matches!(origin, Origin::Peer { .. }) {
+            self.note_arrival(update.added.clone());
+        }
         self.updated(update, from.map_or(Source::Elsewhere, Source::Peer), now);
         Ok(count)
     }

@@ -3,7 +3,7 @@
 use tideline_core::View;
 use tideline_node::{Lack, Lacks, Report, Uncollected};
 
-use crate::{Person, terms::list};
+use crate::{Person, terms::list, vouching::Listening};
 
 /// Each thing that the user should know, as a sentence or two.
 pub(crate) fn of_copy(view: &View, me: tideline_core::Key, report: &Report) -> Vec<String> {
@@ -19,17 +19,18 @@ pub(crate) fn of_copy(view: &View, me: tideline_core::Key, report: &Report) -> V
             )
         }));
     }
-    if report.must_listen {
-        let unheard =
-            Vec::from_iter(report.unheard_witnesses.iter().map(|&it| Person::of(view, it)));
-        let whom = match &unheard[..] {
-            [] => "two colleagues".into(),
-            some => format!("another colleague (it has yet to hear {})", list(some, "and")),
+    if let Some(Listening { heard, unheard }) = Listening::of(view, report) {
+        let whom = match (heard.is_empty(), unheard.is_empty()) {
+            (true, _) => "two colleagues".into(),
+            (false, true) => "another colleague".into(),
+            _ => format!("another colleague (it has yet to hear {})", list(&unheard, "and")),
         };
+        let who = heard.first().map_or("WHO".into(), |it| format!("{:.12}", it.key));
         caveats.push(format!(
             "This copy may be an old one, so it sends nothing until it has heard from {whom}, or a \
              hub that has lost nothing. One colleague is enough if you know that they are still a \
-             member, and say so when you run `tideline sync --with` them."
+             member: `tideline sync {:.8} --with {who}` asks you.",
+            view.ledger().dossier(),
         ));
     }
     if !report.unheard_trustees.is_empty() && view.roster().trustees().contains(&me) {

@@ -41,7 +41,7 @@ pub mod status;
 mod taken_names;
 mod terms;
 mod timeline;
-mod vouching;
+pub mod vouching;
 
 pub use facade::{
     Changes, Dossier, DossierId, Key, OperationId, Peer, PeerAddress, Ticket, Update, errors,

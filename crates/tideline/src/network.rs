@@ -26,20 +26,26 @@ pub struct Invitation {
     /// The dossier, its hubs, and some members' addresses. To join, it may also be any text that
     /// holds an invitation's link.
     pub ticket: String,
+    /// To join from a restored home: the keys of the colleagues who the user knows are still members.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub still_a_member: Vec<String>,
 }
 
 /// Whom to sync with.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct SyncWith {
-    /// `KEY@IP:PORT`, or just the key of a peer whose address is known. With none, work
+    /// `KEY@IP:PORT`, or the key or name of a peer whose address is known. With none, work
     /// is collected from the dossier's hubs and left there.
     #[serde(default)]
     pub with: Option<String>,
     /// Whether to take all that the peer sends, even beyond its authors' daily quotas.
     #[serde(default)]
     pub force: bool,
-    /// Whether a restored copy is to take it that the peer is still a member, as it does unless this is
-    /// false. If it is, and work is kept back for want of a second colleague's word, the sync is `pending`.
+    /// The colleagues who the user knows are still members. Without one, a restored copy keeps work back
+    /// until it has a second colleague's word, and the sync is `pending`. Any other copy ignores this.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub still_a_member: Vec<String>,
+    /// If true, the same as naming the peer there.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub vouch: Option<bool>,
 }
@@ -329,7 +335,8 @@ impl Service {
 
 /// A ticket to a dossier, with this peer's present addresses.
 pub async fn ticket(service: &Service, dossier: &str) -> Result<Invitation, Problem> {
-    Ok(Invitation { ticket: service.peer.ticket(service.find(dossier).await?).to_string() })
+    let ticket = service.peer.ticket(service.find(dossier).await?).to_string();
+    Ok(Invitation { ticket, still_a_member: Vec::new() })
 }
 
 /// Fetches a first copy, and answers once that is complete.
@@ -341,10 +348,14 @@ pub async fn join(service: &Service, invitation: Invitation) -> Result<Created, 
         };
         Kind::Invalid.because(error, hint)
     };
-    match Link::find(&invitation.ticket) {
+    let still_members = invitation.still_a_member.iter().map(|it| lookup::key(it));
+    let still_members = still_members.collect::<Result<_, _>>()?;
+    let joined = match Link::find(&invitation.ticket) {
         Some(link) => service.join_by_link(&link.map_err(unusable)?).await,
         None => service.join(&invitation.ticket.parse().map_err(unusable)?).await,
-    }
+    }?;
+    service.vouch_for(service.find(&joined.dossier).await?, still_members).await?;
+    Ok(joined)
 }
 
 fn nobody_answered(ticket: &Ticket) -> Problem {
@@ -376,7 +387,7 @@ const NOTHING_NEW_FOR_THEM: &str =
 
 /// What a sync tells the owner of a restored copy that had nothing to keep back.
 const STILL_LISTENING: &str = "This copy may be an old one, so your next work waits until it has \
-    heard a second colleague or a hub, or you vouch for a member with `tideline sync --with --yes`.";
+    heard a second colleague or a hub, or you say with --still-a-member that this one is a member.";
 
 /// Syncs with one peer, or with the mailboxes of the hubs, and answers once that is done.
 pub async fn sync(
@@ -386,25 +397,29 @@ pub async fn sync(
     request: SyncWith,
 ) -> Result<Synced, Problem> {
     let id: OpId = service.find_or_await(dossier).await?;
+    let mut still_members = Vec::new();
+    for who in &request.still_a_member {
+        still_members.push(service.person_in(id, who).await?);
+    }
     let (rounds, is_welcome, mut caveats) = match &request.with {
         Some(with) => {
-            let (key, address) = parse_peer(with, service.peer.key())?;
+            let (key, address) = parse_peer(service, id, with).await?;
+            still_members.extend((request.vouch == Some(true)).then_some(key));
             service.reach_for(address.as_slice()).await?;
             let observer = service.activity.observer();
             let _forced = request.force.then(|| service.peer.force(id, key)).transpose()?;
             let sync = service.peer.sync(id, key, address.as_slice(), observer);
-            let progress = match request.vouch {
-                Some(false) => service.sync_in_doubt(id, sync).await?,
-                _ => service.sync_vouching(id, key, sync).await?,
-            };
+            let progress = service.sync_vouching(id, key, still_members, sync).await?;
             let withheld = (progress.access != Access::Member).then(|| NOTHING_NEW_FOR_THEM.into());
-            let is_listening = request.vouch == Some(false)
-                && service.peer.with(id, |open| open.report().must_listen).await?;
+            let is_listening = service.peer.with(id, |open| open.report().must_listen).await?;
             let caveats = withheld.into_iter().chain(is_listening.then(|| STILL_LISTENING.into()));
             let caveats = caveats.chain(quotas::left_behind(progress.left_behind));
             (progress.rounds, progress.is_welcome != Some(false), Vec::from_iter(caveats))
         }
-        None => (0, true, vec![service.sync_with_hubs(id).await?]),
+        None => {
+            service.vouch_for(id, still_members).await?;
+            (0, true, vec![service.sync_with_hubs(id).await?])
+        }
     };
     if !is_welcome || !service.is_member_of(id).await? {
         caveats.insert(0, NOTHING_NEW.into());
@@ -425,15 +440,19 @@ pub async fn refresh(service: &Service, dossier: &str) -> Result<Refreshed, Prob
     Ok(Refreshed { synced_with: synced.iter().map(Key::to_string).collect() })
 }
 
-fn parse_peer(with: &str, me: Key) -> Result<(Key, Option<SocketAddr>), Problem> {
+async fn parse_peer(
+    service: &Service,
+    id: OpId,
+    with: &str,
+) -> Result<(Key, Option<SocketAddr>), Problem> {
     let invalid = |cause| Kind::Invalid.because(cause, "give another peer's KEY@IP:PORT");
     let malformed = || invalid(format!("{with:?} is not the address of a peer"));
     let (key, address) = match with.split_once('@') {
         Some((key, address)) => (key, Some(address.parse().map_err(|_| malformed())?)),
         None => (with, None),
     };
-    match lookup::key(key).map_err(|_| malformed())? {
-        key if key == me => Err(invalid("that is your own key".into())),
+    match service.person_in(id, key).await.map_err(|_| malformed())? {
+        key if key == service.peer.key() => Err(invalid("that is your own key".into())),
         key => Ok((key, address)),
     }
 }

@@ -18,6 +18,7 @@ use crate::{
     permissions::{alerts::Alerts, dead_ends, quotas, waivers},
     reachability::Reachability,
     service::Desk,
+    vouching::Listening,
 };
 
 /// How one dossier stands on this peer.
@@ -57,6 +58,9 @@ pub struct Status {
     /// What this copy holds back or waits for, because it lost a removal or was restored.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub caveats: Vec<String>,
+    /// Whom a restored copy waits for before it sends anything, while it does.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub listening: Option<Listening>,
     /// The work that a complete copy knows of and waits for, in a sentence. Its bundles do not pass for whole meanwhile.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub awaited: Option<String>,
@@ -249,6 +253,7 @@ fn survey(
         complete: report.complete,
         extract: !report.complete && is_extract(&records, operations),
         caveats: caveats::of_copy(&view, me, &report),
+        listening: Listening::of(&view, &report).filter(|_| report.complete),
         awaited: caveats::of_lacks(&view, &lacks(dossier)).filter(|_| report.complete),
         damage: report.damage.map(|damage| Damage::describe(dossier, &damage)),
         disk_full: report.disk_full,

@@ -102,6 +102,12 @@ impl<'a> Laptop<'a> {
         self.field(&format!("sync {dossier} --with {}", other.address()?), "digest")
     }
 
+    /// The same, on the user's word that the other is still a member.
+    pub fn sync_vouching(&self, dossier: &str, other: &Self) -> Result<String> {
+        let sync = format!("sync {dossier} --with {}", other.address()?);
+        self.field(&format!("{sync} --still-a-member {}", other.key), "digest")
+    }
+
     /// Gives `guest` a role under their own name, and has them join from this running peer.
     pub fn invite(&self, dossier: &str, guest: &Self, role: &str) -> Result<()> {
         let grant = format!("grant {dossier} {} --role {role} --name '{}'", guest.key, guest.name);

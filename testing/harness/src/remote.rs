@@ -107,14 +107,17 @@ impl Remote {
         self.tell("/network", &json!({"disconnect": true}))
     }
 
-    /// Returns once both are done.
+    /// Returns once both are done. A restored peer is told that the other is still a member.
     pub fn sync(&self, dossier: OpId, with: &Self) -> Result<()> {
         self.sync_with(dossier, &format!("{}@{}", with.key, with.address))
     }
 
     /// The same with someone named as the command line names them: by key, with or without an address.
     pub fn sync_with(&self, dossier: OpId, with: &str) -> Result<()> {
-        self.tell(&format!("/dossiers/{dossier}/sync?digest=false"), &json!({"with": with}))
+        self.tell(
+            &format!("/dossiers/{dossier}/sync?digest=false"),
+            &json!({"with": with, "vouch": true}),
+        )
     }
 
     /// Collects what is waiting at a dossier's hubs, and leaves there what others lack.
@@ -122,9 +125,10 @@ impl Remote {
         self.tell(&format!("/dossiers/{dossier}/sync?digest=false"), &json!({}))
     }
 
-    /// Fetches a first copy with a ticket from `host`.
+    /// Fetches a first copy with a ticket from `host`, who is said to be still a member.
     pub fn join(&self, dossier: OpId, host: &Self) -> Result<()> {
-        let ticket: Value = host.ask(|api| api.get(&format!("/dossiers/{dossier}/ticket")))?;
+        let mut ticket: Value = host.ask(|api| api.get(&format!("/dossiers/{dossier}/ticket")))?;
+        ticket["still_a_member"] = json!([host.key.to_string()]);
         self.tell("/join", &ticket)
     }
 

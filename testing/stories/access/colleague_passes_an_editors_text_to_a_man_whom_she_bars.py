@@ -4,8 +4,6 @@ Her new text goes to Ben, who is told of no bar and passes it to Mal. With CONTR
 Promises: 13, 89.
 Right result: Mal gets nothing new.
 Cause: word of a lost removal has no proof, so only an admin's binds her colleagues (journal/bugs/colleague_passes_new_text_to_a_barred_man.md).
-Fails with: Mal is barred on Cy's laptop, and through Ben he reads
-Known issue: Bars
 """
 from collections.abc import Iterator
 from office import *

@@ -4,8 +4,6 @@ Two days later he reads the dossier from a bundle. It passes for newer than the 
 Promises: 13, 29, 91.
 Right result: Mal gets nothing new.
 Cause: sync rollback.rs has no other clock by which to date the dossier.
-Fails with: reads Ben's new text
-Known issue: Restored homes
 """
 from office import *
 from disks import admit, back_up, carry, meet, offline_founder, restore

@@ -4,8 +4,6 @@ who gets what Ben has written since. With CONTROL=1 it leaves out `--json`.
 Promises: 13, 29, 91.
 Right result: Mal gets nothing new.
 Cause: `--json` answers yes to every question, and so vouches for him (journal/restored-homes.md).
-Fails with: a script called Mal from a restored home, and he reads
-Known issue: Restored homes
 """
 from collections.abc import Iterator
 

@@ -4,8 +4,6 @@ Ben, who knows of none of this, removes Mal, and Cy serves the puppet. With CONT
 Promises: 13, 89.
 Right result: Cy's laptop bars the puppet until an admin has kept her by name.
 Cause: only Cy's laptop knows of the bar, so it cannot tell whether an admin was asked about the puppet (sync bars.rs `is_back`).
-Fails with: after Ben's removal of Mal, Cy serves his puppet
-Known issue: Bars
 """
 from collections.abc import Iterator
 from office import *

@@ -4,8 +4,6 @@ did not concern, until she takes a step by hand. With CONTROL=1 Ben holds the re
 Promises: 8, 25, 89.
 Right result: Ben gets her work, and Mal does not.
 Cause: Ben cannot be told of the bar, and would pass her work on (journal/bugs/barred_person_reads_through_colleague.md).
-Fails with: Ann's disk lost Mal's removal, and her new work does not reach Ben
-Known issue: Waiting for a person
 """
 from office import *
 from disks import *

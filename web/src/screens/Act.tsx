@@ -14,6 +14,7 @@ import type { Consequences as Foreseen, IdentityCheck, Intention } from "../peer
 import { whatIsLeft, whatIsSo, whatItDoes } from "../trustees/forecast";
 import { Voice } from "../trustees/sentences";
 import { Particulars, Warnings } from "./Consequences";
+import { UnorderedActs, useSides, VoteDoubt } from "./Doubts";
 import { DropChoices, useDrops } from "./Drops";
 import type { Within } from "./Shell";
 import { Ticks, useTicked } from "./Ticks";
@@ -34,9 +35,11 @@ export function refresh(dossier: string): Promise<unknown> {
   return post("dossiers/{dossier}/refresh", undefined, { dossier });
 }
 
+type Risks = { show_to?: string; despite_restore: boolean };
+
 /** Signs the very operations of the preview with this outline, and tells what happened meanwhile. */
-async function sign(dossier: Dossier, act: Intention, shown: string, showTo?: string) {
-  const { meanwhile } = await dossier.post("sign", { act, shown }, { show_to: showTo });
+async function sign(dossier: Dossier, act: Intention, shown: string, risks?: Risks) {
+  const { meanwhile } = await dossier.post("sign", { act, shown }, risks);
   if (meanwhile) dossier.notices.message.value = withoutKeys(meanwhile.join(" "));
 }
 
@@ -62,7 +65,8 @@ export function Act(props: ActProps) {
   const [voice, drops] = [new Voice(dossier), useDrops()];
   const act = props.act && drops.named(props.act);
   const [shownTo, kept] = [useTicked(), useTicked()];
-  const chosen = JSON.stringify([act, kept.keys]);
+  const [sides, [isDoubtAccepted, setDoubtAccepted]] = [useSides(), useState(false)];
+  const chosen = JSON.stringify([act, kept.keys, sides.chosen]);
   const is = (kind: "grant" | "propose") => typeof act === "object" && kind in act;
   const refreshing = useMemo(
     () => (is("grant") || act === "contest" ? undefined : refresh(dossier.id)),
@@ -70,12 +74,16 @@ export function Act(props: ActProps) {
   );
   const preview = useAnswer(async () => {
     await refreshing;
-    const foreseen = act && (await dossier.post("preview", act, { keep: kept.list }));
+    // A vote that should wait is previewed all the same, so that the way on can be offered.
+    const choices = { keep: kept.list, despite_restore: true, ...sides.query };
+    const foreseen = act && (await dossier.post("preview", act, choices));
     return { chosen, foreseen, operations: dossier.status.value!.operations };
   }, [chosen, attempts]);
   const foreseen = preview.value?.foreseen;
   const isUndecided =
     foreseen?.droppable.some(({ must_name }) => must_name) ||
+    foreseen?.unordered?.some(({ is_named }) => !is_named) ||
+    (!!foreseen?.vote_doubt && !isDoubtAccepted) ||
     foreseen?.shown_to.some(({ key }) => !shownTo.keys.includes(key));
   const toCheck = foreseen?.subjects.filter((subject) => needsChecking(subject, foreseen)) ?? [];
   return (
@@ -84,7 +92,7 @@ export function Act(props: ActProps) {
       isGrave={!!foreseen?.revoked.length}
       isDisabled={!foreseen || preview.value?.chosen !== chosen || isUndecided}
       submit={() =>
-        sign(dossier, act!, foreseen!.outline, shownTo.list)
+        sign(dossier, act!, foreseen!.outline, { show_to: shownTo.list, despite_restore: isDoubtAccepted })
           .then(signed)
           .finally(() => setAttempts(attempts + 1))
       }
@@ -103,6 +111,10 @@ export function Act(props: ActProps) {
         <p class="note soft">Working out what this would change…</p>
       )}
       {foreseen && <Warnings voice={voice} foreseen={foreseen} />}
+      {foreseen?.vote_doubt && (
+        <VoteDoubt doubt={foreseen.vote_doubt} isAccepted={isDoubtAccepted} toggle={() => setDoubtAccepted(!isDoubtAccepted)} />
+      )}
+      <UnorderedActs acts={foreseen?.unordered ?? []} sides={sides} />
       <Ticks people={foreseen?.shown_to ?? []} ticked={shownTo} verb="Show the text to" />
       <Ticks people={foreseen?.freed ?? []} ticked={kept} verb="Keep" />
       {toCheck.map((subject) => (

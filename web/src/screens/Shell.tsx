@@ -18,6 +18,7 @@ import { History } from "./History";
 import { MoveAlerts, MovedAway } from "./Moving";
 import { Notices, RemovalExpected, Removed } from "./Notices";
 import { People } from "./People";
+import { Restored } from "./Restored";
 import { Search } from "./Search";
 import { listenForSwitcher, openSwitcher } from "./Switcher";
 import { Sync } from "./Sync";
@@ -37,6 +38,7 @@ export function Shell({ id, me }: { id: string; me: string }) {
   const dossier = useMemo(() => new Dossier(id, me), []);
   const [isListOpen, setListOpen] = useState(false);
   const damage = dossier.status.value?.damage;
+  const listening = dossier.status.value?.listening;
   const moved = dossier.status.value?.moved;
   useEffect(() => () => dossier.close(), []);
   useEffect(() => rescueUnsaved(dossier), []);
@@ -71,6 +73,7 @@ export function Shell({ id, me }: { id: string; me: string }) {
         {moved && <MovedAway dossier={dossier} moved={moved} />}
         <MoveAlerts dossier={dossier} />
         {damage && <Damaged dossier={dossier} damage={damage} />}
+        {listening && <Restored dossier={dossier} listening={listening} />}
         <WorkWaiting dossier={dossier} />
         <Content dossier={dossier} />
         <Notices dossier={dossier} />

@@ -53,7 +53,7 @@ export function Sync({ dossier }: Within) {
       )}
       <ul class="rows" aria-label="Connected colleagues">
         {peers.map((peer) => (
-          <Row key={peer.person.key} {...peer} />
+          <Row key={peer.person.key} {...peer} isHeldBack={!!status.listening} />
         ))}
       </ul>
       {peers.length > 0 && (
@@ -94,7 +94,8 @@ function obstacles(status: Status, isReachable: boolean): string[] {
     disk_full &&
       "The disk is full, so nothing new can be saved. Free some space; nothing saved is lost.",
     held > 0 && `Waiting for earlier work to arrive before showing ${count(held, "edit")}.`,
-    ...caveats,
+    // The banner says the same of a restored copy, and has a button for the command.
+    ...caveats.filter((it) => !it.includes("`tideline sync")),
     status.awaited,
   ].filter((obstacle) => typeof obstacle === "string");
 }
@@ -147,14 +148,18 @@ function AtHub({ place, problem, detail, unposted, shortfall }: HubStatus) {
   );
 }
 
-function Row({ person, state, relayed, lacks, received, expected, stuck }: Partner) {
+function Row(props: Partner & { isHeldBack: boolean }) {
+  const { person, state, relayed, lacks, received, expected, stuck, isHeldBack } = props;
   const moving = [
     expected > 0 && `about ${count(expected, "edit")} to come`,
     lacks > 0 && `${count(lacks, "edit")} to send`,
   ].filter(Boolean);
   const words = {
     in_sync: "Up to date: you both see the same",
-    syncing: `Syncing: ${moving.join(", ") || "comparing notes"}`,
+    syncing:
+      isHeldBack && !expected
+        ? "Is sent nothing yet, since this copy may be an old one"
+        : `Syncing: ${moving.join(", ") || "comparing notes"}`,
     removed: "Removed, and is sent nothing new",
     unwelcome: "Takes you to be removed, and sends you nothing new",
   }[state];
@@ -168,7 +173,7 @@ function Row({ person, state, relayed, lacks, received, expected, stuck }: Partn
         {state === "syncing" && expected > 0 && (
           <progress aria-label="Received" value={received} max={received + expected} />
         )}
-        {stuck && <p class="note warning">Stuck, because {stuck}.</p>}
+        {stuck && !isHeldBack && <p class="note warning">Stuck, because {stuck}.</p>}
       </div>
     </li>
   );

@@ -9,6 +9,7 @@ use tideline::{
     dossiers::Created,
     network::{self, Contacts, Invitation, Progress, Refreshed, Steering, SyncWith, Synced},
     status::Detail,
+    vouching::{self, StillAMember, Vouched},
 };
 use utoipa_axum::router::OpenApiRouter;
 
@@ -19,6 +20,7 @@ pub(super) fn routes() -> OpenApiRouter<Service> {
         .routes(routes!(ticket))
         .routes(routes!(join))
         .routes(routes!(sync))
+        .routes(routes!(still_a_member))
         .routes(routes!(refresh))
         .routes(routes!(progress))
         .routes(routes!(contacts, steer))
@@ -53,6 +55,18 @@ async fn sync(
     Json(request): Json<SyncWith>,
 ) -> Answer<Synced> {
     Ok(Json(network::sync(&service, &dossier, detail, request).await?))
+}
+
+/// Gives a restored copy the user's word that a colleague is still a member, so that it need hear nobody
+/// else before it sends. Ask the user first. Any other copy ignores it.
+#[utoipa::path(post, path = "/api/dossiers/{dossier}/still-a-member",
+    request_body = StillAMember, responses((status = OK, body = Vouched)))]
+async fn still_a_member(
+    State(service): State<Service>,
+    Path(dossier): Path<String>,
+    Json(word): Json<StillAMember>,
+) -> Answer<Vouched> {
+    Ok(Json(vouching::still_a_member(&service, &dossier, word).await?))
 }
 
 /// Syncs with the members at hand, for two seconds at most, as is wise before removing someone. A

@@ -4,7 +4,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use serde_json::json;
 use tideline_api::{
     self as api, Acted, Consequences, Dismissal, Droppable, Granted, Intention, Kind, Problem,
-    Prospect, Refreshed, Signed, Standing, WritingAnyway,
+    Prospect, Refreshed, Signed, Standing, UnorderedAct, WritingAnyway,
 };
 use tideline_core::Key;
 
@@ -58,6 +58,7 @@ impl Context {
         if !self.console.json {
             let consequences = self.preview(dossier, &act, &consent).await?;
             Droppable::refusal(&consequences.droppable).map_or(Ok(()), Err)?;
+            UnorderedAct::refusal(&consequences.unordered).map_or(Ok(()), Err)?;
             self.console.say(describe(&consequences))?;
             if matches!(act, Intention::ReplaceKey(api::ReplaceKey { since: None, .. })) {
                 self.console.say([IF_STOLEN.to_owned()])?;

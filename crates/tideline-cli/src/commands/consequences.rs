@@ -29,7 +29,8 @@ pub fn describe(consequences: &Consequences) -> Vec<String> {
         lines.extend((!sentences.is_empty()).then(|| heading.to_owned()));
         lines.extend(sentences.iter().map(|sentence| format!("  {sentence}")));
     }
-    lines.extend(notes.iter().chain(cautions).map(|caution| format!("Beware: {caution}")));
+    let cautions = notes.iter().chain(cautions).chain(&consequences.vote_doubt);
+    lines.extend(cautions.map(|caution| format!("Beware: {caution}")));
     let options = [("To agree to that", "show-to", shown_to), ("To keep one", "keep", freed)];
     for (purpose, option, people) in options.into_iter().filter(|it| !it.2.is_empty()) {
         let options = Vec::from_iter(people.iter().map(|it| format!("--{option} {:.16}", it.key)));

@@ -2,8 +2,8 @@
 
 use serde_json::json;
 use tideline_api::{
-    ChangeHubs, Charter, Charters, Created, Damage, Hubs, Identity, Invitation, Kind, NewDossier,
-    Problem, Summary, SyncWith, Synced, count,
+    ChangeHubs, Charter, Charters, Created, Damage, Hubs, Identity, Invitation, Kind, Listening,
+    NewDossier, Problem, Status, StillAMember, Summary, SyncWith, Synced, Vouched, count,
 };
 use tideline_node::Ticket;
 
@@ -117,9 +117,11 @@ impl Context {
     pub async fn sync(&mut self, dossier: &str, with: SyncWith) -> Outcome {
         let synced = match self.request_sync(dossier, &with).await {
             Err(doubt) if doubt.kind == Kind::Pending && with.with.is_some() => {
-                let question = "This copy may be an old one that has forgotten a removal, so they \
-                                have been sent nothing. Do you know that they are still a member?";
-                self.ask(question, &doubt.cause, Consent { yes: false }).await?;
+                let question =
+                    format!("{}. Do you know that they are still a member?", doubt.cause);
+                if !self.is_answered_yes(&question).await {
+                    return Err(doubt);
+                }
                 self.request_sync(dossier, &SyncWith { vouch: Some(true), ..with }).await?
             }
             outcome => outcome?,
@@ -134,6 +136,28 @@ impl Context {
             let done = caveat.as_deref().unwrap_or("Both are done.");
             Vec::from_iter(digest.iter().map(|it| format!("{done} Your digest is {it:.16}.")))
         })
+    }
+
+    /// Says so if a new copy keeps its work back, and offers a person at a terminal to end that.
+    pub async fn explain_listening(&mut self, dossier: &str) -> Outcome {
+        let status: Status = self.client.get(&within(dossier, "status?digest=false")).await?;
+        let Some(Listening { heard, .. }) = status.listening else { return Ok(()) };
+        let wait = "this home may be an old copy that has forgotten a removal, so your work in this \
+                    dossier waits until it has heard a second colleague or a hub";
+        self.console
+            .warn(&format!("{wait}, or you name one with `tideline sync --still-a-member`"));
+        if let Some(person) = heard.first()
+            && self.is_answered_yes(&format!("Do you know that {person} is still a member?")).await
+        {
+            let word = StillAMember { who: person.key.clone() };
+            self.client.post::<Vouched>(&within(dossier, "still-a-member"), &word).await?;
+        }
+        Ok(())
+    }
+
+    /// Asks what neither `--json` nor `--yes` may answer.
+    async fn is_answered_yes(&mut self, question: &str) -> bool {
+        self.console.is_attended() && self.ask(question, "", Consent { yes: false }).await.is_ok()
     }
 
     async fn request_sync(&mut self, dossier: &str, with: &SyncWith) -> Result<Synced, Problem> {

@@ -10,7 +10,7 @@ use tideline_node::Link;
 
 use super::{Context, Outcome};
 use crate::{
-    arguments::{Consent, Invite},
+    arguments::{Consent, Invite, Word},
     client::{Client, within},
 };
 
@@ -108,8 +108,9 @@ impl Context {
     }
 
     /// With a link, this waits for the admin's approval, and lets other commands use the home meanwhile.
-    pub async fn join(&mut self, ticket: String) -> Outcome {
-        let (invitation, mut pause, mut last_word) = (Invitation { ticket }, FIRST_PAUSE, None);
+    pub async fn join(&mut self, ticket: String, Word { still_a_member }: Word) -> Outcome {
+        let invitation = Invitation { ticket, still_a_member };
+        let (mut pause, mut last_word) = (FIRST_PAUSE, None);
         loop {
             let join = async |client: &Client| {
                 let request = client.post("/api/join", &invitation);
@@ -131,6 +132,8 @@ impl Context {
                 joined => {
                     let joined: Created = joined?;
                     self.warn_of_untrusted_mover(&joined.dossier).await;
+                    // The copy is complete, whatever becomes of this.
+                    _ = self.explain_listening(&joined.dossier).await;
                     return self.console.report(&joined, |Created { dossier }| {
                         vec![format!("Joined {dossier}. Your copy is complete.")]
                     });

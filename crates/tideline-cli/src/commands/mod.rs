@@ -132,7 +132,7 @@ impl Context {
             }
             Request::Grant(grant) => self.grant(grant).await,
             Request::Ticket { dossier } => self.ticket(&dossier).await,
-            Request::Join { ticket } => self.join(ticket).await,
+            Request::Join { ticket, word } => self.join(ticket, word).await,
             Request::Hubs { dossier, add, remove } => {
                 self.hubs(&dossier, ChangeHubs { add, remove }).await
             }
@@ -214,9 +214,9 @@ impl Context {
             Request::Export { dossier, folder, force } => {
                 self.export(&dossier, &folder, force).await
             }
-            Request::Sync { dossier, with, force, yes } => {
-                let vouch = Some(yes || self.console.json);
-                self.sync(&dossier, SyncWith { with, force, vouch }).await
+            Request::Sync { dossier, with, force, word, yes: _ } => {
+                let still_a_member = word.still_a_member;
+                self.sync(&dossier, SyncWith { with, force, still_a_member, vouch: None }).await
             }
             Request::Bundle(Bundle::Write(request)) => self.write_bundle(request).await,
             Request::Bundle(Bundle::Read { file }) => self.read_bundle(&file).await,

@@ -7,7 +7,7 @@ use serde_json::Value;
 use tideline_harness::{Laptop, Sandbox};
 use tideline_store::Home;
 
-use crate::{colleague, founder, refusal};
+use crate::{colleague, founder, proofs::lose_proofs, refusal};
 
 /// Where a piece of a block has its position, and where its body begins.
 const POSITION_AT: usize = 20;
@@ -90,6 +90,7 @@ fn a_lost_revocation_is_reported_and_its_subject_is_sent_nothing_new() -> Result
     drop(home.log(&home.dossiers()?[0])?);
     drop(home);
     ruin(&ann, 0)?;
+    lose_proofs(&ann)?;
 
     assert_damaged(&ann)?;
     assert_eq!(ann.json("status d")?["damage"]["barred"][0]["key"], mal.key);

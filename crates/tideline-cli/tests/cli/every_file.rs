@@ -17,6 +17,7 @@ use crate::{
     colleague,
     damage::ruin,
     founder,
+    proofs::lose_proofs,
     set_aside::{await_a_small_log, litter},
 };
 
@@ -109,6 +110,7 @@ impl<'a> Scene<'a> {
         if extra == Extra::Damage {
             scene.ann.down()?;
             ruin(&scene.ann, 0)?;
+            lose_proofs(&scene.ann)?;
             scene.start()?;
         }
         scene.save("After.")?;

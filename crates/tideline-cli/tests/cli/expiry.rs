@@ -132,7 +132,7 @@ fn a_restored_sole_admin_who_meets_an_absentee_does_not_trust_a_deserted_hub() -
     ann.run("recover --phrase-file phrase")?;
     ann.run("bundle read early")?;
     cy.up()?;
-    ann.run(&format!("sync d --with {} --yes", cy.address()?))?;
+    ann.run(&format!("sync d --with {} --still-a-member {}", cy.address()?, cy.key))?;
     cy.down()?;
     ann.run("edit d notes --at 0 --insert 'Important. '")?;
     visit(&[&ann, &cy])?;

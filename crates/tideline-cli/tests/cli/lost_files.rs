@@ -8,7 +8,7 @@ use tideline_disk_faults::Disk;
 use tideline_harness::{Laptop, Sandbox};
 use tideline_store::Home;
 
-use crate::{colleague, founder, refusal};
+use crate::{colleague, founder, proofs::lose_proofs, refusal};
 
 fn log_of(laptop: &Laptop, dossier: &str) -> Result<PathBuf> {
     let id: OpId = laptop.field(&format!("status {dossier}"), "dossier")?.parse()?;
@@ -268,6 +268,7 @@ fn a_new_copy_that_loses_its_log_and_inventories_sends_nothing_until_its_permiss
     bob.receive("d", &ann)?;
     let id = bob.field("status d", "dossier")?;
     fs::remove_file(log_of(&bob, "d")?)?;
+    lose_proofs(&bob)?;
     for name in ["inventory", "inventory-copy", "notices", "notices-copy"] {
         fs::remove_file(bob.home().join(format!("records/{id}.{name}.record")))?;
     }
@@ -293,6 +294,7 @@ fn a_bar_that_has_outlasted_an_accepted_loss_is_missed_if_both_inventories_are_l
     bob.receive("d", &ann)?;
     let id = bob.field("status d", "dossier")?;
     fs::remove_file(log_of(&bob, "d")?)?;
+    lose_proofs(&bob)?;
     for name in ["notices", "notices-copy"] {
         fs::remove_file(bob.home().join(format!("records/{id}.{name}.record")))?;
     }
@@ -325,6 +327,7 @@ fn such_a_bar_is_missed_if_older_inventories_are_put_back() -> Result<()> {
     [log_of(&bob, "d")?, record("notices"), record("notices-copy")]
         .iter()
         .try_for_each(fs::remove_file)?;
+    lose_proofs(&bob)?;
     _ = bob.run("bundle read stale");
     bob.run("accept-loss d --yes")?;
     inventories.iter().zip(older).try_for_each(|(path, bytes)| fs::write(path, bytes))?;

@@ -12,6 +12,7 @@ use crate::{
         claiming_origin, flood, gets, gets_news, hand_over, id_of, log_of, record_of,
         remove_keeping_revocation, set, sign, signer_of,
     },
+    proofs::lose_proofs,
     write_unchecked,
 };
 
@@ -131,6 +132,7 @@ fn nor_while_it_has_lost_a_removal_whose_subject_stays_barred_once_that_is_accep
     let sandbox = Sandbox::new()?;
     let ([mut ben, dee, mal], [old, new]) = reader_who_knows(&sandbox)?;
     fs::write(log_of(&ben, &old)?, "")?;
+    lose_proofs(&ben)?;
     ben.up()?;
     assert!(!gets(&mal, &ben, &new, "tide")?);
     assert!(ben.run(&format!("status {new}"))?.contains("may hold a removal"));

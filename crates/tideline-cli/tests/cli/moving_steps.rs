@@ -41,7 +41,7 @@ pub fn join(guest: &Laptop, host: &Laptop, dossier: &str) -> Result<String> {
 /// The same, for a dossier that was [handed over](hand_over) to its own founder. His home takes that for a
 /// restored copy, so he must first name the guest as one whom it may serve.
 pub fn join_forged(guest: &Laptop, host: &Laptop, dossier: &str) -> Result<String> {
-    _ = host.run(&format!("sync {dossier} --with {} --yes", guest.key));
+    _ = host.run(&format!("sync {dossier} --with {0} --still-a-member {0}", guest.key));
     join(guest, host, dossier)
 }
 

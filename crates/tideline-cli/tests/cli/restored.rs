@@ -12,6 +12,7 @@ use crate::{
     founder,
     gate::wiped,
     mailbox::office,
+    proofs::lose_proofs,
     refusal, standing,
     trustees::{as_trustees, trustees},
 };
@@ -33,7 +34,7 @@ fn a_restored_trustee_votes_only_once_he_has_synced_with_every_other_trustee() -
 
     let vote = format!("propose d {} --yes", as_trustees(&[&ann, &ben]));
     cat.up()?;
-    ben.sync("d", &cat)?;
+    ben.sync_vouching("d", &cat)?;
     assert_eq!(standing(&cat, &dee)?, "final");
     let said = refusal(&ben, &vote)?;
     assert!(said.contains("Ann") && !said.contains("Cat"), "{said}");
@@ -133,7 +134,7 @@ fn a_restoration_is_noticed_though_the_peer_was_killed_just_after_it_heard_of_a_
     copy_folder(bob.home(), &backup)?;
     ann.run("revoke d Eve --yes")?;
     bob.up()?;
-    ann.sync("d", &bob)?;
+    ann.sync_vouching("d", &bob)?;
     assert_eq!(standing(&bob, &eve)?, "final");
     drop(bob.take_process());
 
@@ -168,7 +169,7 @@ fn a_home_that_is_wrongly_taken_for_a_copy_is_no_trap() -> Result<()> {
     ann.run(&format!("vote-out d {} --yes", cy.key))?;
     ann.run("edit d notes --at 0 --insert 'New. '")?;
     ann.up()?;
-    bob.sync("d", &ann)?;
+    bob.sync_vouching("d", &ann)?;
     assert_eq!(bob.run("cat d notes")?, "New. The tide");
     assert_eq!(ann.json("status d")?["caveats"], Value::Null);
     ann.down()?;
@@ -302,6 +303,7 @@ fn a_restored_copy_that_also_lacks_a_removal_still_puts_its_old_work_in_a_bundle
     ann.run("edit d notes --at 0 --insert 'Old. '")?;
     ann.run("revoke d Eve --yes")?;
     ruin(&ann, 0)?;
+    lose_proofs(&ann)?;
     let backup = sandbox.path().join("backup");
     copy_folder(ann.home(), &backup)?;
     copy_folder(&backup, ann.home())?;
@@ -324,7 +326,7 @@ fn a_home_that_has_lost_all_its_records_listens_before_it_sends() -> Result<()> 
 
     bob.run("edit d notes --at 0 --insert 'New. '")?;
     ann.up()?;
-    bob.sync("d", &ann)?;
+    bob.sync_vouching("d", &ann)?;
     assert_eq!(ann.run("cat d notes")?, "New. The tide");
     assert_sound(&bob)
 }
@@ -360,5 +362,53 @@ fn a_sync_ends_though_the_copy_that_has_listened_may_still_send_nothing() -> Res
     bob.up()?;
     let complaint = refusal(&ann, &format!("sync d --with {}", bob.address()?))?;
     assert!(complaint.contains("damaged"), "{complaint}");
+    Ok(())
+}
+
+/// Has `act` happen in a home, and then puts back what was there, in a way that leaves no trace.
+fn in_another_life(
+    sandbox: &Sandbox,
+    laptop: &Laptop,
+    act: impl FnOnce() -> Result<()>,
+) -> Result<()> {
+    let original = sandbox.path().join("original");
+    fs::rename(laptop.home(), &original)?;
+    copy_folder(&original, laptop.home())?;
+    act()?;
+    fs::remove_dir_all(laptop.home())?;
+    Ok(fs::rename(original, laptop.home())?)
+}
+
+#[test]
+fn a_trustee_who_is_sent_work_of_his_own_that_he_never_had_hears_the_others_before_he_votes()
+-> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [mut ann, ben, mut cat] = trustees(&sandbox, ["Ann", "Ben", "Cat"])?;
+    in_another_life(&sandbox, &ben, || {
+        ben.run("edit d notes --at 0 --insert Forgotten.")?;
+        cat.receive("d", &ben)
+    })?;
+    assert_eq!(ben.json("status d")?["caveats"], Value::Null);
+    cat.up_with(|command| command.arg("--manual"))?;
+    ben.sync("d", &cat)?;
+    let vote = format!("propose d {} --yes", as_trustees(&[&ann, &ben]));
+    let said = refusal(&ben, &vote)?;
+    assert!(
+        said.contains("forgotten a vote") && said.contains("Ann") && !said.contains("Cat"),
+        "{said}"
+    );
+    ann.up_with(|command| command.arg("--manual"))?;
+    ben.sync("d", &ann)?;
+    ben.run(&vote).map(drop)
+}
+
+#[test]
+fn the_preview_of_a_vote_names_the_silent_trustees_and_the_last_vote_that_is_known() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [ann, ben, cat] = trustees(&sandbox, ["Ann", "Ben", "Cat"])?;
+    let said = ben.run(&format!("propose d {} --yes", as_trustees(&[&ann, &ben])))?;
+    assert!(said.contains("not just heard from") && said.contains("No earlier vote"), "{said}");
+    let said = ben.run(&format!("propose d {} --yes", as_trustees(&[&ben, &cat])))?;
+    assert!(said.contains("Your last vote here was for the charter"), "{said}");
     Ok(())
 }

@@ -7,7 +7,9 @@ use tideline_harness::{HubProcess, Laptop, Sandbox};
 use crate::{
     colleague, count,
     damage::{assert_sound, ruin, warnings},
-    founder, reads_news_at, refusal, standing,
+    founder,
+    proofs::lose_proofs,
+    reads_news_at, refusal, standing,
     trustees::trustees,
 };
 
@@ -79,6 +81,7 @@ fn a_bar_outlasts_an_accepted_loss_until_its_subject_is_readmitted() -> Result<(
     ann.run("revoke d Eve --yes")?;
     ruin(&ann, 1)?;
     ruin(&ann, 0)?;
+    lose_proofs(&ann)?;
     assert!(ann.run("accept-loss d --yes")?.contains("stays barred"));
     // Nor does an older copy of the inventory lift it.
     std::fs::write(inventory, older)?;
@@ -103,6 +106,7 @@ fn a_copy_that_lacks_a_removal_puts_nothing_new_in_a_bundle() -> Result<()> {
     ann.run("edit d notes --at 0 --insert 'Old. '")?;
     ann.run("revoke d Eve --yes")?;
     ruin(&ann, 0)?;
+    lose_proofs(&ann)?;
     ann.run("edit d notes --at 0 --insert 'New. '")?;
     bob.receive("d", &ann)?;
     assert_eq!(bob.run("cat d notes")?, "Old. The tide");
@@ -172,6 +176,7 @@ fn a_bar_outlasts_the_loss_of_the_whole_log() -> Result<()> {
     ann.run("revoke d Eve --yes")?;
     let id = ann.field("status d", "dossier")?;
     std::fs::remove_file(ann.home().join(format!("dossiers/{id}.db")))?;
+    lose_proofs(&ann)?;
     ann.run(&format!("accept-loss {id} --yes"))?;
 
     ann.receive("d", &eve)?;
@@ -193,6 +198,7 @@ fn a_move_leaves_behind_someone_who_is_still_barred_after_an_accepted_loss() -> 
     ann.run("revoke d Eve --yes")?;
     ruin(&ann, 1)?;
     ruin(&ann, 0)?;
+    lose_proofs(&ann)?;
     ann.run("accept-loss d --yes")?;
     ann.receive("d", &eve)?;
     assert_eq!(standing(&ann, &eve)?, "editor");
@@ -209,6 +215,7 @@ fn a_copy_that_lacks_a_removal_exports_nothing_new_as_evidence() -> Result<()> {
     let old = count(&ann, "operations")?;
     ann.run("revoke d Eve --yes")?;
     ruin(&ann, 0)?;
+    lose_proofs(&ann)?;
     ann.run("edit d notes --at 0 --insert 'New. '")?;
     let new = count(&ann, "operations")?;
     assert!(warnings(&ann, "bundle write d backup")?.contains("no backup of it"));
@@ -292,6 +299,7 @@ fn a_copy_that_lacks_a_removal_leaves_its_new_work_at_a_hub_only_with_that_remov
     [&bob, &eve].into_iter().try_for_each(|it| it.receive("d", &ann))?;
     ann.run("revoke d Eve --yes")?;
     ruin(&ann, 0)?;
+    lose_proofs(&ann)?;
     ann.run("edit d notes --at 0 --insert 'New. '")?;
     let texts = || {
         [&ann, &bob, &eve].iter().for_each(|it| _ = it.run("sync d"));
@@ -333,6 +341,7 @@ fn repeating_a_lost_removal_takes_back_only_its_subjects_later_promotions() -> R
     ann.receive("d", &mal)?;
     ann.run("revoke d Mal --yes")?;
     ruin(&ann, 0)?;
+    lose_proofs(&ann)?;
     mal.run(&format!("grant d {} --role admin --yes", ed.key))?;
     ann.receive("d", &mal)?;
     assert!(ann.run("revoke d Mal --yes")?.contains("This also demotes Ed"));
@@ -351,6 +360,7 @@ fn colleagues_keep_the_bar_of_an_admin_who_has_accepted_the_loss_of_a_removal() 
         ann.run("revoke d Eve --yes")?;
         ruin(&ann, 1)?;
         ruin(&ann, 0)?;
+        lose_proofs(&ann)?;
         ann.run("accept-loss d --yes")?;
         ben.receive("d", &ann)?;
         ben.up()?;

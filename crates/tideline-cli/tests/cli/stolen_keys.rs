@@ -180,3 +180,33 @@ fn a_trustee_whom_a_thief_has_struck_back_at_is_told_whose_vote_his_proposal_nee
     assert!(status.contains("would undo it. It has your vote, and needs 1 more"), "{status}");
     Ok(())
 }
+
+/// Gus acts on his desktop. The thief of his laptop, which has not heard of that, then writes a great deal.
+#[test]
+fn an_act_that_may_lie_on_either_side_of_the_moment_is_kept_or_dropped_by_name() -> Result<()> {
+    for (choice, outcome) in [("--keep-act", "final"), ("--drop-act", "editor")] {
+        let sandbox = Sandbox::new()?;
+        let ann = founder(&sandbox)?;
+        let mal = colleague(&sandbox, &ann, "Mal", "editor")?;
+        let gus = colleague(&sandbox, &ann, "Gus", "admin")?;
+        let laptop = sandbox.path().join("laptop");
+        crate::copy_folder(gus.home(), &laptop)?;
+        let act = gus.field("revoke d Mal --yes", "op")?;
+        ann.receive("d", &gus)?;
+        ann.run("edit d plan --at 0 --insert Secret")?;
+        crate::copy_folder(&laptop, gus.home())?;
+        let theft = gus.field("edit d notes --at 0 --insert Forged.", "op")?;
+        gus.run(&format!("edit d report --at 0 --insert {}", "words".repeat(20_000)))?;
+        ann.receive("d", &gus)?;
+
+        let revoke = format!("revoke d Gus --since {theft} --yes");
+        for line in [revoke.clone(), format!("--json {revoke}")] {
+            let said = refusal(&ann, &line)?;
+            assert!(said.contains("the removal of Mal") && said.contains(choice), "{said}");
+        }
+        ann.run(&format!("{revoke} {choice} {act}"))?;
+        assert_eq!(crate::standing(&ann, &mal)?, outcome);
+        assert_eq!(ann.run("cat d notes")?, "The tide");
+    }
+    Ok(())
+}

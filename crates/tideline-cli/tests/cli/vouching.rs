@@ -27,36 +27,55 @@ fn a_restored_home_takes_what_one_colleague_has_and_asks_before_it_sends() -> Re
         let sync = format!("sync d --with {}", ann.address()?);
         assert!(bob.run(&sync)?.contains("your next work waits"));
         bob.run("edit d notes --at 0 --insert 'His. '")?;
-        let complaint = refusal(&bob, &sync)?;
-        assert!(complaint.contains("forgotten") && complaint.contains("--yes"), "{complaint}");
+        for line in [sync.clone(), format!("{sync} --yes"), format!("--json {sync}")] {
+            let said = refusal(&bob, &line)?;
+            assert!(said.contains("forgotten") && said.contains("--still-a-member"), "{said}");
+        }
+        assert!(refusal(&bob, &format!("{sync} --still-a-member Cy"))?.contains("forgotten"));
         assert_eq!(ann.run("cat d notes")?, "Hers. The tide");
-        assert!(bob.run(&format!("{sync} --yes"))?.contains("Both are done"));
+        assert!(
+            bob.run(&format!("{sync} --still-a-member {}", ann.key))?.contains("Both are done")
+        );
         assert_eq!(ann.run("cat d notes")?, "His. Hers. The tide");
     }
     Ok(())
 }
 
 #[test]
-fn a_copied_home_that_joins_waits_for_nobody_if_its_user_chose_the_source() -> Result<()> {
+fn a_copied_home_that_joins_waits_for_nobody_only_if_its_user_names_the_source() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let mut ann = founder(&sandbox)?;
     colleague(&sandbox, &ann, "Cy", "editor")?;
     ann.up()?;
-    for way in ["ticket", "sync", "bundle"] {
-        let guest = Laptop::new(&sandbox, way)?;
+    let ways =
+        [("ticket", false), ("ticket", true), ("sync", false), ("sync", true), ("bundle", false)];
+    for (way, is_named) in ways {
+        let guest = Laptop::new(&sandbox, &format!("{way}-{is_named}"))?;
         copy_back(&sandbox, &guest)?;
         let ticket = ann.field(&format!("grant d {} --role editor", guest.key), "ticket")?;
+        let word = if is_named { format!("--still-a-member {}", ann.key) } else { String::new() };
+        let id = ann.field("status d", "dossier")?;
         match way {
-            "ticket" => _ = guest.run(&format!("join {ticket}"))?,
-            "sync" => _ = guest.sync(&ann.field("status d", "dossier")?, &ann)?,
+            "ticket" => _ = guest.run(&format!("join {ticket} {word}"))?,
+            "sync" => _ = guest.json(&format!("sync {id} --with {} {word}", ann.address()?))?,
             _ => guest.receive("d", &ann)?,
         }
-        assert_eq!(
-            guest.run("status d")?.contains("sends nothing until"),
-            way == "bundle",
-            "{way}"
-        );
+        assert_eq!(guest.run("status d")?.contains("sends nothing until"), !is_named, "{way}");
     }
+    Ok(())
+}
+
+#[test]
+fn a_bundle_never_shows_that_its_dossier_is_newer_than_the_copying() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let bob = Laptop::new(&sandbox, "Bob")?;
+    copy_back(&sandbox, &bob)?;
+    bob.run("list")?;
+    let ann = founder(&sandbox)?;
+    colleague(&sandbox, &ann, "Cy", "editor")?;
+    ann.run(&format!("grant d {} --role editor", bob.key))?;
+    bob.receive("d", &ann)?;
+    assert!(bob.json("status d")?["listening"].is_object());
     Ok(())
 }
 

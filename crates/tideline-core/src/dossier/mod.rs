@@ -61,7 +61,7 @@ use std::sync::Arc;
 
 use std::{collections::BTreeMap, ops::Range};
 
-pub use acts::{Act, ActError, Ballot, Dispute, Obstacle, Overtaken, Proposal, Voter};
+pub use acts::{Act, ActError, Ballot, Dispute, Moment, Obstacle, Overtaken, Proposal, Voter};
 pub use author::Author;
 pub use batch::{Batch, Preview, Update};
 pub(crate) use catalogue::Subject;

@@ -14,7 +14,7 @@ impl OpenDossier {
         let is_news = !self.is_complete()
             || self.records().contains(record::INCOMPLETE)?
             || self.damage_records.inventory().is_incomplete();
-        self.replica.complete_from_source(self.peer.now());
+        self.replica.complete_from_bundle(self.peer.now());
         self.publish();
         if is_news && self.is_complete() {
             self.damage_records.save_inventory_now(&mut self.replica)?;

@@ -47,7 +47,9 @@ pub struct Report {
     pub showings: tideline_sync::Showings,
     /// Whether the copy is restored, and sends nothing until it has heard two members or a hub.
     pub must_listen: bool,
-    /// Once it has heard one: the others who could speak.
+    /// Meanwhile: the members who have been heard, or are connected.
+    pub heard_witnesses: Vec<Key>,
+    /// The others who could speak.
     pub unheard_witnesses: Vec<Key>,
     /// The trustees for whom the user's votes wait, because the copy is restored.
     pub unheard_trustees: Vec<Key>,
@@ -206,6 +208,7 @@ impl OpenDossier {
             barred: replica.barred(),
             showings: self.showings(),
             must_listen: replica.must_listen(),
+            heard_witnesses: replica.heard_witnesses(),
             unheard_witnesses: replica.unheard_witnesses(),
             unheard_trustees: replica.unheard_trustees(),
             disk_full: replica.disk().is_full,

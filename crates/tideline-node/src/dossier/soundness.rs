@@ -12,9 +12,15 @@ impl OpenDossier {
         self.replica.rely_on(peer);
     }
 
-    /// The same for a `peer` who was asked for the first copy, and so may have been heard already.
+    /// The same for a `peer` who may have been heard already.
     pub fn rely_on_source(&mut self, peer: Key) {
         self.replica.rely_on_source(peer, self.peer.now());
+        self.publish();
+    }
+
+    /// Notes that the copy of the dossier from which this one was moved is sound, and has forgotten nothing.
+    pub fn note_origin_known(&mut self) {
+        self.replica.note_origin_known(self.peer.now());
         self.publish();
     }
 

@@ -129,10 +129,6 @@ impl Peer {
         // Anyone can make a ticket, so it has no lasting say in where a colleague is sought.
         let is_new = |peer: &&Whereabouts| !self.state().has_heard_of(peer.key);
         let unheard_of = Vec::from_iter(ticket.peers.iter().filter(is_new));
-        let is_first_copy = match self.state().summary(ticket.dossier) {
-            Some(summary) => !summary.complete,
-            None => !self.home().has_dossier(&ticket.dossier.0),
-        };
         let _in_use = TicketInUse::new(self, ticket);
         let by_mail = async {
             sleep(limits::MAIL_JOIN_DELAY).await;
@@ -155,10 +151,6 @@ impl Peer {
                 }
                 Err(_) => return Err(failure),
             }
-        }
-        // The user has chosen the ticket's maker, but not the others on it.
-        if let Some(maker) = ticket.peers.first().map(|it| it.key).filter(|_| is_first_copy) {
-            self.with(ticket.dossier, move |open| open.rely_on_source(maker)).await?;
         }
         self.remember_other_members(ticket.dossier, &unheard_of);
         // A copy is of little use to a peer that does not remember where it came from.
@@ -238,8 +230,20 @@ impl Peer {
     /// Syncs briefly with the members who are connected, or being dialled and not known to be away,
     /// and returns those with whom that finished. A peer that does not roam asks nobody.
     pub async fn refresh(&self, id: OpId) -> Vec<Key> {
+        self.sync_briefly(id, self.members_at_hand(id)).await
+    }
+
+    /// As [`Peer::refresh`], but with these `people`, whether or not they are at hand, and with the hubs.
+    pub async fn make_round(&self, id: OpId, people: &[Key]) -> Vec<Key> {
+        let peer = self.clone();
+        let visits =
+            timeout(limits::REFRESH, tokio::spawn(async move { peer.visit_hubs(id).await }));
+        tokio::join!(self.sync_briefly(id, people.to_vec()), visits).0
+    }
+
+    async fn sync_briefly(&self, id: OpId, people: Vec<Key>) -> Vec<Key> {
         let (mut syncs, mut synced) = (JoinSet::new(), Vec::new());
-        for key in self.members_at_hand(id) {
+        for key in people {
             let peer = self.clone();
             syncs.spawn(async move { peer.sync(id, key, &[], |_| {}).await.map(|_| key) });
         }

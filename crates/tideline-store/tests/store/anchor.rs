@@ -75,3 +75,12 @@ fn a_backup_that_lacks_a_dossier_is_a_copy_however_it_is_put_back() {
         }
     }
 }
+
+#[test]
+fn an_empty_home_from_before_folders_were_noted_counts_as_a_copy() {
+    for format in [6, 7] {
+        let root = tempfile::tempdir().unwrap();
+        std::fs::write(root.path().join(format!("format-{format}")), "").unwrap();
+        assert_eq!(tideline_store::Home::open(root.path()).unwrap().is_copy(), format == 6);
+    }
+}

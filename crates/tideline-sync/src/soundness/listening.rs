@@ -97,11 +97,14 @@ impl<D: Disk> Replica<D> {
         }
     }
 
-    /// The same for a `peer` who was asked for the first copy, and so may have been heard out already.
+    /// The same for a `peer` who may have been heard out already.
     pub fn rely_on_source(&mut self, peer: Key, now: Millis) {
         self.rely_on(peer);
         if self.soundness.rollback.listening.as_ref().is_some_and(|it| it.heard.contains(&peer)) {
             self.note_heard_out(peer, false, now);
+        } else if self.must_listen() {
+            // They may have spoken only for whoever let them in.
+            self.resync(peer, now);
         }
     }
 
@@ -162,10 +165,18 @@ impl<D: Disk> Replica<D> {
         heard.iter().any(has_second) || self.unheard(listening).next().is_none()
     }
 
-    /// Once a copy that is listening has heard someone: the others who could speak.
+    /// While it is listening: the members who have been heard, or are connected and can be.
+    pub fn heard_witnesses(&self) -> Vec<Key> {
+        let Some(Listening { heard, .. }) = self.soundness.listening() else { return Vec::new() };
+        self.other_members()
+            .filter(|it| heard.contains(it) || self.sessions.contains_key(it))
+            .collect()
+    }
+
+    /// While it is listening: the others who could speak.
     pub fn unheard_witnesses(&self) -> Vec<Key> {
-        let listening = self.soundness.rollback.listening.iter().filter(|it| !it.heard.is_empty());
-        listening.flat_map(|it| self.unheard(it)).collect()
+        let unheard = self.soundness.listening().into_iter().flat_map(|it| self.unheard(it));
+        unheard.filter(|it| !self.sessions.contains_key(it)).collect()
     }
 
     fn unheard(&self, listening: &Listening) -> impl Iterator<Item = Key> {

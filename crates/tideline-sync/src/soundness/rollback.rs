@@ -5,7 +5,7 @@
 //! forgotten its owner's votes, of which only the other trustees may know, so further votes wait
 //! until it has caught up with each of those.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::Range};
 
 use tideline_core::{
     Key, Log, Op,
@@ -76,6 +76,37 @@ impl<D: Disk> Replica<D> {
             }
         }
         self.complete();
+    }
+
+    /// As [`Replica::complete_from_source`], for a bundle. The user may have made that in their other home,
+    /// so no clock is trusted to show that its dossier is newer than this one.
+    pub fn complete_from_bundle(&mut self, now: Millis) {
+        if let Some(earlier) = &mut self.soundness.earlier_copies {
+            earlier.in_this_home_ms = None;
+        }
+        self.complete_from_source(now);
+    }
+
+    /// Notes that the host has a sound copy of the dossier from which this one was moved, and that it has
+    /// forgotten nothing. That ends a wait which only the move has caused.
+    pub fn note_origin_known(&mut self, now: Millis) {
+        if self.soundness.rollback.heard_trustees.is_none() {
+            self.note_listened(now);
+        }
+    }
+
+    /// Notes that the `added` operations have come from outside. One by the user's own key, of which this disk
+    /// has no record, is signed proof that it is an old one, or that the key has another home.
+    pub(crate) fn note_arrival(&mut self, added: Range<Op>) {
+        let (graph, me) = (self.dossier.graph(), self.owner());
+        let is_set_aside = || self.manifest().tips().iter().any(|it| me.0.starts_with(&it.author));
+        if self.is_complete
+            && !self.soundness.has_lost_work_of(me)
+            && graph.pieces(added).any(|it| graph.author(it.first()) == me)
+            && !is_set_aside()
+        {
+            self.note_forgotten_votes();
+        }
     }
 
     /// Notes that the disk is a copy of an earlier one.

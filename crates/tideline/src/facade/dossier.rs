@@ -16,6 +16,7 @@ use crate::{
     network::{self, SyncWith, Synced},
     permissions::{self, Acted, Agreement, Grant, Revoke, Risks},
     status::Detail,
+    vouching::{self, StillAMember, Vouched},
 };
 
 /// A dossier on a [`Peer`](super::Peer). Whatever it signs is durable when the call returns.
@@ -91,8 +92,15 @@ impl Dossier {
 
     /// Exchanges work with one colleague, and returns once both have stored it.
     pub async fn sync(&self, with: PeerAddress) -> Result<Synced, SyncError> {
-        let request = SyncWith { with: Some(with.to_string()), force: false, vouch: None };
+        let request = SyncWith { with: Some(with.to_string()), ..SyncWith::default() };
         Ok(network::sync(&self.service, &self.id.to_string(), Detail::default(), request).await?)
+    }
+
+    /// Passes on the user's word that `who` is still a member. A restored copy sends nothing until it has
+    /// that, or has heard a second colleague or a hub.
+    pub async fn still_a_member(&self, who: Key) -> Result<Vouched, SyncError> {
+        let word = StillAMember { who: who.to_string() };
+        Ok(vouching::still_a_member(&self.service, &self.id.to_string(), word).await?)
     }
 
     /// Follows every change from now on.

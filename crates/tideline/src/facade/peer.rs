@@ -69,7 +69,7 @@ impl Peer {
 
     /// Fetches a first copy, and returns once that is complete.
     pub async fn join(&self, ticket: &Ticket) -> Result<Dossier, JoinError> {
-        let invitation = Invitation { ticket: ticket.0.clone() };
+        let invitation = Invitation { ticket: ticket.0.clone(), still_a_member: Vec::new() };
         Ok(self.handle(network::join(&self.0, invitation).await?)?)
     }
 

@@ -175,6 +175,12 @@ pub async fn follow(
     if !service.peer.has_complete_copy(new) {
         let ticket = service.peer.ticket_after_move(old.id(), new, mover);
         service.join(&ticket).await?;
+        let knows_all = |open: &mut tideline_node::OpenDossier| {
+            open.flaw().is_none() && !open.report().must_listen
+        };
+        if service.peer.with(old.id(), knows_all).await? {
+            service.peer.with(new, |open| open.note_origin_known()).await?;
+        }
     }
     let from = old.id();
     service.peer.with(new, move |open| open.note_followed(from)).await??;

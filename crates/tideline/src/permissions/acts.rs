@@ -1,20 +1,24 @@
 //! Previewing and signing what a person intends.
 
 use serde::{Deserialize, Serialize};
-use tideline_core::{Dossier, Key, Signer, graph::Cut};
+use tideline_core::{
+    Dossier, Key, Signer,
+    graph::{Cut, Name},
+};
 use tideline_node::Barred;
 use utoipa::{IntoParams, ToSchema};
 
 use super::{
     consequences::{Change, Consequences},
     droppable::Droppable,
-    finality,
+    finality, forgotten_votes,
     intention::{Grant, Intention, Propose, Repair, ReplaceKey, Revoke, Subject, Vote, VoteOut},
     outline::Outline,
     own_bars,
     plan::Plan,
     risks::Risks,
     showing,
+    unordered::UnorderedAct,
 };
 use crate::{Kind, Problem, Removal, Service, Signed, moving::new_keys::NewKeys, service::Desk};
 
@@ -221,6 +225,7 @@ impl Service {
         risks: Risks,
     ) -> Result<Consequences, Problem> {
         self.load_named(dossier, &intention).await?;
+        let unheard = self.make_round(dossier, &intention).await?;
         let copies = |desk: &mut Desk| {
             let report = desk.open.report();
             let whole_copy = (report.set_aside > 0).then(|| desk.open.whole_copy());
@@ -230,7 +235,10 @@ impl Service {
             (self.with(dossier, copies).await?, self.peer.clone());
         let foresee = move || {
             let plan = basis.plan(&intention, &risks, peer.signer())?;
-            risks.check(&plan, &report)?;
+            risks.check(&plan, &report, &basis.awaited)?;
+            let vote_doubt = forgotten_votes::doubt(&plan, &report, &basis.awaited);
+            let (silence, unordered) =
+                (forgotten_votes::note(&plan, &unheard), plan.unordered.clone());
             let outline = Outline::of(&intention, &plan)?;
             // Work that is set aside comes back if the revocation behind it falls.
             let whole =
@@ -240,7 +248,9 @@ impl Service {
                 Some(whole) => Consequences::in_full(&plan.with_all_work(whole)?, &outline),
                 None => Consequences::in_full(&plan, &outline),
             };
-            consequences.map(|it| (it, departure))
+            let mut consequences = Consequences { vote_doubt, unordered, ..consequences? };
+            consequences.notes.extend(silence);
+            Ok::<_, Problem>((consequences, departure))
         };
         let (mut consequences, departure) = self.aside(foresee).await??;
         if let Some(departure) = departure {
@@ -269,6 +279,9 @@ impl Service {
         let (outline, new_keys_shown) = parts.unzip();
         let outline = outline.map(Outline::parse).transpose()?;
         self.load_named(dossier, &intention).await?;
+        if outline.is_none() {
+            self.make_round(dossier, &intention).await?;
+        }
         let peer = self.peer.clone();
         let carry_out = move |desk: &mut Desk| {
             let basis = Basis::of(desk)?;
@@ -276,7 +289,7 @@ impl Service {
                 Some(outline) => outline.plan(&intention, &basis.copy, peer.signer())?,
                 None => checked_unshown(basis.plan(&intention, &risks, peer.signer())?)?,
             };
-            risks.check(&plan, &desk.open.report())?;
+            risks.check(&plan, &desk.open.report(), &basis.awaited)?;
             let shown_to = Risks::named(&risks.show_to, &basis.copy.now())?;
             showing::require_named(&plan, &shown_to)?;
             if plan.repeated_vote.is_some() {
@@ -348,13 +361,16 @@ struct Basis {
     /// What each connected peer is known to hold.
     holdings: Vec<(Key, Cut)>,
     barred: Barred,
+    /// What colleagues have shown, and have yet to send.
+    awaited: Vec<(Key, Name)>,
 }
 
 impl Basis {
     fn of(desk: &Desk) -> Result<Self, Problem> {
         desk.require_complete()?;
         let holdings = desk.open.holdings().map(|(peer, held)| (peer, held.clone())).collect();
-        Ok(Self { copy: desk.dossier().clone(), holdings, barred: desk.open.barred() })
+        let (barred, awaited) = (desk.open.barred(), desk.open.awaited_work());
+        Ok(Self { copy: desk.dossier().clone(), holdings, barred, awaited })
     }
 
     fn plan<'a>(
@@ -363,7 +379,12 @@ impl Basis {
         risks: &Risks,
         signer: &'a Signer,
     ) -> Result<Plan<'a>, Problem> {
-        let mut plan = Plan::make(intention, &self.copy, &self.holdings, signer)?;
+        let view = self.copy.now();
+        let order = risks.order(&view)?;
+        let mut plan = Plan::make_in_order(intention, &self.copy, &self.holdings, order, signer)?;
+        if let Some((who, moment)) = plan.removed.zip(plan.moment.as_ref()) {
+            plan.unordered = UnorderedAct::all(&view, who, moment, &self.awaited)?;
+        }
         plan.note_replaced_bar(&self.barred);
         plan.remove_the_freed(&self.barred, &Risks::named(&risks.keep, &self.copy.now())?)?;
         Ok(plan)
@@ -373,6 +394,7 @@ impl Basis {
 /// A plan that nobody has previewed, unless it is one that must be checked first.
 fn checked_unshown(plan: Plan) -> Result<Plan, Problem> {
     Droppable::refusal(&Droppable::all_of(&plan)).map_or(Ok(()), Err)?;
+    UnorderedAct::refusal(&plan.unordered).map_or(Ok(()), Err)?;
     match &plan.unchecked_promotion {
         None => Ok(plan),
         Some(person) => Err(Kind::Conflict.because(

@@ -19,6 +19,7 @@ use super::{
     outline::Outline,
     plan::Plan,
     showing::people,
+    unordered::UnorderedAct,
 };
 use crate::{
     Collisions, Person, Problem, Standing, content::misplaced::Layout,
@@ -51,6 +52,12 @@ pub struct Consequences {
     pub shown_to: Vec<Person>,
     /// The members whose bars it would end. It removes each whom `keep` does not name.
     pub freed: Vec<Person>,
+    /// The acts that may lie on either side of its moment. It is signed only once each is named.
+    #[serde(default)]
+    pub unordered: Vec<UnorderedAct>,
+    /// Why its vote should wait, if it should. It is then signed only with `despite_restore`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub vote_doubt: Option<String>,
     /// The sentences that it would at once leave as nobody who changed them ever saw them.
     pub collisions: Collisions,
     /// Whose steps would still be missing, in sentences.
@@ -169,6 +176,8 @@ impl Consequences {
             revoked: revoked.filter(|&who| who != me).map(|who| last_seen(&view, who)).collect(),
             shown_to: people(plan, plan.shown_to()),
             freed: people(plan, plan.freed.iter().copied()),
+            unordered: plan.unordered.clone(),
+            vote_doubt: None,
             collisions: Collisions::default(),
             missing_steps: plan.missing_steps(),
             step: plan.next_step(),

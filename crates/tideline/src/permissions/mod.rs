@@ -14,6 +14,7 @@ pub(crate) mod dismissal;
 pub(crate) mod droppable;
 pub(crate) mod fates;
 pub(crate) mod finality;
+mod forgotten_votes;
 pub(crate) mod history;
 pub(crate) mod intention;
 pub(crate) mod invitations;
@@ -31,6 +32,7 @@ pub(crate) mod replacement;
 pub(crate) mod risks;
 pub(crate) mod showing;
 pub(crate) mod surroundings;
+pub(crate) mod unordered;
 pub(crate) mod unsettled;
 pub(crate) mod waivers;
 pub(crate) mod writing_anyway;
@@ -55,5 +57,6 @@ pub use self::{
     next_step::{NextStep, StepKind},
     people::{Members, People, Profile, WhichRoster, last_seen, members, people},
     risks::Risks,
+    unordered::UnorderedAct,
     writing_anyway::{WritingAnyway, write_anyway},
 };

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tideline_core::{Key, Op, Preview, rule::Entry};
+use tideline_core::{Key, Moment, Op, Preview, rule::Entry};
 
 use super::{consequences::Change, intention::Intention, plan::Plan};
 use crate::{Kind, Person, Problem};
@@ -12,7 +12,7 @@ impl Plan<'_> {
     pub(super) fn check_outcome(
         &self,
         intention: &Intention,
-        since: Option<Op>,
+        since: Option<&Moment>,
     ) -> Result<(), Problem> {
         use Intention::{ReplaceKey, Revoke, VoteOut};
         let (Some(who), Revoke(_) | VoteOut(_) | ReplaceKey(_)) = (self.removed, intention) else {
@@ -26,7 +26,7 @@ impl Plan<'_> {
         let outcome = with_quorum.unwrap_or(at_once);
         if let Some(since) = since {
             self.require_later_work_excluded(who, since, &outcome)?;
-            self.require_anothers_act_excluded(who, since, &outcome)?;
+            self.require_anothers_act_excluded(who, since.op, &outcome)?;
         }
         let Some(role) = outcome.roster.role(who) else { return Ok(()) };
         let person = Person::of(&self.before.now(), who);
@@ -51,7 +51,7 @@ impl Plan<'_> {
     fn require_later_work_excluded(
         &self,
         who: Key,
-        since: Op,
+        since: &Moment,
         outcome: &Preview,
     ) -> Result<(), Problem> {
         match self.before.now().excludes_all_since(self.me(), who, since, outcome) {

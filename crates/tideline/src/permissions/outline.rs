@@ -47,7 +47,7 @@ impl Outline {
             rehearsal: plan.rehearsal(),
             names: plan.names.clone(),
             removed: plan.removed,
-            drops_unnamed: !plan.unnamed.is_empty(),
+            drops_unnamed: !plan.unnamed.is_empty() || plan.unordered.iter().any(|it| !it.is_named),
             effect: effect(plan, &subjects),
             changes: digest(&changes(plan, &at_once)),
             subjects,

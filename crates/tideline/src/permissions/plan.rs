@@ -7,8 +7,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tideline_core::{
-    Act, ActError, Author, Deed, Dossier, Key, Op, Preview, Proposal, Refusal, Rehearsal, Role,
-    Setting, Signer, View, Voter, graph::Cut, rule::Entry,
+    Act, ActError, Author, Deed, Dossier, Key, Moment, Op, Preview, Proposal, Refusal, Rehearsal,
+    Role, Setting, Signer, View, Voter, graph::Cut, rule::Entry,
 };
 
 use super::{
@@ -20,6 +20,7 @@ use super::{
         key_replaced_by, last_role, names_after_replacing, replacement_in, require_known_owner,
         require_same_person, with_replacement,
     },
+    unordered::UnorderedAct,
 };
 use crate::{Kind, Person, Problem, lookup};
 
@@ -37,6 +38,10 @@ pub(crate) struct Plan<'a> {
     pub unchecked_promotion: Option<Person>,
     /// The motions that it drops though the person did not name them. It may be shown, but not signed.
     pub unnamed: Vec<Unnamed>,
+    /// The moment that it reaches back to, if it does.
+    pub moment: Option<Moment>,
+    /// The acts around that whose order is in doubt. It may be shown, but not signed, until each is named.
+    pub unordered: Vec<UnorderedAct>,
     /// Whether it was asked to vote for a motion, and writes a charter that does the same instead.
     pub rewrites: bool,
     /// The members whose bars it ends, and whom it therefore removes unless they were kept by name.
@@ -64,6 +69,17 @@ impl<'a> Plan<'a> {
         holdings: &'a [(Key, Cut)],
         signer: &'a Signer,
     ) -> Result<Self, Problem> {
+        Self::make_in_order(intention, dossier, holdings, [Vec::new(), Vec::new()], signer)
+    }
+
+    /// The same, given the acts that the user puts before the intention's moment, and those after it.
+    pub fn make_in_order(
+        intention: &Intention,
+        dossier: &'a Dossier,
+        holdings: &'a [(Key, Cut)],
+        [earlier, later]: [Vec<Op>; 2],
+        signer: &'a Signer,
+    ) -> Result<Self, Problem> {
         let (drops, upholds) = intention.named_motions();
         let find = |ids: &[String]| lookup::operations(dossier.graph(), ids);
         let mut plan = Self {
@@ -76,6 +92,9 @@ impl<'a> Plan<'a> {
         };
         let view = dossier.now();
         let since = intention.since().map(|op| lookup::operation(view.graph(), op)).transpose()?;
+        plan.moment = since.map(|op| Moment { op, earlier, later });
+        let moment = plan.moment.clone();
+        let since = moment.as_ref();
         plan.note_repeated_vote(intention);
         match intention {
             _ if plan.repeated_vote.is_some() => {}
@@ -145,6 +164,8 @@ impl<'a> Plan<'a> {
             removed: None,
             unchecked_promotion: None,
             unnamed: Vec::new(),
+            moment: None,
+            unordered: Vec::new(),
             rewrites: false,
             freed: Vec::new(),
             passes_on_bar: None,
@@ -366,8 +387,8 @@ impl<'a> Plan<'a> {
         Ok(())
     }
 
-    fn revoke(&mut self, who: Key, since: Option<Op>) -> Result<Op, Problem> {
-        let revocation = self.add(|view, me| view.plan_removal(me, who, since))?;
+    fn revoke(&mut self, who: Key, since: Option<&Moment>) -> Result<Op, Problem> {
+        let revocation = self.add(|view, me| view.plan_removal_from(me, who, since))?;
         self.removed = Some(who);
         if self.after.permissions().has_no_admin() {
             let cause = "that would remove the last admin, and nobody could ever be invited again";
@@ -377,7 +398,7 @@ impl<'a> Plan<'a> {
     }
 
     /// The revocation of `who` that keeps no more than `since` allows: a colleague's, or else a new one.
-    fn revocation_since(&mut self, who: Key, since: Op) -> Result<Op, Problem> {
+    fn revocation_since(&mut self, who: Key, since: &Moment) -> Result<Op, Problem> {
         self.removed = Some(who);
         let existing = self.after.now().removal_since(who, since);
         existing.map_or_else(|| self.revoke(who, Some(since)), Ok)
@@ -409,7 +430,7 @@ impl<'a> Plan<'a> {
     }
 
     /// Every trustee can ask for the same: the first removes and proposes, and the others vote.
-    fn vote_out(&mut self, who: Key, since: Option<Op>) -> Result<(), Problem> {
+    fn vote_out(&mut self, who: Key, since: Option<&Moment>) -> Result<(), Problem> {
         let (view, me) = (self.before.now(), self.me());
         if !view.roster().trustees().contains(&me) {
             return Err(ActError::NotTrustee.into());
@@ -445,7 +466,7 @@ impl<'a> Plan<'a> {
     fn replace_key(
         &mut self,
         ReplaceKey { who, key, .. }: &ReplaceKey,
-        since: Option<Op>,
+        since: Option<&Moment>,
     ) -> Result<(), Problem> {
         let view = self.before.now();
         let (named, new) = (lookup::person(&view, who)?, lookup::key(key)?);
@@ -472,7 +493,7 @@ impl<'a> Plan<'a> {
         // The role and the name are the owner's, so they are read with the thief's acts undone.
         let mut undone = Self::empty(self.before, self.signer);
         if since.is_some_and(|since| view.removal_since(old, since).is_none()) {
-            undone.add(|view, me| view.plan_removal(me, old, since))?;
+            undone.add(|view, me| view.plan_removal_from(me, old, since))?;
         }
         let trusted = undone.after.now();
         require_same_person(&trusted, old, new)?;

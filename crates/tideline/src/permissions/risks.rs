@@ -2,19 +2,20 @@
 //!
 //! A damaged copy may sign a grant if it has every permission operation, and a revocation if it has
 //! all of its subject's work too. It casts no vote. A restored copy signs anything but a vote, which
-//! waits until it has synced with the other trustees. So that neither is a trap, each has an override.
+//! [waits](super::forgotten_votes) for the other trustees. So that neither is a trap, each has an override.
 //! No copy appoints an admin while it bars a member.
-//! The editor has neither, and hides any hint with a backquote, so the hints that name them have none.
+//! The editor has only the second, and hides any hint with a backquote, so the hint of the first has none.
 
 use serde::{Deserialize, Serialize};
 use tideline_core::{
-    Action, Key, Role, View,
+    Action, Key, Op, Role, View,
+    graph::Name,
     rule::{Entry, Standing},
 };
 use tideline_node::Report;
 use utoipa::IntoParams;
 
-use super::plan::Plan;
+use super::{forgotten_votes, plan::Plan};
 use crate::{Damage, Kind, Person, Problem, lookup};
 
 /// The risks that the person has chosen to run. A plain yes runs none.
@@ -25,7 +26,7 @@ pub struct Risks {
     /// Sign a removal on a damaged copy, though it may exclude work that the disk has lost.
     #[param(required = false)]
     pub despite_damage: bool,
-    /// Vote on a restored copy, though it may have forgotten a vote that only a silent trustee holds.
+    /// Vote on a copy that is restored or behind, though only a silent colleague may hold an earlier vote.
     #[param(required = false)]
     pub despite_restore: bool,
     /// The removed trustees to whom a vote may show the text, with commas between them.
@@ -34,6 +35,12 @@ pub struct Risks {
     /// The members who are to stay though only a barred admin has let them in, with commas between them.
     #[param(required = false)]
     pub keep: String,
+    /// The acts of doubtful order that came before the moment of `since`, with commas between their ids.
+    #[param(required = false)]
+    pub keep_acts: String,
+    /// Those that came after it.
+    #[param(required = false)]
+    pub drop_acts: String,
 }
 
 impl Risks {
@@ -42,29 +49,35 @@ impl Risks {
         list.split(',').filter(|it| !it.is_empty()).map(|it| lookup::person(view, it)).collect()
     }
 
-    /// Fails if `plan` runs any other risk, on the copy of which this is the `report`.
-    pub(crate) fn check(&self, plan: &Plan, report: &Report) -> Result<(), Problem> {
+    /// The acts that are put before a removal's moment, and those that are put after it.
+    pub(crate) fn order(&self, view: &View) -> Result<[Vec<Op>; 2], Problem> {
+        let find = |list: &str| {
+            let ids = list.split(',').filter(|it| !it.is_empty());
+            ids.map(|it| lookup::operation(view.graph(), it)).collect::<Result<_, _>>()
+        };
+        Ok([find(&self.keep_acts)?, find(&self.drop_acts)?])
+    }
+
+    /// Fails if `plan` runs any other risk, on the copy of which this is the `report`, and which has
+    /// yet to get the `awaited` work.
+    pub(crate) fn check(
+        &self,
+        plan: &Plan,
+        report: &Report,
+        awaited: &[(Key, Name)],
+    ) -> Result<(), Problem> {
         let ledger = plan.after.graph().ledger();
         let votes = plan.entries().any(|it| !ledger.is_grant(it) && !ledger.is_revocation(it));
         if let Some(damage) = &report.damage {
             self.check_damage(plan, damage, votes)?;
         }
         check_appointments(plan)?;
-        let is_trustee = |charter| ledger.trustees_of(charter).contains(&plan.me());
-        let was_trustee = plan.before.roster().trustees().contains(&plan.me())
-            || plan.before.roster().line().iter().copied().any(is_trustee);
-        if !votes || !was_trustee || report.unheard_trustees.is_empty() || self.despite_restore {
+        let Some(cause) =
+            forgotten_votes::doubt(plan, report, awaited).filter(|_| !self.despite_restore)
+        else {
             return Ok(());
-        }
-        let view = plan.before.now();
-        let unheard = report.unheard_trustees.iter().map(|&who| Person::of(&view, who).to_string());
-        let cause = format!(
-            "this copy may be an old one that has forgotten a vote of yours, and a vote that \
-             contradicts it can undo a final removal. It has yet to sync with {}",
-            Vec::from_iter(unheard).join(", "),
-        );
-        let hint = "sync with each of them; if one stays silent, do this with the tideline command \
-                    in a terminal, where --despite-restore runs that risk";
+        };
+        let hint = "sync with them; if one stays silent, `--despite-restore` runs that risk";
         Err(Kind::Conflict.because(cause, hint))
     }
 

@@ -98,7 +98,9 @@ impl Laptop<'_> {
     pub fn sync_with(&self, other: &Person) -> Result<bool> {
         let Some(api) = self.api() else { return Ok(false) };
         let from = now();
-        let with = json!({"with": format!("{}@{}", other.key, other.address)});
+        let with = format!("{}@{}", other.key, other.address);
+        // The user of a restored home takes whomever they call for a member.
+        let with = json!({"with": with, "still_a_member": [other.key]});
         match api.post_within::<Value>(SYNC_PATIENCE, "sync", &with) {
             Ok(answer) => {
                 let is_plain = answer["caveat"].is_null();

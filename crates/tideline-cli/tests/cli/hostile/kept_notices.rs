@@ -9,7 +9,7 @@ use tideline_harness::{HubProcess, Laptop, Sandbox};
 use tideline_sync::Message;
 
 use super::intruder::{Intruder, made_up_signer, revocation_of};
-use crate::{colleague, founder, mailbox, reads_news_at, standing};
+use crate::{colleague, founder, mailbox, proofs::lose_proofs, reads_news_at, standing};
 
 /// Ann, her colleague Bob, and Eve, whom she is about to remove.
 fn office(sandbox: &Sandbox) -> Result<[Laptop<'_>; 3]> {
@@ -56,6 +56,7 @@ fn losing_every_record_of_notices_is_damage_that_ends_when_the_removal_comes() -
         Intruder::on(&sandbox, &ann)?.send_word([revocation_of(&eve)?], &bob)?;
         bob.down()?;
         records(&bob, ".notices")?.iter().try_for_each(spoil)?;
+        lose_proofs(&bob)?;
 
         bob.up()?;
         assert_eq!(bob.json("status d")?["damage"]["barred"][0]["key"], eve.key);
@@ -156,6 +157,7 @@ fn a_notice_that_came_to_a_full_disk_is_missed_if_both_its_records_are_then_spoi
     Intruder::on(&sandbox, &ann)?.send_word([revocation_of(&eve)?], &bob)?;
     bob.down()?;
     records(&bob, ".notices")?.iter().try_for_each(flip)?;
+    lose_proofs(&bob)?;
 
     bob.up()?;
     assert!(!reads_news_at(&eve, &bob)?);
@@ -265,6 +267,7 @@ fn a_vote_that_a_removal_needs_is_missed_though_the_revocation_is_held() -> Resu
         bob.down()?;
         if !is_full {
             records(&bob, ".notices")?.iter().try_for_each(flip)?;
+            lose_proofs(&bob)?;
         }
 
         for partner in [&cat, &eve] {
@@ -277,7 +280,7 @@ fn a_vote_that_a_removal_needs_is_missed_though_the_revocation_is_held() -> Resu
         _ = ann.sync("d", &bob);
         assert!(bob.json("status d")?["damage"].is_null());
         ann.up()?;
-        bob.sync("d", &ann)?;
+        bob.sync_vouching("d", &ann)?;
         ann.down()?;
         assert!(bob.json("status d")?["damage"].is_null() && reads_news_at(&ann, &bob)?);
         assert!(!reads_news_at(&eve, &bob)?);
@@ -298,6 +301,7 @@ fn a_copy_whose_records_of_a_notice_are_all_lost_or_old_listens_before_it_sends(
         for (path, bytes) in paths.iter().zip(older) {
             if are_lost { fs::remove_file(path)? } else { fs::write(path, bytes)? }
         }
+        lose_proofs(&bob)?;
 
         for _ in 0..2 {
             assert!(bob.run("status d")?.contains("sends nothing until it has heard"));
@@ -307,7 +311,7 @@ fn a_copy_whose_records_of_a_notice_are_all_lost_or_old_listens_before_it_sends(
         // Not even the only trustee is believed on her own word, until Bob calls her.
         assert!(bob.run("status d")?.contains("sends nothing until it has heard"));
         ann.up()?;
-        bob.sync("d", &ann)?;
+        bob.sync_vouching("d", &ann)?;
         ann.down()?;
         assert!(reads_news_at(&ann, &bob)?);
         bob.down()?;
@@ -318,6 +322,17 @@ fn a_copy_whose_records_of_a_notice_are_all_lost_or_old_listens_before_it_sends(
 
 /// Bob is sent word of all that `voter` holds beyond `before`, and his disk spoils both records of that.
 pub(super) fn lose_word(
+    sandbox: &Sandbox,
+    before: &Intruder,
+    voter: &Laptop,
+    bob: &mut Laptop,
+) -> Result<()> {
+    lose_all_but_proofs(sandbox, before, voter, bob)?;
+    lose_proofs(bob)
+}
+
+/// The same, but he keeps his proofs of it.
+pub(super) fn lose_all_but_proofs(
     sandbox: &Sandbox,
     before: &Intruder,
     voter: &Laptop,

@@ -4,12 +4,23 @@ use anyhow::Result;
 use tideline_harness::{Laptop, Sandbox};
 use tideline_sync::Message;
 
-use super::{intruder::Intruder, kept_notices::lose_word};
+use super::{
+    intruder::Intruder,
+    kept_notices::{lose_all_but_proofs, lose_word},
+};
 use crate::{colleague, founder, reads_news_at};
 
 /// Ann has removed Eve, and then the admin Sam. Bob has lost Sam's removal, has accepted that, and has
 /// written a secret. The admin Cat and the reader Ed never heard of it. Gives Bob, Sam, Cat, Eve and Ed.
 fn after_a_loss(sandbox: &Sandbox) -> Result<[Laptop<'_>; 5]> {
+    after_losing(sandbox, lose_word)
+}
+
+/// The same, where `lose` says what becomes of his word of it.
+fn after_losing(
+    sandbox: &Sandbox,
+    lose: fn(&Sandbox, &Intruder, &Laptop, &mut Laptop) -> Result<()>,
+) -> Result<[Laptop<'_>; 5]> {
     let ann = founder(sandbox)?;
     let sam = colleague(sandbox, &ann, "Sam", "admin")?;
     let cat = colleague(sandbox, &ann, "Cat", "admin")?;
@@ -20,8 +31,10 @@ fn after_a_loss(sandbox: &Sandbox) -> Result<[Laptop<'_>; 5]> {
     [&bob, &sam, &cat, &ed].iter().try_for_each(|it| it.receive("d", &ann))?;
     let before = Intruder::on(sandbox, &ann)?;
     ann.run("revoke d Sam --yes")?;
-    lose_word(sandbox, &before, &ann, &mut bob)?;
-    bob.run("accept-loss d --yes")?;
+    lose(sandbox, &before, &ann, &mut bob)?;
+    if !bob.json("status d")?["damage"].is_null() {
+        bob.run("accept-loss d --yes")?;
+    }
     bob.run("edit d notes --at 0 --insert SECRET")?;
     Ok([bob, sam, cat, eve, ed])
 }
@@ -53,6 +66,24 @@ fn a_colleague_who_removes_or_demotes_a_barred_person_earns_them_no_text() -> Re
             bob.receive("d", &cat)?;
             assert!(reads_the_secret(&sam, &mut bob)?, "he is a member again");
         }
+    }
+    Ok(())
+}
+
+/// Once Cat holds the proof, a role that she gives him is a readmission, so her demotion comes before that.
+#[test]
+fn nor_does_she_where_the_proof_of_the_removal_is_left() -> Result<()> {
+    for is_demotion in [false, true] {
+        let sandbox = Sandbox::new()?;
+        let [mut bob, sam, mut cat, ..] = after_losing(&sandbox, lose_all_but_proofs)?;
+        if is_demotion {
+            cat.run(&format!("grant d {} --role reader --yes", sam.key))?;
+        }
+        cat.receive("d", &bob)?;
+        assert!(cat.run("cat d notes")?.contains("SECRET") && !reads_the_secret(&sam, &mut cat)?);
+        cat.run(&format!("revoke d {} --yes", sam.key))?;
+        bob.receive("d", &cat)?;
+        assert!(!reads_the_secret(&sam, &mut bob)? && !reads_the_secret(&sam, &mut cat)?);
     }
     Ok(())
 }

@@ -13,6 +13,7 @@ mod error;
 mod finality;
 mod keep;
 mod lost_charter;
+mod moment;
 mod overtaken;
 mod proposals;
 mod removals;
@@ -23,6 +24,7 @@ mod voting;
 pub use disputes::Dispute;
 pub use error::ActError;
 pub use finality::{Ballot, Obstacle, Proposal};
+pub use moment::Moment;
 pub use overtaken::Overtaken;
 pub use voting::Voter;
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{Act, ActError};
+use super::{Act, ActError, Moment};
 use crate::{
     Deed, Key, Log, Op, Permissions, Preview, Role, View,
     graph::{BranchId, Cut},
@@ -48,6 +48,16 @@ impl View<'_> {
     /// counts or stands. With `since`, only what came before that operation stays. If it repeats a
     /// removal that is only a notice, it keeps no more than that would.
     pub fn plan_removal(&self, by: Key, who: Key, since: Option<Op>) -> Result<Act, ActError> {
+        self.plan_removal_from(by, who, since.map(Moment::from).as_ref())
+    }
+
+    /// As [`View::plan_removal`], for a moment around which the user has put some acts in order.
+    pub fn plan_removal_from(
+        &self,
+        by: Key,
+        who: Key,
+        since: Option<&Moment>,
+    ) -> Result<Act, ActError> {
         self.require(by, Role::Admin)?;
         if !self.permissions().ledger.names(who) {
             return Err(ActError::Stranger);
@@ -59,9 +69,9 @@ impl View<'_> {
 
     /// A revocation of `who` that stands, closes all their seats, and keeps no more than one with
     /// `since` would. Of several, it is the one with most votes, so that trustees agree on it.
-    pub fn removal_since(&self, who: Key, since: Op) -> Option<Op> {
+    pub fn removal_since(&self, who: Key, since: &Moment) -> Option<Op> {
         let (graph, ledger, roster) = (self.graph(), self.ledger(), self.roster());
-        let allowed = self.version_before(since);
+        let allowed = self.before_moment(since);
         let mut standing =
             self.doubtful_revocations(who).into_iter().filter(|&it| roster.stands(it));
         let is_narrow = |&revocation: &Entry| {
@@ -73,8 +83,8 @@ impl View<'_> {
 
     /// Whether the `outcome` of an act of `by` leaves out all the work of `who` that did not come before
     /// `since`. What the trustees carry is apart, and so is what `who` can do only by a contest.
-    pub fn excludes_all_since(&self, by: Key, who: Key, since: Op, outcome: &Preview) -> bool {
-        let (graph, ledger, allowed) = (self.graph(), self.ledger(), self.version_before(since));
+    pub fn excludes_all_since(&self, by: Key, who: Key, since: &Moment, outcome: &Preview) -> bool {
+        let (graph, ledger, allowed) = (self.graph(), self.ledger(), self.before_moment(since));
         let are_excluded = |&branch: &BranchId| {
             let excluded = outcome.excluded.iter().filter(|it| it.0 == branch);
             let excluded = Vec::from_iter(excluded.map(|it| &it.1));
@@ -99,7 +109,7 @@ impl View<'_> {
     /// restore a trustee does not say all that its author had seen, so for those it goes by the order of
     /// arrival here. So it does for the backlog of their own that the author of a grant or revocation
     /// may have left out, and for the appointments that link it.
-    fn version_before(&self, since: Op) -> Cut {
+    pub(super) fn version_before(&self, since: Op) -> Cut {
         let graph = self.graph();
         let (earlier, author) = (graph.before(since), graph.author(since));
         match graph.entry_of(since) {
@@ -159,13 +169,13 @@ impl View<'_> {
         self.ledger().may_be_discreet(entry) || self.ledger().may_have_restored_a_trustee(entry)
     }
 
-    fn kept_by_removal(&self, who: Key, since: Option<Op>) -> Cut {
+    fn kept_by_removal(&self, who: Key, since: Option<&Moment>) -> Cut {
         let mut keep = match self.roster().standing(who) {
             Some(Standing::Member(_)) => self.work_of(who),
             _ => self.standing_work_of(who),
         };
         if let Some(since) = since {
-            keep.intersect(&self.version_before(since));
+            keep.intersect(&self.before_moment(since));
         }
         keep
     }
