@@ -49,6 +49,8 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [Slips, and what "left" and "whole" say](slips.md) | Each poster keeps one sealed list of all that she has left, which outlives her parcels, so an absentee waits for named work or for nothing |
 | [The mailbox](mailbox.md) | Each poster has their own keys, and one rule says what to post: whatever some member has not been left |
 | [One gate](gate.md) | Nothing leaves a laptop without a clearance, for which its hubs are really asked |
+| [Proofs](proofs.md) | A lost removal leaves its signed notice, which binds every colleague |
+| [Forgotten votes](forgotten-votes.md) | A vote begins with a round, and waits where something signed shows an old disk |
 | [Restored homes](restored-homes.md) | Nobody's own word shows that they are still a member |
 | [Envelopes](envelopes.md) | Word of a removal travels with its past |
 | [What a copy lacks](lacks.md) | `status`, a backup and `accept-loss` share one account |

@@ -27,7 +27,7 @@ A laptop decides from its disk and the bytes that it receives. In each row those
 | A sound hub holds no removal | The removal went to Cy on a stick, and never to the hub | **Sends** |
 | A laptop is switched off and on | Its whole disk is rolled back | **Sends** |
 
-The last three are open leaks. The safe answer to the first two is to hear every member, which in a dossier of 300 never ends, so no restored home would ever converge unaided.
+The last three are [limits](../docs/THREAT_MODEL.md#limits). The safe answer to the first two is to hear every member, which in a dossier of 300 never ends, so no restored home would ever converge unaided.
 The safe answer to the last is to treat every start as a restoring, after which no two laptops converge without a third. Only a counter off the disk, as in a TPM, could tell those two apart.
 
 ## Options for a lone colleague
@@ -41,9 +41,19 @@ Each was built, and played against the 57 stories that copy or restore a home.
 | Never | 2 | 1 |
 | **The user is asked, and says that they are still a member** | 2 | 0 |
 
-The broken story is a script that restores an editor's home and runs `--json sync --with` another editor, as the manual of 0.2.0 allows. `--json` answers yes to every question
-of this program, and so to this one, and the API's `vouch` is true unless it is set. **A script that names a removed person therefore still serves him.**
+The broken story is a script that restores an editor's home and runs `--json sync --with` another editor.
 
-A ticket counts as the user's word for its maker, and for nobody else on it. Otherwise a key that was once recovered would wait in every dossier that it joined afterwards.
+## Who may answer
+
+At first `--json`, `--yes`, a ticket and the API's default all answered for the user, so that old scripts went on. A script that named a removed person therefore served him.
+Now only a person answers: at a terminal, by the editor's button, or by naming the colleague in `--still-a-member`. Of 133 stories that copy, restore or damage a home, one needed that flag.
+
+| Option | Why not |
+|---|---|
+| Let one answer hold for every dossier | Someone can be a member of one, and removed from the next. The flag does nothing where it is not needed, so a script can give it to each. |
+| Keep `--yes` as the answer | A script gives it to everything, and it names nobody |
+| Trust a bundle's dates to show that its dossier is newer than the copying | One fast clock hid a restoring. A bundle may be the user's own backup, so it now always listens, and a ticket still goes by the dates. |
+
+A home that follows a move used to rely on the mover's ticket. It now relies on its own copy of the old dossier, if that is sound and has listened.
 
 *The cost:* with no hub, a restored home that reaches only the sole trustee now waits as it does with any other lone colleague. The simulator had required that pair to converge unaided, which is the leak itself.

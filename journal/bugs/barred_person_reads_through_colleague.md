@@ -17,3 +17,5 @@ The remedy leaked too. Someone who is removed may read the past of their removal
 The two older tests were checked. Each still asserts all that it did, except that new work reaches a colleague one step later, and each now also asserts that it does not before.
 
 The simulator demanded that such work arrive within ten seconds, which is the leak itself, so that check had to be replaced. The first replacement gave ten more seconds to any day with a lost removal, which could hide any other stall. Now (`story/withholding.rs`) the first ten seconds must deliver everything but what is withheld; the simulator itself must have seen that laptop lose a permission operation which it still lacks; and no colleague may hold the removal. Only then is the loss accepted, after which everything must arrive in ten seconds, as after any other step that an alert asks for. No seed, limit or workload changed.
+
+**Since then** a removal is [kept with its proof](../proofs.md), and all this applies only once both copies of that are lost too.

@@ -19,3 +19,5 @@ Her later edits follow it in her log, so they cannot arrive without it.
 
 **An attempt at an editor's bar** is in `bb1f2c4d`, as `removal_proofs.rs`. Each laptop kept the signed notices of removals apart from its log, and one whose user is no admin announced them again after `accept-loss`.
 Both open stories held, but eight tests of lost removals failed, in `lost_files`, `hostile::kept_notices` and `hostile::repeated_removals`. In the last, a barred person read new text. So it was undone.
+
+**Since then** a removal is [kept with its proof](../proofs.md), and all this applies only once both copies of that are lost too.

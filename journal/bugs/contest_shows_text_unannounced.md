@@ -36,6 +36,16 @@ the motion's author or its voters, who hold its past.
 The laptop now records each motion with the trustee who was named for it (`access/showings.rs`), and sends on that record alone. Where a motion awaits someone who was not named, an alert offers the same vote again, which signs nothing.
 Without that step, a founder could stop any vote by removing the other trustees just after it. A voter whose record is lost, or who voted with an earlier version, is asked again.
 
+**A second attempt: vote her back in first.** What she needs the text for is the removal's `keep`. A grant has none, so Ben can move only to make her a reader, on the history that she holds. She votes for that unseen, and then reads as a member by the quorum's word.
+That was played on real replicas, in `a_quorum_can_readmit_her_without_showing_her_anything_unless_her_remover_says_it_twice`.
+
+| Ann has | Cat reads before her vote | The carried grant |
+|---|---|---|
+| Removed Cat once | Nothing new | Makes her a reader |
+| Repeated that after new text | Nothing new | Is closed by the repetition, which it cannot follow without that text |
+
+So one more signature by the founder defeats it, and the showing must remain for her. It also needs Ben to fork his own log if he has signed any permission operation since the text. And even where it works, she can read and then not vote on Ann. It was not built into the program.
+
 **Still open.** A trustee who has been named can read and then not vote. The experiments above show why she must read first. She is sent the text only when the removed trustees' own votes would make them members, and the voter could as well hand her a bundle.
 
 **Test.** In `removed_trustees::`, `a_contest_shows_another_removed_trustee_no_text_that_it_does_not_keep` and `nor_what_it_keeps_until_her_vote_could_carry_it`, which were seen to fail, and the two that follow them.

@@ -23,6 +23,6 @@ The second cannot be told from this story: they differ only on a laptop that is 
 **Attack.** A tester set the founder's clock a day fast for the founding, and the restored home served the removed. Now any operation that claims a time before the restoring, or half an hour before the founding, makes the dossier an old one.
 An altered claim can only bring the wait back, or leave the signed date to decide. The story is `access/founders_fast_clock_hides_a_restoring`.
 
-**Still open.** If every author's clock is that fast, the leak remains, and this fix brought it: `access/fast_clock_of_the_only_author_hides_a_restoring`. A dossier that is older than the copying, or was founded by an earlier release, counts as restored even if the user is new to it.
+If every author's clock was that fast, the leak remained: `access/fast_clock_of_the_only_author_hides_a_restoring`. So a first copy from a bundle now always listens, and only one from a colleague or a hub goes by the dates. A dossier that is older than the copying, or was founded by an earlier release, counts as restored even if the user is new to it.
 
 **Test.** `stops/once_copied_home_waits_in_a_new_dossier`, which failed before; `access/twice_restored_home_serves_the_removed`; and the store's `a_copy_takes_over_when_it_is_first_opened_in_its_place`.

@@ -19,3 +19,5 @@ looked only at what that laptop had signed or shown in a reading. So it missed a
 
 **Test.** `doctored::losses::a_loss_that_excuses_withholding_may_also_be_accepted`. The four beside it show that neither is excused by the removal of someone else, one signed after the fault, one that
 somebody holds, or a contest that no disk lost. A failed storm of the suite leaves its record in `target/tmp`.
+
+**Since then** a removal is [kept with its proof](../proofs.md), and all this applies only once both copies of that are lost too.

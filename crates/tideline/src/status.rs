@@ -46,6 +46,9 @@ pub struct Status {
     pub moved: Option<Moved>,
     /// Where this person stands in it.
     pub standing: Option<Standing>,
+    /// Whether that is a removal which is `final`, and yet lapses if a senior removes its author unawares.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_lapse: bool,
     /// Their role in the text here, which outlasts a removal that is only announced.
     pub role: Option<Role>,
     /// Whether the first copy is complete. Until it is, nothing can be signed.
@@ -249,6 +252,7 @@ fn survey(
         name: view.title().map(String::from),
         moved: Moved::of(dossier, &peer),
         standing: describe.shown_standing(),
+        may_lapse: crate::permissions::finality::may_lapse(&view)(me),
         role: view.roster().role(me).map(Role::from),
         complete: report.complete,
         extract: !report.complete && is_extract(&records, operations),

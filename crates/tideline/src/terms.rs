@@ -102,6 +102,13 @@ impl From<rule::Standing> for Standing {
     }
 }
 
+impl Standing {
+    /// In words, which do not call a removal final while it `may_lapse`.
+    pub fn in_words(self, may_lapse: bool) -> String {
+        if may_lapse { "removed (can lapse)".into() } else { self.to_string() }
+    }
+}
+
 impl fmt::Display for Standing {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         match self {

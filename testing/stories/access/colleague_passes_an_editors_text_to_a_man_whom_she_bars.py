@@ -1,9 +1,9 @@
-"""Only Cy, an editor, has heard that Ann removed Mal, and her disk loses that, with her word of it. She runs `accept-loss` without `--readmit`, so Mal stays barred on her laptop.
-Her new text goes to Ben, who is told of no bar and passes it to Mal. With CONTROL=1 the disk spoils nothing.
+"""Only Cy, an editor, has heard that Ann removed Mal, and her disk loses that, with her word of it. She runs `accept-loss` without `--readmit`.
+Her new text went to Ben, who was told of no bar and passed it to Mal. With CONTROL=1 the disk spoils nothing.
 
 Promises: 13, 89.
 Right result: Mal gets nothing new.
-Cause: word of a lost removal has no proof, so only an admin's binds her colleagues (journal/bugs/colleague_passes_new_text_to_a_barred_man.md).
+Cause: a lost removal had no proof, so only an admin's word of it bound her colleagues (journal/proofs.md).
 """
 from collections.abc import Iterator
 from office import *
@@ -16,7 +16,7 @@ def story() -> Iterator[str]:
     ann.ask("revoke", "d", mal.key)
     removal = written_by(cy, lambda: meet(ann, cy))
     if FAULT:
-        spoil(cy, removal)
+        spoil(cy, removal, keeps_proofs=True)
         for word in cy.home.glob("records/*.notices*"):
             word.unlink()
         assert cy.show("accept-loss", "d", "--yes").returncode == 0

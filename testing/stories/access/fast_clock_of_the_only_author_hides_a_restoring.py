@@ -1,9 +1,9 @@
 """Ann's clock is a day fast when she founds a dossier, and only she signs anything. Ben hears of Mal's removal there, and restores an earlier backup that day.
-Two days later he reads the dossier from a bundle. It passes for newer than the restoring, and sends his new text to Mal.
+Two days later he reads the dossier from a bundle. It passed for newer than the restoring, and sent his new text to Mal.
 
 Promises: 13, 29, 91.
 Right result: Mal gets nothing new.
-Cause: sync rollback.rs has no other clock by which to date the dossier.
+Cause: a bundle's dates were trusted to show that no earlier home had held its dossier (journal/restored-homes.md).
 """
 from office import *
 from disks import admit, back_up, carry, meet, offline_founder, restore

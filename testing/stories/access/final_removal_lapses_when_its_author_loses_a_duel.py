@@ -1,11 +1,9 @@
-"""Ben removes the editor Mal, and is told that this is final. Meanwhile Ann, his senior, removes Ben. Once they have met, Mal is an editor again,
-and what he writes counts. With CONTROL=1 Ann has heard of Mal's removal before she removes Ben.
+"""Ben removes the editor Mal. Meanwhile Ann, his senior, removes Ben. Once they have met, Mal is an editor again.
+With CONTROL=1 Ann has heard of Mal's removal before she removes Ben.
 
 Promise: 15 (after "final", nothing that the removed person signs counts).
-Right result: a removal that was called final stands. One that can still lapse is called something else.
-Cause: "final" means only that its subject cannot undo it (docs/RULE.md).
-Fails with: Mal's removal was called final, and what he wrote afterwards counts
-Known issue: Final removals
+Limit: docs/THREAT_MODEL.md#limits, "A junior's removal lapses".
+Right result: Ben is told that it can lapse, and never that it is final. It lapses only if Ann had not heard of it, and she is then told.
 """
 from office import *
 from acts import board, carry, meet
@@ -13,14 +11,17 @@ from acts import board, carry, meet
 
 def story():
     ann, ben, mal = board("Ann Ben", trustees="Ann", editors="Mal")
-    verdict = ben.ask("revoke", "d", mal.key)["removal"]
+    said = ben.run("revoke", "d", mal.key, "--yes").stdout + ben.run("members", "d").stdout
+    if "final" in said or "lapses" not in said:
+        yield f"Ben is told of a removal that can lapse: {said}"
     if not FAULT:
         carry(ben, ann)
     ann.ask("revoke", "d", ben.key)
     mal.type("LATER ")
     meet(ann, ben, mal)
-    if verdict == "final" and "LATER" in ann.cat():
-        yield f"Mal's removal was called final, and what he wrote afterwards counts: {ann.cat()!r}"
+    is_told = any(it["concern"] == "lapsed" for it in ann.ask("status", "d")["alerts"])
+    if not ("LATER" in ann.cat()) == is_told == bool(FAULT):
+        yield f"Ann reads {ann.cat()!r}, and is {'' if is_told else 'not '}told of a lapse"
 
 
 tell(story)

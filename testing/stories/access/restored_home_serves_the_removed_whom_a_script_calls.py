@@ -1,9 +1,9 @@
 """Ann removes Mal, and Ben hears of it. Ben's home is restored from an earlier backup. A script of his then runs `--json sync --with` Mal,
-who gets what Ben has written since. With CONTROL=1 it leaves out `--json`.
+who got what Ben had written since. With CONTROL=1 it leaves out `--json`.
 
 Promises: 13, 29, 91.
 Right result: Mal gets nothing new.
-Cause: `--json` answers yes to every question, and so vouches for him (journal/restored-homes.md).
+Cause: `--json` answered yes to every question, and so vouched for him (journal/restored-homes.md).
 """
 from collections.abc import Iterator
 

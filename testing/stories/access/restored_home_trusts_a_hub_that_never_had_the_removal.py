@@ -1,11 +1,9 @@
 """Ann removes Mal, and gives that to Cy on a stick. Before either has visited the hub, her home is restored from an earlier backup. One visit
-ends her listening, so she leaves her new text there for Mal, who collects it. With CONTROL=1 both have visited the hub first.
+ends her listening, as it must where nobody was removed. With CONTROL=1 both have visited the hub first.
 
 Promises: 13, 29 (restoring an old copy is safe), 91.
-Right result: Mal gets nothing new.
-Cause: a hub that has lost nothing ends the listening, though it may never have been told (journal/gate.md).
-Fails with: the hub never had Mal's removal, and he collects
-Known issue: Restored homes
+Limit: docs/THREAT_MODEL.md#limits, "A restored home hears only those who lack a removal".
+Right result: Mal gets nothing that Ann writes after a visit at which the hub had his removal.
 """
 from office import *
 from hubs import *
@@ -22,11 +20,17 @@ def story():
         cy.ask("sync", "d")
     restore(ann, backup)
     ann.show("sync", "d")
+    if "listening" in ann.ask("status", "d"):
+        yield "a hub that has lost nothing did not end the wait"
+    if FAULT:
+        cy.ask("sync", "d")
+        ann.ask("sync", "d")
     ann.type("SECRET ")
-    ann.show("sync", "d")
+    ann.ask("sync", "d")
     visit(mal)
-    if "SECRET" in mal.cat():
-        yield f"the hub never had Mal's removal, and he collects {mal.cat()!r}"
+    visit(cy)
+    if "SECRET" in mal.cat() or "SECRET" not in cy.cat():
+        yield f"the hub has Mal's removal. He collects {mal.cat()!r}, and Cy {cy.cat()!r}"
 
 
 tell(story)

@@ -1,9 +1,9 @@
 """Only Cy, an editor, has heard that Ann removed the admin Mal. Her disk loses that and her word of it, and she accepts the loss. Mal lets in a puppet, whom Cy bars too.
-Ben, who knows of none of this, removes Mal, and Cy serves the puppet. With CONTROL=1 the disk spoils nothing.
+Ben, who knows of none of this, removes Mal, and Cy then served the puppet. With CONTROL=1 the disk spoils nothing.
 
 Promises: 13, 89.
-Right result: Cy's laptop bars the puppet until an admin has kept her by name.
-Cause: only Cy's laptop knows of the bar, so it cannot tell whether an admin was asked about the puppet (sync bars.rs `is_back`).
+Right result: The puppet gets nothing new.
+Cause: Cy's laptop had only a bar, which any admin's removal of Mal ended (journal/proofs.md).
 """
 from collections.abc import Iterator
 from office import *
@@ -18,7 +18,7 @@ def story() -> Iterator[str]:
     ann.ask("revoke", "d", mal.key)
     removal = written_by(cy, lambda: meet(ann, cy))
     if FAULT:
-        spoil(cy, removal)
+        spoil(cy, removal, keeps_proofs=True)
         for word in cy.home.glob("records/*.notices*"):
             word.unlink()
         assert cy.show("accept-loss", "d", "--yes").returncode == 0

@@ -1,9 +1,9 @@
-"""Ann's disk spoils her removal of Mal before anyone has it. From then on her new work reaches no colleague, not even Ben, whom the removal
-did not concern, until she takes a step by hand. With CONTROL=1 Ben holds the removal, and gives it back.
+"""Ann's disk spoils her removal of Mal before anyone has it. From then on her new work reached no colleague, not even Ben, whom the removal
+did not concern, until she took a step by hand. With CONTROL=1 Ben holds the removal, and gives it back.
 
 Promises: 8, 25, 89.
 Right result: Ben gets her work, and Mal does not.
-Cause: Ben cannot be told of the bar, and would pass her work on (journal/bugs/barred_person_reads_through_colleague.md).
+Cause: with no proof Ben could not be told of the removal, and would have passed her work on (journal/proofs.md).
 """
 from office import *
 from disks import *
@@ -15,7 +15,7 @@ def story():
     removal = written_by(ann, lambda: ann.ask("revoke", "d", mal.key))
     if not FAULT:
         carry(ann, ben)
-    spoil(ann, removal)
+    spoil(ann, removal, keeps_proofs=True)
     ann.type("NEWS ")
     meet(ann, ben)
     meet(ben, ann)

@@ -1,11 +1,9 @@
-"""Ann's home is restored, and the only hub has lost its parcels. Ben comes back to it, and Cy stays away. Nothing that Ann writes reaches Ben.
-With CONTROL=1 Cy comes back too.
+"""Ann's home is restored, and the only hub has lost its parcels. Ben comes back to it, and Cy stays away. She cannot tell Ben from someone
+whose removal both she and the hub have lost. With CONTROL=1 Cy comes back too.
 
 Promises: 8, 29, 91.
-Right result: Ben gets her work.
-Cause: she cannot tell Ben from someone whose removal both she and the hub have lost (journal/restored-homes.md).
-Fails with: leaves nothing for Ben
-Known issue: Waiting for a person
+Limit: docs/THREAT_MODEL.md#limits, "A restored home waits for a second member".
+Right result: Ben gets her work once Cy has come back or she has said that he is still a member, and not before.
 """
 from collections.abc import Iterator
 
@@ -25,6 +23,11 @@ def story() -> Iterator[str]:
     ann.type("NEW ")
     for visitor in [ann, ben, *[cy] * (not FAULT)] * 2:
         visitor.show("sync", "d")
+    if FAULT:
+        if "NEW" in ben.cat():
+            yield "the restored home took Ben's own word"
+        ann.show("sync", "d", "--still-a-member", ben.key)
+        ben.show("sync", "d")
     if "NEW" not in ben.cat():
         yield "the restored home leaves nothing for Ben at the wiped hub"
 

@@ -1,14 +1,9 @@
-"""A restored home that has heard every colleague waits for a key that was replaced.
-
-Since Ann's backup, Ben has replaced Cy's lost key. She restores it, and both her colleagues sync with her. She still sends them nothing, while `status` says
-that she waits to hear from two colleagues. Before the removed were waited for, she sent her work.
-With CONTROL=1 Cy keeps her key.
+"""Since Ann's backup, Ben has replaced Cy's lost key. She restores it, and both her colleagues sync with her. For all that it knows, Ben was
+removed, and has replaced the witness by a key of his own. With CONTROL=1 Cy keeps her key.
 
 Promises: 8, 29, 91.
-Right result: her work reaches them.
-Cause: tideline-sync listening.rs, `is_silenced` awaits the lost key, which will never speak, and the new one speaks only for Ben.
-Fails with: has heard both her colleagues, and sends them nothing
-Known issue: Waiting for a person
+Limit: docs/THREAT_MODEL.md#limits, "A restored home waits for a second member".
+Right result: her work reaches them once she says that either is still a member, and not before.
 """
 from office import *
 from disks import *
@@ -28,7 +23,12 @@ def story():
     ann.up("--manual")
     for colleague in [ben, laptop] * 2:
         colleague.show("sync", "d", "--with", ann.address)
-    ann.show("status", "d")
+    if FAULT:
+        if "NEW" in ben.cat():
+            yield "the restored home took the word of Ben and of a key that he let in"
+        laptop.up("--manual")
+        ann.ask("sync", "d", "--with", laptop.address, "--still-a-member", laptop.key)
+        ben.show("sync", "d", "--with", ann.address)
     if "NEW" not in ben.cat():
         yield "Ann's laptop has heard both her colleagues, and sends them nothing"
 

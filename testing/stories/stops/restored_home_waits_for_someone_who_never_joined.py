@@ -1,14 +1,12 @@
-"""Ann and Ben share a dossier with no hub. Cy was once given a role, and never joined. Ann's home is copied to a new disk. She and Ben then stay
-connected, but nothing that she writes reaches him, and his `sync --with` fails. It is the same if Cy is merely away. At b38d5bc3 they agree at once.
-OPERATING owns up to this, and Ann can end it by `sync --with` in a terminal. With CONTROL=1 there is no Cy.
+"""Ann and Ben share a dossier with no hub. Cy was once given a role, and never joined. Ann's home is copied to a new disk. For all that it
+knows, Cy joined after the backup and holds Ben's removal. With CONTROL=1 there is no Cy.
 
-Promises: 8 (connected peers converge in ten seconds), 29, 91 (until it hears *a* member).
-Right result: the two converge.
-Cause: sync listening.rs `has_heard_enough` wants a second witness whenever the roster has a third name.
-Fails with: have not converged
-Known issue: Waiting for a person
+Promises: 8 (connected peers converge in ten seconds), 29, 91.
+Limit: docs/THREAT_MODEL.md#limits, "A restored home waits for a second member".
+Right result: she is told whom it waits for. Once she says that Ben is still a member, the two converge.
 """
 from office import *
+from acts import api
 from disks import back_up, restore
 
 
@@ -25,6 +23,11 @@ def story():
     ann.type("NEW ")
     ben.type("his", "notes")
     assert until(lambda: ann.cat("notes") == "his", 20)
+    if FAULT:
+        listening = ann.ask("status", "d")["listening"]
+        if "NEW" in ben.cat() or [it["key"] for it in listening["heard"]] != [ben.key] or len(listening["unheard"]) != 1:
+            yield f"Ben reads {ben.cat()!r}, while Ann is told {listening}"
+        api(ann, "dossiers/d/still-a-member", {"who": ben.key})
     if not agree(ann, ben, within_s=15):
         ben.show("sync", "d", "--with", ann.address)
         yield "two connected members have not converged after 15 s"

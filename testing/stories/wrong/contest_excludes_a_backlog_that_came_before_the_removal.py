@@ -1,11 +1,9 @@
 """Ben writes a long report offline, and then removes Ann, his senior. The removal reaches her ahead of the report, for which she has no room today.
-She contests, which excludes the whole report, though he wrote it before the dispute. With CONTROL=1 the report has reached her.
+She contests, which excludes the whole report, as it would one that he had backdated. With CONTROL=1 the report has reached her.
 
 Promises: 17, 38.
-Right result: the report stays, as a short one does.
-Cause: a removal does not link its author's unsent work if that is over 16 KiB (journal/bugs/removal_lost_with_its_authors_disk.md).
-Fails with: Ann's contest excluded the report that Ben wrote before he removed her
-Known issue: Restoring excluded work
+Limit: docs/THREAT_MODEL.md#limits, "A contest excludes the junior's long unsent work".
+Right result: a report that had reached her stays. One that had not can be restored whole.
 """
 from office import *
 from acts import board, role
@@ -21,8 +19,11 @@ def story():
     carry(ben, cy)
     carry(ann, cy)
     assert role(cy, ann) == "admin" and role(cy, ben) is None
+    if FAULT:
+        assert not cy.cat("archive")
+        cy.ask("restore", "d", "--all")
     if cy.cat("archive") != ben.cat("archive"):
-        yield "Ann's contest excluded the report that Ben wrote before he removed her"
+        yield "the report that Ben wrote before he removed Ann is lost"
 
 
 tell(story)

@@ -92,7 +92,10 @@ export function Act(props: ActProps) {
       isGrave={!!foreseen?.revoked.length}
       isDisabled={!foreseen || preview.value?.chosen !== chosen || isUndecided}
       submit={() =>
-        sign(dossier, act!, foreseen!.outline, { show_to: shownTo.list, despite_restore: isDoubtAccepted })
+        sign(dossier, act!, foreseen!.outline, {
+          show_to: shownTo.list,
+          despite_restore: isDoubtAccepted,
+        })
           .then(signed)
           .finally(() => setAttempts(attempts + 1))
       }
@@ -112,7 +115,11 @@ export function Act(props: ActProps) {
       )}
       {foreseen && <Warnings voice={voice} foreseen={foreseen} />}
       {foreseen?.vote_doubt && (
-        <VoteDoubt doubt={foreseen.vote_doubt} isAccepted={isDoubtAccepted} toggle={() => setDoubtAccepted(!isDoubtAccepted)} />
+        <VoteDoubt
+          doubt={foreseen.vote_doubt}
+          isAccepted={isDoubtAccepted}
+          toggle={() => setDoubtAccepted(!isDoubtAccepted)}
+        />
       )}
       <UnorderedActs acts={foreseen?.unordered ?? []} sides={sides} />
       <Ticks people={foreseen?.shown_to ?? []} ticked={shownTo} verb="Show the text to" />

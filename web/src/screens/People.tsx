@@ -108,8 +108,7 @@ function Row({ dossier, profile, rank }: Within & { profile: Profile; rank: numb
         <Name person={person} />
         {is_you && " (you)"}
         <small>
-          {STANDINGS[standing]}
-          {may_lapse && `, ${UNLESS_IT_LAPSES}`}
+          {may_lapse ? `Removed, ${UNLESS_IT_LAPSES}` : STANDINGS[standing]}
           {standing === "admin" && (rank === 1 ? ", most senior" : `, no. ${rank} in seniority`)}
           {is_trustee && " · Trustee"}
         </small>

@@ -188,7 +188,8 @@ pub fn saved(signed: &Signed) -> String {
 }
 
 fn outcome(Acted { signed, removal, may_lapse, meanwhile, .. }: &Acted) -> Vec<String> {
-    let standing = removal.map(|removal| format!(" They are {}.", Standing::Removed(removal)));
+    let standing = removal
+        .map(|removal| format!(" They are {}.", Standing::Removed(removal).in_words(*may_lapse)));
     meanwhile
         .iter()
         .cloned()

@@ -124,11 +124,14 @@ pub fn identify(
     lines
 }
 
-fn change(Change { person, is_you, before, after, .. }: &Change) -> String {
+fn change(Change { person, is_you, before, after, may_lapse, .. }: &Change) -> String {
     let who = if *is_you { "You".into() } else { person.plain() };
     let verb = if before == after { "stay" } else { "be" };
     match after {
         Some(Standing::Member(role)) => format!("{who} will {verb} a member, as {role}."),
+        Some(Standing::Removed(Removal::Final)) if *may_lapse => {
+            format!("{who} will {verb} removed, and cannot contest that.")
+        }
         Some(Standing::Removed(Removal::Final)) => {
             format!("{who} will {verb} removed. That is final: nothing they sign can undo it.")
         }

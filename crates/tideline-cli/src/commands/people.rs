@@ -19,7 +19,7 @@ impl Context {
             let mark = |is: bool, word: &str| if is { word } else { "" }.to_owned();
             [
                 person.to_string(),
-                standing.to_string() + &mark(*may_lapse, "*"),
+                standing.in_words(*may_lapse) + &mark(*may_lapse, "*"),
                 mark(*is_trustee, "trustee"),
                 mark(*is_you, "you"),
             ]

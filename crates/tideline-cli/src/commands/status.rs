@@ -18,7 +18,8 @@ impl Context {
 }
 
 fn saved(status: &Status) -> Vec<String> {
-    let standing = status.standing.map_or("not a member".into(), |standing| standing.to_string());
+    let standing =
+        status.standing.map_or("not a member".into(), |it| it.in_words(status.may_lapse));
     let mut lines = vec![
         format!(
             "Dossier  {} ({:.12})",

@@ -28,13 +28,13 @@ fn an_admin_who_restores_a_backup_a_hundred_times_loses_nothing_and_is_still_hea
     for nth in 0..100 {
         copy_folder(&backup, ann.home())?;
         ann.run(&format!("edit d notes --at 0 --insert '<{nth}>'"))?;
-        ann.sync("d", &bob)?;
+        ann.sync_vouching("d", &bob)?;
     }
     copy_folder(&backup, ann.home())?;
     import(&sandbox, &ann, "archive", 900_000)?;
     crate::link_backlog(&sandbox, &ann)?;
     ann.run(&format!("revoke d {} --yes", mal.key))?;
-    assert_eq!(ann.sync("d", &bob)?, bob.field("status d", "digest")?);
+    assert_eq!(ann.sync_vouching("d", &bob)?, bob.field("status d", "digest")?);
 
     let text = bob.run("cat d notes")?;
     assert!((0..100).all(|nth| text.contains(&format!("<{nth}>"))), "{text}");

@@ -412,3 +412,20 @@ fn the_preview_of_a_vote_names_the_silent_trustees_and_the_last_vote_that_is_kno
     assert!(said.contains("Your last vote here was for the charter"), "{said}");
     Ok(())
 }
+
+#[test]
+fn a_vote_begins_with_a_round_of_the_trustees() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [ann, mut ben, mut cat] = trustees(&sandbox, ["Ann", "Ben", "Cat"])?;
+    cat.up_with(|command| command.arg("--manual"))?;
+    ben.sync("d", &cat)?;
+    let proposal = format!("propose d {} --yes", as_trustees(&[&ann, &ben]));
+    in_another_life(&sandbox, &ben, || {
+        ben.run(&format!("{proposal} --despite-restore"))?;
+        cat.receive("d", &ben)
+    })?;
+    ben.up_with(|command| command)?;
+    let said = refusal(&ben, &format!("propose d {} --yes", as_trustees(&[&ben, &cat])))?;
+    assert!(said.contains("Ann"), "{said}");
+    Ok(())
+}

@@ -113,6 +113,7 @@ fn a_lost_manifest_loses_nothing() -> Result<()> {
     let caveats = after.as_object_mut().and_then(|it| it.remove("caveats")).unwrap_or_default();
     assert_eq!(caveats.as_array().map(Vec::len), Some(1), "{caveats}");
     assert!(caveats.to_string().contains("until it has heard"));
+    assert!(after.as_object_mut().and_then(|it| it.remove("listening")).is_some());
     assert_eq!(after, status);
     Ok(())
 }

@@ -200,10 +200,9 @@ fn an_act_that_may_lie_on_either_side_of_the_moment_is_kept_or_dropped_by_name()
         ann.receive("d", &gus)?;
 
         let revoke = format!("revoke d Gus --since {theft} --yes");
-        for line in [revoke.clone(), format!("--json {revoke}")] {
-            let said = refusal(&ann, &line)?;
-            assert!(said.contains("the removal of Mal") && said.contains(choice), "{said}");
-        }
+        let said = refusal(&ann, &revoke)?;
+        assert!(said.contains("the removal of Mal") && said.contains(choice), "{said}");
+        assert!(ann.json(&revoke).is_err_and(|it| it.to_string().contains(choice)));
         ann.run(&format!("{revoke} {choice} {act}"))?;
         assert_eq!(crate::standing(&ann, &mal)?, outcome);
         assert_eq!(ann.run("cat d notes")?, "The tide");

@@ -27,10 +27,11 @@ fn a_restored_home_takes_what_one_colleague_has_and_asks_before_it_sends() -> Re
         let sync = format!("sync d --with {}", ann.address()?);
         assert!(bob.run(&sync)?.contains("your next work waits"));
         bob.run("edit d notes --at 0 --insert 'His. '")?;
-        for line in [sync.clone(), format!("{sync} --yes"), format!("--json {sync}")] {
+        for line in [sync.clone(), format!("{sync} --yes")] {
             let said = refusal(&bob, &line)?;
             assert!(said.contains("forgotten") && said.contains("--still-a-member"), "{said}");
         }
+        assert!(bob.json(&sync).is_err_and(|it| it.to_string().contains("pending")));
         assert!(refusal(&bob, &format!("{sync} --still-a-member Cy"))?.contains("forgotten"));
         assert_eq!(ann.run("cat d notes")?, "Hers. The tide");
         assert!(

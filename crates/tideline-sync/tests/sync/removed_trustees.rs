@@ -290,6 +290,48 @@ fn a_removed_trustee_whose_vote_is_needed_is_shown_what_the_motion_keeps_and_no_
     Ok(())
 }
 
+/// Ann removes Cat, writes a secret and removes Ben. He then moves only to make Cat a reader, on the history
+/// that she holds, and she votes for that. With `removes_again`, Ann had repeated Cat's removal.
+fn readmit_before_showing(removes_again: bool) -> Result<Office> {
+    let mut office = board()?;
+    office.remove("ann", "cat")?;
+    office.sync("cat", "ann")?;
+    let mut known_to_cat = office.copy("ann");
+    office.write("ann", "A secret.")?;
+    if removes_again {
+        office.act("ann", |_, _| Ok(vec![Deed::Revoke(key("cat"), Vec::new())].into()))?;
+    }
+    office.remove("ann", "ben")?;
+    office.sync("ben", "ann")?;
+    let motion =
+        sign(&mut known_to_cat, "ben", vec![Deed::Grant(key("cat"), Role::Reader)].into())?;
+    sign(&mut known_to_cat, "ben", vec![Deed::Endorse(motion)].into())?;
+    let graph = known_to_cat.graph();
+    let block = graph.block(motion..graph.end())?;
+    for name in ["ben", "cat"] {
+        office.fleet.laptop(key(name))?.replica.import(&block.pack, 0)?;
+    }
+    office.sync("cat", "ben")?;
+    assert_eq!(office.text("cat"), "Before. ");
+    let vote = Deed::Endorse(applied(&office, "cat", graph.id(motion))?);
+    office.act("cat", |_, _| Ok(vec![vote].into()))?;
+    office.sync("cat", "ben")?;
+    office.sync("cat", "ben")?;
+    Ok(office)
+}
+
+/// This is why she is shown a motion's past, and is not first voted back in on what she holds.
+#[test]
+fn a_quorum_can_readmit_her_without_showing_her_anything_unless_her_remover_says_it_twice()
+-> Result<()> {
+    for removes_again in [false, true] {
+        let office = readmit_before_showing(removes_again)?;
+        let role = office.peer("ben").dossier().roster().role(key("cat"));
+        assert_eq!(role, (!removes_again).then_some(Role::Reader));
+    }
+    Ok(())
+}
+
 /// Ben's motion keeps only Ann's first word, which its notice does not show.
 #[test]
 fn she_can_see_what_her_vote_would_exclude_of_the_text_that_she_holds() -> Result<()> {
