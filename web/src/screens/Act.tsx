@@ -35,7 +35,7 @@ export function refresh(dossier: string): Promise<unknown> {
   return post("dossiers/{dossier}/refresh", undefined, { dossier });
 }
 
-type Risks = { show_to?: string; despite_restore: boolean };
+type Risks = { show_to?: string; despite_restore?: boolean };
 
 /** Signs the very operations of the preview with this outline, and tells what happened meanwhile. */
 async function sign(dossier: Dossier, act: Intention, shown: string, risks?: Risks) {
@@ -94,7 +94,7 @@ export function Act(props: ActProps) {
       submit={() =>
         sign(dossier, act!, foreseen!.outline, {
           show_to: shownTo.list,
-          despite_restore: isDoubtAccepted,
+          despite_restore: isDoubtAccepted || undefined,
         })
           .then(signed)
           .finally(() => setAttempts(attempts + 1))
