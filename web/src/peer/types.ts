@@ -1138,6 +1138,26 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/api/dossiers/{dossier}/still-a-member": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /**
+         * Gives a restored copy the user's word that a colleague is still a member, so that it need hear nobody
+         *     else before it sends. Ask the user first. Any other copy ignores it.
+         */
+        post: operations["still_a_member"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/api/dossiers/{dossier}/stints/{who}": {
         parameters: {
             query?: never;
@@ -2041,6 +2061,10 @@ export interface components {
             step?: components["schemas"]["NextStep"] | null;
             /** @description Whom it names, so that the signer can make sure of them. */
             subjects: components["schemas"]["IdentityCheck"][];
+            /** @description The acts that may lie on either side of its moment. It is signed only once each is named. */
+            unordered?: components["schemas"]["UnorderedAct"][];
+            /** @description Why its vote should wait, if it should. It is then signed only with `despite_restore`. */
+            vote_doubt?: string | null;
         };
         /** @description Another peer, and the traffic with it. */
         Contact: {
@@ -2698,6 +2722,8 @@ export interface components {
         };
         /** @description All that a new member needs to fetch a first copy. It grants nothing but the use of the dossier's hubs. */
         Invitation: {
+            /** @description To join from a restored home: the keys of the colleagues who the user knows are still members. */
+            still_a_member?: string[];
             /**
              * @description The dossier, its hubs, and some members' addresses. To join, it may also be any text that
              *     holds an invitation's link.
@@ -2794,6 +2820,13 @@ export interface components {
             blob: string;
             /** @description Its name. */
             name: string;
+        };
+        /** @description Whom a restored copy has heard, and whom it waits for, before it sends anything. */
+        Listening: {
+            /** @description The colleagues who have called. It is enough that the user says of one that they are still a member. */
+            heard: components["schemas"]["Person"][];
+            /** @description The others, whose word would end the wait too. So would that of a hub that has lost nothing. */
+            unheard: components["schemas"]["Person"][];
         };
         LogContent: {
             admins: string[];
@@ -3586,8 +3619,11 @@ export interface components {
             /** @description The hubs that its admins have listed. */
             hubs: components["schemas"]["HubStatus"][];
             isolation?: components["schemas"]["Isolation"] | null;
+            listening?: components["schemas"]["Listening"] | null;
             /** @description Whether some kind of alert fills its share of that list. Any more appear as those are settled. */
             may_have_more_alerts?: boolean;
+            /** @description Whether that is a removal which is `final`, and yet lapses if a senior removes its author unawares. */
+            may_lapse?: boolean;
             moved?: components["schemas"]["Moved"] | null;
             /** @description Its name. */
             name?: string | null;
@@ -3630,6 +3666,11 @@ export interface components {
          * @enum {string}
          */
         StepKind: "vote" | "sync" | "confirm" | "repair" | "move";
+        /** @description The user's word that a colleague is still a member. */
+        StillAMember: {
+            /** @description Their key, the start of it, or their name. */
+            who: string;
+        };
         /**
          * @description One act: a permission operation, an edit, or the keystrokes that type or erase in one place, up to
          *     the end of a sentence.
@@ -3715,12 +3756,14 @@ export interface components {
             /** @description Whether to take all that the peer sends, even beyond its authors' daily quotas. */
             force?: boolean;
             /**
-             * @description Whether a restored copy is to take it that the peer is still a member, as it does unless this is
-             *     false. If it is, and work is kept back for want of a second colleague's word, the sync is `pending`.
+             * @description The colleagues who the user knows are still members. Without one, a restored copy keeps work back
+             *     until it has a second colleague's word, and the sync is `pending`. Any other copy ignores this.
              */
+            still_a_member?: string[];
+            /** @description If true, the same as naming the peer there. */
             vouch?: boolean | null;
             /**
-             * @description `KEY@IP:PORT`, or just the key of a peer whose address is known. With none, work
+             * @description `KEY@IP:PORT`, or the key or name of a peer whose address is known. With none, work
              *     is collected from the dossier's hubs and left there.
              */
             with?: string | null;
@@ -3811,6 +3854,15 @@ export interface components {
             is_expected: boolean;
             /** @description All this, in words. */
             message: string;
+        };
+        /** @description A grant or revocation that may have been signed before a removal's moment, or after it. */
+        UnorderedAct: {
+            /** @description Whether it has been given in either. Nothing is signed until it is. */
+            is_named: boolean;
+            /** @description Its id, to be given in `keep_acts` or `drop_acts`. */
+            op: string;
+            /** @description What it is, as a noun: "the removal of Ann". */
+            words: string;
         };
         Unread: {
             /** @description By name. */
@@ -3957,6 +4009,10 @@ export interface components {
             /** @description Their key, the start of it, or their name. */
             who: string;
         };
+        /** @description What came of that word. */
+        Vouched: {
+            listening?: components["schemas"]["Listening"] | null;
+        };
         /** @description Where a peer may be found. */
         Whereabouts: {
             /** @description Where it listens. */
@@ -4102,6 +4158,7 @@ export type LackedRevocation = components['schemas']['LackedRevocation'];
 export type LastSeen = components['schemas']['LastSeen'];
 export type LaterEdits = components['schemas']['LaterEdits'];
 export type ListedExhibit = components['schemas']['ListedExhibit'];
+export type Listening = components['schemas']['Listening'];
 export type LogContent = components['schemas']['LogContent'];
 export type LogLine = components['schemas']['LogLine'];
 export type MarkRead = components['schemas']['MarkRead'];
@@ -4167,6 +4224,7 @@ export type Status = components['schemas']['Status'];
 export type Steering = components['schemas']['Steering'];
 export type Step = components['schemas']['Step'];
 export type StepKind = components['schemas']['StepKind'];
+export type StillAMember = components['schemas']['StillAMember'];
 export type Stint = components['schemas']['Stint'];
 export type StrandedKind = components['schemas']['StrandedKind'];
 export type StrandedPassage = components['schemas']['StrandedPassage'];
@@ -4182,6 +4240,7 @@ export type Trustees = components['schemas']['Trustees'];
 export type Typed = components['schemas']['Typed'];
 export type Unchoose = components['schemas']['Unchoose'];
 export type Unfinished = components['schemas']['Unfinished'];
+export type UnorderedAct = components['schemas']['UnorderedAct'];
 export type Unread = components['schemas']['Unread'];
 export type UnreadDocument = components['schemas']['UnreadDocument'];
 export type UnreadRemark = components['schemas']['UnreadRemark'];
@@ -4190,6 +4249,7 @@ export type Version = components['schemas']['Version'];
 export type Versioning = components['schemas']['Versioning'];
 export type Vote = components['schemas']['Vote'];
 export type VoteOut = components['schemas']['VoteOut'];
+export type Vouched = components['schemas']['Vouched'];
 export type Whereabouts = components['schemas']['Whereabouts'];
 export type WordPart = components['schemas']['WordPart'];
 export type Wording = components['schemas']['Wording'];
@@ -4820,12 +4880,16 @@ export interface operations {
                 shown?: string;
                 /** @description Sign a removal on a damaged copy, though it may exclude work that the disk has lost. */
                 despite_damage?: boolean;
-                /** @description Vote on a restored copy, though it may have forgotten a vote that only a silent trustee holds. */
+                /** @description Vote on a copy that is restored or behind, though only a silent colleague may hold an earlier vote. */
                 despite_restore?: boolean;
                 /** @description The removed trustees to whom a vote may show the text, with commas between them. */
                 show_to?: string;
                 /** @description The members who are to stay though only a barred admin has let them in, with commas between them. */
                 keep?: string;
+                /** @description The acts of doubtful order that came before the moment of `since`, with commas between their ids. */
+                keep_acts?: string;
+                /** @description Those that came after it. */
+                drop_acts?: string;
             };
             header?: never;
             path: {
@@ -4865,12 +4929,16 @@ export interface operations {
                 shown?: string;
                 /** @description Sign a removal on a damaged copy, though it may exclude work that the disk has lost. */
                 despite_damage?: boolean;
-                /** @description Vote on a restored copy, though it may have forgotten a vote that only a silent trustee holds. */
+                /** @description Vote on a copy that is restored or behind, though only a silent colleague may hold an earlier vote. */
                 despite_restore?: boolean;
                 /** @description The removed trustees to whom a vote may show the text, with commas between them. */
                 show_to?: string;
                 /** @description The members who are to stay though only a barred admin has let them in, with commas between them. */
                 keep?: string;
+                /** @description The acts of doubtful order that came before the moment of `since`, with commas between their ids. */
+                keep_acts?: string;
+                /** @description Those that came after it. */
+                drop_acts?: string;
             };
             header?: never;
             path: {
@@ -5491,12 +5559,16 @@ export interface operations {
                 shown?: string;
                 /** @description Sign a removal on a damaged copy, though it may exclude work that the disk has lost. */
                 despite_damage?: boolean;
-                /** @description Vote on a restored copy, though it may have forgotten a vote that only a silent trustee holds. */
+                /** @description Vote on a copy that is restored or behind, though only a silent colleague may hold an earlier vote. */
                 despite_restore?: boolean;
                 /** @description The removed trustees to whom a vote may show the text, with commas between them. */
                 show_to?: string;
                 /** @description The members who are to stay though only a barred admin has let them in, with commas between them. */
                 keep?: string;
+                /** @description The acts of doubtful order that came before the moment of `since`, with commas between their ids. */
+                keep_acts?: string;
+                /** @description Those that came after it. */
+                drop_acts?: string;
             };
             header?: never;
             path: {
@@ -6120,12 +6192,16 @@ export interface operations {
             query?: {
                 /** @description Sign a removal on a damaged copy, though it may exclude work that the disk has lost. */
                 despite_damage?: boolean;
-                /** @description Vote on a restored copy, though it may have forgotten a vote that only a silent trustee holds. */
+                /** @description Vote on a copy that is restored or behind, though only a silent colleague may hold an earlier vote. */
                 despite_restore?: boolean;
                 /** @description The removed trustees to whom a vote may show the text, with commas between them. */
                 show_to?: string;
                 /** @description The members who are to stay though only a barred admin has let them in, with commas between them. */
                 keep?: string;
+                /** @description The acts of doubtful order that came before the moment of `since`, with commas between their ids. */
+                keep_acts?: string;
+                /** @description Those that came after it. */
+                drop_acts?: string;
             };
             header?: never;
             path: {
@@ -6233,12 +6309,16 @@ export interface operations {
                 shown?: string;
                 /** @description Sign a removal on a damaged copy, though it may exclude work that the disk has lost. */
                 despite_damage?: boolean;
-                /** @description Vote on a restored copy, though it may have forgotten a vote that only a silent trustee holds. */
+                /** @description Vote on a copy that is restored or behind, though only a silent colleague may hold an earlier vote. */
                 despite_restore?: boolean;
                 /** @description The removed trustees to whom a vote may show the text, with commas between them. */
                 show_to?: string;
                 /** @description The members who are to stay though only a barred admin has let them in, with commas between them. */
                 keep?: string;
+                /** @description The acts of doubtful order that came before the moment of `since`, with commas between their ids. */
+                keep_acts?: string;
+                /** @description Those that came after it. */
+                drop_acts?: string;
             };
             header?: never;
             path: {
@@ -6308,12 +6388,16 @@ export interface operations {
                 shown?: string;
                 /** @description Sign a removal on a damaged copy, though it may exclude work that the disk has lost. */
                 despite_damage?: boolean;
-                /** @description Vote on a restored copy, though it may have forgotten a vote that only a silent trustee holds. */
+                /** @description Vote on a copy that is restored or behind, though only a silent colleague may hold an earlier vote. */
                 despite_restore?: boolean;
                 /** @description The removed trustees to whom a vote may show the text, with commas between them. */
                 show_to?: string;
                 /** @description The members who are to stay though only a barred admin has let them in, with commas between them. */
                 keep?: string;
+                /** @description The acts of doubtful order that came before the moment of `since`, with commas between their ids. */
+                keep_acts?: string;
+                /** @description Those that came after it. */
+                drop_acts?: string;
             };
             header?: never;
             path: {
@@ -6353,12 +6437,16 @@ export interface operations {
                 shown?: string;
                 /** @description Sign a removal on a damaged copy, though it may exclude work that the disk has lost. */
                 despite_damage?: boolean;
-                /** @description Vote on a restored copy, though it may have forgotten a vote that only a silent trustee holds. */
+                /** @description Vote on a copy that is restored or behind, though only a silent colleague may hold an earlier vote. */
                 despite_restore?: boolean;
                 /** @description The removed trustees to whom a vote may show the text, with commas between them. */
                 show_to?: string;
                 /** @description The members who are to stay though only a barred admin has let them in, with commas between them. */
                 keep?: string;
+                /** @description The acts of doubtful order that came before the moment of `since`, with commas between their ids. */
+                keep_acts?: string;
+                /** @description Those that came after it. */
+                drop_acts?: string;
             };
             header?: never;
             path: {
@@ -6462,12 +6550,16 @@ export interface operations {
                 shown?: string;
                 /** @description Sign a removal on a damaged copy, though it may exclude work that the disk has lost. */
                 despite_damage?: boolean;
-                /** @description Vote on a restored copy, though it may have forgotten a vote that only a silent trustee holds. */
+                /** @description Vote on a copy that is restored or behind, though only a silent colleague may hold an earlier vote. */
                 despite_restore?: boolean;
                 /** @description The removed trustees to whom a vote may show the text, with commas between them. */
                 show_to?: string;
                 /** @description The members who are to stay though only a barred admin has let them in, with commas between them. */
                 keep?: string;
+                /** @description The acts of doubtful order that came before the moment of `since`, with commas between their ids. */
+                keep_acts?: string;
+                /** @description Those that came after it. */
+                drop_acts?: string;
             };
             header?: never;
             path: {
@@ -6576,12 +6668,16 @@ export interface operations {
                 shown?: string;
                 /** @description Sign a removal on a damaged copy, though it may exclude work that the disk has lost. */
                 despite_damage?: boolean;
-                /** @description Vote on a restored copy, though it may have forgotten a vote that only a silent trustee holds. */
+                /** @description Vote on a copy that is restored or behind, though only a silent colleague may hold an earlier vote. */
                 despite_restore?: boolean;
                 /** @description The removed trustees to whom a vote may show the text, with commas between them. */
                 show_to?: string;
                 /** @description The members who are to stay though only a barred admin has let them in, with commas between them. */
                 keep?: string;
+                /** @description The acts of doubtful order that came before the moment of `since`, with commas between their ids. */
+                keep_acts?: string;
+                /** @description Those that came after it. */
+                drop_acts?: string;
             };
             header?: never;
             path: {
@@ -6638,6 +6734,40 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Status"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    still_a_member: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                dossier: string;
+            };
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["StillAMember"];
+            };
+        };
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Vouched"];
                 };
             };
             /** @description Why it failed, and what to try */
@@ -7203,12 +7333,16 @@ export interface operations {
                 shown?: string;
                 /** @description Sign a removal on a damaged copy, though it may exclude work that the disk has lost. */
                 despite_damage?: boolean;
-                /** @description Vote on a restored copy, though it may have forgotten a vote that only a silent trustee holds. */
+                /** @description Vote on a copy that is restored or behind, though only a silent colleague may hold an earlier vote. */
                 despite_restore?: boolean;
                 /** @description The removed trustees to whom a vote may show the text, with commas between them. */
                 show_to?: string;
                 /** @description The members who are to stay though only a barred admin has let them in, with commas between them. */
                 keep?: string;
+                /** @description The acts of doubtful order that came before the moment of `since`, with commas between their ids. */
+                keep_acts?: string;
+                /** @description Those that came after it. */
+                drop_acts?: string;
             };
             header?: never;
             path: {
@@ -7248,12 +7382,16 @@ export interface operations {
                 shown?: string;
                 /** @description Sign a removal on a damaged copy, though it may exclude work that the disk has lost. */
                 despite_damage?: boolean;
-                /** @description Vote on a restored copy, though it may have forgotten a vote that only a silent trustee holds. */
+                /** @description Vote on a copy that is restored or behind, though only a silent colleague may hold an earlier vote. */
                 despite_restore?: boolean;
                 /** @description The removed trustees to whom a vote may show the text, with commas between them. */
                 show_to?: string;
                 /** @description The members who are to stay though only a barred admin has let them in, with commas between them. */
                 keep?: string;
+                /** @description The acts of doubtful order that came before the moment of `since`, with commas between their ids. */
+                keep_acts?: string;
+                /** @description Those that came after it. */
+                drop_acts?: string;
             };
             header?: never;
             path: {
@@ -7595,12 +7733,16 @@ export interface operations {
             query?: {
                 /** @description Sign a removal on a damaged copy, though it may exclude work that the disk has lost. */
                 despite_damage?: boolean;
-                /** @description Vote on a restored copy, though it may have forgotten a vote that only a silent trustee holds. */
+                /** @description Vote on a copy that is restored or behind, though only a silent colleague may hold an earlier vote. */
                 despite_restore?: boolean;
                 /** @description The removed trustees to whom a vote may show the text, with commas between them. */
                 show_to?: string;
                 /** @description The members who are to stay though only a barred admin has let them in, with commas between them. */
                 keep?: string;
+                /** @description The acts of doubtful order that came before the moment of `since`, with commas between their ids. */
+                keep_acts?: string;
+                /** @description Those that came after it. */
+                drop_acts?: string;
             };
             header?: never;
             path?: never;
