@@ -18,6 +18,7 @@ on one laptop, and are not marked. The clock still decides if the edit that was 
 A pointer to another dossier, a waiver and word of a lost removal are only listed, since they decide who is sent the text. So is the name of a version, which had the lost work in it.
 
 A colleague's edit that he has sent again is now read from the graph. Before, it stayed stranded for as long as it shared a block with lost work, and took the owner's formats with it.
+The first version knew such an edit by its place and its text, which dropped any letter that its author happened to type again in the same place. It is now known by the id of his last signed edit in the block.
 
 ## Backups
 
@@ -33,7 +34,7 @@ them, and to a home with another key they are only the carrier's work.
 
 ## Counting
 
-The editor asks what is waiting after every change, and reading work that is set aside takes a second or two. That share of the count is kept in a record, until the amount set aside, the loaded count, or what has been dismissed
-or restored changes.
+The editor asks what is waiting after every change, and reading work that is set aside takes a second or two. That share of the count is kept in a record, until the amount set aside changes, or something is dismissed
+or restored.
 
 **Tests.** The stories `lost/spoilt_block_takes_later_settings`, `lost/stranded_text_is_in_no_backup` and `wrong/set_aside_work_is_not_counted_as_waiting`, and `a_format_on_a_colleagues_stranded_text_comes_back_with_that_text`.

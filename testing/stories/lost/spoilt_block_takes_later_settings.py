@@ -3,6 +3,7 @@ Restoring could also overwrite what a colleague had given amid the stranded work
 
 Right result: each is given again, except over a colleague's, where `excluded` and `restore` say whose stays. After a move, each is listed.
 """
+import socket
 from office import *
 from clients import apart, ask, comment, emphasize, id_of, reading
 from disks import admit, carry, offline_founder, spoil, written_by
@@ -16,6 +17,10 @@ def rename(peer, document, name):
 
 def story():
     ann, ben = offline_founder("Ann"), Peer("Ben")
+    # The hub is only listed. Its port is held here, and refuses every call.
+    port = socket.socket()
+    port.bind(("127.0.0.1", 0))
+    hub = f"http://127.0.0.1:{port.getsockname()[1]}"
     for name in "lease", "draft", "memo":
         ann.put(name, LEASE)
     admit(ann, ben)
@@ -34,7 +39,7 @@ def story():
     ask(ann, "filing", {"delete": {"document": draft}})
     ask(ann, "comments", {"resolve": {"thread": thread, "resolved": True}})
     ask(ann, "name", {"who": ben.key, "name": "Benjamin"})
-    ann.ask("hubs", "d", "--add", "http://127.0.0.1:9")
+    ann.ask("hubs", "d", "--add", hub)
     ann.stop()
     # His work arrives amid hers, and she then builds on it.
     carry(ben, ann)
@@ -63,7 +68,7 @@ def story():
     ann.show("restore", "d", "--all")
     if not ann.cat("draft"):
         yield "a second restoring deletes the draft again"
-    ann.ask("hubs", "d", "--remove", "http://127.0.0.1:9")
+    ann.run("hubs", "d", "--remove", hub)
     ann.ask("move", "d", "--yes")
     if "Ann's memo" not in ann.show("excluded", "d").stdout:
         yield "after a move, the name that she gave is not listed"

@@ -33,13 +33,17 @@ def story():
     if ben.ask("excluded", "d").get("stranded"):
         yield "her work is offered as his own"
 
+    ann.ask("move", "d", "--yes")
+    if "stranded before the move" not in nightly(ann, "moved.bundle")[2]:
+        yield "a backup of the dossier that she has moved to does not say that it lacks the work"
+
     for kept in (ann.home / "dossiers", *(it for it in ann.home.iterdir() if it.name in ("blobs", "exhibits", "records"))):
         shutil.rmtree(kept)
     ann.ask("bundle", "read", file)
-    ann.show("restore", "d", "--all")
+    apart(ann)
+    ask(ann, "restore", {"stranded": True})
     if ann.cat("statement") != STATEMENT or fetch(ann) != deed:
         yield "her own key does not get the statement and the exhibit back from the backup"
-    apart(ann)
     if left := ask(ann, "excluded/waiting")["passages"]:
         yield f"{left} passages still wait once all are restored"
 

@@ -43,7 +43,7 @@ export function StrandedWork({ passages, isWaiting, mayRestore, isBusy, act }: P
           <blockquote class="excerpt" dir="auto">
             <Abridged text={text} />
           </blockquote>
-          {withheld && <p class="soft">Restoring leaves this, because {withheld}.</p>}
+          {withheld && <p class="soft">It cannot be given again in full, because {withheld}.</p>}
         </article>
       ))}
       {isWaiting && (

@@ -35,6 +35,7 @@ pub(super) fn routes() -> OpenApiRouter<Service> {
         .routes(routes!(import))
         .routes(routes!(excluded))
         .routes(routes!(count_waiting))
+        .routes(routes!(count_stranded_before_move))
         .routes(routes!(restore))
         .routes(routes!(dismiss))
         .routes(routes!(unfinished, accept_unfinished))
@@ -187,7 +188,7 @@ async fn excluded(
     as_json(content::excluded(&service, &dossier, listing).await?).await
 }
 
-/// How many excluded passages are neither restored nor dismissed, leaving out what is set aside.
+/// How many excluded and stranded passages are neither restored nor dismissed.
 #[utoipa::path(get, path = "/api/dossiers/{dossier}/excluded/waiting",
     responses((status = OK, body = PassageCount)))]
 async fn count_waiting(
@@ -195,6 +196,16 @@ async fn count_waiting(
     Path(dossier): Path<String>,
 ) -> Result<Response, Failure> {
     as_json(content::count_waiting(&service, &dossier).await?).await
+}
+
+/// How many of those were stranded before a move, and so are in no bundle of this dossier.
+#[utoipa::path(get, path = "/api/dossiers/{dossier}/excluded/before-move",
+    responses((status = OK, body = PassageCount)))]
+async fn count_stranded_before_move(
+    State(service): State<Service>,
+    Path(dossier): Path<String>,
+) -> Result<Response, Failure> {
+    as_json(content::count_stranded_before_move(&service, &dossier).await?).await
 }
 
 /// Signs excluded passages as one's own work. Unless `ops` are named, stranded ones are signed too.

@@ -11,7 +11,7 @@ use axum::body::Body;
 use indicatif::HumanBytes;
 use serde_json::json;
 use tideline_api::{
-    BundleRead, Exhibit, Exhibits, ExhibitsRead, Kind, Problem, Summary,
+    BundleRead, Exhibit, Exhibits, ExhibitsRead, Kind, PassageCount, Problem, Summary,
     bundle::{Bundle, HEAD_BYTES},
     check_bundled_exhibits, count, list,
 };
@@ -35,6 +35,8 @@ impl Context {
         let Bundle { dossier, extent, stranded, .. } = Bundle::decode(&history)?;
         let dossier = dossier.to_string();
         let Exhibits { exhibits, .. } = self.client.get(&within(&dossier, "exhibits")).await?;
+        let PassageCount { passages: left_behind } =
+            self.client.get(&within(&dossier, "excluded/before-move")).await?;
         let all: Vec<Summary> = self.client.get("/api/dossiers").await?;
         let moved_to = all.into_iter().find(|it| it.id == dossier).and_then(|it| it.moved_to);
 
@@ -63,6 +65,13 @@ impl Context {
             self.console.warn(&format!(
                 "this dossier has moved to {new:.12}, and no work that is done there is in this \
                  bundle; run `tideline follow`, and write a bundle of the new dossier"
+            ));
+        }
+        if left_behind > 0 {
+            self.console.warn(&format!(
+                "this bundle lacks {} that damage stranded before the move, which only a bundle of the \
+                 earlier dossier carries; run `tideline restore --all` here, and write another",
+                count(left_behind, "passage")
             ));
         }
         self.console.report(&reply, |_| {

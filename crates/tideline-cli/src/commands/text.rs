@@ -210,7 +210,8 @@ fn stranded_lines(passage: &StrandedPassage) -> Vec<String> {
     let place = document.as_ref().map(|name| format!(" in {name:?}")).unwrap_or_default();
     let quoted = text.lines().map(|line| format!("  │ {line}"));
     let how = how.as_ref().map(|how| format!(" ({how})")).unwrap_or_default();
-    let why = withheld.iter().map(|why| format!("  Restoring leaves this, because {why}."));
+    let why =
+        withheld.iter().map(|why| format!("  It cannot be given again in full, because {why}."));
     std::iter::once(format!("{verb}{place}{how}:"))
         .chain(quoted)
         .chain(why)

@@ -7,7 +7,6 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, BinaryHeap},
-    mem::discriminant,
     ops::Range,
 };
 
@@ -16,7 +15,7 @@ use crate::{
     Anchor, Char, Edit, Log, Malformed, Op, Permission, Refusal, Salt,
     codec::Reader,
     error::require,
-    graph::{BranchId, Effect, Graph},
+    graph::{BranchId, Graph},
     limits,
     operation::LinkReader,
 };
@@ -50,8 +49,9 @@ pub(super) struct Skimmed {
 /// handles that follow the graph's, in order.
 pub(super) struct Skimmer<'a> {
     graph: &'a Graph,
-    /// Whose disk it is. Anyone else's edits may have been sent again.
-    owner: Hint,
+    /// For each author, the branch and seq of their last signed edit in the packs so far that the graph has
+    /// too. That one has been sent again, and so have all before it.
+    returned: BTreeMap<Hint, (BranchId, u32)>,
     /// The first branch of each author's edits.
     logs: BTreeMap<Hint, BranchId>,
     /// The characters of each edit that has been read.
@@ -62,15 +62,19 @@ pub(super) struct Skimmer<'a> {
 }
 
 impl<'a> Skimmer<'a> {
-    pub fn new(graph: &'a Graph, owner: Hint) -> Self {
+    pub fn new(graph: &'a Graph) -> Self {
         let firsts = graph.branches().filter(|(_, it)| it.log == Log::Edits && it.parent.is_none());
         let logs = firsts.map(|(id, branch)| (hint(branch.author), id)).collect();
-        let (made, surprises) = Default::default();
-        Self { graph, owner, logs, made, next_char: graph.char_count(), surprises }
+        let (returned, made, surprises) = Default::default();
+        Self { graph, returned, logs, made, next_char: graph.char_count(), surprises }
     }
 
     /// The edits of the next pack that the graph lacks, unless no guess makes sense of it.
     pub fn skim(&mut self, pack: &Pack) -> Option<Vec<Skimmed>> {
+        let graph = self.graph;
+        for op in pack.signed_in(graph).filter(|&op| graph.entry_of(op).is_none()) {
+            self.returned.insert(hint(graph.author(op)), graph.position(op));
+        }
         let mut guesses = BinaryHeap::from([((0, 0), self.surprises.clone())]);
         let mut tried = BTreeSet::new();
         let most = limits::SKIM_WORK / pack.work.max(limits::SKIM_LEAST_WORK);
@@ -99,20 +103,10 @@ impl<'a> Skimmer<'a> {
         log.seqs.contains(&seq).then(|| log.op_at(seq))
     }
 
-    /// Whether a colleague has sent this edit again, so that the graph has it.
-    fn has_come_back(&self, place: Place, edit: &Edit) -> bool {
-        let Some(op) = self.held_at(place).filter(|_| place.0 != self.owner) else { return false };
-        match (edit, self.graph.piece(op).effect()) {
-            (Edit::Insert { text, .. }, Effect::Typed { .. } | Effect::Pasted { .. }) => {
-                self.graph.spell([self.graph.chars_of(op)]) == *text
-            }
-            (Edit::NewDocument { .. }, Effect::NewDocument { .. })
-            | (Edit::Delete { .. }, Effect::Erased { .. }) => true,
-            (_, Effect::Edit(held)) => {
-                discriminant(edit) == discriminant(held) && edit.text() == held.text()
-            }
-            _ => false,
-        }
+    /// The edit at a place, if it is known to have been sent again.
+    fn returned_at(&self, (author, seq): Place) -> Option<Op> {
+        let &(branch, last) = self.returned.get(&author)?;
+        (seq <= last).then(|| self.graph.op_on_path(branch, seq))
     }
 }
 
@@ -243,7 +237,7 @@ impl<'a> Attempt<'a> {
         let Lane { author, end, .. } = &mut self.lanes[lane];
         let (place, links) = ((*author, *end), std::mem::take(&mut self.links));
         *end = end.saturating_add(1);
-        if self.skimmer.has_come_back(place, &edit) {
+        if self.skimmer.returned_at(place).is_some() {
             return Ok(());
         }
         let first = self.next_char;
@@ -283,9 +277,10 @@ impl<'a> Attempt<'a> {
         if self.made.contains_key(&place) || self.skimmer.made.contains_key(&place) {
             return (Link::Stranded(place), true);
         }
-        let is_colleagues = lane.author != self.skimmer.owner;
-        let held = self.skimmer.held_at(place);
-        let held = held.filter(|&op| is_colleagues || !self.was_signed_later(op));
+        if let Some(op) = self.skimmer.returned_at(place) {
+            return (Link::Held(op), true);
+        }
+        let held = self.skimmer.held_at(place).filter(|&op| !self.was_signed_later(op));
         (held.map_or(Link::Lost, Link::Held), false)
     }
 

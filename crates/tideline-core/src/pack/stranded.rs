@@ -102,7 +102,7 @@ impl Graph {
     ) -> Vec<StrandedText> {
         let (first, owner) = (self.char_count(), hint(owner));
         let mut sheet = Sheet { first, author: hint(author), owner, ..Sheet::default() };
-        let (mut skimmer, mut outlooks) = (Skimmer::new(self, owner), Outlooks::new(self, author));
+        let (mut skimmer, mut outlooks) = (Skimmer::new(self), Outlooks::new(self, author));
         for pack in packs {
             outlooks.begin(pack);
             match skimmer.skim(pack) {

@@ -20,7 +20,7 @@ use super::{
     stranded::{Stranded, StrandedPassage},
     struck::{self, Quoted},
     surroundings::surroundings,
-    waiting::stranded_waiting,
+    waiting::{forget_count, stranded_waiting},
 };
 use crate::{
     Kind, Person, Problem, Service, Viewed,
@@ -273,6 +273,7 @@ pub async fn restore(
             recovery.write(author)
         })?;
         recovery::note_copies(&desk.open.records(), copies);
+        forget_count(&desk.open.records());
         Ok((restored, restoration.postponed()))
     };
     service.with(dossier, |desk| Ok(desk.open.bring_back()?)).await?;

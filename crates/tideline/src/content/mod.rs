@@ -48,5 +48,5 @@ pub use self::{
     misplaced::Misplacement,
     stranded::{StrandedKind, StrandedPassage},
     unfinished::{AcceptUnfinished, Unfinished, accept_unfinished, unfinished},
-    waiting::count_waiting,
+    waiting::{count_stranded_before_move, count_waiting},
 };

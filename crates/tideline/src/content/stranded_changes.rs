@@ -37,7 +37,7 @@ pub(super) struct Judge<'a> {
 }
 
 impl Judge<'_> {
-    /// A format between two places, if it covers anything there. `plan` is [`Dossier::plan_formats_again`].
+    /// A format between two places, unless it covers nothing there, or has been given since. `plan` is [`Dossier::plan_formats_again`].
     pub fn format(
         &self,
         [from, to]: [(Char, Side); 2],
@@ -47,6 +47,9 @@ impl Judge<'_> {
         let (dossier, graph) = (self.dossier, self.dossier.graph());
         let (format, root) = (placed(dossier, from, to, format)?, dossier.root_of(from.0));
         let FormatAgain { parts, overtaken_by } = plan(&format);
+        if parts.is_empty() && overtaken_by.is_none() {
+            return None;
+        }
         let extent = if parts.is_empty() { "it" } else { "some of it" };
         let record = [hash_of_format(graph, &format), graph.id(graph.origin(root).0).0];
         let deed = if parts.is_empty() { Deed::Nothing } else { Deed::Formats(root, parts) };

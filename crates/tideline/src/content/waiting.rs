@@ -9,7 +9,7 @@ use tideline_store::{Records, record};
 use super::{
     dismissed::Dismissed,
     excluded::{self, PassageCount},
-    recovery::{self, Recovery},
+    recovery::Recovery,
     stranded::{Stranded, StrandedPassage},
 };
 use crate::{Problem, Service, Viewed, service::Desk};
@@ -34,19 +34,38 @@ pub async fn count_waiting(
     let Viewed { value: (loaded, stranded), flaw } = service.view(dossier, count).await?;
     let mut passages = loaded + stranded;
     if set_aside > 0 || was_moved {
-        let circumstances =
-            [set_aside, loaded, Dismissed::load(&records).len(), recovery::copies(&records).len()];
-        passages +=
-            waiting_elsewhere(service, dossier, circumstances.map(|it| it as u32), loaded).await?;
+        let circumstances = [set_aside, Dismissed::load(&records).len()].map(|it| it as u32);
+        passages += waiting_elsewhere(service, dossier, circumstances, loaded).await?;
     }
     Ok(Viewed { value: PassageCount { passages }, flaw })
+}
+
+/// How many of the user's passages that were stranded before a move are neither restored nor dismissed.
+/// They are in the earlier dossier's backups, and in none of this one's.
+pub async fn count_stranded_before_move(
+    service: &Service,
+    dossier: &str,
+) -> Result<Viewed<PassageCount>, Problem> {
+    let (earlier, records) =
+        (service.stranded_before_move(dossier, None).await?, service.records(dossier).await?);
+    let count = move |dossier: &Dossier| {
+        Ok(PassageCount {
+            passages: stranded_waiting(dossier, &records, earlier.passages(dossier)).len(),
+        })
+    };
+    service.view(dossier, count).await
+}
+
+/// Has the next count read everything again, since something has been restored.
+pub(super) fn forget_count(records: &Records) {
+    _ = records.remove(record::WAITING_ELSEWHERE);
 }
 
 /// How many passages wait besides the `loaded` ones. The record has its `circumstances`, and then the answer.
 async fn waiting_elsewhere(
     service: &Service,
     dossier: &str,
-    circumstances: [u32; 4],
+    circumstances: [u32; 2],
     loaded: usize,
 ) -> Result<usize, Problem> {
     let (records, key) =

@@ -157,6 +157,23 @@ fn a_stranded_striking_of_older_words_is_read() -> Result<()> {
 }
 
 #[test]
+fn a_letter_that_is_typed_again_in_the_place_of_a_stranded_one_is_not_taken_for_it() -> Result<()> {
+    let [mut ann, ben] = Writer::pair([0; 32])?;
+    let mut survivor = ann.clone();
+    ann.splice(0, 0, ",")?;
+    let start = ann.dossier.graph().end();
+    ann.type_word(1, "not sold", false)?;
+    let pack = Pack::decode(&ann.dossier.graph().block(start..ann.dossier.graph().end())?.pack)?;
+    survivor.type_word(0, "Knot told", false)?;
+    let read = survivor.dossier.graph().stranded_text([&pack], ann.signer.key(), ben.signer.key());
+    assert!(
+        matches!(&read[..], [StrandedText::Written { text, .. }] if text == "not sold"),
+        "{read:?}"
+    );
+    Ok(())
+}
+
+#[test]
 fn a_format_on_a_colleagues_stranded_text_comes_back_with_that_text() -> Result<()> {
     let [mut ann, mut ben] = Writer::team(["ann", "ben"], 2, [0; 32])?;
     let mut survivor = ann.clone();
