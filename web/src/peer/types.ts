@@ -415,6 +415,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/api/dossiers/{dossier}/excluded/before-move": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** How many of those were stranded before a move, and so are in no bundle of this dossier. */
+        get: operations["count_stranded_before_move"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/api/dossiers/{dossier}/excluded/waiting": {
         parameters: {
             query?: never;
@@ -422,7 +439,7 @@ export interface paths {
             path?: never;
             cookie?: never;
         };
-        /** How many excluded passages are neither restored nor dismissed, leaving out what is set aside. */
+        /** How many excluded and stranded passages are neither restored nor dismissed. */
         get: operations["count_waiting"];
         put?: never;
         post?: never;
@@ -2633,19 +2650,32 @@ export interface components {
             connected: boolean;
             /** @description The system's own words for why it cannot be reached, for whoever runs it. */
             detail?: string | null;
+            /**
+             * Format: int32
+             * @description When this hub was last seen to hold what is left there, in Unix seconds.
+             */
+            held_at?: number | null;
+            /** @description The members who have reported there that they hold all that counts. */
+            holders?: components["schemas"]["Person"][];
             /** @description Whether this peer has looked there, and taken all that colleagues had left. */
             is_collected: boolean;
             /** @description Where it is. */
             place: string;
             /** @description Why it cannot be reached, why its mailbox could not be used, or what may have been missed there. */
             problem?: string | null;
+            /** @description Who holds it, for whom it is sealed, and in whose copy, in a few sentences. */
+            receipt?: string | null;
             /** @description Who cannot collect those, and why. */
             shortfall?: string | null;
+            /** @description The colleagues whose copies stand in there for some of the user's own work, as after a loss or for a newcomer. */
+            stand_ins?: components["schemas"]["Person"][];
             /**
              * @description How many of the operations that count are not yet there for every other member to collect.
              *     Nothing is said of a plain relay, or of a dossier with nobody else in it.
              */
             unposted?: number | null;
+            /** @description Those for whom it is sealed there, and who have not been heard from at this hub. They may be using another. */
+            unseen?: components["schemas"]["Person"][];
         };
         /** @description The hubs that a dossier's admins have listed. */
         Hubs: {
@@ -5155,6 +5185,36 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Excluded"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    count_stranded_before_move: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                dossier: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["PassageCount"];
                 };
             };
             /** @description Why it failed, and what to try */
