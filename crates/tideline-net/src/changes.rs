@@ -38,10 +38,10 @@ pub const ALARM_PREFIX: &[u8] = b"#";
 
 impl Change {
     /// Waits for a [`Change::Network`] or a [`Change::NewAddress`], passing over the rest. Cancel-safe.
-    pub(crate) async fn next_network(changes: &mut broadcast::Receiver<Self>) {
+    pub(crate) async fn next_network(changes: &mut broadcast::Receiver<Self>) -> Self {
         loop {
             match changes.recv().await {
-                Ok(Self::Network | Self::NewAddress) => return,
+                Ok(change @ (Self::Network | Self::NewAddress)) => return change,
                 Ok(_) | Err(RecvError::Lagged(_)) => {}
                 Err(RecvError::Closed) => std::future::pending().await,
             }

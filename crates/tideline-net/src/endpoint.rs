@@ -18,7 +18,7 @@ use tokio::{
 
 use crate::{
     BindError, Budget, Change, Circle, Connection, DialError, Discovery, FirstFlight, Hub,
-    HubState, Introduction, Key, Question,
+    HubState, Introduction, Key, ProxyTrouble, Question,
     addressee::Addressee,
     aliases::Remote,
     changes, ciphers,
@@ -110,6 +110,8 @@ struct Shared {
     handshakes: HandshakeWatch,
     arrivals: Mutex<mpsc::Receiver<Connection>>,
     questions: Mutex<mpsc::Receiver<Question>>,
+    /// Ends by itself once the endpoint has closed, and the port has been given back.
+    forwarding: Mutex<JoinSet<()>>,
     /// Held so that the lobby and the watchers stop when the endpoint is dropped.
     _tasks: JoinSet<()>,
 }
@@ -150,8 +152,9 @@ impl Endpoint {
             };
             tasks.spawn(changes::watch_network(on_change, move || doubted.check()).await);
         }
+        let mut forwarding = JoinSet::new();
         if config.port_mapping && config.roams() {
-            tasks.spawn(port_mapping::keep_forwarded(quic.clone(), changes.subscribe()));
+            forwarding.spawn(port_mapping::keep_forwarded(quic.clone(), changes.subscribe()));
         }
         let shared = Shared {
             discovers: config.discovers(),
@@ -164,6 +167,7 @@ impl Endpoint {
             changes,
             arrivals: Mutex::new(arrivals),
             questions: Mutex::new(questions),
+            forwarding: Mutex::new(forwarding),
             _tasks: tasks,
         };
         Ok(Self { shared: Arc::new(shared) })
@@ -216,6 +220,16 @@ impl Endpoint {
         self.shared.hubs.is_accepting(hub)
     }
 
+    /// How the proxy that should lead to a hub has failed, if it has.
+    pub fn proxy_trouble(&self, hub: &Hub) -> Option<ProxyTrouble> {
+        self.shared.hubs.proxy_trouble(hub)
+    }
+
+    /// Why some hub has been dialled without its proxy since this was bound, if one has.
+    pub fn proxy_passed_over(&self) -> Option<ProxyTrouble> {
+        self.shared.hubs.first_passed_over.get().copied()
+    }
+
     /// Begins afresh with each hub that could not be reached, since there is reason to think that it can.
     pub fn retry_hubs(&self) {
         self.shared.hubs.retry();
@@ -256,6 +270,23 @@ impl Endpoint {
     ) -> Result<Connection, DialError> {
         let dialled = self.dial_naming(key, addresses, &[], Some(question)).await;
         dialled.inspect(|connection| self.shared.handshakes.watch(connection))
+    }
+
+    /// Connects to a hub's mailboxes, showing its password as the question. While a proxy leads to
+    /// the hub, this goes through its relay alone.
+    pub async fn dial_mailboxes(&self, hub: &Hub) -> Result<Connection, DialError> {
+        let (key, password) = hub.key().zip(hub.password()).ok_or(DialError::InvalidKey)?;
+        let through_relay = || self.dial_asking(key, &[], &password.0);
+        tokio::select! {
+            biased;
+            () = self.shared.hubs.direct_way_to(hub) => {}
+            dialled = through_relay() => return dialled,
+        }
+        match self.dial_asking(key, &hub.mailbox_sockets(), &password.0).await {
+            // Something else has the port beside the hub's.
+            Err(DialError::Failed(_)) => through_relay().await,
+            dialled => dialled,
+        }
     }
 
     /// As [`Endpoint::dial`], but only an endpoint that knows itself to be at one of `addresses`
@@ -303,12 +334,13 @@ impl Endpoint {
         self.shared.discovers.then(|| Discovery::start(quic.clone(), quic.secret_key().to_bytes()))
     }
 
-    /// Closes every connection, and waits a moment for the peers to hear of it.
+    /// Closes every connection, gives back a forwarded port, and waits a moment for the peers to hear of it.
     pub async fn close(&self) {
         if timeout(limits::CLOSE_TIMEOUT, self.shared.quic.close()).await.is_err() {
             tracing::debug!("some peers did not confirm the close");
         }
         self.set_hubs(BTreeMap::new());
+        self.shared.forwarding.lock().await.join_next().await;
     }
 
     /// Waits until [`Endpoint::close`] has been called.

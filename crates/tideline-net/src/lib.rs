@@ -73,7 +73,7 @@ pub use discovery::{Circle, Discovery, Found, Introduction, Neighbour};
 pub use endpoint::{Config, Endpoint, Knows};
 pub use error::{BindError, Cause, DialError, Disconnected, StreamError};
 pub use frames::{FrameReceiver, FrameSender};
-pub use hubs::{BadHub, Hub, HubState, Password, RelayClient, RelayFrames, StandIn};
+pub use hubs::{BadHub, Hub, HubState, Password, ProxyFault, ProxyTrouble, RelayClient, RelayFrames, StandIn};
 pub use limits::{INTRODUCTION_BYTES, QUESTION_LIFETIME};
 pub use motion::Motion;
 pub use question::Question;

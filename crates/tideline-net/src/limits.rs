@@ -205,8 +205,14 @@ pub(crate) const RELAY_RETRY_STAGGER: Duration = Duration::from_millis(750);
 pub(crate) const RELAY_FRAME_BYTES: usize = 65 * KIB as usize;
 /// The most that is shown of a relay's reason for turning this peer away.
 pub(crate) const RELAY_REASON_BYTES: usize = 100;
+/// How long a login that a proxy has refused is not tried again. Directories count wrong tries for about as long.
+pub(crate) const PROXY_LOGIN_REST: Duration = Duration::from_secs(15 * 60);
+/// How long a link waits for a proxy's answer to another's login. A refusal comes sooner.
+pub(crate) const PROXY_TURN: Duration = Duration::from_millis(500);
+/// How long a hub counts as there after its proxy was passed over, while its mailboxes are dialled.
+pub(crate) const PROXY_PASSING: Duration = Duration::from_millis(1500);
 /// The most that is read of a proxy's reply.
-pub(crate) const PROXY_REPLY_BYTES: usize = 8 * KIB as usize;
+pub(crate) const PROXY_REPLY_BYTES: usize = 64 * KIB as usize;
 /// How many batches of packets may wait to be sent to one hub, or to be read from all of them.
 pub(crate) const HUB_QUEUE: usize = 512;
 /// The most packets in such a batch, which must fit the relay's frame of 64 KiB.
@@ -250,6 +256,8 @@ pub(crate) const UNREAD_CHANGES: usize = 1024;
 pub(crate) const PORT_MAPPING_RETRY_SHORTEST: Duration = Duration::from_secs(2);
 /// The pause between requests to such a router doubles, up to this.
 pub(crate) const PORT_MAPPING_RETRY_LONGEST: Duration = Duration::from_secs(60);
+/// How long a router is given to take a forwarded port back.
+pub(crate) const PORT_MAPPING_RELEASE: Duration = Duration::from_secs(1);
 
 /// The kernel's queue must absorb a burst while this process waits for a core.
 pub(crate) const SOCKET_BUFFER_BYTES: usize = 4 * MIB as usize;

@@ -10,23 +10,48 @@ use tokio::{sync::broadcast, time::timeout};
 use crate::{Change, limits};
 
 /// Keeps `quic`'s IPv4 port forwarded on each network that this machine joins, and the forwarded
-/// address among those that it offers.
+/// address among those that it offers. It ends when `quic` has closed.
 pub(crate) async fn keep_forwarded(quic: iroh::Endpoint, mut changes: broadcast::Receiver<Change>) {
     let socket = quic.bound_sockets().into_iter().find(SocketAddr::is_ipv4);
     let Some(port) = socket.and_then(|socket| NonZeroU16::new(socket.port())) else { return };
     let mut offered = None;
     loop {
+        // A client remembers what it has found out about its router, so each network gets a new one.
+        let client = portmapper::Client::default();
         tokio::select! {
-            () = ask_router(&quic, port, &mut offered) => {}
-            () = Change::next_network(&mut changes) => {}
+            () = ask_router(&client, &quic, port, &mut offered) => {}
+            () = end_of_use(&client, &mut changes) => {}
+            () = quic.closed() => return give_back(client).await,
         }
         replace(&quic, &mut offered, None).await;
+        give_back(client).await;
     }
 }
 
-/// A client remembers what it has found out about its router, so each network gets a new one.
-async fn ask_router(quic: &iroh::Endpoint, port: NonZeroU16, offered: &mut Option<SocketAddr>) {
-    let client = portmapper::Client::default();
+/// Waits for a new network. A further address is no reason to give up a port that is forwarded.
+async fn end_of_use(client: &portmapper::Client, changes: &mut broadcast::Receiver<Change>) {
+    while Change::next_network(changes).await == Change::NewAddress && is_forwarded(client) {}
+}
+
+fn is_forwarded(client: &portmapper::Client) -> bool {
+    client.watch_external_address().borrow().is_some()
+}
+
+/// Ends the lease, which would otherwise leave the laptop open for two hours. The client does not
+/// report that, but it takes requests in order, so the answer to a probe comes after it.
+async fn give_back(client: portmapper::Client) {
+    if is_forwarded(&client) {
+        client.deactivate();
+        _ = timeout(limits::PORT_MAPPING_RELEASE, client.probe()).await;
+    }
+}
+
+async fn ask_router(
+    client: &portmapper::Client,
+    quic: &iroh::Endpoint,
+    port: NonZeroU16,
+    offered: &mut Option<SocketAddr>,
+) {
     let mut mapped = client.watch_external_address();
     let mut pause = limits::PORT_MAPPING_RETRY_SHORTEST;
     loop {

@@ -156,6 +156,9 @@ impl Service {
     /// A sentence, after a space, for each hub whose last visit failed.
     pub(crate) async fn troubles_at_hubs(&self, id: OpId) -> Result<String, Problem> {
         let trouble = |Deposit { hub, .. }| {
+            if let Some(trouble) = self.peer.proxy_trouble(&hub) {
+                return Some(format!(" For the hub at {}, {trouble}.", hub.place()));
+            }
             let why = self.peer.last_visit(id, &hub)?.failure?;
             Some(format!(" The hub at {} could not be used, because {why}.", hub.place()))
         };

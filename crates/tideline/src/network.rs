@@ -12,10 +12,11 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tideline_core::{Key, OpId};
 use tideline_net::DialError;
-use tideline_node::{Access, BadTicket, Decision, Error, Link, Network, OpenDossier, Ticket};
+use tideline_node::{Access, BadTicket, Decision, Error, Link, MailError, Network, OpenDossier, Ticket};
 use utoipa::ToSchema;
 
 use crate::{
+    reachability::PROXY_HINT,
     Created, Damage, Kind, Problem, Service, lookup, permissions::quotas, problem::SAME_VERSION,
     status::Detail,
 };
@@ -201,6 +202,18 @@ impl Service {
         self.listen(Network::on((ip, 0).into())).await.map(drop)
     }
 
+    /// A hub's silence is put down to the proxy, if that has failed.
+    fn blame_proxy(&self, error: Error) -> Problem {
+        let trouble = self.peer.hubs().iter().find_map(|(hub, _)| self.peer.proxy_trouble(hub));
+        match (&error, trouble) {
+            (
+                Error::HubUnreachable { .. } | Error::Mailbox { why: MailError::NoAnswer, .. },
+                Some(trouble),
+            ) => Kind::Unreachable.because(format!("no hub answers: {trouble}"), PROXY_HINT),
+            _ => error.into(),
+        }
+    }
+
     /// Fetches a first copy from one of a ticket's peers.
     pub(crate) async fn join(&self, ticket: &Ticket) -> Result<Created, Problem> {
         self.reach_for(&ticket.addresses()).await?;
@@ -209,7 +222,7 @@ impl Service {
                 Err(leads_nowhere(ticket))
             }
             Err(Error::Dial(DialError::NoAnswer)) => Err(nobody_answered(ticket)),
-            joined => self.confirm_joining(joined?).await,
+            joined => self.confirm_joining(joined.map_err(|it| self.blame_proxy(it))?).await,
         }
     }
 
@@ -302,7 +315,7 @@ impl Service {
             // If this does not end the wait, the shortfall says so.
             _ = self.peer.visit_hubs(old).await;
         }
-        self.peer.visit_hubs(id).await?;
+        self.peer.visit_hubs(id).await.map_err(|error| self.blame_proxy(error))?;
         let lack = self.lack_after_visits(id).await?;
         let (shortfall, troubles) =
             (self.shortfall_at_hubs(id).await?, self.troubles_at_hubs(id).await?);

@@ -7,6 +7,10 @@ use utoipa::ToSchema;
 
 use crate::{Person, count, deposits};
 
+/// What to do about a proxy that fails.
+pub(crate) const PROXY_HINT: &str =
+    "correct that setting, or exempt the hub in NO_PROXY, and start Tideline again";
+
 /// One of a dossier's hubs.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct HubStatus {
@@ -101,7 +105,9 @@ impl Reachability<'_> {
         let state = self.peer.hubs().into_iter().find(|(it, _)| it == hub).map(|(_, state)| state);
         let deposit = self.deposits.iter().find(|it| it.hub == *hub);
         let visit = self.peer.last_visit(self.view.graph().ledger().dossier(), hub);
+        let proxy = self.peer.proxy_trouble(hub);
         let problem = match (&state, visit.and_then(|it| it.failure)) {
+            _ if proxy.is_some() => proxy.map(|it| format!("{it}; {PROXY_HINT}")),
             (Some(HubState::Unreachable(_)), _) => Some(
                 "it cannot be reached, so work waits until it is back or a colleague is connected. \
                  If other sites work from here, tell whoever runs it"
@@ -136,6 +142,11 @@ impl Reachability<'_> {
     /// Why no colleague is connected, given that none is.
     pub fn isolation(&self) -> Isolation {
         let cause = self.cause();
+        let proxy = self.hubs_in_use().iter().find_map(|(hub, _)| self.peer.proxy_trouble(hub));
+        if let Some(trouble) = proxy.filter(|_| cause == IsolationCause::HubsUnreachable) {
+            let message = format!("Colleagues cannot be reached: {trouble}.");
+            return Isolation { cause, message, hint: format!("To mend it, {PROXY_HINT}.") };
+        }
         let (message, hint) = match cause {
             IsolationCause::Alone => ("Nobody else is in this dossier.".into(), "An admin can invite a colleague."),
             IsolationCause::NotRunning => ("Your peer is not running, so you are offline.".into(), "`tideline up` connects you."),

@@ -109,6 +109,11 @@ async fn ask(home: &Home, passphrase: Option<&str>, request: Request, console: C
     let mut context = Context { home: home.clone(), passphrase, client, console };
     let outcome = context.run(request).await;
     let outcome = context.warn_of_damage(outcome).await;
+    if let Client::Own { peer, .. } = &context.client
+        && let Some(trouble) = peer.proxy_passed_over().filter(|_| outcome.is_ok())
+    {
+        console.warn(&trouble.to_string());
+    }
     context.client.close().await;
     outcome.and(console.finish())
 }

@@ -11,7 +11,8 @@ use tokio_rustls::TlsConnector;
 use super::{
     Hub, StandIn,
     address::Kind,
-    proxy, relay_protocol,
+    proxy::{Proxy, ProxyFault},
+    relay_protocol,
     tunnel::{self, FirstHop, Lessons},
 };
 use crate::{Cause, limits};
@@ -39,6 +40,16 @@ impl Hub {
         self.enter(self.reach(&Lessons::default()).await?, secret).await
     }
 
+    /// The proxy through which it is to be reached, if there is one.
+    pub(super) fn proxy(&self) -> Result<Option<Proxy>, ProxyFault> {
+        Proxy::towards(&*self.url().or(Err(ProxyFault::Setting))?)
+    }
+
+    /// Whether the user has asked that it be reached through a proxy, usable or not.
+    pub(crate) fn is_proxied(&self) -> bool {
+        self.proxy() != Ok(None)
+    }
+
     /// The first half of connecting.
     pub(super) async fn reach(&self, lessons: &Lessons) -> Result<FirstHop, Cause> {
         let sockets = match &self.0 {
@@ -46,7 +57,7 @@ impl Hub {
             Kind::Relay(_) => &[],
         };
         let url = self.url()?;
-        let opening = FirstHop::open(&url, sockets, proxy::from_environment(&url)?, lessons);
+        let opening = FirstHop::open(&url, sockets, self.proxy()?, lessons);
         timeout(limits::HUB_CONNECT_TIMEOUT, opening).await.map_err(io::Error::from)?
     }
 
@@ -63,7 +74,7 @@ impl Hub {
     async fn shake_hands(&self, hop: FirstHop, secret: &SecretKey) -> Result<RelayClient, Cause> {
         let (mut tls, url) = (self.tls()?, self.url()?);
         let ordinary = TlsConnector::from(Arc::new(tls.clone()));
-        let tunnel = hop.lead_to(&url, &ordinary).await?;
+        let tunnel = hop.lead_to(&url).await?;
         let Kind::Tideline { key, password, sockets } = &self.0 else {
             let tunnel = tunnel::secure(tunnel, &url, &ordinary).await?;
             return relay_protocol::enter_plain_relay(tunnel, &url, secret).await;

@@ -27,6 +27,7 @@ use tokio::{
 use super::{
     Hub, RelayClient,
     introducing::Introducing,
+    proxy::{ProxyFault, ProxyTrouble},
     screening::{Screen, could_be_quic},
     transport::{Arrival, HubId},
     tunnel::{FirstHop, Lessons},
@@ -80,6 +81,8 @@ struct Roll {
     round_trip: Duration,
     /// Whether the latest TCP connection was accepted.
     is_accepting: bool,
+    /// How its proxy has failed and since when, unless that has led to it since.
+    proxy_trouble: Option<(ProxyTrouble, Instant)>,
     sought: BTreeSet<Key>,
     /// Those of the sought who have been heard, and have not left since.
     present: BTreeSet<Key>,
@@ -127,7 +130,27 @@ impl Link {
 
     pub fn is_accepting(&self) -> bool {
         let roll = self.roll();
-        roll.is_accepting || roll.state == HubState::Connected
+        // A proxy hides whether it is there, so it is taken to be until the outcome is known.
+        let is_being_tried = match roll.proxy_trouble {
+            Some((it, since)) => it.is_passed_over && since.elapsed() < limits::PROXY_PASSING,
+            None => roll.state == HubState::Connecting && self.hub.is_proxied(),
+        };
+        roll.is_accepting || roll.state == HubState::Connected || is_being_tried
+    }
+
+    pub fn proxy_trouble(&self) -> Option<ProxyTrouble> {
+        Some(self.roll().proxy_trouble?.0)
+    }
+
+    fn note_proxy_fault(&self, fault: ProxyFault) {
+        let is_passed_over = self.hub.key().is_some()
+            && !matches!(self.hub.proxy(), Ok(Some(proxy)) if proxy.resolves_names());
+        let trouble = ProxyTrouble { fault, is_passed_over };
+        if self.proxy_trouble() != Some(trouble) {
+            tracing::warn!(hub = self.hub.place(), "{trouble}");
+            self.roll().proxy_trouble = Some((trouble, Instant::now()));
+            _ = self.changes.send(Change::Hubs);
+        }
     }
 
     pub fn round_trip(&self) -> Duration {
@@ -185,6 +208,7 @@ impl Link {
             let attempt = async {
                 let began = Instant::now();
                 let Err(error) = self.attempt(&mut lessons, &mut outgoing).await;
+                error.downcast_ref().into_iter().for_each(|&it| self.note_proxy_fault(it));
                 self.enter(HubState::Unreachable(root_cause(&*error)));
                 // The pause counts from the start, so a link that had lasted is made again at once.
                 // Peers that lost a hub together must not all come back together.
@@ -194,6 +218,7 @@ impl Link {
             let is_fresh_start = tokio::select! {
                 has_lasted = attempt => has_lasted,
                 () = self.has_moved.notified() => {
+                    self.roll().proxy_trouble = None;
                     self.enter(HubState::Connecting);
                     lessons = Lessons::default();
                     true
@@ -232,11 +257,15 @@ impl Link {
         let outcome = match timeout(limits::HUB_DOUBTED, &mut reaching).await {
             Ok(outcome) => outcome,
             Err(elapsed) => {
+                if self.hub.is_proxied() {
+                    self.note_proxy_fault(ProxyFault::Absent);
+                }
                 self.enter(HubState::Unreachable(io::Error::from(elapsed).to_string()));
                 self.roll().is_accepting = false;
                 reaching.await
             }
         };
+        self.roll().proxy_trouble.take_if(|(it, _)| outcome.is_ok() && it.fault == ProxyFault::Absent);
         self.roll().is_accepting = outcome.as_ref().is_ok_and(FirstHop::is_last);
         outcome
     }
@@ -257,6 +286,7 @@ impl Link {
         outgoing: &mut mpsc::Receiver<ClientToRelayMsg>,
     ) -> Result<Infallible, Cause> {
         while outgoing.try_recv().is_ok() {}
+        self.roll().proxy_trouble = None;
         self.enter(HubState::Connected);
         let (sink, stream) = client.split();
         let has_sent = Notify::new();

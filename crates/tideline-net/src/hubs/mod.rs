@@ -15,6 +15,7 @@ mod introducing;
 mod leaving;
 mod link;
 mod mask;
+mod passage;
 mod proxy;
 mod punching;
 mod relay_protocol;
@@ -26,7 +27,7 @@ mod tunnel;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::{Arc, Mutex, PoisonError},
+    sync::{Arc, Mutex, OnceLock, PoisonError},
     time::Duration,
 };
 
@@ -45,6 +46,7 @@ use iroh::{
 use leaving::Leaving;
 pub use link::HubState;
 use link::Link;
+pub use proxy::{ProxyFault, ProxyTrouble};
 pub use stand_in::StandIn;
 use tokio::{
     runtime::Handle,
@@ -67,6 +69,8 @@ pub(crate) struct Hubs {
     tasks: Mutex<BTreeMap<HubId, JoinSet<()>>>,
     connected: watch::Sender<BTreeSet<Hub>>,
     pub detours: Detours,
+    /// Why a proxy was first passed over, if one has been.
+    pub first_passed_over: OnceLock<ProxyTrouble>,
     echoes: Echoes,
     leaving: Leaving,
     holding: Holding,
@@ -109,6 +113,7 @@ impl Hubs {
             tasks,
             connected,
             detours,
+            first_passed_over: OnceLock::new(),
             echoes,
             leaving,
             holding,
@@ -193,6 +198,19 @@ impl Hubs {
 
     pub fn is_accepting(&self, hub: &Hub) -> bool {
         self.links.borrow().values().any(|link| link.hub == *hub && link.is_accepting())
+    }
+
+    pub fn proxy_trouble(&self, hub: &Hub) -> Option<ProxyTrouble> {
+        self.links.borrow().get(&HubId::of(hub))?.proxy_trouble()
+    }
+
+    /// Waits until a hub may be sent packets directly, as it may at once unless it has a proxy.
+    pub async fn direct_way_to(&self, hub: &Hub) {
+        let mut changes = self.changes.subscribe();
+        while hub.is_proxied() && !self.proxy_trouble(hub).is_some_and(|it| it.is_passed_over) {
+            _ = changes.recv().await;
+        }
+        self.proxy_trouble(hub).inspect(|&it| _ = self.first_passed_over.set(it));
     }
 
     pub fn seeks(&self, key: &Key) -> bool {

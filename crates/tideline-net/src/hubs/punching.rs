@@ -36,9 +36,10 @@ pub(super) async fn ask_for_address(
     }
 }
 
-/// Where a hub tells callers their addresses.
+/// Where a hub tells callers their addresses. Asking would go round a proxy.
 fn observers(hub: &Hub) -> Vec<RelayConfig> {
     match &hub.0 {
+        _ if hub.is_proxied() => Vec::new(),
         Kind::Relay(url) if url.scheme() == "https" => vec![url.clone().into()],
         Kind::Relay(_) => Vec::new(),
         Kind::Tideline { sockets, .. } => Vec::from_iter(sockets.iter().filter_map(|socket| {

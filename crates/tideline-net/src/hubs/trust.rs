@@ -18,6 +18,7 @@ use rustls::{
     sign::public_key_to_spki,
 };
 use tokio::sync::watch;
+use tokio_rustls::TlsConnector;
 
 use super::Hub;
 use crate::ciphers;
@@ -25,7 +26,8 @@ use crate::ciphers;
 /// Believes the certificates of some hubs, which may change.
 #[derive(Debug)]
 struct Verifier {
-    hubs: watch::Receiver<BTreeSet<Hub>>,
+    /// With none, only authorities are believed.
+    hubs: Option<watch::Receiver<BTreeSet<Hub>>>,
     algorithms: WebPkiSupportedAlgorithms,
 }
 
@@ -33,7 +35,7 @@ struct Verifier {
 pub(crate) fn trusting(hubs: watch::Receiver<BTreeSet<Hub>>) -> CaTlsConfig {
     CaTlsConfig::custom_server_cert_verifier(Arc::new(move |provider| {
         let algorithms = provider.signature_verification_algorithms;
-        Ok(Arc::new(Verifier { hubs: hubs.clone(), algorithms }))
+        Ok(Arc::new(Verifier { hubs: Some(hubs.clone()), algorithms }))
     }))
 }
 
@@ -45,7 +47,15 @@ impl Hub {
     }
 }
 
-/// The system's store is slow to read, so that waits until a plain relay is used.
+/// Connects to whomever an authority vouches for, as it does for a proxy.
+pub(super) fn by_authorities() -> io::Result<TlsConnector> {
+    let verifier = CaTlsConfig::custom_server_cert_verifier(Arc::new(|provider| {
+        Ok(Arc::new(Verifier { hubs: None, algorithms: provider.signature_verification_algorithms }))
+    }));
+    Ok(Arc::new(verifier.client_config(ciphers::provider())?).into())
+}
+
+/// The system's store is slow to read, so that waits until a plain relay or a secure proxy is used.
 fn authorities() -> Result<&'static dyn ServerCertVerifier, Error> {
     static AUTHORITIES: OnceLock<io::Result<Arc<dyn ServerCertVerifier>>> = OnceLock::new();
     let load = || {
@@ -65,11 +75,11 @@ impl ServerCertVerifier for Verifier {
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
         let shown = ParsedCertificate::try_from(certificate)?.subject_public_key_info();
-        let hubs = self.hubs.borrow().clone();
+        let hubs = self.hubs.as_ref().map(|it| it.borrow().clone()).unwrap_or_default();
         let mut keys = hubs.iter().filter_map(Hub::key);
         if keys.any(|key| public_key_to_spki(&alg_id::ED25519, key) == shown) {
             Ok(ServerCertVerified::assertion())
-        } else if hubs.iter().any(|hub| hub.key().is_none()) {
+        } else if self.hubs.is_none() || hubs.iter().any(|hub| hub.key().is_none()) {
             authorities()?.verify_server_cert(certificate, chain, name, ocsp, now)
         } else {
             Err(CertificateError::UnknownIssuer.into())

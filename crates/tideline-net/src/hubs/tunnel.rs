@@ -5,14 +5,17 @@ use std::{io, net::SocketAddr, time::Duration};
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use rustls::pki_types::ServerName;
 use tokio::{
-    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    io::{AsyncRead, AsyncWrite},
     net::{TcpSocket, TcpStream, lookup_host},
     time::{Instant, sleep_until},
 };
 use tokio_rustls::TlsConnector;
 use url::Url;
 
-use super::proxy;
+use super::{
+    proxy::{Proxy, ProxyFault},
+    trust,
+};
 use crate::{Cause, limits};
 
 pub(super) trait Duplex: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -73,7 +76,7 @@ fn set_listed(list: &mut Vec<SocketAddr>, address: SocketAddr, is_listed: bool) 
 /// A TCP connection to a relay, or to the proxy that leads there.
 pub(super) struct FirstHop {
     stream: TcpStream,
-    proxy: Option<Url>,
+    proxy: Option<Proxy>,
     pub address: SocketAddr,
     /// How long it took to be accepted.
     pub round_trip: Duration,
@@ -84,14 +87,20 @@ impl FirstHop {
     pub async fn open(
         to: &Url,
         sockets: &[SocketAddr],
-        proxy: Option<Url>,
+        proxy: Option<Proxy>,
         lessons: &Lessons,
     ) -> Result<Self, Cause> {
-        let addresses = match &proxy {
-            None if !sockets.is_empty() => sockets.to_vec(),
-            _ => lookup_host(host_and_port(proxy.as_ref().unwrap_or(to))?).await?.collect(),
+        let (address, (stream, round_trip)) = match &proxy {
+            Some(proxy) => {
+                proxy.check_login()?;
+                dial_proxy(proxy, lessons).await.map_err(|error| match lacks_network(&error) {
+                    true => error,
+                    false => ProxyFault::Absent.into(),
+                })?
+            }
+            None if !sockets.is_empty() => dial(sockets.to_vec(), lessons).await?,
+            None => dial(lookup_host(host_and_port(to)?).await?.collect(), lessons).await?,
         };
-        let (address, (stream, round_trip)) = dial(addresses, lessons).await?;
         stream.set_nodelay(true)?;
         Ok(Self { stream, proxy, address, round_trip })
     }
@@ -102,22 +111,35 @@ impl FirstHop {
     }
 
     /// Goes through the proxy, if there is one.
-    pub async fn lead_to(self, to: &Url, tls: &TlsConnector) -> Result<Tunnel, Cause> {
+    pub async fn lead_to(self, to: &Url) -> Result<Tunnel, Cause> {
         let mut tunnel: Tunnel = Box::new(self.stream);
         if let Some(proxy) = self.proxy {
-            tunnel = secure(tunnel, &proxy, tls).await?;
-            ask_for_passage(&mut tunnel, &proxy, to).await?;
+            tunnel = secure(tunnel, &proxy.url, &trust::by_authorities()?).await?;
+            proxy.ask_for_passage(&mut tunnel, to).await?;
         }
         Ok(tunnel)
     }
 }
+
+async fn dial_proxy(proxy: &Proxy, lessons: &Lessons) -> Result<Dialled, Cause> {
+    let hosts = lookup_host((proxy.host(), 0)).await?;
+    let sockets = hosts.flat_map(|it| proxy.ports.iter().map(move |&port| (it.ip(), port).into()));
+    dial(sockets.collect(), lessons).await
+}
+
+fn lacks_network(error: &Cause) -> bool {
+    error.downcast_ref().is_some_and(|it: &io::Error| it.kind() == io::ErrorKind::NetworkUnreachable)
+}
+
+/// The address that accepted a connection, the connection, and how long that took.
+type Dialled = (SocketAddr, (TcpStream, Duration));
 
 /// Tries the addresses in turn, a moment apart, so that one which is silent does not hold up the rest.
 /// Those that are suspected come last, and later. It fails once every one of them has refused.
 async fn dial(
     mut addresses: Vec<SocketAddr>,
     lessons: &Lessons,
-) -> Result<(SocketAddr, (TcpStream, Duration)), Cause> {
+) -> Result<Dialled, Cause> {
     addresses.first().ok_or("its name has no address")?;
     addresses.sort_by_key(|&it| lessons.suspicion(it));
     let is_suspect = |&address: &SocketAddr| lessons.suspicion(address).is_some();
@@ -172,34 +194,16 @@ pub(super) async fn secure(tunnel: Tunnel, url: &Url, tls: &TlsConnector) -> Res
     Ok(Box::new(tls.connect(ServerName::try_from(host.to_owned())?, tunnel).await?))
 }
 
-async fn ask_for_passage(tunnel: &mut Tunnel, proxy: &Url, to: &Url) -> Result<(), Cause> {
-    let place = host_and_port(to)?;
-    let credentials = proxy::credentials(proxy)?.map(|it| format!("Proxy-Authorization: {it}\r\n"));
-    let credentials = credentials.unwrap_or_default();
-    let request = format!("CONNECT {place} HTTP/1.1\r\nHost: {place}\r\n{credentials}\r\n");
-    tunnel.write_all(request.as_bytes()).await?;
-    tunnel.flush().await?;
-    let mut reply = Vec::new();
-    while !reply.ends_with(b"\r\n\r\n") && reply.len() < limits::PROXY_REPLY_BYTES {
-        reply.push(tunnel.read_u8().await?);
-    }
-    match reply.split(|&byte| byte == b' ').nth(1) {
-        Some([b'2', ..]) => Ok(()),
-        _ => Err("the proxy refused to connect to it".into()),
-    }
-}
-
-fn host_and_port(url: &Url) -> Result<String, Cause> {
+pub(super) fn host_and_port(url: &Url) -> Result<String, Cause> {
     let (host, port) = url.host_str().zip(url.port_or_known_default()).ok_or("it names no host")?;
     Ok(format!("{host}:{port}"))
 }
 
 #[cfg(test)]
 mod tests {
-    use tokio::{io::AsyncBufReadExt, net::TcpListener};
+    use tokio::{io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt}, net::TcpListener};
 
     use super::*;
-    use crate::Hub;
 
     #[tokio::test]
     async fn each_address_has_its_turn_while_handshakes_fail() -> Result<(), Cause> {
@@ -217,9 +221,8 @@ mod tests {
     #[tokio::test]
     async fn a_proxy_is_shown_its_password_and_asked_for_the_relay() -> Result<(), Cause> {
         let listener = TcpListener::bind("127.0.0.1:0").await?;
-        let proxy = format!("http://ana:secret@{}", listener.local_addr()?).parse()?;
-        let relay = "http://relay.invalid/";
-        let (to, tls) = (relay.parse()?, relay.parse::<Hub>()?.tls()?);
+        let proxy = Proxy::parse(&format!("http://ana:secret@{}", listener.local_addr()?));
+        let to = "http://relay.invalid/".parse()?;
         let serve = async {
             let (mut stream, mut request) =
                 (tokio::io::BufReader::new(listener.accept().await?.0), String::new());
@@ -228,8 +231,8 @@ mod tests {
             Ok::<_, Cause>(request)
         };
         let open = async {
-            let hop = FirstHop::open(&to, &[], Some(proxy), &Lessons::default()).await?;
-            hop.lead_to(&to, &std::sync::Arc::new(tls).into()).await
+            let hop = FirstHop::open(&to, &[], proxy, &Lessons::default()).await?;
+            hop.lead_to(&to).await
         };
         let (request, mut tunnel) = tokio::try_join!(serve, open)?;
         assert!(request.starts_with("CONNECT relay.invalid:80 "), "{request}");

@@ -197,15 +197,9 @@ impl Client {
     }
 
     async fn dial(&self, endpoint: &Endpoint, hub: &Hub) -> Result<Connection, DialError> {
-        let (key, password) = hub.key().zip(hub.password()).ok_or(DialError::InvalidKey)?;
         let began = Instant::now();
         self.signs.send_modify(|it| it.note_dial(began));
-        let connection = match endpoint.dial_asking(key, &hub.mailbox_sockets(), &password.0).await
-        {
-            // Something else has the port beside the hub's.
-            Err(DialError::Failed(_)) => endpoint.dial_asking(key, &[], &password.0).await,
-            dialled => dialled,
-        }?;
+        let connection = endpoint.dial_mailboxes(hub).await?;
         self.greeting.send_replace(Some((began, None)));
         self.signs.send_modify(|it| it.connected_at = it.note_answer());
         let (asked, greeting, heard) =

@@ -121,6 +121,16 @@ impl Peer {
         Some(Clearance { dossier: id, is_for_half_copy: true })
     }
 
+    /// Whether members may be told of each other's addresses at this moment. If they may not yet, the
+    /// hubs are asked. Half a first copy waits for no hub, and has only its own to tell.
+    pub(crate) fn is_clear(&self, id: OpId) -> bool {
+        let is_complete = self.state().summary(id).map(|it| it.complete);
+        let (Some(endpoint), Some(is_complete)) = (self.0.endpoint.get(), is_complete) else {
+            return false;
+        };
+        !is_complete || !self.holds_peers_back(endpoint, id)
+    }
+
     /// Waits until no removal that was left before `since` can be waiting at any of these hubs that
     /// answers. The caller has heard one of the dossier's hubs already. The time that each takes
     /// comes out of the patience that is `left` for it. Says whether all that are listed were heard.

@@ -3,6 +3,8 @@
 //! Each side begins with its own record and a few of the others', and from then on passes on
 //! whatever it learns. Whoever learns of many members from a frame asks for another few, so a newcomer
 //! soon knows most. A member whom nobody can find would be cut off by one lost address book.
+//!
+//! Addresses wait for the dossier's hubs to be heard, as text does: the partner may have been removed.
 
 use std::time::Duration;
 
@@ -12,7 +14,7 @@ use tideline_core::{
 };
 use tokio::{
     sync::watch,
-    time::{Instant, sleep_until},
+    time::{Instant, sleep_until, timeout},
 };
 
 use super::addresses::Record;
@@ -59,6 +61,9 @@ impl Gossip {
             _ = self.edition.wait_for(|&edition| Some(edition) != offered).await;
             let slack = self.peer.state().strain.slack;
             sleep_until(self.next_offer + slack * limits::CHORE_SLACKS).await;
+            while !self.peer.is_clear(self.dossier) {
+                _ = timeout(limits::GOSSIP_PAUSE, self.peer.0.mail_heard.notified()).await;
+            }
             self.next_offer = Instant::now() + self.pause();
             self.offered = Some(*self.edition.borrow());
             if let Some(frame) = self.offer(offered, false) {
@@ -78,8 +83,9 @@ impl Gossip {
         let state = self.peer.state();
         let summary =
             state.summary(self.dossier).filter(|summary| summary.is_member(self.remote))?;
-        // Half a first copy cannot tell whether the peer has been removed since.
-        let members = summary.members.iter().copied().filter(|_| summary.complete);
+        // Half a first copy cannot tell whether the peer has been removed since, nor can one that withholds.
+        let is_sure = summary.complete && !summary.is_withholding;
+        let members = summary.members.iter().copied().filter(|_| is_sure);
         let others = members.filter(|&key| key != self.remote);
         let records = state.book.sample(self.peer.key(), others, since);
         let mut frame = vec![TAG, wants_more.into()];
@@ -110,6 +116,7 @@ impl Gossip {
             self.peer.update_hubs_soon();
             self.peer.reconsider_partners();
         }
-        Ok((wants_more || is_curious).then(|| self.offer(None, is_curious)).flatten())
+        let may_answer = (wants_more || is_curious) && self.peer.is_clear(self.dossier);
+        Ok(may_answer.then(|| self.offer(None, is_curious)).flatten())
     }
 }

@@ -16,7 +16,7 @@ use std::{
 };
 
 use tideline_core::{Key, OpId};
-use tideline_net::{Change, Endpoint, Hub, HubState};
+use tideline_net::{Change, Endpoint, Hub, HubState, ProxyTrouble};
 use tokio::sync::broadcast::error::RecvError;
 
 use super::neighbours::circles;
@@ -36,6 +36,16 @@ impl Peer {
         hubs.retain(|(hub, _)| wanted.get(hub).is_some_and(|keys| keys.iter().any(is_member)));
         hubs.retain(|(hub, _)| summary.iter().flat_map(|it| it.former_hubs()).all(|it| it != *hub));
         hubs
+    }
+
+    /// How the proxy that should lead to a hub has failed, if it has.
+    pub fn proxy_trouble(&self, hub: &Hub) -> Option<ProxyTrouble> {
+        self.0.endpoint.get()?.proxy_trouble(hub)
+    }
+
+    /// Why some hub has been dialled without its proxy since this peer started, if one has.
+    pub fn proxy_passed_over(&self) -> Option<ProxyTrouble> {
+        self.0.endpoint.get()?.proxy_passed_over()
     }
 
     /// Whether some hub says that the holder of `key` is connected to it.
