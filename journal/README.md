@@ -117,6 +117,7 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [Hostile reviews](hostile-reviews.md), [the first defects](first-defects.md) | What readers of the source broke while every test passed, and what remains |
 | [One history, one document](one-history-one-document.md) | All that a user can observe is compared on every path to it |
 | [The main job at full size](main-job-at-full-size.md) | One story plays a return to two million operations, and compares every view |
+| [The networks that people have](ordinary-networks.md) | Proxies, bare cables, wrong clocks and addresses that come and go |
 | [CI](ci.md) | It names what failed, and no test depends on luck |
 | [Work that never landed](unlanded.md) | What a second run of 40,000 peers found |
 | [The cost of format 7](cost-of-format-7.md) | What its fixes take in time, bytes and availability |

@@ -100,8 +100,9 @@ pub enum Request {
     Ticket { dossier: String },
     /// Fetch a first copy of a dossier to which you were invited
     Join {
-        /// A ticket; or a link, perhaps in its message, with which this waits for the admin's approval
-        ticket: String,
+        /// A ticket, or a link with which this waits for the admin's approval; either may be in its message
+        #[arg(required = true)]
+        ticket: Vec<String>,
         #[command(flatten)]
         word: Word,
     },

@@ -4,17 +4,21 @@ use std::{fmt::Display, sync::Arc, time::SystemTime};
 
 use futures_util::future::OptionFuture;
 use n0_watcher::Watcher;
-use netwatch::{interfaces::State, netmon::Monitor};
+use netwatch::{
+    interfaces::{Interface, State},
+    netmon::Monitor,
+};
 use netwatcher::WatchHandle;
 use tokio::{
     sync::{
         Notify,
         broadcast::{self, error::RecvError},
+        watch,
     },
     time::sleep,
 };
 
-use crate::{Key, limits};
+use crate::{Key, interfaces::Addresses, limits};
 
 /// Something that changes who can be reached.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,9 +26,12 @@ pub enum Change {
     /// This machine has joined or left a network, or has woken. Its connections are probably dead,
     /// and earlier failures mean nothing now.
     Network,
-    /// This machine has gained an address and lost none, as when IPv6 follows IPv4 on one network.
+    /// This machine has gained an address and kept its way out, as when IPv6 follows IPv4 on one network.
     /// Its connections still work, and what failed before may work too.
     NewAddress,
+    /// This machine has lost an address and kept its way out, as when a container stops. Only the
+    /// connections that are [stranded](crate::Endpoint::is_stranded) are dead.
+    LostAddress,
     /// The [state](crate::HubState) of some hub has changed.
     Hubs,
     /// A peer that is sought at a hub has come there, or has come again.
@@ -49,17 +56,22 @@ impl Change {
     }
 }
 
-/// Notes the machine's addresses and routes. The future that is returned calls `on_change` whenever
-/// they change from then on, or the machine wakes from sleep. After a pause that is too short to be
+/// Notes the machine's addresses and routes. The future that is returned keeps `addresses` true,
+/// and calls `on_change` whenever they change from then on, or the machine wakes from sleep. After a pause that is too short to be
 /// sure of, it calls `on_pause`.
 pub(crate) async fn watch_network<F: Fn(Change), P: Fn()>(
+    addresses: watch::Sender<Addresses>,
     on_change: F,
     on_pause: P,
 ) -> impl Future<Output = ()> + use<F, P> {
     let alarm = Alarm::set().await;
     let first = State::new().await;
+    addresses.send_replace(Addresses::of(&first));
     async move {
-        tokio::join!(watch_interfaces(alarm, first, &on_change), watch_clock(&on_change, on_pause));
+        tokio::join!(
+            watch_interfaces(alarm, first, addresses, &on_change),
+            watch_clock(&on_change, on_pause)
+        );
     }
 }
 
@@ -102,7 +114,12 @@ async fn watch_clock(on_change: impl Fn(Change), on_pause: impl Fn()) {
     }
 }
 
-async fn watch_interfaces(alarm: Alarm, mut last: State, on_change: impl Fn(Change)) {
+async fn watch_interfaces(
+    alarm: Alarm,
+    mut last: State,
+    addresses: watch::Sender<Addresses>,
+    on_change: impl Fn(Change),
+) {
     let mut routes = alarm.routes.as_ref().map(Monitor::interface_state);
     loop {
         tokio::select! {
@@ -110,22 +127,18 @@ async fn watch_interfaces(alarm: Alarm, mut last: State, on_change: impl Fn(Chan
             Some(Ok(_)) = OptionFuture::from(routes.as_mut().map(Watcher::updated)) => {}
         }
         let state = State::new().await;
-        difference(&last, &state).into_iter().for_each(&on_change);
+        let (old, new) = (addresses.borrow().clone(), Addresses::of(&state));
+        addresses.send_if_modified(|it| std::mem::replace(it, new.clone()) != new);
+        if way_out(&last) != way_out(&state) || old.loses_way_out_by(&new) {
+            on_change(Change::Network);
+        } else {
+            old.beyond(&new).take(1).for_each(|_| on_change(Change::LostAddress));
+            new.beyond(&old).take(1).for_each(|_| on_change(Change::NewAddress));
+        }
         last = state;
     }
 }
 
-/// An interface that has no address of its own is no news. Each container that starts makes one.
-fn difference(old: &State, new: &State) -> Option<Change> {
-    let way_out = |state: &State| {
-        state.default_route_interface.as_ref().map(|name| state.interfaces.get(name).cloned())
-    };
-    let has_more = |one: &State, other: &State| {
-        one.local_addresses.regular.iter().any(|ip| !other.local_addresses.regular.contains(ip))
-    };
-    if has_more(old, new) || way_out(old) != way_out(new) {
-        Some(Change::Network)
-    } else {
-        has_more(new, old).then_some(Change::NewAddress)
-    }
+fn way_out(state: &State) -> Option<&Interface> {
+    state.interfaces.get(state.default_route_interface.as_ref()?)
 }

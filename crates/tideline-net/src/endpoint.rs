@@ -11,7 +11,7 @@ use iroh::{
     endpoint::{BindOpts, Builder, NetReportConfig, presets},
 };
 use tokio::{
-    sync::{Mutex, broadcast, mpsc},
+    sync::{Mutex, broadcast, mpsc, watch},
     task::JoinSet,
     time::timeout,
 };
@@ -24,6 +24,7 @@ use crate::{
     changes, ciphers,
     dialling::Dial,
     hubs::{self, Hubs},
+    interfaces::Addresses,
     limits, lobby,
     lost_handshake::HandshakeWatch,
     pinned::PinnedSocket,
@@ -105,6 +106,7 @@ struct Shared {
     advertise: Option<SocketAddr>,
     hubs: Arc<Hubs>,
     changes: broadcast::Sender<Change>,
+    own_addresses: watch::Receiver<Addresses>,
     discovers: bool,
     budget: Budget,
     handshakes: HandshakeWatch,
@@ -142,15 +144,18 @@ impl Endpoint {
         if config.advertise.is_none() {
             tasks.spawn(hubs.clone().help_to_punch_holes(quic.clone()));
         }
+        let (watched, own_addresses) = watch::channel(Addresses::default());
         if !listen.ip().is_loopback() {
             let (hubs, doubted, changes) = (hubs.clone(), hubs.clone(), changes.clone());
             let on_change = move |change| {
-                if change == Change::Network {
-                    hubs.reconnect();
+                match change {
+                    Change::Network => hubs.reconnect(),
+                    Change::LostAddress => hubs.check(),
+                    _ => {}
                 }
                 _ = changes.send(change);
             };
-            tasks.spawn(changes::watch_network(on_change, move || doubted.check()).await);
+            tasks.spawn(changes::watch_network(watched, on_change, move || doubted.check()).await);
         }
         let mut forwarding = JoinSet::new();
         if config.port_mapping && config.roams() {
@@ -165,6 +170,7 @@ impl Endpoint {
             advertise: config.advertise,
             hubs,
             changes,
+            own_addresses,
             arrivals: Mutex::new(arrivals),
             questions: Mutex::new(questions),
             forwarding: Mutex::new(forwarding),
@@ -184,11 +190,11 @@ impl Endpoint {
     }
 
     /// Where others should dial: the advertised address, or else the socket's address on each
-    /// interface. It changes as a laptop moves.
+    /// interface, the likeliest first. It changes as a laptop moves.
     pub fn addresses(&self) -> Vec<SocketAddr> {
         match self.shared.advertise {
             Some(advertised) => vec![advertised],
-            None => self.shared.quic.addr().ip_addrs().copied().collect(),
+            None => self.shared.own_addresses.borrow().offered_by(&self.shared.quic),
         }
     }
 
@@ -240,10 +246,17 @@ impl Endpoint {
         self.shared.hubs.is_present(key)
     }
 
-    /// Whether the path that a connection uses goes through a hub that has failed. It had better be
-    /// closed, or it will hold up its own streams, and dials to its peer, until its silence is noticed.
+    /// Whether the path that a connection uses goes through a hub that has failed, or from an address
+    /// that is lost. It had better be closed, or it will hold up its own streams, and dials to its peer, until its silence is noticed.
     pub fn is_stranded(&self, connection: &Connection) -> bool {
-        connection.quic.routes().first().is_some_and(|route| self.shared.hubs.is_lost(route))
+        let is_lost = |ip: IpAddr| {
+            !ip.is_loopback()
+                && !ip.is_unspecified()
+                && !self.shared.listen.ip().is_loopback()
+                && !self.shared.own_addresses.borrow().contains(ip)
+        };
+        connection.quic.local_ip().is_some_and(is_lost)
+            || connection.quic.routes().first().is_some_and(|route| self.shared.hubs.is_lost(route))
     }
 
     /// Reports what changes from now on.
@@ -330,8 +343,8 @@ impl Endpoint {
 
     /// Starts a search of the local network, unless discovery is off.
     pub fn discover(&self) -> Option<Discovery> {
-        let quic = &self.shared.quic;
-        self.shared.discovers.then(|| Discovery::start(quic.clone(), quic.secret_key().to_bytes()))
+        let Shared { quic, own_addresses, discovers, .. } = &*self.shared;
+        discovers.then(|| Discovery::start(quic.clone(), own_addresses.clone()))
     }
 
     /// Closes every connection, gives back a forwarded port, and waits a moment for the peers to hear of it.

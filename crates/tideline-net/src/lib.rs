@@ -51,6 +51,7 @@ mod endpoint;
 mod error;
 mod frames;
 mod hubs;
+mod interfaces;
 mod limits;
 mod lobby;
 mod lost_handshake;
@@ -73,7 +74,9 @@ pub use discovery::{Circle, Discovery, Found, Introduction, Neighbour};
 pub use endpoint::{Config, Endpoint, Knows};
 pub use error::{BindError, Cause, DialError, Disconnected, StreamError};
 pub use frames::{FrameReceiver, FrameSender};
-pub use hubs::{BadHub, Hub, HubState, Password, ProxyFault, ProxyTrouble, RelayClient, RelayFrames, StandIn};
+pub use hubs::{
+    BadHub, Hub, HubState, Password, ProxyFault, ProxyTrouble, RelayClient, RelayFrames, StandIn,
+};
 pub use limits::{INTRODUCTION_BYTES, QUESTION_LIFETIME};
 pub use motion::Motion;
 pub use question::Question;

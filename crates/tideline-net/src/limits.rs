@@ -147,6 +147,8 @@ pub(crate) const CALL_PAUSE_SHORTEST: Duration = Duration::from_millis(250);
 pub(crate) const CALL_PAUSE_LONGEST: Duration = Duration::from_secs(15);
 /// A call is made afresh after this long, so a listener can link a laptop's calls for no longer.
 pub(crate) const CALL_LIFETIME: Duration = Duration::from_secs(600);
+/// How many echoes are kept, for callers whose clocks disagree with ours.
+pub(crate) const ECHOES: usize = 8;
 /// The least time between calls sent back to new callers, whose addresses may be forged.
 pub(crate) const CALL_BACK_PAUSE: Duration = Duration::from_millis(100);
 /// The rest after a packet that took so long to read, which keeps a flood of them to a tenth of a core.

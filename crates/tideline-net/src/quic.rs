@@ -115,6 +115,14 @@ impl Quic {
         }
     }
 
+    /// This machine's address on the direct path that is in use, if that is known.
+    pub fn local_ip(&self) -> Option<std::net::IpAddr> {
+        match self.as_tracked()?.paths().iter().find(|path| path.is_selected())?.local_addr() {
+            iroh::endpoint::LocalTransportAddr::Ip(ip) => ip.map(|it| it.to_canonical()),
+            _ => None,
+        }
+    }
+
     /// Where each of its paths leads, beginning with the one in use.
     pub fn routes(&self) -> Vec<TransportAddr> {
         match (self.as_tracked(), self) {

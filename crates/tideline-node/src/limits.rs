@@ -324,6 +324,8 @@ pub const RUNS_PER_REQUEST: usize = 1024;
 pub const HOLDER_PATIENCE: Duration = Duration::from_secs(8);
 /// How long a list of exhibits waits for the connected members to say so.
 pub const HOLDER_SURVEY: Duration = Duration::from_secs(3);
+/// How often in a row a holder is asked again, whose connection ended before anything came.
+pub const HOLDER_BREAKS: u32 = 5;
 /// How many more members are dialled at a time, while no holder of an exhibit has been found.
 pub const HOLDER_BATCH: usize = 64;
 /// The time before each such batch.

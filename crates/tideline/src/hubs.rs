@@ -88,10 +88,13 @@ impl ChangeHubs {
     }
 }
 
-/// Reads a hub's address as a person gave it.
+/// Reads a hub's address as a person gave it, perhaps from a mail that has broken and quoted it.
 pub fn parse_hub(typed: &str) -> Result<Hub, Problem> {
     let hint = "copy the whole of what `tideline hub` printed, which begins with hub3";
-    typed.parse().map_err(|error| Kind::Invalid.because(error, hint))
+    let is_its_own = |char: &char| char.is_ascii_alphanumeric() || "@.:,[]".contains(*char);
+    let unbroken = String::from_iter(typed.chars().filter(is_its_own)).to_ascii_lowercase();
+    let hub = unbroken.starts_with("hub3").then(|| unbroken.trim_end_matches(['.', ',']));
+    hub.unwrap_or(typed).parse().map_err(|error| Kind::Invalid.because(error, hint))
 }
 
 /// What a listed address may be called in a sentence, without its password.

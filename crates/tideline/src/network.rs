@@ -12,13 +12,14 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tideline_core::{Key, OpId};
 use tideline_net::DialError;
-use tideline_node::{Access, BadTicket, Decision, Error, Link, MailError, Network, OpenDossier, Ticket};
+use tideline_node::{
+    Access, BadTicket, Decision, Error, Link, MailError, Network, OpenDossier, Ticket,
+};
 use utoipa::ToSchema;
 
 use crate::{
-    reachability::PROXY_HINT,
     Created, Damage, Kind, Problem, Service, lookup, permissions::quotas, problem::SAME_VERSION,
-    status::Detail,
+    reachability::PROXY_HINT, status::Detail,
 };
 
 /// All that a new member needs to fetch a first copy. It grants nothing but the use of the dossier's hubs.
@@ -358,6 +359,7 @@ pub async fn join(service: &Service, invitation: Invitation) -> Result<Created, 
         let hint = match error {
             BadTicket::Garbled => "copy the whole of it, or ask a member to run `tideline ticket`",
             BadTicket::OtherVersion => SAME_VERSION,
+            BadTicket::Several => "copy only the one that you mean",
         };
         Kind::Invalid.because(error, hint)
     };

@@ -65,7 +65,7 @@ export function HubField({ isRequired }: { isRequired: boolean }) {
       <input
         name="hub"
         required={isRequired}
-        pattern="\s*(hub3[0-9a-f]{100}@|https?://)\S+\s*"
+        pattern="\W*([Hh]ub3.{100,}@.+|https?://\S+\s*)"
         title="The whole address, which begins with hub3"
         spellcheck={false}
       />

@@ -137,7 +137,7 @@ impl Context {
             }
             Request::Grant(grant) => self.grant(grant).await,
             Request::Ticket { dossier } => self.ticket(&dossier).await,
-            Request::Join { ticket, word } => self.join(ticket, word).await,
+            Request::Join { ticket, word } => self.join(ticket.join(" "), word).await,
             Request::Hubs { dossier, add, remove } => {
                 self.hubs(&dossier, ChangeHubs { add, remove }).await
             }

@@ -4,10 +4,14 @@
 //! with the secret that the two people's own keys share. So only that colleague can recognise it, and
 //! does so only if the caller is their colleague too. An *answer* holds the colleague's addresses,
 //! encrypted under the same hash.
+//!
+//! The hour keeps an old call from being replayed to see who reacts. Where two clocks disagree, an *echo*
+//! does that instead: a call whose nonce begins as that of the call which was just heard.
 
 use std::{
     collections::{BTreeSet, HashMap},
     net::SocketAddr,
+    sync::Arc,
 };
 
 use ed25519_dalek::SigningKey;
@@ -22,6 +26,8 @@ const CALL: &[u8] = b"tideline 5 call";
 const ANSWER: &[u8] = b"tideline 5 answer";
 /// An answer's addresses are padded to this many bytes of text.
 const ADDRESSES_BYTES: usize = 512;
+/// How much of a nonce an echo repeats.
+const ECHOED_BYTES: usize = 12;
 
 /// What tells one call from another. It is the same in each of the call's packets.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -36,7 +42,7 @@ pub(super) struct Call {
     pub packets: Vec<Vec<u8>>,
     me: Key,
     /// What is shared with each colleague.
-    pairs: Vec<(Key, Secret)>,
+    pairs: Arc<[(Key, Secret)]>,
     sought: HashMap<Tag, (Key, Secret)>,
     /// The call that was heard last, which may have more packets, and what each colleague would put in it.
     expected: Option<(CallId, HashMap<Tag, Secret>)>,
@@ -52,7 +58,17 @@ impl Call {
             Some((key, blake3::derive_key("tideline 5: the secret of two colleagues", &shared.0)))
         };
         let colleagues = BTreeSet::from_iter(circles.iter().flat_map(|it| &it.colleagues));
-        let pairs = Vec::from_iter(colleagues.into_iter().filter_map(pair));
+        Self::with_id(id, me, colleagues.into_iter().filter_map(pair).collect())
+    }
+
+    /// The same call for the maker of one that was heard, who can tell that it is fresh without a clock.
+    pub fn echo(&self, heard: CallId) -> Self {
+        let mut id = CallId { nonce: rand::random(), ..self.id };
+        id.nonce[..ECHOED_BYTES].copy_from_slice(&heard.nonce[..ECHOED_BYTES]);
+        Self::with_id(id, self.me, self.pairs.clone())
+    }
+
+    fn with_id(id: CallId, me: Key, pairs: Arc<[(Key, Secret)]>) -> Self {
         let secrets = pairs.iter().map(|(key, pair)| (*key, id.secret(pair, key)));
         let sought = HashMap::from_iter(secrets.map(|(key, secret)| (tag(&secret), (key, secret))));
         let tags = Vec::from_iter(sought.keys().copied());
@@ -60,7 +76,7 @@ impl Call {
             let mut tags = tags.to_vec();
             tags.resize_with(limits::TAGS_PER_CALL, rand::random);
             tags.sort_unstable();
-            [CALL, &id.nonce, &hour.to_le_bytes(), tags.as_flattened()].concat()
+            [CALL, &id.nonce, &id.hour.to_le_bytes(), tags.as_flattened()].concat()
         };
         let packets = tags.chunks(limits::TAGS_PER_CALL).map(packet).collect();
         Self { id, packets, me, pairs, sought, expected: None }
@@ -75,14 +91,14 @@ impl Call {
         Some(Neighbour { key: *key, addresses: words.filter_map(|it| it.parse().ok()).collect() })
     }
 
-    /// Our answer to somebody's call, if it is recent, seeks us, and is by one of those whom we seek.
+    /// Our answer to somebody's call, if it is recent or echoes ours, seeks us, and is by one of those whom we seek.
     pub fn answer(
         &mut self,
         heard: &HeardCall,
         hour: u64,
         addresses: &[SocketAddr],
     ) -> Option<Vec<u8>> {
-        is_recent(heard.id.hour, hour).then_some(())?;
+        (heard.id.is_recent(hour) || heard.id.echoes(self.id)).then_some(())?;
         self.expected.take_if(|(id, _)| *id != heard.id);
         let (_, expected) = self.expected.get_or_insert_with(|| {
             let secrets = self.pairs.iter().map(|(_, pair)| heard.id.secret(pair, &self.me));
@@ -98,6 +114,14 @@ impl Call {
 }
 
 impl CallId {
+    pub fn is_recent(self, hour: u64) -> bool {
+        is_recent(self.hour, hour)
+    }
+
+    pub fn echoes(self, other: Self) -> bool {
+        self.nonce[..ECHOED_BYTES] == other.nonce[..ECHOED_BYTES]
+    }
+
     /// It names the one who is called, so that nobody can send a call back to its maker and be answered.
     fn secret(self, pair: &Secret, called: &Key) -> Secret {
         let mut hasher = blake3::Hasher::new_keyed(pair);
@@ -183,6 +207,14 @@ mod tests {
     #[test]
     fn nobody_answers_a_call_that_is_replayed_hours_later() {
         assert_eq!(ask(&call(1, &[3]), call(3, &[1]), HOUR + 2), None);
+    }
+
+    #[test]
+    fn an_echo_is_answered_whatever_the_clocks_say_but_only_during_the_call_that_it_echoes() {
+        let (anns, bens) = (call(1, &[2]), call(2, &[1]));
+        let echo = anns.echo(bens.id);
+        assert_eq!(ask(&echo, call(2, &[1]), HOUR + 9), None);
+        assert_eq!(echo.read_answer(&ask(&echo, bens, HOUR + 9).unwrap()).unwrap().key, key(2));
     }
 
     #[test]

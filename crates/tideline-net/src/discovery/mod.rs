@@ -15,7 +15,6 @@ use std::{
 };
 
 use tokio::{
-    net::UdpSocket,
     sync::{mpsc, watch},
     task::{JoinSet, spawn_blocking},
     time::{Instant, sleep, sleep_until},
@@ -24,9 +23,9 @@ use tokio::{
 use self::{
     call::{Call, CallId, HeardCall},
     introduction::Introducer,
-    sockets::{Packet, Sockets},
+    sockets::{Outlet, Packet, Sockets},
 };
-use crate::{Key, limits};
+use crate::{Key, interfaces::Addresses, limits};
 
 /// Some people to look for, and the dossier that is shared with them.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -75,11 +74,12 @@ pub struct Discovery {
 }
 
 impl Discovery {
-    pub(crate) fn start(endpoint: iroh::Endpoint, seed: [u8; 32]) -> Self {
+    pub(crate) fn start(endpoint: iroh::Endpoint, own: watch::Receiver<Addresses>) -> Self {
+        let seed = endpoint.secret_key().to_bytes();
         let (circles, sought) = watch::channel(Vec::new());
         let (report, found) = mpsc::channel(limits::WAITING_CALLS);
         let mut task = JoinSet::new();
-        task.spawn(Search { endpoint, seed, sought, report, calls: 0 }.run());
+        task.spawn(Search { endpoint, own, seed, sought, report, calls: 0 }.run());
         Self { circles, found, _task: task }
     }
 
@@ -96,6 +96,7 @@ impl Discovery {
 
 struct Search {
     endpoint: iroh::Endpoint,
+    own: watch::Receiver<Addresses>,
     seed: [u8; 32],
     sought: watch::Receiver<Vec<Circle>>,
     report: mpsc::Sender<Found>,
@@ -108,6 +109,8 @@ struct Round {
     addresses: Vec<SocketAddr>,
     circles: Vec<Circle>,
     call: Call,
+    /// The echoes that were sent to callers with other clocks, the latest last.
+    echoes: Vec<Call>,
     introducers: Vec<Introducer>,
     /// What was last multicast: parts of the introductions, and then the packets of the call.
     packets: Vec<Vec<u8>>,
@@ -120,8 +123,9 @@ impl Search {
     async fn run(mut self) {
         loop {
             let circles = self.sought.borrow_and_update().clone();
+            self.own.mark_unchanged();
             let (addresses, sought) = (self.addresses(), circles.clone());
-            let sockets = Sockets::open(&addresses);
+            let sockets = Sockets::open(&self.endpoint.bound_sockets());
             let seed = self.seed;
             let prepare = move || {
                 let call = Call::new(&seed, &sought, hour());
@@ -134,6 +138,7 @@ impl Search {
                 addresses,
                 circles,
                 call,
+                echoes: Vec::new(),
                 introducers,
                 packets,
                 called_back,
@@ -157,6 +162,7 @@ impl Search {
                     if age(reviewed) > limits::SLEEP_NOTICED
                         || age(begun) > limits::CALL_LIFETIME
                         || self.addresses() != round.addresses
+                        || self.own.has_changed().unwrap_or(false)
                         || self.sought.has_changed().unwrap_or(false)
                     {
                         return;
@@ -176,39 +182,52 @@ impl Search {
         }
     }
 
-    async fn hear(&self, round: &mut Round, Packet { bytes, from, reply_by }: Packet) {
+    async fn hear(&self, round: &mut Round, Packet { bytes, from, by }: Packet) {
         let began = Instant::now();
-        if let Some(neighbour) = round.call.read_answer(&bytes) {
+        let answer = round.echoes.iter().chain([&round.call]).find_map(|it| it.read_answer(&bytes));
+        if let Some(neighbour) = answer {
             _ = self.report.try_send(Found::Neighbour(neighbour));
             return;
         } else if let Some(heard) = HeardCall::decode(&bytes) {
-            Self::answer(round, &heard, from, &reply_by).await;
+            Self::answer(round, &heard, from, &by).await;
         } else if let Some(shown) = introduction::read(&bytes, &self.seed, &round.circles, hour()) {
             _ = self.report.try_send(Found::Introduction(shown));
         }
         sleep(limits::call_rest(began.elapsed())).await;
     }
 
-    async fn answer(
-        round: &mut Round,
-        heard: &HeardCall<'_>,
-        from: SocketAddr,
-        reply_by: &UdpSocket,
-    ) {
-        if let Some(answer) = round.call.answer(heard, hour(), &round.addresses) {
-            _ = reply_by.send_to(&answer, from).await;
-        }
-        if !round.called_back.contains(&heard.id) && round.next_call_back <= Instant::now() {
-            round.called_back.push(heard.id);
-            round.next_call_back = Instant::now() + limits::CALL_BACK_PAUSE;
-            for packet in &round.packets {
-                _ = reply_by.send_to(packet, from).await;
-            }
+    async fn answer(round: &mut Round, heard: &HeardCall<'_>, from: SocketAddr, by: &Outlet) {
+        // Few addresses are kept, and those on the caller's own link are the ones that work.
+        let elsewhere = round.addresses.iter().filter(|it| !by.addresses.contains(it));
+        let addresses = Vec::from_iter(by.addresses.iter().chain(elsewhere).copied());
+        let answer = round.call.answer(heard, hour(), &addresses);
+        for packet in answer.iter().chain(round.call_back(heard.id)) {
+            _ = by.socket.send_to(packet, from).await;
         }
     }
 
     fn addresses(&self) -> Vec<SocketAddr> {
-        self.endpoint.addr().ip_addrs().copied().collect()
+        self.own.borrow().offered_by(&self.endpoint)
+    }
+}
+
+impl Round {
+    /// What to send the maker of a call. It is the same whether or not the call was recognised.
+    fn call_back(&mut self, heard: CallId) -> &[Vec<u8>] {
+        let is_due = !self.called_back.contains(&heard) && !heard.echoes(self.call.id);
+        if !is_due || Instant::now() < self.next_call_back {
+            return &[];
+        }
+        self.next_call_back = Instant::now() + limits::CALL_BACK_PAUSE;
+        if heard.is_recent(hour()) {
+            self.called_back.push(heard);
+            return &self.packets;
+        }
+        // Such a caller heeds nothing else from here, so each repeat of their call is echoed.
+        let earlier = self.echoes.extract_if(.., |it| it.id.echoes(heard)).next();
+        self.echoes.push(earlier.unwrap_or_else(|| self.call.echo(heard)));
+        self.echoes.drain(..self.echoes.len().saturating_sub(limits::ECHOES));
+        self.echoes.last().map_or(&[], |it| &it.packets)
     }
 }
 

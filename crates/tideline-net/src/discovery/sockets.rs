@@ -9,7 +9,7 @@ use std::{
 use socket2::{Domain, Socket, Type};
 use tokio::{net::UdpSocket, sync::mpsc, task::JoinSet};
 
-use crate::limits;
+use crate::{interfaces::is_scoped, limits};
 
 const PORT: u16 = 7346;
 /// Both groups are of local scope, and packets to them live for one hop.
@@ -20,8 +20,17 @@ const GROUP_V6: Ipv6Addr = Ipv6Addr::new(0xff12, 0, 0, 0, 0, 0, 0, 0x7346);
 pub(super) struct Packet {
     pub bytes: Vec<u8>,
     pub from: SocketAddr,
-    /// The socket from which to reply.
-    pub reply_by: Arc<UdpSocket>,
+    pub by: Arc<Outlet>,
+}
+
+/// The means to send on one link.
+pub(super) struct Outlet {
+    pub socket: UdpSocket,
+    /// The number of its interface.
+    index: u32,
+    /// Where the endpoint can be dialled from that link.
+    pub addresses: Vec<SocketAddr>,
+    group: SocketAddr,
 }
 
 /// One family of addresses on one interface.
@@ -33,50 +42,65 @@ enum Link {
 
 /// Dropping this closes the sockets.
 pub(super) struct Sockets {
-    /// For each link, a socket with a port of its own, and the group that it sends to.
-    senders: Vec<(Arc<UdpSocket>, SocketAddr)>,
+    /// One for each link, with a port of its own.
+    outlets: Vec<Arc<Outlet>>,
     pub arrivals: mpsc::Receiver<Packet>,
     _readers: JoinSet<()>,
 }
 
 impl Sockets {
-    /// Joins the group on each interface that has one of the endpoint's `addresses`.
-    pub fn open(addresses: &[SocketAddr]) -> Self {
+    /// Joins the group on each interface on which an endpoint that is `bound` so listens.
+    pub fn open(bound: &[SocketAddr]) -> Self {
         let (arrived, arrivals) = mpsc::channel(limits::WAITING_CALLS);
-        let (mut senders, mut readers) = (Vec::new(), JoinSet::new());
-        for link in links(addresses) {
-            match link.open() {
-                Ok([listener, sender]) => {
-                    readers.spawn(read(listener, sender.clone(), arrived.clone()));
-                    readers.spawn(read(sender.clone(), sender.clone(), arrived.clone()));
-                    senders.push((sender, link.group()));
+        let (mut outlets, mut readers) = (Vec::new(), JoinSet::new());
+        for interface in netdev::get_interfaces() {
+            let (addresses, links) = links(&interface, bound);
+            for link in links {
+                match link.open() {
+                    Ok([listener, socket]) => {
+                        let (index, addresses) = (interface.index, addresses.clone());
+                        let by = Arc::new(Outlet { socket, index, addresses, group: link.group() });
+                        readers.spawn(read(Some(listener), by.clone(), arrived.clone()));
+                        readers.spawn(read(None, by.clone(), arrived.clone()));
+                        outlets.push(by);
+                    }
+                    Err(error) => tracing::debug!(%error, "a link cannot be used for discovery"),
                 }
-                Err(error) => tracing::debug!(%error, "a link cannot be used for discovery"),
             }
         }
-        Self { senders, arrivals, _readers: readers }
+        Self { outlets, arrivals, _readers: readers }
     }
 
     /// Sends packets to everyone on every link. They may be lost, like any others.
     pub async fn multicast(&self, packets: &[Vec<u8>]) {
-        for (socket, group) in &self.senders {
+        for outlet in &self.outlets {
             for packet in packets {
-                _ = socket.send_to(packet, group).await;
+                _ = outlet.socket.send_to(packet, outlet.group).await;
             }
         }
     }
 }
 
-fn links(addresses: &[SocketAddr]) -> Vec<Link> {
-    let is_ours = |ip: IpAddr| addresses.iter().any(|address| address.ip() == ip);
-    let mut links = Vec::new();
-    for interface in netdev::get_interfaces().iter().filter(|it| it.is_multicast()) {
-        let v4 = interface.ipv4_addrs().into_iter().find(|&ip| is_ours(ip.into()));
-        let has_v6 = interface.ipv6_addrs().into_iter().any(|ip| is_ours(ip.into()));
-        links.extend(v4.map(|address| Link::V4 { address }));
-        links.extend(has_v6.then_some(Link::V6 { index: interface.index }));
+/// The endpoint's addresses on an interface, and the links that it has there. Those that the machine gave
+/// itself count, since a bare cable has no others. iroh cannot answer at a scoped one.
+fn links(interface: &netdev::Interface, bound: &[SocketAddr]) -> (Vec<SocketAddr>, Vec<Link>) {
+    if !interface.is_up() || !interface.is_multicast() || interface.is_loopback() {
+        return Default::default();
     }
-    links
+    let socket_at = |ip: IpAddr| {
+        let mut family = bound.iter().filter(|it| it.is_ipv4() == ip.is_ipv4());
+        let socket = family.find(|it| it.ip().is_unspecified() || it.ip() == ip)?;
+        Some(SocketAddr::new(ip, socket.port()))
+    };
+    let ips = interface.ip_addrs().into_iter().filter(|&ip| !is_scoped(ip));
+    let addresses = Vec::from_iter(ips.filter_map(socket_at));
+    let v4 = addresses.iter().find_map(|it| match it.ip() {
+        IpAddr::V4(address) => Some(Link::V4 { address }),
+        IpAddr::V6(_) => None,
+    });
+    let v6 =
+        addresses.iter().any(SocketAddr::is_ipv6).then_some(Link::V6 { index: interface.index });
+    (addresses, v4.into_iter().chain(v6).collect())
 }
 
 impl Link {
@@ -88,7 +112,7 @@ impl Link {
     }
 
     /// A listener on the group's port, which every peer on this machine shares, and a sender.
-    fn open(self) -> io::Result<[Arc<UdpSocket>; 2]> {
+    fn open(self) -> io::Result<[UdpSocket; 2]> {
         let socket = || Socket::new(Domain::for_address(self.group()), Type::DGRAM, None);
         let (listener, sender) = (socket()?, socket()?);
         listener.set_reuse_address(true)?;
@@ -97,6 +121,9 @@ impl Link {
         match self {
             Self::V4 { address } => {
                 listener.bind(&SocketAddr::from((Ipv4Addr::UNSPECIFIED, PORT)).into())?;
+                // Linux would otherwise hand it the calls of every other link too.
+                #[cfg(target_os = "linux")]
+                listener.set_multicast_all_v4(false)?;
                 listener.join_multicast_v4(&GROUP_V4, &address)?;
                 sender.bind(&SocketAddr::from((address, 0)).into())?;
                 sender.set_multicast_if_v4(&address)?;
@@ -113,18 +140,21 @@ impl Link {
     }
 }
 
-fn register(socket: Socket) -> io::Result<Arc<UdpSocket>> {
+fn register(socket: Socket) -> io::Result<UdpSocket> {
     socket.set_nonblocking(true)?;
-    UdpSocket::from_std(socket.into()).map(Arc::new)
+    UdpSocket::from_std(socket.into())
 }
 
-async fn read(socket: Arc<UdpSocket>, reply_by: Arc<UdpSocket>, arrived: mpsc::Sender<Packet>) {
+/// Reads what comes to a link's listener, or with none to its outlet.
+async fn read(listener: Option<UdpSocket>, by: Arc<Outlet>, arrived: mpsc::Sender<Packet>) {
     let mut buffer = [0; limits::DISCOVERY_PACKET_BYTES];
     loop {
-        match socket.recv_from(&mut buffer).await {
+        match listener.as_ref().unwrap_or(&by.socket).recv_from(&mut buffer).await {
+            // IPv6's listeners hear every link.
+            Ok((_, SocketAddr::V6(from))) if ![0, by.index].contains(&from.scope_id()) => {}
             Ok((length, from)) => {
                 let bytes = buffer[..length].to_vec();
-                _ = arrived.send(Packet { bytes, from, reply_by: reply_by.clone() }).await;
+                _ = arrived.send(Packet { bytes, from, by: by.clone() }).await;
             }
             Err(_) => tokio::time::sleep(limits::NETWORK_REVIEW).await,
         }

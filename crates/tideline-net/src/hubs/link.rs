@@ -265,7 +265,9 @@ impl Link {
                 reaching.await
             }
         };
-        self.roll().proxy_trouble.take_if(|(it, _)| outcome.is_ok() && it.fault == ProxyFault::Absent);
+        self.roll()
+            .proxy_trouble
+            .take_if(|(it, _)| outcome.is_ok() && it.fault == ProxyFault::Absent);
         self.roll().is_accepting = outcome.as_ref().is_ok_and(FirstHop::is_last);
         outcome
     }

@@ -159,7 +159,8 @@ mod tests {
 
     #[tokio::test]
     async fn a_socks_proxy_is_shown_its_password_and_asked_for_the_hub() {
-        let (sent, outcome) = ask("socks5h://a:b@proxy", b"\x05\x02\x01\0\x05\0\0\x01\0\0\0\0\0\0").await;
+        let (sent, outcome) =
+            ask("socks5h://a:b@proxy", b"\x05\x02\x01\0\x05\0\0\x01\0\0\0\0\0\0").await;
         assert!(sent.ends_with(b"\x01\x01a\x01b\x05\x01\0\x01\xc0\0\x02\x01\x01\xbb"), "{sent:?}");
         assert_eq!(outcome, Ok(b'!'));
         let (sent, outcome) = ask("socks4://proxy", b"\0\x5a\0\0\0\0\0\0").await;

@@ -60,7 +60,9 @@ pub struct ProxyTrouble {
 impl fmt::Display for ProxyTrouble {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         let sequel = match self.is_passed_over {
-            true => ", so the hub is tried without the proxy, which shows it this computer's address",
+            true => {
+                ", so the hub is tried without the proxy, which shows it this computer's address"
+            }
             false => "",
         };
         write!(formatter, "{}{sequel}", self.fault)

@@ -50,7 +50,10 @@ impl Hub {
 /// Connects to whomever an authority vouches for, as it does for a proxy.
 pub(super) fn by_authorities() -> io::Result<TlsConnector> {
     let verifier = CaTlsConfig::custom_server_cert_verifier(Arc::new(|provider| {
-        Ok(Arc::new(Verifier { hubs: None, algorithms: provider.signature_verification_algorithms }))
+        Ok(Arc::new(Verifier {
+            hubs: None,
+            algorithms: provider.signature_verification_algorithms,
+        }))
     }));
     Ok(Arc::new(verifier.client_config(ciphers::provider())?).into())
 }

@@ -128,7 +128,9 @@ async fn dial_proxy(proxy: &Proxy, lessons: &Lessons) -> Result<Dialled, Cause> 
 }
 
 fn lacks_network(error: &Cause) -> bool {
-    error.downcast_ref().is_some_and(|it: &io::Error| it.kind() == io::ErrorKind::NetworkUnreachable)
+    error
+        .downcast_ref()
+        .is_some_and(|it: &io::Error| it.kind() == io::ErrorKind::NetworkUnreachable)
 }
 
 /// The address that accepted a connection, the connection, and how long that took.
@@ -136,10 +138,7 @@ type Dialled = (SocketAddr, (TcpStream, Duration));
 
 /// Tries the addresses in turn, a moment apart, so that one which is silent does not hold up the rest.
 /// Those that are suspected come last, and later. It fails once every one of them has refused.
-async fn dial(
-    mut addresses: Vec<SocketAddr>,
-    lessons: &Lessons,
-) -> Result<Dialled, Cause> {
+async fn dial(mut addresses: Vec<SocketAddr>, lessons: &Lessons) -> Result<Dialled, Cause> {
     addresses.first().ok_or("its name has no address")?;
     addresses.sort_by_key(|&it| lessons.suspicion(it));
     let is_suspect = |&address: &SocketAddr| lessons.suspicion(address).is_some();
@@ -201,7 +200,10 @@ pub(super) fn host_and_port(url: &Url) -> Result<String, Cause> {
 
 #[cfg(test)]
 mod tests {
-    use tokio::{io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt}, net::TcpListener};
+    use tokio::{
+        io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt},
+        net::TcpListener,
+    };
 
     use super::*;
 

@@ -120,6 +120,30 @@ fn gaining_an_address_is_told_apart_from_changing_networks() -> Result<()> {
     Ok(())
 }
 
+#[test]
+fn a_lost_address_strands_only_its_own_connections_and_guests_come_last() -> Result<()> {
+    let Some(internet) = Internet::start_or_skip(0)? else { return Ok(()) };
+    let server = internet.server(Link::UNLIMITED)?;
+    let home = internet.router(RouterKind::KeepsPorts, Link::UNLIMITED)?;
+    let mut laptop = Host::new()?;
+    laptop.join(&home)?;
+    laptop.ip("link add docker0 type veth peer name inner\nlink set inner up")?;
+    laptop.ip("address add 1.0.0.1/24 dev docker0\nlink set docker0 up")?;
+    let (ana, ben) = (Peer::start(&laptop, 1, false)?, Peer::start(&server, 2, false)?);
+    let of_guests = ana.offers(|it| it.ip() == Ipv4Addr::new(1, 0, 0, 1))?;
+    assert_eq!(ana.endpoint.addresses().last(), Some(&of_guests));
+    let address = (server.ipv4(), 7433).into();
+    let connection = ana.runtime.block_on(ana.endpoint.dial(ben.endpoint.key(), &[address]))?;
+    let mut changes = ana.endpoint.changes();
+    laptop.ip("link set docker0 down")?;
+    let change = ana.runtime.block_on(async { timeout(PATIENCE, changes.recv()).await })??;
+    assert_eq!((change, ana.endpoint.is_stranded(&connection)), (Change::LostAddress, false));
+    laptop.leave()?;
+    ana.runtime.block_on(async { timeout(PATIENCE, changes.recv()).await })??;
+    assert!(ana.endpoint.is_stranded(&connection));
+    Ok(())
+}
+
 /// QUIC alone would try two or three times in these three seconds.
 #[test]
 fn a_connection_whose_line_is_down_keeps_trying_at_a_steady_pace() -> Result<()> {

@@ -42,6 +42,8 @@ struct Sources<'a> {
     /// whenever it runs out, or on a thin line no segment would ever be finished.
     patience: HashMap<Key, Duration>,
     paces: Paces,
+    /// How often the connection to each holder has ended since they last sent anything.
+    breaks: HashMap<Key, u32>,
 }
 
 impl Peer {
@@ -66,7 +68,12 @@ impl Peer {
         while !intake.wanted().is_empty() {
             drop(last_stream);
             let holder = sources.next_holder().await.ok_or(Error::NoHolder)?;
+            let link = self.link_to(holder);
             (intake, last_stream) = sources.take_from(holder, intake).await?;
+            let used = last_stream.as_ref().map(|it| &it.link).or(link.as_ref());
+            if used.is_some_and(|it| it.connection.is_closed()) {
+                sources.forgive_break(holder);
+            }
         }
         intake.finish().await?;
         if let Some(Asked { mut sender, .. }) = last_stream {
@@ -96,8 +103,18 @@ impl<'a> Sources<'a> {
         }
         let search = Search::among_likely(peer, dossier, blob_id(&exhibit.attachment), &likely);
         let search = if effort == Effort::Nearby { search.and_no_others() } else { search };
-        let (fallbacks, patience, paces) = Default::default();
-        Ok(Self { peer, dossier, exhibit, search, replacement: None, fallbacks, patience, paces })
+        let (fallbacks, patience, paces, breaks) = Default::default();
+        Ok(Self {
+            peer,
+            dossier,
+            exhibit,
+            search,
+            replacement: None,
+            fallbacks,
+            patience,
+            paces,
+            breaks,
+        })
     }
 
     /// Takes all that one holder will send of what is missing. Also gives the stream, if there was one.
@@ -135,10 +152,24 @@ impl<'a> Sources<'a> {
                 break;
             }
         }
+        if !is_true {
+            self.breaks.insert(holder, limits::HOLDER_BREAKS);
+        } else if has_sent {
+            self.breaks.remove(&holder);
+        }
         if is_true && (has_sent || self.replacement.is_some()) {
             self.fallbacks.push_back(holder);
         }
         Ok((if has_sent { intake.review().await? } else { intake }, Some(stream)))
+    }
+
+    /// Gives a holder another turn, whose connection has ended. Either side's network may have changed.
+    fn forgive_break(&mut self, holder: Key) {
+        let breaks = self.breaks.entry(holder).or_default();
+        *breaks += 1;
+        if *breaks <= limits::HOLDER_BREAKS && !self.fallbacks.contains(&holder) {
+            self.fallbacks.push_back(holder);
+        }
     }
 
     /// Who should take over from `holder` for so many segments: one who has been quicker, or is untried.

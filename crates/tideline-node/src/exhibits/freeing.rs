@@ -5,7 +5,7 @@
 
 use tideline_core::{Attachment, Key, OpId};
 use tideline_store::blobs::Condition;
-use tokio::time::timeout;
+use tokio::{task::JoinSet, time::timeout};
 
 use super::{
     blob::{Segments, blob_id, on_disk},
@@ -63,7 +63,29 @@ impl Peer {
             let sharers = peer.predecessors(dossier).into_iter().chain([dossier]);
             sharers.into_iter().try_for_each(|it| peer.give_up(it, id))
         })
-        .await
+        .await?;
+        for sharer in self.predecessors(dossier).into_iter().chain([dossier]) {
+            _ = timeout(limits::HOLDER_SURVEY, self.tell_of_freeing(sharer, attachment)).await;
+        }
+        Ok(())
+    }
+
+    /// Tells the connected members that this copy is gone, or one might take theirs for a spare.
+    async fn tell_of_freeing(&self, dossier: OpId, attachment: &Attachment) -> Option<()> {
+        let (connected, _) = self.colleagues_at_hand(dossier, &[]);
+        connected.first()?;
+        let clearance = self.clear(dossier).await?;
+        let holders = self.availability(dossier, vec![*attachment]).await.ok()?.pop()?.holders;
+        let (request, mut tellings) =
+            (Request::Freed { blob: blob_id(attachment), holders }, JoinSet::new());
+        for key in connected.into_iter().filter(|&key| clearance.lets_exhibits_reach(self, key)) {
+            let (peer, request) = (self.clone(), request.clone());
+            tellings.spawn(async move {
+                peer.ask_about_exhibits(dossier, key, request).await?.receiver.receive(0).await.ok()
+            });
+        }
+        tellings.join_all().await;
+        Some(())
     }
 
     async fn condition(&self, dossier: OpId, attachment: &Attachment) -> Result<Condition, Error> {

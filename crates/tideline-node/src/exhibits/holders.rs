@@ -71,12 +71,40 @@ impl Peer {
 
     /// Remembers whether a member holds each of some blobs. A failure costs only that memory.
     pub(super) async fn note_holdings(&self, dossier: OpId, who: Key, held: Vec<(BlobId, bool)>) {
+        let revise = move |holders: &mut Holders| {
+            held.into_iter().for_each(|(blob, is_held)| holders.revise(blob, who, is_held));
+        };
+        self.revise_holders(dossier, revise).await;
+    }
+
+    /// Forgets that `who` holds a blob, and so does anyone who is neither connected nor among the holders
+    /// that `who` knows of. One of those may have freed theirs on the strength of this very copy.
+    pub(super) async fn note_freeing(
+        &self,
+        dossier: OpId,
+        who: Key,
+        blob: BlobId,
+        known: Vec<Key>,
+    ) {
+        let believed = [known, self.connected()].concat();
+        let revise = move |holders: &mut Holders| {
+            holders.0.entry(blob).or_default().retain(|key| believed.contains(key));
+            holders.revise(blob, who, false);
+        };
+        self.revise_holders(dossier, revise).await;
+    }
+
+    async fn revise_holders(
+        &self,
+        dossier: OpId,
+        revise: impl FnOnce(&mut Holders) + Send + 'static,
+    ) {
         let peer = self.clone();
         _ = on_disk(move || {
             let (_turn, records) = (peer.0.transfers.lock_holders(), peer.records(dossier));
             let before = Holders::read(&records);
             let mut holders = before.clone();
-            held.into_iter().for_each(|(blob, is_held)| holders.revise(blob, who, is_held));
+            revise(&mut holders);
             if holders == before {
                 return Ok(());
             }

@@ -15,7 +15,7 @@ use super::{
     blob::blob_id,
     wire::{self, Holding, Request},
 };
-use crate::{Peer, limits};
+use crate::{Peer, limits, network::connections::Link};
 
 /// A stream on which a request has been sent.
 pub(super) struct Asked {
@@ -23,6 +23,7 @@ pub(super) struct Asked {
     pub receiver: FrameReceiver,
     /// Whether a long answer is arriving.
     pub motion: Motion,
+    pub link: Link,
     _counted: Arc<()>,
 }
 
@@ -172,7 +173,7 @@ impl Peer {
             receiver.report_to(&motion);
             sender.send(wire::header(dossier)).await.ok()?;
             sender.send(request.encode()).await.ok()?;
-            Some(Asked { sender, receiver, motion, _counted })
+            Some(Asked { sender, receiver, motion, link: link.clone(), _counted })
         };
         timeout(limits::HOLDER_PATIENCE, asking).await.ok()?
     }

@@ -55,7 +55,13 @@ impl Upload {
                 };
                 sender.send(on_disk::<Vec<u8>>(look).await.ok()?).await.ok()
             }
+            Request::Freed { blob, holders } => {
+                self.peer.note_freeing(self.dossier, self.remote, blob, holders).await;
+                sender.send(Vec::new()).await.ok()
+            }
             Request::Prove { blob, challenge } => {
+                // A proof is asked for only in order to free a copy, and word of that may never come.
+                self.peer.note_holdings(self.dossier, self.remote, vec![(blob, false)]).await;
                 let clearance = self.clear(self.dossier).await?;
                 self.take_back(blob).await;
                 let (peer, dossier) = (self.peer.clone(), self.dossier);

@@ -4,7 +4,7 @@
 use std::ops::Range;
 
 use tideline_core::{
-    Digest, Malformed, OpId,
+    Digest, Key, Malformed, OpId,
     codec::{Put, Reader},
 };
 use tideline_store::blobs::BlobId;
@@ -52,6 +52,8 @@ pub(super) enum Request {
     /// Read all of this blob now. The answer is a frame for each segment, with its hash under the
     /// challenge, and it breaks off at the first that is not sound.
     Prove { blob: BlobId, challenge: [u8; 32] },
+    /// I have deleted my copy of this blob, and know of these holders. The answer is an empty frame.
+    Freed { blob: BlobId, holders: Vec<Key> },
 }
 
 impl Request {
@@ -75,6 +77,11 @@ impl Request {
                 encode_blob(blob, &mut out);
                 out.put(challenge);
             }
+            Self::Freed { blob, holders } => {
+                out.put_byte(3);
+                encode_blob(blob, &mut out);
+                out.put_list(holders, |key, out| out.put(&key.0));
+            }
         }
         out
     }
@@ -90,6 +97,10 @@ impl Request {
                 })?,
             },
             2 => Self::Prove { blob: decode_blob(&mut from)?, challenge: from.array()? },
+            3 => Self::Freed {
+                blob: decode_blob(&mut from)?,
+                holders: from.list(limits::REMEMBERED_HOLDERS, "holders", Key::decode)?,
+            },
             _ => return Err(Malformed::Unknown("request about exhibits")),
         };
         from.finish().map(|()| request)

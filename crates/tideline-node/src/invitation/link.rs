@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use crate::{BadTicket, Ticket};
+use crate::{BadTicket, Ticket, network::pasted};
 
 const START: &str = "tideline://invite/";
 /// Marks the end, so that words which follow the link in a message are not taken for more of it.
@@ -26,9 +26,8 @@ impl Link {
     /// The link in a pasted message, if there is one. A mail program may have broken it into lines,
     /// and quoted them.
     pub fn find(message: &str) -> Option<Result<Self, BadTicket>> {
-        let unbroken = message.replace(|char: char| char.is_whitespace() || char == '>', "");
-        let (_, rest) = unbroken.split_once(START)?;
-        Some(rest.split_once(END).ok_or(BadTicket::Garbled).and_then(|(body, _)| Self::parse(body)))
+        let read = |rest: &str| Self::parse(rest.split_once(END)?.0).ok();
+        pasted::find(&pasted::unbroken(message), START, read, |it| it.ticket.dossier)
     }
 
     fn parse(body: &str) -> Result<Self, BadTicket> {
@@ -70,7 +69,9 @@ mod tests {
         let text = link.to_string();
         let (first, second) = text.split_at(70);
         let message = format!("Ann wrote:\n> Here it is: <{first}\r\n> {second}> be a dear.");
-        assert_eq!(Link::find(&message), Some(Ok(link)));
+        assert_eq!(Link::find(&message), Some(Ok(link.clone())));
+        let shortened = format!("{first}… <T{}=\n\u{200b}{second}>", &first[1..]);
+        assert_eq!(Link::find(&shortened), Some(Ok(link)));
         for damaged in [first, &text.replacen("0303", "0304", 1)] {
             assert_eq!(Link::find(damaged), Some(Err(BadTicket::Garbled)));
         }

@@ -96,9 +96,10 @@ impl Peer {
                     contacts.entry(Key(key)).and_modify(|contact| contact.failures = None);
                 }
                 Ok(Change::Alarm(..)) => continue,
-                Ok(Change::Hubs) | Err(RecvError::Lagged(_)) => {
+                Ok(Change::Hubs | Change::LostAddress) | Err(RecvError::Lagged(_)) => {
                     for contact in contacts.values_mut() {
-                        contact.close("the hub is gone", |it| endpoint.is_stranded(&it.connection));
+                        contact
+                            .close("its path is gone", |it| endpoint.is_stranded(&it.connection));
                     }
                 }
                 // A connection that did not survive would hold up dials for seconds, until its

@@ -12,6 +12,7 @@ pub(crate) mod introductions;
 mod lane;
 mod neighbours;
 pub(crate) mod partners;
+pub(crate) mod pasted;
 mod preview;
 mod replays;
 pub(crate) mod request;

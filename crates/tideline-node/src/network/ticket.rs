@@ -9,7 +9,10 @@ use tideline_core::{
 };
 use tideline_net::Hub;
 
-use super::addresses::{AddressBook, decode_addresses, decode_hub, encode_addresses, encode_hub};
+use super::{
+    addresses::{AddressBook, decode_addresses, decode_hub, encode_addresses, encode_hub},
+    pasted,
+};
 use crate::limits;
 
 const PREFIX: &str = "tideline3";
@@ -74,6 +77,9 @@ pub enum BadTicket {
     /// It begins as the tickets of another version do.
     #[error("this ticket was made by a different version of Tideline")]
     OtherVersion,
+    /// It holds invitations to more than one dossier.
+    #[error("this holds invitations to more than one dossier")]
+    Several,
 }
 
 impl Ticket {
@@ -95,13 +101,15 @@ impl Ticket {
         self.all_hubs().next().is_some()
     }
 
-    fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
+    /// The ticket at the start of `bytes`. It says where it ends, so what follows does not matter.
+    fn decode(bytes: &[u8]) -> Option<Self> {
         let mut from = Reader::new(bytes);
-        let dossier = OpId::decode(&mut from)?;
-        let peers = from.list(Self::PEERS, "a ticket", Whereabouts::decode)?;
-        let hubs = from.list(limits::HUBS, "a ticket", decode_hub)?;
-        from.finish()?;
-        Ok(Self { dossier, peers, hubs })
+        let dossier = OpId::decode(&mut from).ok()?;
+        let peers = from.list(Self::PEERS, "a ticket", Whereabouts::decode).ok()?;
+        let hubs = from.list(limits::HUBS, "a ticket", decode_hub).ok()?;
+        let check = blake3::hash(&bytes[..bytes.len() - from.rest().len()]);
+        let is_whole = from.rest().starts_with(&check.as_bytes()[..CHECK_BYTES]);
+        is_whole.then_some(Self { dossier, peers, hubs })
     }
 }
 
@@ -119,16 +127,15 @@ impl fmt::Display for Ticket {
 impl FromStr for Ticket {
     type Err = BadTicket;
 
-    fn from_str(text: &str) -> Result<Self, BadTicket> {
-        let Some(digits) = text.trim().strip_prefix(PREFIX) else {
-            let version = text.trim().strip_prefix("tideline").and_then(|rest| rest.chars().next());
-            let is_ticket = version.is_some_and(|version| version.is_ascii_digit());
-            return Err(if is_ticket { BadTicket::OtherVersion } else { BadTicket::Garbled });
-        };
-        let bytes = hex::decode(digits).map_err(|_| BadTicket::Garbled)?;
-        let (body, check) = bytes.split_last_chunk::<CHECK_BYTES>().ok_or(BadTicket::Garbled)?;
-        let is_whole = blake3::hash(body).as_bytes().starts_with(check);
-        Self::decode(body).ok().filter(|_| is_whole).ok_or(BadTicket::Garbled)
+    /// Finds the ticket in a pasted message.
+    fn from_str(message: &str) -> Result<Self, BadTicket> {
+        let text = pasted::unbroken(message);
+        let read = |digits: &str| Self::decode(&pasted::leading_bytes(digits));
+        pasted::find(&text, PREFIX, read, |it| it.dossier).unwrap_or_else(|| {
+            let mut words = message.split_whitespace().filter_map(|it| it.strip_prefix("tideline"));
+            let is_ticket = words.any(|rest| rest.starts_with(|char: char| char.is_ascii_digit()));
+            Err(if is_ticket { BadTicket::OtherVersion } else { BadTicket::Garbled })
+        })
     }
 }
 
@@ -147,5 +154,20 @@ mod tests {
         assert_eq!(text.parse(), Ok(ticket));
         assert_eq!(text.replacen("0101", "0103", 1).parse::<Ticket>(), Err(BadTicket::Garbled));
         assert_eq!(text[..text.len() - 2].parse::<Ticket>(), Err(BadTicket::Garbled));
+    }
+
+    #[test]
+    fn a_ticket_is_found_as_mail_leaves_it() {
+        let ticket = |id| Ticket { dossier: OpId([id; 32]), peers: Vec::new(), hubs: Vec::new() };
+        let text = ticket(0xab).to_string();
+        let (first, second) = text.split_at(31);
+        for gap in ["\r\n", "\n>> ", "\n| ", "=\n", "=20\n", "-\n", " \\\n", "\u{200b}", "\u{ad}"] {
+            let message =
+                format!("Run “tideline join {first}{gap}{second}”. Be a dear.\n> {first}");
+            assert_eq!(message.parse(), Ok(ticket(0xab)), "{gap:?}");
+        }
+        assert_eq!(text.to_uppercase().parse(), Ok(ticket(0xab)));
+        assert_eq!(format!("{text} {text}").parse(), Ok(ticket(0xab)));
+        assert_eq!(format!("{text} {}", ticket(1)).parse::<Ticket>(), Err(BadTicket::Several));
     }
 }

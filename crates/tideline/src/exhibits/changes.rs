@@ -76,6 +76,12 @@ pub async fn change_exhibit(
 impl Service {
     async fn free(&self, dossier: &str, typed: String) -> Result<(), Problem> {
         let (id, exhibit) = self.find_exhibit(dossier, typed, Meant::Listed).await?;
+        if self.peer.keeps_exhibits(id) && !exhibit.is_deleted {
+            return Err(Kind::Conflict.because(
+                "this laptop keeps all of this dossier's exhibits, so it would fetch that one again",
+                "turn that off first: under Exhibits, or with `tideline exhibits DOSSIER --keep-all false`",
+            ));
+        }
         if self.peer.free_attachment(id, &exhibit.attachment).await? {
             return Ok(());
         }
