@@ -106,7 +106,7 @@ test("Word: each way to write a crop or a turn is read", async () => {
     vml(vmlPhoto('cropright=".5"', "rotation:5898240fd;flip:x")),
   ])
     expect((await read(paragraph(content))).pictures.map((it) => it.framing)).toEqual([
-      { crop: [0, 0, 0.5, 0], flips: [true, false], degrees: 90, aspect: 1 },
+      { crop: [0, 0, 0.5, 0], flips: [true, false], degrees: 90, aspect: 1, widthPoints: 100 },
     ]);
 });
 

@@ -91,7 +91,37 @@ test("an exported comment covers all its words, or says that they are gone", () 
   )!;
   expect(range.replace(/<.*?>/g, "")).toBe("🌊 Rent");
   expect(comments.map((it) => /has been deleted/.test(it.text))).toEqual([false, true]);
-  expect(part(file, "_rels/footnotes.xml.rels")).toContain("comments.xml");
+});
+
+test("a comment is never inside a footnote, and never has a footnote's id", () => {
+  const note = { label: "a", number: 1 };
+  const runs = [
+    { text: "Rent", emphases: [] },
+    { text: "†", emphases: [], note },
+  ];
+  const all: Paragraph[] = [
+    { style: PLAIN, runs },
+    { ...plain("Plus tax."), style: { kind: "note", label: "a" }, number: 1 },
+  ];
+  const remarks = [{ author: { name: "Ben" }, text: "Which?" }];
+  const threads = [
+    { at: 0, quote: "Rent", remarks },
+    { at: 11, quote: "tax", remarks },
+  ];
+  const { paragraphs, comments } = withComments(
+    Text.of(["Rent†", "Plus tax."]),
+    all,
+    threads as Thread[],
+  );
+  const file = toDocx(paragraphs, undefined, comments);
+  expect(part(file, "footnotes.xml")).not.toContain("comment");
+  expect(
+    part(file, "document.xml")
+      .match(/(RangeStart|footnoteReference|RangeEnd) w:id="\d/g)
+      ?.map((it) => it.at(-1))
+      .join(""),
+  ).toBe("22313");
+  expect(comments[1].text).toBe("[This comment is on words in this footnote: “tax”]\nWhich?");
 });
 
 test("a drawing in front of the text keeps out only the pictures that it may reach", async () => {

@@ -1,8 +1,9 @@
 // What Word had cropped from a picture never reaches the dossier.
 
 import { expect } from "@playwright/test";
+import { strFromU8, unzipSync } from "fflate";
 import { inLine, photo, withPicture } from "./support/drawings";
-import { agree, press, sheet, test } from "./support/office";
+import { agree, downloaded, press, sheet, test } from "./support/office";
 import { paragraph, run } from "./support/word";
 
 test("a picture is stored as Word showed it: cropped, mirrored and turned", async ({ office }) => {
@@ -40,4 +41,24 @@ test("a picture is stored as Word showed it: cropped, mirrored and turned", asyn
   await expect(page.getByRole("status", { name: "Notices" })).toContainText(
     /the stretching of a picture.*a picture that could not be cropped or turned/,
   );
+});
+
+test("a picture keeps its size, on screen and back in Word", async ({ office }) => {
+  const [ann] = await office.found("The pier");
+  const page = await office.open(ann);
+  const png = await page.evaluate(async () => {
+    const { canvas } = new OffscreenCanvas(900, 900).getContext("2d")!;
+    return [...new Uint8Array(await (await canvas.convertToBlob()).arrayBuffer())];
+  });
+  const buffer = Buffer.from(withPicture(paragraph(inLine(photo())), new Uint8Array(png)));
+  await press(page, "Import");
+  await page
+    .getByLabel("Markdown or text files")
+    .setInputFiles({ name: "logo.docx", mimeType: "application/zip", buffer });
+  await agree(page, "Import");
+  // The drawing is 100 points wide.
+  await expect(sheet(page).locator(".picture img[alt=Picture]")).toHaveCSS("width", "133px");
+  await press(page, "File");
+  const body = strFromU8(unzipSync(await downloaded(page, "Export for Word"))["word/document.xml"]);
+  expect(body).toContain('<wp:extent cx="1266825" cy="1266825"/>');
 });

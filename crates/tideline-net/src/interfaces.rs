@@ -23,7 +23,8 @@ const VIRTUAL: &[&str] = &[
 /// How likely an address is to lead a colleague here, the likeliest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Promise {
-    /// It is on the interface of the default route, or is a router's address for this machine.
+    /// It is on the interface of the default route, or on any real one if that is unknown. Or it is a
+    /// router's address for this machine.
     WayOut,
     Other,
     /// It leads only to this machine's own guests.
@@ -37,10 +38,13 @@ pub(crate) struct Addresses(Vec<(IpAddr, Promise)>);
 impl Addresses {
     pub fn of(state: &State) -> Self {
         let mut addresses = Vec::new();
+        let way_out =
+            state.default_route_interface.as_ref().filter(|it| state.interfaces.contains_key(*it));
         for (name, interface) in state.interfaces.iter().filter(|(_, it)| it.is_up()) {
             let promise = match () {
-                () if state.default_route_interface.as_ref() == Some(name) => Promise::WayOut,
+                () if way_out == Some(name) => Promise::WayOut,
                 () if VIRTUAL.iter().any(|it| name.starts_with(it)) => Promise::Virtual,
+                () if way_out.is_none() => Promise::WayOut,
                 () => Promise::Other,
             };
             addresses.extend(interface.addrs().map(|it| (it.addr(), promise)));

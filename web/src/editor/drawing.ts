@@ -75,7 +75,9 @@ function drawLine(state: EditorState, line: Line, drawn: Drawn, cellMarks: Drawn
   else if (style.kind === "picture") {
     attributes.class = "picture";
     drawn.push(
-      Decoration.widget({ widget: new PictureWidget(style.exhibit), side: -1 }).range(line.from),
+      Decoration.widget({ widget: new PictureWidget(style.exhibit, style.width), side: -1 }).range(
+        line.from,
+      ),
     );
   }
   const label = labelOf(state, line, style);

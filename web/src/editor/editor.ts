@@ -40,6 +40,7 @@ import { reading } from "./reader";
 import { editingRules } from "./rules";
 import { shortcuts } from "./shortcuts";
 import { explain, formatted, formattingOf, showFormatting, unedited } from "./state";
+import { labelWarning } from "./label-warning";
 import { addPictures, transfers } from "./transfers";
 import { wordsAround } from "./undo-hazards";
 
@@ -316,6 +317,7 @@ export class Editor implements Screen {
       EditorView.domEventHandlers({ beforeinput: (event, view) => this.intercept(event, view) }),
       EditorView.contentAttributes.of({ spellcheck: "true" }),
       transfers(this.dossier),
+      labelWarning((warning) => (this.dossier.notices.message.value = warning)),
       editingRules,
       EditorState.transactionFilter.of((typed) => {
         const changes = typed.docChanged && wholePoints(typed.startState.doc, typed.changes);

@@ -2,7 +2,7 @@
 
 import { Facet, type StateCommand } from "@codemirror/state";
 import { type EditorView, ViewPlugin, WidgetType } from "@codemirror/view";
-import type { Pictures } from "../exhibits/pictures";
+import { type Pictures, scaled } from "../exhibits/pictures";
 import { styledLines } from "../format/numbering";
 import { coalesce } from "../peer/client";
 import { command, currentLine, formatting } from "./commands";
@@ -45,12 +45,15 @@ export function insertPicture(exhibit: string): StateCommand {
 }
 
 export class PictureWidget extends WidgetType {
-  constructor(private readonly exhibit: string) {
+  constructor(
+    private readonly exhibit: string,
+    private readonly width?: number,
+  ) {
     super();
   }
 
   eq(other: PictureWidget) {
-    return other.exhibit === this.exhibit;
+    return other.exhibit === this.exhibit && other.width === this.width;
   }
 
   toDOM(view: EditorView) {
@@ -62,8 +65,9 @@ export class PictureWidget extends WidgetType {
     };
     const load = async () => {
       try {
-        const { address, width, height } = await pictures.load(this.exhibit);
-        show(Object.assign(new Image(width, height), { src: address, alt: "Picture" }));
+        const picture = await pictures.load(this.exhibit);
+        const { width, height } = scaled(picture, this.width);
+        show(Object.assign(new Image(width, height), { src: picture.address, alt: "Picture" }));
       } catch (error) {
         show((error as Error).message);
         setTimeout(() => frame.isConnected && load(), RETRY_MS);

@@ -10,10 +10,11 @@ import { describeMarksLeftOut } from "../export/marks";
 import { paragraphsOf } from "../export/paragraphs";
 import { type RichText, shiftSpans, type Span } from "../format/formatting";
 import { exhibitAt, PLAIN, parseStyle } from "../format/styles";
-import { readDocuments } from "../import/files";
+import { attachPictures, readDocuments } from "../import/files";
 import { fromHtml } from "../import/html";
 import { describeLosses } from "../import/losses";
 import type { Dossier } from "../peer/dossier";
+import { importDocuments } from "../screens/Importing";
 import { withoutMarks } from "../text/direction";
 import { bringPictures, missingNotes, notesIn, withBelongings } from "./belongings";
 import { dragging } from "./dragging";
@@ -258,7 +259,7 @@ function dropText(view: EditorView, dossier: Dossier, event: DragEvent): boolean
   return true;
 }
 
-/** Inserts all of the files, or none. A PDF is offered as an exhibit instead. */
+/** Inserts all of the files, or none. A PDF is offered as an exhibit instead, and a marked-up draft as a document. */
 async function insertFiles(
   view: EditorView,
   dossier: Dossier,
@@ -273,7 +274,9 @@ async function insertFiles(
     view.dispatch({ selection: { anchor: view.posAtCoords(point, false) } });
     return addPictures(view, dossier, files);
   }
-  const read = await readDocuments(dossier, files, false);
+  const read = await readDocuments(files);
+  if (read.some(({ annotations }) => annotations?.length)) return importDocuments(dossier, files);
+  await attachPictures(dossier, files, read);
   if (view.state.readOnly) return tell(dossier, refusal);
   if (!view.dom.isConnected)
     return tell(dossier, "Nothing was dropped, since its document was closed first.");

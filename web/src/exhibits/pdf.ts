@@ -11,22 +11,15 @@ import workerUrl from "pdfjs-dist/legacy/build/pdf.worker.min.mjs?url";
 // Scanners write pictures in these two formats. Importing their decoders puts them in the build.
 import "pdfjs-dist/wasm/jbig2.wasm?url";
 import "pdfjs-dist/wasm/openjpeg.wasm?url";
-// The commonest maps of Chinese, Japanese and Korean characters. All of them would add a megabyte.
-import "pdfjs-dist/cmaps/Adobe-CNS1-UCS2.bcmap?url";
-import "pdfjs-dist/cmaps/Adobe-GB1-UCS2.bcmap?url";
-import "pdfjs-dist/cmaps/Adobe-Japan1-UCS2.bcmap?url";
-import "pdfjs-dist/cmaps/Adobe-Korea1-UCS2.bcmap?url";
-import "pdfjs-dist/cmaps/UniJIS-UCS2-H.bcmap?url";
-import "pdfjs-dist/cmaps/UniJIS-UCS2-V.bcmap?url";
-import "pdfjs-dist/cmaps/UniJIS-UCS2-HW-H.bcmap?url";
-import "pdfjs-dist/cmaps/90ms-RKSJ-H.bcmap?url";
-import "pdfjs-dist/cmaps/90ms-RKSJ-V.bcmap?url";
-import "pdfjs-dist/cmaps/90msp-RKSJ-H.bcmap?url";
-import "pdfjs-dist/cmaps/GBK-EUC-H.bcmap?url";
-import "pdfjs-dist/cmaps/ETen-B5-H.bcmap?url";
-import "pdfjs-dist/cmaps/KSCms-UHC-H.bcmap?url";
 import { wordsOf } from "./pdf-text";
 import { startWorker } from "./workers";
+
+// The maps of Chinese, Japanese and Korean characters. Importing them puts them in the build.
+import.meta.glob("/node_modules/pdfjs-dist/cmaps/*.bcmap", {
+  query: "?url",
+  eager: true,
+  exhaustive: true,
+});
 
 /** No page is drawn with more pixels, whatever size it claims to be. */
 const MOST_PIXELS = 12_000_000;

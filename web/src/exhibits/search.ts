@@ -6,27 +6,18 @@ import { useAnswer, useTicks } from "../parts/hooks";
 import type { Dossier } from "../peer/dossier";
 import type { Exhibit } from "../peer/types";
 import { hasAll } from "../text/query";
-import { fold, fromWholeWord, toWholeWord } from "../words";
 import { contentOf, PREVIEW_BYTES, typeOfHeld } from "./files";
 import { tooLarge } from "./limits";
+import { type Passage, Searchable } from "./matching";
 import { read, type Reading } from "./reading";
 
-const CONTEXT_CHARS = 70;
 /** How often the list is read again, for files that have arrived since. */
 const REFRESH_MS = 1000;
-/** A figure, or a letter of a script that puts spaces between its words and breaks lines only there. */
-const PARTED = String.raw`[[\p{L}\p{N}]--[\p{scx=Han}\p{scx=Hira}\p{scx=Kana}\p{sc=Hang}\p{sc=Thai}\p{sc=Lao}\p{sc=Khmer}]]`;
-/** All but fractions and what is raised or lowered, whose plain forms would read as another figure. */
-const LEVEL_TEXT = /[^\p{No}\u2070-\u209f]+/gu;
-/** A longer phrase is looked for only as it is spaced. */
-const LOOSE_CHARS = 500;
 
-/** The words of a page or a paragraph, on one line. */
-type Line = { text: string; folded: string };
-type Contents = Omit<Reading, "parts"> & { lines: Line[] };
+type Contents = Omit<Reading, "parts"> & { words: Searchable };
 
-/** A passage of an exhibit, on a page if it is a PDF; or else its name. */
-export type Hit = { exhibit: Exhibit; page?: number; passage: string; isName?: boolean };
+/** A match in an exhibit, on a page if it is a PDF; or with no passage, in its name. */
+export type Hit = { exhibit: Exhibit; page?: number; passage?: Passage };
 
 /** An exhibit that was searched only in part or not at all, and why. */
 export type Gap = { exhibit: Exhibit; isPdf: boolean; reason: string };
@@ -36,7 +27,8 @@ const contents = new Map<string, Contents>();
 /** Those that could not be read for a cause that may pass. */
 const failed = new Set<string>();
 
-export function useExhibitSearch(dossier: Dossier, terms: string[]) {
+/** It gives up to `most` hits. */
+export function useExhibitSearch(dossier: Dossier, terms: string[], most: number) {
   const isWanted = terms.length > 0;
   const ticks = useTicks(REFRESH_MS);
   const { value, failure } = useAnswer(() => dossier.get("exhibits"), [isWanted && ticks]);
@@ -53,8 +45,8 @@ export function useExhibitSearch(dossier: Dossier, terms: string[]) {
   }, [next?.id, attempt]);
   const listing = exhibits.map(({ id, name, deleted }) => `${id} ${deleted} ${name}`).join();
   const hits = useMemo(
-    () => exhibits.flatMap((it) => hitsIn(it, terms)),
-    [JSON.stringify(terms), listing, next?.id],
+    () => exhibits.reduce<Hit[]>((all, it) => all.concat(hitsIn(it, terms, most - all.length)), []),
+    [JSON.stringify(terms), most, listing, next?.id],
   );
   const isReading = (!value && !failure) || !!next;
   return { hits, gaps: exhibits.flatMap(gapIn), isReading, failure: failure ?? reading.failure };
@@ -72,13 +64,7 @@ async function contentsOf(dossier: Dossier, { id, bytes }: Exhibit): Promise<Con
     failed.add(id);
     return { parts: [], gap: "could not be read" };
   });
-  const texts = parts.map((it) =>
-    it
-      .replace(LEVEL_TEXT, (text) => text.normalize("NFKC"))
-      .replace(/\s+/g, " ")
-      .trim(),
-  );
-  return { ...rest, lines: texts.map((text) => ({ text, folded: fold(text) })) };
+  return { ...rest, words: new Searchable(parts, "isPdf" in rest && !!rest.isPdf) };
 }
 
 function gapIn(exhibit: Exhibit): Gap[] {
@@ -88,73 +74,13 @@ function gapIn(exhibit: Exhibit): Gap[] {
   return reason ? [{ exhibit, isPdf, reason }] : [];
 }
 
-/** The place in a line's text that corresponds to one among its folded letters. */
-function unfolded({ text, folded }: Line, at: number): number {
-  if (text.length === folded.length) return at;
-  let [low, high] = [0, text.length];
-  while (low < high) {
-    const middle = (low + high) >> 1;
-    if (fold(text.slice(0, middle)).length < at) low = middle + 1;
-    else high = middle;
-  }
-  return low;
-}
-
-/** Where some words begin on a page. They may run on to the next, or have been hyphenated at a line's end. */
-function placeOf(wanted: string, page: string, next = ""): number {
-  const joinings = (text: string) => [text, text.replaceAll("- ", "-"), text.replaceAll("- ", "")];
-  const [pages, both] = [
-    joinings(`${page} `),
-    joinings(`${page} ${next.slice(0, 2 * wanted.length)}`),
-  ];
-  const places = both.map((text) => text.indexOf(wanted));
-  return places.find((at, index) => at >= 0 && at < pages[index].length) ?? -1;
-}
-
-/**
- * Finds words whatever spaces they have, since a PDF has none and its reader guesses them from the gaps.
- * In scripts that part their words, only whole words are found so.
- */
-function looseSpelling(wanted: string): RegExp {
-  const letters = Array.from(
-    wanted.replaceAll(" ", ""),
-    (it) => `\\u{${it.codePointAt(0)!.toString(16)}}`,
-  );
-  const edge = `(?!(?<=${PARTED})${PARTED})`;
-  return new RegExp(`(?=${letters[0]})${edge}${letters.join(" ?")}${edge}`, "v");
-}
-
-/**
- * Each page or paragraph that has all the terms. If none has, though the file as a whole does, then
- * each that has the rarest.
- */
-function hitsIn(exhibit: Exhibit, terms: string[]): Hit[] {
-  const { lines = [], isPdf } = contents.get(exhibit.id) ?? {};
-  const find = (wanted: string) => {
-    const loose = isPdf && wanted.length <= LOOSE_CHARS && looseSpelling(wanted);
-    const places = lines.map(({ folded }, nth) => {
-      const at = placeOf(wanted, folded, lines[nth + 1]?.folded);
-      return at < 0 && loose ? folded.search(loose) : at;
-    });
-    return { wanted, places, count: places.filter((at) => at >= 0).length };
-  };
-  const found = terms.map(find).sort((one, other) => one.count - other.count);
-  const [rarest] = found;
-  const together = terms.length > 1 && rarest.count ? find(terms.join(" ")) : rarest;
-  const hasEvery = (nth: number) =>
-    together.places[nth] >= 0 || found.every(({ places }) => places[nth] >= 0);
-  const isDispersed = !lines.some((_, nth) => hasEvery(nth));
-  const within = lines.flatMap(({ text }, nth): Hit[] => {
-    const { wanted, places } = together.places[nth] >= 0 ? together : rarest;
-    if (places[nth] < 0 || !(isDispersed || hasEvery(nth))) return [];
-    const [from, to] = [
-      Math.max(0, unfolded(lines[nth], places[nth]) - CONTEXT_CHARS),
-      unfolded(lines[nth], places[nth] + wanted.length) + CONTEXT_CHARS,
-    ];
-    const start = from ? fromWholeWord(text.slice(from, to)) : text.slice(0, to);
-    const passage = to < text.length ? toWholeWord(start) : start;
-    return [{ exhibit, page: isPdf ? nth + 1 : undefined, passage }];
-  });
-  const name = { exhibit, passage: exhibit.name, isName: true };
-  return hasAll(exhibit.name, terms) ? [name, ...within] : within;
+function hitsIn(exhibit: Exhibit, terms: string[], most: number): Hit[] {
+  if (most <= 0) return [];
+  const { words, isPdf } = contents.get(exhibit.id) ?? {};
+  const within = (words?.passages(terms, most) ?? []).map((passage) => ({
+    exhibit,
+    passage,
+    page: isPdf ? passage.part + 1 : undefined,
+  }));
+  return hasAll(exhibit.name, terms) ? [{ exhibit }, ...within] : within;
 }

@@ -30,6 +30,8 @@ interface Context {
   apart: Apart;
   look?: Look;
   isDeleted?: boolean;
+  /** Whether it is in a hidden row, or is the prompt of a field that is not filled in. */
+  isApart?: boolean;
 }
 
 export async function readWord(file: Blob): Promise<Parsed> {
@@ -117,12 +119,18 @@ function wordsOf(element: Element, context: Context): string {
 function contextIn(element: Element, outer: Context): Context {
   if (element.name === "w:r")
     return { ...outer, look: outer.styles.look(element.child("w:rPr"), outer) };
+  if (
+    element.child("w:trPr")?.flag("w:hidden") ||
+    element.child("w:sdtPr")?.flag("w:showingPlcHdr")
+  )
+    return { ...outer, isApart: true };
   return DELETED.includes(element.name) ? { ...outer, isDeleted: true } : outer;
 }
 
 /** What a reader sees of some text. What is hidden is put apart. */
-function drawn(text: string, { look, isDeleted, apart }: Context): string {
+function drawn(text: string, { look, isDeleted, isApart, apart }: Context): string {
   const words = quoted(text, look && scriptOf(look), !!(isDeleted || look?.values.strike));
-  apart.hidden += look?.isHidden ? words : words.trim() ? "\n\n" : words;
-  return look?.isHidden ? "" : words;
+  const isHidden = isApart || look?.isHidden;
+  apart.hidden += isHidden ? words : words.trim() ? "\n\n" : words;
+  return isHidden ? "" : words;
 }

@@ -1,10 +1,11 @@
-// Comments as Word's own, each on the words that it quotes.
+// Comments as Word's own, each on the words that it quotes. One in a footnote goes on the note's sign, since
+// LibreOffice mixes up the footnotes of a file that has a comment in one.
 
 import type { Text } from "@codemirror/state";
 import type { Thread } from "../peer/types";
 import { toUnits } from "../text/units";
 import { nameOf } from "../words";
-import { isStrayNote, type Paragraph, type Run } from "./paragraphs";
+import { type Paragraph, type Run } from "./paragraphs";
 
 const ORPHANED = "[The text that this comment was on has been deleted.]";
 
@@ -22,36 +23,35 @@ export function withComments(text: Text, paragraphs: Paragraph[], threads: Threa
     const paragraph = marked[number - 1];
     paragraph.runs = withRun(paragraph.runs, at - from, { text: "", emphases: [], comment });
   };
-  // The body and each footnote are apart in the file, and a comment must end where it starts.
-  const partAt = (at: number) => {
-    const { style } = marked[text.lineAt(at).number - 1];
-    return style.kind === "note" ? JSON.stringify(style) : "";
-  };
-  const endInSamePart = (from: number, end: number) => {
+  const paragraphAt = (at: number) => marked[text.lineAt(at).number - 1];
+  const endInBody = (end: number) => {
     let to = end;
-    while (partAt(to) !== partAt(from)) to = text.lineAt(to).from - 1;
+    while (paragraphAt(to).style.kind === "note") to = text.lineAt(to).from - 1;
     return to;
   };
-  const firstShown = text.line(
+  const signs = signsOfNotes(text, paragraphs);
+  const firstInBody = text.line(
     Math.max(
       0,
-      marked.findIndex((it) => !isStrayNote(it)),
+      marked.findIndex((it) => it.style.kind !== "note"),
     ) + 1,
   ).from;
   for (const { at, quote, former_quote, unquoted, remarks } of threads) {
     const start = toUnits(text, at);
-    // A footnote to which nothing refers is not exported, and would take its comments with it.
-    const isLeftOut = isStrayNote(marked[text.lineAt(start).number - 1]);
-    const from = isLeftOut ? firstShown : start;
-    const isQuoted = !!quote && !isLeftOut && text.sliceString(from, from + quote.length) === quote;
-    const end = isQuoted ? toUnits(text, at + [...quote].length + (unquoted ?? 0)) : from;
-    const to = endInSamePart(from, end);
+    const { style } = paragraphAt(start);
+    const sign = style.kind === "note" ? signs.get(style.label) : undefined;
     const orphaned = former_quote
       ? `[This comment was on words that have since been changed or deleted: “${former_quote}”]`
       : ORPHANED;
-    const caveat = isQuoted
-      ? []
-      : [quote ? `[This comment is on other words: “${quote}”]` : orphaned];
+    // A footnote to which nothing refers is not exported, and would take its comments with it.
+    const from = style.kind === "note" ? (sign ?? firstInBody) : start;
+    const isQuoted =
+      !!quote && style.kind !== "note" && text.sliceString(from, from + quote.length) === quote;
+    const to = isQuoted
+      ? endInBody(toUnits(text, at + [...quote].length + (unquoted ?? 0)))
+      : from + Number(sign !== undefined);
+    const where = sign === undefined ? "other words" : "words in this footnote";
+    const caveat = isQuoted ? [] : [quote ? `[This comment is on ${where}: “${quote}”]` : orphaned];
     for (const { author, text } of remarks) {
       const number =
         comments.push({ author: nameOf(author), text: [...caveat, text].join("\n") }) - 1;
@@ -60,6 +60,19 @@ export function withComments(text: Text, paragraphs: Paragraph[], threads: Threa
     }
   }
   return { paragraphs: marked, comments };
+}
+
+/** Where the body first refers to each footnote, by its label. */
+function signsOfNotes(text: Text, paragraphs: Paragraph[]): Map<string, number> {
+  const signs = new Map<string, number>();
+  for (const [index, { style, runs }] of paragraphs.entries()) {
+    let at = text.line(index + 1).from;
+    for (const { text, note } of style.kind === "note" ? [] : runs) {
+      if (note && !signs.has(note.label)) signs.set(note.label, at);
+      at += text.length;
+    }
+  }
+  return signs;
 }
 
 /** Puts a run in at an offset, after any empty ones that are there. */

@@ -34,8 +34,15 @@ export async function forWord({ content, width, height }: Picture): Promise<Word
   return { bytes, type: content.type.slice("image/".length), width, height };
 }
 
-/** A run that shows a picture, made smaller if it would not fit the page. Each needs its own number. */
-export function drawing({ width, height }: WordPicture, relation: string, number: number): string {
+/** A run that shows a picture at some width or its own, made smaller if it would not fit the page. Each needs its own number. */
+export function drawing(
+  picture: WordPicture,
+  wanted: number | undefined,
+  relation: string,
+  number: number,
+): string {
+  const height = (picture.height * (wanted ?? picture.width)) / picture.width;
+  const width = wanted ?? picture.width;
   const scale = EMUS_PER_PIXEL * Math.min(1, WIDEST_PIXELS / width, TALLEST_PIXELS / height);
   const extent = `cx="${Math.round(width * scale)}" cy="${Math.round(height * scale)}"`;
   const name = `id="${number}" name="Picture ${number}"`;

@@ -59,10 +59,7 @@ export function toDocx(
       ...links,
       ...media.map(({ id, name }) => relation(`picture${id}`, "image", name)),
     ]),
-    // LibreOffice looks for a footnote's comments among the relations of the footnotes.
-    "word/_rels/footnotes.xml.rels": relations(
-      comments.length ? [...links, relation("comments", "comments", "comments.xml")] : links,
-    ),
+    "word/_rels/footnotes.xml.rels": relations(links),
     "word/document.xml": part("document", `<w:body>${main.join("")}</w:body>`),
     "word/styles.xml": part("styles", stylesPart()),
     "word/numbering.xml": part("numbering", numberingPart(writer.lists)),
@@ -96,12 +93,16 @@ class Writer {
   /** For each depth, the list in use and the number that Word would give its next item. */
   private counters: { id: number; next: number }[] = [];
   private drawings = 0;
+  /** LibreOffice mixes up the footnotes if a comment has the id of one. */
+  private readonly firstComment: number;
 
   /** Word lets only one reference own a footnote, so `unclaimed` loses each at its first. */
   constructor(
     private readonly unclaimed: Set<number>,
     private readonly pictures: Map<string, WordPicture>,
-  ) {}
+  ) {
+    this.firstComment = [...unclaimed].reduce((first, note) => Math.max(first, note + 1), 0);
+  }
 
   block(paragraphs: Paragraph[]): string {
     const [{ style, runs }] = paragraphs;
@@ -110,8 +111,10 @@ class Writer {
     if (picture) {
       const caption = runs.length ? this.paragraph(runs, named("Caption")) : "";
       return (
-        paragraph(named("Caption"), drawing(picture, `picture${style.exhibit}`, ++this.drawings)) +
-        caption
+        paragraph(
+          named("Caption"),
+          drawing(picture, style.width, `picture${style.exhibit}`, ++this.drawings),
+        ) + caption
       );
     }
     return paragraphs
@@ -129,7 +132,7 @@ class Writer {
 
   comment({ author, text: words }: WordComment, number: number): string {
     const lines = words.split(/\r?\n/).map((text) => this.paragraph([{ text, emphases: [] }]));
-    return `<w:comment w:id="${number}" w:author="${escape(visible(author))}">${lines.join("")}</w:comment>`;
+    return `<w:comment w:id="${this.firstComment + number}" w:author="${escape(visible(author))}">${lines.join("")}</w:comment>`;
   }
 
   private paragraph(content: Run[], properties = "", indent = 0, opening = ""): string {
@@ -185,7 +188,7 @@ class Writer {
     isLeftward,
   }: DirectedRun): string {
     if (comment) {
-      const id = `w:id="${comment.number}"`;
+      const id = `w:id="${this.firstComment + comment.number}"`;
       return comment.isEnd
         ? `<w:commentRangeEnd ${id}/><w:r><w:commentReference ${id}/></w:r>`
         : `<w:commentRangeStart ${id}/>`;

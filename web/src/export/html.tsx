@@ -16,7 +16,7 @@ const LIST_LOOKS = [{}, { type: "a", class: "letters" }, { type: "i", class: "ro
 /** `draw` gives what stands above a caption. */
 export function toElements(
   paragraphs: Paragraph[],
-  draw?: (exhibit: string) => ComponentChild,
+  draw?: (exhibit: string, width?: number) => ComponentChild,
 ): ComponentChild[] {
   return blocksOf(paragraphs).map((block, index, blocks) => {
     const [{ style, number, runs }] = block;
@@ -28,7 +28,7 @@ export function toElements(
     if (style.kind === "picture")
       return (
         <p dir="auto" class="picture" data-style={spellStyle(style)}>
-          {draw?.(style.exhibit)}
+          {draw?.(style.exhibit, style.width)}
           {content}
         </p>
       );

@@ -24,10 +24,10 @@ export function offerToPrint(
       </p>
     );
     for (const run of paragraphs.flatMap(({ runs }) => runs)) run.text = visible(run.text);
-    const draw = (exhibit: string) => {
+    const draw = (exhibit: string, width?: number) => {
       const { address } = pictures.loaded.get(exhibit) ?? {};
       return address ? (
-        <img src={address} alt="Picture" />
+        <img src={address} width={width} alt="Picture" />
       ) : (
         <i>A picture that has not been fetched</i>
       );

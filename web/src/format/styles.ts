@@ -9,8 +9,8 @@ export type Style =
   /** An item follows the one above it, unless it says where to start or to carry on after a gap. */
   | { kind: "number"; depth: number; start?: number | "+" }
   | { kind: "note"; label: string }
-  /** The paragraph's text is the caption. */
-  | { kind: "picture"; exhibit: string };
+  /** The paragraph's text is the caption. Without a width, in pixels of CSS, the picture has its own. */
+  | { kind: "picture"; exhibit: string; width?: number };
 
 export type Item = Extract<Style, { depth: number }>;
 
@@ -20,6 +20,7 @@ export const DEEPEST = 8;
 export const NOTE_SIGN = "†";
 /** A row with more cells than this is shown as a plain paragraph. It is also Word's limit. */
 export const MOST_CELLS = 63;
+export const WIDEST_PICTURE = 9999;
 /** The format's limit on a value, which an address in ASCII has as many bytes as characters. */
 const LONGEST_VALUE = 2048;
 
@@ -33,8 +34,8 @@ export function parseStyle(value: string): Style {
   if (kind === "bullet" && depth <= DEEPEST) return { kind, depth };
   if (kind === "number" && depth <= DEEPEST)
     return { kind, depth, start: start === "+" ? start : start ? Number(start) : undefined };
-  const exhibit = /^picture ([0-9a-f]{1,128})$/.exec(value)?.[1];
-  if (exhibit) return { kind: "picture", exhibit };
+  const [, exhibit, width] = /^picture ([0-9a-f]{1,128})(?: ([1-9]\d{0,3}))?$/.exec(value) ?? [];
+  if (exhibit) return { kind: "picture", exhibit, ...(width && { width: Number(width) }) };
   return value.startsWith("note ") ? { kind: "note", label: value.slice(5) } : PLAIN;
 }
 
@@ -51,7 +52,7 @@ export function spellStyle(style: Style): string {
     case "note":
       return `note ${style.label}`;
     case "picture":
-      return `picture ${style.exhibit}`;
+      return `picture ${style.exhibit} ${style.width ?? ""}`.trimEnd();
     default:
       return style.kind;
   }

@@ -19,6 +19,9 @@ export interface Imported extends RichText {
   losses: Loss[];
 }
 
+/** A place in the text that is being built: a paragraph, and an offset in it. */
+export type Point = [paragraph: number, offset: number];
+
 /** What stands before an item of a list. A bullet has no text. */
 export interface Label {
   depth: number;
@@ -60,6 +63,8 @@ export class Builder {
   /** Whether something may have set the last text off from the next. */
   private mayBeParted = false;
   private changes = 0;
+  /** The length of the last paragraph. */
+  private offset = 0;
   /** The columns of the row whose cells have text beyond their first line. */
   private readonly tallCells = new Set<number>();
   /** The lines and cells whose direction has not been checked, each with the words before it. */
@@ -68,6 +73,11 @@ export class Builder {
   /** Grows whenever text is added or a paragraph is begun. */
   get progress(): number {
     return this.changes;
+  }
+
+  /** Where the next text will go. */
+  get point(): Point {
+    return this.due ? [this.paragraphs.length, 0] : [this.paragraphs.length - 1, this.offset];
   }
 
   /** Whether the text now being written has room for neither a table nor a picture. */
@@ -156,6 +166,7 @@ export class Builder {
     const item = label && (due.kind === "plain" || due.kind === "quote") && itemFor(label);
     const style = item || (label && due.kind === "plain" ? indented(label.depth) : due);
     this.paragraphs.push({ style, runs: [], column: 0 });
+    this.offset = 0;
     [this.due, this.label, this.space, this.isAtStart] = [undefined, undefined, undefined, true];
     this.latestText += this.latestText.endsWith(" ") ? "" : " ";
     this.changes++;
@@ -262,6 +273,7 @@ export class Builder {
 
   private append(text: string, values: Values) {
     this.paragraphs.at(-1)!.runs.push({ text, values });
+    this.offset += text.length;
     this.latestText = (this.latestText + text).slice(-PLACE_CHARS);
     this.changes++;
   }

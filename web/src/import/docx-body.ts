@@ -1,6 +1,7 @@
-// Walks the body and the notes of a Word file, and writes what Word shows with every tracked change
-// accepted. An element that is not known here is reported, and whatever words are in it are kept.
+// Walks the body and the notes of a Word file, and writes what Word shows with its tracked changes all
+// rejected, or all accepted. An element that is not known here is reported, and whatever words are in it are kept.
 
+import { quoted } from "../exhibits/quoting";
 import { indented, MOST_CELLS, NOTE_SIGN, newNoteLabel, PLAIN, type Style } from "../format/styles";
 import { Builder } from "./builder";
 import { Bindings } from "./docx-bindings";
@@ -11,30 +12,32 @@ import { Nesting } from "./docx-nesting";
 import { Labeller, type Marker } from "./docx-numbering";
 import type { Part } from "./docx-package";
 import type { Position } from "./docx-regions";
+import { Review, SHOWN, UNSHOWN } from "./docx-review";
 import { shapesOf } from "./docx-shapes";
 import { type Look, scriptOf, Styles } from "./docx-styles";
 import { inFont, UNKNOWN_SYMBOL } from "./symbols";
 import { type Element, NOTHING } from "./docx-xml";
 import type { Embedded } from "./framing";
-import { PLACE_CHARS, TRACKED_CHANGES } from "./losses";
+import { PLACE_CHARS } from "./losses";
 import { inScript } from "./scripts";
 
 const MOST_PICTURES = 100;
 
 const PARTLY_HIDDEN = "a picture that Word may partly hide or alter, so paste a screenshot of it";
-export const ACCEPTED = `${TRACKED_CHANGES}, which were all taken as accepted`;
+/** What stands for a field that has not been filled in. */
+const BLANK = "______";
 
 const named = (list: string) => new Set(list.split(" ").map((name) => `w:${name}`));
 /** These show nothing, or are read along with the element that they describe. */
 const SILENT = named(
   "pPr rPr tblPr tblPrEx tblGrid trPr tcPr sdtPr sdtEndPr sectPr smartTagPr customXmlPr fldData " +
     "bookmarkStart bookmarkEnd permStart permEnd proofErr lastRenderedPageBreak footnoteRef endnoteRef " +
-    "commentRangeStart commentRangeEnd moveFromRangeStart moveFromRangeEnd moveToRangeStart moveToRangeEnd " +
-    "del moveFrom delText delInstrText",
+    "moveFromRangeStart moveFromRangeEnd moveToRangeStart moveToRangeEnd " +
+    "delText delInstrText",
 );
-const TRACKED = named("ins del moveTo moveFrom");
+const COMMENT_MARKS = named("commentRangeStart commentRangeEnd commentReference");
 /** These add nothing to what is inside them. */
-const WRAPPERS = named("body sdtContent customXml smartTag ins moveTo dir bdo ruby rubyBase");
+const WRAPPERS = named("body sdtContent customXml smartTag dir bdo ruby rubyBase");
 const CHARACTERS = new Map([
   ["w:tab", "\t"],
   ["w:ptab", "\t"],
@@ -43,7 +46,6 @@ const CHARACTERS = new Map([
 ]);
 /** What a document here cannot hold. */
 const FOREIGN = new Map([
-  ["w:commentReference", "comments"],
   ["w:altChunk", "an embedded document"],
   ["w:subDoc", "an embedded document"],
   ["w:rubyPr", "a guide to pronunciation"],
@@ -74,12 +76,15 @@ interface Context {
   baseline?: number;
   look?: Look;
   link?: string;
+  /** The empty field that it is the prompt of. */
+  prompt?: { isWritten: boolean };
   /** The column of the next cell, unless the table has to be run together as text. */
   row?: { column: number };
 }
 
 export class BodyReader {
   readonly builder = new Builder();
+  readonly review: Review;
   /** The text shows each of these as if its index were the id of an exhibit. */
   readonly pictures: Embedded[] = [];
   /** Whether a colour or the like sets some words off, which may be a style's doing. */
@@ -94,6 +99,8 @@ export class BodyReader {
   private readonly nesting: Nesting;
   /** The label of each note that is referred to, by its kind and id. */
   private readonly notes = new Map<string, string>();
+  /** Each note that the file has, by the same. */
+  private readonly written = new Map<string, [Part, Element]>();
   /** What joins the next paragraph: a dropped capital, or one whose end a tracked change has deleted. */
   private carried: Element[] = [];
   /** The last of the paragraphs whose words are carried. */
@@ -103,23 +110,36 @@ export class BodyReader {
   /** Whether a space here only parts a note's text from its number. */
   private isAtNoteStart = false;
 
-  constructor(private readonly main: Part) {
+  constructor(
+    private readonly main: Part,
+    acceptsChanges: boolean,
+  ) {
+    this.review = new Review(
+      this.builder,
+      acceptsChanges,
+      (text, run, paragraph) => {
+        const look = this.styles.look(run.child("w:rPr"), { paragraph });
+        return look.isHidden
+          ? ""
+          : quoted(inFont(text, look.font), scriptOf(look), !!look.values.strike);
+      },
+      ({ name, attributes }) => this.written.get(`${name} ${attributes["w:id"]}`)?.[1],
+    );
     this.bindings = new Bindings(main);
-    this.styles = new Styles(main.related("styles").root);
+    this.styles = new Styles(this.review.prepare(main.related("styles").root));
     this.nesting = new Nesting(this.styles.marginOf(NOTHING));
     this.numbering = main.related("numbering").root;
   }
 
   readAll() {
-    const body = this.main.root.child("w:body");
+    const body = this.review.prepare(this.main.root).child("w:body");
     if (!body) throw new SyntaxError("There is no body.");
-    this.readBlocks(body, { part: this.main, story: "body", style: PLAIN, paragraph: NOTHING });
-    const written = new Map<string, [Part, Element]>();
     for (const part of ["footnotes", "endnotes"].map((role) => this.main.related(role)))
-      for (const note of part.root.children)
-        written.set(`${note.name}Reference ${note.attributes["w:id"]}`, [part, note]);
+      for (const note of this.review.prepare(part.root).children)
+        this.written.set(`${note.name}Reference ${note.attributes["w:id"]}`, [part, note]);
+    this.readBlocks(body, { part: this.main, story: "body", style: PLAIN, paragraph: NOTHING });
     for (const [name, label] of this.notes) {
-      const [part, note] = written.get(name) ?? [];
+      const [part, note] = this.written.get(name) ?? [];
       this.fields.endAll();
       this.isAtNoteStart = true;
       if (part && note)
@@ -141,7 +161,9 @@ export class BodyReader {
 
   /** Words that were waiting to join the next paragraph keep their own, and its number, if there is none. */
   private endJoining(context: Context) {
-    const hasWords = this.carried.some((it) => !SILENT.has(it.name) && it.find("w:t").length);
+    const hasWords = this.carried.some(
+      (it) => !SILENT.has(it.name) && !UNSHOWN.includes(it.name) && it.find("w:t").length,
+    );
     if (hasWords) this.writeParagraph(this.carrier, this.carried.splice(0), context);
     this.builder.breakParagraph(context.style);
     for (const element of this.carried.splice(0)) this.read(element, context);
@@ -153,7 +175,9 @@ export class BodyReader {
 
   private read(element: Element, context: Context): void {
     const [{ name, attributes }, { builder, fields }] = [element, this];
-    if (TRACKED.has(name)) builder.omit(ACCEPTED);
+    if (SHOWN.includes(name) || UNSHOWN.includes(name))
+      return this.readMarked(element, element, context, () => this.readInside(element, context));
+    if (COMMENT_MARKS.has(name)) return this.review.mark(element);
     if (name === "w:dir" || name === "w:bdo")
       builder.omit("the direction that was set for some words");
     if (SILENT.has(name)) return;
@@ -169,7 +193,13 @@ export class BodyReader {
           isHeading: context.style.kind === "heading" && !builder.isConfined,
           isLink: !!(context.link ?? fields.link),
         });
-        return this.readInside(element, { ...context, look });
+        const read = () => this.readInside(element, { ...context, look });
+        return this.readMarked(
+          element.child("w:rPr")?.child("w:rPrChange"),
+          element,
+          context,
+          read,
+        );
       }
       case "w:t":
         return this.writeInFont(element.text, context.look?.font, context);
@@ -193,7 +223,16 @@ export class BodyReader {
           this.bindings.mismatchIn(element)?.map((it) => it.slice(0, PLACE_CHARS).toWellFormed()) ??
           [];
         if (shown) builder.omit(`“${shown}”, which Word shows in place of “${stored}”`);
-        return this.readInside(element, context);
+        if (!element.child("w:sdtPr")?.flag("w:showingPlcHdr"))
+          return this.readInside(element, context);
+        const words = element
+          .find("w:t")
+          .map(({ text }) => text)
+          .join("")
+          .slice(0, PLACE_CHARS)
+          .toWellFormed();
+        if (words) builder.omit(`the prompt “${words}” of a field that is not filled in`);
+        return this.readInside(element, { ...context, prompt: { isWritten: false } });
       }
       case "w:fldSimple":
         fields.begin(attributes["w:instr"] ?? "");
@@ -227,7 +266,9 @@ export class BodyReader {
           rows: positionsOf(rowsOf(element)),
         });
       case "w:tr":
-        return this.readRow(element, context);
+        return this.readMarked(changeIn(element.child("w:trPr")), element, context, () =>
+          this.readRow(element, context),
+        );
       case "w:tc":
         return this.readCell(element, context);
       case "w:drawing":
@@ -242,6 +283,17 @@ export class BodyReader {
         builder.omit(`something that Word calls ${name}`);
         return this.readInside(element, context);
     }
+  }
+
+  /** Reads some content, unless `mark` is that of a tracked change which leaves it out. */
+  private readMarked(
+    mark: Element | undefined,
+    content: Element,
+    context: Context,
+    read: () => void,
+  ) {
+    if (mark) this.review.change(mark, content, context.paragraph, read);
+    else read();
   }
 
   private readParagraph(paragraph: Element, outer: Context) {
@@ -281,7 +333,9 @@ export class BodyReader {
       builder.beginItem({ ...marker.label, depth, isApart: outer.story === "box" });
     }
     const openedAt = builder.progress;
-    for (const element of content) this.read(element, context);
+    this.readMarked(paragraph.child("w:pPr")?.child("w:pPrChange"), paragraph, context, () => {
+      for (const element of content) this.read(element, context);
+    });
     builder.checkDirection(this.styles.isLeftward(paragraph));
     if (isShown && openedAt === builder.progress) builder.keepLine();
     for (const box of this.boxes.splice(0)) this.readBlocks(box, { ...outer, story: "box" });
@@ -301,7 +355,7 @@ export class BodyReader {
   }
 
   private readRow(element: Element, around: Context) {
-    if (element.child("w:trPr")?.child("w:del")) return;
+    if (element.child("w:trPr")?.flag("w:hidden")) return this.builder.omit("a hidden row");
     const cells = positionsOf(element.find("w:tc"));
     const outer = { ...around, cells, rowPosition: around.rows?.get(element) };
     if (this.builder.isConfined) return this.readInside(element, { ...outer, row: undefined });
@@ -328,18 +382,21 @@ export class BodyReader {
     const isCovered = properties.child("w:vMerge") && properties.value("w:vMerge") !== "restart";
     if (isCovered && !cell.find("w:r").length) {
       if (cell.find("w:numPr").length) this.builder.omit("a number in a merged cell");
-    } else if (!properties.child("w:cellDel")) {
+    } else {
       if (isCovered && cell.find("w:t").length)
         this.builder.omit("the hiding of a cell by the one above it");
       const [{ table, rowPosition }, position] = [context, context.cells?.get(cell)];
       const cellStyles =
         table && rowPosition && position && this.styles.ofCell(table, rowPosition, position);
-      this.readBlocks(cell, { ...context, cell, cellStyles });
+      this.readMarked(changeIn(properties), cell, context, () =>
+        this.readBlocks(cell, { ...context, cell, cellStyles }),
+      );
     }
   }
 
   private readDrawing(drawing: Element, context: Context) {
     if (context.look?.isHidden) return this.builder.omit("a hidden picture");
+    if (context.prompt) return this.builder.omit("the stand-in for a picture that is not chosen");
     const shown = drawing.find("w:txbxContent", "a:blip", "v:imagedata");
     const hasOtherWords = drawing.find("a:t", "v:textpath", "c:chart").length > 0;
     const hasBareShape = shapesOf(drawing).some(
@@ -382,10 +439,14 @@ export class BodyReader {
     this.builder.write(NOTE_SIGN, { note: this.notes.get(key) });
   }
 
-  private write(source: string, { look, link, baseline }: Context) {
-    if (!source) return;
+  private write(source: string, { look, link, baseline, prompt }: Context) {
+    if (!source || prompt?.isWritten) return;
     if (this.fields.isInInstruction) return this.fields.instruct(source);
     if (look?.isHidden) return this.builder.omit("hidden text");
+    if (prompt) {
+      prompt.isWritten = true;
+      return this.builder.write(BLANK, {});
+    }
     const text = (this.isAtNoteStart ? source.replace(/^\s/, "") : source).replace(
       /\r\n?|\n/g,
       " ",
@@ -416,7 +477,14 @@ function onTheLine(run: Element): Element {
 }
 
 function rowsOf(table: Element): Element[] {
-  return table.find("w:tr").filter((row) => !row.child("w:trPr")?.child("w:del"));
+  const isShown = (properties = NOTHING) =>
+    !properties.child("w:del") && !properties.flag("w:hidden");
+  return table.find("w:tr").filter((row) => isShown(row.child("w:trPr")));
+}
+
+/** The mark of a tracked change among the properties of a row or a cell. */
+function changeIn(properties = NOTHING): Element | undefined {
+  return [...UNSHOWN, ...SHOWN].flatMap((name) => properties.all(name))[0];
 }
 
 function positionsOf(all: Element[]): Map<Element, Position> {

@@ -35,7 +35,12 @@ export function framingOf(shape: Shape): Framing | undefined {
   if (!crop || crop[0] + crop[2] >= 1 || crop[1] + crop[3] >= 1) return;
   // A crop below nothing is a margin, which is not kept.
   const aspect = groups.length || crop.some((it) => it < 0) ? NaN : width / height;
-  return { ...turnOf(element), crop: crop.map((it) => Math.max(0, it)), aspect };
+  return {
+    ...turnOf(element),
+    crop: crop.map((it) => Math.max(0, it)),
+    aspect,
+    widthPoints: width,
+  };
 }
 
 function isHidden(element: Element): boolean {

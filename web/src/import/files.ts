@@ -3,9 +3,11 @@
 
 import { attachPicture, LARGEST_BYTES } from "../exhibits/pictures";
 import type { RichText } from "../format/formatting";
+import { spellStyle } from "../format/styles";
 import type { Dossier } from "../peer/dossier";
 import { readText } from "../text/files";
-import { type Embedded, framed } from "./framing";
+import type { Annotation } from "./docx-review";
+import { type Embedded, framed, shownWidth } from "./framing";
 import { describeLosses, type Loss, PLACE_CHARS } from "./losses";
 
 export interface Brought extends RichText {
@@ -13,25 +15,24 @@ export interface Brought extends RichText {
   cautions: string[];
 }
 
-type Read = Brought & { pictures?: Embedded[] };
+type Read = Brought & { pictures?: Embedded[]; annotations?: Annotation[] };
 
-/**
- * Reads all of the files or none, and only then attaches their pictures. It fails with a message that
- * names a file.
- */
-export async function readDocuments(
-  dossier: Dossier,
-  files: File[],
-  readsMarkdown: boolean,
-): Promise<Brought[]> {
-  const read = await Promise.all(files.map((file) => readDocument(file, readsMarkdown)));
-  for (const [index, document] of read.entries())
-    await attachPictures(dossier, files[index], document);
-  return read;
+interface Options {
+  readsMarkdown?: boolean;
+  acceptsChanges?: boolean;
 }
 
-/** Attaches what was in sight of each picture, and has the text show those exhibits. */
-async function attachPictures(dossier: Dossier, file: File, read: Read) {
+/** Reads all of the files or none. It fails with a message that names a file. */
+export function readDocuments(files: File[], options: Options = {}): Promise<Read[]> {
+  return Promise.all(files.map((file) => readDocument(file, options)));
+}
+
+/** Attaches what was in sight of each picture, and has the texts show those exhibits. */
+export async function attachPictures(dossier: Dossier, files: File[], read: Read[]) {
+  for (const [index, document] of read.entries()) await attachOwn(dossier, files[index], document);
+}
+
+async function attachOwn(dossier: Dossier, file: File, read: Read) {
   const losses: Loss[] = [];
   for (const [number, picture] of (read.pictures ?? []).entries()) {
     const spans = read.spans.filter((it) => it.value === `picture ${number}`);
@@ -46,17 +47,18 @@ async function attachPictures(dossier: Dossier, file: File, read: Read) {
     const extension = shown.content.type.slice("image/".length);
     const name = file.name.replace(/\.docx$/i, `, picture ${number + 1}.${extension}`);
     const exhibit = await attachPicture(dossier, new File([shown.content], name));
-    for (const span of spans) span.value = `picture ${exhibit}`;
+    const value = spellStyle({ kind: "picture", exhibit, width: shownWidth(picture.framing) });
+    for (const span of spans) span.value = value;
   }
   read.cautions.push(...describeLosses(losses).map((it) => `“${file.name}”: ${it}`));
 }
 
 /** The readers are large, and are loaded when they are first needed. */
-async function readDocument(file: File, readsMarkdown: boolean): Promise<Read> {
+async function readDocument(file: File, { readsMarkdown, acceptsChanges }: Options): Promise<Read> {
   const about = (caution: string) => `“${file.name}”: ${caution}`;
   if (/\.docx$/i.test(file.name)) {
     const [{ fromDocx }, bytes] = await Promise.all([import("./docx"), file.arrayBuffer()]);
-    const read = await fromDocx(new Uint8Array(bytes)).catch((error) => {
+    const read = await fromDocx(new Uint8Array(bytes), acceptsChanges).catch((error) => {
       const cause =
         error instanceof RangeError
           ? "It is too large."

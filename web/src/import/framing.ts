@@ -1,5 +1,7 @@
 // Cropping and turning a picture for good, so that its file holds only what was in sight.
 
+import { WIDEST_PICTURE } from "../format/styles";
+
 /** How a picture is shown: cropped, then mirrored, then turned. */
 export interface Framing {
   /** The fractions that are cut off its left, top, right and bottom. */
@@ -10,6 +12,8 @@ export interface Framing {
   degrees: number;
   /** The width over the height at which the cropped picture is shown, or NaN if that is unknown. */
   aspect: number;
+  /** The width at which it is shown before it is turned, or NaN if that is unknown. */
+  widthPoints: number;
 }
 
 export interface Embedded {
@@ -20,7 +24,15 @@ export interface Embedded {
 
 /** A picture that is stretched by less than this factor looks the same. */
 const NOTICEABLE_STRETCH = 1.1;
+const PIXELS_PER_POINT = 4 / 3;
 const JPEG_QUALITY = 0.95;
+
+/** How wide a picture stands once it is turned, in pixels of CSS, if that is known. */
+export function shownWidth({ widthPoints, aspect, degrees }: Framing): number | undefined {
+  const angle = (degrees * Math.PI) / 180;
+  const points = widthPoints * (Math.abs(Math.cos(angle)) + Math.abs(Math.sin(angle)) / aspect);
+  return Math.min(WIDEST_PICTURE, Math.round(points * PIXELS_PER_POINT)) || undefined;
+}
 
 /** A picture's file as it is framed. One that is shown whole and upright keeps its bytes. */
 export async function framed({

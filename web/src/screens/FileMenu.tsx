@@ -8,6 +8,7 @@ import { toMarkdown } from "../export/markdown";
 import { describeMarksLeftOut } from "../export/marks";
 import { type Medium, omissionsOf } from "../export/omissions";
 import { picturesIn } from "../export/paragraphs";
+import { describeStrayLabels, strayLabels } from "../format/fixed-labels";
 import { describeLosses } from "../import/losses";
 import { Menu } from "../parts/Menu";
 import type { Document, Thread } from "../peer/types";
@@ -28,7 +29,10 @@ export function FileMenu({ dossier, editor, document }: AtDesk & { document: Doc
   const exported = (extension: string, write: () => BlobPart | Promise<BlobPart>) => () =>
     warnOfCollisions(dossier, document.id, async () => {
       try {
-        download(fileName(document.name, extension), await write());
+        const content = await write();
+        // A reader drops the first U+FEFF of a file, so one that belongs to the text is written twice.
+        const mark = typeof content === "string" && content.startsWith("\ufeff") ? "\ufeff" : "";
+        download(fileName(document.name, extension), new Blob([mark, content]));
       } catch (error) {
         dossier.notices.message.value = `Nothing was exported. ${(error as Error).message}`;
       }
@@ -97,6 +101,14 @@ export function tellOfOmissions(
     lost.push(`${count(threads.length - resolved, "comment")}, which “${WITH_COMMENTS}” includes`);
   if (resolved) lost.push(count(resolved, "resolved comment"));
   const losses = [...lost.map((what) => ({ what })), ...omissionsOf(paragraphs, medium)];
-  const all = [...describeLosses(losses), ...describeMarksLeftOut(text, medium !== "plain")];
+  const openings = paragraphs.map((it) => ({
+    ...it,
+    text: it.runs.map(({ text }) => text).join(""),
+  }));
+  const all = [
+    ...describeStrayLabels(strayLabels(openings)),
+    ...describeLosses(losses),
+    ...describeMarksLeftOut(text, medium !== "plain"),
+  ];
   if (all.length) dossier.notices.message.value = all.join(" ");
 }

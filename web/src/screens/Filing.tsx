@@ -1,13 +1,10 @@
-// Making, importing, renaming and deleting documents.
+// Making, renaming and deleting documents.
 
-import { toFormats } from "../format/wire";
-import { readDocuments } from "../import/files";
 import { closeDialog, openDialog } from "../parts/Dialog";
 import { Field, type Fields, Form } from "../parts/Form";
 import type { Dossier } from "../peer/dossier";
 import type { Document, Filing } from "../peer/types";
 import { go } from "../route";
-import { textOf } from "../text/units";
 
 const FOLDER_HINT = "To put it in a folder, begin with that and a slash: Pleadings/Defence.";
 
@@ -33,63 +30,6 @@ export function newDocument(dossier: Dossier) {
       </Field>
     </Form>,
   );
-}
-
-export function importDocuments(dossier: Dossier) {
-  let files: File[] = [];
-  async function bringIn({ markdown }: Fields) {
-    const texts = await readDocuments(dossier, files, !!markdown);
-    const taken = new Set(dossier.documents.value?.map(({ name }) => name.normalize()));
-    const [cautions, refusals]: string[][] = [[], []];
-    let last: string | undefined;
-    // Those that are saved stay so whatever becomes of the others, and the user must hear of both.
-    for (const [index, { text, spans, cautions: own }] of texts.entries()) {
-      const [name, formats] = [freeName(taken, files[index].name), toFormats(textOf(text), spans)];
-      try {
-        last = (await dossier.post("filing", { make: { name, text, formats } })).op;
-        taken.add(name.normalize());
-        cautions.push(...own);
-      } catch (problem) {
-        refusals.push(`“${files[index].name}” could not be added. ${(problem as Error).message}`);
-      }
-    }
-    if (!last) throw new Error(refusals.join(" "));
-    dossier.notices.message.value = [...refusals, ...cautions].join(" ");
-    await dossier.readDocuments();
-    show(dossier, last);
-  }
-  openDialog(
-    "Import documents",
-    <Form action="Import" submit={bringIn} cancel={closeDialog}>
-      <Field
-        label="Word, Markdown or text files"
-        hint="Each becomes a new document. Nothing here is replaced."
-      >
-        <input
-          type="file"
-          multiple
-          required
-          accept=".docx,.md,.markdown,.txt,text/*"
-          onChange={({ currentTarget }) => (files = [...currentTarget.files!])}
-        />
-      </Field>
-      <label class="choice">
-        <input type="checkbox" name="markdown" defaultChecked />
-        <span>
-          Read the stars and hashes in .md files as formatting
-          <small>Untick this to keep every character. Other text files always do.</small>
-        </span>
-      </label>
-    </Form>,
-  );
-}
-
-/** To the peer, names are the same however their accents are composed. */
-function freeName(taken: Set<string>, fileName: string): string {
-  const stem = fileName.replace(/(?<=.)\.(docx|md|markdown|txt)$/i, "");
-  let name = stem;
-  for (let number = 2; taken.has(name.normalize()); number++) name = `${stem} (${number})`;
-  return name;
 }
 
 export function renameDocument(dossier: Dossier, { id, name }: Document) {

@@ -38,7 +38,7 @@ export function Search({ dossier }: Within) {
     async () => (terms.length ? dossier.get("search", { words, limit: shown }) : []),
     [search],
   );
-  const exhibits = useExhibitSearch(dossier, terms);
+  const exhibits = useExhibitSearch(dossier, terms, shown + 1);
   const titles = dossier.everyDocument.value.filter(({ name }) => hasAll(name, terms));
   useEffect(() => dossier.followThreads(), [dossier]);
   const remarks = dossier.threads.value.flatMap((thread) =>
@@ -124,18 +124,17 @@ function InDocument({ dossier, hit }: Within & { hit: Hit }) {
   );
 }
 
-function InExhibit({
-  dossier,
-  hit: { exhibit, page, passage, isName },
-}: Within & { hit: ExhibitHit }) {
+function InExhibit({ dossier, hit: { exhibit, page, passage } }: Within & { hit: ExhibitHit }) {
   return (
     <a href={dossier.link("exhibits", { document: exhibit.id, at: page })}>
       <small>
         {page && `Page ${page} of `}
-        {isName ? "Exhibit" : <bdi>{exhibit.name}</bdi>}
+        {passage ? <bdi>{exhibit.name}</bdi> : "Exhibit"}
         {exhibit.deleted && " · deleted"}
       </small>
-      <span dir="auto">{passage}</span>
+      <span dir="auto">
+        {passage ? [passage.before, <mark>{passage.text}</mark>, passage.after] : exhibit.name}
+      </span>
     </a>
   );
 }

@@ -12,6 +12,15 @@ export function readWord(
   body: string,
   others: Record<string, string> = {},
   verbatim: Record<string, string> = {},
+  acceptsChanges = false,
+) {
+  return fromDocx(wordFile(body, others, verbatim), acceptsChanges);
+}
+
+export function wordFile(
+  body: string,
+  others: Record<string, string> = {},
+  verbatim: Record<string, string> = {},
 ) {
   const parts = { document: `<w:body>${body}</w:body>`, ...others };
   const files = Object.entries(parts).map(([name, xml]) => [
@@ -19,7 +28,7 @@ export function readWord(
     strToU8(`<w:${name} ${NAMESPACES}>${xml}</w:${name}>`),
   ]);
   const more = Object.entries(verbatim).map(([name, xml]) => [name, strToU8(xml)]);
-  return fromDocx(zipSync(Object.fromEntries([...files, ...more])));
+  return zipSync(Object.fromEntries([...files, ...more]));
 }
 
 export const run = (text: string, properties = "") =>

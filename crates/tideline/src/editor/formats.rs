@@ -237,13 +237,18 @@ impl Told {
     }
 }
 
+/// The exhibit that a paragraph's style shows, if it is a picture's. A width may follow the id.
+pub(super) fn exhibit_shown_by(style: &str) -> Option<Digest> {
+    style.strip_prefix("picture ")?.split(' ').next()?.parse().ok()
+}
+
 /// The exhibit of each picture in a document, and the position at which its caption starts.
 pub(crate) fn pictures_of(view: &View, root: Char) -> Vec<(Digest, usize)> {
     let (spans, mut pictures) = (view.spans(root), Vec::new());
     let text = std::cell::LazyCell::new(|| super::chars_of(view, root));
     for (attribute, slots, value) in spans.iter() {
         if attribute == core::Attribute::PARAGRAPH
-            && let Some(Ok(exhibit)) = value.strip_prefix("picture ").map(str::parse)
+            && let Some(exhibit) = exhibit_shown_by(value)
         {
             let starts = (slots.start as usize..slots.end as usize)
                 .filter(|&at| at == 0 || text.get(at - 1) == Some(&'\n'));

@@ -119,7 +119,7 @@ fn pictures<'a>(
     values: impl Iterator<Item = &'a str>,
 ) -> Vec<PastPicture> {
     let picture = |value: &str| {
-        let exhibit = then.exhibit(value.strip_prefix("picture ")?.parse().ok()?)?;
+        let exhibit = then.exhibit(super::formats::exhibit_shown_by(value)?)?;
         let handle = match now.exhibit(exhibit.id) {
             Some(_) => exhibit.id.to_string(),
             None => then.graph().id(exhibit.attached).to_string(),
