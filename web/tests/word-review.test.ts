@@ -36,16 +36,12 @@ test("an import shows the tracked changes and asks, and what is accepted names i
   );
   await expect(page.getByText("1 comment will come too")).toBeVisible();
   await page.getByLabel("Accept them all").check();
-  await page.screenshot({ path: "/tmp/papers_a.png" });
   await page.getByRole("dialog").getByRole("button", { name: "Import" }).click();
   await expect(sheet(page)).toHaveText("🌊 Rent is 975");
   expect(await office.ask(ann, "comments")).toMatchObject([
-    { quote: "975", remarks: [{ text: expect.stringMatching(/^Ben .*“400”.*accepted/) }] },
     { quote: "🌊", remarks: [{ text: "Cy commented in Word:\nToo high." }] },
+    { quote: "975", remarks: [{ text: expect.stringMatching(/^Ben .*“400”.*accepted/) }] },
   ]);
-  await press(page, /^Comments/);
-  await page.waitForTimeout(800);
-  await page.screenshot({ path: "/tmp/papers_b.png" });
 });
 
 test("a clause that is moved away from its typed numbers is reported, then and at the export", async ({

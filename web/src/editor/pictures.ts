@@ -2,7 +2,7 @@
 
 import { Facet, type StateCommand } from "@codemirror/state";
 import { type EditorView, ViewPlugin, WidgetType } from "@codemirror/view";
-import { type Pictures, scaled } from "../exhibits/pictures";
+import type { Pictures } from "../exhibits/pictures";
 import { styledLines } from "../format/numbering";
 import { coalesce } from "../peer/client";
 import { command, currentLine, formatting } from "./commands";
@@ -65,9 +65,10 @@ export class PictureWidget extends WidgetType {
     };
     const load = async () => {
       try {
-        const picture = await pictures.load(this.exhibit);
-        const { width, height } = scaled(picture, this.width);
-        show(Object.assign(new Image(width, height), { src: picture.address, alt: "Picture" }));
+        const { address, width, height } = await pictures.load(this.exhibit);
+        const image = Object.assign(new Image(width, height), { src: address, alt: "Picture" });
+        if (this.width) image.style.width = `${this.width}px`;
+        show(image);
       } catch (error) {
         show((error as Error).message);
         setTimeout(() => frame.isConnected && load(), RETRY_MS);

@@ -81,11 +81,6 @@ export class Pictures {
   }
 }
 
-/** The size of a picture at some width, or at its own. */
-export function scaled(own: { width: number; height: number }, width = own.width) {
-  return { width, height: (own.height * width) / own.width };
-}
-
 export async function isPicture(file: Blob): Promise<boolean> {
   return (await typeOf(file)).startsWith("image/");
 }
