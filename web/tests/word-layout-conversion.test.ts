@@ -28,12 +28,13 @@ test("an export tells Word which paragraphs and runs go from right to left", () 
   expect(read("Pay شركة النور, then Beta.")).toEqual([false, "شركة النور"]);
 });
 
-test("an import reports a direction only if parts change places without it", async () => {
-  expect(await told(paragraph(run("Alpha תשלם Beta"), "<w:bidi/>"))).toContain("right-to-left");
-  expect(await told(paragraph(run("אלפא shall pay בטא")))).toContain("left-to-right");
+test("an import sets a direction only if parts change places without it", async () => {
+  const set = async (body: string) => (await readWord(body)).spans.map(({ value }) => value);
+  expect(await set(paragraph(run("Alpha תשלם Beta"), "<w:bidi/>"))).toEqual(["rtl"]);
+  expect(await set(paragraph(run("אלפא shall pay בטא")))).toEqual(["ltr"]);
   expect(
-    await told(paragraph(run("חברת Alpha"), "<w:bidi/>") + paragraph(run("Alpha"), "<w:bidi/>")),
-  ).toBe("");
+    await set(paragraph(run("חברת Alpha"), "<w:bidi/>") + paragraph(run("Alpha"), "<w:bidi/>")),
+  ).toEqual([]);
 });
 
 test("a firm's own headings and a ruler's indents come in, and its clauses go on counting", async () => {

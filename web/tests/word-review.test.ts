@@ -38,7 +38,8 @@ test("an import shows the tracked changes and asks, and what is accepted names i
   await page.getByLabel("Accept them all").check();
   await page.getByRole("dialog").getByRole("button", { name: "Import" }).click();
   await expect(sheet(page)).toHaveText("🌊 Rent is 975");
-  expect(await office.ask(ann, "comments")).toMatchObject([
+  const threads: { at: number }[] = await office.ask(ann, "comments");
+  expect(threads.sort((one, other) => one.at - other.at)).toMatchObject([
     { quote: "🌊", remarks: [{ text: "Cy commented in Word:\nToo high." }] },
     { quote: "975", remarks: [{ text: expect.stringMatching(/^Ben .*“400”.*accepted/) }] },
   ]);
@@ -69,4 +70,27 @@ test("a clause that is moved away from its typed numbers is reported, then and a
   const file = unzipSync(await downloaded(page, "Export for Word"));
   expect(strFromU8(file["word/document.xml"])).toMatch(/Term.*2\.1.*Rent/);
   await expect(page.getByText("out of order: 2.1 after 1, 1.1 after 2")).toBeVisible();
+});
+
+test("a paragraph's direction lasts through typing, a copy and an export, and can be reversed", async ({
+  office,
+}) => {
+  const [ann] = await office.found("Notes.");
+  const page = await office.open(ann);
+  await press(page, /^Import/);
+  const body = paragraph(run("Alpha תשלם Beta"), "<w:bidi/>") + paragraph(run("End"));
+  await page.getByLabel("Word, Markdown or text files").setInputFiles(chosen(wordFile(body)));
+  await page.getByRole("dialog").getByRole("button", { name: "Import" }).click();
+  const leftward = sheet(page).locator(".cm-line[dir=rtl]");
+  await expect(leftward).toHaveText("Alpha תשלם Beta");
+  const keys = "Control+Home X Control+c Control+End Control+v";
+  for (const key of keys.split(" ")) await sheet(page).press(key);
+  await expect(leftward).toHaveText(["XAlpha תשלם Beta", "XAlpha תשלם Beta"]);
+  await press(page, "File");
+  const file = unzipSync(await downloaded(page, "Export for Word"));
+  expect(strFromU8(file["word/document.xml"]).match(/<w:bidi\/>/g)).toHaveLength(2);
+  await sheet(page).press("Control+Home");
+  await press(page, "Format");
+  await page.getByText("Reverse the direction").click();
+  await expect(sheet(page).locator(".cm-line").first()).toHaveAttribute("dir", "ltr");
 });

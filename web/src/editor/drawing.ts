@@ -62,8 +62,8 @@ export const drawing = [
 
 function drawLine(state: EditorState, line: Line, drawn: Drawn, cellMarks: Drawn) {
   const [style, cells] = [styleOf(state, line), cellsOf(state, line)];
-  // Each line or cell runs in the direction of its own first letter, but columns are never reversed.
-  const attributes: Record<string, string> = { dir: cells ? "ltr" : "auto" };
+  // Each line or cell runs in its own direction, but columns are never reversed.
+  const attributes: Record<string, string> = { dir: cells ? "ltr" : directionOf(state, line) };
   if (style.kind === "heading") attributes.class = `heading level-${style.level}`;
   else if (style.kind === "quote") attributes.class = "quoted";
   else if (cells) Object.assign(attributes, { class: "row", style: `--cells: ${cells.length}` });
@@ -85,9 +85,15 @@ function drawLine(state: EditorState, line: Line, drawn: Drawn, cellMarks: Drawn
   drawn.push(Decoration.line({ attributes }).range(line.from));
 
   for (const { from, to } of cells ?? []) {
-    cellMarks.push(from < to ? CELL.range(from, to) : EMPTY_CELL.range(from));
+    cellMarks.push(
+      from < to ? CELLS[directionOf(state, { from, to })].range(from, to) : EMPTY_CELL.range(from),
+    );
     if (to < line.to) cellMarks.push(RULE.range(to, to + 1));
   }
+}
+
+function directionOf(state: EditorState, { from, to }: { from: number; to: number }): string {
+  return formattingOf(state).direction(from, to) ?? "auto";
 }
 
 function labelOf(state: EditorState, line: Line, style: Style): string | undefined {
@@ -104,7 +110,7 @@ function drawCharacters(state: EditorState, start: number, end: number, drawn: D
   const spans = formattingOf(state).spans(start + 1, end + 1, [...EMPHASES, "link", "note"]);
   for (const { attribute, value, ...slots } of spans) {
     const [from, to] = [slots.from - 1, slots.to - 1];
-    if (!value || attribute === "paragraph") continue;
+    if (!value || attribute === "paragraph" || attribute === "direction") continue;
     if (attribute === "note") {
       for (const { index } of state.sliceDoc(from, to).matchAll(new RegExp(NOTE_SIGN, "g"))) {
         const widget = new Sign("sup", "reference", String(numbering(state).notes.get(value)));
@@ -147,6 +153,11 @@ class Sign extends WidgetType {
 const EMPHASIS_MARKS = Object.fromEntries(
   EMPHASES.map((emphasis) => [emphasis, Decoration.mark({ tagName: TAGS[emphasis] })]),
 );
-const CELL = Decoration.mark({ class: "cell", inclusive: true, attributes: { dir: "auto" } });
+const CELLS = Object.fromEntries(
+  ["auto", "ltr", "rtl"].map((dir) => [
+    dir,
+    Decoration.mark({ class: "cell", inclusive: true, attributes: { dir } }),
+  ]),
+);
 const EMPTY_CELL = Decoration.widget({ widget: new Sign("span", "cell"), side: 1 });
 const RULE = Decoration.replace({ widget: new Sign("span", "rule") });

@@ -1,7 +1,7 @@
 // A browser works out from the letters which way each part of a paragraph runs. Word has to be told.
 
 import { LEFTWARD, RIGHTWARD, runsLeftward } from "../text/direction";
-import type { Run } from "./paragraphs";
+import { directionOf, type Run } from "./paragraphs";
 
 /** From a letter of one direction to the last letter, figure or bracketed phrase before one of the other. */
 const stretch = ({ source: own }: RegExp, { source: other }: RegExp): RegExp =>
@@ -19,7 +19,7 @@ export type DirectedRun = Run & { isLeftward?: boolean };
 /** The runs of a paragraph, cut wherever the direction changes, and whether the whole runs from right to left. */
 export function directed(runs: Run[]): { runs: DirectedRun[]; isLeftward: boolean } {
   const whole = runs.map(({ text }) => text).join("");
-  const isLeftward = runsLeftward(whole);
+  const isLeftward = (directionOf(runs) ?? (runsLeftward(whole) ? "rtl" : "ltr")) === "rtl";
   const contrary = whole.matchAll(isLeftward ? RIGHTWARD_STRETCH : LEFTWARD_STRETCH);
   const turns = [...contrary].flatMap(({ 0: { length }, index }) => [index, index + length]);
   const parts: DirectedRun[] = [];

@@ -5,7 +5,7 @@ import { itemLabel } from "../format/numbering";
 import { type Item, spellStyle, TAGS } from "../format/styles";
 import { withoutMarks } from "../text/direction";
 import { exactly } from "../text/unseen";
-import { blocksOf, cellsOf, type Paragraph, type Run } from "./paragraphs";
+import { blocksOf, cellsOf, directionOf, type Paragraph, type Run } from "./paragraphs";
 
 /** As far as the style sheet sets in each level of a list. */
 const INDENT_EMS = 2.1;
@@ -23,11 +23,11 @@ export function toElements(
     if ("depth" in style) return lists(block, 0);
     if (style.kind === "row") return table(block);
     const content = runs.map(styled);
-    if (style.kind === "heading") return h(`h${style.level}`, { dir: "auto" }, content);
-    if (style.kind === "quote") return <blockquote dir="auto">{content}</blockquote>;
+    if (style.kind === "heading") return h(`h${style.level}`, directed(runs), content);
+    if (style.kind === "quote") return <blockquote {...directed(runs)}>{content}</blockquote>;
     if (style.kind === "picture")
       return (
-        <p dir="auto" class="picture" data-style={spellStyle(style)}>
+        <p {...directed(runs)} class="picture" data-style={spellStyle(style)}>
           {draw?.(style.exhibit, style.width)}
           {content}
         </p>
@@ -35,7 +35,7 @@ export function toElements(
     if (style.kind === "plain" && style.indent) {
       const marginInlineStart = `${style.indent * INDENT_EMS}em`;
       return (
-        <p dir="auto" data-style={spellStyle(style)} style={{ marginInlineStart }}>
+        <p {...directed(runs)} data-style={spellStyle(style)} style={{ marginInlineStart }}>
           {content}
         </p>
       );
@@ -47,7 +47,7 @@ export function toElements(
       "data-label": goesOn ? undefined : number,
     };
     return (
-      <p dir="auto" class={note ? "footnote" : undefined} {...note}>
+      <p {...directed(runs)} class={note ? "footnote" : undefined} {...note}>
         {content}
       </p>
     );
@@ -76,7 +76,7 @@ function table(rows: Paragraph[]) {
         {cells.map((row) => (
           <tr>
             {row.map((runs) => (
-              <td dir="auto">{runs.map(styled)}</td>
+              <td {...directed(runs)}>{runs.map(styled)}</td>
             ))}
           </tr>
         ))}
@@ -103,7 +103,11 @@ function lists(items: Paragraph[], depth: number): ComponentChild[] {
   return groups.map(({ kind, entries }) => {
     if (!kind) return <ul>{lists(entries[0].below, depth + 1)}</ul>;
     const children = entries.map(({ item, below }) => (
-      <li dir="auto" value={item!.number} data-long-label={isLong(item!) || undefined}>
+      <li
+        {...directed(item!.runs)}
+        value={item!.number}
+        data-long-label={isLong(item!) || undefined}
+      >
         {item!.runs.map(styled)}
         {lists(below, depth + 1)}
       </li>
@@ -115,6 +119,12 @@ function lists(items: Paragraph[], depth: number): ComponentChild[] {
       </ol>
     );
   });
+}
+
+/** A paste heeds only this program's own word on direction, since others set it on everything. */
+function directed(runs: Run[]) {
+  const direction = directionOf(runs);
+  return { dir: direction ?? "auto", "data-direction": direction } as const;
 }
 
 function styled({ text, emphases, link, note }: Run): ComponentChild {

@@ -2,7 +2,7 @@
 
 import { exhibitAt } from "../format/styles";
 import { type Loss, PLACE_CHARS } from "../import/losses";
-import { isStrayNote, type Paragraph, type Run } from "./paragraphs";
+import { directionOf, isStrayNote, type Paragraph, type Run } from "./paragraphs";
 
 const WORDS_HIGHEST_NUMBER = 32_767;
 
@@ -15,6 +15,8 @@ export function omissionsOf(paragraphs: Paragraph[], medium: Medium): Loss[] {
     what && losses.push({ what, after: latest.trim().toWellFormed() });
   for (const paragraph of paragraphs) {
     omit(lostOfParagraph(paragraph, medium));
+    if (/plain|markdown/.test(medium) && directionOf(paragraph.runs))
+      omit("the direction of a paragraph");
     for (const [index, run] of paragraph.runs.entries()) {
       if (run.link !== paragraph.runs[index - 1]?.link) omit(lostOfLink(run, medium));
       if (run.note && medium === "plain") omit("the number of a footnote");

@@ -13,7 +13,7 @@ import {
   safeAddress,
   type Style,
 } from "../format/styles";
-import { withoutMarks } from "../text/direction";
+import { type Direction, isDirection, withoutMarks } from "../text/direction";
 import { withSigns } from "../text/unseen";
 
 export interface Run {
@@ -23,6 +23,8 @@ export interface Run {
   link?: string;
   /** The footnote that it refers to, if it is the sign of one. */
   note?: Note;
+  /** The direction that it gives its line or its cell. */
+  direction?: Direction;
   /** A run with no text may mark where the words of a comment, given by its number, start or end. */
   comment?: { number: number; isEnd: boolean };
 }
@@ -57,6 +59,7 @@ export function paragraphsOf(
     // A carriage return before a line feed is part of the line's ending.
     const end = Math.min(to, line.to - Number(line.text.endsWith("\r")));
     const runs = runsOf(text, formatting, Math.max(from, line.from), end, notes);
+    if (isFragment) for (const run of runs) delete run.direction;
     // The cells before the range stand empty, or those in it would move to other columns.
     const passed =
       style.kind === "row"
@@ -76,7 +79,7 @@ function runsOf(
   to: number,
   notes: Map<string, number>,
 ): Run[] {
-  const spans = formatting.spans(from + 1, to + 1, [...EMPHASES, "link", "note"]);
+  const spans = formatting.spans(from + 1, to + 1, [...EMPHASES, "link", "note", "direction"]);
   const starting = new Map<number, Span[]>();
   for (const span of spans)
     starting.set(span.from - 1, [...(starting.get(span.from - 1) ?? []), span]);
@@ -87,6 +90,7 @@ function runsOf(
     const own = whole.slice(start - from, (starts[index + 1] ?? to) - from);
     const styled = {
       emphases: EMPHASES.filter((it) => values[it]),
+      ...(isDirection(values.direction) && { direction: values.direction }),
       link: !values.link
         ? undefined
         : exhibitAt(values.link)
@@ -98,6 +102,11 @@ function runsOf(
     const parts = own.split(new RegExp(`(${NOTE_SIGN})`)).filter((part) => part);
     return parts.map((text) => ({ ...styled, text, note: text === NOTE_SIGN ? note : undefined }));
   });
+}
+
+/** The direction that is set for a line or a cell, if one is. */
+export function directionOf(runs: Run[]): Direction | undefined {
+  return runs.find(({ direction }) => direction)?.direction;
 }
 
 /** The runs of each cell of a row. */

@@ -5,10 +5,11 @@
 
 import type { ChangeDesc } from "@codemirror/state";
 import type { Attribute } from "../peer/types";
+import { type Direction, isDirection } from "../text/direction";
 import { type Run, Runs, type Stretch } from "./runs";
 
 export const EMPHASES = ["bold", "italic", "underline", "strike", "code"] as const;
-export const ATTRIBUTES = ["paragraph", ...EMPHASES, "link", "note"] as const;
+export const ATTRIBUTES = ["paragraph", ...EMPHASES, "link", "note", "direction"] as const;
 export type Emphasis = (typeof EMPHASES)[number];
 /** The value that turns an emphasis on. */
 export const ON = "1";
@@ -35,6 +36,14 @@ export class Formatting {
 
   at(attribute: Attribute, slot: number): string {
     return this.runs[attribute].at(slot);
+  }
+
+  /** The direction that is set for the line or the cell between two positions, if one is. */
+  direction(from: number, to: number): Direction | undefined {
+    return this.runs.direction
+      .between(from + 1, to + 1)
+      .map(({ value }) => value)
+      .find(isDirection);
   }
 
   /** The values in a range of slots, the empty ones included. */
@@ -92,7 +101,8 @@ export class Formatting {
   private inherited(attribute: Attribute, position: number): string {
     if (attribute === "paragraph" || attribute === "note") return "";
     const before = this.at(attribute, position);
-    return attribute !== "link" || before === this.at(attribute, position + 1) ? before : "";
+    const grows = attribute !== "link" && attribute !== "direction";
+    return grows || before === this.at(attribute, position + 1) ? before : "";
   }
 }
 

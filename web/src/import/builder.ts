@@ -67,8 +67,8 @@ export class Builder {
   private offset = 0;
   /** The columns of the row whose cells have text beyond their first line. */
   private readonly tallCells = new Set<number>();
-  /** The lines and cells whose direction has not been checked, each with the words before it. */
-  private unchecked: { after: string; text: string }[] = [];
+  /** The lines and cells whose direction has not been given, each as its runs. */
+  private undirected: Paragraph["runs"][] = [];
 
   /** Grows whenever text is added or a paragraph is begun. */
   get progress(): number {
@@ -102,20 +102,18 @@ export class Builder {
   }
 
   /**
-   * Takes in which way the text since the last call ran. A line here goes by its first letter, and is
-   * reported if its parts then change places.
+   * Takes in which way the text since the last call ran. A line here goes by its first letter, so it is
+   * given its direction only if its parts would then change places.
    */
-  checkDirection(isLeftward: boolean) {
-    for (const { after, text } of this.unchecked.splice(0)) {
+  direct(isLeftward: boolean) {
+    for (const runs of this.undirected.splice(0)) {
+      const text = runs.map(({ text }) => text).join("");
       const hasParts = /\p{L}/u.test(text)
         ? LEFTWARD.test(text) && RIGHTWARD.test(text)
         : /\d[^\d\s]*\s\D*\d/.test(text);
-      const way = isLeftward ? "right-to-left" : "left-to-right";
       if (hasParts && runsLeftward(text) !== isLeftward)
-        this.omit(
-          `the ${way} direction of a paragraph, whose parts stand in the opposite order here`,
-          after,
-        );
+        for (const run of runs)
+          run.values = { ...run.values, direction: isLeftward ? "rtl" : "ltr" };
     }
   }
 
@@ -226,9 +224,7 @@ export class Builder {
     this.beginParagraph();
     if (this.hasLineEnded && (!this.isAtStart || this.isLowered) && text.trim())
       this.joinLines(text);
-    if (this.isAtStart || !this.unchecked.length)
-      this.unchecked.push({ after: this.place, text: "" });
-    this.unchecked.at(-1)!.text += text;
+    if (this.isAtStart || !this.undirected.length) this.undirected.push([]);
     const followsDigit = !this.space && /\d$/.test(this.latestText);
     if (followsDigit && this.isParted && /^\d/.test(text))
       [this.space, this.hasPartedFigures] = [{}, true];
@@ -239,6 +235,7 @@ export class Builder {
     this.isAtStart = this.isParted = this.mayBeParted = false;
     this.hasLineEnded &&= !text.trim();
     this.append(text, values);
+    this.undirected.at(-1)!.push(this.paragraphs.at(-1)!.runs.at(-1)!);
   }
 
   finish(): Imported {

@@ -336,7 +336,7 @@ export class BodyReader {
     this.readMarked(paragraph.child("w:pPr")?.child("w:pPrChange"), paragraph, context, () => {
       for (const element of content) this.read(element, context);
     });
-    builder.checkDirection(this.styles.isLeftward(paragraph));
+    builder.direct(this.styles.isLeftward(paragraph));
     if (isShown && openedAt === builder.progress) builder.keepLine();
     for (const box of this.boxes.splice(0)) this.readBlocks(box, { ...outer, story: "box" });
   }

@@ -2,6 +2,7 @@
 
 import { type Emphasis, ON } from "../format/formatting";
 import { exhibitAt, safeAddress } from "../format/styles";
+import { isDirection } from "../text/direction";
 import type { Values } from "./builder";
 import { type Attributes, declared } from "./dialects";
 import type { Script } from "./scripts";
@@ -33,6 +34,7 @@ export function valuesOf(tag: string, attributes: Attributes, css: string, outer
   );
   if (weight) values.bold = /bold|[6-9]00/.test(weight) ? ON : "";
   if (slant) values.italic = /italic|oblique/.test(slant) ? ON : "";
+  if (attributes.dir) values.direction = [attributes["data-direction"]].find(isDirection);
   if (tag === "a") {
     const address = attributes.href ?? "";
     values.link = exhibitAt(address) ? address : safeAddress(address);

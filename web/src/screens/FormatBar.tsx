@@ -16,6 +16,7 @@ import type { Emphasis } from "../format/formatting";
 import { isInList, PLAIN } from "../format/styles";
 import { type Choice, Menu } from "../parts/Menu";
 import type { Editor } from "../editor/editor";
+import { reverseDirection } from "../editor/reversing";
 import type { Within } from "./Shell";
 import { askForLink, LinkTarget } from "./Linking";
 
@@ -110,6 +111,7 @@ export function FormatBar({ dossier, editor }: Within & { editor: Editor }) {
             style.kind === "row" && choice("Delete this row", deleteRow),
             style.kind === "row" && choice("Delete this column", deleteColumn),
             choice("Fixed width", toggleEmphasis("code")),
+            choice("Reverse the direction", reverseDirection),
             choice("Clear formatting", clearFormatting),
           ]}
         />

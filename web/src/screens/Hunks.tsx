@@ -58,6 +58,11 @@ function describe({ attribute, value }: Reformatted): string {
   if (attribute === "paragraph") return `now ${describeStyle(parseStyle(value))}`;
   if (attribute === "note")
     return value ? "now refers to another footnote" : "no longer refers to a footnote";
+  if (attribute === "direction")
+    return (
+      { rtl: "now runs from the right", ltr: "now runs from the left" }[value] ??
+      "now runs as its letters do"
+    );
   if (attribute !== "link") return `${value ? "now" : "no longer"} ${LOOKS[attribute]}`;
   return value ? `now links to ${exhibitAt(value) ? "an exhibit" : value}` : "no longer a link";
 }

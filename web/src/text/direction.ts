@@ -9,7 +9,13 @@ const LEFTWARD_BLOCKS = String.raw`[\u0590-\u08ff\ufb1d-\ufdff\ufe70-\ufeff\u{10
 export const LEFTWARD = new RegExp(`[\\p{L}&&${LEFTWARD_BLOCKS}]`, "v");
 export const RIGHTWARD = new RegExp(`[\\p{L}--${LEFTWARD_BLOCKS}]`, "v");
 
-/** Whether a paragraph is shown from right to left, which goes by its first letter. */
+export type Direction = "ltr" | "rtl";
+
+export function isDirection(value?: string): value is Direction {
+  return value === "ltr" || value === "rtl";
+}
+
+/** Whether a paragraph that has no direction set is shown from right to left. That goes by its first letter. */
 export function runsLeftward(text: string): boolean {
   return LEFTWARD.test(/\p{L}/u.exec(text)?.[0] ?? "");
 }

@@ -32,6 +32,8 @@ impl Attribute {
     pub const GONE: Self = Self(8);
     /// Records why a newline was hidden while the words of its line stayed.
     pub const SEAM: Self = Self(9);
+    /// The way in which a line or a cell runs, if any of its characters has this.
+    pub const DIRECTION: Self = Self(10);
 
     /// Whether it records what became of a line, and so is no part of how a document looks.
     pub fn is_line_record(self) -> bool {

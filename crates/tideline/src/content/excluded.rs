@@ -520,6 +520,7 @@ pub(super) fn describe(attribute: Attribute, value: &str) -> String {
         Attribute::CODE => "fixed width",
         Attribute::LINK => "a link",
         Attribute::NOTE => "a footnote",
+        Attribute::DIRECTION => "the direction of a paragraph",
         _ => "formatting",
     };
     format!("{} {name}", if value.is_empty() { "removed" } else { "added" })

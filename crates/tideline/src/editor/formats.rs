@@ -46,10 +46,11 @@ pub enum Attribute {
     Code,
     Link,
     Note,
+    Direction,
 }
 
 /// In the order of [`Attribute`]'s variants.
-const ATTRIBUTES: [(Attribute, core::Attribute); 8] = [
+const ATTRIBUTES: [(Attribute, core::Attribute); 9] = [
     (Attribute::Paragraph, core::Attribute::PARAGRAPH),
     (Attribute::Bold, core::Attribute::BOLD),
     (Attribute::Italic, core::Attribute::ITALIC),
@@ -58,6 +59,7 @@ const ATTRIBUTES: [(Attribute, core::Attribute); 8] = [
     (Attribute::Code, core::Attribute::CODE),
     (Attribute::Link, core::Attribute::LINK),
     (Attribute::Note, core::Attribute::NOTE),
+    (Attribute::Direction, core::Attribute::DIRECTION),
 ];
 
 impl Attribute {
