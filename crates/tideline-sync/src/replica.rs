@@ -328,8 +328,15 @@ impl<D: Disk> Replica<D> {
     /// than held for want of an ancestor.
     pub fn import(&mut self, pack: &[u8], now: Millis) -> Result<bool, SaveError<D::Error>> {
         let pack = Pack::decode(pack).map_err(Refusal::from)?.verify()?;
+        let (start, had_lost_own_work) =
+            (self.dossier.graph().end(), self.soundness.has_lost_work_of(self.owner()));
         match self.take(&pack, Origin::Trusted.into(), &|| false, now) {
-            Ok(_) => self.release_held(now),
+            Ok(_) => {
+                if !had_lost_own_work {
+                    self.note_arrival(start..self.dossier.graph().end());
+                }
+                self.release_held(now);
+            }
             Err(NotTaken::Refused(Refusal::MissingAncestor)) if self.imported.hold(pack) => {
                 return Ok(false);
             }

@@ -429,3 +429,17 @@ fn a_vote_begins_with_a_round_of_the_trustees() -> Result<()> {
     assert!(said.contains("Ann"), "{said}");
     Ok(())
 }
+
+#[test]
+fn work_of_his_own_that_comes_in_a_bundle_shows_an_old_disk_too() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [ann, ben, cat] = trustees(&sandbox, ["Ann", "Ben", "Cat"])?;
+    in_another_life(&sandbox, &ben, || {
+        ben.run("edit d notes --at 0 --insert Forgotten.")?;
+        cat.receive("d", &ben)
+    })?;
+    ben.receive("d", &cat)?;
+    let vote = format!("propose d {} --yes", as_trustees(&[&ann, &ben]));
+    assert!(refusal(&ben, &vote)?.contains("forgotten a vote"));
+    Ok(())
+}
