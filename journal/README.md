@@ -18,6 +18,7 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [Signatures](signatures.md) | One for each author in a pack, not one for each keystroke |
 | [The layout](layout.md) | Requests are functions of a library, and the HTTP crate only routes them |
 | [Keeping to the home](keeping-to-the-home.md) | The home's folder is held open and reached through that handle, and nothing is changed once its path leads elsewhere |
+| [Disk keys](disk-keys.md) | Each sealing draws a key for later work, which every phrase that the home has shown opens |
 | [Packages](packaging.md) | A profile that is built small but for the engine, and a launcher that is the peer itself |
 | [A quicker build](quick-build.md) | No debugging information, one set of features, and the dearest tests under a target of their own |
 | [Packs](packs.md) | A pack is limited by work, which never grows as operations are passed on; authors are charged by size |

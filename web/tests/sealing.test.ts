@@ -1,5 +1,5 @@
 import { expect } from "@playwright/test";
-import { press, sheet, test } from "./support/office";
+import { press, sheet, test, visit } from "./support/office";
 
 const PASSPHRASE = "pier gull rope lantern";
 
@@ -10,7 +10,7 @@ test("a passphrase is offered, and is then needed after every start", async ({ o
   await page.getByLabel("New passphrase").fill(PASSPHRASE);
   await page.getByLabel("The same again").fill(PASSPHRASE);
   await press(page, "Set it");
-  await expect(page.locator(".recovery-phrase li")).toHaveCount(24, { timeout: 30_000 });
+  await expect(page.locator(".recovery-phrase li")).toHaveCount(36, { timeout: 30_000 });
   const phrase = await page.locator(".recovery-phrase").innerText();
   await page.keyboard.press("Escape");
   await press(page, "Show the recovery phrase again");
@@ -41,7 +41,7 @@ test("the page does not stay locked if the peer is slow to open the home", async
   await page.getByLabel("New passphrase").fill(PASSPHRASE);
   await page.getByLabel("The same again").fill(PASSPHRASE);
   await press(page, "Set it");
-  await expect(page.locator(".recovery-phrase li")).toHaveCount(24, { timeout: 30_000 });
+  await expect(page.locator(".recovery-phrase li")).toHaveCount(36, { timeout: 30_000 });
   await ann.kill();
   await ann.upLocked();
   await page.reload();
@@ -60,4 +60,32 @@ test("the keychain is offered too, and says how strong it is", async ({ office }
   await press(page, "Use this computer’s keychain…");
   await expect(page.getByRole("dialog")).toContainText("password of your login");
   await expect(page.getByLabel("New passphrase")).toHaveCount(0);
+});
+
+test("a phrase that was not written down is asked for after a reload, and old backups are warned of", async ({
+  office,
+}) => {
+  const [ann] = await office.found("The port sold the pier.");
+  await ann.ask("seal", { passphrase: PASSPHRASE });
+  const page = await office.browse(ann);
+  const warning = page.getByText("You have not said that your recovery phrase is written down");
+  await expect(warning).toBeVisible();
+  await press(page, "Make a new phrase…");
+  for (const label of ["Present passphrase", "New passphrase", "The same again"])
+    await page.getByLabel(label).fill(PASSPHRASE);
+  await press(page, "Set it");
+  await expect(page.locator(".recovery-phrase li")).toHaveCount(36, { timeout: 30_000 });
+  await press(page, "I have written it down");
+  await expect(warning).toHaveCount(0);
+  await page.reload();
+  await expect(page.locator(".cards a")).toBeVisible();
+  await expect(warning).toHaveCount(0);
+
+  await page.locator(".cards a").first().click();
+  await visit(page, "People");
+  const alert = page.getByText("from before it was last sealed hold your key");
+  await expect(alert).toBeVisible();
+  await press(page, "None got out…");
+  await page.getByRole("dialog").getByRole("button", { name: "None got out" }).click();
+  await expect(alert).toHaveCount(0);
 });

@@ -72,7 +72,7 @@ pub use tideline::{
         WritingAnyway,
     },
     reachability::{HubStatus, Isolation, IsolationCause},
-    sealing::{RecoveryPhrase, Seal, check_passphrase},
+    sealing::{Assurance, RecoveryPhrase, Seal, check_passphrase},
     spell,
     status::{Partner, Review, Status, SyncState},
     steers_direction,

@@ -73,6 +73,9 @@ pub enum Request {
         /// Use the system's keychain instead, so that logging in to this computer unlocks it
         #[arg(long, conflicts_with = "new_passphrase_file")]
         keychain: bool,
+        /// Changes nothing, but ends the alert about earlier backups, because none has got out.
+        #[arg(long, conflicts_with_all = ["keychain", "new_passphrase_file"])]
+        dismiss: bool,
     },
     /// List your dossiers, or the documents in one
     List { dossier: Option<String> },

@@ -42,6 +42,17 @@ pub enum Error {
     /// The passphrase does not open the key.
     #[error("that is not the passphrase of this home")]
     WrongPassphrase,
+    /// The passphrase opens the key, but some work is under a disk key that it does not open. Nothing was changed.
+    #[error(
+        "{0} also holds work that was saved under another passphrase, as when a backup is unpacked over it"
+    )]
+    OtherPassphrase(PathBuf),
+    /// The same of a recovery phrase.
+    #[error("{0} holds work that was saved after it was sealed, and that phrase does not open it")]
+    OtherPhrase(PathBuf),
+    /// Every file of a disk key is beyond mending. Nothing was changed.
+    #[error("{0} and its copy are damaged, and hold the key of what was saved after sealing")]
+    DiskKeyDamaged(PathBuf),
     /// The home has another key than the one that was to be put back.
     #[error("{0} belongs to another key")]
     OtherKey(PathBuf),

@@ -9,15 +9,16 @@ use tideline_platform::{
 };
 
 use crate::{
-    DossierId, HomePath, Log, Record, Records, Seed,
+    DossierId, HomePath, Log, Record, Records, Rescue, Seed,
     anchor::birth,
     blobs::Blobs,
+    disk_key::{self, Paper, Secrets},
     error::{At, Error},
     files, format,
     home_lock::Lock,
     key,
     keyring::Keyring,
-    ownership, record, records, replaced,
+    ownership, record, records, replaced, unsealing,
 };
 
 pub(crate) const DOSSIERS: &str = "dossiers";
@@ -106,9 +107,9 @@ impl Home {
         self.keyring.seed_or(fresh)
     }
 
-    /// Whether the key is kept only under a passphrase.
+    /// Whether it takes a passphrase to open it.
     pub fn is_sealed(&self) -> Result<bool, Error> {
-        key::is_sealed(&self.path)
+        self.keyring.is_sealed()
     }
 
     /// Whether the home is sealed, and this process has not been given the passphrase.
@@ -123,12 +124,6 @@ impl Home {
 
     /// Opens a sealed home for this value and its clones. It takes most of a second.
     pub fn unlock(&self, passphrase: &str) -> Result<(), Error> {
-        if let Some(exposed) = key::exposed(&self.path)? {
-            return match key::unseal(&self.path, passphrase)?.0 == exposed {
-                true => self.seal(passphrase),
-                false => Err(Error::WrongPassphrase),
-            };
-        }
         self.keyring.unlock(passphrase)?;
         if self.is_sealed()? && !matches!(self.records().get(record::KEY_CHECK), Ok(Some(_))) {
             // Mending it can wait for a day when there is room.
@@ -137,12 +132,24 @@ impl Home {
         Ok(())
     }
 
-    /// Puts the key, and with it everything else, under a new passphrase. Logs may stay open.
-    pub fn seal(&self, passphrase: &str) -> Result<(), Error> {
-        let seed = self.seed()?;
-        self.keyring.make_way(&seed)?;
+    /// Puts the key under a new passphrase, and all that is saved from now on under a new disk key. Logs may stay open.
+    ///
+    /// It returns the rest of a new recovery phrase. Each that the home has given out before goes on opening it.
+    pub fn seal(&self, passphrase: &str) -> Result<Rescue, Error> {
+        let (mut secrets, rescue) = (self.keyring.secrets()?, disk_key::random().at(&self.path)?);
+        secrets.add_paper(Paper::of(&secrets.seed, &rescue));
+        self.seal_secrets(secrets, passphrase).map(|()| rescue)
+    }
+
+    fn seal_secrets(&self, secrets: Secrets, passphrase: &str) -> Result<(), Error> {
+        self.keyring.make_way(&secrets.seed)?;
         self.records().put(record::KEY_CHECK, &[])?;
-        self.keyring.keep(seed, Some(passphrase))
+        self.keyring.keep(secrets, Some(passphrase))
+    }
+
+    /// Whether it has given out a recovery phrase that will open whatever is saved after its next sealing.
+    pub fn has_lasting_phrase(&self) -> Result<bool, Error> {
+        Ok(!self.keyring.secrets()?.papers.is_empty())
     }
 
     /// Writes the files of this home's key, `seed`, again if both are lost. A sealed home stays sealed.
@@ -151,13 +158,15 @@ impl Home {
     }
 
     /// Puts a key into an empty home, or back into its own home, where it is damaged or its
-    /// passphrase is forgotten. The home is then not sealed, unless a passphrase is given.
+    /// passphrase is forgotten. The home is then not sealed, unless a passphrase is given. If it has
+    /// drawn a disk key, that takes the `rescue` of one of its phrases, and without that nothing is changed.
     ///
     /// It never replaces a key that has dossiers of its own there. Another key that has none is moved,
     /// with its records, to a home of its own inside this one, whose path is returned.
     pub fn recover(
         &self,
         seed: Seed,
+        rescue: Option<&Rescue>,
         passphrase: Option<&str>,
     ) -> Result<Option<std::path::PathBuf>, Error> {
         let is_new = self.keyring.is_new()?;
@@ -170,15 +179,16 @@ impl Home {
         if !is_its_own && !is_unused()? {
             return Err(Error::OtherKey(self.path.shown()));
         }
+        let secrets = unsealing::by_phrase(&self.path, seed, rescue, passphrase)?;
         let replaced = match is_its_own {
             true => self.keyring.make_way(&seed)?,
             false => key::make_way(&self.path, &seed, true)?,
         };
-        self.keyring.remember(seed);
+        self.keyring.remember(secrets.clone(), None);
         let has_lost_records = is_new || !ownership::opens_a_record(&self.path, &seed);
         match passphrase {
-            Some(passphrase) => self.seal(passphrase)?,
-            None => self.keyring.keep(seed, None)?,
+            Some(passphrase) => self.seal_secrets(secrets, passphrase)?,
+            None => self.keyring.keep(secrets, None)?,
         }
         if has_lost_records {
             // Logs that were rescued alone have lost the notices which were kept beside them.
@@ -194,7 +204,7 @@ impl Home {
         for path in replaced::folders(&self.path)? {
             if let Some(theirs) = replaced::escrowed(&path, &seed) {
                 let home = Self { keyring: Keyring::new(path.clone()), path };
-                home.keyring.remember(theirs);
+                home.keyring.remember(Secrets::of(theirs), None);
                 homes.extend(home.replaced_homes()?);
                 homes.push(home);
             }
@@ -261,6 +271,7 @@ impl Home {
         let lock = Arc::new(Lock::take(&self.path, self.is_anothers(), patience)?);
         self.path.depend_on(&lock);
         format::upgrade(&self.path)?;
+        self.keyring.forget_if_outdated()?;
         for name in [RECORDS, DOSSIERS] {
             files::sweep_drafts(&self.path.join(name)).at(&self.path)?;
         }

@@ -1,7 +1,7 @@
 //! The one thing that no peer can give back: this person's key, kept twice.
 //!
-//! All else in a home is encrypted under that key from the start. So sealing a home has only to put
-//! the key under a passphrase, and no text is ever on the disk in the clear. A readable key that is
+//! All else in a home is encrypted under that key from the start. So sealing a home rewrites
+//! nothing, and no text is ever on the disk in the clear. A readable key that is
 //! not sealed takes precedence, so a crash while sealing leaves the home either as it was or sealed.
 //!
 //! A file that holds some other key is never used, and never written over: it may be somebody's only
@@ -13,9 +13,12 @@ use tideline_platform::{folder::Folder, identity};
 
 use crate::{
     HomePath, Seed,
+    disk_key::Secrets,
+    disk_key_files::{self, Drafts},
     error::{At, Error},
     files::{self, Durability},
-    ownership, passphrase, replaced,
+    ownership, replaced,
+    unsealing::Kept,
 };
 
 const COPIES: [&str; 2] = ["key", "key.copy"];
@@ -152,25 +155,39 @@ pub(crate) fn exists(home: &HomePath) -> bool {
     has_any(home, COPIES) || has_any(home, SEALED_COPIES)
 }
 
-/// Keeps `seed` only in its `wrapped` form, or if there is none, in the clear. Any other key must
-/// have [made way](make_way).
-pub(crate) fn keep(home: &HomePath, seed: &Seed, wrapped: Option<&[u8]>) -> Result<(), Error> {
-    let (names, label, bytes, superseded) = match wrapped {
-        Some(wrapped) => {
+/// Writes the form in which `seed` is to be `kept`, and the seed itself unless that is under a passphrase. It must
+/// be the caller's turn, and any other key must have [made way](make_way).
+pub(crate) fn write(home: &HomePath, seed: &Seed, kept: Option<&Kept>) -> Result<(), Error> {
+    // These get their room first and their names last, since the disk key counts as used once they have those.
+    let disk_key = kept.and_then(Kept::disk_key).map(|it| Drafts::of(home, it)).transpose()?;
+    let (names, label, bytes) = match kept.filter(|it| it.is_under_passphrase()) {
+        Some(kept) => {
             // Until the first copy is written, the old passphrase still opens the home.
             let [first, second] = SEALED_COPIES;
-            ([second, first], SEALED_LABEL, wrapped, COPIES)
+            ([second, first], SEALED_LABEL, kept.to_bytes())
         }
-        None => (COPIES, LABEL, &seed[..], SEALED_COPIES),
+        None => (COPIES, LABEL, seed.to_vec()),
     };
-    let _turn = take_turn(home)?;
     for name in names {
-        files::write_checked(&home.join(name), label, bytes, Durability::Durable)?;
+        files::write_checked(&home.join(name), label, &bytes, Durability::Durable)?;
     }
+    disk_key.map_or(Ok(()), Drafts::publish)
+}
+
+/// Destroys every form of `secrets` but the one that has been [written](write).
+pub(crate) fn shred_superseded(
+    home: &HomePath,
+    secrets: &Secrets,
+    kept: Option<&Kept>,
+) -> Result<(), Error> {
+    let superseded =
+        if kept.is_some_and(Kept::is_under_passphrase) { COPIES } else { SEALED_COPIES };
     // A crash while the key was first written may have left it in a draft.
     let drafts = files::drafts_in(home).at(home)?;
     let mut leftovers = drafts.into_iter().chain(superseded.map(|name| home.join(name)));
-    leftovers.try_for_each(|file| files::shred(&file).at(&file))
+    leftovers.try_for_each(|file| files::shred(&file).at(&file))?;
+    kept.and_then(Kept::disk_key)
+        .map_or(Ok(()), |it| disk_key_files::shred_earlier(home, secrets, it.id))
 }
 
 /// Moves every key but `seed` to a folder of its own, and returns that if there was any. The caller
@@ -200,57 +217,57 @@ fn move_others_aside(
     (!names.is_empty()).then(|| replaced::move_aside(home, &names, seed, &others)).transpose()
 }
 
-/// Writes the key again from memory, in the form in which it was kept, if both its copies are lost.
-pub(crate) fn mend(home: &HomePath, seed: &Seed, wrapped: Option<&[u8]>) -> Result<(), Error> {
-    let is_lost = match wrapped {
-        Some(_) => read_pair(home, SEALED_COPIES, SEALED_LABEL)? == [None, None],
-        None => match read_or_create(home, None) {
+/// Writes the key again from memory, in the form in which it was kept, if both its copies are lost. The files
+/// of a disk key are mended whatever is wrong with them.
+pub(crate) fn mend(home: &HomePath, seed: &Seed, kept: Option<&Kept>) -> Result<(), Error> {
+    let is_lost = match kept.is_some_and(Kept::is_under_passphrase) {
+        true => read_sealed(home)? == [None, None],
+        false => match read_or_create(home, None) {
             Err(Error::KeyDamaged(_)) => true,
             outcome => outcome.map(|_| false)?,
         },
     };
-    if is_lost { keep(home, seed, wrapped) } else { Ok(()) }
+    let _turn = take_turn(home)?;
+    if is_lost {
+        write(home, seed, kept)?;
+        return shred_superseded(home, &Secrets::of(*seed), kept);
+    }
+    kept.and_then(Kept::disk_key).map_or(Ok(()), |it| Drafts::of(home, it)?.publish())
 }
 
-/// The seed of a sealed home, and its wrapped form. The copies differ if one is damaged or old, or if a change of passphrase
-/// was interrupted. Then the one that opens with `passphrase` takes the other's place.
-pub(crate) fn unseal(home: &HomePath, passphrase: &str) -> Result<(Seed, Vec<u8>), Error> {
-    let _turn = take_turn(home)?;
-    let copies = read_pair(home, SEALED_COPIES, SEALED_LABEL)?;
-    let mut candidates = Vec::from_iter(copies.iter().flatten());
-    candidates.dedup();
-    let (mut failure, mut stray) = (Error::KeyDamaged(home.shown()), None);
-    for wrapped in candidates {
-        match passphrase::unwrap(wrapped, passphrase).at(home)? {
-            None if stray.is_some() => {}
-            None => failure = Error::WrongPassphrase,
-            Some(seed) if ownership::is_refuted(home, &seed) => {
-                (failure, stray) = (Error::WrongKey(home.shown()), Some(wrapped));
-            }
-            Some(seed) => {
-                let stays = |copy: Option<&Vec<u8>>| {
-                    copy.is_some_and(|it| it == wrapped || Some(it) == stray)
-                };
-                for (name, _) in
-                    SEALED_COPIES.iter().zip(&copies).filter(|it| !stays(it.1.as_ref()))
-                {
-                    // Mending a copy can wait for a day when there is room.
-                    _ = files::write_checked(
-                        &home.join(name),
-                        SEALED_LABEL,
-                        wrapped,
-                        Durability::Durable,
-                    );
-                }
-                return Ok((seed, wrapped.clone()));
-            }
+/// What each copy of `key.sealed` holds.
+pub(crate) fn read_sealed(home: &HomePath) -> Result<[Option<Kept>; 2], Error> {
+    Ok(read_pair(home, SEALED_COPIES, SEALED_LABEL)?.map(|bytes| Kept::from_bytes(bytes?)))
+}
+
+/// Has every file hold what a passphrase has opened, but for a `stray` key of somebody else's. It must be the caller's
+/// turn. This can wait for a day when there is room, unless a rival copy could take the place of that one.
+pub(crate) fn align(
+    home: &HomePath,
+    secrets: &Secrets,
+    kept: &Kept,
+    stray: Option<&Kept>,
+) -> Result<(), Error> {
+    let mut outcome = Ok(());
+    for (name, copy) in SEALED_COPIES.into_iter().zip(read_sealed(home)?) {
+        if copy.as_ref().is_none_or(|it| it != kept && Some(it) != stray) {
+            let path = home.join(name);
+            let written =
+                files::write_checked(&path, SEALED_LABEL, &kept.to_bytes(), Durability::Durable);
+            outcome = outcome.and(if copy.is_some() { written } else { Ok(()) });
         }
     }
-    Err(failure)
+    let Some(wrapped) = kept.disk_key() else { return Ok(()) };
+    _ = Drafts::of(home, wrapped).and_then(Drafts::publish);
+    if disk_key_files::read(home, wrapped.id).is_none() {
+        return outcome;
+    }
+    _ = disk_key_files::shred_earlier(home, secrets, wrapped.id);
+    Ok(())
 }
 
 /// Locks the directory itself. Unlike the home's lock, this is held only for the length of a call.
-fn take_turn(home: &HomePath) -> Result<Folder, Error> {
+pub(crate) fn take_turn(home: &HomePath) -> Result<Folder, Error> {
     let turn = home.for_reading().and_then(|it| Folder::open(&it)).at(home)?;
     turn.lockable().lock().at(home).map(|()| turn)
 }

@@ -1,5 +1,6 @@
 //! A peer's disk. It knows nothing of operations: it keeps opaque bytes, and never returns others
-//! than it was given. Records and logs are always encrypted, under a key derived from the owner's.
+//! than it was given. Records and logs are always encrypted, under a key derived from the owner's,
+//! and once the home is sealed, from a disk key too.
 //!
 //! ```text
 //! format-8                the version of all the rest                  Home::open
@@ -10,6 +11,7 @@
 //! records/DOSSIER.*       small values of a dossier                    Home::dossier_records
 //! records/DOSSIER.mark    how far its log has been acknowledged        Log::append
 //! dossiers/DOSSIER.db     a dossier's blocks, in SQLite                LockedHome::log
+//! dossiers/ID.key, a copy the disk key of a sealed home                Home::seal
 //! dossiers/DOSSIER.*      what is kept of damage to that file          Log::load
 //! blobs/DOSSIER/HASH-SIZE an attached file, under a key of its own     LockedHome::blobs
 //! ```
@@ -35,6 +37,8 @@
 mod anchor;
 pub mod blobs;
 mod cipher;
+mod disk_key;
+mod disk_key_files;
 mod error;
 mod files;
 mod format;
@@ -49,6 +53,7 @@ mod passphrase;
 mod records;
 mod replaced;
 mod succession;
+mod unsealing;
 
 pub use anchor::Provenance;
 pub use error::{Damage, Error};
@@ -57,6 +62,7 @@ pub use format::FORMAT_VERSION;
 pub use home::{Home, LockedHome};
 pub use home_path::HomePath;
 pub use log::{Block, Log, MAX_BLOCK_BYTES, Position, Replacement};
+pub use passphrase::as_seen;
 pub use records::{Record, Records, list as record};
 
 /// The id of a dossier, which names its file and keeps its cipher apart from the others.
@@ -64,3 +70,6 @@ pub type DossierId = [u8; 32];
 
 /// The secret from which a peer's key pair derives.
 pub type Seed = [u8; 32];
+
+/// What a recovery phrase has besides the [`Seed`]. It is never stored, and opens what was saved after sealing.
+pub type Rescue = [u8; 16];

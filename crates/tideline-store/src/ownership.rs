@@ -8,6 +8,7 @@ use hex::FromHex;
 use crate::{
     DossierId, HomePath, Seed,
     cipher::Cipher,
+    disk_key_files,
     home::{DOSSIERS, RECORDS},
     log, record, records,
 };
@@ -26,7 +27,7 @@ pub(crate) fn is_refuted(home: &HomePath, seed: &Seed) -> bool {
 
 /// Whether the home has any file of a dossier.
 pub(crate) fn has_logs(home: &HomePath) -> bool {
-    files_in(home.join(DOSSIERS)).next().is_some()
+    files_in(home.join(DOSSIERS)).any(|it| !disk_key_files::is_of_a_key(&it))
 }
 
 /// Whether `seed` opens any log of the home.

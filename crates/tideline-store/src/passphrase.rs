@@ -11,24 +11,41 @@ use std::io;
 use argon2::{Algorithm, Argon2, Params, Version};
 use unicode_normalization::UnicodeNormalization;
 
-use crate::{Seed, cipher::Cipher};
+use crate::{cipher::Cipher, disk_key::random};
 
 const SALT_BYTES: usize = 16;
 /// With [`PASSES`], this makes one guess take most of a second on a laptop.
 const MEMORY_KIB: u32 = 256 << 10;
 const PASSES: u32 = 3;
 
-/// Encrypts `seed` under `passphrase`.
-pub(crate) fn wrap(seed: &Seed, passphrase: &str) -> io::Result<Vec<u8>> {
-    let mut salt = [0; SALT_BYTES];
-    getrandom::fill(&mut salt)?;
-    Ok([&salt[..], &stretch(passphrase, &salt)?.encrypt(seed)?].concat())
+/// The length of what [`wrap`] gives.
+pub(crate) const WRAPPED_BYTES: usize = 80;
+
+/// The words of a secret as a person sees them, and would type them again. An editor or a mail program adds
+/// marks that have no width, and changes the spaces. Text in UTF-16 that is read as UTF-8 has zeroes.
+pub fn as_seen(secret: &str) -> String {
+    let has_no_width = |it: &char| matches!(it, '\0' | '\u{ad}' | '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202e}' | '\u{2060}'..='\u{2069}' | '\u{feff}');
+    let plain = String::from_iter(secret.chars().filter(|it| !has_no_width(it)).nfkc());
+    Vec::from_iter(plain.split_whitespace()).join(" ")
 }
 
-/// Undoes [`wrap`], unless the passphrase is wrong.
-pub(crate) fn unwrap(wrapped: &[u8], passphrase: &str) -> io::Result<Option<Seed>> {
+/// Encrypts `key` under `passphrase`, [as it is seen](as_seen).
+pub(crate) fn wrap(key: &[u8; 32], passphrase: &str) -> io::Result<Vec<u8>> {
+    let salt = random()?;
+    Ok([&salt[..], &stretch(&as_seen(passphrase), &salt)?.encrypt(key)?].concat())
+}
+
+/// Undoes [`wrap`], unless the passphrase is wrong. Until format 8 one was taken with all its unseen characters.
+pub(crate) fn unwrap(wrapped: &[u8], passphrase: &str) -> io::Result<Option<[u8; 32]>> {
     let Some((salt, encrypted)) = wrapped.split_first_chunk() else { return Ok(None) };
-    Ok(stretch(passphrase, salt)?.decrypt(encrypted.into()).and_then(|seed| seed.try_into().ok()))
+    let mut forms = vec![as_seen(passphrase), passphrase.nfkc().collect()];
+    forms.dedup();
+    for form in forms {
+        if let Some(key) = stretch(&form, salt)?.decrypt(encrypted.into()) {
+            return Ok(key.try_into().ok());
+        }
+    }
+    Ok(None)
 }
 
 fn stretch(passphrase: &str, salt: &[u8; SALT_BYTES]) -> io::Result<Cipher> {

@@ -8,9 +8,10 @@ use std::fs;
 use crate::{
     HomePath, Seed,
     cipher::Cipher,
+    disk_key_files,
     error::{At, Error},
     files::{self, Durability},
-    home::RECORDS,
+    home::{DOSSIERS, RECORDS},
     ownership, records,
 };
 
@@ -28,7 +29,7 @@ pub(crate) fn folders(home: &HomePath) -> Result<Vec<HomePath>, Error> {
 }
 
 /// Durably moves the files `names`, which do not hold the key `own`, to a new folder. With them go
-/// the records that one of `others` opens, or all records if `own` opens none.
+/// the disk keys of others, and the records that one of `others` opens, or all records if `own` opens none.
 pub(crate) fn move_aside(
     home: &HomePath,
     names: &[&str],
@@ -45,6 +46,8 @@ pub(crate) fn move_aside(
         theirs.retain(|path| others.iter().any(|seed| opens(path, seed) == Some(true)));
     }
     move_files(&theirs, &new_records)?;
+    aside.join(DOSSIERS).make_folder().at(&aside)?;
+    move_files(&disk_key_files::of_others(home, own)?, &aside.join(DOSSIERS))?;
     move_files(&Vec::from_iter(names.iter().map(|name| home.join(name))), &aside)?;
     Ok(aside)
 }

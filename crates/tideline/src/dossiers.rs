@@ -27,6 +27,9 @@ pub struct Identity {
     pub is_sealed: bool,
     /// Whether that is the keychain.
     pub uses_keychain: bool,
+    /// Whether it is sealed, and this person has not said that its recovery phrase is written down.
+    #[serde(default)]
+    pub is_phrase_unwritten: bool,
 }
 
 /// The name that this person goes by in dossiers that they make.
@@ -99,7 +102,9 @@ pub async fn identity(service: &Service) -> Result<Identity, Problem> {
     let is_sealed = service.peer.home().is_sealed()?;
     let uses_keychain = is_sealed && crate::keychain::is_in_use(service.peer.home())?;
     let (key, fingerprint) = (key.to_string(), fingerprint(key));
-    Ok(Identity { key, fingerprint, name, is_sealed, uses_keychain })
+    let is_phrase_unwritten =
+        is_sealed && service.peer.home().records().contains(record::PHRASE_UNWRITTEN)?;
+    Ok(Identity { key, fingerprint, name, is_sealed, uses_keychain, is_phrase_unwritten })
 }
 
 /// Sets the name that this person goes by in dossiers that they make.

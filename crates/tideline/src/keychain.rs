@@ -7,7 +7,7 @@
 //! it, so their homes have the same records. Every call here may block.
 
 use keyring::Entry;
-use tideline_store::{Error, Home, Record, record};
+use tideline_store::{Error, Home, Record, Rescue, record};
 
 use crate::{Kind, Problem};
 
@@ -31,7 +31,7 @@ pub fn unlock(home: &Home) -> Result<bool, Problem> {
     for Kept { name, passphrase } in entries(names(home)?)? {
         match home.unlock(&passphrase) {
             // A crash came between a change of passphrase and the change to the records.
-            Err(Error::WrongPassphrase) => continue,
+            Err(Error::WrongPassphrase | Error::OtherPassphrase(_)) => continue,
             unlocked => unlocked?,
         }
         // Mending a record can wait for a day when there is room.
@@ -47,11 +47,12 @@ pub fn unlock(home: &Home) -> Result<bool, Problem> {
 }
 
 /// Seals a home under the keychain's passphrase, which is made if there is none.
-pub(crate) fn seal(home: &Home) -> Result<(), Problem> {
+pub(crate) fn seal(home: &Home) -> Result<Rescue, Problem> {
     let Kept { name, passphrase } = entries(names(home)?)?.pop().map_or_else(make_entry, Ok)?;
     record(home, &name)?;
-    home.seal(&passphrase)?;
-    Ok(home.replaced_homes()?.iter().try_for_each(|it| record(it, &name))?)
+    let rescue = home.seal(&passphrase)?;
+    home.replaced_homes()?.iter().try_for_each(|it| record(it, &name))?;
+    Ok(rescue)
 }
 
 /// Stops using the keychain, once the home no longer needs its passphrase.

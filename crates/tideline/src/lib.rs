@@ -34,6 +34,7 @@ pub mod permissions;
 mod problem;
 mod queues;
 pub mod reachability;
+mod recovery_phrase;
 pub mod sealing;
 mod service;
 mod sharing;

@@ -154,9 +154,10 @@ impl From<Unprovable> for Problem {
 impl From<tideline_store::Error> for Problem {
     fn from(error: tideline_store::Error) -> Self {
         use tideline_store::Error::{
-            BlobDamaged, Damaged, DamagedRivalKey, DiskFull, Displaced, FileTooLarge, ForeignLog,
-            InUse, Input, Io, KeyDamaged, NewerFormat, OlderFormat, OtherKey, OtherUser, Sealed,
-            TooManyOpenFiles, Undecided, WrongBlobKey, WrongKey, WrongPassphrase,
+            BlobDamaged, Damaged, DamagedRivalKey, DiskFull, DiskKeyDamaged, Displaced,
+            FileTooLarge, ForeignLog, InUse, Input, Io, KeyDamaged, NewerFormat, OlderFormat,
+            OtherKey, OtherPassphrase, OtherPhrase, OtherUser, Sealed, TooManyOpenFiles, Undecided,
+            WrongBlobKey, WrongKey, WrongPassphrase,
         };
         let (kind, hint) = match error {
             DiskFull(_) => (Kind::DiskFull, "free some space and try again; nothing saved is lost"),
@@ -189,6 +190,21 @@ impl From<tideline_store::Error> for Problem {
             WrongPassphrase => {
                 (Kind::Forbidden, "try again; if it is forgotten, run `tideline recover`")
             }
+            OtherPassphrase(_) => (
+                Kind::Forbidden,
+                "nothing was changed; give the latest passphrase, or run `tideline recover`, or put the backup \
+                 in an empty folder",
+            ),
+            OtherPhrase(_) => (
+                Kind::Forbidden,
+                "nothing was changed; give all 36 words that `tideline seal` printed for this home. Without them, \
+                 recover your key in an empty folder, given by --home, and `join` each dossier again",
+            ),
+            DiskKeyDamaged(_) => (
+                Kind::Failed,
+                "nothing was changed; put back either file from a backup, or run `tideline recover` with an empty \
+                 folder as --home, and `join` each dossier again",
+            ),
             OtherKey(_) => {
                 (Kind::Conflict, "nothing was changed; give an empty folder with --home")
             }

@@ -1,12 +1,14 @@
-//! Putting a home under a passphrase, and the phrase that recovers its key.
+//! Putting a home under a passphrase, and what is left for its owner to do.
 
-use bip39::{Language, Mnemonic};
 use serde::{Deserialize, Serialize};
-use tideline_store::{Home, Seed};
-use unicode_normalization::UnicodeNormalization;
+use tideline_core::{Dossier, Key};
+use tideline_store::{Home, as_seen, record};
 use utoipa::ToSchema;
 
-use crate::{Kind, Problem, Service, guessing::chosen_characters, keychain};
+pub use crate::recovery_phrase::RecoveryPhrase;
+use crate::{
+    Alert, Concern, Kind, Person, Problem, Service, guessing::chosen_characters, keychain,
+};
 
 /// Anything shorter could be guessed by someone who has seized the disk.
 const SHORTEST_PASSPHRASE: usize = 12;
@@ -26,57 +28,32 @@ pub struct Seal {
     pub current: Option<String>,
 }
 
-/// The key of a home, as words.
+/// What the user says about the last sealing.
 #[derive(Serialize, Deserialize, ToSchema)]
-pub struct RecoveryPhrase {
-    /// Twenty-four words. Whoever has them can act as this person, and read this home.
-    pub phrase: String,
-}
-
-impl RecoveryPhrase {
-    /// The words are the key itself in BIP-39's English list, with a checksum.
-    fn of(seed: &Seed) -> Result<Self, Problem> {
-        let words = Mnemonic::from_entropy_in(Language::English, seed);
-        Ok(Self {
-            phrase: words.map_err(|error| Kind::Failed.because(error, "try again"))?.to_string(),
-        })
-    }
-
-    /// The key that it stands for. Case, numbering and punctuation are ignored.
-    pub fn seed(&self) -> Result<Seed, Problem> {
-        let typed = self.phrase.to_lowercase();
-        let words = typed.split(|it: char| !it.is_alphabetic()).filter(|word| !word.is_empty());
-        let words = Vec::from_iter(words);
-        let wrong = |cause: String| {
-            Kind::Invalid
-                .because(cause, "compare it with the 24 words that `tideline seal` printed")
-        };
-        match Mnemonic::parse_in_normalized(Language::English, &words.join(" ")) {
-            Ok(mnemonic) if words.len() == 24 => {
-                Ok(std::array::from_fn(|index| mnemonic.to_entropy_array().0[index]))
-            }
-            Err(bip39::Error::UnknownWord(index)) => {
-                Err(wrong(format!("word {} of the recovery phrase is misspelt", index + 1)))
-            }
-            _ if words.len() == 24 => {
-                Err(wrong("a word of the recovery phrase is wrong or out of place".into()))
-            }
-            _ => Err(wrong(format!("the recovery phrase has {} words", words.len()))),
-        }
-    }
+#[serde(rename_all = "snake_case")]
+pub enum Assurance {
+    /// The recovery phrase is written down.
+    PhraseIsWritten,
+    /// Nobody else has a backup from before it.
+    NoBackupGotOut,
 }
 
 /// Fails unless a passphrase is fit to be set. One that is already set is never held to this.
 pub fn check_passphrase(passphrase: &str) -> Result<(), Problem> {
-    // Some keyboards send an accented letter as two characters, which makes it no harder to guess.
-    let cause = match passphrase.trim().nfc().count() {
+    let seen = as_seen(passphrase);
+    let lines = passphrase.split(['\n', '\r']).filter(|line| !as_seen(line).is_empty());
+    if lines.count() > 1 || seen.contains(char::is_control) {
+        let cause = "the passphrase has more than one line, or a character that cannot be typed";
+        return Err(Kind::Invalid.because(cause, "give only its words, on one line, in UTF-8"));
+    }
+    let cause = match seen.chars().count() {
         0 => "the passphrase is empty".into(),
         1..SHORTEST_PASSPHRASE => {
             format!(
                 "the passphrase has under {SHORTEST_PASSPHRASE} characters, so it could be guessed"
             )
         }
-        _ if chosen_characters(&String::from_iter(passphrase.trim().nfkc())) < FEWEST_CHOSEN => {
+        _ if chosen_characters(&seen) < FEWEST_CHOSEN => {
             "the passphrase is mostly repeats or well-known runs of keys, so it could be guessed"
                 .into()
         }
@@ -101,14 +78,55 @@ pub async fn seal(
         if home.is_sealed()? && !keychain::unlock(&home).unwrap_or(false) {
             home.unlock(&current.unwrap_or_default())?;
         }
-        match passphrase {
+        let (records, has_phrase) = (home.records(), home.has_lasting_phrase()?);
+        // These come first, so that no crash leaves a home sealed and its owner unwarned.
+        if !has_phrase {
+            records.put(record::PHRASE_UNWRITTEN, &[])?;
+        }
+        if !home.dossiers()?.is_empty() {
+            records.put(record::EARLIER_BACKUPS, &[])?;
+        }
+        let rescue = match passphrase {
             Some(passphrase) => {
-                home.seal(&passphrase)?;
+                let rescue = home.seal(&passphrase)?;
                 keychain::forget(&home)?;
+                rescue
             }
             None => keychain::seal(&home)?,
-        }
-        RecoveryPhrase::of(&home.seed()?)
+        };
+        RecoveryPhrase::of(&home.seed()?, &rescue, !records.contains(record::PHRASE_UNWRITTEN)?)
     };
     service.aside(seal).await?
+}
+
+/// Ends the warning that an assurance answers.
+pub async fn assure(service: &Service, assurance: Assurance) -> Result<(), Problem> {
+    let (records, warning) = (
+        service.peer.home().records(),
+        match assurance {
+            Assurance::PhraseIsWritten => record::PHRASE_UNWRITTEN,
+            Assurance::NoBackupGotOut => record::EARLIER_BACKUPS,
+        },
+    );
+    Ok(service.aside(move || records.remove(warning)).await??)
+}
+
+/// The alert that earlier backups hold the key, to which colleagues go on sending all new work.
+pub(crate) fn alert(dossier: &Dossier, home: &Home, me: Key) -> Option<Alert> {
+    let view = dossier.now();
+    let is_due = home.records().contains(record::EARLIER_BACKUPS).ok()? && home.is_sealed().ok()?;
+    (is_due && view.roster().role(me).is_some()).then(|| Alert {
+        concern: Concern::EarlierBackups,
+        person: Person::of(&view, me),
+        message: "Backups of this computer from before it was last sealed hold your key. Whoever can \
+                  open one can still fetch new work as you."
+            .into(),
+        hint: format!(
+            "If one may have got out, make a key in a new home, and have an admin run `tideline \
+             replace-key {:.12} {me} NEW-KEY`. If none has, `tideline seal --dismiss` ends this alert.",
+            dossier.id()
+        ),
+        remedy: None,
+        step: None,
+    })
 }

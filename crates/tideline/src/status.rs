@@ -229,6 +229,7 @@ fn survey(
     alerts.extend(cut_short::alerts(dossier, me, &records));
     alerts.extend(quotas::alerts(dossier, me, &report));
     alerts.extend(exhibits::damage::alert(dossier, &peer, me));
+    alerts.extend(crate::sealing::alert(dossier, peer.home(), me));
     let network = Reachability { peer: &peer, view: &view, deposits: &deposits, is_online: online };
     let operations = view.graph().end().0 + report.set_aside as u32;
     Status {

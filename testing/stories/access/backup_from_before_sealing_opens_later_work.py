@@ -3,9 +3,7 @@ the backup, and reads what she wrote after sealing, with no passphrase. With CON
 
 Promises: 36, 100.
 Right result: what is saved after sealing cannot be read without the passphrase or the recovery phrase.
-Cause: sealing wraps the key under which the dossiers are stored, and makes no new one (store keyring.rs).
-Fails with: with an old backup and no passphrase, the thief reads
-Known issue: Keys
+Cause: sealing wrapped the key under which the dossiers were stored, and made no new one (store keyring.rs).
 """
 from office import *
 from disks import back_up, offline_founder

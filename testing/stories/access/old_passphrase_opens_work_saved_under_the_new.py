@@ -3,9 +3,7 @@ the backup, and the old passphrase opens what she wrote under the new. With CONT
 
 Promises: 36, 100.
 Right result: the old passphrase opens nothing that was saved after the change.
-Cause: a new passphrase wraps the same key (store keyring.rs).
-Fails with: with an old backup and the old passphrase, the thief reads
-Known issue: Keys
+Cause: a new passphrase wrapped the same key (store keyring.rs).
 """
 from office import *
 from disks import back_up, offline_founder

@@ -5,7 +5,8 @@ import { useState } from "preact/hooks";
 import { closeDialog, openDialog } from "../parts/Dialog";
 import { Field, Form } from "../parts/Form";
 import { isLockedAgain, post, unlock } from "../peer/client";
-import type { Identity } from "../peer/types";
+import type { Dossier } from "../peer/dossier";
+import type { Identity, RecoveryPhrase as Phrase } from "../peer/types";
 
 /** Anything shorter could be guessed by someone who has seized the disk. */
 const SHORTEST_PASSPHRASE = 12;
@@ -47,7 +48,7 @@ export function Unlock({ unlocked }: { unlocked(): void }) {
       <details>
         <summary>I have forgotten it</summary>
         <p>
-          Stop Tideline, run <code>tideline recover</code>, and give the 24 words of your recovery
+          Stop Tideline, run <code>tideline recover</code>, and give the words of your recovery
           phrase. Nothing is lost.
         </p>
       </details>
@@ -55,11 +56,12 @@ export function Unlock({ unlocked }: { unlocked(): void }) {
   );
 }
 
-/** A recovery phrase that has been shown, until its owner says that it is written down. */
-const unwritten = signal("");
+/** A recovery phrase that this page has shown, until its owner says that it is written down. No disk has it. */
+const unwritten = signal<Phrase | undefined>(undefined);
 
 export function Protection({ me, changed }: { me: Identity; changed(): void }) {
   const hasPassphrase = me.is_sealed && !me.uses_keychain;
+  const shown = unwritten.value;
   const label = hasPassphrase ? "Change the passphrase" : "Set a passphrase";
   const offer = (title: string, keychain: boolean) => {
     const form = <Seal hasPassphrase={hasPassphrase} keychain={keychain} sealed={changed} />;
@@ -73,22 +75,46 @@ export function Protection({ me, changed }: { me: Identity; changed(): void }) {
           ? `Once Tideline has stopped, nobody can read your dossiers here without ${hasPassphrase ? "your passphrase" : "logging in to this computer as you"}.`
           : "Anyone who has this computer’s disk can read your dossiers and act as you. A passphrase or this computer’s keychain prevents that, and comes with a phrase that brings your key back on a new computer."}
       </p>
-      {unwritten.value && (
+      {me.is_phrase_unwritten && (
         <p class="note warning">
           You have not said that your recovery phrase is written down. Without it, nothing can bring
           your key back.{" "}
-          <button
-            onClick={() =>
-              openDialog("Your recovery phrase", <RecoveryPhrase phrase={unwritten.value} />)
-            }
-          >
-            Show the recovery phrase again
-          </button>
+          {shown ? (
+            <button
+              onClick={() =>
+                openDialog("Your recovery phrase", <RecoveryPhrase {...shown} written={changed} />)
+              }
+            >
+              Show the recovery phrase again
+            </button>
+          ) : (
+            <>
+              It is not kept here, so it cannot be shown again.{" "}
+              {offer("Make a new phrase", me.uses_keychain)}{" "}
+              <button onClick={() => assureWritten().then(changed)}>I did write it down</button>
+            </>
+          )}
         </p>
       )}
-      {me.is_sealed && <p class="soft">Setting a passphrase shows your recovery phrase again.</p>}
       {offer(label, false)} {!me.uses_keychain && offer("Use this computer’s keychain", true)}
     </section>
+  );
+}
+
+export function confirmNoBackupGotOut(dossier: Dossier) {
+  async function confirm() {
+    await post("seal/assure", "no_backup_got_out");
+    closeDialog();
+    dossier.refreshStatus();
+  }
+  openDialog(
+    "Earlier backups",
+    <Form action="None got out" submit={confirm} cancel={closeDialog}>
+      <p>
+        Say so only if nobody else can have a copy of this computer from before it was last sealed.
+        That ends the warning in every dossier.
+      </p>
+    </Form>,
   );
 }
 
@@ -99,14 +125,14 @@ interface SealProps {
 }
 
 function Seal({ hasPassphrase, keychain, sealed }: SealProps) {
-  const [phrase, setPhrase] = useState("");
+  const [phrase, setPhrase] = useState<Phrase>();
   async function submit({ current, passphrase, again }: Record<string, string>) {
     if (passphrase !== again) throw new Error("The two passphrases differ.");
-    unwritten.value = (await post("seal", { passphrase, keychain, current })).phrase;
+    unwritten.value = await post("seal", { passphrase, keychain, current });
     setPhrase(unwritten.value);
     sealed();
   }
-  if (phrase) return <RecoveryPhrase phrase={phrase} />;
+  if (phrase) return <RecoveryPhrase {...phrase} written={sealed} />;
   return (
     <Form action={keychain ? "Use it" : "Set it"} submit={submit} cancel={closeDialog}>
       {hasPassphrase && (
@@ -143,17 +169,26 @@ function NewPassphrase() {
   );
 }
 
-function RecoveryPhrase({ phrase }: { phrase: string }) {
+async function assureWritten() {
+  await post("seal/assure", "phrase_is_written");
+  unwritten.value = undefined;
+}
+
+function RecoveryPhrase({ phrase, has_earlier, written }: Phrase & { written(): void }) {
   async function confirm() {
+    await assureWritten();
     closeDialog();
-    unwritten.value = "";
+    written();
   }
   return (
-    <Form action="I have written it down" submit={confirm}>
+    <Form action={has_earlier ? "I have one on paper" : "I have written it down"} submit={confirm}>
       <p>
-        This computer’s copy is sealed. Now write this recovery phrase on paper, and keep it away
-        from this computer. You need it if you forget the passphrase, or lose the keychain or the
-        computer.
+        This computer’s copy is sealed.{" "}
+        {has_earlier
+          ? "The 36 words that it showed before still open it. If you no longer have those, write"
+          : "Now write"}{" "}
+        this recovery phrase on paper, and keep it away from this computer. You need it if you
+        forget the passphrase, or lose the keychain or the computer.
       </p>
       <ol class="recovery-phrase" translate={false}>
         {phrase.split(" ").map((word) => (

@@ -8,6 +8,7 @@ import { giveRoleAfresh } from "./Invite";
 import { move } from "./Moving";
 import { takeStep } from "./Act";
 import { sentence, Voice } from "../trustees/sentences";
+import { confirmNoBackupGotOut } from "./Sealing";
 
 export function situationOf(dossier: Dossier, alert: Alert): Situation {
   const { concern, person, remedy, step } = alert;
@@ -79,6 +80,18 @@ export function situationOf(dossier: Dossier, alert: Alert): Situation {
         "Remove",
         `shows what removing ${who} would change`,
       ),
+    };
+  if (concern === "earlier_backups")
+    return {
+      now: alert.message,
+      next: "If one may have got out, start Tideline with a new home, and give its key to an admin, who replaces yours with it.",
+      offers: [
+        {
+          label: "None got out",
+          does: "ends this warning",
+          take: () => confirmNoBackupGotOut(dossier),
+        },
+      ],
     };
   if (concern === "suspended" || concern === "served_on_notice") return halfArrived(dossier, alert);
   const [label, does] =

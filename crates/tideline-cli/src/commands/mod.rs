@@ -92,11 +92,12 @@ pub async fn run(arguments: Arguments, console: Console) -> Outcome {
 async fn ask(home: &Home, passphrase: Option<&str>, request: Request, console: Console) -> Outcome {
     let was_sealed = home.is_sealed()?;
     // For a home that is about to be sealed, it is the new passphrase.
-    let is_sealing = matches!(request, Request::Seal { .. }) && !was_sealed;
+    let is_sealing = matches!(request, Request::Seal { dismiss: false, .. }) && !was_sealed;
     home::unlock(home, passphrase.filter(|_| !is_sealing), console).await?;
+    let was_unlocked = !home.needs_passphrase()?;
     let client = match Client::connect(home).await {
-        // The command that this one waited for has sealed the home.
-        Err(_) if !was_sealed && home.needs_passphrase()? => {
+        // The command that this one waited for has sealed the home, or sealed it again.
+        Err(_) if was_unlocked && home.needs_passphrase()? => {
             home::unlock(home, passphrase, console).await?;
             Client::connect(home).await?
         }
@@ -124,7 +125,8 @@ impl Context {
         match request {
             Request::Open { dossier } => self.open_editor(dossier).await,
             Request::Id { name } => self.id(name).await,
-            Request::Seal { new_passphrase_file, keychain } => {
+            Request::Seal { dismiss: true, .. } => self.dismiss_earlier_backups().await,
+            Request::Seal { new_passphrase_file, keychain, dismiss: false } => {
                 self.seal(new_passphrase_file.as_deref(), keychain).await
             }
             Request::List { dossier: None } => self.list_dossiers().await,

@@ -3,9 +3,11 @@
 use std::{path::Path, time::Duration};
 
 use serde_json::json;
-use tideline_api::{Kind, RecoveryPhrase, Seal, check_passphrase, keychain};
+use tideline_api::{
+    Assurance, Identity, Kind, Problem, RecoveryPhrase, Seal, check_passphrase, keychain,
+};
 use tideline_core::Signer;
-use tideline_store::Home;
+use tideline_store::{Home, record};
 
 use super::{Context, Outcome};
 use crate::{console::Console, passphrase};
@@ -31,23 +33,47 @@ impl Context {
                 )
             }
         };
-        let recovery =
+        let recovery: RecoveryPhrase =
             self.client.post("/api/seal", &Seal { passphrase, keychain, current }).await?;
-        self.console.report(&recovery, |RecoveryPhrase { phrase }| {
-            let words = Vec::from_iter(phrase.split(' '));
-            let rows = words.chunks(6).map(|row| format!("    {}", row.join(" ")));
-            let before = ["This home is sealed. Write down its recovery phrase:", ""];
-            let after = [
+        self.console.report(&recovery, |recovery| {
+            let backups = [
                 "",
-                "With it, `tideline recover` opens this home if you forget the passphrase, and",
-                "brings your key back on a new laptop. So can anyone else: keep it apart from this one.",
-                "",
-                "Earlier backups of this home hold the same key, as it was protected then, and that opens",
-                "later work too. Destroy them, or if one has got out, have an admin replace your key.",
+                "What you save from now on is closed to earlier backups of this home. But they hold your key, to",
+                "which colleagues send new work. If one has got out, have an admin run `tideline replace-key`.",
             ];
-            before.map(String::from).into_iter().chain(rows).chain(after.map(String::from)).collect()
-        })
+            [lines_of(recovery), backups.map(String::from).into()].concat()
+        })?;
+        // If this fails, the editor only asks for a phrase that has been printed.
+        _ = self.assure(Assurance::PhraseIsWritten).await;
+        Ok(())
     }
+
+    pub async fn dismiss_earlier_backups(&self) -> Outcome {
+        let identity = self.assure(Assurance::NoBackupGotOut).await?;
+        self.console
+            .report(&identity, |_| vec!["The alert about earlier backups has ended.".into()])
+    }
+
+    async fn assure(&self, assurance: Assurance) -> Result<Identity, Problem> {
+        self.client.post("/api/seal/assure", &assurance).await
+    }
+}
+
+fn lines_of(RecoveryPhrase { phrase, has_earlier }: &RecoveryPhrase) -> Vec<String> {
+    let before = match has_earlier {
+        true => {
+            "This home is sealed. The 36 words that it printed before still open it, and so do these:"
+        }
+        false => "This home is sealed. Write down its recovery phrase, which is shown only now:",
+    };
+    let words = Vec::from_iter(phrase.split(' '));
+    let rows = words.chunks(6).map(|row| format!("    {}", row.join(" ")));
+    let after = [
+        "",
+        "With it, `tideline recover` opens this home if you forget the passphrase, and",
+        "brings your key back on a new laptop. So can anyone else: keep it apart from this one.",
+    ];
+    [before, ""].map(String::from).into_iter().chain(rows).chain(after.map(String::from)).collect()
 }
 
 pub fn recover(
@@ -58,15 +84,21 @@ pub fn recover(
 ) -> Outcome {
     let phrase = match phrase_file {
         Some(file) => passphrase::read(file)?,
-        None if console.is_attended() => passphrase::ask("The 24 words of your recovery phrase")?,
+        None if console.is_attended() => passphrase::ask("The words of your recovery phrase")?,
         None => {
             let hint = "put it in a file, and give that with --phrase-file";
             return Err(Kind::Invalid.because("no recovery phrase was given", hint));
         }
     };
-    let seed = RecoveryPhrase { phrase }.seed()?;
+    let (seed, given) = RecoveryPhrase::read(&phrase)?;
     passphrase.map(check_passphrase).transpose()?;
-    let replaced = home.lock(Duration::ZERO)?.recover(seed, passphrase)?;
+    // A new passphrase draws a disk key, which a phrase with no rescue words could not open.
+    let drawn = (given.is_none() && passphrase.is_some()).then(rand::random);
+    let locked = home.lock(Duration::ZERO)?;
+    let replaced = locked.recover(seed, given.or(drawn).as_ref(), passphrase)?;
+    let longer = drawn.map(|it| RecoveryPhrase::of(&seed, &it, false)).transpose()?;
+    // Its owner has just read it from somewhere.
+    _ = home.records().remove(record::PHRASE_UNWRITTEN);
     keychain::forget(home)?;
 
     let key = Signer::from_seed(seed).key().to_string();
@@ -90,5 +122,10 @@ pub fn recover(
     if passphrase.is_none() {
         lines.push("This home has no passphrase now. `tideline seal` gives it one.".into());
     }
-    console.report(&json!({ "key": key, "replaced_key_in": replaced }), |_| lines)
+    let mut answer = json!({ "key": key, "replaced_key_in": replaced });
+    if let Some(longer) = longer {
+        lines.extend(lines_of(&longer));
+        answer["phrase"] = longer.phrase.into();
+    }
+    console.report(&answer, |_| lines)
 }

@@ -97,7 +97,8 @@ fn a_replaced_key_opens_in_the_same_way_as_the_home_around_it() -> Result<()> {
     }
     let sandbox = Sandbox::new()?;
     let (dee, login) = (Laptop::new(&sandbox, "Dee")?, Login::start(&sandbox, "her login")?);
-    let aside = Home::open(dee.home())?.recover([7; 32], None)?.context("no key was replaced")?;
+    let aside =
+        Home::open(dee.home())?.recover([7; 32], None, None)?.context("no key was replaced")?;
     let opens = |options: &[&str]| {
         let mut id = Command::new(dee.command("id")?.get_program());
         id.arg("--home").arg(&aside).args(options).arg("id").current_dir(sandbox.path());

@@ -15,6 +15,7 @@ use tideline_harness::{HubProcess, Laptop, Sandbox};
 const FORMAT_4: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/format-4");
 const FORMAT_5: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/format-5");
 const FORMAT_6: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/format-6");
+const FORMAT_7: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/format-7");
 
 fn with_stored_home<'a>(sandbox: &'a Sandbox, stored: &str, name: &str) -> Result<Laptop<'a>> {
     let laptop = Laptop::new(sandbox, name)?;
@@ -69,6 +70,37 @@ fn a_closed_a_killed_and_a_sealed_home_show_what_they_did() -> Result<()> {
 }
 
 #[test]
+fn so_do_those_of_format_7_though_the_file_of_the_passphrase_had_unseen_characters() -> Result<()> {
+    for name in ["closed", "killed", "sealed"] {
+        let sandbox = Sandbox::new()?;
+        let mut laptop = with_stored_home(&sandbox, FORMAT_7, name)?;
+        let passphrase = format!("{FORMAT_7}/passphrase");
+        laptop.up_with(|it| it.args(["--manual", "--passphrase-file", &passphrase]))?;
+        assert_shows_as(&sandbox, &laptop, FORMAT_7, name)?;
+        assert!(!laptop.home().join("format-7").exists());
+    }
+    Ok(())
+}
+
+#[test]
+fn a_phrase_of_format_7_opens_its_home_until_that_is_sealed_again() -> Result<()> {
+    let recover = format!("recover --phrase-file {FORMAT_7}/phrase");
+    for is_sealed_again in [false, true] {
+        let sandbox = Sandbox::new()?;
+        let cy = with_stored_home(&sandbox, FORMAT_7, "sealed")?;
+        if is_sealed_again {
+            cy.run(&format!("--passphrase-file {FORMAT_7}/passphrase seal"))?;
+            assert!(crate::refusal(&cy, &recover)?.contains("36 words"));
+        } else {
+            cy.run(&recover)?;
+        }
+        // These are the words that can be seen in that file.
+        assert_eq!(cy.run("--passphrase-file passphrase cat d note")?, "Left at the hub.");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_home_in_format_4_shows_what_it_did() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let mut ann = with_stored_home(&sandbox, FORMAT_4, "closed")?;
@@ -82,7 +114,7 @@ fn a_home_in_format_4_shows_what_it_did() -> Result<()> {
 
 #[test]
 fn a_bundle_shows_what_its_home_did() -> Result<()> {
-    for stored in [FORMAT_4, FORMAT_5, FORMAT_6] {
+    for stored in [FORMAT_4, FORMAT_5, FORMAT_6, FORMAT_7] {
         let sandbox = Sandbox::new()?;
         let mut judge = Laptop::new(&sandbox, "Judge")?;
         judge.run(&format!("verify --file {stored}/bundle"))?;
@@ -138,12 +170,16 @@ fn a_parcel_that_a_hub_kept_in_format_6_is_collected() -> Result<()> {
 
 #[test]
 fn parcels_at_a_hub_and_work_that_was_never_sent_reach_colleagues() -> Result<()> {
+    [FORMAT_5, FORMAT_7].into_iter().try_for_each(reach_colleagues_from)
+}
+
+fn reach_colleagues_from(stored: &str) -> Result<()> {
     let sandbox = Sandbox::new()?;
     let (ann, ben) = (
-        with_stored_home(&sandbox, FORMAT_5, "closed")?,
-        with_stored_home(&sandbox, FORMAT_5, "killed")?,
+        with_stored_home(&sandbox, stored, "closed")?,
+        with_stored_home(&sandbox, stored, "killed")?,
     );
-    let _hub = start_stored_hub(&sandbox, FORMAT_5, &[&ann, &ben])?;
+    let _hub = start_stored_hub(&sandbox, stored, &[&ann, &ben])?;
     for laptop in [&ann, &ben, &ann] {
         laptop.run("sync d")?;
     }

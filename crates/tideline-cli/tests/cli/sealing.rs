@@ -194,14 +194,14 @@ fn a_spoilt_check_of_the_key_does_not_make_it_pass_for_anothers() -> Result<()> 
     let ann = founder(&sandbox)?;
     let (open, check) = (|| Home::open(ann.home()), ann.home().join("records/key-check.record"));
     let seed = open()?.seed()?;
-    open()?.seal("pier gull rope lantern")?;
+    let rescue = open()?.seal("pier gull rope lantern")?;
     // Any unlocking mends it, and one wrong byte needs no mending.
     fs::write(&check, [7; 32])?;
     open()?.unlock("pier gull rope lantern")?;
     let mut bytes = fs::read(&check)?;
     bytes[5] ^= 1;
     fs::write(&check, bytes)?;
-    assert_eq!(open()?.recover(seed, None)?, None);
+    assert_eq!(open()?.recover(seed, Some(&rescue), None)?, None);
     Ok(())
 }
 
@@ -219,5 +219,69 @@ fn a_sealed_backup_with_no_dossier_wins_over_a_first_start() -> Result<()> {
     restored.unlock("pier gull rope lantern")?;
     assert_eq!(restored.seed()?, old.seed()?);
     assert_eq!(restored.replaced_homes()?[0].seed()?, first);
+    Ok(())
+}
+
+/// Some text as editors and mail programs may save it.
+fn saved_forms(text: &str) -> [Vec<u8>; 4] {
+    let marked = format!("\u{feff}{text}\r\n");
+    [
+        marked.clone().into(),
+        format!("\n {} \u{200b}\n\n", text.replace(' ', "\u{a0} ")).into(),
+        marked.encode_utf16().flat_map(u16::to_le_bytes).collect(),
+        format!("{text}\r\n").encode_utf16().flat_map(u16::to_be_bytes).collect(),
+    ]
+}
+
+#[test]
+fn the_file_of_a_passphrase_or_a_phrase_means_the_words_that_are_seen_in_it() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, file) = (founder(&sandbox)?, sandbox.path().join("saved"));
+    seal(&sandbox, &ann)?;
+    for form in saved_forms("pier gull rope lantern") {
+        fs::write(&file, form)?;
+        assert_eq!(ann.run("--passphrase-file saved cat d notes")?, "The tide");
+    }
+    fs::write(&file, "pier gull rope lantern\nSent from my phone\n")?;
+    let line = format!("{RIGHT} seal --new-passphrase-file saved");
+    assert!(refusal(&ann, &line)?.contains("more than one line"));
+
+    let phrase = fs::read_to_string(sandbox.path().join("phrase"))?;
+    let letter = format!("Dear Annabel,\n\n> {}\n\nYours, Ben", phrase.replacen(' ', "\n> ", 9));
+    for form in saved_forms(&phrase).into_iter().chain([letter.into()]) {
+        fs::write(&file, form)?;
+        assert_eq!(ann.field("recover --phrase-file saved", "key")?, ann.key);
+    }
+    assert_eq!(ann.run("cat d notes")?, "The tide");
+    Ok(())
+}
+
+#[test]
+fn the_first_24_words_bring_back_only_the_key_and_a_new_passphrase_lengthens_them() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, new) = (founder(&sandbox)?, Laptop::new(&sandbox, "New")?);
+    seal(&sandbox, &ann)?;
+    let phrase = fs::read_to_string(sandbox.path().join("phrase"))?;
+    let short = Vec::from_iter(phrase.split(' ').take(24)).join(" ");
+    fs::write(sandbox.path().join("short"), &short)?;
+    assert!(refusal(&ann, "recover --phrase-file short")?.contains("all 36 words"));
+    assert_eq!(ann.run(&format!("{RIGHT} cat d notes"))?, "The tide");
+
+    let longer = new.field(&format!("{RIGHT} recover --phrase-file short"), "phrase")?;
+    assert!(longer.starts_with(&short) && longer != phrase);
+    new.run(&format!("{RIGHT} new hers"))?;
+    fs::write(sandbox.path().join("longer"), longer)?;
+    assert_eq!(new.field("recover --phrase-file longer", "key")?, ann.key);
+    new.run("verify hers").map(drop)
+}
+
+#[test]
+fn sealing_leaves_an_alert_that_offers_a_new_key_until_it_is_dismissed() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    seal(&sandbox, &ann)?;
+    assert!(ann.run(&format!("{RIGHT} status d"))?.contains("tideline replace-key"));
+    ann.run(&format!("{RIGHT} seal --dismiss"))?;
+    assert!(!ann.run(&format!("{RIGHT} status d"))?.contains("replace-key"));
     Ok(())
 }

@@ -61,7 +61,7 @@ impl Acknowledged {
 
     /// Whether the file says at least as much as is known here.
     pub fn is_on_disk(&self) -> bool {
-        Self::read(self.path.clone(), self.cipher).end >= self.end
+        Self::read(self.path.clone(), self.cipher.clone()).end >= self.end
     }
 
     /// Has the next [`Acknowledged::raise`] write the file again, if it has been lost or set back.

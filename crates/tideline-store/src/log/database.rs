@@ -48,7 +48,7 @@ impl Database {
              {SCHEMA}",
             APPLICATION_ID_BASE + FORMAT_VERSION
         ))?;
-        database.change("INSERT INTO tail VALUES (?1)", [tail::encode(&cipher, 0)])?;
+        database.change("INSERT INTO tail VALUES (?1)", [tail::encode(&database.cipher, 0)])?;
         Ok(database)
     }
 
@@ -93,7 +93,7 @@ impl Database {
         }
         let database = connect(path, cipher)?;
         database.check_format()?;
-        if wal::adopt(path, &cipher)?.max(acknowledged) > Some(database.next_position()?) {
+        if wal::adopt(path, &database.cipher)?.max(acknowledged) > Some(database.next_position()?) {
             return Err(Damage::new("the log ends before its last write").into());
         }
         database.execute(&format!(

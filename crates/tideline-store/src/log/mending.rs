@@ -70,7 +70,7 @@ impl Log {
 
     /// Makes a fresh file. A new log is made in the same way, from a salvage of nothing.
     pub(super) fn rebuild(&mut self, salvage: &Salvage) -> Result<Database, Error> {
-        let replacement = Replacement::new(&self.path, self.cipher, 0)?;
+        let replacement = Replacement::new(&self.path, self.cipher.clone(), 0)?;
         replacement.place(salvage.blocks())?;
         let draft = replacement.finish(salvage.end)?;
         if let Some(damage) = &self.damage {
@@ -84,7 +84,7 @@ impl Log {
         wal::remove(&self.path)?;
         self.damage = None;
         self.acknowledged.raise(salvage.end);
-        let database = Database::open(&self.path, self.cipher, self.acknowledged.end())?;
+        let database = Database::open(&self.path, self.cipher.clone(), self.acknowledged.end())?;
         self.stamp = Stamp::of(&self.path);
         Ok(database)
     }

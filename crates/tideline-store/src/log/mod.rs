@@ -74,7 +74,7 @@ impl Log {
     ) -> Result<Self, Error> {
         let mut log = Self {
             path,
-            cipher,
+            cipher: cipher.clone(),
             database: None,
             stamp: Stamp::default(),
             acknowledged: Acknowledged::read(mark, cipher),
@@ -124,7 +124,8 @@ impl Log {
     /// The work of reading the whole log from the disk, which any thread can do while the log is in
     /// use. It says whether the log is surely sound. If not, [`Log::check`] finds out.
     pub fn inspection(&self) -> impl FnOnce() -> bool + Send + use<> {
-        let (path, cipher, mark) = (self.path.clone(), self.cipher, self.acknowledged.clone());
+        let (path, cipher, mark) =
+            (self.path.clone(), self.cipher.clone(), self.acknowledged.clone());
         let is_undisturbed = self.damage.is_none() && !self.was_touched();
         move || {
             [&path, &wal::path_of(&path)].into_iter().for_each(image::evict);
@@ -213,7 +214,7 @@ impl Log {
         if self.path.try_exists().at(&self.path)? {
             return Ok(());
         }
-        let mut first = Replacement::new(&self.path, self.cipher, 0)?;
+        let mut first = Replacement::new(&self.path, self.cipher.clone(), 0)?;
         first.append(blocks)?;
         first.finish(0)?.publish(&self.path, Durability::Durable).at(&self.path)?;
         self.acknowledged.raise(blocks.len() as Position);
@@ -223,7 +224,7 @@ impl Log {
     /// Begins a file that can take this log's place.
     pub fn replacement(&mut self) -> Result<Replacement, Error> {
         let start = self.next_position()?;
-        Replacement::new(&self.path, self.cipher, start)
+        Replacement::new(&self.path, self.cipher.clone(), start)
     }
 
     /// Puts the blocks of `replacement` in the place of all the log's. After a crash or a failure,
@@ -308,7 +309,7 @@ impl Log {
             return Ok(());
         }
         if self.path.try_exists().at(&self.path)? {
-            match Database::open(&self.path, self.cipher, self.acknowledged.end()) {
+            match Database::open(&self.path, self.cipher.clone(), self.acknowledged.end()) {
                 Err(Error::Damaged(damage)) => self.abandon(damage, Vec::new()),
                 outcome => self.database = Some(outcome?),
             }

@@ -79,6 +79,11 @@ impl Header {
         cipher.decrypt_in_place(&self.numbers(), content, &self.trailer)
     }
 
+    /// Whether the block was encrypted with `cipher` and some disk key.
+    pub fn is_under_a_disk_key(&self, cipher: &Cipher) -> bool {
+        cipher.is_under_a_disk_key(&self.trailer)
+    }
+
     /// The block in `content`, unless it only marks a removal.
     pub fn block<'a>(&self, content: &'a [u8]) -> Option<Block<'a>> {
         (self.bytes > 0).then_some(content)

@@ -123,7 +123,8 @@ impl Salvage {
 }
 
 /// Every block in these images that decrypts, in order. It gives nothing if none does though some
-/// are undamaged, for then the fault is in the key or the program, and not in the files.
+/// are undamaged, or if an undamaged one needs a disk key that is not here. For then the fault is in
+/// the key or the program, and not in the files.
 fn find_blocks(cipher: &Cipher, images: &[&[u8]]) -> Option<Vec<Survivor>> {
     let rows = images.iter().flat_map(|image| likely_starts(image).map(|at| &image[at..]));
     let (sound, damaged): (Vec<_>, Vec<_>) =
@@ -132,14 +133,15 @@ fn find_blocks(cipher: &Cipher, images: &[&[u8]]) -> Option<Vec<Survivor>> {
     let found = sort_pieces(sound.iter().copied().chain(guesses.iter().map(|it| &**it)));
     let blocks =
         Vec::from_iter(found.iter().filter_map(|(&header, it)| assemble(cipher, header, it)));
-    let has_undamaged_block = || {
-        let is_whole = |(header, pieces): (&Header, &PiecesByIndex)| {
-            pieces.len() == header.piece_count() as usize
-        };
-        sort_pieces(sound.iter().copied()).iter().any(is_whole)
-            || damaged.iter().any(|row| piece::is_sound_in_any_layout(row))
-    };
-    (!blocks.is_empty() || !has_undamaged_block()).then_some(blocks)
+    let mut undamaged = sort_pieces(sound.iter().copied());
+    undamaged.retain(|header, pieces| pieces.len() == header.piece_count() as usize);
+    let lacks_a_disk_key = undamaged.keys().any(|header| {
+        blocks.binary_search_by_key(header, |it| it.header).is_err()
+            && header.is_under_a_disk_key(cipher)
+    });
+    let has_undamaged_block =
+        || !undamaged.is_empty() || damaged.iter().any(|row| piece::is_sound_in_any_layout(row));
+    (!lacks_a_disk_key && (!blocks.is_empty() || !has_undamaged_block())).then_some(blocks)
 }
 
 /// The positions of the last write, given the `ends` of some writes, and that all have `finished` up

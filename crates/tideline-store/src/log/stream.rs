@@ -36,7 +36,8 @@ pub(super) fn stream(
         let (full, batches) = sync_channel(1);
         // Buffers go back to be filled again: fresh memory costs a page fault every 4 KiB.
         let (recycle, spare) = channel();
-        let reader = scope.spawn(move || Reader::new(database.cipher, full, spare).read(database));
+        let reader =
+            scope.spawn(move || Reader::new(database.cipher.clone(), full, spare).read(database));
         for Batch { headers, mut contents } in batches {
             let mut rest = contents.as_slice();
             for header in &headers {

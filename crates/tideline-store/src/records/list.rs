@@ -21,6 +21,11 @@ pub const BROWSER_SECRET: Record = Record::durable("browser-secret");
 /// If lost: the next visit makes it again.
 pub const BROWSER_VISITED: Record = Record::durable("browser-visited");
 
+/// Nothing. The home had dossiers when it was sealed, so earlier backups hold its key, and the user has not
+/// said that none got out.
+/// If lost: that is not asked again until the next sealing.
+pub const EARLIER_BACKUPS: Record = Record::durable("earlier-backups");
+
 /// The dossier that was last worked in.
 /// If lost: it is not loaded ahead of need.
 pub const FOCUS: Record = Record::cache("focus");
@@ -44,6 +49,10 @@ pub const MOVES_TIED: Record = Record::cache("moves-tied");
 /// The user's own name.
 /// If lost: it is given again.
 pub const NAME: Record = Record::durable("name");
+
+/// Nothing. The user has not said that any recovery phrase which opens the home is written down.
+/// If lost: nobody is reminded.
+pub const PHRASE_UNWRITTEN: Record = Record::durable("phrase-unwritten");
 
 /// The time, in Unix seconds, that no request for a preview so far is dated after.
 /// If lost: a recording of such a request may be answered once more.

@@ -169,7 +169,7 @@ pub(crate) fn is_under(path: &HomePath, cipher: &Cipher) -> Option<bool> {
     let name = path.name().to_str()?;
     let is_private = name.ends_with(".record") && !name.starts_with(PUBLIC_PREFIX);
     let bytes = is_private.then(|| path.read())?.ok().filter(|it| !it.is_empty())?;
-    Some(cipher.for_purpose(name.as_bytes()).decrypt(bytes).is_some())
+    Some(cipher.for_purpose(name.as_bytes()).recognizes(bytes))
 }
 
 /// Whether the file at `path` is one byte away from an empty record that was encrypted with `cipher`.
@@ -181,7 +181,7 @@ pub(crate) fn is_spoilt_mark(path: &HomePath, cipher: &Cipher) -> bool {
     let opens_with = |place: usize, byte: u8| {
         let mut mended = bytes.clone();
         mended[place] = byte;
-        cipher.decrypt(mended).is_some()
+        cipher.recognizes(mended)
     };
     (0..bytes.len()).any(|place| (0..=u8::MAX).any(|byte| opens_with(place, byte)))
 }

@@ -14,7 +14,7 @@ fn assert_refuses_every_change(home: &LockedHome, log: &mut Log) {
         home.records().put(record::NAME, b"Ann"),
         home.public_records().overwrite(record::API, b"token"),
         home.blobs(&DOSSIER).import(&b"a photograph"[..], 100).map(drop),
-        home.seal("four unrelated plain words"),
+        home.seal("four unrelated plain words").map(drop),
         home.require_in_place(),
     ];
     for (nth, outcome) in outcomes.into_iter().enumerate() {

@@ -56,11 +56,11 @@ fn assert_both_are_kept(path: &Path, passphrase: Option<&str>) {
 #[test]
 fn a_replaced_key_is_sealed_with_its_home_and_outlives_a_forgotten_passphrase() {
     let (new, [first, second]) = (home_of(FIRST), PASSPHRASES);
-    lock(new.path()).recover(OWN, Some(first)).unwrap();
+    lock(new.path()).recover(OWN, None, Some(first)).unwrap();
     assert_both_are_kept(new.path(), Some(first));
-    opened(new.path(), Some(first)).seal(second).unwrap();
+    let rescue = opened(new.path(), Some(first)).seal(second).unwrap();
     assert_both_are_kept(new.path(), Some(second));
-    lock(new.path()).recover(OWN, None).unwrap();
+    lock(new.path()).recover(OWN, Some(&rescue), None).unwrap();
     assert_both_are_kept(new.path(), None);
 }
 
@@ -68,9 +68,9 @@ fn a_replaced_key_is_sealed_with_its_home_and_outlives_a_forgotten_passphrase() 
 fn a_key_beside_rescued_logs_is_kept_whether_or_not_it_is_sealed() {
     for passphrase in [None, Some(PASSPHRASES[0])] {
         let (dead, new) = (home_of(OWN), home_of(FIRST));
-        passphrase.into_iter().for_each(|it| lock(new.path()).seal(it).unwrap());
+        passphrase.into_iter().for_each(|it| _ = lock(new.path()).seal(it).unwrap());
         fs::copy(log_path(dead.path()), log_path(new.path())).unwrap();
-        let aside = lock(new.path()).recover(OWN, None).unwrap().expect("the key is gone");
+        let aside = lock(new.path()).recover(OWN, None, None).unwrap().expect("the key is gone");
         assert_eq!(opened(&aside, passphrase).seed().unwrap(), FIRST);
         assert_eq!(load_undamaged(&mut open_log(new.path())), [Sample::keystroke(0)]);
     }
@@ -125,7 +125,7 @@ fn one_that_is_beyond_mending_is_refused_and_left_but_a_ruined_twin_is_mended() 
         assert!(matches!(refusal, Err(tideline_store::Error::DamagedRivalKey(_))));
         assert_eq!(fs::read(&path).unwrap(), bytes);
     }
-    lock(new.path()).recover(OWN, None).unwrap();
+    lock(new.path()).recover(OWN, None, None).unwrap();
     assert_eq!(opened(new.path(), None).seed().unwrap(), OWN);
     assert!(holds(&new.path().join("replaced-key-1"), &FIRST));
 }
@@ -203,18 +203,23 @@ fn after_any_two_steps_each_key_can_be_had_and_none_lies_in_the_clear_in_a_seale
     let steps = order.map(|it| [Seal, CrashWhileSealing, Recover, Restore][it]);
     let (mut root, mut passphrase, mut keys) = (home_of(OWN), None, vec![OWN]);
     let mut home = opened(root.path(), None);
+    // Only the first phrase is ever written down.
+    let mut rescue = None;
     for (index, step) in steps.into_iter().enumerate() {
         let new = PASSPHRASES[index % 2];
         match step {
-            Seal => passphrase = home.seal(new).map(|()| Some(new)).unwrap(),
+            Seal => (rescue, passphrase) = (rescue.or(Some(home.seal(new).unwrap())), Some(new)),
             CrashWhileSealing => {
                 let before = tempdir().unwrap();
                 unpack(root.path(), before.path(), true);
                 home.seal(new).unwrap();
                 unpack(before.path(), root.path(), false);
-                passphrase = passphrase.and(Some(new));
+                passphrase = Some(new);
             }
-            Recover => passphrase = lock(root.path()).recover(OWN, None).map(|_| None).unwrap(),
+            Recover => {
+                passphrase =
+                    lock(root.path()).recover(OWN, rescue.as_ref(), None).map(|_| None).unwrap()
+            }
             Restore => {
                 keys.push([index as u8 + 2; 32]);
                 let old = std::mem::replace(&mut root, home_of(keys[keys.len() - 1]));

@@ -8,6 +8,7 @@ mod blobs;
 #[cfg(target_os = "linux")]
 mod crashes;
 mod damage;
+mod disk_keys;
 mod displaced;
 mod failing_disk;
 mod fixture;

@@ -55,8 +55,8 @@ fn a_key_is_recognized_by_the_logs_alone() {
     fs::remove_dir_all(root.path().join("records")).unwrap();
     ["key", "key.copy"].iter().for_each(|name| fs::remove_file(root.path().join(name)).unwrap());
     let home = Home::open(root.path()).unwrap();
-    assert!(matches!(home.recover([9; 32], None), Err(Error::OtherKey(_))));
-    home.recover(seed, None).unwrap();
+    assert!(matches!(home.recover([9; 32], None, None), Err(Error::OtherKey(_))));
+    home.recover(seed, None, None).unwrap();
     assert_eq!(load_undamaged(&mut open_log(root.path())), [Sample::keystroke(0)]);
 }
 
@@ -87,7 +87,7 @@ fn a_folder_of_logs_that_was_rescued_alone_makes_a_home_again() {
     let (dead, rescued) = (home_with_work(), tempdir().unwrap());
     copy_home(&dead.path().join("dossiers"), &rescued.path().join("dossiers")).unwrap();
     let home = Home::open(rescued.path()).unwrap();
-    home.recover(lock(dead.path()).seed().unwrap(), None).unwrap();
+    home.recover(lock(dead.path()).seed().unwrap(), None, None).unwrap();
     assert_eq!(load_undamaged(&mut open_log(rescued.path())), [Sample::keystroke(0)]);
     assert!(home.is_recovered());
     assert_eq!(home.dossier_records(&DOSSIER).provenance(), Provenance::Copied);
@@ -111,7 +111,7 @@ fn a_recovered_key_never_replaces_one_that_has_work_of_its_own() {
             lock(new.path()).seal(PASSPHRASE).unwrap();
         }
         fs::copy(log_path(dead.path()), log_path(new.path())).unwrap();
-        let recovered = lock(new.path()).recover(lock(dead.path()).seed().unwrap(), None);
+        let recovered = lock(new.path()).recover(lock(dead.path()).seed().unwrap(), None, None);
         assert!(matches!(recovered, Err(Error::OtherKey(_))), "sealed: {is_sealed}");
     }
 }
@@ -121,7 +121,7 @@ fn a_key_that_was_made_on_the_new_laptop_before_the_logs_were_rescued_gives_way(
     let (dead, new) = (home_with_work(), tempdir().unwrap());
     lock(new.path()).records().put(Record::cache("name"), b"Ann").unwrap();
     fs::copy(log_path(dead.path()), log_path(new.path())).unwrap();
-    lock(new.path()).recover(lock(dead.path()).seed().unwrap(), None).unwrap();
+    lock(new.path()).recover(lock(dead.path()).seed().unwrap(), None, None).unwrap();
     assert_eq!(load_undamaged(&mut open_log(new.path())), [Sample::keystroke(0)]);
 }
 

@@ -88,6 +88,8 @@ pub enum Concern {
     WorkLeftBehind,
     /// The disk has damaged part of an exhibit.
     DamagedExhibit,
+    /// Backups from before this home was last sealed hold this person's key.
+    EarlierBackups,
     /// A move from this dossier, or to it, is one that the members should not follow.
     DoubtfulMove,
     /// This dossier is given nothing of the one from which it claims to come, until the user says so.
