@@ -23,3 +23,7 @@ would need a certificate that the browser trusts, or a port that the system keep
 But the secret is a record of the home. With a home put back from a backup older than the browser's first visit, the typing could not be read by its owner either, and nothing showed that there had been any,
 where now it is shown as unsaved. Typing that his page had altered vanished likewise. That trades a leak to a hostile user of the same computer for a loss in an ordinary fault.
 A key from the home's identity might outlast such a backup, and was not tried. Windows also tell each other of their typing on a channel that his page could join, which the attempt left in the clear.
+
+**Fix of the reading.** Kept typing, the windows' channel and drafts of comments are encrypted with XChaCha20-Poly1305, under a key from the identity that only a page which is
+let in holds. That key outlasts any backup and `recover`. The cipher is a library's rather than the browser's, whose calls are asynchronous: a closing page may not get another turn.
+Bare entries are still read, and are then encrypted. One that does not decrypt is left alone, and the first page says that it is there. He can still delete it, and see how long it is.

@@ -9,7 +9,7 @@ import { chromium as launcher, expect, type Page } from "@playwright/test";
 import { fromMarkdown } from "../src/import/markdown";
 import { chromium } from "./support/chromium";
 import { saved } from "./support/formatted";
-import { keptIn, putKept } from "./support/kept";
+import { barer, keptIn, putKept } from "./support/kept";
 import type { Laptop } from "./support/laptop";
 import { DOCUMENT, inputMethod, type Office, sheet, shown, test, truth } from "./support/office";
 
@@ -346,14 +346,16 @@ test("a slow read of the disk does not bring back what another window has since 
 
 /** Leaves typing where the last release kept it, and the page closed. Returns the way to put it there again. */
 async function keepAsBefore(page: Page, laptop: Laptop) {
+  const bare = await barer(laptop);
   await laptop.kill();
   await page.keyboard.type(" Pay ");
   await keys(page, "Control+b", "4", "0", "0");
   await expect(truth(page)).toContainText("8 edits not saved, but kept");
   await page.route("**/blank", (it) => it.fulfill({ contentType: "text/html", body: "" }));
   await page.goto(`${laptop.origin}/blank`);
-  // The names, the texts and their signatures have not changed, only their place.
-  const [[name, text]] = await keptIn(page);
+  // The names, the texts and their signatures have not changed, only their place and their encryption.
+  const [[name, kept]] = await keptIn(page);
+  const text = bare(name, kept);
   await putKept(page, name);
   const stranded = { was: "We owe 40", changes: [{ from: 9, to: 9, insert: "5" }] };
   const entries = { [name]: text, [name.replace("unsaved", "stranded")]: JSON.stringify(stranded) };

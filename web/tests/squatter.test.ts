@@ -2,7 +2,7 @@
 
 import { once } from "node:events";
 import { createServer } from "node:http";
-import { keptIn, putKept } from "./support/kept";
+import { barer, keptIn, putKept } from "./support/kept";
 import { expect, type Page } from "@playwright/test";
 import type { Laptop } from "./support/laptop";
 import { sheet, test, truth, visit } from "./support/office";
@@ -130,12 +130,12 @@ test("an owner who trusts the other users has every page stamped", async ({ offi
 
 test("typing that his page has altered is shown, and not saved", async ({ office }) => {
   const [ann] = await office.found("We pay");
-  const page = await office.open(ann);
+  const [page, bare] = [await office.open(ann), await barer(ann)];
   await squat(ann, "", async () => {
     await page.keyboard.insertText(" 400");
     await page.reload();
     const [[name, kept]] = await keptIn(page);
-    await putKept(page, name, kept.replaceAll(" 400", " 900"));
+    await putKept(page, name, bare(name, kept).replaceAll(" 400", " 900"));
   });
   await page.reload();
   await expect(truth(page)).toContainText("Some of your typing is not saved");
@@ -229,13 +229,36 @@ for (const [how, answer] of Object.entries({
 test("a page at the same address cannot read the typing that is kept", async ({ office }) => {
   const [ann] = await office.found("Pay");
   const page = await office.open(ann);
+  await page.evaluate(() => {
+    const [channel, heard] = [new BroadcastChannel("tideline-typing"), [] as unknown[]];
+    channel.onmessage = ({ data }) => heard.push(data);
+    Object.assign(window, { channel, heard });
+  });
   await ann.kill();
   await page.keyboard.insertText(" in secret");
   await expect(truth(page)).toContainText("not saved, but kept");
   const kept = await keptIn(page);
   expect(kept).toHaveLength(1);
-  test.fail(); // Known bug.
   expect(kept[0][1]).not.toContain("in secret");
+  await page.waitForFunction("heard.length > 0");
+  expect(await page.evaluate("JSON.stringify(heard)")).not.toContain("in secret");
+});
+
+test("kept typing that he has spoilt is told of, and what was kept bare is encrypted", async ({
+  office,
+}) => {
+  const [ann] = await office.found("Pay");
+  const [page, [{ id }]] = [await office.open(ann), await office.ask(ann, "documents")];
+  const [address, typing] = [page.url(), { was: "Pay", changes: [{ from: 3, to: 3, insert: "5" }] }];
+  await putKept(page, `stranded/${id}/1`, JSON.stringify(typing));
+  await putKept(page, `unsaved/${id}/1`, "encrypted:spoilt");
+  await page.reload();
+  await expect.poll(async () => (await keptIn(page, "stranded/"))[0][1]).not.toContain('"Pay"');
+  await page.reload();
+  await expect(page.locator(".stranded blockquote")).toHaveText("Pay5");
+  await page.goto(address.replace(/#.*/, "#/"));
+  await expect(page.getByText("unsaved typing that your key cannot read")).toBeVisible();
+  expect(await keptIn(page)).toEqual([[`unsaved/${id}/1`, "encrypted:spoilt"]]);
 });
 
 test("the editor is never served under the name localhost, at whose other address he can listen", async ({

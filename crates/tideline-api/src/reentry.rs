@@ -32,6 +32,9 @@ pub(crate) struct Pass {
     secret: String,
     /// In hexadecimal, what a browser stores, and answers a challenge with on a stamped page.
     key: String,
+    /// In hexadecimal, the key under which a page encrypts the unsaved typing that it keeps. A page must not store
+    /// it. It follows from the identity, so it outlasts the home's being restored or recovered.
+    typing_key: String,
 }
 
 #[derive(Serialize, Deserialize, ToSchema, IntoParams)]
@@ -64,7 +67,8 @@ impl Pass {
         }
         let (secret, key) =
             (hex::encode(secret(home, token)), hex::encode(stored_key(home, token)));
-        Ok(Self { token: token.into(), secret, key })
+        let typing_key = hex::encode(home.derive_key("tideline 8: typing that a browser keeps")?);
+        Ok(Self { token: token.into(), secret, key, typing_key })
     }
 }
 

@@ -102,6 +102,11 @@ impl Home {
         self.keyring.seed()
     }
 
+    /// A key for one `purpose`, which follows from the seed and does not give it away.
+    pub fn derive_key(&self, purpose: &str) -> Result<[u8; 32], Error> {
+        Ok(blake3::derive_key(purpose, &self.keyring.known_seed()?))
+    }
+
     /// As [`Home::seed`], but a home that has no key yet adopts `fresh`.
     pub fn seed_or(&self, fresh: Seed) -> Result<Seed, Error> {
         self.keyring.seed_or(fresh)

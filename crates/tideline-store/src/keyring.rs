@@ -227,10 +227,14 @@ impl Keyring {
         self.changing.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    pub fn cipher(&self) -> Result<Cipher, Error> {
+    /// As [`Keyring::seed`], but its files are not read again.
+    pub fn known_seed(&self) -> Result<Seed, Error> {
         let known = self.known().secrets.as_ref().map(|it| it.seed);
-        Ok(Cipher::of_home(&known.map_or_else(|| self.seed(), Ok)?)
-            .with_disk_keys(self.disk_keys.clone()))
+        known.map_or_else(|| self.seed(), Ok)
+    }
+
+    pub fn cipher(&self) -> Result<Cipher, Error> {
+        Ok(Cipher::of_home(&self.known_seed()?).with_disk_keys(self.disk_keys.clone()))
     }
 
     /// Logs would be lost to a new key.

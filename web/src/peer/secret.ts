@@ -6,6 +6,7 @@ import { hmac } from "@noble/hashes/hmac.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { Database } from "./database";
+import { typingKey } from "./secrecy";
 import type { Pass } from "./types";
 
 const [database, NAME] = [new Database("tideline", "keys"), "entry"];
@@ -15,6 +16,7 @@ let secret: Uint8Array | undefined;
 
 export function holdSecret(pass: Pass) {
   secret = hexToBytes(pass.secret);
+  typingKey.value = pass.typing_key;
 }
 
 /** The key can then sign, and cannot be read. */

@@ -9,6 +9,7 @@ import { Shareable } from "../parts/Shareable";
 import { get, post } from "../peer/client";
 import type { Identity, Summary } from "../peer/types";
 import { link } from "../route";
+import { hasUnreadable } from "../text/kept";
 import { count, STANDINGS } from "../words";
 import { Join, NewDossier } from "./Founding";
 import { Protection } from "./Sealing";
@@ -58,6 +59,12 @@ export function Home({ me, changed }: { me: Identity; changed(): void }) {
       <section>
         <h2>Your dossiers</h2>
         <Failure message={failure} />
+        {hasUnreadable() && (
+          <p class="note warning">
+            This browser keeps unsaved typing that your key cannot read. If you typed it under
+            another key, start Tideline with that key’s home, at this address, to save it.
+          </p>
+        )}
         {dossiers?.length === 0 && (
           <p class="soft">
             None yet. A dossier is a set of documents, and the people who may work on them.

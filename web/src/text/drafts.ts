@@ -1,13 +1,16 @@
 // Comments and replies that are still being written. They outlive their box, and a reload.
 
 import { signal } from "@preact/signals";
+import { decrypt, encrypt, typingKey } from "../peer/secrecy";
 
 const STORED_AS = "drafts";
-const all = signal<Record<string, string | undefined>>(stored());
+const all = signal<Record<string, string | undefined>>({});
+
+typingKey.subscribe(() => (all.value = { ...stored(), ...all.peek() }));
 
 function stored() {
   try {
-    return JSON.parse(sessionStorage.getItem(STORED_AS) ?? "{}");
+    return JSON.parse(decrypt(STORED_AS, sessionStorage.getItem(STORED_AS) ?? "{}") ?? "{}");
   } catch {
     return {};
   }
@@ -20,5 +23,5 @@ export function draftOf(id: string): string | undefined {
 
 export function keepDraft(id: string, text: string | undefined) {
   all.value = { ...all.peek(), [id]: text };
-  sessionStorage.setItem(STORED_AS, JSON.stringify(all.peek()));
+  sessionStorage.setItem(STORED_AS, encrypt(STORED_AS, JSON.stringify(all.peek())));
 }

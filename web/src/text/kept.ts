@@ -1,15 +1,21 @@
 // What this browser keeps of typing that is not saved: texts by name, on its disk, seen by every window.
 //
 // They are in IndexedDB, which can be told to sync. Chromium writes `localStorage` about once a minute.
+// Outside the page's memory they are encrypted, and one that cannot be decrypted is left as it is.
 
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
 import { signal } from "@preact/signals";
 import { Database } from "../peer/database";
+import { decrypt, encrypt, isEncrypted, typingKey } from "../peer/secrecy";
+
+const TYPING = /^(unsaved|stranded)\//;
 
 const database = new Database("tideline-typing", "kept");
 const otherWindows = new BroadcastChannel("tideline-typing");
 /** A copy of the database, with whatever is on its way there. */
+const stored = new Map<string, string>();
+/** The texts of those that can be decrypted. */
 const all = signal(new Map<string, string>());
 /** For each name whose latest text from this window is not on the disk, the write that was to put it there. */
 const unwritten = new Map<string, symbol>();
@@ -25,15 +31,25 @@ export const locked = new Set<string>();
 /** A page that is being reloaded may take a moment to let go of its lock. */
 export const LOCK_PATIENCE_MS = 500;
 
-otherWindows.onmessage = ({ data: [name, text] }: MessageEvent<[string, string?]>) => {
+otherWindows.onmessage = ({ data: [name, form] }: MessageEvent<[string, string?]>) => {
   if (locked.has(name)) return;
   unwritten.delete(name);
-  note(name, text);
-  if (text) listeners.forEach((listener) => listener(name));
+  note(name, form);
+  if (form) listeners.forEach((listener) => listener(name));
 };
 
 /** Until this has settled, nothing seems to be kept. */
 export const loading = load().catch(console.warn).then(takeOverLocalStorage).catch(console.warn);
+
+typingKey.subscribe(() => {
+  decryptAll();
+  void loading.then(encryptBare);
+});
+
+/** Whether some typing here is another key's, or has been altered. A screen that asks is redrawn when that changes. */
+export function hasUnreadable(): boolean {
+  return all.value.size < stored.size;
+}
 
 /** Those whose names begin so, in order of name. A screen that asks is redrawn when they change. */
 export function keptUnder(prefix: string): [name: string, text: string][] {
@@ -60,12 +76,12 @@ export function keep(name: string, text?: string): Promise<boolean> {
     // Unless it agrees, a browser that is short of room may clear the database.
     navigator.storage.persist().catch(console.warn);
   }
-  return write(name, text);
+  return write(name, text && encrypt(name, text), text);
 }
 
 /** Tells the other windows of a text again, so that they watch over it. */
 export function announce(name: string) {
-  otherWindows.postMessage([name, keptAs(name)]);
+  otherWindows.postMessage([name, stored.get(name)]);
 }
 
 /** Tells of each text that another window keeps, until the returned function is called. */
@@ -85,8 +101,10 @@ export async function reread(name: string) {
   }
 }
 
-function note(name: string, text?: string) {
+function note(name: string, form?: string, text = form && decrypt(name, form)) {
   revisions.set(name, (revisions.get(name) ?? 0) + 1);
+  if (form) stored.set(name, form);
+  else stored.delete(name);
   const next = new Map(all.peek());
   if (text) next.set(name, text);
   else next.delete(name);
@@ -94,24 +112,46 @@ function note(name: string, text?: string) {
 }
 
 async function load() {
-  const [names, texts] = await database.use("readonly", (it) => [it.getAllKeys(), it.getAll()]);
-  const stored = names.result.map((name, index) => [name, texts.result[index]] as [string, string]);
-  all.value = new Map([...stored.filter(([name]) => !revisions.has(name)), ...all.peek()]);
+  const [names, forms] = await database.use("readonly", (it) => [it.getAllKeys(), it.getAll()]);
+  for (const [index, name] of (names.result as string[]).entries())
+    if (!revisions.has(name)) stored.set(name, forms.result[index]);
+  decryptAll();
 }
 
-async function write(name: string, text?: string): Promise<boolean> {
+function decryptAll() {
+  const next = new Map(all.peek());
+  for (const [name, form] of stored) {
+    const text = next.get(name) ?? decrypt(name, form);
+    if (text) next.set(name, text);
+  }
+  all.value = next;
+}
+
+/** Earlier releases kept texts bare. A window that is using one encrypts it when it next writes. */
+function encryptBare() {
+  const isBare = (name: string) =>
+    TYPING.test(name) && stored.has(name) && !isEncrypted(stored.get(name)!);
+  for (const name of typingKey.peek() ? [...stored.keys()].filter(isBare) : [])
+    void navigator.locks.request(name, { ifAvailable: true }, async (lock) => {
+      if (lock) await reread(name);
+      if (lock && isBare(name) && isOnDisk(name))
+        await write(name, encrypt(name, stored.get(name)!));
+    });
+}
+
+async function write(name: string, form?: string, text?: string): Promise<boolean> {
   const [attempt, older] = [Symbol(), localStorage.getItem(name)];
   unwritten.set(name, attempt);
-  note(name, text);
+  note(name, form, text);
   announce(name);
   try {
     await database.use("readwrite", (store) => {
       if (older) store.put("taken", receiptFor(name, older));
-      return text ? store.put(text, name) : store.delete(name);
+      return form ? store.put(form, name) : store.delete(name);
     });
   } catch {
     // What has been saved or discarded must not come back, even if there is no database.
-    if (!text) localStorage.removeItem(name);
+    if (!form) localStorage.removeItem(name);
     refused.value = new Set(refused.peek()).add(name);
     return false;
   }
@@ -135,7 +175,7 @@ async function takeOverLocalStorage() {
       await write(name, text);
       listeners.forEach((listener) => listener(name));
     });
-  const names = Object.keys(localStorage).filter((name) => /^(unsaved|stranded)\//.test(name));
+  const names = Object.keys(localStorage).filter((name) => TYPING.test(name));
   const patience = new Promise((wake) => setTimeout(wake, LOCK_PATIENCE_MS));
   await Promise.race([Promise.allSettled(names.map(takeOver)), patience]);
 }
