@@ -11,13 +11,13 @@ use tempfile::TempPath;
 use tideline_api::{Kind, Problem};
 use tideline_platform::{file, folder, private};
 
-use crate::leftovers::{DRAFT_PREFIX, Leftovers};
+use crate::leftovers::{HIDDEN_PREFIX, Leftovers, VISIBLE_PREFIX};
 
 /// A file for a user, which gets its name only once it is whole. If it is dropped, nothing has changed.
 pub struct Draft {
     file: File,
-    /// Its hidden name, if it needs one. A file with none vanishes even if the process is killed.
-    hidden: Option<TempPath>,
+    /// Its passing name, if it needs one. A file with none vanishes even if the process is killed.
+    passing: Option<TempPath>,
     target: PathBuf,
     may_replace: bool,
 }
@@ -33,7 +33,7 @@ enum Whole {
     /// It lasts only while it is open.
     Nameless(File),
     /// It is closed, since an export can have more files than may be open at once.
-    Hidden(TempPath),
+    Named(TempPath),
 }
 
 impl Draft {
@@ -45,7 +45,7 @@ impl Draft {
         Leftovers::lock().enter(folder_of(target))?;
         match file::nameless(folder_of(target)) {
             Some(file) => {
-                Ok(Self { file, hidden: None, target: target.to_owned(), may_replace: false })
+                Ok(Self { file, passing: None, target: target.to_owned(), may_replace: false })
             }
             None => Self::beside(target, private::new_permissions(true), false),
         }
@@ -68,13 +68,13 @@ impl Draft {
         let mut leftovers = Leftovers::lock();
         leftovers.enter(folder_of(target))?;
         let file = tempfile::Builder::new()
-            .prefix(DRAFT_PREFIX)
+            .prefix(if may_replace { HIDDEN_PREFIX } else { VISIBLE_PREFIX })
             .permissions(permissions)
             .tempfile_in(folder_of(target));
         let file = file.map_err(|error| file_problem(target, &error))?;
         leftovers.add(file.path());
-        let (file, hidden) = file.into_parts();
-        Ok(Self { file, hidden: Some(hidden), target: target.to_owned(), may_replace })
+        let (file, passing) = file.into_parts();
+        Ok(Self { file, passing: Some(passing), target: target.to_owned(), may_replace })
     }
 
     pub fn write(&mut self, bytes: &[u8]) -> Result<(), Problem> {
@@ -83,7 +83,7 @@ impl Draft {
 
     /// Another handle, by which to read what has been written.
     pub fn reopen(&self) -> Result<File, Problem> {
-        self.hidden
+        self.passing
             .as_ref()
             .map_or_else(|| file::reopen(&self.file), File::open)
             .map_err(|error| file_problem(&self.target, &error))
@@ -91,10 +91,10 @@ impl Draft {
 
     /// Waits for the disk.
     pub fn finish(self) -> Result<Finished, Problem> {
-        let Self { file, hidden, target, may_replace } = self;
+        let Self { file, passing, target, may_replace } = self;
         file.sync_all().map_err(|error| file_problem(&target, &error))?;
         Ok(Finished {
-            whole: hidden.map_or(Whole::Nameless(file), Whole::Hidden),
+            whole: passing.map_or(Whole::Nameless(file), Whole::Named),
             target,
             may_replace,
         })
@@ -118,7 +118,7 @@ impl Finished {
     fn rename(self) -> Result<(), Problem> {
         let Self { whole, target, may_replace } = self;
         let path = match whole {
-            Whole::Hidden(path) => path,
+            Whole::Named(path) => path,
             Whole::Nameless(file) => {
                 let linked = file::name(&file, &target);
                 // Its count of names must be durable too.

@@ -17,8 +17,10 @@ use tideline_api::Problem;
 
 use crate::{files::file_problem, signals::Stops};
 
-/// How the hidden name of a draft begins.
-pub const DRAFT_PREFIX: &str = ".tideline-draft-";
+/// How the name of a draft begins, in a folder of exported text where it must not pass for a document.
+pub const HIDDEN_PREFIX: &str = ".tideline-draft-";
+/// How that of a bundle's or an exhibit's begins, so that a stick which holds one does not look empty.
+pub const VISIBLE_PREFIX: &str = "unfinished-tideline-draft-";
 /// Clearing a folder takes far less. A longer lock is some other program's, as under `flock`.
 const CLEARING_PATIENCE: Duration = Duration::from_secs(1);
 const LOCK_RETRY: Duration = Duration::from_millis(5);
@@ -84,7 +86,9 @@ fn clear_and_lock(folder: &Path) -> Result<Option<File>, Problem> {
 
 fn remove_drafts(folder: &Path) -> Result<(), Problem> {
     let entries = fs::read_dir(folder).into_iter().flatten().flatten();
-    let drafts = entries.filter(|it| it.file_name().to_string_lossy().starts_with(DRAFT_PREFIX));
+    let is_draft =
+        |name: &str| [HIDDEN_PREFIX, VISIBLE_PREFIX].iter().any(|it| name.starts_with(it));
+    let drafts = entries.filter(|it| is_draft(&it.file_name().to_string_lossy()));
     drafts.map(|it| it.path()).try_for_each(|draft| match fs::remove_file(&draft) {
         // In a shared folder it may be another user's.
         Err(error) if error.kind() == ErrorKind::PermissionDenied => Ok(()),
