@@ -10,7 +10,7 @@ use axum::{
 };
 use subtle::ConstantTimeEq;
 
-use crate::{Failure, Kind, lobby::Place};
+use crate::{Failure, Kind, Problem, lobby::Place};
 
 /// Where the API listens, and its secret.
 #[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
@@ -21,6 +21,28 @@ pub struct Access {
     pub for_commands: Option<SocketAddr>,
     /// What follows `Authorization: Bearer`.
     pub token: String,
+    /// The version of the program that serves it. Those before 0.4.0 do not say.
+    pub version: Option<String>,
+}
+
+impl Access {
+    /// That of this program.
+    pub const VERSION: &str = env!("CARGO_PKG_VERSION");
+
+    /// Fails unless the peer is of this version, as after an upgrade under it. Another could take a request
+    /// to mean something else.
+    pub fn require_same_version(&self) -> Result<(), Problem> {
+        let theirs = match self.version.as_deref() {
+            Some(Self::VERSION) => return Ok(()),
+            Some(version) => format!("version {version}"),
+            None => "an older version".into(),
+        };
+        Err(Kind::Conflict.because(
+            format!("the peer that is running on this home is {theirs}, and this program is {}", Self::VERSION),
+            "nothing was done; restart the peer: press Ctrl-C where `tideline up` runs and run it again, or run \
+             `systemctl --user restart tideline`, or log out and in. Nothing saved is lost",
+        ))
+    }
 }
 
 fn is_own_host(address: SocketAddr, host: &str) -> bool {

@@ -128,7 +128,12 @@ impl Server {
     /// What a client needs in order to use this server.
     pub fn access(&self) -> Access {
         let for_commands = Some(self.stamper.detour);
-        Access { address: self.address, for_commands, token: self.token.clone() }
+        Access {
+            address: self.address,
+            for_commands,
+            token: self.token.clone(),
+            version: Some(Access::VERSION.into()),
+        }
     }
 
     /// Prepares to let a browser in to this server, which serves `home`.

@@ -11,8 +11,11 @@ use http_body_util::BodyExt;
 use hyper_util::rt::TokioIo;
 use indicatif::{ProgressBar, ProgressStyle};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
-use serde::{Serialize, de::DeserializeOwned};
-use tideline_api::{Access, Identity, Kind, Problem, Progress, Service};
+use serde::{
+    Serialize,
+    de::{DeserializeOwned, IgnoredAny},
+};
+use tideline_api::{Access, Kind, Problem, Progress, Service};
 use tideline_node::Peer;
 use tideline_store::Home;
 use tokio::net::TcpStream;
@@ -47,7 +50,9 @@ impl Client {
     /// Finds the running peer, or else takes the home.
     pub async fn connect(home: &Home) -> Result<Self, Problem> {
         Ok(match home::take_turn(home).await? {
-            Turn::Running(access) => Self::Running(access),
+            Turn::Running(access) => {
+                access.require_same_version().map(|()| Self::Running(access))?
+            }
             Turn::Ours(home) => {
                 let peer = Peer::open(home)?;
                 peer.tie_earlier_moves().await;
@@ -56,9 +61,9 @@ impl Client {
         })
     }
 
-    /// Whether a peer is there, and takes this token.
+    /// Whether a peer of any version is there, and takes this token.
     pub async fn is_answering(access: &Access) -> bool {
-        Self::Running(access.clone()).get::<Identity>("/api/identity").await.is_ok()
+        Self::Running(access.clone()).get::<IgnoredAny>("/api/identity").await.is_ok()
     }
 
     /// Lets go of the home.

@@ -38,9 +38,11 @@ pub async fn run(
 
 async fn launch(home: &Home, passphrase: Option<&str>, up: Up, console: Console) -> Outcome {
     if let Turn::Running(access) = home::take_turn(home).await? {
+        // That peer serves its own editor, which works until it is restarted.
+        let same_version = access.require_same_version();
         let entry: Entry =
             Client::Running(access).post("/api/entry", &Destination::default()).await?;
-        return browser::start_browser(&entry, console);
+        return browser::start_browser(&entry, console).and(same_version);
     }
     match waiting_at(home) {
         Some(address) => {

@@ -156,10 +156,10 @@ async fn start_again() -> Problem {
 async fn take_turn(home: &Home) -> Result<LockedHome, Problem> {
     match home::take_turn(home).await? {
         Turn::Ours(home) => Ok(home),
-        Turn::Running(access) => Err(Kind::Conflict.because(
+        Turn::Running(access) => access.require_same_version().and(Err(Kind::Conflict.because(
             format!("a peer is already running on this home, at http://{}", access.address),
             "use that one, or give another --home",
-        )),
+        ))),
     }
 }
 

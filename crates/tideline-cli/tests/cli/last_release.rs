@@ -11,6 +11,7 @@ use anyhow::Result;
 use serde_json::Value;
 use tideline_disk_faults::copy_home;
 use tideline_harness::{HubProcess, Laptop, Sandbox};
+use tideline_store::record;
 
 const FORMAT_4: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/format-4");
 const FORMAT_5: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/format-5");
@@ -189,5 +190,25 @@ fn reach_colleagues_from(stored: &str) -> Result<()> {
         assert!(laptop.run("cat d lease")?.contains("One crane and its cable"));
     }
     assert_eq!(ann.field("status d", "digest")?, ben.field("status d", "digest")?);
+    Ok(())
+}
+
+#[test]
+fn every_command_says_how_to_restart_a_peer_that_was_running_before_an_upgrade() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = crate::founder(&sandbox)?;
+    ann.up_with(|it| it.arg("--manual"))?;
+    // Those versions announce themselves in the same way, but for their version.
+    let records = tideline_store::Home::open(ann.home())?.public_records();
+    let mut access: Value = serde_json::from_slice(&records.get(record::API)?.unwrap_or_default())?;
+    access["version"].take();
+    records.put(record::API, access.to_string().as_bytes())?;
+    for line in ["list", "revoke d Ann --yes", "up --no-open --no-discovery"] {
+        let refusal = crate::refusal(&ann, line)?;
+        assert!(
+            refusal.contains("is an older version") && refusal.contains("restart the peer"),
+            "{refusal}"
+        );
+    }
     Ok(())
 }
