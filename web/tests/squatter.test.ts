@@ -249,7 +249,10 @@ test("kept typing that he has spoilt is told of, and what was kept bare is encry
 }) => {
   const [ann] = await office.found("Pay");
   const [page, [{ id }]] = [await office.open(ann), await office.ask(ann, "documents")];
-  const [address, typing] = [page.url(), { was: "Pay", changes: [{ from: 3, to: 3, insert: "5" }] }];
+  const [address, typing] = [
+    page.url(),
+    { was: "Pay", changes: [{ from: 3, to: 3, insert: "5" }] },
+  ];
   await putKept(page, `stranded/${id}/1`, JSON.stringify(typing));
   await putKept(page, `unsaved/${id}/1`, "encrypted:spoilt");
   await page.reload();
